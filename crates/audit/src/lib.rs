@@ -1,0 +1,5 @@
+//! Plays the rival against Quiet Mesh: can two meshes be told apart from their taps.
+
+mod command;
+
+pub use command::Command;

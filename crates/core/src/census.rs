@@ -1,0 +1,63 @@
+use std::cmp::Reverse;
+
+use serde_json::{Value, json};
+
+use crate::{Algorithm, Field, FieldKind, Member, Run, StationId};
+
+const TALLY: usize = 0;
+const PRIORITY: usize = 1;
+const TERM: usize = 2;
+
+/// Elects a coordinator, counts the members and sums their tallies.
+///
+/// The sitting coordinator stays while it is fit: a member with at least half the highest
+/// priority. Otherwise the highest priority wins, and the lowest id breaks a tie.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Census;
+
+impl Algorithm for Census {
+    fn name(&self) -> String {
+        "census".to_owned()
+    }
+
+    fn fields(&self) -> Vec<Field> {
+        vec![
+            Field::new("tally", FieldKind::Tally, 32),
+            Field::new("priority", FieldKind::Reading, 7),
+            Field::new("term", FieldKind::Memo, 32),
+        ]
+    }
+
+    fn evaluate(&self, members: &[Member<'_>]) -> Value {
+        let highest = members
+            .iter()
+            .map(|member| member.input[PRIORITY])
+            .max()
+            .unwrap_or(0);
+        let coordinator = members
+            .iter()
+            .filter(|member| 2 * member.input[PRIORITY] >= highest)
+            .max_by_key(|member| {
+                (
+                    member.input[TERM],
+                    member.input[PRIORITY],
+                    Reverse(member.station),
+                )
+            })
+            .map(|member| member.station);
+        let sum: u64 = members
+            .iter()
+            .map(|member| u64::from(member.input[TALLY]))
+            .sum();
+        json!({ "coordinator": coordinator, "count": members.len(), "sum": sum })
+    }
+
+    /// A coordinator claims the run that last named it, so that the latest claim wins.
+    fn memo(&self, _field: &str, station: StationId, run: Run, result: &Value) -> u32 {
+        if result["coordinator"] == station {
+            (run as u32).wrapping_add(1)
+        } else {
+            0
+        }
+    }
+}

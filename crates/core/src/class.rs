@@ -1,0 +1,155 @@
+use serde::{Deserialize, Serialize};
+
+/// A station's place on the roster, from 0.
+pub type StationId = u16;
+
+/// The largest roster.
+pub const MAX_STATIONS: usize = 10_000;
+
+/// What a roster place is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// Enters an input, relays and votes.
+    Rover,
+    /// Plays the schedule with filler, and holds no key to any frame.
+    Decoy,
+    /// Held by a rover of an earlier epoch, so that the other ids keep their meaning.
+    Retired,
+}
+
+/// A position on the ground.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    /// Metres east.
+    pub x_m: f64,
+    /// Metres north.
+    pub y_m: f64,
+}
+
+impl Place {
+    /// The distance to `other` in metres.
+    pub fn distance(self, other: Place) -> f64 {
+        (self.x_m - other.x_m).hypot(self.y_m - other.y_m)
+    }
+}
+
+/// Who transmits when.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ScheduleKind {
+    /// One speaker a slot in the whole mesh, under cover. Hides the shape.
+    #[default]
+    OneSpeaker,
+    /// Every station speaks with one fixed probability. Fast, and shows the shape.
+    Aloha,
+}
+
+/// A radio's timing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Radio {
+    /// The rate at which a frame's bytes are sent.
+    pub bits_per_s: u64,
+    /// What a slot costs beyond its frame: preamble, turnaround and guard time.
+    pub overhead_us: u64,
+}
+
+impl Radio {
+    /// 802.11 OFDM at its lowest rate.
+    pub const REFERENCE: Radio = Radio {
+        bits_per_s: 6_000_000,
+        overhead_us: 60,
+    };
+}
+
+/// All that is public about a fleet. [`Timing`](crate::Timing) follows from it alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Class {
+    /// The roster's size, decoys included.
+    pub stations: usize,
+    /// The most hops between two rovers.
+    pub max_diameter: usize,
+    /// The fewest neighbours of a rover.
+    pub min_degree: usize,
+    /// The most neighbours of a rover.
+    pub max_degree: usize,
+    /// The fewest links whose loss splits the mesh.
+    pub min_cut: usize,
+    /// The time from one run's start to the next.
+    pub period_s: u64,
+    /// The radio's timing.
+    pub radio: Radio,
+    /// Who transmits when.
+    pub schedule: ScheduleKind,
+    /// Whether the fleet is provisioned with planned places.
+    pub planned: bool,
+    /// The width of one station's input: [`Algorithm::input_bits`](crate::Algorithm).
+    pub input_bits: usize,
+}
+
+/// A class that no fleet can have.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{key}` is {value}, but must be from {least} to {most}")]
+pub struct ClassError {
+    /// The key at fault.
+    pub key: &'static str,
+    value: u64,
+    least: u64,
+    most: u64,
+}
+
+impl Class {
+    /// A class with these bounds that runs the census, with the default for every other key.
+    pub fn new(stations: usize, max_diameter: usize, min_degree: usize, max_degree: usize) -> Self {
+        use crate::Algorithm;
+        Class {
+            stations,
+            max_diameter,
+            min_degree,
+            max_degree,
+            min_cut: min_degree.clamp(1, 4),
+            period_s: 600,
+            radio: Radio::REFERENCE,
+            schedule: ScheduleKind::default(),
+            planned: false,
+            input_bits: crate::Census.input_bits(),
+        }
+    }
+
+    /// Checks that every key is within its limits.
+    pub fn validate(&self) -> Result<(), ClassError> {
+        let roster = MAX_STATIONS as u64;
+        let limits = [
+            ("stations", self.stations as u64, 1, roster),
+            ("max_diameter", self.max_diameter as u64, 1, roster),
+            ("max_degree", self.max_degree as u64, 1, roster),
+            (
+                "min_degree",
+                self.min_degree as u64,
+                0,
+                self.max_degree as u64,
+            ),
+            ("min_cut", self.min_cut as u64, 1, self.max_degree as u64),
+            ("period_s", self.period_s, 1, 31 * 86_400),
+            ("bits_per_s", self.radio.bits_per_s, 100, 10_000_000_000),
+            ("overhead_us", self.radio.overhead_us, 0, 1_000_000),
+            (
+                "input_bits",
+                self.input_bits as u64,
+                1,
+                32 * crate::MAX_FIELDS as u64,
+            ),
+        ];
+        for (key, value, least, most) in limits {
+            if !(least..=most).contains(&value) {
+                return Err(ClassError {
+                    key,
+                    value,
+                    least,
+                    most,
+                });
+            }
+        }
+        Ok(())
+    }
+}

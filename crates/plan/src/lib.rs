@@ -1,0 +1,5 @@
+//! Sizes a Quiet Mesh fleet: class, air time, battery and exposure.
+
+mod command;
+
+pub use command::Command;

@@ -1,0 +1,5 @@
+//! Reads, writes, generates and measures Quiet Mesh scenarios.
+
+mod command;
+
+pub use command::Command;

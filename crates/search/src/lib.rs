@@ -1,0 +1,5 @@
+//! Seeded fault search on the Quiet Mesh core and store.
+
+mod command;
+
+pub use command::Command;

@@ -1,0 +1,1 @@
+//! A whole Quiet Mesh fleet in one process.

@@ -1,0 +1,3 @@
+fn main() -> std::process::ExitCode {
+    quiet_mesh::main(quiet_mesh::Catalog::default())
+}
