@@ -1,1 +1,15 @@
 //! The simulated radio channel of Quiet Mesh: who hears what, and the tap.
+//!
+//! A [`Medium`] applies the channel rule to one block of plans at a time. It never sees a frame:
+//! it says who receives from whom, and the caller moves the bytes.
+
+#![warn(missing_docs)]
+
+mod medium;
+mod mesh;
+mod reach;
+mod receptions;
+
+pub use medium::Medium;
+pub use mesh::{Link, Mesh};
+pub use receptions::{Delivery, Receptions};
