@@ -1,0 +1,273 @@
+//! The lines of `history.jsonl` and `events.jsonl`, and `summary.json`.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+/// A station's place on the roster.
+pub type StationId = u16;
+
+/// A run's number.
+pub type Run = u64;
+
+/// The format of `summary.json` and the two logs beside it.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// `summary.json`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// [`FORMAT_VERSION`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<u32>,
+    /// The seed of the keys.
+    pub seed: u64,
+    /// How many runs were played, from run 0.
+    pub runs: u64,
+    /// Every run's deadline.
+    pub slots_per_run: u64,
+    /// One run's length on the class's radio.
+    pub air_seconds: f64,
+    /// The share of slots in which a station is on the air.
+    pub transmit_share: f64,
+    /// The roster's size. Without it, the roster is inferred from the history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stations: Option<usize>,
+    /// The roster places that are not rovers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub decoys: Vec<StationId>,
+    /// The algorithms that ran. None means the census.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub algorithms: Vec<String>,
+    /// The class bounds that the mesh breaks. With any, progress is reported but not owed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outside_class: Vec<String>,
+    /// Whatever else the writer reports.
+    #[serde(flatten)]
+    pub extra: Map<String, Value>,
+}
+
+/// A reading of the radio's clock: every slot before this one is over. Between runs the slot stays
+/// at the deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Clock {
+    /// The latest run to have started, or -1.
+    pub run: i64,
+    /// The slot about to be played.
+    pub slot: u64,
+}
+
+impl Clock {
+    /// Before run 0 starts.
+    pub const BEFORE_FIRST_RUN: Clock = Clock { run: -1, slot: 0 };
+
+    /// Slot `slot` of `run`, which has started.
+    pub fn at(run: Run, slot: u64) -> Self {
+        Clock {
+            run: run as i64,
+            slot,
+        }
+    }
+}
+
+/// A line of `history.jsonl`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "kebab-case")]
+pub enum Line {
+    /// A station acknowledged an addition to its tally.
+    Ack(Ack),
+    /// A station told its own outcome of a run.
+    Outcome(Outcome),
+}
+
+/// An acknowledged addition to the field `tally`. An offer is recorded as acknowledged once,
+/// however often it was repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    /// The station.
+    pub station: StationId,
+    /// The amount.
+    pub add: u64,
+    /// The first run that can count it.
+    pub first_run: Run,
+    /// The [`Event::Offer`] that this answers, if one was recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offer: Option<u64>,
+}
+
+/// How a run ended at one station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Status {
+    /// With a result.
+    Committed,
+    /// Without one.
+    Aborted,
+}
+
+/// A station's own outcome of a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The station that was asked.
+    pub station: StationId,
+    /// The run.
+    pub run: Run,
+    /// How it ended.
+    pub status: Status,
+    /// The slot at which it ended.
+    pub end_slot: u64,
+    /// The rovers that are not members, on a commit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub excluded: Option<Vec<StationId>>,
+    /// The result, on a commit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub result: Option<Value>,
+}
+
+/// What an input does to its field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Change {
+    /// Adds to a running total.
+    Add(u64),
+    /// Replaces a reading.
+    Set(u64),
+}
+
+/// What can befall a station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// It is killed or loses power, and keeps its disk.
+    Crash,
+    /// It is frozen.
+    Pause,
+    /// It is killed, and comes back with an empty store.
+    Wipe,
+    /// It is killed, and comes back with an older store.
+    Rollback,
+    /// It has no link to the stations outside its group.
+    Cut,
+    /// Its disk is slow, full or failing.
+    Disk,
+}
+
+/// A fact that `history.jsonl` has no line for. Each kind is optional, and makes the check stricter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "kebab-case")]
+pub enum Event {
+    /// A client is about to send an input for the first time. Until it is acknowledged or
+    /// refused, it may or may not count.
+    Offer {
+        /// Unique in the record.
+        offer: u64,
+        /// The station.
+        station: StationId,
+        /// The field's name: `tally` for the census.
+        field: String,
+        /// The input.
+        change: Change,
+    },
+    /// An offer to a field other than `tally` was acknowledged.
+    Taken {
+        /// The offer.
+        offer: u64,
+        /// The first run that can count it.
+        first_run: Run,
+    },
+    /// Every attempt at an offer was refused and no more will be made, so it must not count.
+    Refused {
+        /// The offer.
+        offer: u64,
+    },
+    /// A fault begins.
+    Fault {
+        /// Which.
+        kind: FaultKind,
+        /// Whom it strikes.
+        stations: Vec<StationId>,
+    },
+    /// A fault ends: the stations are started again, woken or joined.
+    Healed {
+        /// Which.
+        kind: FaultKind,
+        /// Whom it struck.
+        stations: Vec<StationId>,
+    },
+    /// The rovers that were up for all of a run and joined to a quorum of such rovers, recorded
+    /// after its deadline. Progress is owed to these.
+    Joined {
+        /// The run.
+        run: Run,
+        /// The rovers.
+        stations: Vec<StationId>,
+    },
+    /// A client first saw this outcome. The clock is read after the answer.
+    Seen {
+        /// The station.
+        station: StationId,
+        /// The run.
+        run: Run,
+    },
+    /// A station said that a run has not ended. The clock is read before the question.
+    Pending {
+        /// The station.
+        station: StationId,
+        /// The run.
+        run: Run,
+    },
+    /// A station said that it has no record of a run that is over.
+    NoRecord {
+        /// The station.
+        station: StationId,
+        /// The run.
+        run: Run,
+    },
+    /// A station told a result that it learned later, and did not commit itself.
+    Learned {
+        /// The station.
+        station: StationId,
+        /// The run.
+        run: Run,
+        /// The rovers that are not members.
+        excluded: Vec<StationId>,
+        /// The result.
+        result: Value,
+    },
+    /// A station said that it has finished recovering.
+    Recovered {
+        /// The station.
+        station: StationId,
+        /// The tally that it came back with, before any later input.
+        tally: u64,
+    },
+    /// A client asked after an acknowledged offer, and was told its fate.
+    Fate {
+        /// The offer.
+        offer: u64,
+        /// What it was told.
+        fate: Fate,
+    },
+}
+
+/// What a client is told of an acknowledged input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fate {
+    /// A committed run has counted it.
+    Counted,
+    /// It is safe on the disk and waits for a run, or the station cannot tell yet.
+    Waiting,
+    /// The station came back without it.
+    Lost,
+}
+
+/// A line of `events.jsonl`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EventLine {
+    /// How many lines `history.jsonl` had by then, which orders the two files.
+    pub after: u64,
+    /// The radio's clock.
+    pub at: Clock,
+    /// What happened.
+    #[serde(flatten)]
+    pub event: Event,
+}

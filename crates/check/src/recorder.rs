@@ -1,0 +1,64 @@
+//! Writes a record into a folder.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+
+use crate::{Clock, Event, EventLine, FORMAT_VERSION, Line, Summary};
+
+pub(crate) const SUMMARY_FILE: &str = "summary.json";
+pub(crate) const HISTORY_FILE: &str = "history.jsonl";
+pub(crate) const EVENTS_FILE: &str = "events.jsonl";
+
+/// Writes `history.jsonl`, `events.jsonl` and `summary.json`. It overwrites nothing.
+pub struct Recorder {
+    folder: PathBuf,
+    history: BufWriter<File>,
+    events: BufWriter<File>,
+    lines: u64,
+}
+
+impl Recorder {
+    /// Starts the two logs in `folder`, which must exist.
+    pub fn create(folder: &Path) -> io::Result<Self> {
+        Ok(Recorder {
+            folder: folder.to_owned(),
+            history: BufWriter::new(File::create_new(folder.join(HISTORY_FILE))?),
+            events: BufWriter::new(File::create_new(folder.join(EVENTS_FILE))?),
+            lines: 0,
+        })
+    }
+
+    /// Appends to `history.jsonl`.
+    pub fn line(&mut self, line: &Line) -> io::Result<()> {
+        self.lines += 1;
+        append(&mut self.history, line)
+    }
+
+    /// Appends to `events.jsonl`.
+    pub fn event(&mut self, at: Clock, event: Event) -> io::Result<()> {
+        let after = self.lines;
+        append(&mut self.events, &EventLine { after, at, event })
+    }
+
+    /// Hands both logs so far to the operating system.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.history.flush()?;
+        self.events.flush()
+    }
+
+    /// Ends the logs and writes `summary.json`, with its version filled in.
+    pub fn finish(mut self, mut summary: Summary) -> io::Result<()> {
+        self.flush()?;
+        summary.version = Some(FORMAT_VERSION);
+        let mut file = File::create_new(self.folder.join(SUMMARY_FILE))?;
+        writeln!(file, "{}", serde_json::to_string_pretty(&summary)?)
+    }
+}
+
+fn append(log: &mut impl Write, line: &impl Serialize) -> io::Result<()> {
+    serde_json::to_writer(&mut *log, line)?;
+    log.write_all(b"\n")
+}
