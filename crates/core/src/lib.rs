@@ -7,6 +7,7 @@ mod catalog;
 mod census;
 mod class;
 mod plan;
+mod schedule;
 mod time;
 mod timing;
 
@@ -15,5 +16,6 @@ pub use catalog::{Catalog, CatalogError};
 pub use census::Census;
 pub use class::{Class, ClassError, MAX_STATIONS, Place, Radio, Role, ScheduleKind, StationId};
 pub use plan::Plan;
+pub use schedule::{FleetPlanner, Placement, Planner, aloha_share};
 pub use time::{Run, Slot, Time};
 pub use timing::Timing;

@@ -1,0 +1,83 @@
+//! Keyed random draws with random access: AES-128 over a counter that names the draw.
+
+use aes::Aes128;
+use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
+
+use crate::StationId;
+
+/// One draw of 128 bits.
+pub(super) type Bits = [u8; 16];
+
+/// What a draw is for. No two purposes share a counter.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Speaker,
+    Level,
+    Coin,
+}
+
+/// The draws of one purpose, station and block, numbered from 0.
+#[derive(Clone, Copy)]
+pub(super) struct Stream(u128);
+
+impl Stream {
+    pub(super) fn new(purpose: Purpose, block: u64, station: StationId) -> Self {
+        Stream(u128::from(block) << 64 | u128::from(station) << 48 | (purpose as u128) << 40)
+    }
+
+    /// The counter of draw `index`, which must be below 2^40.
+    pub(super) fn counter(self, index: usize) -> Bits {
+        (self.0 | index as u128).to_le_bytes()
+    }
+}
+
+/// The source of all draws under one key.
+#[derive(Clone)]
+pub(super) struct Draws(Aes128);
+
+impl Draws {
+    pub(super) fn new(key: &[u8; 32]) -> Self {
+        let derived = blake3::derive_key("quiet-mesh schedule draws", key);
+        Draws(Aes128::new(&Array::from_fn(|byte| derived[byte])))
+    }
+
+    /// Turns counters into their draws.
+    pub(super) fn resolve(&self, counters: &mut [Bits]) {
+        self.0
+            .encrypt_blocks(Array::cast_slice_from_core_mut(counters));
+    }
+
+    /// Replaces `out` with the first `count` draws of `stream`.
+    pub(super) fn fill(&self, stream: Stream, count: usize, out: &mut Vec<Bits>) {
+        out.clear();
+        out.extend((0..count).map(|index| stream.counter(index)));
+        self.resolve(out);
+    }
+
+    /// Replaces `out` with `count` numbers, each exactly uniform below `bound`.
+    pub(super) fn below(&self, stream: Stream, bound: u32, count: usize, out: &mut Vec<u32>) {
+        // Lemire's method: a product whose low half is under this would bias the result.
+        let biased = bound.wrapping_neg() % bound;
+        let mut next = 0;
+        out.clear();
+        while out.len() < count {
+            let mut batch: [Bits; 64] = std::array::from_fn(|index| stream.counter(next + index));
+            next += batch.len();
+            self.resolve(&mut batch);
+            let products = words(&batch).map(|word| u64::from(word) * u64::from(bound));
+            if products
+                .clone()
+                .fold(true, |all, product| all & (product as u32 >= biased))
+            {
+                out.extend(products.map(|product| (product >> 32) as u32));
+            }
+        }
+        out.truncate(count);
+    }
+}
+
+/// Draws as 32-bit numbers.
+pub(super) fn words(draws: &[Bits]) -> impl Iterator<Item = u32> + Clone {
+    let (words, _) = draws.as_flattened().as_chunks();
+    words.iter().map(|&word| u32::from_le_bytes(word))
+}
