@@ -1,0 +1,109 @@
+use std::f64::consts::TAU;
+use std::ops::Range;
+
+use quiet_mesh_core::{Place, Run};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand_distr::{Distribution, LogNormal};
+
+use super::{place, rng};
+use crate::scenario::DEFAULT_FIELD;
+use crate::{Change, Fault, FaultKind, Input, Move, Scenario};
+
+/// Additions to the tallies for every run. They are heavy-tailed: most rovers find a few samples
+/// or none, and a few find hundreds, run after run.
+pub fn inputs(scenario: &Scenario, seed: u64) -> Vec<Input> {
+    let rng = &mut rng("inputs", seed);
+    let spread = |sigma| LogNormal::new(0.5, sigma).expect("the deviation is finite");
+    let rovers = scenario.rovers();
+    let yields: Vec<f64> = rovers.iter().map(|_| spread(1.5).sample(rng)).collect();
+    let mut inputs = Vec::new();
+    for run in 0..scenario.runs {
+        for (&station, usual) in rovers.iter().zip(&yields) {
+            // The cap keeps a tally within 32 bits however many runs there are.
+            let most = u64::from(u32::MAX) / scenario.runs;
+            let found = ((usual * spread(0.8).sample(rng)) as u64).min(most) as u32;
+            inputs.extend((found > 0).then(|| Input {
+                run,
+                station,
+                field: DEFAULT_FIELD.to_owned(),
+                change: Change::Add(found),
+            }));
+        }
+    }
+    inputs
+}
+
+/// In each of `runs`, a fresh `share` of the rovers crash or pause, and are back before it ends.
+pub fn faults(scenario: &Scenario, share: f64, runs: Range<Run>, seed: u64) -> Vec<Fault> {
+    let rng = &mut rng("faults", seed);
+    let rovers = scenario.rovers();
+    let count = (share * rovers.len() as f64).round() as usize;
+    let mut faults = Vec::new();
+    for run in runs {
+        let time = |ticks: u64| (run * 10_000 + ticks) as f64 / 10_000.0;
+        for &station in rovers.choose_multiple(rng, count) {
+            let start = rng.random_range(1..9_000);
+            let crashes = rng.random_bool(0.5);
+            faults.push(Fault {
+                at: time(start),
+                until: Some(time(rng.random_range(start + 1..10_000))),
+                kind: if crashes {
+                    FaultKind::Crash
+                } else {
+                    FaultKind::Pause
+                },
+                stations: vec![station],
+            });
+        }
+    }
+    faults.sort_by(|a, b| a.at.total_cmp(&b.at));
+    faults
+}
+
+/// Planned places, each at most `off_plan_m` from where the station is. Give them to
+/// [`Scenario::set_places`].
+pub fn places(scenario: &Scenario, off_plan_m: f64, seed: u64) -> Vec<Place> {
+    let rng = &mut rng("places", seed);
+    let stations = scenario.stations.iter();
+    stations
+        .map(|station| within(station.place, off_plan_m, rng))
+        .collect()
+}
+
+/// Before every run but the first, a fresh `share` of the rovers move to at most `reach_m` from
+/// where they started. A mesh may leave its class that way.
+pub fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) -> Vec<Move> {
+    let rng = &mut rng("moves", seed);
+    let rovers = scenario.rovers();
+    let count = (share * rovers.len() as f64).round() as usize;
+    let mut moves = Vec::new();
+    for run in 1..scenario.runs {
+        for &station in rovers.choose_multiple(rng, count) {
+            let start = scenario.stations[usize::from(station)].place;
+            moves.push(Move {
+                run,
+                station,
+                place: within(start, reach_m, rng),
+            });
+        }
+    }
+    moves
+}
+
+/// A place drawn evenly from a disc.
+pub(super) fn within(centre: Place, radius_m: f64, rng: &mut StdRng) -> Place {
+    let distance_m = radius_m * rng.random::<f64>().sqrt();
+    let (north, east) = rng.random_range(0.0..TAU).sin_cos();
+    let drawn = place(
+        centre.x_m + distance_m * east,
+        centre.y_m + distance_m * north,
+    );
+    // Rounding can carry a place on the rim just outside.
+    if drawn.distance(centre) <= radius_m {
+        drawn
+    } else {
+        centre
+    }
+}

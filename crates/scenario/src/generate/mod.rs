@@ -1,0 +1,89 @@
+//! Seeded generators of meshes, posts, inputs, faults, planned places and moves.
+//!
+//! A mesh generator returns a bare [`Scenario`] that lies inside its stated class, with its ids
+//! shuffled. The rest return one of its fields.
+//!
+//! ```
+//! use quiet_mesh_scenario::generate::{self, PostLayout};
+//!
+//! let mut scenario = generate::canyon(800, 1).scenario;
+//! scenario.runs = 4;
+//! scenario.posts = generate::posts(&scenario, PostLayout::Spaced, 50, 1);
+//! scenario.inputs = generate::inputs(&scenario, 1);
+//! scenario.faults = generate::faults(&scenario, 0.05, 1..4, 1);
+//! assert_eq!(scenario.posts.len(), 50);
+//! ```
+
+mod canyon;
+mod events;
+mod posts;
+mod shapes;
+
+use quiet_mesh_air::Link;
+use quiet_mesh_core::{Class, Place, StationId};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+
+pub use canyon::{Canyon, canyon};
+pub use events::{faults, inputs, moves, places};
+pub use posts::{PostLayout, posts};
+pub use shapes::{Joint, basin, cliques, ladder};
+
+use crate::Scenario;
+
+/// The range of every generated mesh.
+pub const RANGE_M: f64 = 250.0;
+
+/// The length of canyon for each rover: 30 km for 800.
+const METRES_PER_STATION: f64 = 37.5;
+
+/// The class that every [`canyon`], [`ladder`] and [`basin`] of this size shares: half as many
+/// hops as stations, degree 5 to 40 and a narrowest cut of 4.
+pub fn class(stations: usize) -> Class {
+    let min_degree = stations.saturating_sub(1).min(5);
+    Class::new(stations, (stations / 2).max(1), min_degree, 40)
+}
+
+/// Draws for one `purpose`, so that one seed can serve every generator.
+fn rng(purpose: &str, seed: u64) -> StdRng {
+    let mut key = [0; 32];
+    key[..8].copy_from_slice(&seed.to_le_bytes());
+    key[8..][..purpose.len()].copy_from_slice(purpose.as_bytes());
+    StdRng::from_seed(key)
+}
+
+/// A place to the nearest decimetre, which keeps saved files short.
+fn place(x_m: f64, y_m: f64) -> Place {
+    let round = |metres: f64| (metres * 10.0).round() / 10.0 + 0.0;
+    Place {
+        x_m: round(x_m),
+        y_m: round(y_m),
+    }
+}
+
+/// A scenario whose ids say nothing of position. `links` are by index into `positions`.
+fn shuffled(positions: &[Place], links: Option<Vec<(usize, usize)>>, rng: &mut StdRng) -> Scenario {
+    let mut ids: Vec<StationId> = (0..).take(positions.len()).collect();
+    ids.shuffle(rng);
+    let mut by_id = positions.to_vec();
+    for (&id, &position) in ids.iter().zip(positions) {
+        by_id[usize::from(id)] = position;
+    }
+    let mut scenario = Scenario::new(class(positions.len()), RANGE_M, by_id);
+    scenario.links = links.map(|pairs| {
+        let mut links: Vec<Link> = pairs
+            .into_iter()
+            .map(|(a, b)| Link {
+                a: ids[a].min(ids[b]),
+                b: ids[a].max(ids[b]),
+                loss: 0.0,
+                one_way: false,
+            })
+            .collect();
+        links.sort_by_key(|link| (link.a, link.b));
+        links.dedup();
+        links
+    });
+    scenario
+}

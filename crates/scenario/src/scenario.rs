@@ -1,0 +1,203 @@
+use quiet_mesh_air::{Link, Mesh};
+use quiet_mesh_core::{Class, Place, Role, Run, StationId};
+use serde::{Deserialize, Serialize};
+
+/// The field that an input changes unless it names another.
+pub(crate) const DEFAULT_FIELD: &str = "tally";
+
+/// A mesh, its listening posts, and what happens to it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    /// What is public about the fleet.
+    pub class: Class,
+    /// The greatest distance at which a radio is heard.
+    pub range_m: f64,
+    /// How many runs to play.
+    pub runs: Run,
+    /// The names of the algorithms that every run computes.
+    pub algorithms: Vec<String>,
+    /// The roster, by id.
+    pub stations: Vec<Station>,
+    /// Replaces the distance rule between stations.
+    pub links: Option<Vec<Link>>,
+    /// The listening posts, in ascending order of id.
+    pub posts: Vec<Post>,
+    /// What clients enter, in order of run and then as listed.
+    pub inputs: Vec<Input>,
+    /// What goes wrong, in order of start.
+    pub faults: Vec<Fault>,
+    /// Each station's planned place, by id. `class.planned` says whether there are any.
+    pub places: Option<Vec<Place>>,
+    /// How far a station may stray from its planned place.
+    pub drift_m: f64,
+    /// Changes of position, in order of run and then as listed.
+    pub moves: Vec<Move>,
+}
+
+/// One place on the roster.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Station {
+    /// Where it starts.
+    pub place: Place,
+    /// What it is for.
+    pub role: Role,
+    /// What its operator calls it.
+    pub name: Option<String>,
+}
+
+/// A rival's listening post.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Post {
+    /// Its number in the tap.
+    pub id: u32,
+    /// Where it stands.
+    pub place: Place,
+}
+
+/// What a client enters at one station before a run starts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Input {
+    /// The first run that can count it.
+    pub run: Run,
+    /// Where it is entered.
+    pub station: StationId,
+    /// The algorithm's field that it changes.
+    pub field: String,
+    /// How it changes that field.
+    pub change: Change,
+}
+
+/// How an [`Input`] changes its field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Adds to a tally.
+    Add(u32),
+    /// Replaces a reading.
+    Set(u32),
+}
+
+/// Something that goes wrong. Times are in runs: 2.25 is a quarter of the way from run 2's first
+/// slot to its deadline.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    /// When it starts.
+    pub at: f64,
+    /// When it ends, if ever. Not before `at`.
+    pub until: Option<f64>,
+    /// What happens.
+    pub kind: FaultKind,
+    /// Whom it happens to.
+    pub stations: Vec<StationId>,
+}
+
+/// What a [`Fault`] does to its stations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// Killed, and restarted at the end.
+    Crash,
+    /// Stopped, and continued at the end.
+    Pause,
+    /// Killed, and back with its identity but an empty store.
+    Wipe,
+    /// Killed, and back with an older store.
+    Rollback,
+    /// No links between these and the rest.
+    Cut,
+}
+
+/// A station's position from one run on.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Move {
+    /// The first run at the new position.
+    pub run: Run,
+    /// Who moves.
+    pub station: StationId,
+    /// Where to.
+    pub place: Place,
+}
+
+impl Scenario {
+    /// The allowance for drift when a scenario states none.
+    pub const DEFAULT_DRIFT_M: f64 = 150.0;
+
+    /// One census on rovers at `positions`, with no posts, inputs or faults.
+    pub fn new(class: Class, range_m: f64, positions: impl IntoIterator<Item = Place>) -> Self {
+        let rover = |place| Station {
+            place,
+            role: Role::Rover,
+            name: None,
+        };
+        Scenario {
+            class,
+            range_m,
+            runs: 1,
+            algorithms: vec!["census".to_owned()],
+            stations: positions.into_iter().map(rover).collect(),
+            links: None,
+            posts: Vec::new(),
+            inputs: Vec::new(),
+            faults: Vec::new(),
+            places: None,
+            drift_m: Self::DEFAULT_DRIFT_M,
+            moves: Vec::new(),
+        }
+    }
+
+    /// The mesh before any move. Its posts are numbered by their index in [`Self::posts`].
+    pub fn mesh(&self) -> Mesh {
+        Mesh {
+            range_m: self.range_m,
+            stations: self.positions(),
+            links: self.links.clone(),
+            posts: self.posts.iter().map(|post| post.place).collect(),
+        }
+    }
+
+    /// The mesh during `run`, after the moves up to and including that run's.
+    pub fn mesh_at(&self, run: Run) -> Mesh {
+        let mut mesh = self.mesh();
+        for step in self.moves.iter().filter(|step| step.run <= run) {
+            mesh.stations[usize::from(step.station)] = step.place;
+        }
+        mesh
+    }
+
+    /// Each station's position before any move, by id.
+    pub fn positions(&self) -> Vec<Place> {
+        self.stations.iter().map(|station| station.place).collect()
+    }
+
+    /// Each station's role, by id.
+    pub fn roles(&self) -> Vec<Role> {
+        self.stations.iter().map(|station| station.role).collect()
+    }
+
+    /// The ids of the rovers, in ascending order.
+    pub fn rovers(&self) -> Vec<StationId> {
+        (0..)
+            .zip(&self.stations)
+            .filter(|(_, station)| station.role == Role::Rover)
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    /// Gives the fleet planned places, by id, or takes them away. The class follows.
+    pub fn set_places(&mut self, places: Option<Vec<Place>>) {
+        self.class.planned = places.is_some();
+        self.places = places;
+    }
+
+    /// Appends a decoy to the roster at each of `positions`, and plans it there. The class follows.
+    pub fn add_decoys(&mut self, positions: &[Place]) {
+        self.stations.extend(positions.iter().map(|&place| Station {
+            place,
+            role: Role::Decoy,
+            name: None,
+        }));
+        if let Some(places) = &mut self.places {
+            places.extend(positions);
+        }
+        self.class.stations = self.stations.len();
+    }
+}
