@@ -9,7 +9,9 @@ mod medium;
 mod mesh;
 mod reach;
 mod receptions;
+mod tap;
 
 pub use medium::Medium;
 pub use mesh::{Link, Mesh};
 pub use receptions::{Delivery, Receptions};
+pub use tap::{Tap, TapFormat, TapOptions};

@@ -1,0 +1,91 @@
+use std::net::SocketAddr;
+
+use quiet_mesh_core::{Run, Slot, StationId, Time, Timing};
+use serde::{Deserialize, Serialize};
+
+/// What paces the channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Clock {
+    /// As fast as the stations go.
+    #[default]
+    Virtual,
+    /// At the radio's own pace.
+    Real,
+}
+
+/// A channel's state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// What paces it.
+    pub clock: Clock,
+    /// The latest time announced.
+    pub time: Time,
+    /// When that time was announced, in microseconds of Unix time.
+    pub time_unix_us: u64,
+    /// Where the clock is to stand.
+    pub hold: Option<Time>,
+    /// Whether it stands there, and every responsive station has acted on that time.
+    pub held: bool,
+    /// The fleet's timing, once a station has attached.
+    pub timing: Option<Timing>,
+    /// Where stations join over TCP.
+    pub tcp: SocketAddr,
+    /// How many stations are connected, the unresponsive among them.
+    pub attached: usize,
+    /// The stations that are not connected.
+    pub absent: Vec<StationId>,
+    /// The stations that are connected, but stopped or not answering.
+    pub unresponsive: Vec<StationId>,
+    /// The latest attaches that were turned away.
+    pub refusals: Vec<Refusal>,
+    /// Totals since this channel process started.
+    pub counts: Counts,
+}
+
+/// An attach that was turned away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    /// The id that was claimed, if the message could be read.
+    pub station: Option<StationId>,
+    /// Why.
+    pub reason: String,
+    /// How often it has happened.
+    pub times: u64,
+}
+
+/// What a channel has played.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// Frames that a station or a post received, filler included.
+    pub frames: u64,
+    /// Frames that a connected station did not hand over in time, so that filler went out.
+    pub late_frames: u64,
+    /// Frames of a station that died or was stopped after handing over its plan.
+    pub orphaned_frames: u64,
+    /// Blocks in which a connected station was silent because its plan came too late.
+    pub missed_plans: u64,
+    /// Times that the real clock stood still because the channel itself had fallen behind.
+    pub clock_slips: u64,
+    /// On the real clock, the longest from a slot's time until its frame arrived, in microseconds.
+    pub slowest_frame_us: u64,
+    /// Slots of all plans played, summed over the stations.
+    pub planned_slots: u64,
+    /// Those of them with the transmitter on.
+    pub transmit_slots: u64,
+    /// Those of them with the receiver on.
+    pub listen_slots: u64,
+}
+
+/// What the posts have heard of the latest run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PostsHeard {
+    /// The run.
+    pub run: Run,
+    /// How many of its slots have been recorded.
+    pub slots: Slot,
+    /// The frames that each post has heard in them.
+    pub frames: Vec<u64>,
+    /// Each (slot, post) of the latest block.
+    pub recent: Vec<(Slot, u16)>,
+}

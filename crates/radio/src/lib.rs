@@ -1,0 +1,20 @@
+//! A Quiet Mesh station's radio interface, and the protocols of the channel process.
+//!
+//! A station implements [`Host`] and drives a [`Radio`] from its event loop. [`ChannelRadio`] is
+//! the driver for the channel process, with which it speaks the [`wire`] protocol. Whoever runs
+//! the channel steers it through [`control`].
+
+#![warn(missing_docs)]
+
+mod address;
+mod connection;
+pub mod control;
+mod driver;
+mod interface;
+pub mod wire;
+
+pub use address::{Address, with_short_path};
+pub use connection::{Connection, Received, Stream};
+pub use driver::ChannelRadio;
+pub use interface::{Host, LinkState, Radio};
+pub use wire::Fleet;

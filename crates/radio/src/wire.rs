@@ -1,0 +1,180 @@
+//! The messages between a station and the channel.
+//!
+//! Each is a 32-bit little-endian length and that many bytes of postcard. A station opens with
+//! [`FromStation::Hello`], and then answers each of the channel's questions once, in order.
+
+use quiet_mesh_core::{Place, Plan, Run, Slot, StationId, Time, Timing};
+use serde::{Deserialize, Serialize};
+
+/// The version of this protocol.
+pub const VERSION: u32 = 1;
+
+/// The limit on a message that carries no plan and no frame.
+pub const MAX_SMALL_MESSAGE: usize = 1024;
+
+const LENGTH_BYTES: usize = 4;
+
+/// What all stations on one channel have in common. None of it is secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fleet {
+    /// The sizes and times of a run.
+    pub timing: Timing,
+    /// A hash of the class, the algorithm and the roster's epoch.
+    pub fingerprint: [u8; 32],
+}
+
+impl Fleet {
+    /// The limit on any message in this fleet: a frame, or a plan that speaks in every slot.
+    pub fn max_message(&self) -> usize {
+        MAX_SMALL_MESSAGE + self.timing.frame_len + 6 * self.timing.block_slots as usize
+    }
+}
+
+/// A station's request to attach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The station's id.
+    pub station: StationId,
+    /// What it was provisioned for.
+    pub fleet: Fleet,
+    /// Drawn when the process starts, to tell a reconnection from a clone.
+    pub boot: u64,
+    /// Whether this process has been attached before.
+    pub returning: bool,
+    /// The latest time that the station knows of. A channel that is behind it skips ahead.
+    pub latest: Time,
+}
+
+/// A message from the channel to a station.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToStation<'a> {
+    /// The station may not attach, for this reason.
+    Refused(&'a str),
+    /// A reading of the clock.
+    Time(Time),
+    /// Asks for [`FromStation::Plan`].
+    AskPlan {
+        /// The block's run.
+        run: Run,
+        /// The block's number in its run.
+        block: u64,
+        /// The station's own position.
+        place: Place,
+    },
+    /// Asks for [`FromStation::Frame`].
+    AskFrame(Slot),
+    /// Asks for [`FromStation::Done`].
+    AskDone,
+    /// A frame that the station received.
+    Heard(Slot, #[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// A message from a station to the channel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromStation<'a> {
+    /// The first message. The version stays first in every version, so that it can be read.
+    Hello(u32, Hello),
+    /// A plan, or silence.
+    Plan(Option<PackedPlan>),
+    /// A frame, or a request for filler.
+    Frame(#[serde(borrow, with = "serde_bytes")] Option<&'a [u8]>),
+    /// Every earlier message has been acted on.
+    Done,
+}
+
+/// A [`Plan`] with its masks as plain bytes, since postcard would spend a varint on each word.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PackedPlan {
+    #[serde(with = "serde_bytes")]
+    masks: Vec<u8>,
+    speak: Vec<u32>,
+}
+
+impl From<Plan> for PackedPlan {
+    fn from(plan: Plan) -> Self {
+        let words = plan.transmit.iter().chain(&plan.listen);
+        let masks: Vec<[u8; 8]> = words.map(|word| word.to_le_bytes()).collect();
+        PackedPlan {
+            masks: masks.into_flattened(),
+            speak: plan.speak,
+        }
+    }
+}
+
+impl PackedPlan {
+    /// The plan, if a radio can play it in a block of `block_slots`.
+    pub fn unpack(self, block_slots: Slot) -> Result<Plan, WireError> {
+        if self.masks.len() as u64 != block_slots / 4 {
+            return Err(WireError::Invalid("a plan that is not one block long"));
+        }
+        let words = |mask: &[u8]| -> Vec<u64> {
+            let (words, _) = mask.as_chunks();
+            words.iter().copied().map(u64::from_le_bytes).collect()
+        };
+        let (transmit, listen) = self.masks.split_at(self.masks.len() / 2);
+        let on_air = |&offset: &u32| {
+            let byte = transmit.get(offset as usize / 8);
+            byte.is_some_and(|byte| byte >> (offset % 8) & 1 == 1)
+        };
+        if !self.speak.is_sorted_by(|a, b| a < b) || !self.speak.iter().all(on_air) {
+            return Err(WireError::Invalid(
+                "a plan that speaks out of order or with its transmitter off",
+            ));
+        }
+        Ok(Plan {
+            transmit: words(transmit),
+            listen: words(listen),
+            speak: self.speak,
+        })
+    }
+}
+
+/// Bytes that are not this protocol.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    /// A length past the limit.
+    #[error("a message of {length} bytes, where the limit is {limit}")]
+    Oversized {
+        /// The length that was announced.
+        length: usize,
+        /// The limit.
+        limit: usize,
+    },
+    /// A message that does not parse.
+    #[error("a malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// A message that parses, but breaks a rule.
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+/// Appends one message to `output`.
+pub fn encode(message: &impl Serialize, output: &mut Vec<u8>) {
+    let start = output.len();
+    output.extend([0; LENGTH_BYTES]);
+    postcard::to_io(message, &mut *output).expect("messages have known lengths");
+    let length = (output.len() - start - LENGTH_BYTES) as u32;
+    output[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The first message of `input` and the bytes that it takes, or `None` if it is not all there.
+/// A length past `limit` is refused at once, before its bytes arrive.
+pub fn decode<'a, M: Deserialize<'a>>(
+    input: &'a [u8],
+    limit: usize,
+) -> Result<Option<(M, usize)>, WireError> {
+    let Some((length, rest)) = input.split_first_chunk::<LENGTH_BYTES>() else {
+        return Ok(None);
+    };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > limit {
+        return Err(WireError::Oversized { length, limit });
+    }
+    let Some(body) = rest.get(..length) else {
+        return Ok(None);
+    };
+    match postcard::take_from_bytes(body)? {
+        (message, []) => Ok(Some((message, LENGTH_BYTES + length))),
+        _ => Err(WireError::Invalid("a message with bytes left over")),
+    }
+}
