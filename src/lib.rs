@@ -42,7 +42,7 @@ pub fn main(catalog: Catalog) -> ExitCode {
 fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
     match Cli::parse() {
         Cli::Cluster(command) => command.run(catalog),
-        Cli::Check(command) => command.run(),
+        Cli::Check(command) => command.run(None),
         Cli::Audit(command) => command.run(catalog),
         Cli::Overlap(command) => command.run(catalog),
         Cli::Search(command) => command.run(catalog),

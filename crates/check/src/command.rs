@@ -1,12 +1,46 @@
+use std::io::Write;
+use std::path::PathBuf;
 use std::process::ExitCode;
+
+use crate::folder::read_folder;
+use crate::{Functions, MIN_PROGRESS};
 
 /// This crate's subcommands of `quiet-mesh`.
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Checks a recorded history against promises 1 to 3, and for progress; exits 1 on a breach
+    Check {
+        /// A folder that `cluster` or `simulate` wrote
+        dir: PathBuf,
+        /// The share of sound stations that must commit and be members; 0 checks safety alone
+        #[arg(long, value_name = "PERCENT", default_value_t = MIN_PROGRESS, value_parser = percent)]
+        min_progress: f64,
+        /// Print the report as JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+fn percent(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok();
+    let number = number.filter(|number| (0.0..=100.0).contains(number));
+    number.ok_or("must be a number from 0 to 100")
+}
 
 impl Command {
-    /// Runs the subcommand.
-    pub fn run(self) -> anyhow::Result<ExitCode> {
-        match self {}
+    /// Runs the subcommand. `functions` evaluates the algorithms other than the census.
+    pub fn run(self, functions: Option<&dyn Functions>) -> anyhow::Result<ExitCode> {
+        let Command::Check {
+            dir,
+            min_progress,
+            json,
+        } = self;
+        let report = read_folder(&dir)?.finish(functions, min_progress);
+        let text = match json {
+            true => serde_json::to_string_pretty(&report)?,
+            false => report.to_string(),
+        };
+        writeln!(std::io::stdout(), "{text}")?;
+        Ok(ExitCode::from(u8::from(!report.passed)))
     }
 }

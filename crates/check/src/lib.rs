@@ -4,14 +4,29 @@
 #![warn(missing_docs)]
 
 mod command;
+mod coordinator;
+mod facts;
+mod folder;
+mod judge;
+mod ledger;
+mod progress;
 mod quorum;
 mod record;
 mod recorder;
+mod report;
+mod results;
+mod standing;
+mod subset;
+mod sums;
 
 pub use command::Command;
+pub use folder::check_folder;
+pub use judge::{Judge, MIN_PROGRESS};
 pub use quorum::{disks_tolerated, joined_to_quorum};
 pub use record::{
     Ack, Change, Clock, Event, EventLine, FORMAT_VERSION, Fate, FaultKind, Line, Outcome, Run,
     StationId, Status, Summary,
 };
 pub use recorder::Recorder;
+pub use report::{Breach, Progress, Report, Rule, Share};
+pub use results::{Functions, Inputs};

@@ -1,0 +1,105 @@
+//! What a record comes to once it has been read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::Value;
+
+use crate::{Change, Clock, Fate, Run, StationId, Status, Summary};
+
+/// The field that `ack` lines add to.
+pub(crate) const TALLY: &str = "tally";
+
+/// A committed run's member set and result, as the first station told them.
+pub(crate) struct Decision {
+    pub told_by: StationId,
+    /// Ascending.
+    pub excluded: Vec<StationId>,
+    pub result: Value,
+}
+
+impl Decision {
+    pub fn counts(&self, rover: StationId) -> bool {
+        self.excluded.binary_search(&rover).is_err()
+    }
+}
+
+/// What became of an offer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Answer {
+    /// It may have landed at any time after it was made.
+    Unanswered,
+    Refused,
+    Acknowledged {
+        first_run: Run,
+        /// Its place among all the lines and events.
+        position: u64,
+    },
+}
+
+pub(crate) struct Input {
+    pub station: StationId,
+    pub field: String,
+    pub change: Change,
+    pub offered_at: Clock,
+    pub answer: Answer,
+    /// The client's last word on it that was not a retreat to "waiting".
+    pub fate: Option<(Clock, Fate)>,
+}
+
+/// A wipe or a rollback.
+pub(crate) struct DiskLoss {
+    pub struck: Clock,
+    /// Where in the record the station came back. An input acknowledged before then is at risk.
+    pub back_at: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct StationFacts {
+    pub outcomes: BTreeMap<Run, Status>,
+    pub disk_losses: Vec<DiskLoss>,
+    /// The runs in or after which the station was killed or started again.
+    pub restarts: BTreeSet<i64>,
+    /// The runs in or after which any fault of the station began or ended.
+    pub troubles: BTreeSet<i64>,
+}
+
+impl StationFacts {
+    pub fn committed(&self, run: Run) -> bool {
+        self.outcomes.get(&run) == Some(&Status::Committed)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Facts {
+    pub summary: Summary,
+    /// Every rover that the summary or the record names.
+    pub stations: BTreeMap<StationId, StationFacts>,
+    pub decisions: BTreeMap<Run, Decision>,
+    pub inputs: Vec<Input>,
+    pub joined: BTreeMap<Run, Vec<StationId>>,
+}
+
+impl Facts {
+    pub fn station(&mut self, station: StationId) -> &mut StationFacts {
+        self.stations.entry(station).or_default()
+    }
+
+    /// Whether `station` can be a rover, as far as the summary tells.
+    pub fn is_rover(&self, station: StationId) -> bool {
+        let on_roster = |stations| usize::from(station) < stations;
+        self.summary.stations.is_none_or(on_roster) && !self.summary.decoys.contains(&station)
+    }
+
+    /// The number of rovers, if the summary tells it.
+    pub fn rovers(&self) -> Option<usize> {
+        let stations = self.summary.stations?;
+        Some(stations.saturating_sub(self.summary.decoys.len()))
+    }
+
+    /// The first committed run from `from` on that has `station` as a member.
+    pub fn next_membership(&self, station: StationId, from: Run) -> Option<Run> {
+        let mut later = self.decisions.range(from..);
+        let (&run, _) = later.find(|(_, decision)| decision.counts(station))?;
+        Some(run)
+    }
+}

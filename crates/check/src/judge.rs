@@ -1,0 +1,303 @@
+//! Reads a record line by line, and judges what one line can break.
+
+use std::collections::HashMap;
+
+use serde_json::Value;
+
+use crate::facts::{Answer, Decision, DiskLoss, Facts, Input, TALLY};
+use crate::{
+    Ack, Change, Clock, Event, Fate, FaultKind, Functions, Line, Outcome, Report, Rule, Run,
+    StationId, Status, Summary, progress, results,
+};
+
+/// The share of commits and memberships that is owed by default, in percent.
+pub const MIN_PROGRESS: f64 = 99.0;
+
+/// Judges a record. Give it the lines and events in the order in which they happened.
+pub struct Judge {
+    facts: Facts,
+    report: Report,
+    position: u64,
+    input_of_offer: HashMap<u64, usize>,
+    /// The latest first run named since the clock was last read, and who named it.
+    latest_first_run: Option<(Run, StationId)>,
+    clock: Clock,
+}
+
+impl Judge {
+    /// A judge of the runs that `summary` describes.
+    pub fn new(summary: Summary) -> Self {
+        let mut facts = Facts {
+            summary,
+            ..Facts::default()
+        };
+        for station in (0..=StationId::MAX).take(facts.summary.stations.unwrap_or(0)) {
+            if facts.is_rover(station) {
+                facts.station(station);
+            }
+        }
+        Judge {
+            facts,
+            report: Report::default(),
+            position: 0,
+            input_of_offer: HashMap::new(),
+            latest_first_run: None,
+            clock: Clock::BEFORE_FIRST_RUN,
+        }
+    }
+
+    /// Takes a line of `history.jsonl`.
+    pub fn line(&mut self, line: Line) {
+        self.position += 1;
+        match line {
+            Line::Ack(ack) => self.ack(ack),
+            Line::Outcome(outcome) => self.outcome(outcome),
+        }
+    }
+
+    /// Takes a line of `events.jsonl`.
+    pub fn event(&mut self, at: Clock, event: Event) {
+        self.position += 1;
+        self.read_clock(at);
+        let deadline = |run| Clock::at(run, self.facts.summary.slots_per_run);
+        match event {
+            Event::Offer {
+                offer,
+                station,
+                field,
+                change,
+            } => {
+                let input = self.new_input(station, field, change, at);
+                self.input_of_offer.insert(offer, input);
+            }
+            Event::Taken { offer, first_run } => {
+                if let Some(&input) = self.input_of_offer.get(&offer) {
+                    self.acknowledge(input, first_run);
+                }
+            }
+            Event::Refused { offer } => {
+                if let Some(&input) = self.input_of_offer.get(&offer) {
+                    self.facts.inputs[input].answer = Answer::Refused;
+                }
+            }
+            Event::Fault { kind, stations } => self.fault(at, kind, &stations, false),
+            Event::Healed { kind, stations } => self.fault(at, kind, &stations, true),
+            Event::Joined { run, mut stations } => {
+                stations.sort_unstable();
+                self.facts.joined.insert(run, stations);
+            }
+            Event::Seen { station, run } if at < deadline(run) => {
+                let detail = format!("told its outcome by slot {} of run {}", at.slot, at.run);
+                self.report.breach(Rule::OnTime, run, Some(station), detail);
+            }
+            Event::Pending { station, run } if at > deadline(run) => {
+                if self.untroubled_since(station, run) {
+                    let detail = format!("still had no outcome in run {}", at.run);
+                    self.report.breach(Rule::Ends, run, Some(station), detail);
+                }
+            }
+            Event::NoRecord { station, run } => self.no_record(station, run),
+            Event::Learned {
+                station,
+                run,
+                excluded,
+                result,
+            } => self.decide(station, run, excluded, result),
+            Event::Fate { offer, fate } => self.fate(at, offer, fate),
+            Event::Seen { .. } | Event::Pending { .. } | Event::Recovered { .. } => {}
+        }
+    }
+
+    /// Ends the record and gives the verdict. Progress must reach `min_progress` percent.
+    pub fn finish(mut self, functions: Option<&dyn Functions>, min_progress: f64) -> Report {
+        results::judge(&self.facts, functions, &mut self.report);
+        progress::judge(&self.facts, min_progress, &mut self.report);
+        let mut report = self.report;
+        report.runs = self.facts.summary.runs;
+        report.committed_runs = self.facts.decisions.len() as u64;
+        report.passed = report.breaches.is_empty() && report.progress.held;
+        report
+    }
+
+    /// A station that names a distant first run would put off promise 3 at will. One run of slack
+    /// allows for a clock reading that was taken just before the acknowledgement came.
+    fn read_clock(&mut self, at: Clock) {
+        self.clock = self.clock.max(at);
+        if let Some((first_run, station)) = self.latest_first_run.take()
+            && i128::from(first_run) > i128::from(self.clock.run) + 2
+        {
+            let detail = format!("named this as an input's first run in run {}", at.run);
+            self.report
+                .breach(Rule::Counted, first_run, Some(station), detail);
+        }
+    }
+
+    fn new_input(&mut self, station: StationId, field: String, change: Change, at: Clock) -> usize {
+        self.facts.station(station);
+        self.facts.inputs.push(Input {
+            station,
+            field,
+            change,
+            offered_at: at,
+            answer: Answer::Unanswered,
+            fate: None,
+        });
+        self.facts.inputs.len() - 1
+    }
+
+    fn ack(&mut self, ack: Ack) {
+        let change = Change::Add(ack.add);
+        let offered = ack.offer.and_then(|offer| self.input_of_offer.get(&offer));
+        // The line is what the client was told, so it stands even if it matches no open offer.
+        let open = offered.copied().filter(|&input| {
+            let input = &self.facts.inputs[input];
+            (input.station, input.change, input.answer) == (ack.station, change, Answer::Unanswered)
+        });
+        let input = open
+            .unwrap_or_else(|| self.new_input(ack.station, TALLY.to_owned(), change, self.clock));
+        if let Some(offer) = ack.offer {
+            self.input_of_offer.insert(offer, input);
+        }
+        self.acknowledge(input, ack.first_run);
+    }
+
+    fn acknowledge(&mut self, input: usize, first_run: Run) {
+        let input = &mut self.facts.inputs[input];
+        input.answer = Answer::Acknowledged {
+            first_run,
+            position: self.position,
+        };
+        self.latest_first_run = self.latest_first_run.max(Some((first_run, input.station)));
+        self.report.acks += 1;
+    }
+
+    fn outcome(&mut self, outcome: Outcome) {
+        let Outcome {
+            station,
+            run,
+            status,
+            end_slot,
+            ..
+        } = outcome;
+        self.report.outcomes += 1;
+        let mut breach = |rule, detail| self.report.breach(rule, run, Some(station), detail);
+        let deadline = self.facts.summary.slots_per_run;
+        if end_slot != deadline {
+            let detail = format!("ended at slot {end_slot}, but the deadline is {deadline}");
+            breach(Rule::OnTime, detail);
+        }
+        let first = *self
+            .facts
+            .station(station)
+            .outcomes
+            .entry(run)
+            .or_insert(status);
+        if first != status {
+            breach(Rule::WriteOnce, format!("told {first}, and later {status}"));
+        }
+        match (status, outcome.excluded, outcome.result) {
+            (Status::Committed, Some(excluded), Some(result)) => {
+                self.decide(station, run, excluded, result);
+            }
+            (Status::Committed, ..) => {
+                let detail = "committed without a result or a list of the excluded";
+                breach(Rule::WellFormed, detail.to_owned());
+            }
+            (Status::Aborted, _, Some(_)) => {
+                breach(Rule::WellFormed, "aborted with a result".to_owned());
+            }
+            (Status::Aborted, _, None) => {}
+        }
+    }
+
+    fn decide(&mut self, station: StationId, run: Run, mut excluded: Vec<u16>, result: Value) {
+        excluded.sort_unstable();
+        let Some(first) = self.facts.decisions.get(&run) else {
+            let distinct = excluded.windows(2).all(|pair| pair[0] != pair[1]);
+            if !distinct || !excluded.iter().all(|&rover| self.facts.is_rover(rover)) {
+                let detail = "excluded a station twice, or one that is no rover".to_owned();
+                self.report
+                    .breach(Rule::WellFormed, run, Some(station), detail);
+            }
+            for &rover in &excluded {
+                self.facts.station(rover);
+            }
+            let decision = Decision {
+                told_by: station,
+                excluded,
+                result,
+            };
+            self.facts.decisions.insert(run, decision);
+            return;
+        };
+        let other = first.told_by;
+        let detail = if first.result != result {
+            format!("told {result}, but station {other} told {}", first.result)
+        } else if first.excluded != excluded {
+            format!("told another member set than station {other} did")
+        } else {
+            return;
+        };
+        self.report
+            .breach(Rule::Agreement, run, Some(station), detail);
+    }
+
+    fn no_record(&mut self, station: StationId, run: Run) {
+        let facts = self.facts.station(station);
+        let mut losses = facts.disk_losses.iter();
+        if facts.committed(run) && !losses.any(|loss| loss.struck >= Clock::at(run, 0)) {
+            let detail = "committed, kept its disk, and later had no record".to_owned();
+            self.report.breach(Rule::Kept, run, Some(station), detail);
+        }
+    }
+
+    fn untroubled_since(&mut self, station: StationId, run: Run) -> bool {
+        let troubles = &self.facts.station(station).troubles;
+        troubles.range(run as i64..).next().is_none()
+    }
+
+    fn fault(&mut self, at: Clock, kind: FaultKind, stations: &[StationId], healed: bool) {
+        if kind == FaultKind::Cut {
+            return;
+        }
+        let loses_disk = matches!(kind, FaultKind::Wipe | FaultKind::Rollback);
+        for &station in stations {
+            if !self.facts.is_rover(station) {
+                continue;
+            }
+            let facts = self.facts.station(station);
+            facts.troubles.insert(at.run);
+            if loses_disk || kind == FaultKind::Crash {
+                facts.restarts.insert(at.run);
+            }
+            if loses_disk && !healed {
+                facts.disk_losses.push(DiskLoss {
+                    struck: at,
+                    back_at: u64::MAX,
+                });
+            } else if loses_disk {
+                let mut losses = facts.disk_losses.iter_mut();
+                if let Some(loss) = losses.find(|loss| loss.back_at == u64::MAX) {
+                    loss.back_at = self.position;
+                }
+            }
+        }
+    }
+
+    fn fate(&mut self, at: Clock, offer: u64, fate: Fate) {
+        let Some(&input) = self.input_of_offer.get(&offer) else {
+            return;
+        };
+        let input = &mut self.facts.inputs[input];
+        match input.fate {
+            None | Some((_, Fate::Waiting)) => input.fate = Some((at, fate)),
+            Some((_, first)) if fate != first && fate != Fate::Waiting => {
+                let detail = format!("called offer {offer} both counted and lost");
+                let run = at.run.max(0) as Run;
+                self.report
+                    .breach(Rule::Reported, run, Some(input.station), detail);
+            }
+            Some(_) => {}
+        }
+    }
+}

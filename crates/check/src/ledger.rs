@@ -1,0 +1,120 @@
+//! Every station's inputs as of one committed run after another.
+
+use std::collections::{BTreeMap, HashMap};
+
+use crate::facts::{Decision, Facts, Input};
+use crate::standing::Standing;
+use crate::{Change, Run, StationId};
+
+/// The least and the most that a value can be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Span {
+    pub least: u128,
+    pub most: u128,
+}
+
+/// An input that may or may not count.
+pub(crate) struct Doubt<'a> {
+    pub input: &'a Input,
+    pub from: Run,
+    /// Whether it was never answered, so that a run which leaves it out binds no later run.
+    pub may_land_late: bool,
+    /// What the sums so far have shown.
+    pub counted: Option<bool>,
+}
+
+impl Doubt<'_> {
+    pub fn bears_on(&self, run: Run, decision: &Decision) -> bool {
+        self.from <= run && decision.counts(self.input.station)
+    }
+}
+
+pub(crate) struct Ledger<'a> {
+    /// The inputs that are not yet due, by the first run that can count them.
+    waiting: BTreeMap<Run, Vec<(&'a Input, Standing)>>,
+    /// Each field's values from the inputs that must count. A doubtful reading widens its span.
+    owed: HashMap<(StationId, &'a str), Span>,
+    /// The doubtful additions that are due.
+    pub doubts: Vec<Doubt<'a>>,
+}
+
+impl<'a> Ledger<'a> {
+    pub fn new(facts: &'a Facts, standings: &[Standing]) -> Self {
+        let mut waiting: BTreeMap<Run, Vec<_>> = BTreeMap::new();
+        for (input, &standing) in facts.inputs.iter().zip(standings) {
+            if let Standing::Owed(run) | Standing::AtRisk(run) | Standing::Unanswered(run) =
+                standing
+            {
+                waiting.entry(run).or_default().push((input, standing));
+            }
+        }
+        Ledger {
+            waiting,
+            owed: HashMap::new(),
+            doubts: Vec::new(),
+        }
+    }
+
+    /// Takes in the inputs that `run` can count.
+    pub fn advance_to(&mut self, run: Run) {
+        while let Some(due) = self.waiting.first_entry().filter(|due| *due.key() <= run) {
+            let (from, inputs) = due.remove_entry();
+            for (input, standing) in inputs {
+                self.take(input, standing, from);
+            }
+        }
+    }
+
+    fn take(&mut self, input: &'a Input, standing: Standing, from: Run) {
+        let span = self.owed.entry((input.station, &input.field)).or_default();
+        match (input.change, standing) {
+            (Change::Add(add), Standing::Owed(_)) => {
+                span.least += u128::from(add);
+                span.most += u128::from(add);
+            }
+            (Change::Set(value), Standing::Owed(_)) => {
+                (span.least, span.most) = (value.into(), value.into());
+            }
+            (Change::Set(value), Standing::AtRisk(_)) => span.widen(value.into()),
+            _ => self.doubts.push(Doubt {
+                input,
+                from,
+                may_land_late: matches!(standing, Standing::Unanswered(_)),
+                counted: None,
+            }),
+        }
+    }
+
+    /// A field's value from the inputs that must count.
+    pub fn owed(&self, station: StationId, field: &str) -> Span {
+        self.owed
+            .get(&(station, field))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// A field's value at every station that has had an input to it, doubts included.
+    pub fn spans(&self, field: &str) -> HashMap<StationId, Span> {
+        let owed = self.owed.iter().filter(|((_, name), _)| *name == field);
+        let mut spans: HashMap<_, _> = owed.map(|(&(station, _), &span)| (station, span)).collect();
+        for doubt in self.doubts.iter().filter(|d| d.input.field == field) {
+            let span = spans.entry(doubt.input.station).or_default();
+            match (doubt.input.change, doubt.counted) {
+                (_, Some(false)) => {}
+                (Change::Set(value), _) => span.widen(value.into()),
+                (Change::Add(add), counted) => {
+                    span.least += counted.map_or(0, |_| u128::from(add));
+                    span.most += u128::from(add);
+                }
+            }
+        }
+        spans
+    }
+}
+
+impl Span {
+    pub fn widen(&mut self, value: u128) {
+        self.least = self.least.min(value);
+        self.most = self.most.max(value);
+    }
+}

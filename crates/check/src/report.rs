@@ -1,0 +1,216 @@
+//! The verdict.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::{Run, StationId};
+
+/// How many breaches of one rule a report spells out.
+const SHOWN_PER_RULE: u64 = 5;
+
+/// One testable part of a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Rule {
+    /// No outcome is told before the deadline, and none is stamped with another slot.
+    OnTime,
+    /// A station that stays up has an outcome once the deadline has passed.
+    Ends,
+    /// A commit has a member set and a result, and an abort has neither.
+    WellFormed,
+    /// All who commit or learn a run tell the same member set and result.
+    Agreement,
+    /// A station never changes an outcome.
+    WriteOnce,
+    /// A station that keeps its disk keeps its commits.
+    Kept,
+    /// A result is the function of its members' inputs.
+    Exact,
+    /// A member's acknowledged inputs are counted, from the next run to start.
+    Counted,
+    /// What a client is told of an input's fate is true.
+    Reported,
+}
+
+impl Rule {
+    /// The promise that the rule belongs to.
+    pub fn promise(self) -> u8 {
+        match self {
+            Rule::OnTime | Rule::Ends | Rule::WellFormed => 1,
+            Rule::Agreement | Rule::WriteOnce | Rule::Kept | Rule::Exact => 2,
+            Rule::Counted | Rule::Reported => 3,
+        }
+    }
+}
+
+/// A place where the record breaks a promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Breach {
+    /// From 1 to 3.
+    pub promise: u8,
+    /// The part of it.
+    pub rule: Rule,
+    /// The run.
+    pub run: Run,
+    /// The station, when it is one station's doing.
+    pub station: Option<StationId>,
+    /// What was wrong.
+    pub detail: String,
+}
+
+/// Of the chances to do something, how many were taken.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Share {
+    /// Times that it was done.
+    pub done: u64,
+    /// Times that it was owed.
+    pub owed: u64,
+}
+
+impl Share {
+    /// Counts one chance.
+    pub fn count(&mut self, done: bool) {
+        self.done += u64::from(done);
+        self.owed += 1;
+    }
+
+    /// Whether at least `percent` of the chances were taken.
+    pub fn reaches(self, percent: f64) -> bool {
+        self.done as f64 * 100.0 >= self.owed as f64 * percent
+    }
+}
+
+impl std::ops::AddAssign for Share {
+    fn add_assign(&mut self, other: Share) {
+        self.done += other.done;
+        self.owed += other.owed;
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} of {}", self.done, self.owed)?;
+        match (self.done * 10_000).checked_div(self.owed) {
+            Some(share) => write!(f, " ({}.{:02}%)", share / 100, share % 100),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Whether the mesh got its work done.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Progress {
+    /// Whether the shares are high enough, or are not owed.
+    pub held: bool,
+    /// Commits by the stations that stayed up and joined to a quorum.
+    pub commits: Share,
+    /// Memberships of those of them that were not recovering.
+    pub members: Share,
+    /// The runs in which either share fell short.
+    pub short_runs: Vec<Run>,
+}
+
+/// What [`Judge`](crate::Judge) found.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Report {
+    /// Whether every promise and progress held.
+    pub passed: bool,
+    /// The runs played.
+    pub runs: u64,
+    /// The runs that some station committed.
+    pub committed_runs: u64,
+    /// The outcome lines read.
+    pub outcomes: u64,
+    /// The acknowledged inputs.
+    pub acks: u64,
+    /// The acknowledged inputs that went with a disk before any committed run counted them.
+    pub lost_with_disks: u64,
+    /// The number of breaches of each broken rule.
+    pub breach_counts: BTreeMap<Rule, u64>,
+    /// The first few breaches of each rule.
+    pub breaches: Vec<Breach>,
+    /// Whether the mesh got its work done.
+    pub progress: Progress,
+    /// What the record left open, or did outside the promises' assumptions.
+    pub notes: Vec<String>,
+}
+
+impl Report {
+    /// Whether every promise and progress held.
+    pub fn passed(&self) -> bool {
+        self.passed
+    }
+
+    pub(crate) fn breach(
+        &mut self,
+        rule: Rule,
+        run: Run,
+        station: Option<StationId>,
+        detail: String,
+    ) {
+        let count = self.breach_counts.entry(rule).or_default();
+        *count += 1;
+        if *count <= SHOWN_PER_RULE {
+            self.breaches.push(Breach {
+                promise: rule.promise(),
+                rule,
+                run,
+                station,
+                detail,
+            });
+        }
+    }
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "run {}", self.run)?;
+        if let Some(station) = self.station {
+            write!(f, ", station {station}")?;
+        }
+        write!(f, ": {}", self.detail)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "{} runs, {} committed; {} outcomes; {} acknowledged inputs, {} lost with a disk",
+            self.runs, self.committed_runs, self.outcomes, self.acks, self.lost_with_disks
+        )?;
+        let titles = ["ends at its deadline", "exact and kept", "no input dropped"];
+        for (promise, title) in (1..).zip(titles) {
+            let counts = self.breach_counts.iter();
+            let broken = counts.filter(|(rule, _)| rule.promise() == promise);
+            match broken.map(|(_, count)| count).sum::<u64>() {
+                0 => writeln!(f, "promise {promise} ({title}): held")?,
+                count => writeln!(f, "promise {promise} ({title}): BROKEN, breaches: {count}")?,
+            }
+            for breach in self.breaches.iter().filter(|b| b.promise == promise) {
+                writeln!(f, "  {breach}")?;
+            }
+        }
+        let Progress {
+            held,
+            commits,
+            members,
+            short_runs,
+        } = &self.progress;
+        let verdict = if *held { "held" } else { "TOO LOW" };
+        writeln!(
+            f,
+            "progress: {verdict}; commits {commits}, members {members}"
+        )?;
+        if !short_runs.is_empty() {
+            let (count, first) = (short_runs.len(), &short_runs[..short_runs.len().min(10)]);
+            writeln!(f, "  runs that fell short: {count}, beginning {first:?}")?;
+        }
+        for note in &self.notes {
+            writeln!(f, "note: {note}")?;
+        }
+        f.write_str(if self.passed { "PASS" } else { "FAIL" })
+    }
+}

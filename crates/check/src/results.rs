@@ -1,0 +1,141 @@
+//! Holds each committed result to its members' inputs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::facts::{Decision, Facts};
+use crate::ledger::Ledger;
+use crate::standing::standings;
+use crate::sums::Sums;
+use crate::{Report, Rule, Run, StationId, coordinator};
+
+const CENSUS: &str = "census";
+
+/// A member's input, by field. A field that is absent is 0.
+pub type Inputs<'a> = BTreeMap<&'a str, u64>;
+
+/// Evaluates algorithms other than the census, which the judge knows for itself.
+pub trait Functions {
+    /// The result of `algorithm` for `members`, which ascend. None if the algorithm is unknown, or
+    /// needs more than what clients sent.
+    fn evaluate(&self, algorithm: &str, members: &[(StationId, Inputs<'_>)]) -> Option<Value>;
+}
+
+#[derive(Deserialize)]
+struct Census {
+    coordinator: Option<StationId>,
+    count: u32,
+    sum: u64,
+}
+
+pub(crate) fn judge(facts: &Facts, functions: Option<&dyn Functions>, report: &mut Report) {
+    let mut ledger = Ledger::new(facts, &standings(facts, report));
+    let mut sums = Sums::default();
+    let mut rovers = facts.rovers();
+    let fields: BTreeSet<&str> = facts.inputs.iter().map(|i| i.field.as_str()).collect();
+    let mut algorithms: Vec<&str> = facts.summary.algorithms.iter().map(|a| &**a).collect();
+    if algorithms.is_empty() {
+        algorithms.push(CENSUS);
+    }
+    // The census goes first, since its sum settles doubts.
+    algorithms.sort_by_key(|&name| name != CENSUS);
+    let mut unevaluated: BTreeMap<&str, u64> = BTreeMap::new();
+    for (&run, decision) in &facts.decisions {
+        ledger.advance_to(run);
+        for &name in &algorithms {
+            let result = match algorithms.len() {
+                1 => &decision.result,
+                _ => &decision.result[name],
+            };
+            if name != CENSUS {
+                let expected = functions.and_then(|functions| {
+                    functions.evaluate(name, &sure_inputs(facts, &ledger, &fields, decision)?)
+                });
+                match expected {
+                    None => *unevaluated.entry(name).or_default() += 1,
+                    Some(expected) if expected == *result => {}
+                    Some(expected) => {
+                        let detail = format!("{name:?} gave {result}, but should give {expected}");
+                        report.breach(Rule::Exact, run, None, detail);
+                    }
+                }
+            } else if let Ok(census) = Census::deserialize(result) {
+                let faults = [
+                    count_fault(facts, decision, &census, &mut rovers),
+                    coordinator_fault(facts, &ledger, (run, decision), &census),
+                ];
+                for detail in faults.into_iter().flatten() {
+                    report.breach(Rule::Exact, run, None, detail);
+                }
+                sums.judge(facts, &mut ledger, (run, decision), census.sum, report);
+            } else {
+                report.breach(Rule::Exact, run, None, format!("{result} is no census"));
+            }
+        }
+    }
+    sums.finish(&ledger, report);
+    for (name, runs) in unevaluated {
+        report.notes.push(format!(
+            "{runs} results of {name:?} were checked for agreement only: its function or a \
+             member's input is not known"
+        ));
+    }
+}
+
+/// The members' inputs, unless one is in doubt.
+fn sure_inputs<'a>(
+    facts: &Facts,
+    ledger: &Ledger<'_>,
+    fields: &BTreeSet<&'a str>,
+    decision: &Decision,
+) -> Option<Vec<(StationId, Inputs<'a>)>> {
+    facts.rovers()?;
+    let members = facts.stations.keys().filter(|&&s| decision.counts(s));
+    let mut members: Vec<_> = members.map(|&station| (station, Inputs::new())).collect();
+    for &field in fields {
+        let spans = ledger.spans(field);
+        for (station, inputs) in &mut members {
+            let span = spans.get(station).copied().unwrap_or_default();
+            let sure = (span.least == span.most).then_some(span.least)?;
+            inputs.insert(field, sure.try_into().ok()?);
+        }
+    }
+    Some(members)
+}
+
+/// Without a roster in the summary, the first commit sets the number of `rovers`.
+fn count_fault(
+    facts: &Facts,
+    decision: &Decision,
+    census: &Census,
+    rovers: &mut Option<usize>,
+) -> Option<String> {
+    let (count, excluded) = (census.count as usize, decision.excluded.len());
+    let rovers = *rovers.get_or_insert((count + excluded).max(facts.stations.len()));
+    (count + excluded != rovers)
+        .then(|| format!("counted {count} members, but excluded {excluded} of {rovers} rovers"))
+}
+
+fn coordinator_fault(
+    facts: &Facts,
+    ledger: &Ledger<'_>,
+    (run, decision): (Run, &Decision),
+    census: &Census,
+) -> Option<String> {
+    let Some(elected) = census.coordinator else {
+        return (census.count > 0).then(|| "has members but no coordinator".to_owned());
+    };
+    let all_named = facts.stations.len() >= census.count as usize + decision.excluded.len();
+    let stranger = all_named && !facts.stations.contains_key(&elected);
+    let objection = if stranger || !facts.is_rover(elected) || !decision.counts(elected) {
+        "is no member".to_owned()
+    } else if facts.joined.is_empty() || !facts.stations.contains_key(&elected) {
+        // Priorities and faults are in the events, so a bare history allows any member.
+        return None;
+    } else {
+        coordinator::objection(facts, ledger, (run, decision), elected)?
+    };
+    Some(format!("the coordinator, station {elected}, {objection}"))
+}

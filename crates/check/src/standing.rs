@@ -1,0 +1,76 @@
+//! Which runs must count an input, and which may: the exact reading of promise 3.
+
+use crate::facts::{Answer, Facts, Input};
+use crate::{Fate, Report, Rule, Run};
+
+/// What the committed runs that have an input's station as a member do with the input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// All count it from this run on, and none before.
+    Owed(Run),
+    /// Its disk was lost and no client asked: all count it from this run on, or none does.
+    AtRisk(Run),
+    /// It was never answered: any from this run on may be the first to count it.
+    Unanswered(Run),
+    /// None counts it.
+    Void,
+}
+
+/// Each input's standing, in the order of `facts.inputs`.
+pub(crate) fn standings(facts: &Facts, report: &mut Report) -> Vec<Standing> {
+    let inputs = facts.inputs.iter();
+    inputs.map(|input| standing(facts, input, report)).collect()
+}
+
+fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
+    let (first_run, position) = match input.answer {
+        Answer::Refused => return Standing::Void,
+        Answer::Unanswered => {
+            return Standing::Unanswered(input.offered_at.run.saturating_add(1).max(0) as Run);
+        }
+        Answer::Acknowledged {
+            first_run,
+            position,
+        } => (first_run, position),
+    };
+    let station = input.station;
+    let losses = &facts.stations[&station].disk_losses;
+    let first_loss = losses.iter().find(|loss| position < loss.back_at);
+    if first_loss.is_none() && input.fate.is_none() {
+        return Standing::Owed(first_run);
+    }
+    // The run under way when the disk went may still commit with the entry that it already has.
+    let counted_in = facts.next_membership(station, first_run);
+    let at_risk =
+        first_loss.is_some_and(|loss| counted_in.is_none_or(|run| run as i64 > loss.struck.run));
+    let mut misreported = |detail: &str| {
+        report.breach(Rule::Reported, first_run, Some(station), detail.to_owned());
+        Standing::Owed(first_run)
+    };
+    match input.fate {
+        Some((_, Fate::Lost)) if at_risk => {
+            report.lost_with_disks += 1;
+            Standing::Void
+        }
+        Some((_, Fate::Lost)) if first_loss.is_none() => {
+            misreported("lost an acknowledged input, though it kept its disk")
+        }
+        Some((_, Fate::Lost)) => misreported("called an input lost that a committed run counted"),
+        Some((told, Fate::Counted)) if counted_in.is_none_or(|run| run as i64 > told.run) => {
+            misreported("called an input counted before any committed run had counted it")
+        }
+        Some((_, Fate::Counted)) => Standing::Owed(first_run),
+        // A station that has been a member since its last loss knows what it lost, and must say.
+        Some((told, Fate::Waiting)) if at_risk => {
+            let last_loss = losses.last().map_or(-1, |loss| loss.struck.run);
+            let rejoined = facts.next_membership(station, last_loss.saturating_add(2) as Run);
+            if rejoined.is_some_and(|run| run as i64 <= told.run) {
+                Standing::Owed(first_run)
+            } else {
+                Standing::AtRisk(first_run)
+            }
+        }
+        None if at_risk => Standing::AtRisk(first_run),
+        _ => Standing::Owed(first_run),
+    }
+}

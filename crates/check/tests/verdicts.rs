@@ -1,0 +1,377 @@
+//! Small histories with one flaw each, beside the sound history that they differ from.
+
+use std::fs;
+
+use quiet_mesh_check::*;
+use serde_json::{Value, json};
+
+const DEADLINE: u64 = 100;
+const ALL: [StationId; 3] = [0, 1, 2];
+
+/// A fleet of three, told run by run.
+struct Story {
+    judge: Judge,
+    clock: Clock,
+    offers: u64,
+}
+
+fn summary() -> Summary {
+    Summary {
+        runs: 1,
+        slots_per_run: DEADLINE,
+        stations: Some(ALL.len()),
+        ..Summary::default()
+    }
+}
+
+fn commit(station: StationId, run: Run, excluded: &[StationId], result: Value) -> Outcome {
+    Outcome {
+        station,
+        run,
+        status: Status::Committed,
+        end_slot: DEADLINE,
+        excluded: Some(excluded.to_vec()),
+        result: Some(result),
+    }
+}
+
+fn abort(station: StationId, run: Run) -> Outcome {
+    Outcome {
+        status: Status::Aborted,
+        excluded: None,
+        result: None,
+        ..commit(station, run, &[], Value::Null)
+    }
+}
+
+fn census(coordinator: StationId, count: usize, sum: u64) -> Value {
+    json!({ "coordinator": coordinator, "count": count, "sum": sum })
+}
+
+impl Story {
+    fn of(summary: Summary) -> Self {
+        Story {
+            judge: Judge::new(summary),
+            clock: Clock::BEFORE_FIRST_RUN,
+            offers: 0,
+        }
+    }
+
+    fn new() -> Self {
+        Story::of(summary())
+    }
+
+    fn next_run(&self) -> Run {
+        (self.clock.run + 1) as Run
+    }
+
+    fn event(mut self, event: Event) -> Self {
+        self.judge.event(self.clock, event);
+        self
+    }
+
+    fn outcome(mut self, outcome: Outcome) -> Self {
+        self.judge.line(Line::Outcome(outcome));
+        self
+    }
+
+    fn offer(mut self, station: StationId, field: &str, change: Change) -> Self {
+        let (offer, field) = (self.offers, field.to_owned());
+        self.offers += 1;
+        self.event(Event::Offer {
+            offer,
+            station,
+            field,
+            change,
+        })
+    }
+
+    fn add_from(mut self, station: StationId, add: u64, first_run: Run) -> Self {
+        let offer = Some(self.offers);
+        self = self.offer(station, "tally", Change::Add(add));
+        self.judge.line(Line::Ack(Ack {
+            station,
+            add,
+            first_run,
+            offer,
+        }));
+        self
+    }
+
+    fn add(self, station: StationId, add: u64) -> Self {
+        let first_run = self.next_run();
+        self.add_from(station, add, first_run)
+    }
+
+    fn priority(self, station: StationId, value: u64) -> Self {
+        let (offer, first_run) = (self.offers, self.next_run());
+        self.offer(station, "priority", Change::Set(value))
+            .event(Event::Taken { offer, first_run })
+    }
+
+    fn fault(self, kind: FaultKind, station: StationId) -> Self {
+        let stations = || vec![station];
+        self.event(Event::Fault {
+            kind,
+            stations: stations(),
+        })
+        .event(Event::Healed {
+            kind,
+            stations: stations(),
+        })
+    }
+
+    fn fate(self, offer: u64, fate: Fate) -> Self {
+        self.event(Event::Fate { offer, fate })
+    }
+
+    /// Plays a run in which all stay joined and tell `outcome`.
+    fn play(mut self, outcome: impl Fn(StationId, Run) -> Outcome) -> Self {
+        let run = self.next_run();
+        self.clock = Clock::at(run, DEADLINE);
+        for station in ALL {
+            self = self.outcome(outcome(station, run));
+        }
+        let stations = ALL.to_vec();
+        self.event(Event::Joined { run, stations })
+    }
+
+    fn result(self, excluded: &[StationId], result: Value) -> Self {
+        self.play(|station, run| commit(station, run, excluded, result.clone()))
+    }
+
+    fn run(self, excluded: &[StationId], sum: u64) -> Self {
+        self.result(excluded, census(0, ALL.len() - excluded.len(), sum))
+    }
+
+    fn report(self) -> Report {
+        self.judge.finish(None, MIN_PROGRESS)
+    }
+
+    #[track_caller]
+    fn breaks(self, rules: &[Rule]) {
+        let report = self.report();
+        let broken: Vec<Rule> = report.breach_counts.keys().copied().collect();
+        assert_eq!(broken, rules, "{report}");
+    }
+}
+
+#[test]
+fn a_sound_history_passes() {
+    let report = Story::new().add(1, 5).run(&[], 5).add(2, 3).run(&[], 8);
+    let report = report.report();
+    assert!(report.passed(), "{report}");
+    assert_eq!((report.committed_runs, report.acks), (2, 2));
+}
+
+#[test]
+fn outcomes_come_exactly_at_the_deadline() {
+    for end_slot in [DEADLINE - 1, DEADLINE + 1] {
+        let outcome = Outcome {
+            end_slot,
+            ..abort(0, 0)
+        };
+        Story::new().outcome(outcome).breaks(&[Rule::OnTime]);
+    }
+    let (station, run) = (0, 0);
+    let seen = Event::Seen { station, run };
+    Story::new().event(seen.clone()).breaks(&[Rule::OnTime]);
+    Story::new().run(&[], 0).event(seen).breaks(&[]);
+    let late = Story::new().run(&[], 0).run(&[], 0);
+    late.event(Event::Pending { station, run })
+        .breaks(&[Rule::Ends]);
+    let stations = vec![0];
+    Story::new()
+        .event(Event::Joined { run, stations })
+        .breaks(&[Rule::Ends]);
+}
+
+#[test]
+fn stations_agree_and_keep_their_word() {
+    let played = || Story::new().run(&[1], 0);
+    let other_result = commit(2, 0, &[1], census(0, 2, 1));
+    played().outcome(other_result).breaks(&[Rule::Agreement]);
+    let other_members = commit(2, 0, &[2], census(0, 2, 0));
+    played().outcome(other_members).breaks(&[Rule::Agreement]);
+    let wiped = || played().fault(FaultKind::Wipe, 2);
+    wiped().outcome(abort(2, 0)).breaks(&[Rule::WriteOnce]);
+    let forgot = Event::NoRecord { station: 2, run: 0 };
+    wiped().event(forgot.clone()).breaks(&[]);
+    let crashed = played().fault(FaultKind::Crash, 2);
+    crashed.event(forgot).breaks(&[Rule::Kept]);
+}
+
+#[test]
+fn a_result_is_exact() {
+    let added = || Story::new().add(1, 5).add(2, 3);
+    added().run(&[], 9).breaks(&[Rule::Exact]);
+    added().run(&[], 7).breaks(&[Rule::Counted]);
+    added().run(&[1], 3).breaks(&[]);
+    added().run(&[1], 8).breaks(&[Rule::Exact]);
+    added().run(&[0], 8).breaks(&[Rule::Exact]);
+    added().result(&[], census(0, 2, 8)).breaks(&[Rule::Exact]);
+    added().result(&[], census(9, 3, 8)).breaks(&[Rule::Exact]);
+    let twice = added().result(&[1, 1], census(0, 1, 3));
+    twice.breaks(&[Rule::WellFormed]);
+}
+
+#[test]
+fn an_input_counts_from_its_first_run_and_no_sooner() {
+    let late = || Story::new().add_from(1, 5, 1);
+    late().run(&[], 0).run(&[], 5).breaks(&[]);
+    late().run(&[], 5).breaks(&[Rule::Exact]);
+    let put_off = Story::new().add_from(1, 5, 9);
+    put_off.run(&[], 0).breaks(&[Rule::Counted]);
+}
+
+#[test]
+fn an_unanswered_offer_lands_once_or_never() {
+    let offered = || Story::new().offer(1, "tally", Change::Add(5));
+    offered().run(&[], 0).run(&[], 5).run(&[1], 0).breaks(&[]);
+    offered().run(&[], 5).run(&[], 0).breaks(&[Rule::Counted]);
+    offered().run(&[], 4).breaks(&[Rule::Exact]);
+    let refused = offered().event(Event::Refused { offer: 0 });
+    refused.run(&[], 5).breaks(&[Rule::Exact]);
+}
+
+#[test]
+fn only_an_uncounted_input_may_go_with_a_disk() {
+    let wiped = |kind| {
+        Story::new()
+            .add(1, 10)
+            .run(&[], 10)
+            .add(1, 5)
+            .fault(kind, 1)
+    };
+    let back = || wiped(FaultKind::Wipe).run(&[1], 0);
+    back().run(&[], 15).breaks(&[]);
+    assert_eq!(back().run(&[], 10).report().lost_with_disks, 1);
+    back().run(&[], 5).breaks(&[Rule::Counted]);
+    back().run(&[], 10).run(&[], 15).breaks(&[Rule::Exact]);
+    back().run(&[], 15).run(&[], 10).breaks(&[Rule::Counted]);
+    back().add(1, 5).run(&[], 10).breaks(&[Rule::Counted]);
+    let crashed = wiped(FaultKind::Crash).run(&[1], 0);
+    crashed.run(&[], 10).breaks(&[Rule::Counted]);
+}
+
+#[test]
+fn a_client_is_told_the_truth_about_a_loss() {
+    let back = |sum| {
+        let story = Story::new().add(1, 10).run(&[], 10).add(1, 5);
+        story
+            .fault(FaultKind::Rollback, 1)
+            .run(&[1], 0)
+            .run(&[], sum)
+    };
+    back(10).fate(1, Fate::Lost).breaks(&[]);
+    back(15).fate(1, Fate::Lost).breaks(&[Rule::Exact]);
+    back(10).fate(1, Fate::Counted).breaks(&[Rule::Counted]);
+    back(10).fate(1, Fate::Waiting).breaks(&[Rule::Counted]);
+    back(15).fate(0, Fate::Lost).breaks(&[Rule::Reported]);
+    let hasty = Story::new().add(1, 5).fate(0, Fate::Counted);
+    hasty.run(&[], 5).breaks(&[Rule::Reported]);
+}
+
+#[test]
+fn the_coordinator_stays_while_it_is_fit() {
+    let sitting = || Story::new().priority(1, 50).result(&[], census(1, 3, 0));
+    let next = |priority, elected| {
+        sitting()
+            .priority(2, priority)
+            .result(&[], census(elected, 3, 0))
+    };
+    next(100, 1).breaks(&[]);
+    next(100, 2).breaks(&[Rule::Exact]);
+    next(101, 2).breaks(&[]);
+    next(101, 1).breaks(&[Rule::Exact]);
+}
+
+#[test]
+fn progress_is_owed_to_the_joined() {
+    assert!(!Story::new().play(abort).report().passed());
+    assert!(!Story::new().run(&[1], 0).report().passed());
+    let recovering = || Story::new().fault(FaultKind::Crash, 1).run(&[1], 0);
+    assert!(recovering().run(&[], 0).report().passed());
+    assert!(!recovering().run(&[1], 0).report().passed());
+}
+
+#[test]
+fn a_quorum_is_counted_over_links_between_stations_that_are_up() {
+    let line = [(0, 1), (1, 2), (2, 3), (3, 4)];
+    assert_eq!(joined_to_quorum(5, &[0, 2, 3, 4], line), [2, 3, 4]);
+    assert!(joined_to_quorum(5, &[0, 1, 3, 4], line).is_empty());
+}
+
+struct Maximum;
+
+impl Functions for Maximum {
+    fn evaluate(&self, _: &str, members: &[(StationId, Inputs<'_>)]) -> Option<Value> {
+        let values = members.iter().map(|(_, inputs)| inputs["priority"]);
+        Some(json!(values.max()))
+    }
+}
+
+#[test]
+fn another_algorithm_is_judged_by_the_callers_function() {
+    for (result, sound) in [(7, true), (4, false)] {
+        let story = Story::of(Summary {
+            algorithms: vec!["maximum".to_owned()],
+            ..summary()
+        });
+        let story = story.priority(1, 7).priority(2, 4);
+        let judge = story.result(&[], json!(result)).judge;
+        assert_eq!(judge.finish(Some(&Maximum), MIN_PROGRESS).passed(), sound);
+    }
+}
+
+#[test]
+fn a_folder_needs_only_the_summary_and_the_history() {
+    let folder = tempfile::tempdir().unwrap();
+    let summary = r#"{"seed":1,"runs":1,"slots_per_run":9,"air_seconds":1,"transmit_share":0.5}"#;
+    fs::write(folder.path().join("summary.json"), summary).unwrap();
+    let check = |last: &str| {
+        let ack = r#"{"type":"ack","station":3,"add":5,"first_run":0}"#;
+        let history = format!("\u{feff}{ack}\r\n\r\n{last}\r\n");
+        fs::write(folder.path().join("history.jsonl"), history).unwrap();
+        check_folder(folder.path(), None)
+    };
+    let outcome = r#"{"type":"outcome","station":3,"run":0,"status":"committed","end_slot":9,"excluded":[7,9],"result":{"coordinator":41,"count":798,"sum":5}}"#;
+    assert!(check(outcome).unwrap().passed());
+    assert!(!check(&outcome.replace(":5}", ":6}")).unwrap().passed());
+    let error = check(&outcome[..40]).unwrap_err().to_string();
+    assert!(error.contains("history.jsonl, line 3"), "{error}");
+}
+
+#[test]
+fn a_recorder_keeps_the_order_of_its_two_logs() {
+    for (wipe_after_ack, sound) in [(true, true), (false, false)] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut recorder = Recorder::create(folder.path()).unwrap();
+        let (kind, stations, at) = (FaultKind::Wipe, vec![1], Clock::BEFORE_FIRST_RUN);
+        let ack = Line::Ack(Ack {
+            station: 1,
+            add: 5,
+            first_run: 0,
+            offer: None,
+        });
+        if wipe_after_ack {
+            recorder.line(&ack).unwrap();
+        }
+        let struck = stations.clone();
+        let fault = Event::Fault {
+            kind,
+            stations: struck,
+        };
+        recorder.event(at, fault).unwrap();
+        recorder
+            .event(at, Event::Healed { kind, stations })
+            .unwrap();
+        if !wipe_after_ack {
+            recorder.line(&ack).unwrap();
+        }
+        let outcome = commit(0, 0, &[], census(0, 3, 0));
+        recorder.line(&Line::Outcome(outcome)).unwrap();
+        recorder.finish(summary()).unwrap();
+        assert_eq!(check_folder(folder.path(), None).unwrap().passed(), sound);
+    }
+}
