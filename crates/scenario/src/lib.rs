@@ -1,13 +1,22 @@
 //! Reads, writes, generates and measures Quiet Mesh scenarios.
 //!
 //! A [`Scenario`] is a mesh, its listening posts, and what happens to it. It comes from a folder
-//! of files or from the seeded generators in [`generate`].
+//! of files or from the seeded generators in [`generate`]. [`Measures`] says how its mesh compares
+//! with its class.
 
 #![warn(missing_docs)]
 
 mod command;
+mod fields;
+mod files;
 pub mod generate;
+mod graph;
+mod measures;
+mod radios;
 mod scenario;
 
 pub use command::Command;
+pub use files::{Frame, Survey};
+pub use measures::Measures;
+pub use radios::RadioProfile;
 pub use scenario::{Change, Fault, FaultKind, Input, Move, Post, Scenario, Station};

@@ -1,0 +1,78 @@
+//! Whether a scenario's inputs suit the fields of its algorithm.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use quiet_mesh_core::{Algorithm, Catalog, Field, FieldKind};
+
+use crate::{Change, Input, Scenario};
+
+/// An input that no station would accept.
+pub(crate) struct Misfit {
+    pub(crate) index: usize,
+    pub(crate) column: &'static str,
+    pub(crate) reason: String,
+}
+
+impl Scenario {
+    /// Looks up [`Self::algorithms`], sizes the class for them and checks the inputs against them.
+    pub fn algorithm(&mut self, catalog: &Catalog) -> Result<Arc<dyn Algorithm>> {
+        let algorithm = catalog.resolve(&self.algorithms).context("`algorithms`")?;
+        self.class.input_bits = algorithm.input_bits();
+        check(&self.inputs, &algorithm.fields()).map_err(|misfit| {
+            let Input { run, station, .. } = self.inputs[misfit.index];
+            anyhow!(
+                "the input for station {station} in run {run}: {}",
+                misfit.reason
+            )
+        })?;
+        Ok(algorithm)
+    }
+}
+
+/// Finds the first input that names no field, changes one in the wrong way or overflows it.
+pub(crate) fn check(inputs: &[Input], fields: &[Field]) -> Result<(), Misfit> {
+    let open = || fields.iter().filter(|field| field.kind != FieldKind::Memo);
+    let mut totals = HashMap::new();
+    for (index, input) in inputs.iter().enumerate() {
+        let misfit = |column, reason| {
+            Err(Misfit {
+                index,
+                column,
+                reason,
+            })
+        };
+        let name = &input.field;
+        let Some(field) = open().find(|field| field.name == *name) else {
+            let names: Vec<&str> = open().map(|field| field.name.as_str()).collect();
+            let names = names.join(", ");
+            return misfit(
+                "field",
+                format!("the algorithms have no field {name:?}, only {names}"),
+            );
+        };
+        let (column, value) = match (input.change, field.kind) {
+            (Change::Add(add), FieldKind::Tally) => {
+                let total = totals.entry((input.station, name)).or_insert(0);
+                *total += u64::from(add);
+                ("add", *total)
+            }
+            (Change::Set(value), FieldKind::Reading) => ("set", u64::from(value)),
+            (Change::Add(_), _) => {
+                return misfit("add", format!("{name:?} takes `set`, not `add`"));
+            }
+            (Change::Set(_), _) => {
+                return misfit("set", format!("{name:?} takes `add`, not `set`"));
+            }
+        };
+        if value > u64::from(field.max()) {
+            let most = field.max();
+            return misfit(
+                column,
+                format!("{name:?} would be {value}, which overflows its {most}"),
+            );
+        }
+    }
+    Ok(())
+}

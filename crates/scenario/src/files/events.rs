@@ -1,0 +1,166 @@
+//! The tables of what happens: inputs, faults and moves.
+
+use std::path::Path;
+
+use anyhow::Result;
+use quiet_mesh_core::{Field, FieldKind, Role, StationId};
+
+use super::Reader;
+use super::frame::{LAT, LON, X, Y};
+use super::roster::Roster;
+use super::table::{Column, Row};
+use super::text::quote;
+use crate::scenario::DEFAULT_FIELD;
+use crate::{Change, Fault, FaultKind, Input, Move, fields};
+
+const RUN: Column = Column::plain(&["run"]);
+const STATION: Column =
+    Column::plain(&["station", "station_id", "rover", "rover_id", "id", "name"]);
+const FIELD: Column = Column::plain(&["field"]);
+const ADD: Column = Column::plain(&["add"]);
+const SET: Column = Column::plain(&["set"]);
+const AT: Column = Column::decimal(&["at"]);
+const UNTIL: Column = Column::decimal(&["until"]);
+const KIND: Column = Column::plain(&["kind"]);
+const STATIONS: Column = Column::plain(&["stations", "station", "rovers"]);
+
+pub(super) const FAULT_KINDS: &[(&str, FaultKind)] = &[
+    ("crash", FaultKind::Crash),
+    ("pause", FaultKind::Pause),
+    ("wipe", FaultKind::Wipe),
+    ("rollback", FaultKind::Rollback),
+    ("cut", FaultKind::Cut),
+];
+
+/// Reads inputs and checks them against `fields`. Without any, each field takes 32 bits.
+pub(super) fn inputs(
+    reader: &Reader,
+    path: &Path,
+    roster: &Roster,
+    fields: Option<Vec<Field>>,
+) -> Result<Vec<Input>> {
+    let table = reader.table(path, &[RUN, STATION, FIELD, ADD, SET])?;
+    table.require(&[RUN, STATION, if table.has(SET) { SET } else { ADD }])?;
+    let mut rows = Vec::new();
+    for row in table.rows() {
+        rows.push((row, input(row, roster)?));
+    }
+    rows.sort_by_key(|(_, input)| input.run);
+    let (rows, inputs): (Vec<Row>, Vec<Input>) = rows.into_iter().unzip();
+    let fields = fields.unwrap_or_else(|| widest_fields(&inputs));
+    fields::check(&inputs, &fields).map_err(|misfit| {
+        let column = [ADD, SET].into_iter().find(|it| it.name() == misfit.column);
+        rows[misfit.index].error(column.unwrap_or(FIELD), misfit.reason)
+    })?;
+    Ok(inputs)
+}
+
+fn input(row: Row, roster: &Roster) -> Result<Input> {
+    let run = row.whole(RUN)?.into();
+    let station = roster.station(row, STATION)?;
+    if roster.stations[usize::from(station)].role != Role::Rover {
+        return Err(row.error(
+            STATION,
+            format!("station {station} is no rover, so it takes no input"),
+        ));
+    }
+    let change = match row.optional(SET, |it| row.whole(it))? {
+        None => Change::Add(row.whole(ADD)?),
+        Some(value) if row.text(ADD).is_empty() => Change::Set(value),
+        Some(_) => return Err(row.error(SET, "a row fills `add` or `set`, not both")),
+    };
+    let field = Some(row.text(FIELD)).filter(|it| !it.is_empty());
+    Ok(Input {
+        run,
+        station,
+        field: field.unwrap_or(DEFAULT_FIELD).to_owned(),
+        change,
+    })
+}
+
+/// The fields that `inputs` name, each of the kind that its first input implies.
+fn widest_fields(inputs: &[Input]) -> Vec<Field> {
+    let mut fields: Vec<Field> = Vec::new();
+    for input in inputs {
+        if fields.len() < quiet_mesh_core::MAX_FIELDS
+            && fields.iter().all(|it| it.name != input.field)
+        {
+            let kind = match input.change {
+                Change::Add(_) => FieldKind::Tally,
+                Change::Set(_) => FieldKind::Reading,
+            };
+            fields.push(Field::new(&input.field, kind, 32));
+        }
+    }
+    fields
+}
+
+pub(super) fn faults(reader: &Reader, path: &Path, roster: &Roster) -> Result<Vec<Fault>> {
+    let table = reader.table(path, &[AT, UNTIL, KIND, STATIONS])?;
+    table.require(&[AT, UNTIL, KIND, STATIONS])?;
+    let latest = f64::from(u32::MAX);
+    let mut faults = Vec::new();
+    for row in table.rows() {
+        let at = row.number(AT, 0.0, latest)?;
+        let until = row.optional(UNTIL, |it| row.number(it, 0.0, latest))?;
+        if let Some(until) = until.filter(|&until| until < at) {
+            return Err(row.error(
+                UNTIL,
+                format!("{until} is before the fault starts, at {at}"),
+            ));
+        }
+        faults.push(Fault {
+            at,
+            until,
+            kind: row.keyword(KIND, FAULT_KINDS)?,
+            stations: station_list(row, roster)?,
+        });
+    }
+    faults.sort_by(|a, b| a.at.total_cmp(&b.at));
+    Ok(faults)
+}
+
+/// Stations apart by spaces, or by commas where their names have spaces.
+fn station_list(row: Row, roster: &Roster) -> Result<Vec<StationId>> {
+    let list = row.parse(STATIONS, Ok::<_, String>)?;
+    let mut stations = Vec::new();
+    for part in list.split([',', ';']).map(str::trim) {
+        if let Ok(station) = roster.find(part) {
+            stations.push(station);
+            continue;
+        }
+        for word in part.split_whitespace() {
+            let unknown = |why| row.error(STATIONS, format!("{} {why}", quote(word)));
+            stations.push(roster.find(word).map_err(unknown)?);
+        }
+    }
+    let mut sorted = stations.clone();
+    sorted.sort_unstable();
+    match sorted.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => Err(row.error(STATIONS, format!("station {} is a duplicate", pair[0]))),
+        None if stations.is_empty() => Err(row.error(STATIONS, "the list is empty")),
+        None => Ok(stations),
+    }
+}
+
+pub(super) fn moves(reader: &Reader, path: &Path, roster: &Roster) -> Result<Vec<Move>> {
+    let table = reader.table(path, &[RUN, STATION, X, Y, LAT, LON])?;
+    table.require(&[RUN, STATION])?;
+    roster.frame.require(&table)?;
+    let mut lines = std::collections::HashMap::new();
+    let mut moves = Vec::new();
+    for row in table.rows() {
+        let (run, station) = (row.whole(RUN)?.into(), roster.station(row, STATION)?);
+        if let Some(first) = lines.insert((run, station), row.line) {
+            let message = format!("a duplicate of line {first}, which moves it in the same run");
+            return Err(row.error(STATION, message));
+        }
+        moves.push(Move {
+            run,
+            station,
+            place: roster.frame.place(row)?,
+        });
+    }
+    moves.sort_by_key(|step| step.run);
+    Ok(moves)
+}

@@ -1,0 +1,71 @@
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::Result;
+use quiet_mesh_air::Link;
+
+use super::roster::Roster;
+use super::table::{Column, Schema, Table};
+use super::{Reader, delimited, json, text};
+
+const A: Column = Column::plain(&["a", "source", "from", "src"]);
+const B: Column = Column::plain(&["b", "target", "to", "dst"]);
+const LOSS: Column = Column::decimal(&["loss"]);
+const ONE_WAY: Column = Column::plain(&["one_way", "directed"]);
+const SCHEMA: Schema = &[A, B, LOSS, ONE_WAY];
+
+const TRUTHS: &[(&str, bool)] = &[
+    ("true", true),
+    ("false", false),
+    ("yes", true),
+    ("no", false),
+    ("1", true),
+    ("0", false),
+];
+
+/// Reads links from CSV, an edge list or NetJSON. A link may be listed from both of its ends.
+pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster) -> Result<Vec<Link>> {
+    let content = text::read(path)?;
+    let cells = match text::extension(path).as_str() {
+        "json" | "netjson" => json::network_graph(path, &content, |it| roster.find(it).is_ok())?,
+        "txt" | "edgelist" => delimited::edge_list(path, &content)?,
+        _ => delimited::csv(path, &content, SCHEMA)?,
+    };
+    let table = Table::new(reader, path, SCHEMA, cells)?;
+    table.require(&[A, B])?;
+    let mut links = Vec::new();
+    let mut listed = HashMap::new();
+    for row in table.rows() {
+        let link = Link {
+            a: roster.station(row, A)?,
+            b: roster.station(row, B)?,
+            loss: row
+                .optional(LOSS, |it| row.number(it, 0.0, 1.0))?
+                .unwrap_or(0.0),
+            one_way: row
+                .optional(ONE_WAY, |it| row.keyword(it, TRUTHS))?
+                .unwrap_or(false),
+        };
+        if link.a == link.b {
+            return Err(row.error(B, "a station cannot link to itself"));
+        }
+        let directions = [(link.a, link.b), (link.b, link.a)];
+        let mut is_new = false;
+        for direction in &directions[..if link.one_way { 1 } else { 2 }] {
+            match listed.insert(*direction, (row.line, link.loss)) {
+                Some((line, loss)) if loss != link.loss => {
+                    return Err(row.error(
+                        LOSS,
+                        format!(
+                            "line {line} gives this link a loss of {loss}; \
+                         for a loss each way, make both rows `one_way`"
+                        ),
+                    ));
+                }
+                known => is_new |= known.is_none(),
+            }
+        }
+        links.extend(is_new.then_some(link));
+    }
+    Ok(links)
+}

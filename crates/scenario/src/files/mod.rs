@@ -1,0 +1,165 @@
+//! A scenario as a folder of files.
+//!
+//! Every format is first read into a [`table::Table`], so one set of rules and messages serves
+//! CSV, GeoJSON, NetJSON and edge lists.
+
+mod delimited;
+mod events;
+mod folder;
+mod frame;
+mod json;
+mod links;
+mod numbers;
+mod roster;
+mod save;
+mod settings;
+mod table;
+mod text;
+
+use std::cell::RefCell;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use quiet_mesh_core::{Algorithm, Catalog, Class, Place};
+
+use self::folder::Folder;
+pub use self::frame::Frame;
+use self::roster::{Ids, Roster};
+use self::settings::Settings;
+use self::table::{Schema, Table};
+use crate::{Measures, Scenario};
+
+/// A scenario as it was read, with what its files say beyond it.
+#[derive(Clone, Debug)]
+pub struct Survey {
+    /// The scenario.
+    pub scenario: Scenario,
+    /// How the files gave positions.
+    pub frame: Frame,
+    /// What was left unread or looks unintended.
+    pub warnings: Vec<String>,
+}
+
+impl Scenario {
+    /// Reads a folder and looks up its algorithms. Warnings go to stderr.
+    pub fn open(folder: impl AsRef<Path>, catalog: &Catalog) -> Result<(Self, Arc<dyn Algorithm>)> {
+        let mut scenario = Survey::of_folder(folder.as_ref(), Some(catalog))?.warn();
+        let algorithm = scenario.algorithm(catalog)?;
+        Ok((scenario, algorithm))
+    }
+
+    /// Reads a folder without looking up its algorithms, so the class is sized for the census.
+    /// Warnings go to stderr.
+    pub fn load(folder: impl AsRef<Path>) -> Result<Self> {
+        Ok(Survey::of_folder(folder.as_ref(), None)?.warn())
+    }
+}
+
+impl Survey {
+    /// Reads a scenario folder. With a `catalog`, the inputs must suit the algorithms.
+    pub fn of_folder(path: &Path, catalog: Option<&Catalog>) -> Result<Self> {
+        let folder = Folder::list(path)?;
+        let reader = Reader::default();
+        let settings = Settings::read(&folder.require("scenario", &["toml"])?)?;
+        let stations = folder.require("stations", PLACE_FORMATS)?;
+        let roster = Roster::read(&reader, &stations, Ids::FromZero)?;
+        let mut scenario = settings.scenario(&roster, &stations)?;
+        let algorithm = catalog.map(|it| settings.algorithm(it, &mut scenario));
+        let fields = algorithm.transpose()?.map(|algorithm| algorithm.fields());
+
+        if let Some(path) = folder.find("links", LINK_FORMATS)? {
+            scenario.links = Some(links::read(&reader, &path, &roster)?);
+        }
+        match folder.find("posts", PLACE_FORMATS)? {
+            Some(path) => scenario.posts = roster::posts(&reader, &path, roster.frame)?,
+            None => reader.warn(path, "there is no posts.csv, so no post listens"),
+        }
+        match folder.find("inputs", TABLE_FORMATS)? {
+            Some(path) => scenario.inputs = events::inputs(&reader, &path, &roster, fields)?,
+            None => reader.warn(path, "there is no inputs.csv, so every input is 0"),
+        }
+        if let Some(path) = folder.find("faults", TABLE_FORMATS)? {
+            scenario.faults = events::faults(&reader, &path, &roster)?;
+        }
+        if let Some(path) = folder.find("moves", PLACE_FORMATS)? {
+            scenario.moves = events::moves(&reader, &path, &roster)?;
+        }
+        if let Some(path) = folder.find("places", PLACE_FORMATS)? {
+            scenario.set_places(Some(roster.planned_places(&reader, &path)?));
+            if let Some(warning) = scenario.drift_warning() {
+                reader.warn(&path, &warning);
+            }
+        }
+        Ok(reader.finish(scenario, roster.frame))
+    }
+
+    /// Reads a file of positions, and perhaps one of links. The class is the tightest that holds
+    /// the mesh. Ids that do not run from 0 are kept as names.
+    pub fn of_positions(path: &Path, links: Option<&Path>, range_m: f64) -> Result<Self> {
+        ensure!(
+            settings::RANGE_M.contains(&range_m),
+            "the range {}",
+            settings::RANGE_RULE
+        );
+        let reader = Reader::default();
+        let roster = Roster::read(&reader, path, Ids::Any)?;
+        let mut scenario = Scenario::new(Class::new(roster.stations.len(), 1, 1, 1), range_m, []);
+        scenario.stations.clone_from(&roster.stations);
+        scenario.links = links
+            .map(|it| links::read(&reader, it, &roster))
+            .transpose()?;
+        scenario.class = Measures::of(&scenario).tightest(&scenario.class);
+        Ok(reader.finish(scenario, roster.frame))
+    }
+
+    /// Reads the corners of an area, in order, from a file in this survey's frame.
+    pub fn area(&mut self, path: &Path) -> Result<Vec<Place>> {
+        let reader = Reader::default();
+        let corners = roster::corners(&reader, path, self.frame)?;
+        self.warnings.extend(reader.warnings.take());
+        Ok(corners)
+    }
+
+    fn warn(self) -> Scenario {
+        for warning in &self.warnings {
+            eprintln!("warning: {warning}");
+        }
+        self.scenario
+    }
+}
+
+const TABLE_FORMATS: &[&str] = &["csv", "tsv"];
+const PLACE_FORMATS: &[&str] = &["csv", "tsv", "geojson", "json"];
+const LINK_FORMATS: &[&str] = &["csv", "tsv", "txt", "edgelist", "json", "netjson"];
+
+/// Reads tables and keeps the warnings.
+#[derive(Default)]
+struct Reader {
+    warnings: RefCell<Vec<String>>,
+}
+
+impl Reader {
+    /// Reads a CSV or GeoJSON file.
+    fn table(&self, path: &Path, schema: Schema) -> Result<Table> {
+        let text = text::read(path)?;
+        let cells = match text::extension(path).as_str() {
+            "geojson" | "json" => json::features(path, &text)?,
+            _ => delimited::csv(path, &text, schema)?,
+        };
+        Table::new(self, path, schema, cells)
+    }
+
+    fn warn(&self, path: &Path, message: &str) {
+        let warning = format!("{}: {message}", path.display());
+        self.warnings.borrow_mut().push(warning);
+    }
+
+    fn finish(self, scenario: Scenario, frame: Frame) -> Survey {
+        Survey {
+            scenario,
+            frame,
+            warnings: self.warnings.into_inner(),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Numbers as spreadsheets write them. What could be read in two ways is refused.
+
+use std::num::IntErrorKind;
+
+/// What separates a number from its fraction throughout one file.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Mark {
+    Point,
+    Comma,
+    /// The file's only marks could as well group thousands.
+    Unclear,
+}
+
+impl Mark {
+    /// The mark that `numbers` use. One that is not `usual` for the file must prove itself.
+    pub(super) fn of<'a>(numbers: impl Iterator<Item = &'a str> + Clone, usual: Mark) -> Mark {
+        let (unusual, usual_sign, sign) = match usual {
+            Mark::Comma => (Mark::Point, ',', '.'),
+            _ => (Mark::Comma, '.', ','),
+        };
+        let mut marked = numbers.clone().filter(|it| it.contains(sign)).peekable();
+        if marked.peek().is_none() || numbers.clone().any(|it| it.contains(usual_sign)) {
+            usual
+        } else if marked.all(could_group_thousands) {
+            Mark::Unclear
+        } else {
+            unusual
+        }
+    }
+}
+
+fn could_group_thousands(text: &str) -> bool {
+    let digits = text.trim_start_matches(['-', '+', '−']);
+    digits
+        .split_once(['.', ','])
+        .is_some_and(|(before, after)| {
+            (1..=3).contains(&before.len()) && !before.starts_with('0') && after.len() == 3
+        })
+}
+
+const GROUPED: &str = "may have a thousands separator; write numbers without one";
+
+pub(super) fn decimal(text: &str, mark: Mark) -> Result<f64, String> {
+    let plain = text.replace('−', "-").replace(',', ".");
+    let numeric = |it: char| it.is_ascii_digit() || " .-".contains(it);
+    match plain.parse::<f64>() {
+        Ok(value) if !value.is_finite() => Err("is not a finite number".to_owned()),
+        Ok(value) => match (mark, text.contains(','), text.contains('.')) {
+            (_, false, false) | (Mark::Point, false, _) | (Mark::Comma, _, false) => Ok(value),
+            (Mark::Unclear, ..) => Err(format!("{GROUPED}, or give one number a fourth decimal")),
+            _ => Err(format!(
+                "has another decimal mark than the rest of the file, or {GROUPED}"
+            )),
+        },
+        Err(_) if plain.chars().all(numeric) && plain.matches([' ', '.']).count() > 1 => {
+            Err(GROUPED.to_owned())
+        }
+        Err(_) => Err("is not a plain number".to_owned()),
+    }
+}
+
+pub(super) fn whole(text: &str) -> Result<u32, String> {
+    if could_group_thousands(text) {
+        return Err(format!("is not a whole number, or {GROUPED}"));
+    }
+    let digits = match text.split_once(['.', ',']) {
+        Some((digits, fraction)) if fraction.bytes().all(|it| it == b'0') => digits,
+        _ => text,
+    };
+    digits
+        .parse()
+        .map_err(|error: std::num::ParseIntError| match error.kind() {
+            IntErrorKind::PosOverflow => format!("overflows: the most is {}", u32::MAX),
+            _ => "is not a whole number from 0 up".to_owned(),
+        })
+}

@@ -1,0 +1,277 @@
+//! The tables of positions: stations, planned places, posts and an area's corners.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use quiet_mesh_core::{MAX_STATIONS, Place, Role, StationId};
+
+use super::frame::{Frame, LAT, LON, X, Y};
+use super::table::{Column, Row, Table};
+use super::text::quote;
+use super::{Reader, numbers};
+use crate::{Post, Station};
+
+const ID: Column = Column::plain(&["id", "station_id", "rover_id", "station", "rover"]);
+const NAME: Column = Column::plain(&["name", "station_name", "rover_name", "label", "callsign"]);
+const ROLE: Column = Column::plain(&["role"]);
+const POST_ID: Column = Column::plain(&["id", "post_id", "post"]);
+
+pub(super) const ROLES: &[(&str, Role)] = &[
+    ("rover", Role::Rover),
+    ("decoy", Role::Decoy),
+    ("retired", Role::Retired),
+];
+
+/// A spreadsheet takes a cell that starts with one of these for a formula, unless `'` leads it.
+pub(super) const FORMULA_SIGNS: [char; 5] = ['=', '+', '-', '@', '\''];
+
+const MAX_POSTS: usize = 10_000;
+const MAX_CORNERS: usize = 10_000;
+
+/// Which numbers may serve as the stations' ids.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ids {
+    /// 0 to N-1, since results name stations by them.
+    FromZero,
+    /// Any. Unless they are 0 to N-1, the stations are numbered as listed.
+    Any,
+}
+
+/// The stations, and what the other files may call them.
+pub(super) struct Roster {
+    pub(super) stations: Vec<Station>,
+    pub(super) frame: Frame,
+    by_label: HashMap<String, StationId>,
+}
+
+impl Roster {
+    pub(super) fn read(reader: &Reader, path: &Path, ids: Ids) -> Result<Self> {
+        let table = reader.table(path, &[ID, NAME, ROLE, X, Y, LAT, LON])?;
+        let count = table.len();
+        if !(1..=MAX_STATIONS).contains(&count) {
+            return Err(table.error(format!(
+                "{count} stations follow, but a fleet has 1 to {MAX_STATIONS}"
+            )));
+        }
+        let frame = Frame::of(&table)?;
+        frame.require(&table)?;
+        let numbers = numbering(&table, ids)?;
+        let mut stations = Vec::new();
+        for (row, &id) in table.rows().zip(&numbers) {
+            let role = row.optional(ROLE, |it| row.keyword(it, ROLES))?;
+            let own_id =
+                Some(row.text(ID)).filter(|it| !it.is_empty() && label(it) != id.to_string());
+            let station = Station {
+                place: frame.place(row)?,
+                role: role.unwrap_or(Role::Rover),
+                name: row
+                    .optional(NAME, |it| name(row, it))?
+                    .or(own_id.map(|_| name(row, ID)).transpose()?),
+            };
+            stations.push((id, station));
+        }
+        if stations
+            .iter()
+            .all(|(_, station)| station.role != Role::Rover)
+        {
+            return Err(table.error("no station has the role `rover`"));
+        }
+        stations.sort_by_key(|&(id, _)| id);
+        Ok(Roster {
+            stations: stations.into_iter().map(|(_, station)| station).collect(),
+            frame,
+            by_label: labels(reader, path, &table, &numbers)?,
+        })
+    }
+
+    /// The station with this id or name.
+    pub(super) fn find(&self, text: &str) -> Result<StationId, String> {
+        let unknown = || {
+            format!(
+                "is not the id or name of any of the {} stations",
+                self.stations.len()
+            )
+        };
+        self.by_label.get(&label(text)).copied().ok_or_else(unknown)
+    }
+
+    pub(super) fn station(&self, row: Row, column: Column) -> Result<StationId> {
+        row.parse(column, |text| self.find(text))
+    }
+
+    /// One planned place for every station.
+    pub(super) fn planned_places(&self, reader: &Reader, path: &Path) -> Result<Vec<Place>> {
+        let table = reader.table(path, &[ID, NAME, X, Y, LAT, LON])?;
+        let key = if table.has(NAME) && !table.has(ID) {
+            NAME
+        } else {
+            ID
+        };
+        table.require(&[key])?;
+        self.frame.require(&table)?;
+        let mut places = vec![None; self.stations.len()];
+        for row in table.rows() {
+            let id = usize::from(self.station(row, key)?);
+            if let Some((first, _)) = places[id].replace((row.line, self.frame.place(row)?)) {
+                return Err(duplicate(row, key, first));
+            }
+        }
+        if let Some(id) = places.iter().position(Option::is_none) {
+            bail!(
+                "{}: station {id} has no planned place, and every station needs one",
+                path.display()
+            );
+        }
+        Ok(places
+            .into_iter()
+            .flatten()
+            .map(|(_, place)| place)
+            .collect())
+    }
+}
+
+/// An id or name in the one spelling by which it is looked up.
+fn label(text: &str) -> String {
+    numbers::whole(text).map_or_else(|_| unescaped(text).to_owned(), |number| number.to_string())
+}
+
+fn unescaped(text: &str) -> &str {
+    let escaped = text.strip_prefix('\'');
+    escaped
+        .filter(|rest| rest.starts_with(FORMULA_SIGNS))
+        .unwrap_or(text)
+}
+
+fn name(row: Row, column: Column) -> Result<String> {
+    row.parse(column, |text| match text {
+        _ if text.contains(char::is_control) => Err("holds a control character"),
+        _ if text.chars().count() > 100 => Err("is longer than 100 characters"),
+        _ => Ok(unescaped(text).to_owned()),
+    })
+}
+
+fn duplicate(row: Row, column: Column, first_line: usize) -> anyhow::Error {
+    let text = quote(row.text(column));
+    row.error(
+        column,
+        format!("{text} is a duplicate of line {first_line}"),
+    )
+}
+
+fn check_unique(table: &Table, column: Column) -> Result<()> {
+    let mut lines = HashMap::new();
+    for row in table.rows().filter(|row| !row.text(column).is_empty()) {
+        if let Some(first) = lines.insert(label(row.text(column)), row.line) {
+            return Err(duplicate(row, column, first));
+        }
+    }
+    Ok(())
+}
+
+/// Each row's id as a number, or `None` when the ids are missing or all are words.
+fn numeric_ids(table: &Table, column: Column) -> Result<Option<Vec<u32>>> {
+    check_unique(table, column)?;
+    let is_word = |row: Row| {
+        row.text(column).contains(char::is_alphabetic) && row.text(column).parse::<f64>().is_err()
+    };
+    if !table.has(column) || table.rows().all(is_word) {
+        return Ok(None);
+    }
+    table
+        .rows()
+        .map(|row| row.whole(column).map(Some))
+        .collect()
+}
+
+/// Each row's place on the roster.
+fn numbering(table: &Table, ids: Ids) -> Result<Vec<StationId>> {
+    let count = table.len();
+    let as_listed = (0..).take(count).collect();
+    let numbers = match numeric_ids(table, ID)? {
+        Some(numbers) => numbers,
+        None if ids == Ids::FromZero && !table.has(NAME) => {
+            return table.require(&[ID]).map(|()| as_listed);
+        }
+        None => return Ok(as_listed),
+    };
+    match table
+        .rows()
+        .zip(&numbers)
+        .find(|&(_, &id)| id as usize >= count)
+    {
+        None => Ok(numbers.into_iter().map(|id| id as StationId).collect()),
+        Some(_) if ids == Ids::Any => Ok(as_listed),
+        Some((row, id)) => Err(row.error(
+            ID,
+            format!(
+                "{id} is too high: the ids of {count} stations run from 0 to {}; \
+             to keep other numbers, call the column `name`",
+                count - 1
+            ),
+        )),
+    }
+}
+
+/// What each station may be called: its id, then its name.
+fn labels(
+    reader: &Reader,
+    path: &Path,
+    table: &Table,
+    numbers: &[StationId],
+) -> Result<HashMap<String, StationId>> {
+    check_unique(table, NAME)?;
+    let mut by_label = HashMap::new();
+    let mut clash = None;
+    for column in [ID, NAME] {
+        for (row, &id) in table
+            .rows()
+            .zip(numbers)
+            .filter(|(row, _)| !row.text(column).is_empty())
+        {
+            if *by_label.entry(label(row.text(column))).or_insert(id) != id {
+                clash.get_or_insert((row.line, quote(row.text(column))));
+            }
+        }
+    }
+    if let Some((line, name)) = clash {
+        reader.warn(path, &format!(
+            "the name {name} on line {line} is another station's id, and means that id in the other files"
+        ));
+    }
+    if by_label.keys().all(|label| label.parse::<u32>().is_err()) {
+        by_label.extend(numbers.iter().map(|&id| (id.to_string(), id)));
+    }
+    Ok(by_label)
+}
+
+/// The posts, in ascending order of id. Posts without numbers are numbered as listed.
+pub(super) fn posts(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Post>> {
+    let table = reader.table(path, &[POST_ID, NAME, X, Y, LAT, LON])?;
+    if table.len() > MAX_POSTS {
+        return Err(table.error(format!("over {MAX_POSTS} posts follow")));
+    }
+    frame.require(&table)?;
+    let ids = numeric_ids(&table, POST_ID)?.unwrap_or_else(|| (0..).take(table.len()).collect());
+    let mut posts = Vec::new();
+    for (row, id) in table.rows().zip(ids) {
+        posts.push(Post {
+            id,
+            place: frame.place(row)?,
+        });
+    }
+    posts.sort_by_key(|post| post.id);
+    Ok(posts)
+}
+
+pub(super) fn corners(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Place>> {
+    let table = reader.table(path, &[ID, NAME, X, Y, LAT, LON])?;
+    if !(3..=MAX_CORNERS).contains(&table.len()) {
+        return Err(table.error(format!(
+            "an area has 3 to {MAX_CORNERS} corners, not {}",
+            table.len()
+        )));
+    }
+    frame.require(&table)?;
+    table.rows().map(|row| frame.place(row)).collect()
+}

@@ -1,0 +1,136 @@
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+use super::events::FAULT_KINDS;
+use super::roster::{FORMULA_SIGNS, ROLES};
+use super::settings;
+use crate::scenario::DEFAULT_FIELD;
+use crate::{Change, Scenario};
+
+/// Makes a row of cells from values that display.
+macro_rules! row {
+    ($($cell:expr),*) => { vec![$($cell.to_string()),*] };
+}
+
+impl Scenario {
+    /// Writes this scenario, in metres, to a folder that is new or empty.
+    pub fn save(&self, folder: impl AsRef<Path>) -> Result<()> {
+        let folder = folder.as_ref();
+        let context = || format!("cannot write a scenario to {}", folder.display());
+        self.write_files(folder).with_context(context)
+    }
+
+    fn write_files(&self, folder: &Path) -> Result<()> {
+        fs::create_dir_all(folder)?;
+        ensure!(
+            folder.read_dir()?.next().is_none(),
+            "the folder is not empty"
+        );
+        let rovers_only = self.rovers().len() == self.stations.len();
+        let stations = self.stations.iter().enumerate().map(|(id, it)| {
+            let role = if rovers_only {
+                ""
+            } else {
+                word(ROLES, it.role)
+            };
+            let name = it.name.as_deref().unwrap_or_default();
+            row![id, it.place.x_m, it.place.y_m, role, inert(name)]
+        });
+        write(folder, "stations", "id,x_m,y_m,role?,name?", stations)?;
+        let posts = self
+            .posts
+            .iter()
+            .map(|it| row![it.id, it.place.x_m, it.place.y_m]);
+        write(folder, "posts", "id,x_m,y_m", posts)?;
+        let inputs = self.inputs.iter().map(|it| {
+            let field = if it.field == DEFAULT_FIELD {
+                ""
+            } else {
+                &it.field
+            };
+            match it.change {
+                Change::Add(add) => row![it.run, it.station, add, field, ""],
+                Change::Set(value) => row![it.run, it.station, "", field, value],
+            }
+        });
+        write(folder, "inputs", "run,station,add,field?,set?", inputs)?;
+        if let Some(links) = &self.links {
+            let links = links.iter().map(|it| {
+                let loss = or_blank((it.loss > 0.0).then_some(it.loss));
+                row![it.a, it.b, loss, or_blank(it.one_way.then_some(true))]
+            });
+            write(folder, "links", "a,b,loss?,one_way?", links)?;
+        }
+        if !self.faults.is_empty() {
+            let faults = self.faults.iter().map(|it| {
+                let stations: Vec<String> = it.stations.iter().map(|id| id.to_string()).collect();
+                row![
+                    it.at,
+                    or_blank(it.until),
+                    word(FAULT_KINDS, it.kind),
+                    stations.join(" ")
+                ]
+            });
+            write(folder, "faults", "at,until,kind,stations", faults)?;
+        }
+        if let Some(places) = &self.places {
+            let places = places
+                .iter()
+                .enumerate()
+                .map(|(id, it)| row![id, it.x_m, it.y_m]);
+            write(folder, "places", "id,x_m,y_m", places)?;
+        }
+        if !self.moves.is_empty() {
+            let moves = self
+                .moves
+                .iter()
+                .map(|it| row![it.run, it.station, it.place.x_m, it.place.y_m]);
+            write(folder, "moves", "run,station,x_m,y_m", moves)?;
+        }
+        // Last, so that a folder left half written does not load.
+        Ok(fs::write(
+            folder.join("scenario.toml"),
+            settings::text_of(self)?,
+        )?)
+    }
+}
+
+/// Writes a table. A heading that ends in `?` is left out if its column is blank.
+fn write(
+    folder: &Path,
+    stem: &str,
+    header: &str,
+    rows: impl Iterator<Item = Vec<String>>,
+) -> Result<()> {
+    let rows: Vec<Vec<String>> = rows.collect();
+    let kept: Vec<(usize, &str)> = (header.split(',').enumerate())
+        .filter(|&(at, name)| !name.ends_with('?') || rows.iter().any(|row| !row[at].is_empty()))
+        .collect();
+    let mut file = csv::Writer::from_path(folder.join(stem).with_extension("csv"))?;
+    file.write_record(kept.iter().map(|(_, name)| name.trim_end_matches('?')))?;
+    for row in &rows {
+        file.write_record(kept.iter().map(|&(at, _)| &row[at]))?;
+    }
+    Ok(file.flush()?)
+}
+
+fn word<T: PartialEq>(words: &[(&'static str, T)], value: T) -> &'static str {
+    let found = words.iter().find(|(_, it)| *it == value);
+    found.expect("every value has a word").0
+}
+
+fn or_blank(value: Option<impl ToString>) -> String {
+    value.map(|it| it.to_string()).unwrap_or_default()
+}
+
+/// A name that a spreadsheet will not run as a formula.
+fn inert(name: &str) -> String {
+    let guard = if name.starts_with(FORMULA_SIGNS) {
+        "'"
+    } else {
+        ""
+    };
+    format!("{guard}{name}")
+}

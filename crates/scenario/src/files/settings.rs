@@ -1,0 +1,214 @@
+//! `scenario.toml`.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Error, Result, anyhow};
+use quiet_mesh_core::{Algorithm, Catalog, Class, Radio, Run, ScheduleKind};
+use serde::{Deserialize, Serialize};
+use toml::de::DeTable;
+
+use super::roster::Roster;
+use super::text::{self, error_at, line_of};
+use crate::{RadioProfile, Scenario};
+
+const VERSION: u32 = 1;
+const MAX_RUNS: Run = 1_000_000;
+pub(super) const RANGE_M: RangeInclusive<f64> = 0.001..=1e6;
+pub(super) const RANGE_RULE: &str = "must be from 0.001 to 1000000 metres";
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+struct Keys {
+    version: Option<u32>,
+    range_m: f64,
+    runs: Run,
+    algorithms: Option<Vec<String>>,
+    drift_m: Option<f64>,
+    class: ClassKeys,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+struct ClassKeys {
+    stations: usize,
+    max_diameter: usize,
+    min_degree: usize,
+    max_degree: usize,
+    min_cut: Option<usize>,
+    period_s: Option<u64>,
+    schedule: Option<ScheduleKind>,
+    radio: Option<RadioKeys>,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(untagged, deny_unknown_fields)]
+#[serde(expecting = "expected a radio's name, or a table of whole `bits_per_s` and `overhead_us`")]
+enum RadioKeys {
+    Profile(String),
+    Timing { bits_per_s: u64, overhead_us: u64 },
+}
+
+/// A `scenario.toml` that parses.
+pub(super) struct Settings {
+    path: PathBuf,
+    text: String,
+    keys: Keys,
+}
+
+impl Settings {
+    pub(super) fn read(path: &Path) -> Result<Self> {
+        let text = text::read(path)?;
+        let keys = toml::from_str(&text).map_err(|error| {
+            let line = line_of(&text, error.span().map_or(0, |span| span.start));
+            let content = text::quote(text.lines().nth(line - 1).unwrap_or_default().trim());
+            let message = error.message().replace(char::is_control, " ");
+            error_at(path, line, format!("{message}, at {content}"))
+        })?;
+        Ok(Settings {
+            path: path.to_owned(),
+            text,
+            keys,
+        })
+    }
+
+    /// A scenario of these settings and the roster, which came from `stations_path`.
+    pub(super) fn scenario(&self, roster: &Roster, stations_path: &Path) -> Result<Scenario> {
+        let keys = &self.keys;
+        if keys.version.is_some_and(|version| version != VERSION) {
+            return Err(self.error("version", format!("this program reads version {VERSION}")));
+        }
+        let mut scenario = Scenario::new(self.class()?, keys.range_m, []);
+        scenario.stations.clone_from(&roster.stations);
+        scenario.runs = keys.runs;
+        scenario.drift_m = keys.drift_m.unwrap_or(scenario.drift_m);
+        scenario.algorithms = keys.algorithms.clone().unwrap_or(scenario.algorithms);
+        let (stated, listed) = (keys.class.stations, roster.stations.len());
+        let mismatch = format!(
+            "is {stated}, but {} lists {listed}",
+            stations_path.display()
+        );
+        let rules = [
+            ("range_m", RANGE_M.contains(&scenario.range_m), RANGE_RULE),
+            (
+                "runs",
+                (1..=MAX_RUNS).contains(&scenario.runs),
+                &format!("must be from 1 to {MAX_RUNS}"),
+            ),
+            (
+                "drift_m",
+                (0.0..=1e6).contains(&scenario.drift_m),
+                "must be from 0 to 1000000 metres",
+            ),
+            (
+                "algorithms",
+                !scenario.algorithms.is_empty(),
+                "must name at least one",
+            ),
+            ("stations", stated == listed, &mismatch),
+        ];
+        match rules.into_iter().find(|&(_, holds, _)| !holds) {
+            Some((key, _, rule)) => Err(self.error(key, rule)),
+            None => Ok(scenario),
+        }
+    }
+
+    /// Looks up the scenario's algorithms, before it has inputs.
+    pub(super) fn algorithm(
+        &self,
+        catalog: &Catalog,
+        scenario: &mut Scenario,
+    ) -> Result<Arc<dyn Algorithm>> {
+        let found = scenario.algorithm(catalog);
+        found.map_err(|error| self.error("algorithms", error.root_cause()))
+    }
+
+    fn class(&self) -> Result<Class> {
+        let keys = &self.keys.class;
+        let mut class = Class::new(
+            keys.stations,
+            keys.max_diameter,
+            keys.min_degree,
+            keys.max_degree,
+        );
+        class.min_cut = keys.min_cut.unwrap_or(class.min_cut);
+        class.period_s = keys.period_s.unwrap_or(class.period_s);
+        class.schedule = keys.schedule.unwrap_or(class.schedule);
+        class.radio = match keys.radio {
+            None => class.radio,
+            Some(RadioKeys::Timing {
+                bits_per_s,
+                overhead_us,
+            }) => Radio {
+                bits_per_s,
+                overhead_us,
+            },
+            Some(RadioKeys::Profile(ref name)) => {
+                RadioProfile::named(name)
+                    .map_err(|why| self.error("radio", why))?
+                    .radio
+            }
+        };
+        class
+            .validate()
+            .map_err(|error| self.error_on_line(error.key, &error))?;
+        Ok(class)
+    }
+
+    fn error(&self, key: &str, message: impl Display) -> Error {
+        self.error_on_line(key, format!("`{key}`: {message}"))
+    }
+
+    fn error_on_line(&self, key: &str, message: impl Display) -> Error {
+        let document = DeTable::parse(&self.text).ok();
+        match document.and_then(|it| offset_of(key, it.get_ref())) {
+            Some(offset) => error_at(&self.path, line_of(&self.text, offset), message),
+            None => anyhow!("{}: {message}", self.path.display()),
+        }
+    }
+}
+
+fn offset_of(wanted: &str, table: &DeTable) -> Option<usize> {
+    table.iter().find_map(|(key, value)| {
+        let nested = || offset_of(wanted, value.get_ref().as_table()?);
+        (key.get_ref() == wanted)
+            .then(|| key.span().start)
+            .or_else(nested)
+    })
+}
+
+/// The text of a scenario's `scenario.toml`.
+pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
+    let class = &scenario.class;
+    let Radio {
+        bits_per_s,
+        overhead_us,
+    } = class.radio;
+    let radio = match RadioProfile::ALL.iter().find(|it| it.radio == class.radio) {
+        Some(profile) => RadioKeys::Profile(profile.name.to_owned()),
+        None => RadioKeys::Timing {
+            bits_per_s,
+            overhead_us,
+        },
+    };
+    Ok(toml::to_string(&Keys {
+        version: Some(VERSION),
+        range_m: scenario.range_m,
+        runs: scenario.runs,
+        algorithms: Some(scenario.algorithms.clone()),
+        drift_m: (scenario.places.is_some() || scenario.drift_m != Scenario::DEFAULT_DRIFT_M)
+            .then_some(scenario.drift_m),
+        class: ClassKeys {
+            stations: class.stations,
+            max_diameter: class.max_diameter,
+            min_degree: class.min_degree,
+            max_degree: class.max_degree,
+            min_cut: Some(class.min_cut),
+            period_s: Some(class.period_s),
+            schedule: Some(class.schedule),
+            radio: Some(radio),
+        },
+    })?)
+}

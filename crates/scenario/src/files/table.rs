@@ -1,0 +1,240 @@
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Error, Result, anyhow};
+
+use super::Reader;
+use super::numbers::{self, Mark};
+use super::text::{error_at, fold, quote, resembles};
+
+/// The columns that a table may have.
+pub(super) type Schema = &'static [Column];
+
+/// A column, by its documented name and then the other names that people give it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Column {
+    names: &'static [&'static str],
+    has_decimals: bool,
+}
+
+impl Column {
+    pub(super) const fn plain(names: &'static [&'static str]) -> Self {
+        Column {
+            names,
+            has_decimals: false,
+        }
+    }
+
+    pub(super) const fn decimal(names: &'static [&'static str]) -> Self {
+        Column {
+            names,
+            has_decimals: true,
+        }
+    }
+
+    pub(super) fn name(self) -> &'static str {
+        self.names[0]
+    }
+
+    /// How far down this column's names `heading` is, if it is one.
+    pub(super) fn rank(self, heading: &str) -> Option<usize> {
+        let heading = fold(heading);
+        self.names.iter().position(|name| fold(name) == heading)
+    }
+}
+
+/// A file split into cells, each row with its line number.
+pub(super) struct Cells {
+    pub(super) header_line: usize,
+    pub(super) headings: Vec<String>,
+    pub(super) rows: Vec<(usize, Vec<String>)>,
+    /// The decimal mark that usually goes with the file's separator.
+    pub(super) usual_mark: Mark,
+}
+
+/// Cells whose columns are known.
+pub(super) struct Table {
+    path: PathBuf,
+    cells: Cells,
+    indices: Vec<(Column, usize)>,
+    mark: Mark,
+}
+
+/// One row of a [`Table`].
+#[derive(Clone, Copy)]
+pub(super) struct Row<'a> {
+    table: &'a Table,
+    pub(super) line: usize,
+    cells: &'a [String],
+}
+
+impl Table {
+    pub(super) fn new(reader: &Reader, path: &Path, schema: Schema, cells: Cells) -> Result<Self> {
+        let mut table = Table {
+            path: path.to_owned(),
+            mark: cells.usual_mark,
+            cells,
+            indices: Vec::new(),
+        };
+        for &column in schema {
+            table.locate(column)?;
+        }
+        table.check_unread_columns(reader, schema)?;
+        let decimals = table.indices.iter().filter(|(it, _)| it.has_decimals);
+        let numbers = decimals.flat_map(|&(it, _)| table.rows().map(move |row| row.text(it)));
+        table.mark = Mark::of(numbers, table.cells.usual_mark);
+        Ok(table)
+    }
+
+    /// Finds `column` under the best of its names that no earlier column has taken.
+    fn locate(&mut self, column: Column) -> Result<()> {
+        let headings = self.cells.headings.iter().enumerate();
+        let mut found: Vec<(usize, usize)> = headings
+            .filter(|&(index, _)| !self.reads(index))
+            .filter_map(|(index, heading)| Some((column.rank(heading)?, index)))
+            .collect();
+        found.sort_unstable();
+        if found.len() > 1 && found[0].0 == found[1].0 {
+            return Err(self.error(format!("there are two columns `{}`", column.name())));
+        }
+        self.indices
+            .extend(found.first().map(|&(_, index)| (column, index)));
+        Ok(())
+    }
+
+    /// A column that looks like a slip for a missing one would change the answer if it were
+    /// skipped. Any other is somebody's notes.
+    fn check_unread_columns(&self, reader: &Reader, schema: Schema) -> Result<()> {
+        let mut skipped = Vec::new();
+        for (index, heading) in self.cells.headings.iter().enumerate() {
+            let filled = |row: Row| row.cells.get(index).is_some_and(|it| !it.is_empty());
+            if self.reads(index) || !self.rows().any(filled) {
+                continue;
+            }
+            let mut missing = schema.iter().filter(|&&column| !self.has(column));
+            if let Some(meant) = missing.find(|it| resembles(heading, it.name())) {
+                return Err(self.error(format!(
+                    "no column is called {}; rename it `{}`, or `notes` to have it skipped",
+                    quote(heading),
+                    meant.name()
+                )));
+            }
+            if !["notes", "note", "comment", "comments"].contains(&fold(heading).as_str()) {
+                skipped.push(quote(heading));
+            }
+        }
+        if !skipped.is_empty() {
+            reader.warn(
+                &self.path,
+                &format!("columns not read: {}", skipped.join(", ")),
+            );
+        }
+        Ok(())
+    }
+
+    fn reads(&self, index: usize) -> bool {
+        self.indices.iter().any(|&(_, taken)| taken == index)
+    }
+
+    fn index(&self, column: Column) -> Option<usize> {
+        let found = self
+            .indices
+            .iter()
+            .find(|(it, _)| it.name() == column.name());
+        found.map(|&(_, index)| index)
+    }
+
+    pub(super) fn has(&self, column: Column) -> bool {
+        self.index(column).is_some()
+    }
+
+    pub(super) fn require(&self, columns: &[Column]) -> Result<()> {
+        match columns.iter().find(|&&column| !self.has(column)) {
+            Some(column) if self.len() > 0 => {
+                Err(self.error(format!("the column `{}` is missing", column.name())))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.cells.rows.len()
+    }
+
+    pub(super) fn rows(&self) -> impl Iterator<Item = Row<'_>> + Clone {
+        self.cells.rows.iter().map(|(line, cells)| Row {
+            table: self,
+            line: *line,
+            cells,
+        })
+    }
+
+    /// An error in the table as a whole, placed at its header.
+    pub(super) fn error(&self, message: impl Display) -> Error {
+        error_at(&self.path, self.cells.header_line, message)
+    }
+}
+
+impl<'a> Row<'a> {
+    /// The cell's text, which is empty if the table lacks the column.
+    pub(super) fn text(self, column: Column) -> &'a str {
+        let cell = self.table.index(column).and_then(|it| self.cells.get(it));
+        cell.map_or("", String::as_str)
+    }
+
+    /// Parses a cell that must be filled. The parser's message follows the cell's text.
+    pub(super) fn parse<T, E: Display>(
+        self,
+        column: Column,
+        parser: impl FnOnce(&'a str) -> Result<T, E>,
+    ) -> Result<T> {
+        match self.text(column) {
+            "" => Err(self.error(column, "the cell is empty")),
+            text => {
+                parser(text).map_err(|why| self.error(column, format!("{} {why}", quote(text))))
+            }
+        }
+    }
+
+    /// Reads a cell that may be empty.
+    pub(super) fn optional<T>(
+        self,
+        column: Column,
+        read: impl FnOnce(Column) -> Result<T>,
+    ) -> Result<Option<T>> {
+        (!self.text(column).is_empty())
+            .then(|| read(column))
+            .transpose()
+    }
+
+    pub(super) fn number(self, column: Column, least: f64, most: f64) -> Result<f64> {
+        self.parse(column, |text| {
+            match numbers::decimal(text, self.table.mark)? {
+                value if (least..=most).contains(&value) => Ok(value),
+                _ => Err(format!("must be from {least} to {most}")),
+            }
+        })
+    }
+
+    pub(super) fn whole(self, column: Column) -> Result<u32> {
+        self.parse(column, numbers::whole)
+    }
+
+    /// One of `choices`, in any letter case.
+    pub(super) fn keyword<T: Copy>(self, column: Column, choices: &[(&str, T)]) -> Result<T> {
+        self.parse(column, |text| {
+            let found = choices
+                .iter()
+                .find(|(word, _)| word.eq_ignore_ascii_case(text));
+            found.map(|&(_, value)| value).ok_or_else(|| {
+                let words: Vec<&str> = choices.iter().map(|&(word, _)| word).collect();
+                format!("is not one of {}", words.join(", "))
+            })
+        })
+    }
+
+    pub(super) fn error(self, column: Column, message: impl Display) -> Error {
+        let (path, line, name) = (self.table.path.display(), self.line, column.name());
+        anyhow!("{path}, line {line}, `{name}`: {message}")
+    }
+}

@@ -1,0 +1,71 @@
+use std::fmt::Display;
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Error, Result, anyhow, ensure};
+
+const MAX_FILE_MIB: u64 = 256;
+
+/// A file's text, with every line ended by `\n`.
+pub(super) fn read(path: &Path) -> Result<String> {
+    let limit = MAX_FILE_MIB << 20;
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(limit + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        bytes.len() as u64 <= limit,
+        "{} is over {MAX_FILE_MIB} MiB",
+        path.display()
+    );
+    let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    match text.find(char::REPLACEMENT_CHARACTER) {
+        Some(at) if malformed => {
+            let advice = "this is not UTF-8 text; save the file as UTF-8, or as \"CSV UTF-8\"";
+            Err(error_at(path, line_of(&text, at), advice))
+        }
+        _ => Ok(text),
+    }
+}
+
+pub(super) fn extension(path: &Path) -> String {
+    let extension = path.extension().unwrap_or_default();
+    extension.to_string_lossy().to_lowercase()
+}
+
+pub(super) fn line_of(text: &str, offset: usize) -> usize {
+    1 + text.bytes().take(offset).filter(|&it| it == b'\n').count()
+}
+
+pub(super) fn error_at(path: &Path, line: usize, message: impl Display) -> Error {
+    anyhow!("{}, line {line}: {message}", path.display())
+}
+
+/// A user's text for a message: quoted, short and with no live control characters.
+pub(super) fn quote(text: &str) -> String {
+    match text.char_indices().nth(40) {
+        Some((end, _)) => format!("{:?}...", &text[..end]),
+        None => format!("{text:?}"),
+    }
+}
+
+/// A name without its case, spaces and punctuation, so that `X (m)` reads as `x_m`.
+pub(super) fn fold(name: &str) -> String {
+    let letters = name.chars().filter(|it| it.is_alphanumeric());
+    letters.flat_map(char::to_lowercase).collect()
+}
+
+/// Whether `typed` could be a slip for `meant`, or has it as one of its words.
+pub(super) fn resembles(typed: &str, meant: &str) -> bool {
+    let meant = fold(meant);
+    let slips = match meant.len() {
+        0..3 => 0,
+        3..6 => 1,
+        _ => 2,
+    };
+    let mut words = typed.split(|it: char| !it.is_alphanumeric());
+    (meant.len() > 2 && words.any(|word| fold(word) == meant))
+        || (typed.len() < 40 && strsim::osa_distance(&fold(typed), &meant) <= slips)
+}

@@ -1,0 +1,215 @@
+use quiet_mesh_air::Mesh;
+use quiet_mesh_core::{Class, Role, Run, StationId};
+use serde::Serialize;
+
+use crate::Scenario;
+use crate::graph::Graph;
+
+/// How many of the runs with moves are compared with the class, spread evenly.
+const MOVES_CHECKED: usize = 8;
+
+/// The shape of the rovers' mesh, in the terms of a [`Class`].
+///
+/// Decoys relay nothing, so they count only toward `max_degree`, where they use up a listener's
+/// time. A one-way link counts in its direction, and a link that loses every frame does not count.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Measures {
+    /// How many stations are rovers.
+    pub rovers: usize,
+    /// The fewest rovers that one rover hears, or is heard by.
+    pub min_degree: usize,
+    /// A rover with that few.
+    pub sparsest: StationId,
+    /// The number of rovers that the median rover hears.
+    pub median_degree: usize,
+    /// The most stations that one rover hears.
+    pub max_degree: usize,
+    /// A rover that hears that many.
+    pub densest: StationId,
+    /// How many groups of rovers cannot reach each other. A whole mesh is 1.
+    pub parts: usize,
+    /// The rovers outside the largest part.
+    pub stranded: Vec<StationId>,
+    /// The most hops between two rovers of the largest part.
+    pub diameter: usize,
+    /// The fewest links whose loss splits the largest part, up to [`Self::WIDE_CUT`].
+    pub min_cut: usize,
+    /// Those links, if there are fewer than [`Self::WIDE_CUT`].
+    pub cut: Vec<(StationId, StationId)>,
+}
+
+impl Measures {
+    /// A cut this wide is not measured further.
+    pub const WIDE_CUT: usize = 32;
+
+    /// Measures a scenario's mesh before any move.
+    pub fn of(scenario: &Scenario) -> Self {
+        Self::of_mesh(scenario.mesh(), &scenario.roles())
+    }
+
+    /// Measures a mesh whose stations have `roles`, at least one of them a rover.
+    pub fn of_mesh(mut mesh: Mesh, roles: &[Role]) -> Self {
+        if let Some(links) = &mut mesh.links {
+            links.retain(|link| link.loss < 1.0);
+        }
+        let hearers = mesh.hearers();
+        let rovers: Vec<StationId> = (0..)
+            .zip(roles)
+            .filter(|it| *it.1 == Role::Rover)
+            .map(|it| it.0)
+            .collect();
+        let mut stations_heard = vec![0; roles.len()];
+        for (row, _) in hearers
+            .iter()
+            .zip(roles)
+            .filter(|it| *it.1 != Role::Retired)
+        {
+            row.iter()
+                .for_each(|&id| stations_heard[usize::from(id)] += 1);
+        }
+        let graph = Graph::among(&hearers, &rovers);
+        let mut rovers_heard: Vec<usize> = graph.predecessors().iter().map(Vec::len).collect();
+        let fewest = (graph.successors().iter().zip(&rovers_heard))
+            .map(|(row, &heard)| heard.min(row.len()));
+        let (min_degree, &sparsest) = fewest.zip(&rovers).min().expect("a mesh has a rover");
+        let heard = rovers
+            .iter()
+            .map(|&id| (stations_heard[usize::from(id)], id));
+        let (max_degree, densest) = heard.max().expect("a mesh has a rover");
+        rovers_heard.sort_unstable();
+
+        let parts = graph.parts();
+        let largest = Graph::among(graph.successors(), &parts[0]);
+        let id_in_largest = |node: u16| rovers[usize::from(parts[0][usize::from(node)])];
+        let cut = largest.narrowest_cut(Self::WIDE_CUT);
+        let mut stranded: Vec<StationId> = parts[1..]
+            .iter()
+            .flatten()
+            .map(|&node| rovers[usize::from(node)])
+            .collect();
+        stranded.sort_unstable();
+        Measures {
+            rovers: rovers.len(),
+            min_degree,
+            sparsest,
+            median_degree: rovers_heard[rovers.len() / 2],
+            max_degree,
+            densest,
+            parts: parts.len(),
+            stranded,
+            diameter: largest.diameter(),
+            min_cut: match &cut {
+                Some(cut) => cut.len(),
+                None => Self::WIDE_CUT.min(parts[0].len() - 1),
+            },
+            cut: (cut.into_iter().flatten())
+                .map(|(a, b)| (id_in_largest(a), id_in_largest(b)))
+                .collect(),
+        }
+    }
+
+    /// `class` with its bounds drawn tight around this mesh.
+    pub fn tightest(&self, class: &Class) -> Class {
+        Class {
+            max_diameter: self.diameter.max(1),
+            min_degree: self.min_degree,
+            max_degree: self.max_degree.max(1),
+            min_cut: self.min_cut.max(1),
+            ..class.clone()
+        }
+    }
+
+    /// Each bound of `class` that this mesh breaks: its key, and a sentence that says how.
+    pub fn broken_bounds(&self, class: &Class) -> Vec<(&'static str, String)> {
+        let Measures {
+            min_degree,
+            max_degree,
+            diameter,
+            min_cut,
+            parts,
+            ..
+        } = *self;
+        let mut broken = Vec::new();
+        let mut report = |key, bound, how: String| {
+            broken.push((key, format!("{how}, outside the class's {key} of {bound}")));
+        };
+        if diameter > class.max_diameter {
+            report(
+                "max_diameter",
+                class.max_diameter,
+                format!("the mesh is {diameter} hops deep"),
+            );
+        }
+        if min_degree < class.min_degree {
+            report(
+                "min_degree",
+                class.min_degree,
+                format!("station {} has degree {min_degree}", self.sparsest),
+            );
+        }
+        if max_degree > class.max_degree {
+            report(
+                "max_degree",
+                class.max_degree,
+                format!("station {} has degree {max_degree}", self.densest),
+            );
+        }
+        if let Some(first) = self.stranded.first() {
+            let how = format!(
+                "the mesh is split into {parts} parts, with {} rovers such as station {first} cut off from the largest",
+                self.stranded.len()
+            );
+            report("min_cut", class.min_cut, how);
+        } else if let Some((a, b)) = self.cut.first().filter(|_| min_cut < class.min_cut) {
+            let how =
+                format!("the narrowest cut is {min_cut}, at the link from station {a} to {b}");
+            report("min_cut", class.min_cut, how);
+        }
+        broken
+    }
+}
+
+impl Scenario {
+    /// A sentence for each bound of the class that the mesh breaks, at the start or after moves.
+    /// Such a mesh is as safe and as well hidden as any, but its runs may abort.
+    pub fn class_warnings(&self) -> Vec<String> {
+        let moved = self.moves.iter().map(|step| step.run);
+        let mut runs: Vec<Run> = moved
+            .filter(|&run| run > 0 && run < self.runs && self.links.is_none())
+            .collect();
+        runs.dedup();
+        let sampled = runs
+            .iter()
+            .step_by(runs.len().div_ceil(MOVES_CHECKED).max(1));
+        let roles = self.roles();
+        let (mut keys, mut warnings) = (Vec::new(), Vec::new());
+        for &run in [0].iter().chain(sampled) {
+            for (key, how) in
+                Measures::of_mesh(self.mesh_at(run), &roles).broken_bounds(&self.class)
+            {
+                if !keys.contains(&key) {
+                    keys.push(key);
+                    warnings.push(if run == 0 {
+                        how
+                    } else {
+                        format!("in run {run}, {how}")
+                    });
+                }
+            }
+        }
+        warnings
+    }
+
+    /// Says so if stations start farther from their planned places than `drift_m` allows.
+    pub fn drift_warning(&self) -> Option<String> {
+        let planned = self.stations.iter().zip(self.places.as_ref()?);
+        let mut strays = (planned.enumerate())
+            .filter(|(_, (station, place))| station.place.distance(**place) > self.drift_m);
+        let (first, _) = strays.next()?;
+        Some(format!(
+            "{} stations, such as station {first}, start over `drift_m` = {} m from their planned places, and stay silent there",
+            1 + strays.count(),
+            self.drift_m
+        ))
+    }
+}

@@ -1,0 +1,181 @@
+//! Every generator keeps what its documentation says, at any size.
+
+use quiet_mesh_scenario::generate::{self, Joint, PostLayout};
+use quiet_mesh_scenario::{Change, Measures, Scenario};
+
+fn assert_inside_class(scenario: &Scenario, what: &str) {
+    assert_eq!(scenario.class.validate(), Ok(()), "{what}");
+    assert_eq!(scenario.class.stations, scenario.stations.len(), "{what}");
+    assert_eq!(scenario.class_warnings(), [""; 0], "{what}");
+}
+
+#[test]
+fn meshes_of_every_size_lie_inside_their_class() {
+    for stations in (1..=70).chain([101, 257, 533, 800]) {
+        for seed in 0..6 {
+            let what = format!("{stations} stations, seed {seed}");
+            assert_inside_class(
+                &generate::canyon(stations, seed).scenario,
+                &format!("canyon of {what}"),
+            );
+            assert_inside_class(
+                &generate::basin(stations, seed),
+                &format!("basin of {what}"),
+            );
+        }
+        assert_inside_class(
+            &generate::ladder(stations, 1),
+            &format!("ladder of {stations}"),
+        );
+        for size in [2, 6, 40] {
+            for joint in [Joint::Links(1), Joint::Links(4), Joint::SharedStation] {
+                let what = format!("{stations} in cliques of {size} with {joint:?}");
+                assert_inside_class(&generate::cliques(stations, size, joint, 1), &what);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_largest_meshes_lie_inside_their_class() {
+    assert_inside_class(&generate::canyon(10_000, 1).scenario, "canyon");
+    assert_inside_class(&generate::basin(10_000, 1), "basin");
+    assert_inside_class(&generate::ladder(10_000, 1), "ladder");
+}
+
+#[test]
+fn shapes_have_the_depth_and_cut_that_they_are_built_for() {
+    let shape = |scenario: Scenario| {
+        let it = Measures::of(&scenario);
+        (it.diameter, it.min_degree, it.min_cut)
+    };
+    assert_eq!(shape(generate::ladder(800, 1)), (397, 5, 4));
+    assert_eq!(
+        shape(generate::cliques(800, 8, Joint::Links(1), 1)),
+        (199, 7, 1)
+    );
+    assert_eq!(
+        shape(generate::cliques(800, 40, Joint::Links(4), 1)),
+        (39, 39, 4)
+    );
+    assert_eq!(
+        shape(generate::cliques(781, 40, Joint::SharedStation, 1)),
+        (20, 39, 32)
+    );
+}
+
+#[test]
+fn a_canyon_is_sparse_at_its_chokepoints_and_dense_at_its_camps() {
+    for seed in 0..40 {
+        let canyon = generate::canyon(800, seed);
+        assert_inside_class(&canyon.scenario, &format!("seed {seed}"));
+        let near = |x_m: f64| {
+            let stations = canyon.scenario.stations.iter();
+            stations
+                .filter(|it| (it.place.x_m - x_m).abs() < 350.0)
+                .count()
+        };
+        assert_eq!((canyon.chokepoints_m.len(), canyon.camps_m.len()), (3, 3));
+        assert!(canyon.chokepoints_m.iter().all(|&x_m| near(x_m) <= 11));
+        assert!(canyon.camps_m.iter().all(|&x_m| near(x_m) >= 40));
+        assert!((125..150).contains(&Measures::of(&canyon.scenario).diameter));
+    }
+    assert_eq!(
+        generate::canyon(80, 7).scenario,
+        generate::canyon(80, 7).scenario
+    );
+    assert_ne!(
+        generate::canyon(80, 7).scenario,
+        generate::canyon(80, 8).scenario
+    );
+}
+
+#[test]
+fn only_spaced_posts_share_no_station() {
+    let layouts = [
+        PostLayout::Spaced,
+        PostLayout::Random,
+        PostLayout::Pairs { gap_m: 100.0 },
+        PostLayout::Clusters {
+            size: 5,
+            radius_m: 200.0,
+        },
+        PostLayout::Chain { spacing_m: 300.0 },
+    ];
+    for (mut scenario, least) in [
+        (generate::canyon(800, 1).scenario, 50),
+        (generate::basin(800, 1), 9),
+    ] {
+        for layout in layouts {
+            scenario.posts = generate::posts(&scenario, layout, 50, 1);
+            assert!((least..=50).contains(&scenario.posts.len()), "{layout:?}");
+            let earshots = scenario.mesh().earshots();
+            assert!(earshots.iter().all(|earshot| !earshot.is_empty()));
+            let mut heard = earshots.concat();
+            heard.sort_unstable();
+            let shared = heard.windows(2).any(|pair| pair[0] == pair[1]);
+            assert_eq!(shared, layout != PostLayout::Spaced, "{layout:?}");
+        }
+    }
+}
+
+#[test]
+fn events_keep_to_their_shares_and_allowances() {
+    let mut scenario = generate::canyon(800, 1).scenario;
+    scenario.runs = 4;
+    let faults = generate::faults(&scenario, 0.05, 1..3, 1);
+    assert_eq!(faults.len(), 80);
+    for fault in faults {
+        let until = fault.until.unwrap();
+        assert!(1.0 < fault.at && fault.at < until && until < fault.at.floor() + 1.0);
+    }
+    let moves = generate::moves(&scenario, 0.1, 30.0, 1);
+    assert_eq!(moves.len(), 240);
+    let start = scenario.positions();
+    assert!(
+        moves
+            .iter()
+            .all(|it| it.place.distance(start[usize::from(it.station)]) <= 30.0)
+    );
+    scenario.set_places(Some(generate::places(&scenario, 40.0, 1)));
+    scenario.drift_m = 40.0;
+    assert_eq!(scenario.drift_warning(), None);
+    scenario.drift_m = 30.0;
+    assert!(scenario.drift_warning().is_some());
+
+    let added = generate::inputs(&scenario, 1)
+        .into_iter()
+        .map(|input| match input.change {
+            Change::Add(add) => add,
+            Change::Set(_) => panic!("the census has no reading"),
+        });
+    let mut added: Vec<u32> = added.collect();
+    added.sort_unstable();
+    assert!(added[added.len() - 1] > 50 * added[added.len() / 2]);
+}
+
+#[test]
+fn a_warning_names_each_broken_bound() {
+    let mut beads = generate::cliques(80, 8, Joint::Links(1), 1);
+    beads.class = quiet_mesh_core::Class::new(80, 18, 8, 7);
+    let warnings = beads.class_warnings();
+    let bounds = [
+        "max_diameter of 18",
+        "min_degree of 8",
+        "max_degree of 7",
+        "min_cut of 4",
+    ];
+    assert_eq!(warnings.len(), bounds.len());
+    assert!(
+        warnings
+            .iter()
+            .zip(bounds)
+            .all(|(warning, bound)| warning.ends_with(bound))
+    );
+
+    let mut canyon = generate::canyon(80, 1).scenario;
+    canyon.runs = 3;
+    canyon.moves = generate::moves(&canyon, 0.02, 1e6, 1);
+    let split = |warning: &String| warning.starts_with("in run 1, the mesh is split");
+    assert!(canyon.class_warnings().iter().any(split));
+}
