@@ -39,6 +39,7 @@ pub struct TapOptions {
 pub struct Tap {
     sink: Sink,
     path: PathBuf,
+    post_ids: Vec<u32>,
     snaplen: usize,
     start: Duration,
     slot_ns: u64,
@@ -58,7 +59,7 @@ impl Tap {
         dir: &Path,
         options: TapOptions,
         timing: &Timing,
-        posts: usize,
+        post_ids: &[u32],
         run: Run,
     ) -> io::Result<Self> {
         let mut path = dir.join(format!("run-{run}"));
@@ -70,25 +71,26 @@ impl Tap {
             }
             TapFormat::Pcapng => {
                 path.set_extension("pcapng");
-                open_pcapng(&path, posts, options.snaplen)
+                open_pcapng(&path, post_ids, options.snaplen)
             }
         };
         Ok(Tap {
             sink: sink.map_err(|error| naming(&path, &error))?,
             path,
+            post_ids: post_ids.to_vec(),
             snaplen: options.snaplen.map_or(usize::MAX, |bytes| bytes as usize),
             start: Duration::from_nanos(run.saturating_mul(timing.period_ns)),
             slot_ns: timing.slot_ns,
         })
     }
 
-    /// Records that these posts heard `frame`. Slots come in order.
+    /// Records that the posts at these indices heard `frame`. Slots come in order.
     pub fn record(&mut self, slot: Slot, posts: &[u16], frame: &[u8]) -> io::Result<()> {
         let kept = &frame[..frame.len().min(self.snaplen)];
         let written = posts.iter().try_for_each(|&post| match &mut self.sink {
             Sink::None => Ok(()),
             Sink::Csv(file) => {
-                let hex = const_hex::encode(kept);
+                let (post, hex) = (self.post_ids[usize::from(post)], const_hex::encode(kept));
                 writeln!(file, "{slot},{post},{},{hex}", frame.len())
             }
             Sink::Pcapng(file) => {
@@ -143,7 +145,7 @@ fn open_csv(path: &Path) -> io::Result<Sink> {
 }
 
 /// A continued capture gets a new section, which repeats the interfaces.
-fn open_pcapng(path: &Path, posts: usize, snaplen: Option<u32>) -> io::Result<Sink> {
+fn open_pcapng(path: &Path, post_ids: &[u32], snaplen: Option<u32>) -> io::Result<Sink> {
     let file = open_to_append(path)?;
     let mut whole = 0;
     if let Ok(mut blocks) = PcapNgReader::new(&file) {
@@ -153,7 +155,7 @@ fn open_pcapng(path: &Path, posts: usize, snaplen: Option<u32>) -> io::Result<Si
     file.set_len(whole)?;
     let file = BufWriter::with_capacity(1 << 16, file);
     let mut file = PcapNgWriter::new(file).map_err(io::Error::other)?;
-    for post in 0..posts {
+    for post in post_ids {
         let interface = InterfaceDescriptionBlock {
             linktype: DataLink::USER0,
             snaplen: snaplen.unwrap_or(0),

@@ -19,8 +19,10 @@ impl<T: Read + Write + Source + Send> Stream for T {}
 pub enum Received {
     /// No bytes were waiting.
     Nothing,
-    /// Some bytes, and more may be waiting.
-    Bytes,
+    /// All the bytes that were waiting. The other end may have closed after them.
+    All,
+    /// As many bytes as there was room for.
+    Part,
 }
 
 /// A non-blocking socket with a buffer each way.
@@ -70,6 +72,12 @@ impl Connection {
         Self::new(Box::new(stream), registry, token)
     }
 
+    /// Has the socket raise `token` from now on.
+    pub fn rename(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        (self.token, self.watching_writes) = (token, false);
+        registry.reregister(&mut self.stream, token, Interest::READABLE)
+    }
+
     /// Reads once. The other end's closing is an error.
     pub fn receive(&mut self) -> io::Result<Received> {
         if self.input.len() < self.filled + READ_BYTES {
@@ -82,7 +90,10 @@ impl Connection {
             )),
             Ok(count) => {
                 self.filled += count;
-                Ok(Received::Bytes)
+                Ok(match self.filled < self.input.len() {
+                    true => Received::All,
+                    false => Received::Part,
+                })
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(Received::Nothing),
             Err(error) => Err(error),
