@@ -1,14 +1,213 @@
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use quiet_mesh_core::Catalog;
+use anyhow::{Result, ensure};
+use clap::{ValueEnum, value_parser};
+use quiet_mesh_core::{Catalog, MAX_STATIONS, Run};
+
+use crate::generate::{self, Joint, PostLayout};
+use crate::{Measures, Scenario};
+
+/// The most rows that one generated file may need, which keeps it small enough to read back.
+const MAX_ROWS: u64 = 8_000_000;
 
 /// This crate's subcommands of `quiet-mesh`.
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Write a scenario folder: a mesh with posts, inputs and faults
+    Generate(Generate),
+}
+
+/// The options of `generate`.
+#[derive(Debug, clap::Args)]
+pub struct Generate {
+    /// The mesh's shape
+    shape: Shape,
+    /// A new or empty folder to write to
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// How many rovers
+    #[arg(long, value_name = "N", default_value_t = 800, value_parser = value_parser!(u16).range(1..=MAX_STATIONS as i64))]
+    stations: u16,
+    /// How many runs
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(Run).range(1..=1_000_000))]
+    runs: Run,
+    /// The same seed and options give the same files
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// The most listening posts; fewer are placed if the mesh has no room
+    #[arg(long, value_name = "N", default_value_t = 50, value_parser = value_parser!(u16).range(..=10_000))]
+    posts: u16,
+    /// How the posts are laid out
+    #[arg(long, value_name = "LAYOUT", default_value = "spaced")]
+    post_layout: Layout,
+    /// The distance within a pair, along a chain, or from a cluster's centre [default: 100, 300, 200]
+    #[arg(long, value_name = "METRES", value_parser = metres)]
+    post_gap: Option<f64>,
+    /// The share of rovers that crash or pause in each run but the first
+    #[arg(long, value_name = "SHARE", default_value_t = 0.05, value_parser = share)]
+    faults: f64,
+    /// Give the fleet planned places, each up to this far from its rover
+    #[arg(long, value_name = "METRES", value_parser = metres, num_args = 0..=1, default_missing_value = "0")]
+    planned: Option<f64>,
+    /// The share of rovers that move before each run but the first
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
+    moves: f64,
+    /// How far a rover that moves gets from where it started
+    #[arg(long, value_name = "METRES", default_value_t = 25.0, value_parser = metres)]
+    move_reach: f64,
+    /// The stations in each clique of a chain [default: 8]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..=500))]
+    clique: Option<u16>,
+    /// The links between cliques, or 0 to join them through one shared station [default: 1]
+    #[arg(long, value_name = "N")]
+    bridges: Option<u16>,
+    /// Print the mesh's measures as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Shape {
+    /// Long and thin, with sparse chokepoints and dense camps
+    Canyon,
+    /// The deepest mesh of degree 5
+    Ladder,
+    /// Shallow and dense
+    Basin,
+    /// A chain of cliques
+    Cliques,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Layout {
+    /// Over two ranges apart, so that none share a station
+    Spaced,
+    /// Anywhere among the stations
+    Random,
+    /// In close pairs
+    Pairs,
+    /// In groups of five
+    Clusters,
+    /// In an even row whose ranges overlap
+    Chain,
+}
+
+/// Parses a share from 0 to 1.
+pub fn share(text: &str) -> Result<f64, &'static str> {
+    let parsed = text.parse().ok().filter(|it| (0.0..=1.0).contains(it));
+    parsed.ok_or("expected a share from 0 to 1, such as 0.05")
+}
+
+/// Parses a distance in metres.
+pub fn metres(text: &str) -> Result<f64, &'static str> {
+    let parsed = text.parse().ok().filter(|it| (0.0..=1e6).contains(it));
+    parsed.ok_or("expected metres, from 0 to 1000000")
+}
 
 impl Command {
     /// Runs the subcommand.
-    pub fn run(self, _catalog: &Catalog) -> anyhow::Result<ExitCode> {
-        match self {}
+    pub fn run(self, _catalog: &Catalog) -> Result<ExitCode> {
+        let Command::Generate(options) = self;
+        let (scenario, chokepoints_m) = options.scenario()?;
+        scenario.save(&options.out)?;
+        for warning in scenario.class_warnings() {
+            eprintln!("warning: {warning}");
+        }
+        let mesh = Measures::of(&scenario);
+        let posts = scenario.posts.len();
+        if options.json {
+            let report =
+                serde_json::json!({ "mesh": mesh, "posts": posts, "chokepoints_m": chokepoints_m });
+            println!("{report:#}");
+            return Ok(ExitCode::SUCCESS);
+        }
+        println!("Wrote {}: {mesh}; {posts} posts", options.out.display());
+        if !chokepoints_m.is_empty() {
+            let places: Vec<String> = chokepoints_m
+                .iter()
+                .map(|x_m| format!("{x_m:.0}"))
+                .collect();
+            println!("Chokepoints at x = {} m", places.join(", "));
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Generate {
+    /// The scenario, and its chokepoints if it is a canyon.
+    fn scenario(&self) -> Result<(Scenario, Vec<f64>)> {
+        let rows = u64::from(self.stations) * self.runs;
+        ensure!(
+            rows <= MAX_ROWS,
+            "--stations times --runs is {rows}, and the limit is {MAX_ROWS}"
+        );
+        let (mut scenario, chokepoints_m) = self.mesh()?;
+        let seed = self.seed;
+        scenario.runs = self.runs;
+        scenario.posts = generate::posts(&scenario, self.post_layout()?, self.posts.into(), seed);
+        scenario.inputs = generate::inputs(&scenario, seed);
+        scenario.faults = generate::faults(&scenario, self.faults, 1..self.runs, seed);
+        scenario.moves = generate::moves(&scenario, self.moves, self.move_reach, seed);
+        if let Some(off_plan_m) = self.planned {
+            scenario.set_places(Some(generate::places(&scenario, off_plan_m, seed)));
+            let moved_m = if scenario.moves.is_empty() {
+                0.0
+            } else {
+                self.move_reach
+            };
+            scenario.drift_m = scenario.drift_m.max(off_plan_m + moved_m);
+        }
+        Ok((scenario, chokepoints_m))
+    }
+
+    fn mesh(&self) -> Result<(Scenario, Vec<f64>)> {
+        let (stations, seed) = (usize::from(self.stations), self.seed);
+        ensure!(
+            self.shape == Shape::Cliques || self.clique.or(self.bridges).is_none(),
+            "--clique and --bridges go with the shape `cliques`"
+        );
+        let scenario = match self.shape {
+            Shape::Canyon => {
+                let canyon = generate::canyon(stations, seed);
+                return Ok((canyon.scenario, canyon.chokepoints_m));
+            }
+            Shape::Ladder => generate::ladder(stations, seed),
+            Shape::Basin => generate::basin(stations, seed),
+            Shape::Cliques => {
+                let (size, bridges) = (self.clique.unwrap_or(8), self.bridges.unwrap_or(1));
+                ensure!(
+                    bridges <= size,
+                    "--bridges is {bridges}, but a clique has {size} stations"
+                );
+                let joint = if bridges == 0 {
+                    Joint::SharedStation
+                } else {
+                    Joint::Links(bridges.into())
+                };
+                generate::cliques(stations, size.into(), joint, seed)
+            }
+        };
+        Ok((scenario, Vec::new()))
+    }
+
+    fn post_layout(&self) -> Result<PostLayout> {
+        Ok(match (self.post_layout, self.post_gap) {
+            (Layout::Spaced, None) => PostLayout::Spaced,
+            (Layout::Random, None) => PostLayout::Random,
+            (Layout::Spaced | Layout::Random, Some(_)) => {
+                anyhow::bail!("--post-gap goes with --post-layout pairs, clusters or chain")
+            }
+            (Layout::Pairs, gap) => PostLayout::Pairs {
+                gap_m: gap.unwrap_or(100.0),
+            },
+            (Layout::Clusters, gap) => PostLayout::Clusters {
+                size: 5,
+                radius_m: gap.unwrap_or(200.0),
+            },
+            (Layout::Chain, gap) => PostLayout::Chain {
+                spacing_m: gap.unwrap_or(300.0),
+            },
+        })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A [`Scenario`] is a mesh, its listening posts, and what happens to it. It comes from a folder
 //! of files or from the seeded generators in [`generate`]. [`Measures`] says how its mesh compares
-//! with its class.
+//! with its class, and [`Map`] draws it.
 
 #![warn(missing_docs)]
 
@@ -11,12 +11,14 @@ mod fields;
 mod files;
 pub mod generate;
 mod graph;
+mod map;
 mod measures;
 mod radios;
 mod scenario;
 
-pub use command::Command;
+pub use command::{Command, metres, share};
 pub use files::{Frame, Survey};
+pub use map::{Map, Pin};
 pub use measures::Measures;
 pub use radios::RadioProfile;
 pub use scenario::{Change, Fault, FaultKind, Input, Move, Post, Scenario, Station};

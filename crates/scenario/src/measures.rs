@@ -1,3 +1,5 @@
+use std::fmt;
+
 use quiet_mesh_air::Mesh;
 use quiet_mesh_core::{Class, Role, Run, StationId};
 use serde::Serialize;
@@ -166,6 +168,34 @@ impl Measures {
             report("min_cut", class.min_cut, how);
         }
         broken
+    }
+}
+
+impl fmt::Display for Measures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Measures {
+            rovers,
+            min_degree,
+            median_degree,
+            max_degree,
+            diameter,
+            min_cut,
+            parts,
+            ..
+        } = *self;
+        write!(
+            f,
+            "{rovers} rovers, degree {min_degree} to {max_degree} (median {median_degree}), "
+        )?;
+        if parts > 1 {
+            write!(f, "split into {parts} parts, the largest ")?;
+        }
+        let or_more = if min_cut == Self::WIDE_CUT {
+            " or more"
+        } else {
+            ""
+        };
+        write!(f, "{diameter} hops deep, narrowest cut {min_cut}{or_more}")
     }
 }
 

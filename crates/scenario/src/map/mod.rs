@@ -1,0 +1,359 @@
+//! A mesh as a picture.
+
+mod strips;
+
+use quiet_mesh_air::Mesh;
+use quiet_mesh_core::{Place, Role, StationId};
+use svg::node::element::path::Data;
+use svg::node::element::{Circle, Group, Path, Rectangle, SVG, Text, Title};
+use svg::{Document, Node};
+
+use self::strips::{PAGE_WIDTH, Strips};
+use crate::Scenario;
+
+const MARGIN: f64 = 12.0;
+const AXIS_HEIGHT: f64 = 24.0;
+const LINE_HEIGHT: f64 = 20.0;
+/// More links than this would hide the stations and swell the file, so none is drawn.
+const MAX_LINKS: usize = 40_000;
+const INK: &str = "#444b54";
+
+/// Draws stations, links and posts to scale as one SVG that needs nothing else.
+///
+/// A page can restyle it: each station is a `circle.station` with `data-station`, and each post a
+/// `path.post` with `data-post`, its index.
+///
+/// ```
+/// use quiet_mesh_scenario::{Map, generate};
+///
+/// let mut map = Map::of(&generate::canyon(80, 1).scenario);
+/// map.stations[3].colour = Map::ALERT;
+/// map.legend.push((Map::ALERT, "down".to_owned()));
+/// assert!(map.svg().contains(r#"data-station="3""#));
+/// ```
+#[derive(Clone, Debug)]
+pub struct Map {
+    mesh: Mesh,
+    /// A line of text above the map.
+    pub title: String,
+    /// How each station looks, by id.
+    pub stations: Vec<Pin>,
+    /// How each post looks, by index.
+    pub posts: Vec<Pin>,
+    /// Links to draw boldly.
+    pub bold_links: Vec<(StationId, StationId)>,
+    /// Places to ring and label.
+    pub marks: Vec<(Place, String)>,
+    /// The corners of an area to outline.
+    pub area: Vec<Place>,
+    /// What each colour means.
+    pub legend: Vec<(&'static str, String)>,
+}
+
+/// How a station or post looks on a [`Map`].
+#[derive(Clone, Debug)]
+pub struct Pin {
+    /// Any SVG colour.
+    pub colour: &'static str,
+    /// Shown under the pointer.
+    pub tooltip: String,
+}
+
+impl Map {
+    /// The colour of rovers.
+    pub const ROVER: &str = "#0072b2";
+    /// The colour of decoys.
+    pub const DECOY: &str = "#009e73";
+    /// The colour of posts.
+    pub const POST: &str = "#8a5fb0";
+    /// The colour of marks and bold links, and for whatever else needs attention.
+    pub const ALERT: &str = "#d55e00";
+
+    /// A map of a mesh of rovers.
+    pub fn new(mesh: &Mesh) -> Self {
+        let pins = |count, colour, kind| {
+            let pin = |id| Pin {
+                colour,
+                tooltip: format!("{kind} {id}"),
+            };
+            (0..count).map(pin).collect()
+        };
+        let mut legend = vec![(Self::ROVER, "rover".to_owned())];
+        legend.extend(
+            (!mesh.posts.is_empty()).then(|| (Self::POST, "post and its range".to_owned())),
+        );
+        Map {
+            mesh: mesh.clone(),
+            title: String::new(),
+            stations: pins(mesh.stations.len(), Self::ROVER, "station"),
+            posts: pins(mesh.posts.len(), Self::POST, "post"),
+            bold_links: Vec::new(),
+            marks: Vec::new(),
+            area: Vec::new(),
+            legend,
+        }
+    }
+
+    /// A map of a scenario before any move, with its roles, names and post ids.
+    pub fn of(scenario: &Scenario) -> Self {
+        let mut map = Map::new(&scenario.mesh());
+        for (pin, station) in map.stations.iter_mut().zip(&scenario.stations) {
+            if let Some(name) = &station.name {
+                pin.tooltip += &format!(": {name}");
+            }
+            pin.colour = match station.role {
+                Role::Rover => Self::ROVER,
+                Role::Decoy => Self::DECOY,
+                Role::Retired => "none",
+            };
+        }
+        for (pin, post) in map.posts.iter_mut().zip(&scenario.posts) {
+            pin.tooltip = format!("post {}", post.id);
+        }
+        if scenario.roles().contains(&Role::Decoy) {
+            map.legend.insert(1, (Self::DECOY, "decoy".to_owned()));
+        }
+        map
+    }
+
+    /// The `<svg>` element, which serves as a file and inside HTML.
+    pub fn svg(&self) -> String {
+        let ground = [&self.mesh.stations, &self.mesh.posts, &self.area]
+            .map(Vec::as_slice)
+            .concat();
+        let strips = Strips::fit(&ground, 1.1 * self.mesh.range_m);
+        let mut layers = vec![Group::new(); strips.count];
+        self.draw_ground(&strips, &mut layers);
+        self.draw_links(&strips, &mut layers);
+        self.draw_pins(&strips, &mut layers);
+
+        let mut page = Group::new().set("transform", format!("translate({MARGIN})"));
+        let mut top = MARGIN;
+        if !self.title.is_empty() {
+            page.append(
+                text(&self.title, 0.0, top + 12.0)
+                    .set("font-size", 15)
+                    .set("font-weight", "bold"),
+            );
+            top += LINE_HEIGHT + 4.0;
+        }
+        for (index, layer) in layers.into_iter().enumerate() {
+            let left = index as f64 * PAGE_WIDTH;
+            let window = SVG::new()
+                .set("y", top)
+                .set("width", PAGE_WIDTH)
+                .set("height", strips.height);
+            page.append(
+                window
+                    .set("viewBox", (left, 0, PAGE_WIDTH, strips.height))
+                    .add(layer),
+            );
+            top += strips.height;
+            for (x, label) in strips
+                .ticks()
+                .into_iter()
+                .filter(|&(x, _)| strips.at(x) == index)
+            {
+                page.append(line([(x - left, top), (x - left, top + 5.0)], INK, 1.0));
+                let anchor = match x - left {
+                    ..20.0 => "start",
+                    980.0.. => "end",
+                    _ => "middle",
+                };
+                page.append(text(&label, x - left, top + 16.0).set("text-anchor", anchor));
+            }
+            top += AXIS_HEIGHT;
+        }
+        page.append(self.key(&strips, top + 12.0));
+        let size = (
+            0,
+            0,
+            PAGE_WIDTH + 2.0 * MARGIN,
+            (top + LINE_HEIGHT + MARGIN).ceil(),
+        );
+        let paper = Rectangle::new()
+            .set("width", "100%")
+            .set("height", "100%")
+            .set("fill", "white");
+        let document = Document::new()
+            .set("viewBox", size)
+            .set("role", "img")
+            .set("class", "map");
+        let document = document
+            .set("font-family", "sans-serif")
+            .set("font-size", 11);
+        document.add(paper).add(page).to_string()
+    }
+
+    /// The backdrop, the area and the posts' ranges.
+    fn draw_ground(&self, strips: &Strips, layers: &mut [Group]) {
+        let corners: Vec<_> = self
+            .area
+            .iter()
+            .chain(self.area.first())
+            .map(|&it| strips.point(it))
+            .collect();
+        for (index, layer) in layers.iter_mut().enumerate() {
+            let backdrop = Rectangle::new()
+                .set("x", index as f64 * PAGE_WIDTH)
+                .set("fill", "#f4f5f7");
+            layer.append(
+                backdrop
+                    .set("width", PAGE_WIDTH)
+                    .set("height", strips.height),
+            );
+            if !corners.is_empty() {
+                layer.append(
+                    line(corners.iter().copied(), Self::DECOY, 1.0).set("stroke-dasharray", "5 3"),
+                );
+            }
+        }
+        let radius = self.mesh.range_m * strips.pixels_per_m;
+        for (&place, pin) in self.mesh.posts.iter().zip(&self.posts) {
+            let (x, y) = strips.point(place);
+            for layer in &mut layers[strips.at(x - radius)..=strips.at(x + radius)] {
+                layer.append(dot((x, y), radius, pin.colour).set("fill-opacity", 0.13));
+            }
+        }
+    }
+
+    fn draw_links(&self, strips: &Strips, layers: &mut [Group]) {
+        let hearers = self.mesh.hearers();
+        let once = |&(a, b): &(StationId, StationId)| {
+            a < b || hearers[usize::from(b)].binary_search(&a).is_err()
+        };
+        let every = (0..)
+            .zip(&hearers)
+            .flat_map(|(a, row)| row.iter().map(move |&b| (a, b)));
+        let mut links: Vec<_> = every.filter(once).take(MAX_LINKS + 1).collect();
+        if links.len() > MAX_LINKS {
+            links.clear();
+        }
+        for (links, colour, width) in [
+            (&links, "#b4bdc8", 0.4),
+            (&self.bold_links, Self::ALERT, 1.5),
+        ] {
+            let mut paths = vec![Data::new(); strips.count];
+            for &(a, b) in links {
+                let [from, to] = [a, b].map(|id| strips.point(self.mesh.stations[usize::from(id)]));
+                for path in &mut paths[strips.at(from.0.min(to.0))..=strips.at(from.0.max(to.0))] {
+                    *path = std::mem::take(path).move_to(from).line_to(to);
+                }
+            }
+            for (layer, path) in layers
+                .iter_mut()
+                .zip(paths)
+                .filter(|(_, path)| !path.is_empty())
+            {
+                layer.append(stroke(path, colour, width));
+            }
+        }
+    }
+
+    fn draw_pins(&self, strips: &Strips, layers: &mut [Group]) {
+        let radius = (0.07 * self.mesh.range_m * strips.pixels_per_m).clamp(1.3, 5.0);
+        for (id, (&place, pin)) in self.mesh.stations.iter().zip(&self.stations).enumerate() {
+            let point = strips.point(place);
+            let station = dot(point, radius, pin.colour)
+                .set("class", "station")
+                .set("data-station", id);
+            layers[strips.at(point.0)].append(station.add(Title::new(&pin.tooltip)));
+        }
+        for (index, (&place, pin)) in self.mesh.posts.iter().zip(&self.posts).enumerate() {
+            let (x, y) = strips.point(place);
+            let triangle = line(
+                [
+                    (x, y - 5.0),
+                    (x + 4.5, y + 3.5),
+                    (x - 4.5, y + 3.5),
+                    (x, y - 5.0),
+                ],
+                "white",
+                0.7,
+            );
+            let post = triangle
+                .set("fill", pin.colour)
+                .set("class", "post")
+                .set("data-post", index);
+            layers[strips.at(x)].append(post.add(Title::new(&pin.tooltip)));
+        }
+        for (place, label) in &self.marks {
+            let (x, y) = strips.point(*place);
+            let layer = &mut layers[strips.at(x)];
+            layer.append(
+                dot((x, y), 11.0, "none")
+                    .set("stroke", Self::ALERT)
+                    .set("stroke-width", 1.5),
+            );
+            let (anchor, shift) = if x % PAGE_WIDTH < 0.8 * PAGE_WIDTH {
+                ("start", 10.0)
+            } else {
+                ("end", -10.0)
+            };
+            let label = text(label, x + shift, (y - 14.0).max(10.0)).set("text-anchor", anchor);
+            layer.append(label.set("fill", Self::ALERT).set("font-weight", "bold"));
+        }
+    }
+
+    /// The legend, and an arrow to the north.
+    fn key(&self, strips: &Strips, baseline: f64) -> Group {
+        let mut key = Group::new();
+        let mut left = 0.0;
+        for (colour, meaning) in &self.legend {
+            key.append(dot((left + 4.0, baseline - 4.0), 4.0, colour));
+            key.append(text(meaning, left + 12.0, baseline));
+            left += 30.0 + 6.2 * meaning.chars().count() as f64;
+        }
+        let arrow = line(
+            [
+                (0.0, 7.0),
+                (0.0, -7.0),
+                (-3.0, -2.0),
+                (0.0, -7.0),
+                (3.0, -2.0),
+            ],
+            INK,
+            1.2,
+        );
+        let (x, degrees) = (PAGE_WIDTH - 8.0, strips.turn.to_degrees());
+        key.append(arrow.set(
+            "transform",
+            format!("translate({x} {}) rotate({degrees:.0})", baseline - 4.0),
+        ));
+        key.add(text("north", x - 12.0, baseline).set("text-anchor", "end"))
+    }
+}
+
+fn text(content: &str, x: f64, y: f64) -> Text {
+    Text::new(content)
+        .set("x", x as f32)
+        .set("y", y as f32)
+        .set("fill", INK)
+}
+
+fn dot((x, y): (f64, f64), radius: f64, fill: &str) -> Circle {
+    Circle::new()
+        .set("cx", x)
+        .set("cy", y)
+        .set("r", format!("{radius:.1}"))
+        .set("fill", fill)
+}
+
+fn line(points: impl IntoIterator<Item = (f64, f64)>, colour: &str, width: f64) -> Path {
+    let extend = |data: Data, point| {
+        if data.is_empty() {
+            data.move_to(point)
+        } else {
+            data.line_to(point)
+        }
+    };
+    stroke(points.into_iter().fold(Data::new(), extend), colour, width)
+}
+
+fn stroke(data: Data, colour: &str, width: f64) -> Path {
+    Path::new()
+        .set("d", data)
+        .set("fill", "none")
+        .set("stroke", colour)
+        .set("stroke-width", width)
+}

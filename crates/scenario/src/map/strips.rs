@@ -1,0 +1,108 @@
+//! Where the ground goes on the page.
+
+use quiet_mesh_core::Place;
+
+pub(super) const PAGE_WIDTH: f64 = 1_000.0;
+const MAX_STRIP_HEIGHT: f64 = 640.0;
+
+/// The ground at one scale. A long, thin mesh is turned to lie flat and cut into strips, which
+/// read like lines of text.
+pub(super) struct Strips {
+    /// Anticlockwise from east to the page's rightward direction, in radians.
+    pub(super) turn: f64,
+    pub(super) count: usize,
+    /// The height of each strip in pixels.
+    pub(super) height: f64,
+    pub(super) pixels_per_m: f64,
+    left_m: f64,
+    top_m: f64,
+}
+
+impl Strips {
+    /// Fits `places` with `margin_m` around them.
+    pub(super) fn fit(places: &[Place], margin_m: f64) -> Self {
+        let north_up = Self::turned(places, margin_m, 0.0);
+        let flat = Self::turned(places, margin_m, long_axis(places));
+        if flat.count > north_up.count {
+            flat
+        } else {
+            north_up
+        }
+    }
+
+    fn turned(places: &[Place], margin_m: f64, turn: f64) -> Self {
+        let span = |axis: usize| {
+            let values = places.iter().map(|&place| rotate(place, turn)[axis]);
+            let low = values.clone().reduce(f64::min).unwrap_or(0.0);
+            (low - margin_m, values.fold(low, f64::max) + margin_m)
+        };
+        let ((left_m, right_m), (bottom_m, top_m)) = (span(0), span(1));
+        let (length_m, height_m) = (right_m - left_m, top_m - bottom_m);
+        let count = (length_m / height_m / 2.5).sqrt().round().clamp(1.0, 24.0);
+        let pixels_per_m = (PAGE_WIDTH * count / length_m).min(MAX_STRIP_HEIGHT / height_m);
+        let height = (height_m * pixels_per_m).max(24.0);
+        Strips {
+            turn,
+            count: count as usize,
+            height,
+            pixels_per_m,
+            left_m: left_m.midpoint(right_m) - PAGE_WIDTH * count / pixels_per_m / 2.0,
+            top_m: top_m.midpoint(bottom_m) + height / pixels_per_m / 2.0,
+        }
+    }
+
+    /// A place's pixels on all the strips laid end to end.
+    pub(super) fn point(&self, place: Place) -> (f64, f64) {
+        let [along_m, across_m] = rotate(place, self.turn);
+        let pixels = |metres: f64| (metres * self.pixels_per_m * 10.0).round() / 10.0;
+        (pixels(along_m - self.left_m), pixels(self.top_m - across_m))
+    }
+
+    /// The strip that holds a pixel.
+    pub(super) fn at(&self, x: f64) -> usize {
+        ((x / PAGE_WIDTH) as usize).min(self.count - 1)
+    }
+
+    /// Round distances along the strips, each with its pixel. They are x itself when north is up.
+    pub(super) fn ticks(&self) -> Vec<(f64, String)> {
+        let wanted_m = 100.0 / self.pixels_per_m;
+        let decade = 10_f64.powf(wanted_m.log10().floor());
+        let steps = [1.0, 2.0, 5.0].map(|times| times * decade);
+        let step_m = steps
+            .into_iter()
+            .find(|&it| it >= wanted_m)
+            .unwrap_or(10.0 * decade);
+        let start_m = if self.turn == 0.0 { self.left_m } else { 0.0 };
+        let first = (start_m / step_m).ceil() as i64;
+        let tick = |step: i64| {
+            let at_m = step as f64 * step_m;
+            let label = if step_m < 100.0 {
+                format!("{} m", at_m as f32)
+            } else {
+                format!("{} km", at_m / 1e3)
+            };
+            ((at_m - start_m) * self.pixels_per_m, label)
+        };
+        let end = PAGE_WIDTH * self.count as f64;
+        (first..).map(tick).take_while(|&(x, _)| x < end).collect()
+    }
+}
+
+fn rotate(place: Place, turn: f64) -> [f64; 2] {
+    let (sin, cos) = turn.sin_cos();
+    [
+        place.x_m * cos + place.y_m * sin,
+        place.y_m * cos - place.x_m * sin,
+    ]
+}
+
+/// The direction in which `places` spread the most.
+fn long_axis(places: &[Place]) -> f64 {
+    let mean = |value: &dyn Fn(&Place) -> f64| {
+        places.iter().map(value).sum::<f64>() / places.len().max(1) as f64
+    };
+    let (x_m, y_m) = (mean(&|it| it.x_m), mean(&|it| it.y_m));
+    let diagonal = mean(&|it| 2.0 * (it.x_m - x_m) * (it.y_m - y_m));
+    let level = mean(&|it| (it.x_m - x_m).powi(2) - (it.y_m - y_m).powi(2));
+    diagonal.atan2(level) / 2.0
+}
