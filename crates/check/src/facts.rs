@@ -57,7 +57,8 @@ pub(crate) struct DiskLoss {
 pub(crate) struct StationFacts {
     pub outcomes: BTreeMap<Run, Status>,
     pub disk_losses: Vec<DiskLoss>,
-    /// The runs in or after which the station was killed or started again.
+    /// The runs in or after which the station was killed, started again, or woke from a pause
+    /// of whole runs. Each starts a recovery.
     pub restarts: BTreeSet<i64>,
     /// The runs in or after which any fault of the station began or ended.
     pub troubles: BTreeSet<i64>,

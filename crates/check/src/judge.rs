@@ -266,8 +266,11 @@ impl Judge {
                 continue;
             }
             let facts = self.facts.station(station);
+            let last_trouble = facts.troubles.last().copied().unwrap_or(at.run);
+            let slept_long =
+                kind == FaultKind::Pause && healed && at.run.abs_diff(last_trouble) >= 2;
             facts.troubles.insert(at.run);
-            if loses_disk || kind == FaultKind::Crash {
+            if loses_disk || slept_long || kind == FaultKind::Crash {
                 facts.restarts.insert(at.run);
             }
             if loses_disk && !healed {

@@ -39,7 +39,8 @@ pub fn joined_to_quorum(
     Vec::new()
 }
 
-/// How many disks a fleet of `rovers` may lose at once and keep every counted input: 5%.
+/// How many disks a fleet of `rovers` may lose at once and keep every counted input: 5%,
+/// rounded up, and never the only one.
 pub fn disks_tolerated(rovers: usize) -> usize {
-    rovers / 20
+    rovers.div_ceil(20).min(rovers.saturating_sub(1))
 }

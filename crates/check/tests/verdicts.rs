@@ -297,9 +297,9 @@ fn progress_is_owed_to_the_joined() {
 
 #[test]
 fn a_quorum_is_counted_over_links_between_stations_that_are_up() {
-    let line = [(0, 1), (1, 2), (2, 3), (3, 4)];
-    assert_eq!(joined_to_quorum(5, &[0, 2, 3, 4], line), [2, 3, 4]);
-    assert!(joined_to_quorum(5, &[0, 1, 3, 4], line).is_empty());
+    let line = [(0, 1), (1, 2), (2, 3), (3, 4), (4, 5)];
+    assert_eq!(joined_to_quorum(6, &[0, 2, 3, 4, 5], line), [2, 3, 4, 5]);
+    assert!(joined_to_quorum(6, &[0, 1, 3, 4, 5], line).is_empty());
 }
 
 struct Maximum;
