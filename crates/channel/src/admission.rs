@@ -1,0 +1,96 @@
+use quiet_mesh_core::{StationId, Timing};
+use quiet_mesh_radio::Fleet;
+use quiet_mesh_radio::control::Refusal;
+use quiet_mesh_radio::wire::{self, Hello};
+
+use crate::folder::is_playable;
+use crate::seats::Seats;
+
+/// How many different refusals are remembered.
+const KEPT: usize = 100;
+
+/// Says why a station may not attach to a channel that plays `fleet`.
+pub(crate) fn check(
+    version: u32,
+    hello: &Hello,
+    fleet: Option<Fleet>,
+    seats: &Seats,
+) -> Result<(), String> {
+    let (id, roster, stations) = (
+        hello.station,
+        hello.fleet.timing.stations,
+        seats.ids().len(),
+    );
+    if version != wire::VERSION {
+        let ours = wire::VERSION;
+        return Err(format!(
+            "this station speaks version {version} of the channel protocol, and the channel {ours}"
+        ));
+    }
+    if roster != stations || usize::from(id) >= stations {
+        return Err(format!(
+            "station {id} of a roster of {roster} does not fit the channel's mesh of {stations} stations"
+        ));
+    }
+    if !is_sane(&hello.fleet.timing) || !is_playable(hello.latest) {
+        return Err("this station's timing or clock is outside what a channel can play".into());
+    }
+    let occupied = || seats.iter().any(|seat| seat.connection.is_some());
+    if fleet != Some(hello.fleet) && occupied() {
+        return Err(
+            "this station was provisioned for another class, algorithm or epoch than the stations \
+             on this channel"
+                .into(),
+        );
+    }
+    let seat = &seats[id];
+    match seat.boot {
+        Some(boot) if boot == hello.boot => Ok(()),
+        Some(_) if seat.connection.is_some() => Err(format!(
+            "station {id} is attached already, so this is a clone: is its folder a copy?"
+        )),
+        // It would go on as if nothing had happened in its name meanwhile.
+        Some(_) if hello.returning => Err(format!(
+            "a clone attached as station {id} while this process was away: stop one and restart the other"
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Whether the channel's arithmetic and memory hold for this timing.
+fn is_sane(timing: &Timing) -> bool {
+    let air_ns = timing.slots_per_run.checked_mul(timing.slot_ns);
+    (1..=1 << 16).contains(&timing.frame_len)
+        && (1..=1 << 22).contains(&timing.block_slots)
+        && timing.block_slots.is_multiple_of(64)
+        && timing.slots_per_run.is_multiple_of(timing.block_slots)
+        && (1..=1 << 30).contains(&timing.blocks_per_run())
+        && air_ns.is_some_and(|air_ns| (1..=timing.period_ns).contains(&air_ns))
+        && timing.period_ns <= 1 << 60
+}
+
+/// The latest refusals. Each is logged once, however often the station retries.
+#[derive(Default)]
+pub(crate) struct Refusals(pub Vec<Refusal>);
+
+impl Refusals {
+    pub fn note(&mut self, station: Option<StationId>, reason: &str) {
+        let same = |known: &&mut Refusal| known.station == station && known.reason == reason;
+        if let Some(known) = self.0.iter_mut().find(same) {
+            known.times += 1;
+            return;
+        }
+        match station {
+            Some(id) => eprintln!("channel: refused station {id}: {reason}"),
+            None => eprintln!("channel: refused a connection: {reason}"),
+        }
+        if self.0.len() == KEPT {
+            self.0.remove(0);
+        }
+        self.0.push(Refusal {
+            station,
+            reason: reason.into(),
+            times: 1,
+        });
+    }
+}

@@ -1,0 +1,98 @@
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use mio::net::UnixListener;
+use quiet_mesh_core::Time;
+use quiet_mesh_radio::with_short_path;
+use serde::{Deserialize, Serialize};
+
+const MARK: &str = "clock.json";
+const MARK_VERSION: u32 = 1;
+
+/// The last run that a channel plays, which keeps block numbers far from overflow.
+pub(crate) const MAX_RUN: u64 = u32::MAX as u64;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Mark {
+    version: u32,
+    resume_at: Time,
+}
+
+/// A channel's folder, locked, with the clock's high-water mark. No time after the mark has been
+/// announced and no block from the mark on has been played, so a restart resumes there.
+pub(crate) struct Folder {
+    path: PathBuf,
+    handle: File,
+    mark: Time,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> Result<Self> {
+        let handle = fs::create_dir_all(path)
+            .and_then(|()| File::open(path))
+            .with_context(|| format!("cannot make the folder {}", path.display()))?;
+        match handle.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("another channel is running in {}", path.display())
+            }
+            locked => locked.with_context(|| format!("cannot lock {}", path.display()))?,
+        }
+        let file = path.join(MARK);
+        let mark = read_mark(&file).with_context(|| {
+            format!(
+                "{} is damaged; move it away, and the channel will take the time from the stations",
+                file.display()
+            )
+        })?;
+        let path = path.into();
+        Ok(Folder { path, handle, mark })
+    }
+
+    pub fn mark(&self) -> Time {
+        self.mark
+    }
+
+    /// Returns once the new mark would survive a power cut.
+    pub fn set_mark(&mut self, resume_at: Time) -> Result<()> {
+        if resume_at != self.mark {
+            let (file, draft) = (self.path.join(MARK), self.path.join("clock.json.new"));
+            let version = MARK_VERSION;
+            let text = serde_json::to_vec(&Mark { version, resume_at })?;
+            File::create(&draft)
+                .and_then(|mut new| new.write_all(&text).and_then(|()| new.sync_data()))
+                .and_then(|()| fs::rename(&draft, &file))
+                .and_then(|()| self.handle.sync_all())
+                .with_context(|| format!("cannot save {}", file.display()))?;
+            self.mark = resume_at;
+        }
+        Ok(())
+    }
+
+    /// Listens on a socket in the folder. The lock shows that any socket of that name is stale.
+    pub fn listen(&self, name: &str) -> Result<UnixListener> {
+        let path = self.path.join(name);
+        if fs::symlink_metadata(&path).is_ok_and(|found| found.file_type().is_socket()) {
+            fs::remove_file(&path)?;
+        }
+        with_short_path(&path, |path| UnixListener::bind(path))
+            .with_context(|| format!("cannot listen on {}", path.display()))
+    }
+}
+
+fn read_mark(file: &Path) -> Result<Time> {
+    let mark: Mark = match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Time::BeforeFirstRun),
+        text => serde_json::from_slice(&text?)?,
+    };
+    ensure!(mark.version == MARK_VERSION, "version {}", mark.version);
+    ensure!(is_playable(mark.resume_at), "its run is out of range");
+    Ok(mark.resume_at)
+}
+
+pub(crate) fn is_playable(time: Time) -> bool {
+    !matches!(time, Time::At { run, .. } if run > MAX_RUN)
+}

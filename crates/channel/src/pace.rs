@@ -1,0 +1,39 @@
+use std::time::{Duration, Instant};
+
+/// How far ahead of the real clock plans are asked for. A station that stalls for less, as on a
+/// disk sync, misses no plan, so the stall does not show on the air.
+pub(crate) const PLAN_LEAD: Duration = Duration::from_secs(2);
+
+/// A gap this long between two looks at the clock means that the channel itself was held up.
+const STALL: Duration = Duration::from_secs(1);
+
+/// Ties air time to this machine's monotonic clock, which no clock step moves.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Pace {
+    /// Air time stands still. It has been free to go since this instant, if at all.
+    Standing(Option<Instant>),
+    /// Air time was `air` at `seen`.
+    Going { air: Duration, seen: Instant },
+}
+
+impl Pace {
+    /// Brings air time up to date. It stands still over a stall, since no plans were asked for
+    /// meanwhile. Returns whether there was one.
+    pub fn catch_up(&mut self, now: Instant) -> bool {
+        let Pace::Going { air, seen } = self else {
+            return false;
+        };
+        let gap = now - std::mem::replace(seen, now);
+        if gap < STALL {
+            *air += gap;
+        }
+        gap >= STALL
+    }
+
+    pub fn air(&self) -> Option<Duration> {
+        match self {
+            Pace::Standing(_) => None,
+            Pace::Going { air, .. } => Some(*air),
+        }
+    }
+}

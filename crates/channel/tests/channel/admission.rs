@@ -1,0 +1,162 @@
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use quiet_mesh_channel::Channel;
+use quiet_mesh_core::Time;
+use quiet_mesh_radio::wire::{self, FromStation, Hello};
+use quiet_mesh_radio::{Address, Fleet, control};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::*;
+use crate::toy::Station;
+
+fn hello(station: u16, boot: u64, returning: bool) -> Vec<u8> {
+    let hello = Hello {
+        station,
+        fleet: FLEET,
+        boot,
+        returning,
+        latest: Time::BeforeFirstRun,
+    };
+    let mut bytes = Vec::new();
+    wire::encode(&FromStation::Hello(wire::VERSION, hello), &mut bytes);
+    bytes
+}
+
+/// Sends `bytes`, and returns what comes back until the channel closes the connection.
+fn send(socket: &Path, bytes: &[u8], then_close: bool) -> String {
+    let mut stream = UnixStream::connect(socket).unwrap();
+    stream.set_read_timeout(Some(LONG)).unwrap();
+    // The channel may close before it has read everything, which resets the connection.
+    let _ = stream.write_all(bytes);
+    if then_close {
+        let _ = stream.shutdown(Shutdown::Write);
+    }
+    let mut answer = Vec::new();
+    if let Err(error) = stream.read_to_end(&mut answer) {
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+    String::from_utf8_lossy(&answer).into()
+}
+
+#[test]
+fn clones_and_strangers_are_refused_and_listed() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = config(dir.path());
+    let mut channel = Running::start(&config);
+    let original = station(&config, 3);
+    channel.await_stations(&[3]);
+
+    let mut other_class = FLEET;
+    other_class.timing.frame_len += 1;
+    let fingerprint = [2; 32];
+    let cases = [
+        (3, FLEET, "clone"),
+        (STATIONS, FLEET, "does not fit"),
+        (4, other_class, "another class"),
+        (
+            5,
+            Fleet {
+                fingerprint,
+                ..FLEET
+            },
+            "another class, algorithm or epoch",
+        ),
+    ];
+    for (id, fleet, words) in cases {
+        let address = Address::Unix(dir.path().into());
+        let stranger = Station::start(address, id, fleet, Time::BeforeFirstRun);
+        assert!(eventually(|| stranger.refusal()).contains(words));
+        assert!(stranger.toy().times.is_empty());
+        let status = channel.control.status().unwrap();
+        assert_eq!(status.attached, 1);
+        assert_eq!(status.refusals.last().unwrap().station, Some(id));
+    }
+    channel.play_to(deadline(0));
+    assert_eq!(original.toy().times.last(), Some(&deadline(0)));
+    let error = Channel::bind(&config).err().unwrap().to_string();
+    assert!(error.contains("another channel is running"), "{error}");
+    channel.stop();
+}
+
+#[test]
+fn a_process_cannot_return_after_a_clone_had_its_seat() {
+    let dir = tempfile::tempdir().unwrap();
+    let channel = Running::start(&config(dir.path()));
+    let socket = dir.path().join(Address::SOCKET);
+    for (boot, returning, refused) in [
+        (1, false, false),
+        (1, true, false),
+        (2, false, false),
+        (1, true, true),
+    ] {
+        let answer = send(&socket, &hello(3, boot, returning), true);
+        assert_eq!(answer.contains("clone"), refused, "{answer}");
+    }
+    channel.stop();
+}
+
+#[test]
+fn a_new_epoch_takes_over_an_empty_channel_from_the_next_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = config(dir.path());
+    let (mut channel, stations) = Running::with_stations(&config);
+    channel.play_to(at(0, 3));
+    drop(stations);
+    let (address, fingerprint) = (Address::of_channel(dir.path()), [2; 32]);
+    let fleet = Fleet {
+        fingerprint,
+        ..FLEET
+    };
+    let station = Station::start(address, 0, fleet, Time::BeforeFirstRun);
+    channel.await_stations(&[0]);
+    channel.play_to(at(1, 1));
+    assert_eq!(station.toy().times, [deadline(0), at(1, 0), at(1, 1)]);
+    channel.stop();
+}
+
+#[test]
+fn bad_bytes_cost_only_their_own_connection() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = config(dir.path());
+    let mut channel = Running::start(&config);
+    let stations: Vec<Station> = (1..STATIONS).map(|id| station(&config, id)).collect();
+    channel.await_stations(&everyone()[1..]);
+    channel.control.release().unwrap();
+    let (air, steering) = (
+        dir.path().join(Address::SOCKET),
+        dir.path().join(control::SOCKET),
+    );
+
+    // These connections stay open, so the refusal cannot have waited for the bytes.
+    assert!(send(&air, b"GET / HTTP/1.1\r\n", false).contains("the limit is"));
+    send(&air, &[hello(0, 0, false), vec![0xff; 4]].concat(), false);
+    send(&steering, &vec![b' '; 2 * control::MAX_REQUEST], false);
+    assert!(send(&steering, b"{\"set-cuts\":[[12]]}\n", true).contains("no station 12"));
+
+    let mut rng = StdRng::seed_from_u64(1);
+    for boot in 0..300 {
+        let mut bytes = hello(0, boot, false);
+        for _ in 0..rng.random_range(1..6) {
+            let noise: [u8; 24] = rng.random();
+            let frame = FromStation::Frame(Some(&noise[..rng.random_range(23..=24)]));
+            let answers = [FromStation::Done, FromStation::Plan(None), frame];
+            wire::encode(&answers[rng.random_range(0..3)], &mut bytes);
+        }
+        let last = bytes.len() - rng.random_range(1..=4);
+        bytes[last] ^= rng.random::<u8>() & rng.random::<u8>();
+        send(&air, &bytes, true);
+        let line = format!("{{\"hold-at\":{}}}\n", rng.random::<u64>());
+        assert!(send(&steering, line.as_bytes(), true).contains("not a request"));
+    }
+    let Time::At { run, .. } = channel.control.status().unwrap().time else {
+        panic!("the clock was released");
+    };
+    channel.play_to(deadline(run + 1));
+    let now = channel.control.status().unwrap().time;
+    assert!(stations.iter().all(|s| s.toy().times.last() == Some(&now)));
+    channel.stop();
+}

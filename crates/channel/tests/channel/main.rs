@@ -1,0 +1,7 @@
+//! The channel and the station's driver, over real sockets, with a toy protocol in the stations.
+
+mod admission;
+mod faults;
+mod fixture;
+mod playing;
+mod toy;

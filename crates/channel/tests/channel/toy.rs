@@ -1,0 +1,160 @@
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use mio::{Events, Poll, Token};
+use quiet_mesh_core::{Place, Plan, Run, Slot, StationId, Time, Timing};
+use quiet_mesh_radio::{Address, ChannelRadio, Fleet, Host, LinkState, Radio};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+/// Starts every frame of a toy, which tells it from filler.
+pub const MAGIC: &[u8; 8] = b"toyframe";
+
+/// A station whose every frame depends on all that it has been told and has heard, in order.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Toy {
+    id: StationId,
+    timing: Timing,
+    digest: [u8; 32],
+    pub times: Vec<Time>,
+    pub heard: usize,
+    pub spoken: Vec<(Time, Slot)>,
+}
+
+impl Toy {
+    pub fn new(id: StationId, timing: Timing) -> Self {
+        Toy {
+            id,
+            timing,
+            digest: *blake3::hash(&id.to_le_bytes()).as_bytes(),
+            times: Vec::new(),
+            heard: 0,
+            spoken: Vec::new(),
+        }
+    }
+
+    fn absorb(&mut self, event: impl std::fmt::Debug) {
+        self.digest = *blake3::keyed_hash(&self.digest, format!("{event:?}").as_bytes()).as_bytes();
+    }
+}
+
+impl Host for Toy {
+    fn advance(&mut self, now: Time) {
+        assert!(self.times.last() < Some(&now), "time went back");
+        self.times.push(now);
+        self.absorb(now);
+    }
+
+    fn plan(&mut self, run: Run, block: u64, place: Place) -> Option<Plan> {
+        let seed = [run, block, self.id.into(), place.x_m.to_bits()].map(u64::to_le_bytes);
+        let mut rng = StdRng::from_seed(seed.as_flattened().try_into().unwrap());
+        let words = self.timing.block_slots / 64;
+        let sparse = |_| rng.random::<u64>() & rng.random::<u64>() & rng.random::<u64>();
+        let transmit: Vec<u64> = (0..words).map(sparse).collect();
+        let speak = (0..self.timing.block_slots as u32)
+            .filter(|slot| transmit[*slot as usize / 64] >> (slot % 64) & 1 == 1)
+            .filter(|_| rng.random_ratio(1, 2));
+        Some(Plan {
+            speak: speak.collect(),
+            listen: transmit.iter().map(|word| !word).collect(),
+            transmit,
+        })
+    }
+
+    fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
+        self.spoken.push((*self.times.last().unwrap(), slot));
+        let body = blake3::keyed_hash(&self.digest, &slot.to_le_bytes());
+        Some([MAGIC, &body.as_bytes()[..self.timing.frame_len - 8]].concat())
+    }
+
+    fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        self.heard += 1;
+        self.absorb((slot, frame));
+    }
+}
+
+/// A toy on a thread, with the real driver.
+pub struct Station {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    toy: Mutex<Toy>,
+    state: Mutex<Option<LinkState>>,
+    /// Locked by a test to stall the station at its next frame.
+    frame_gate: Mutex<()>,
+    killed: AtomicBool,
+}
+
+impl Station {
+    pub fn start(address: Address, id: StationId, fleet: Fleet, latest: Time) -> Self {
+        let shared = Arc::new(Shared {
+            toy: Mutex::new(Toy::new(id, fleet.timing)),
+            state: Mutex::default(),
+            frame_gate: Mutex::default(),
+            killed: AtomicBool::new(false),
+        });
+        let own = shared.clone();
+        let thread = thread::spawn(move || {
+            let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(4));
+            let mut radio =
+                ChannelRadio::new(address, id, fleet, latest, poll.registry(), Token(0)).unwrap();
+            while !own.killed.load(Ordering::Relaxed) {
+                let nap = Duration::from_millis(20);
+                let sleep = radio.timeout().map_or(nap, |timeout| timeout.min(nap));
+                poll.poll(&mut events, Some(sleep)).unwrap();
+                radio.serve(&mut &*own);
+                *own.state.lock().unwrap() = Some(radio.state().clone());
+            }
+        });
+        let thread = Some(thread);
+        Station { shared, thread }
+    }
+
+    /// The station does nothing while this is held.
+    pub fn toy(&self) -> MutexGuard<'_, Toy> {
+        self.shared.toy.lock().unwrap()
+    }
+
+    /// The station does nothing from its next frame on, while this is held.
+    pub fn stall_at_frame(&self) -> MutexGuard<'_, ()> {
+        self.shared.frame_gate.lock().unwrap()
+    }
+
+    pub fn refusal(&self) -> Option<String> {
+        match self.shared.state.lock().unwrap().clone() {
+            Some(LinkState::Refused(reason)) => Some(reason),
+            _ => None,
+        }
+    }
+}
+
+impl Drop for Station {
+    fn drop(&mut self) {
+        self.shared.killed.store(true, Ordering::Relaxed);
+        let ended = self.thread.take().unwrap().join();
+        assert!(ended.is_ok() || thread::panicking(), "a station panicked");
+    }
+}
+
+impl Host for &Shared {
+    fn advance(&mut self, now: Time) {
+        self.toy.lock().unwrap().advance(now);
+    }
+
+    fn plan(&mut self, run: Run, block: u64, place: Place) -> Option<Plan> {
+        self.toy.lock().unwrap().plan(run, block, place)
+    }
+
+    fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
+        drop(self.frame_gate.lock());
+        self.toy.lock().unwrap().frame(slot)
+    }
+
+    fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        self.toy.lock().unwrap().hear(slot, frame);
+    }
+}
