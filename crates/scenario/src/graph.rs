@@ -1,6 +1,6 @@
 //! Depth and narrowest cut of a directed graph, exact and quick on the long, thin ones of a mesh.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 
 const UNREACHED: usize = usize::MAX;
 
@@ -11,7 +11,7 @@ pub(crate) struct Graph {
 }
 
 impl Graph {
-    /// `out` lists each node's successors.
+    /// `out` lists each node's successors in ascending order.
     pub(crate) fn new(out: Vec<Vec<u16>>) -> Self {
         let mut back = vec![Vec::new(); out.len()];
         for (from, row) in (0..).zip(&out) {
@@ -150,9 +150,10 @@ fn hops(rows: &[Vec<u16>], start: usize) -> Vec<usize> {
 
 /// Finds paths that share no edge, at a cost that depends only on the nodes that it visits.
 struct PathSearch<'a> {
-    graph: &'a Graph,
-    /// The edges that the paths so far use.
-    used: HashSet<(u16, u16)>,
+    out: &'a [Vec<u16>],
+    /// For each node, where the paths so far enter it from.
+    entered_from: Vec<Vec<u16>>,
+    entered: Vec<u16>,
     came_from: Vec<Option<u16>>,
     visited: Vec<u16>,
 }
@@ -160,8 +161,9 @@ struct PathSearch<'a> {
 impl<'a> PathSearch<'a> {
     fn new(graph: &'a Graph) -> Self {
         PathSearch {
-            graph,
-            used: HashSet::new(),
+            out: &graph.out,
+            entered_from: vec![Vec::new(); graph.out.len()],
+            entered: Vec::new(),
             came_from: vec![None; graph.out.len()],
             visited: Vec::new(),
         }
@@ -169,56 +171,73 @@ impl<'a> PathSearch<'a> {
 
     /// The narrowest cut from `source` to `sink`, if it has fewer than `limit` edges.
     fn cut_under(&mut self, limit: usize, source: u16, sink: u16) -> Option<Vec<(u16, u16)>> {
-        self.used.clear();
+        for node in self.entered.drain(..) {
+            self.entered_from[usize::from(node)].clear();
+        }
         if (0..limit).all(|_| self.add_path(source, sink)) {
             return None;
         }
-        let reached = |node: u16| self.came_from[usize::from(node)].is_some();
-        let mut cut: Vec<_> = self
-            .used
-            .iter()
-            .copied()
-            .filter(|&(a, b)| reached(a) && !reached(b))
-            .collect();
+        let edges = |&from: &u16| {
+            self.out[usize::from(from)]
+                .iter()
+                .map(move |&to| (from, to))
+        };
+        let leaves = |&(_, to): &(u16, u16)| self.came_from[usize::from(to)].is_none();
+        let mut cut: Vec<_> = self.visited.iter().flat_map(edges).filter(leaves).collect();
         cut.sort_unstable();
         Some(cut)
     }
 
     fn add_path(&mut self, source: u16, sink: u16) -> bool {
+        if !self.search(source, sink) {
+            return false;
+        }
+        let mut node = sink;
+        while let Some(previous) = self.came_from[usize::from(node)].filter(|_| node != source) {
+            let opposite = &mut self.entered_from[usize::from(previous)];
+            if let Some(at) = opposite.iter().position(|&from| from == node) {
+                opposite.swap_remove(at);
+            } else {
+                self.entered_from[usize::from(node)].push(previous);
+                self.entered.push(node);
+            }
+            node = previous;
+        }
+        true
+    }
+
+    /// Searches breadth first, along unused edges and back along used ones.
+    fn search(&mut self, source: u16, sink: u16) -> bool {
         for node in self.visited.drain(..) {
             self.came_from[usize::from(node)] = None;
         }
         self.came_from[usize::from(source)] = Some(source);
         self.visited.push(source);
+        let unused = |from: u16, to: u16| !self.entered_from[usize::from(to)].contains(&from);
         let mut expanded = 0;
-        while self.came_from[usize::from(sink)].is_none() {
-            let Some(&node) = self.visited.get(expanded) else {
-                return false;
-            };
+        while let Some(&node) = self.visited.get(expanded) {
             expanded += 1;
-            let onward = self.graph.out[usize::from(node)]
+            let onward = self.out[usize::from(node)]
                 .iter()
-                .map(|&next| (next, (node, next), false));
-            let undoing = self.graph.back[usize::from(node)]
-                .iter()
-                .map(|&next| (next, (next, node), true));
-            for (next, edge, must_be_used) in onward.chain(undoing) {
-                if self.came_from[usize::from(next)].is_none()
-                    && self.used.contains(&edge) == must_be_used
-                {
-                    self.came_from[usize::from(next)] = Some(node);
-                    self.visited.push(next);
+                .filter(|&&next| unused(node, next));
+            for &next in onward.chain(&self.entered_from[usize::from(node)]) {
+                if self.came_from[usize::from(next)].is_some() {
+                    continue;
+                }
+                self.came_from[usize::from(next)] = Some(node);
+                self.visited.push(next);
+                if next == sink {
+                    return true;
+                }
+                // Looking one edge ahead spares a dense mesh most of the scan.
+                if self.out[usize::from(next)].binary_search(&sink).is_ok() && unused(next, sink) {
+                    self.came_from[usize::from(sink)] = Some(next);
+                    self.visited.push(sink);
+                    return true;
                 }
             }
         }
-        let mut node = sink;
-        while let Some(previous) = self.came_from[usize::from(node)].filter(|_| node != source) {
-            if !self.used.remove(&(node, previous)) {
-                self.used.insert((previous, node));
-            }
-            node = previous;
-        }
-        true
+        false
     }
 }
 

@@ -20,5 +20,5 @@ pub use command::{Command, metres, share};
 pub use files::{Frame, Survey};
 pub use map::{Map, Pin};
 pub use measures::Measures;
-pub use radios::RadioProfile;
+pub use radios::{Power, RadioProfile};
 pub use scenario::{Change, Fault, FaultKind, Input, Move, Post, Scenario, Station};

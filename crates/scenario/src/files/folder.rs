@@ -68,5 +68,5 @@ fn comes_close(name: &str, stem: &str) -> bool {
     ];
     let typed = name.split(['.', '(']).next().unwrap_or_default();
     data.contains(&text::extension(Path::new(name)).as_str())
-        && strsim::osa_distance(&text::fold(typed), stem) <= 1
+        && text::is_slip(&text::fold(typed), stem, 1)
 }

@@ -39,6 +39,9 @@ impl Frame {
     /// The frame of a table of stations. Metres win when it has both.
     pub(super) fn of(table: &Table) -> Result<Self> {
         if (table.has(X) && table.has(Y)) || !(table.has(LAT) || table.has(LON)) {
+            if table.is_called(X, "x") && could_be_degrees(table) {
+                return Err(table.error("`x` and `y` look like degrees; call them `lon` and `lat`, or else `x_m` and `y_m`"));
+            }
             return Ok(Frame::Metres);
         }
         table.require(&[LAT, LON])?;
@@ -58,7 +61,7 @@ impl Frame {
             Frame::Metres => ([X, Y], [LAT, LON], "metres"),
             Frame::Degrees { .. } => ([LAT, LON], [X, Y], "latitude and longitude"),
         };
-        if !own.iter().any(|&it| table.has(it)) && other.iter().all(|&it| table.has(it)) {
+        if table.len() > 0 && !table.has(own[0]) && other.iter().all(|&it| table.has(it)) {
             return Err(table.error(format!("the stations are in {name}, so these must be too")));
         }
         table.require(&own)
@@ -123,4 +126,17 @@ fn degrees(row: Row) -> Result<[f64; 2]> {
         row.number(LAT, -90.0, 90.0)?,
         row.number(LON, -180.0, 180.0)?,
     ])
+}
+
+/// Map programs export longitude and latitude as `X` and `Y`. As metres, they would be one heap.
+fn could_be_degrees(table: &Table) -> bool {
+    let spans = [(X, 180.0), (Y, 90.0)].map(|(column, most)| {
+        let values: Vec<f64> = table
+            .rows()
+            .map(|row| row.number(column, -most, most).ok())
+            .collect::<Option<_>>()?;
+        let low = values.iter().copied().reduce(f64::min)?;
+        Some(values.into_iter().fold(low, f64::max) - low)
+    });
+    matches!(spans, [Some(x), Some(y)] if x.max(y) > 0.0 && x.max(y) < 5.0)
 }

@@ -186,7 +186,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
         bits_per_s,
         overhead_us,
     } = class.radio;
-    let radio = match RadioProfile::ALL.iter().find(|it| it.radio == class.radio) {
+    let radio = match RadioProfile::of(class.radio) {
         Some(profile) => RadioKeys::Profile(profile.name.to_owned()),
         None => RadioKeys::Timing {
             bits_per_s,

@@ -148,6 +148,11 @@ impl Table {
         self.index(column).is_some()
     }
 
+    pub(super) fn is_called(&self, column: Column, name: &str) -> bool {
+        self.index(column)
+            .is_some_and(|it| fold(&self.cells.headings[it]) == name)
+    }
+
     pub(super) fn require(&self, columns: &[Column]) -> Result<()> {
         match columns.iter().find(|&&column| !self.has(column)) {
             Some(column) if self.len() > 0 => {

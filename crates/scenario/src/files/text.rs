@@ -51,9 +51,10 @@ pub(super) fn quote(text: &str) -> String {
     }
 }
 
-/// A name without its case, spaces and punctuation, so that `X (m)` reads as `x_m`.
+/// A name without its case, spaces and punctuation, so that `X (m)` reads as `x_m`. A percent sign
+/// stays, since it changes what the numbers mean.
 pub(super) fn fold(name: &str) -> String {
-    let letters = name.chars().filter(|it| it.is_alphanumeric());
+    let letters = name.chars().filter(|&it| it.is_alphanumeric() || it == '%');
     letters.flat_map(char::to_lowercase).collect()
 }
 
@@ -61,11 +62,17 @@ pub(super) fn fold(name: &str) -> String {
 pub(super) fn resembles(typed: &str, meant: &str) -> bool {
     let meant = fold(meant);
     let slips = match meant.len() {
-        0..3 => 0,
-        3..6 => 1,
+        0..2 => 0,
+        2..6 => 1,
         _ => 2,
     };
     let mut words = typed.split(|it: char| !it.is_alphanumeric());
     (meant.len() > 2 && words.any(|word| fold(word) == meant))
-        || (typed.len() < 40 && strsim::osa_distance(&fold(typed), &meant) <= slips)
+        || (typed.len() < 40 && is_slip(&fold(typed), &meant, slips))
+}
+
+/// Slips seldom touch the first letter, while `z_m` and `costs` differ on purpose from `y_m` and
+/// `posts`.
+pub(super) fn is_slip(typed: &str, meant: &str, slips: usize) -> bool {
+    typed.chars().next() == meant.chars().next() && strsim::osa_distance(typed, meant) <= slips
 }
