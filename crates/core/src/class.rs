@@ -45,6 +45,18 @@ pub enum ScheduleKind {
     Aloha,
 }
 
+/// When stations vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Agreement {
+    /// All at one public slot, once the entries have crossed the slowest mesh.
+    #[default]
+    Phased,
+    /// Each as soon as its table is complete or has stopped growing, so that the votes cross the
+    /// mesh just behind the entries.
+    Wave,
+}
+
 /// A radio's timing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Radio {
@@ -81,6 +93,8 @@ pub struct Class {
     pub radio: Radio,
     /// Who transmits when.
     pub schedule: ScheduleKind,
+    /// When stations vote.
+    pub agreement: Agreement,
     /// Whether the fleet is provisioned with planned places.
     pub planned: bool,
     /// The width of one station's input: [`Algorithm::input_bits`](crate::Algorithm).
@@ -111,6 +125,7 @@ impl Class {
             period_s: 600,
             radio: Radio::REFERENCE,
             schedule: ScheduleKind::default(),
+            agreement: Agreement::default(),
             planned: false,
             input_bits: crate::Census.input_bits(),
         }

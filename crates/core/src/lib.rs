@@ -1,21 +1,54 @@
 //! The Quiet Mesh protocol, with no IO and no clock of its own.
+//!
+//! Read [`Node`] first: it is one station. [`Planner`] says when its radio transmits, and a
+//! [`Fleet`] is what all stations share. The daemon and the simulator drive these same types.
 
 #![warn(missing_docs)]
 
+mod account;
 mod algorithm;
+mod archive;
+mod ballots;
+mod bits;
 mod catalog;
 mod census;
 mod class;
+mod durable;
+mod entry;
+mod fleet;
+mod frame;
+mod gossip;
+mod input;
+mod keys;
+mod ledger;
+mod node;
+mod outcome;
 mod plan;
+mod round;
+mod saver;
 mod schedule;
+mod seal;
+mod set;
+mod store;
+mod table;
 mod time;
 mod timing;
 
 pub use algorithm::{Algorithm, Field, FieldKind, MAX_FIELDS, Member};
 pub use catalog::{Catalog, CatalogError};
 pub use census::Census;
-pub use class::{Class, ClassError, MAX_STATIONS, Place, Radio, Role, ScheduleKind, StationId};
+pub use class::{
+    Agreement, Class, ClassError, MAX_STATIONS, Place, Radio, Role, ScheduleKind, StationId,
+};
+pub use durable::RECEIPTS;
+pub use fleet::{Fleet, FleetError};
+pub use input::{Ack, Change, Input, Refusal};
+pub use keys::{Keys, MAX_RUN_JUMP, insecure_secret};
+pub use node::{Boot, Event, Node, Status};
+pub use outcome::{Decision, Outcome, Recovery};
 pub use plan::Plan;
 pub use schedule::{FleetPlanner, Placement, Planner, aloha_share};
+pub use seal::{Seal, TAG_LEN};
+pub use store::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};
 pub use time::{Run, Slot, Time};
 pub use timing::Timing;

@@ -20,3 +20,18 @@ pub enum Time {
         slot: Slot,
     },
 }
+
+impl Time {
+    /// The latest run to have started.
+    pub fn run(self) -> Option<Run> {
+        match self {
+            Time::BeforeFirstRun => None,
+            Time::At { run, .. } => Some(run),
+        }
+    }
+
+    /// The next run to start.
+    pub fn next_run(self) -> Run {
+        self.run().map_or(0, |run| run.saturating_add(1))
+    }
+}

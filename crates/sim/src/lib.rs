@@ -1,1 +1,14 @@
-//! A whole Quiet Mesh fleet in one process.
+//! A whole Quiet Mesh fleet in one process: the real core on the real channel rule, from a seed.
+//!
+//! A [`Sim`] is played one block at a time. Between blocks its caller offers inputs and injects
+//! faults, and during one a [`Probe`] watches the air.
+
+#![warn(missing_docs)]
+
+mod host;
+mod probe;
+mod sim;
+
+pub use host::{Disk, Power, WriteFault};
+pub use probe::{Block, Probe};
+pub use sim::{Setup, Sim};

@@ -1,0 +1,193 @@
+use std::sync::Arc;
+
+use crate::durable::Durable;
+use crate::entry::{Entry, Stamped, Values};
+use crate::round::Round;
+use crate::saver::Saver;
+use crate::{
+    Boot, Decision, Event, FieldKind, Fleet, Outcome, Recovery, Run, StationId, Store, StoreError,
+    Time,
+};
+
+/// What a station answers for from run to run: what it enters, what it saves before it votes, and
+/// when it may trust its own disk.
+pub(crate) struct Account {
+    fleet: Arc<Fleet>,
+    id: StationId,
+    pub durable: Durable,
+    pub saver: Saver,
+    standing: Standing,
+    /// The values of the memo fields. They are hints, and a restart forgets them.
+    memos: Values,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Sound,
+    /// The ledger may lack inputs that runs up to `since` have counted.
+    Recovering {
+        since: Option<Run>,
+    },
+}
+
+impl Account {
+    pub fn load(
+        fleet: Arc<Fleet>,
+        id: StationId,
+        boot: Boot,
+        store: &(impl Store + ?Sized),
+    ) -> Result<Self, StoreError> {
+        let durable = Durable::load(&fleet, id, store)?;
+        let is_new = boot == Boot::First && durable.head.saved_at.is_none();
+        Ok(Account {
+            standing: match is_new {
+                true => Standing::Sound,
+                false => Standing::Recovering { since: None },
+            },
+            fleet,
+            id,
+            durable,
+            saver: Saver::default(),
+            memos: Values::default(),
+        })
+    }
+
+    pub fn saved_at(&self) -> Option<Time> {
+        self.durable.head.saved_at
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.fleet.is_rover(self.id) && self.standing != Standing::Sound
+    }
+
+    /// Takes the first reading of the clock. Once runs have started, even a folder that has never
+    /// run may be the copy of one that has.
+    pub fn lock_time(&mut self, time: Time) {
+        if time.run().is_some() {
+            self.doubt(time.run());
+        }
+    }
+
+    pub fn doubt(&mut self, since: Option<Run>) {
+        self.standing = Standing::Recovering { since };
+    }
+
+    /// Enters the station's input, once the disk has settled what that is.
+    pub fn enter(&mut self, round: &mut Round) {
+        let run = round.run();
+        if !round.takes_own_entry() || !self.saver.is_settled_through(run) {
+            return;
+        }
+        let ledger = &mut self.durable.head.ledger;
+        let entry = match self.standing {
+            Standing::Sound => {
+                let mut values = ledger.fold(run);
+                for (index, field) in self.fleet.fields().iter().enumerate() {
+                    if field.kind == FieldKind::Memo {
+                        values[index] = self.memos[index];
+                    }
+                }
+                Entry::Sound(values)
+            }
+            Standing::Recovering { since } => {
+                ledger.merge(since, run);
+                let own = Entry::Flagged(ledger.anchor());
+                self.durable.archive.update(self.id, own)
+            }
+        };
+        round.enter(entry);
+    }
+
+    /// Saves the table if the round is ready to vote for it. The vote follows the sync.
+    pub fn vote(&mut self, round: &mut Round) {
+        if round.choose(&self.durable.archive) {
+            self.durable.archive.absorb(round.run(), round.table());
+            self.saver.save_archive(Some(round.run()));
+        }
+    }
+
+    pub fn abort(&mut self, run: Run) {
+        self.saver.save_outcome(self.aborted(run));
+    }
+
+    /// Freezes the round and saves its outcome. Returns anything that the operator must be told.
+    pub fn close(&mut self, round: &Round) -> Option<Event> {
+        let run = round.run();
+        let mut outcome = self.aborted(run);
+        let mut alarm = None;
+        let own = round.table().get(self.id);
+        if round.has_foreign_own_entry() {
+            self.doubt(Some(run));
+            alarm = Some(Event::CloneHeard(run));
+        }
+        if round.is_decided() {
+            let decision = round.table().decide(&self.fleet);
+            self.remember(run, &decision);
+            outcome.decision = Some(decision);
+            if !round.has_saved_table() {
+                self.durable.archive.absorb(run, round.table());
+                self.saver.save_archive(None);
+            }
+            match (own, self.standing) {
+                (Some(Entry::Sound(values)), _) => {
+                    outcome.counted = Some(values[..self.fleet.fields().len()].to_vec());
+                }
+                (Some(Entry::Flagged(vouched)), Standing::Recovering { since })
+                    if Some(run) > since =>
+                {
+                    outcome.recovery = self.recover(run, since, vouched);
+                    if outcome.recovery.is_none() {
+                        alarm = Some(Event::RecoveryOverflow(run));
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.saver.save_outcome(outcome);
+        alarm
+    }
+
+    /// Lays the ledger's changes on the entry that a quorum has vouched for.
+    fn recover(&mut self, run: Run, since: Option<Run>, vouched: Stamped) -> Option<Recovery> {
+        let fields = self.fleet.fields();
+        let on_disk = self.durable.head.ledger.totals();
+        let mut ledger = self.durable.head.ledger.clone();
+        ledger.rebase(vouched);
+        let totals = ledger.totals();
+        // Inputs on their way to the disk were checked against the old total.
+        let mut limits = fields.iter().zip(totals).zip(self.saver.staged_additions());
+        if limits.any(|((field, total), staged)| total + staged > field.max().into()) {
+            return None;
+        }
+        let restored_through = ledger.anchor().run;
+        ledger.fold(run);
+        self.durable.head.ledger = ledger;
+        self.standing = Standing::Sound;
+        let mut compared = fields.iter().zip(on_disk.iter().zip(&totals));
+        Some(Recovery {
+            since_run: since,
+            restored_through,
+            disk_was_old: compared.any(|(field, (a, b))| field.kind != FieldKind::Memo && a != b),
+            input: totals[..fields.len()].iter().map(|&it| it as u32).collect(),
+        })
+    }
+
+    fn remember(&mut self, run: Run, decision: &Decision) {
+        for (memo, field) in self.memos.iter_mut().zip(self.fleet.fields()) {
+            if field.kind == FieldKind::Memo {
+                let algorithm = self.fleet.algorithm();
+                *memo = algorithm.memo(&field.name, self.id, run, &decision.result) & field.max();
+            }
+        }
+    }
+
+    fn aborted(&self, run: Run) -> Outcome {
+        Outcome {
+            run,
+            end_slot: self.fleet.timing().slots_per_run,
+            decision: None,
+            counted: None,
+            recovery: None,
+        }
+    }
+}

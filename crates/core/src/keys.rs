@@ -1,0 +1,94 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+use crate::Run;
+
+/// The most runs that keys move forward at once: 19 years of 10-minute periods. A clock that
+/// jumps further is wrong, and following it would take the station off the air for good.
+pub const MAX_RUN_JUMP: Run = 1_000_000;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
+pub(crate) struct Key(pub [u8; 32]);
+
+impl Key {
+    pub fn derive(&self, purpose: &[u8]) -> Key {
+        Key(blake3::keyed_hash(&self.0, purpose).into())
+    }
+}
+
+/// A station's keys for one run, from which every later run's follow and no earlier run's.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keys {
+    run: Run,
+    schedule: Key,
+    seal: Option<Key>,
+}
+
+impl Keys {
+    /// A rover's keys for `first_run`, from the secret of one roster epoch.
+    pub fn new(secret: &[u8; 32], first_run: Run) -> Self {
+        let chain = |context| Key(blake3::derive_key(context, secret));
+        Keys {
+            run: first_run,
+            schedule: chain("quiet-mesh schedule chain"),
+            seal: Some(chain("quiet-mesh seal chain")),
+        }
+    }
+
+    /// The same keys less the one that opens frames.
+    pub fn for_decoy(&self) -> Self {
+        Keys {
+            seal: None,
+            ..self.clone()
+        }
+    }
+
+    /// The earliest run that these keys serve.
+    pub fn run(&self) -> Run {
+        self.run
+    }
+
+    /// Moves forward to `run` and erases what came before. Changes nothing and returns false if
+    /// `run` is in the past, or over [`MAX_RUN_JUMP`] ahead.
+    pub fn advance_to(&mut self, run: Run) -> bool {
+        let steps = run.checked_sub(self.run);
+        let Some(steps) = steps.filter(|&steps| steps <= MAX_RUN_JUMP) else {
+            return false;
+        };
+        for key in [&mut self.schedule].into_iter().chain(&mut self.seal) {
+            for _ in 0..steps {
+                *key = key.derive(b"next run");
+            }
+        }
+        self.run = run;
+        true
+    }
+
+    /// The key from which the schedule of `run` is drawn, if these keys can reach that run.
+    pub fn schedule_key(&self, run: Run) -> Option<[u8; 32]> {
+        let mut keys = self.for_decoy();
+        keys.advance_to(run)
+            .then(|| keys.schedule.derive(b"schedule").0)
+    }
+
+    pub(crate) fn filler_key(&self) -> Key {
+        self.schedule.derive(b"filler")
+    }
+
+    pub(crate) fn seal_key(&self) -> Option<Key> {
+        self.seal.as_ref().map(|key| key.derive(b"seal"))
+    }
+}
+
+impl fmt::Debug for Keys {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Keys {{ run: {}, .. }}", self.run)
+    }
+}
+
+/// The stand-in's fleet secret. Anyone who knows the seed knows the keys.
+pub fn insecure_secret(seed: u64) -> [u8; 32] {
+    blake3::derive_key("quiet-mesh stand-in secret", &seed.to_le_bytes())
+}

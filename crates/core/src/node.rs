@@ -1,0 +1,330 @@
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::Serialize;
+
+use crate::account::Account;
+use crate::durable::Request;
+use crate::round::Round;
+use crate::saver::MAX_UNSAVED_OUTCOMES;
+use crate::seal::fill;
+use crate::store::load;
+use crate::{
+    Ack, Decision, Fleet, Input, Keys, Outcome, Record, Refusal, Run, Slot, StationId, Store,
+    StoreError, Time, Write,
+};
+
+/// How a station came to be running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Boot {
+    /// The station has never run. Only a mark kept with its identity can say so: an empty store
+    /// may be a lost one.
+    First,
+    /// Any other start.
+    Restart {
+        /// Fresh randomness. It pads this start's frames, so that none repeats an earlier one.
+        salt: u64,
+    },
+}
+
+/// What a [`Node`] tells its driver.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The answer to [`Node::submit`].
+    Answer {
+        /// The caller's number for the input.
+        ticket: u64,
+        /// The acknowledgement or the refusal.
+        answer: Result<Ack, Refusal>,
+    },
+    /// A run's deadline has passed, and its outcome is on the disk.
+    Outcome(Outcome),
+    /// The decision of a run that the station did not commit is on the disk.
+    Learned(Run),
+    /// [`Node::keys`] have moved forward. Replace the saved ones, to erase them.
+    KeysAdvanced,
+    /// Another station entered this run under this station's id.
+    CloneHeard(Run),
+    /// The mesh's tally and the inputs taken since the restart do not fit the field together. The
+    /// station stays excluded rather than count less.
+    RecoveryOverflow(Run),
+}
+
+/// A station's state. It names no neighbour.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Status {
+    /// The radio's clock, if the station is in step with it.
+    pub time: Option<Time>,
+    /// Whether runs exclude the station until it has caught up.
+    pub recovering: bool,
+    /// Whether the last write failed.
+    pub disk_failing: bool,
+    /// The input with every acknowledged change, by field. While recovering it may be behind.
+    pub input: Vec<u64>,
+    /// The entries known in the run under way.
+    pub entries: usize,
+    /// The votes known for that run's leading table.
+    pub votes: usize,
+    /// Whether the station has voted in it.
+    pub voted: bool,
+}
+
+/// One station's protocol. Its driver owns the clock, the radio and the disk.
+///
+/// The driver calls [`advance`](Self::advance) at the start of each block and at each deadline.
+/// After that, and after [`submit`](Self::submit) or [`written`](Self::written), it takes
+/// [`poll_write`](Self::poll_write) and [`poll_event`](Self::poll_event) until they are empty.
+pub struct Node {
+    fleet: Arc<Fleet>,
+    id: StationId,
+    keys: Keys,
+    salt: u64,
+    /// The latest reading of the clock that the station has followed.
+    now: Option<Time>,
+    in_step: bool,
+    account: Account,
+    round: Option<Round>,
+    /// Saved, and waiting for their deadline.
+    unpublished: VecDeque<Outcome>,
+    events: VecDeque<Event>,
+}
+
+impl Node {
+    /// Starts station `id` from what `store` holds.
+    pub fn boot(
+        fleet: Arc<Fleet>,
+        id: StationId,
+        keys: Keys,
+        boot: Boot,
+        store: &(impl Store + ?Sized),
+    ) -> Result<Self, StoreError> {
+        Ok(Node {
+            account: Account::load(fleet.clone(), id, boot, store)?,
+            fleet,
+            id,
+            keys,
+            salt: match boot {
+                Boot::First => 0,
+                Boot::Restart { salt } => salt,
+            },
+            now: None,
+            in_step: false,
+            round: None,
+            unpublished: VecDeque::new(),
+            events: VecDeque::new(),
+        })
+    }
+
+    /// Follows the radio's clock. Returns whether the station is in step, and so may go on the
+    /// air: a clock behind its last reading, its disk or its keys means silence.
+    pub fn advance(&mut self, time: Time) -> bool {
+        let keys_run = self.keys.run();
+        self.in_step = Some(time) >= self.now.max(self.account.saved_at())
+            && match time.run() {
+                Some(run) => self.keys.advance_to(run),
+                None => keys_run == 0,
+            };
+        if !self.in_step {
+            return false;
+        }
+        if self.keys.run() != keys_run {
+            self.events.push_back(Event::KeysAdvanced);
+        }
+        let before = self.now.replace(time);
+        if before.is_none() {
+            self.account.lock_time(time);
+        }
+        if let Time::At { run, slot } = time {
+            if before.and_then(Time::run) != Some(run) {
+                self.start_run(run, slot, before);
+            }
+            self.play(slot);
+        }
+        self.account.saver.allow_retry();
+        self.publish();
+        true
+    }
+
+    /// Tells the station that its radio has lost the clock. It takes no input until the next
+    /// [`advance`](Self::advance).
+    pub fn lose_time(&mut self) {
+        self.in_step = false;
+    }
+
+    /// Takes what the radio received in `slot` of the current run. Anything but a frame that was
+    /// sealed for that slot changes nothing.
+    pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        if let Some(round) = self.round.as_mut().filter(|_| self.in_step) {
+            round.hear(slot, frame, &self.account.durable.archive);
+        }
+    }
+
+    /// Writes to `frame`, which is [`Timing::frame_len`](crate::Timing) long, what the station
+    /// says in `slot` of the current run. It changes nothing, so a driver may skip the frames that
+    /// nobody hears.
+    pub fn frame(&self, slot: Slot, frame: &mut [u8]) {
+        match &self.round {
+            Some(round) => round.frame(slot, self.salt, frame),
+            None => fill(
+                &self.keys.filler_key(),
+                [slot, self.id.into(), self.salt],
+                frame,
+            ),
+        }
+    }
+
+    /// Offers an input. An [`Event::Answer`] with the same `ticket` follows.
+    pub fn submit(&mut self, ticket: u64, input: &Input) {
+        let queued = if self.fleet.is_rover(self.id) {
+            Request::new(&self.fleet, ticket, input).and_then(|request| match self.in_step {
+                true => self.account.saver.request(request),
+                false => Err(Refusal::NoTimeLock),
+            })
+        } else {
+            Err(Refusal::NotARover)
+        };
+        if let Err(refusal) = queued {
+            let answer = Err(refusal);
+            self.events.push_back(Event::Answer { ticket, answer });
+        }
+    }
+
+    /// The next write for [`Store::put`]. No other follows until [`written`](Self::written).
+    pub fn poll_write(&mut self) -> Option<Write> {
+        let Account { saver, durable, .. } = &mut self.account;
+        saver.start(durable, self.now?)
+    }
+
+    /// Reports whether the last write was synced.
+    pub fn written(&mut self, synced: bool) {
+        let Account { saver, durable, .. } = &mut self.account;
+        let Some(saved) = saver.finish(durable, synced) else {
+            return;
+        };
+        for (ticket, answer) in saved.answers {
+            self.events.push_back(Event::Answer { ticket, answer });
+        }
+        let learned = saved.cargo.learned.iter();
+        self.events
+            .extend(learned.map(|&(run, _)| Event::Learned(run)));
+        if let Some(round) = &mut self.round {
+            if saved.cargo.vote == Some(round.run()) {
+                round.cast_vote();
+            }
+            self.account.enter(round);
+        }
+        self.unpublished.extend(saved.cargo.outcomes);
+        self.publish();
+    }
+
+    /// The next thing that the driver should know.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// The keys of the current run.
+    pub fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    /// Whether the station has seen the deadline of `run` pass.
+    pub fn is_over(&self, run: Run) -> bool {
+        let slot = self.fleet.timing().slots_per_run;
+        self.now.max(self.account.saved_at()) >= Some(Time::At { run, slot })
+    }
+
+    /// Whether the outcome of `run` is still on its way to the disk.
+    pub fn is_saving(&self, run: Run) -> bool {
+        self.account.saver.is_unsaved(run)
+    }
+
+    /// The outcome of `run`. There is none before the deadline, or if the station has no record.
+    pub fn outcome(
+        &self,
+        run: Run,
+        store: &(impl Store + ?Sized),
+    ) -> Result<Option<Outcome>, StoreError> {
+        if !self.is_over(run) || self.is_saving(run) {
+            return Ok(None);
+        }
+        load(store, Record::Outcome(run))
+    }
+
+    /// The decision of a run that the station did not commit, if a neighbour has passed it on.
+    pub fn learned(
+        &self,
+        run: Run,
+        store: &(impl Store + ?Sized),
+    ) -> Result<Option<Decision>, StoreError> {
+        load(store, Record::Learned(run))
+    }
+
+    /// The first run of the input with this idempotency key, if the station's disk holds it.
+    pub fn receipt(&self, key: &str) -> Option<Run> {
+        self.account.durable.receipt(key)
+    }
+
+    /// The station's state.
+    pub fn status(&self) -> Status {
+        let (entries, votes, voted) = self.round.as_ref().map(Round::progress).unwrap_or_default();
+        Status {
+            time: self.now.filter(|_| self.in_step),
+            recovering: self.account.is_recovering(),
+            disk_failing: self.account.saver.has_failed(),
+            input: self.account.durable.head.ledger.totals()[..self.fleet.fields().len()].to_vec(),
+            entries,
+            votes,
+            voted,
+        }
+    }
+
+    fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
+        if !self.fleet.is_rover(self.id) {
+            return;
+        }
+        self.close();
+        if let Some(before) = before {
+            let missed = before.next_run()..run;
+            for run in missed.start.max(run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2))..run {
+                self.account.abort(run);
+            }
+            // Two runs are enough for a copy of this station to recover and be counted.
+            if missed.end - missed.start >= 2 {
+                self.account.doubt(Some(run - 1));
+            }
+        }
+        // An earlier start may have entered this run, voted in it, or saved its outcome.
+        let under_way_at_boot = before.is_none();
+        let may_have_outcome = under_way_at_boot && slot >= self.fleet.timing().guard_slot;
+        self.round = Round::new(self.fleet.clone(), self.id, &self.keys, !under_way_at_boot)
+            .filter(|_| !may_have_outcome);
+    }
+
+    fn play(&mut self, slot: Slot) {
+        if slot >= self.fleet.timing().guard_slot {
+            return self.close();
+        }
+        if let Some(round) = &mut self.round {
+            round.advance(slot);
+            self.account.enter(round);
+            self.account.vote(round);
+        }
+    }
+
+    fn close(&mut self) {
+        if let Some(round) = self.round.take() {
+            self.events.extend(self.account.close(&round));
+        }
+    }
+
+    fn publish(&mut self) {
+        while self
+            .unpublished
+            .front()
+            .is_some_and(|it| self.is_over(it.run))
+        {
+            self.events
+                .extend(self.unpublished.pop_front().map(Event::Outcome));
+        }
+    }
+}

@@ -1,0 +1,44 @@
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::{Run, Slot, StationId};
+
+/// How one run ended at one station. It is written once and never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The run.
+    pub run: Run,
+    /// The deadline.
+    pub end_slot: Slot,
+    /// What the station committed, or nothing if it aborted.
+    pub decision: Option<Decision>,
+    /// This station's input as the run counted it, if it committed as a member.
+    pub counted: Option<Vec<u32>>,
+    /// Set on the run that ended the station's recovery.
+    pub recovery: Option<Recovery>,
+}
+
+/// What a quorum decided. It is the same at every station.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Decision {
+    /// The rovers that are not members, in ascending order.
+    pub excluded: Vec<StationId>,
+    /// The algorithm's result over the members.
+    pub result: Value,
+}
+
+/// What a restarted station came back with.
+///
+/// It holds every input whose `first_run` is at most `restored_through`, and every later one that
+/// was on its disk. Any other input went with the disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The run under way, or last ended, when the station restarted.
+    pub since_run: Option<Run>,
+    /// The latest run whose entry for this station survived, on its disk or in the mesh.
+    pub restored_through: Option<Run>,
+    /// Whether the mesh held inputs that the disk did not.
+    pub disk_was_old: bool,
+    /// The station's input after recovery.
+    pub input: Vec<u32>,
+}

@@ -1,0 +1,221 @@
+//! One station's part in one run: gather the entries, vote for a table, learn the winner.
+
+mod hear;
+mod speak;
+
+use std::sync::Arc;
+
+use crate::archive::Archive;
+use crate::ballots::{Ballot, Ballots};
+use crate::entry::Entry;
+use crate::frame::{Layout, Proposal};
+use crate::gossip::Gossip;
+use crate::table::{Digest, Table};
+use crate::{Agreement, Fleet, Keys, Run, Seal, Slot, StationId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Vote {
+    /// The run was under way at boot, so an earlier start may have voted.
+    Barred,
+    Open,
+    /// The table is on its way to the disk.
+    Saving(Proposal),
+    Cast(Proposal),
+}
+
+pub(crate) struct Round {
+    fleet: Arc<Fleet>,
+    layout: Layout,
+    id: StationId,
+    run: Run,
+    seal: Seal,
+    /// The start of the block being played.
+    slot: Option<Slot>,
+    table: Table,
+    gossip: Gossip,
+    ballots: Ballots,
+    vote: Vote,
+    entered: Option<Entry>,
+    /// Whether an entry under this station's id has come from someone else.
+    foreign_own_entry: bool,
+    table_changed_at: Slot,
+    /// The last sign that more entries are on their way.
+    stirred_at: Slot,
+    heard_at: Option<Slot>,
+    /// The largest table heard of.
+    largest: usize,
+    scratch: Vec<u8>,
+}
+
+impl Round {
+    /// None without the key to frames.
+    pub fn new(fleet: Arc<Fleet>, id: StationId, keys: &Keys, may_vote: bool) -> Option<Self> {
+        let seal = Seal::new(&fleet, keys)?;
+        let stations = fleet.class().stations;
+        Some(Round {
+            layout: Layout::new(stations),
+            id,
+            run: keys.run(),
+            slot: None,
+            table: Table::new(&fleet, seal.digest_key.clone()),
+            seal,
+            gossip: Gossip::new(&fleet),
+            ballots: Ballots::new(stations, fleet.quorum()),
+            vote: if may_vote { Vote::Open } else { Vote::Barred },
+            entered: None,
+            foreign_own_entry: false,
+            table_changed_at: 0,
+            stirred_at: 0,
+            heard_at: None,
+            largest: 0,
+            scratch: Vec::new(),
+            fleet,
+        })
+    }
+
+    pub fn run(&self) -> Run {
+        self.run
+    }
+
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// Whether the table is the one that a quorum voted for.
+    pub fn is_decided(&self) -> bool {
+        let leader = self.ballots.leader();
+        leader.is_some_and(|ballot| ballot.decided && ballot.digest == self.table.digest())
+    }
+
+    pub fn has_saved_table(&self) -> bool {
+        self.chosen() == Some(self.table.digest())
+    }
+
+    pub fn has_foreign_own_entry(&self) -> bool {
+        self.foreign_own_entry
+    }
+
+    /// The entries known, the leading table's votes, and whether this station has voted.
+    pub fn progress(&self) -> (usize, usize, bool) {
+        let votes = self.ballots.leader().map_or(0, |ballot| ballot.votes);
+        (self.table.len(), votes, matches!(self.vote, Vote::Cast(_)))
+    }
+
+    pub fn advance(&mut self, slot: Slot) {
+        let timing = *self.fleet.timing();
+        let expected = self.slot.map_or(0, |before| before + timing.block_slots);
+        self.slot = Some(slot);
+        if slot <= expected {
+            return;
+        }
+        // The station was paused: the quiet was its own, and an entry that never got out would now
+        // spread too late to be in every table.
+        self.stirred_at = slot;
+        if slot > timing.entry_slot
+            && !self.is_settled()
+            && !self.gossip.is_known_elsewhere(self.id)
+        {
+            self.table.remove(self.id);
+        }
+    }
+
+    pub fn takes_own_entry(&self) -> bool {
+        self.vote == Vote::Open
+            && self.entered.is_none()
+            && self
+                .slot
+                .is_some_and(|slot| slot <= self.fleet.timing().entry_slot)
+    }
+
+    pub fn enter(&mut self, entry: Entry) {
+        self.entered = Some(entry);
+        self.put(self.id, entry, self.slot.unwrap_or(0));
+    }
+
+    /// Settles on the table as it stands, if it is time to. Returns whether it did so just now.
+    pub fn choose(&mut self, archive: &Archive) -> bool {
+        let is_time = match self.target() {
+            Some(_) => self.is_settled(),
+            None => self.is_gathered(),
+        };
+        let chosen = self.vote == Vote::Open && is_time && archive.approves(&self.table);
+        if chosen {
+            self.vote = Vote::Saving(Proposal {
+                digest: self.table.digest(),
+                len: self.table.len(),
+                decided: false,
+                held: true,
+            });
+        }
+        chosen
+    }
+
+    /// Votes for the chosen table, now that it is on the disk.
+    pub fn cast_vote(&mut self) {
+        if let Vote::Saving(proposal) = self.vote {
+            self.vote = Vote::Cast(proposal);
+            self.ballots
+                .add_vote(proposal, self.id, self.slot.unwrap_or(0));
+        }
+    }
+
+    fn is_gathered(&self) -> bool {
+        let (timing, slot) = (self.fleet.timing(), self.slot.unwrap_or(0));
+        if slot >= timing.vote_slot {
+            return true;
+        }
+        if self.fleet.class().agreement == Agreement::Phased
+            || self.table.len() < self.fleet.quorum()
+        {
+            return false;
+        }
+        let missing = self.fleet.rovers() - self.table.len();
+        if missing == 0 && self.table.flagged().next().is_none() {
+            return true;
+        }
+        let mut quiet = timing.quiet_slots(missing);
+        if self.largest > self.table.len() {
+            quiet *= 3;
+        }
+        self.heard_at
+            .is_some_and(|heard_at| heard_at >= self.stirred_at + quiet)
+    }
+
+    fn chosen(&self) -> Option<Digest> {
+        match self.vote {
+            Vote::Saving(proposal) | Vote::Cast(proposal) => Some(proposal.digest),
+            Vote::Barred | Vote::Open => None,
+        }
+    }
+
+    /// The table that this station wants to hold, once there is one.
+    fn target(&self) -> Option<Digest> {
+        let leader = self.ballots.leader();
+        let decided = leader.filter(|ballot| ballot.decided);
+        let followed = leader.filter(|ballot| self.is_worth_following(ballot));
+        let digest = |ballot: &Ballot| ballot.digest;
+        decided
+            .map(digest)
+            .or(self.chosen())
+            .or(followed.map(digest))
+    }
+
+    /// A proposal that lacks a few late entries is better than a split vote. One that lacks many
+    /// comes from a station that was cut off, and is left to lose unless nothing else can win.
+    fn is_worth_following(&self, ballot: &Ballot) -> bool {
+        let rovers = self.fleet.rovers();
+        ballot.len + rovers / 200 >= self.table.len().max(self.largest)
+            || ballot.votes > rovers - self.fleet.quorum()
+    }
+
+    fn is_settled(&self) -> bool {
+        self.target() == Some(self.table.digest())
+    }
+
+    fn put(&mut self, id: StationId, entry: Entry, slot: Slot) {
+        self.table.put(id, entry);
+        self.gossip.arrived(id, slot, &self.table);
+        self.table_changed_at = slot;
+        self.stirred_at = slot;
+    }
+}

@@ -1,0 +1,31 @@
+use quiet_mesh_air::{Delivery, Mesh};
+use quiet_mesh_core::{Node, Plan, Run, Slot};
+
+/// The block about to be played.
+pub struct Block<'a> {
+    /// Its run.
+    pub run: Run,
+    /// Its first slot.
+    pub first_slot: Slot,
+    /// Where the stations and posts are.
+    pub mesh: &'a Mesh,
+    /// Each station's plan. That of a silent station has empty masks.
+    pub plans: &'a mut [Plan],
+    /// Each station's protocol, if it is on the air. [`Node::frame`] gives any frame as of now.
+    pub nodes: &'a [Option<&'a Node>],
+}
+
+/// Watches the air, and may tamper with it to build a control. `()` does neither.
+pub trait Probe {
+    /// Sees every plan of a block before it is played.
+    fn plans(&mut self, block: Block<'_>) {
+        let _ = block;
+    }
+
+    /// Sees each frame that a station or a post is about to receive.
+    fn frame(&mut self, run: Run, delivery: Delivery<'_>, frame: &mut [u8]) {
+        let _ = (run, delivery, frame);
+    }
+}
+
+impl Probe for () {}

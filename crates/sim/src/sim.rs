@@ -1,0 +1,285 @@
+use std::sync::Arc;
+
+use quiet_mesh_air::{Medium, Mesh};
+use quiet_mesh_core::{
+    Boot, Event, Fleet, FleetPlanner, Input, Keys, MemoryStore, Node, Outcome, Placement, Plan,
+    Role, Run, Slot, StationId, Store, StoreError, Time, insecure_secret,
+};
+
+use crate::host::Host;
+use crate::{Block, Disk, Power, Probe};
+
+/// What a simulation plays.
+#[derive(Clone)]
+pub struct Setup {
+    /// The class, roster and algorithm.
+    pub fleet: Arc<Fleet>,
+    /// Where the stations and posts are.
+    pub mesh: Mesh,
+    /// The planned places, if the fleet has them.
+    pub placement: Option<Placement>,
+    /// The source of the keys and of link loss.
+    pub seed: u64,
+}
+
+/// A fleet and its air. Every station starts up, new, before the first run.
+pub struct Sim<S = MemoryStore> {
+    fleet: Arc<Fleet>,
+    medium: Medium,
+    planner: FleetPlanner,
+    keys: Keys,
+    hosts: Vec<Host<S>>,
+    plans: Vec<Plan>,
+    time: Time,
+    events: Vec<(StationId, Event)>,
+    restarts: u64,
+}
+
+impl Sim {
+    /// A fleet whose stores are in memory.
+    pub fn new(setup: &Setup) -> Self {
+        Self::with_stores(setup, |_| MemoryStore::default()).expect("an empty store opens")
+    }
+}
+
+impl<S: Store> Sim<S> {
+    /// A fleet with the given stores.
+    pub fn with_stores(
+        setup: &Setup,
+        mut store: impl FnMut(StationId) -> S,
+    ) -> Result<Self, StoreError> {
+        let fleet = setup.fleet.clone();
+        let keys = Keys::new(&insecure_secret(setup.seed), 0);
+        let host = |(id, &role)| Host {
+            id,
+            node: None,
+            paused: false,
+            on_air: false,
+            store: store(id),
+            keys: match role {
+                Role::Rover => keys.clone(),
+                Role::Decoy | Role::Retired => keys.for_decoy(),
+            },
+            disk: Disk::default(),
+            writing: None,
+        };
+        let mut sim = Sim {
+            medium: Medium::new(setup.mesh.clone(), setup.seed),
+            planner: FleetPlanner::new(fleet.class(), setup.placement.as_ref()),
+            hosts: (0..).zip(fleet.roles()).map(host).collect(),
+            keys,
+            plans: vec![Plan::default(); fleet.class().stations],
+            time: Time::BeforeFirstRun,
+            events: Vec::new(),
+            restarts: 0,
+            fleet,
+        };
+        for id in 0..sim.hosts.len() as StationId {
+            if sim.fleet.roles()[usize::from(id)] != Role::Retired {
+                sim.boot(id, Boot::First)?;
+            }
+        }
+        Ok(sim)
+    }
+
+    /// The fleet.
+    pub fn fleet(&self) -> &Arc<Fleet> {
+        &self.fleet
+    }
+
+    /// The clock: the start of the next block, or a deadline.
+    pub fn time(&self) -> Time {
+        self.time
+    }
+
+    /// The air, for cuts and moves.
+    pub fn medium(&mut self) -> &mut Medium {
+        &mut self.medium
+    }
+
+    /// Plays the next block. After a run's last block, its deadline passes too.
+    pub fn step(&mut self, probe: &mut (impl Probe + ?Sized)) {
+        let timing = *self.fleet.timing();
+        let (run, first_slot) = match self.time {
+            Time::At { run, slot } if slot < timing.slots_per_run => (run, slot),
+            between_runs => (between_runs.next_run(), 0),
+        };
+        if first_slot == 0 {
+            self.keys.advance_to(run);
+            let key = self
+                .keys
+                .schedule_key(run)
+                .expect("the keys are at this run");
+            self.planner.start_run(&key);
+        }
+        self.announce(run, first_slot);
+        self.play(run, first_slot, probe);
+        let slot = first_slot + timing.block_slots;
+        self.time = Time::At { run, slot };
+        if slot == timing.slots_per_run {
+            self.announce(run, slot);
+        }
+    }
+
+    /// Plays on to the next deadline, and returns its run.
+    pub fn play_run(&mut self, probe: &mut (impl Probe + ?Sized)) -> Run {
+        loop {
+            self.step(probe);
+            if let Time::At { run, slot } = self.time
+                && slot == self.fleet.timing().slots_per_run
+            {
+                return run;
+            }
+        }
+    }
+
+    /// Offers an input to a station, and returns false unless that is up. The answer is an event,
+    /// at once unless the disk is slow.
+    pub fn submit(&mut self, id: StationId, ticket: u64, input: &Input) -> bool {
+        let host = &mut self.hosts[usize::from(id)];
+        let taken = host.running().map(|node| node.submit(ticket, input));
+        host.serve(&mut self.events);
+        taken.is_some()
+    }
+
+    /// What the stations have reported since the last call.
+    pub fn take_events(&mut self) -> Vec<(StationId, Event)> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// A station's protocol, unless it is down.
+    pub fn node(&self, id: StationId) -> Option<&Node> {
+        self.hosts[usize::from(id)].node.as_ref()
+    }
+
+    /// What a station answers when asked about `run`. One that is down has no answer.
+    pub fn outcome(&self, id: StationId, run: Run) -> Result<Option<Outcome>, StoreError> {
+        self.node(id)
+            .map_or(Ok(None), |node| node.outcome(run, self.store(id)))
+    }
+
+    /// Whether a station runs.
+    pub fn power(&self, id: StationId) -> Power {
+        self.hosts[usize::from(id)].power()
+    }
+
+    /// A station's store. A copy of it is a backup.
+    pub fn store(&self, id: StationId) -> &S {
+        &self.hosts[usize::from(id)].store
+    }
+
+    /// A station's store, to wipe or roll back while the station is down.
+    pub fn store_mut(&mut self, id: StationId) -> &mut S {
+        &mut self.hosts[usize::from(id)].store
+    }
+
+    /// A station's saved keys, which outlive its store unless they are replaced here.
+    pub fn keys_mut(&mut self, id: StationId) -> &mut Keys {
+        &mut self.hosts[usize::from(id)].keys
+    }
+
+    /// Makes a station's disk slow, failing or sound from now on.
+    pub fn set_disk(&mut self, id: StationId, disk: Disk) {
+        self.hosts[usize::from(id)].disk = disk;
+    }
+
+    /// Kills a station. A write in flight is lost.
+    pub fn crash(&mut self, id: StationId) {
+        let host = &mut self.hosts[usize::from(id)];
+        (host.node, host.writing, host.paused) = (None, None, false);
+    }
+
+    /// Kills a station just after any write in flight has reached the disk.
+    pub fn crash_after_write(&mut self, id: StationId) -> Result<(), StoreError> {
+        let host = &mut self.hosts[usize::from(id)];
+        let landed = host
+            .writing
+            .take()
+            .map_or(Ok(()), |(write, _)| host.store.put(&write));
+        self.crash(id);
+        landed
+    }
+
+    /// Starts a station from its store, killing it first if need be.
+    pub fn restart(&mut self, id: StationId) -> Result<(), StoreError> {
+        self.crash(id);
+        self.restarts += 1;
+        let salt = self.restarts.wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        self.boot(id, Boot::Restart { salt })
+    }
+
+    /// Stops a station.
+    pub fn pause(&mut self, id: StationId) {
+        self.hosts[usize::from(id)].paused = true;
+    }
+
+    /// Lets a stopped station go on.
+    pub fn resume(&mut self, id: StationId) {
+        self.hosts[usize::from(id)].paused = false;
+        self.tell_time(id.into(), self.time);
+    }
+
+    fn boot(&mut self, id: StationId, boot: Boot) -> Result<(), StoreError> {
+        let host = &mut self.hosts[usize::from(id)];
+        let node = Node::boot(self.fleet.clone(), id, host.keys.clone(), boot, &host.store)?;
+        host.node = Some(node);
+        self.tell_time(id.into(), self.time);
+        Ok(())
+    }
+
+    fn announce(&mut self, run: Run, slot: Slot) {
+        for index in 0..self.hosts.len() {
+            if let Some((_, waited)) = &mut self.hosts[index].writing {
+                *waited += 1;
+            }
+            self.tell_time(index, Time::At { run, slot });
+        }
+    }
+
+    fn tell_time(&mut self, index: usize, time: Time) {
+        let host = &mut self.hosts[index];
+        host.on_air = host.running().is_some_and(|node| node.advance(time));
+        host.serve(&mut self.events);
+    }
+
+    fn play(&mut self, run: Run, first_slot: Slot, probe: &mut (impl Probe + ?Sized)) {
+        let timing = self.fleet.timing();
+        let place = |id| Some(self.medium.place(id));
+        self.planner
+            .plan(first_slot / timing.block_slots, place, &mut self.plans);
+        for (host, plan) in self.hosts.iter().zip(&mut self.plans) {
+            if !host.on_air {
+                *plan = Plan::default();
+            }
+        }
+        let nodes = self
+            .hosts
+            .iter()
+            .map(|host| host.node.as_ref().filter(|_| host.on_air));
+        probe.plans(Block {
+            run,
+            first_slot,
+            mesh: self.medium.mesh(),
+            plans: &mut self.plans,
+            nodes: &nodes.collect::<Vec<_>>(),
+        });
+        let plans = self
+            .plans
+            .iter()
+            .map(|plan| Some(plan).filter(|it| !it.transmit.is_empty()));
+        let plans: Vec<Option<&Plan>> = plans.collect();
+        let mut frame = vec![0; timing.frame_len];
+        for delivery in self.medium.resolve(run, first_slot, &plans).iter() {
+            let Some(speaker) = &self.hosts[usize::from(delivery.speaker)].node else {
+                continue;
+            };
+            speaker.frame(delivery.slot, &mut frame);
+            probe.frame(run, delivery, &mut frame);
+            for &listener in delivery.listeners {
+                if let Some(node) = self.hosts[usize::from(listener)].running() {
+                    node.hear(delivery.slot, &frame);
+                }
+            }
+        }
+    }
+}
