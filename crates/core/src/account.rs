@@ -135,7 +135,7 @@ impl Account {
                 (Some(Entry::Flagged(vouched)), Standing::Recovering { since })
                     if Some(run) > since =>
                 {
-                    outcome.recovery = self.recover(run, since, vouched);
+                    outcome.recovery = self.recover(since, vouched);
                     if outcome.recovery.is_none() {
                         alarm = Some(Event::RecoveryOverflow(run));
                     }
@@ -148,7 +148,7 @@ impl Account {
     }
 
     /// Lays the ledger's changes on the entry that a quorum has vouched for.
-    fn recover(&mut self, run: Run, since: Option<Run>, vouched: Stamped) -> Option<Recovery> {
+    fn recover(&mut self, since: Option<Run>, vouched: Stamped) -> Option<Recovery> {
         let fields = self.fleet.fields();
         let on_disk = self.durable.head.ledger.totals();
         let mut ledger = self.durable.head.ledger.clone();
@@ -160,13 +160,14 @@ impl Account {
             return None;
         }
         let restored_through = ledger.anchor().run;
-        ledger.fold(run);
+        let disk_through = self.durable.head.ledger.anchor().run;
         self.durable.head.ledger = ledger;
         self.standing = Standing::Sound;
         let mut compared = fields.iter().zip(on_disk.iter().zip(&totals));
         Some(Recovery {
             since_run: since,
             restored_through,
+            disk_through,
             disk_was_old: compared.any(|(field, (a, b))| field.kind != FieldKind::Memo && a != b),
             input: totals[..fields.len()].iter().map(|&it| it as u32).collect(),
         })

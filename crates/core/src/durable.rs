@@ -135,10 +135,14 @@ impl Durable {
         })
     }
 
-    pub fn receipt(&self, key: &str) -> Option<Run> {
+    /// Whether the input with this key and first run is on the disk. None if its receipt is too
+    /// old to be kept.
+    pub fn holds(&self, key: &str, first_run: Run) -> Option<bool> {
         let key = hash_key(key);
-        let found = self.receipts.iter().find(|receipt| receipt.key == key);
-        found.map(|receipt| receipt.first_run)
+        let mut receipts = self.receipts.iter();
+        let found = receipts.any(|it| (it.key, it.first_run) == (key, first_run));
+        let oldest = self.receipts.front().filter(|oldest| oldest.number > 0);
+        (found || oldest.is_none_or(|oldest| oldest.first_run < first_run)).then_some(found)
     }
 
     /// Answers each request as it will be answered if the next write succeeds.

@@ -15,6 +15,7 @@ mod census;
 mod class;
 mod durable;
 mod entry;
+mod fate;
 mod fleet;
 mod frame;
 mod gossip;
@@ -41,6 +42,7 @@ pub use class::{
     Agreement, Class, ClassError, MAX_STATIONS, Place, Radio, Role, ScheduleKind, StationId,
 };
 pub use durable::RECEIPTS;
+pub use fate::Fate;
 pub use fleet::{Fleet, FleetError};
 pub use input::{Ack, Change, Input, Refusal};
 pub use keys::{Keys, MAX_RUN_JUMP, insecure_secret};

@@ -5,12 +5,13 @@ use serde::Serialize;
 
 use crate::account::Account;
 use crate::durable::Request;
+use crate::fate;
 use crate::round::Round;
 use crate::saver::MAX_UNSAVED_OUTCOMES;
 use crate::seal::fill;
 use crate::store::load;
 use crate::{
-    Ack, Decision, Fleet, Input, Keys, Outcome, Record, Refusal, Run, Slot, StationId, Store,
+    Ack, Decision, Fate, Fleet, Input, Keys, Outcome, Record, Refusal, Run, Slot, StationId, Store,
     StoreError, Time, Write,
 };
 
@@ -67,6 +68,8 @@ pub struct Status {
     pub votes: usize,
     /// Whether the station has voted in it.
     pub voted: bool,
+    /// Whether it holds a table that a quorum voted for. This is no outcome: only the deadline is.
+    pub decided: bool,
 }
 
 /// One station's protocol. Its driver owns the clock, the radio and the disk.
@@ -235,7 +238,10 @@ impl Node {
 
     /// Whether the outcome of `run` is still on its way to the disk.
     pub fn is_saving(&self, run: Run) -> bool {
-        self.account.saver.is_unsaved(run)
+        self.account
+            .saver
+            .unsaved()
+            .any(|outcome| outcome.run == run)
     }
 
     /// The outcome of `run`. There is none before the deadline, or if the station has no record.
@@ -259,9 +265,18 @@ impl Node {
         load(store, Record::Learned(run))
     }
 
-    /// The first run of the input with this idempotency key, if the station's disk holds it.
-    pub fn receipt(&self, key: &str) -> Option<Run> {
-        self.account.durable.receipt(key)
+    /// What has become of the input that was acknowledged with `first_run` and had `key`.
+    pub fn fate(
+        &self,
+        first_run: Run,
+        key: Option<&str>,
+        store: &(impl Store + ?Sized),
+    ) -> Result<Fate, StoreError> {
+        let on_disk = key.and_then(|key| self.account.durable.holds(key, first_run));
+        let runs =
+            (first_run..=Run::MAX).take_while(|&run| self.is_over(run) && !self.is_saving(run));
+        let outcomes = runs.filter_map(|run| self.outcome(run, store).transpose());
+        fate::trace(self.id, first_run, on_disk, outcomes)
     }
 
     /// The station's state.
@@ -275,6 +290,7 @@ impl Node {
             entries,
             votes,
             voted,
+            decided: self.round.as_ref().is_some_and(Round::is_decided),
         }
     }
 
@@ -285,7 +301,11 @@ impl Node {
         self.close();
         if let Some(before) = before {
             let missed = before.next_run()..run;
-            for run in missed.start.max(run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2))..run {
+            for run in missed
+                .start
+                .max(run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2))
+                ..run
+            {
                 self.account.abort(run);
             }
             // Two runs are enough for a copy of this station to recover and be counted.

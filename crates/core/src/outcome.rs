@@ -27,16 +27,16 @@ pub struct Decision {
     pub result: Value,
 }
 
-/// What a restarted station came back with.
-///
-/// It holds every input whose `first_run` is at most `restored_through`, and every later one that
-/// was on its disk. Any other input went with the disk.
+/// What a restarted station came back with. [`Node::fate`](crate::Node::fate) says what that means
+/// for any one input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     /// The run under way, or last ended, when the station restarted.
     pub since_run: Option<Run>,
     /// The latest run whose entry for this station survived, on its disk or in the mesh.
     pub restored_through: Option<Run>,
+    /// The latest one on its disk.
+    pub disk_through: Option<Run>,
     /// Whether the mesh held inputs that the disk did not.
     pub disk_was_old: bool,
     /// The station's input after recovery.

@@ -55,7 +55,10 @@ impl Saver {
     pub fn save_outcome(&mut self, outcome: Outcome) {
         let outcomes = &mut self.waiting.outcomes;
         outcomes.push_back(outcome);
-        outcomes.drain(..outcomes.len().saturating_sub(MAX_UNSAVED_OUTCOMES));
+        if outcomes.len() > MAX_UNSAVED_OUTCOMES {
+            let oldest = outcomes.iter().position(|it| it.recovery.is_none());
+            outcomes.remove(oldest.unwrap_or(0));
+        }
     }
 
     pub fn save_learned(&mut self, run: Run, decision: Decision) {
@@ -73,11 +76,14 @@ impl Saver {
         self.failed
     }
 
-    /// Whether the ledger in memory is known to match the disk in every input that `run` counts.
+    /// Whether the disk is known to hold every input that `run` counts and no other, and the record
+    /// of any recovery that the entry would rest on.
     pub fn is_settled_through(&self, run: Run) -> bool {
         let open =
             |(staged, _): &(Staged, Cargo)| staged.first_run <= run && !staged.changes.is_empty();
-        !self.failed && !self.in_flight.as_ref().is_some_and(open)
+        !self.failed
+            && !self.in_flight.as_ref().is_some_and(open)
+            && self.unsaved().all(|outcome| outcome.recovery.is_none())
     }
 
     /// What the write in flight adds to each field.
@@ -95,12 +101,11 @@ impl Saver {
         additions
     }
 
-    pub fn is_unsaved(&self, run: Run) -> bool {
+    pub fn unsaved(&self) -> impl Iterator<Item = &Outcome> {
         let in_flight = self.in_flight.iter().map(|(_, cargo)| cargo);
-        let mut outcomes = in_flight
+        in_flight
             .chain([&self.waiting])
-            .flat_map(|cargo| &cargo.outcomes);
-        outcomes.any(|outcome| outcome.run == run)
+            .flat_map(|cargo| &cargo.outcomes)
     }
 
     pub fn start(&mut self, durable: &mut Durable, now: Time) -> Option<Write> {

@@ -1,0 +1,80 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{Outcome, Recovery, Run, StationId, StoreError};
+
+/// What has become of an acknowledged input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", tag = "fate")]
+pub enum Fate {
+    /// The station has not yet committed a run as a member.
+    Waiting {
+        /// The runs since the input that the station committed while excluded.
+        excluded_from: Vec<Run>,
+    },
+    /// A committed run counts it, and so will every later one that has the station as a member.
+    Counted {
+        /// The first such run that the station has a record of.
+        run: Run,
+    },
+    /// It went with a disk before the mesh held it. No run will count it, so offer it again.
+    Lost {
+        /// The run that settled the station's input without it.
+        run: Run,
+    },
+    /// The station's records of it went with a disk. Compare [`Outcome::counted`] with your own.
+    Unknown {
+        /// The first run that counted the station since.
+        run: Run,
+    },
+}
+
+/// The fate of an input, from `outcomes` in order since its first run. `on_disk` is whether the
+/// disk holds the input's receipt, if that can be told.
+pub(crate) fn trace(
+    station: StationId,
+    first_run: Run,
+    on_disk: Option<bool>,
+    outcomes: impl Iterator<Item = Result<Outcome, StoreError>>,
+) -> Result<Fate, StoreError> {
+    let mut held = Some(true);
+    let mut excluded_from = Vec::new();
+    for outcome in outcomes {
+        let Outcome {
+            run,
+            decision,
+            counted,
+            recovery,
+            ..
+        } = outcome?;
+        if let Some(recovery) = recovery.filter(|it| after(it.since_run) >= first_run) {
+            if recovery.restored_through < Some(first_run) {
+                held = on_disk;
+            } else if hides_a_recovery(&recovery, first_run) {
+                held = None;
+            } else if recovery.restored_through == Some(first_run) {
+                held = Some(true);
+            }
+        }
+        if counted.is_some() {
+            return Ok(match held {
+                Some(true) => Fate::Counted { run },
+                Some(false) => Fate::Lost { run },
+                None => Fate::Unknown { run },
+            });
+        }
+        if decision.is_some_and(|decision| decision.excluded.contains(&station)) {
+            excluded_from.push(run);
+        }
+    }
+    Ok(Fate::Waiting { excluded_from })
+}
+
+/// Whether the mesh's entry is late enough to come from a start that the disk knows nothing of,
+/// and that may have lost the input. A start takes one run to recover, and enters the next.
+fn hides_a_recovery(recovery: &Recovery, first_run: Run) -> bool {
+    recovery.restored_through > Some(after(recovery.disk_through).max(first_run))
+}
+
+fn after(run: Option<Run>) -> Run {
+    run.map_or(0, |run| run + 1)
+}
