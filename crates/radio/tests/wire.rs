@@ -1,0 +1,185 @@
+//! The wire parser and the station's driver, fed what no sound channel would send.
+
+use std::io::Write;
+use std::os::unix::net::UnixListener;
+
+use mio::{Poll, Token};
+use quiet_mesh_core::{Place, Plan, Run, Slot, Time, Timing};
+use quiet_mesh_radio::wire::{self, FromStation, Hello, PackedPlan, ToStation, WireError};
+use quiet_mesh_radio::{Address, ChannelRadio, Fleet, Host, LinkState, Radio};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+const FLEET: Fleet = Fleet {
+    timing: Timing {
+        stations: 4,
+        frame_len: 8,
+        block_slots: 64,
+        slots_per_run: 256,
+        guard_slot: 192,
+        slot_ns: 1,
+        period_ns: 256,
+    },
+    fingerprint: [9; 32],
+};
+
+fn plan(speak: &[u32]) -> Plan {
+    Plan {
+        transmit: vec![0b1010],
+        listen: vec![!0b1010],
+        speak: speak.into(),
+    }
+}
+
+fn bytes(message: &impl serde::Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    wire::encode(message, &mut bytes);
+    bytes
+}
+
+#[test]
+fn messages_have_these_bytes() {
+    let heard = bytes(&ToStation::Heard(300, &[7, 8]));
+    assert_eq!(heard, [6, 0, 0, 0, 5, 0xac, 0x02, 2, 7, 8]);
+    assert_eq!(bytes(&FromStation::Frame(None)), [2, 0, 0, 0, 2, 0]);
+}
+
+#[test]
+fn an_oversized_message_is_refused_from_its_length_alone() {
+    let (length, limit) = (1025, 1024);
+    let refused = wire::decode::<FromStation>(&[1, 4, 0, 0], limit);
+    assert_eq!(refused, Err(WireError::Oversized { length, limit }));
+    assert_eq!(wire::decode::<FromStation>(&[0, 4, 0, 0], limit), Ok(None));
+}
+
+#[test]
+fn only_playable_plans_unpack() {
+    let unpack = |speak, slots| PackedPlan::from(plan(speak)).unpack(slots);
+    assert_eq!(unpack(&[1, 3], 64), Ok(plan(&[1, 3])));
+    assert!(unpack(&[1, 3], 128).is_err());
+    for speak in [&[3, 1][..], &[1, 1], &[2], &[65]] {
+        assert!(unpack(speak, 64).is_err(), "{speak:?}");
+    }
+}
+
+#[test]
+fn mutated_messages_parse_or_fail_cleanly() {
+    let hello = Hello {
+        station: 3,
+        fleet: FLEET,
+        boot: u64::MAX,
+        returning: true,
+        latest: Time::At { run: 9, slot: 64 },
+    };
+    let samples = [
+        bytes(&FromStation::Hello(wire::VERSION, hello)),
+        bytes(&FromStation::Plan(Some(plan(&[1, 3]).into()))),
+        bytes(&FromStation::Frame(Some(&[1; 8]))),
+        bytes(&ToStation::Refused("no")),
+        bytes(&ToStation::Heard(5, &[1; 8])),
+    ];
+    let (mut rng, mut plans, mut errors) = (StdRng::seed_from_u64(1), 0, 0);
+    for round in 0..500_000 {
+        let mut input = samples[round % samples.len()].clone();
+        for _ in 0..rng.random_range(1..4) {
+            let at = rng.random_range(0..input.len());
+            match rng.random_range(0..4) {
+                0 => input.insert(at, 0xff),
+                1 => drop(input.remove(at)),
+                _ => input[at] = rng.random(),
+            }
+        }
+        errors += usize::from(wire::decode::<ToStation>(&input, FLEET.max_message()).is_err());
+        if let Ok(Some((FromStation::Plan(Some(packed)), used))) = wire::decode(&input, 100)
+            && let Ok(plan) = packed.unpack(64)
+        {
+            assert!(used <= input.len());
+            assert!(
+                plan.speak
+                    .iter()
+                    .all(|slot| plan.transmit[0] >> slot & 1 == 1)
+            );
+            plans += 1;
+        }
+    }
+    assert!(plans > 1000 && errors > 1000);
+}
+
+/// Asserts what [`Host`] is promised.
+#[derive(Default)]
+struct Witness {
+    now: Option<Time>,
+    last_frame: Option<Time>,
+    frames: usize,
+}
+
+impl Witness {
+    fn in_current_block(&self, slot: Slot) -> Time {
+        let Some(Time::At { run, slot: start }) = self.now else {
+            panic!("no run has started");
+        };
+        assert!((start..start + 64).contains(&slot) && slot < 256);
+        Time::At { run, slot }
+    }
+}
+
+impl Host for Witness {
+    fn advance(&mut self, now: Time) {
+        assert!(self.now.replace(now) < Some(now) && now >= Time::At { run: 1, slot: 0 });
+    }
+
+    fn plan(&mut self, run: Run, block: u64, _: Place) -> Option<Plan> {
+        let slot = 64 * block;
+        assert!(block < 4 && Some(Time::At { run, slot }) >= self.now);
+        Some(plan(&[1]))
+    }
+
+    fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
+        let time = Some(self.in_current_block(slot));
+        assert!(self.last_frame < time);
+        (self.last_frame, self.frames) = (time, self.frames + 1);
+        None
+    }
+
+    fn hear(&mut self, slot: Slot, _: &[u8]) {
+        self.in_current_block(slot);
+    }
+}
+
+#[test]
+fn no_channel_can_turn_time_back_or_have_a_frame_built_twice() {
+    let dir = tempfile::tempdir().unwrap();
+    let listener = UnixListener::bind(dir.path().join(Address::SOCKET)).unwrap();
+    let (poll, mut frames) = (Poll::new().unwrap(), 0);
+    for seed in 0..2000 {
+        let (mut rng, mut host) = (StdRng::seed_from_u64(seed), Witness::default());
+        let (address, latest) = (
+            Address::of_channel(dir.path()),
+            Time::At { run: 1, slot: 0 },
+        );
+        let mut radio =
+            ChannelRadio::new(address, 0, FLEET, latest, poll.registry(), Token(0)).unwrap();
+        radio.serve(&mut host);
+        let mut script = Vec::new();
+        for index in 0..60 {
+            let (run, block) = (rng.random_range(0..4), rng.random_range(0..6));
+            let (slot, place) = (rng.random_range(0..40) * 8, Place::default());
+            script.extend(bytes(&match index % 15 {
+                0 => ToStation::Time(Time::At {
+                    run,
+                    slot: 64 * block,
+                }),
+                1..=3 => ToStation::AskPlan { run, block, place },
+                4..=6 => ToStation::Heard(slot, &[0; 8]),
+                _ => ToStation::AskFrame(slot),
+            }));
+        }
+        script.extend(u32::MAX.to_le_bytes());
+        let (mut channel, _) = listener.accept().unwrap();
+        channel.write_all(&script).unwrap();
+        radio.serve(&mut host);
+        assert!(matches!(radio.state(), LinkState::Down(why) if why.contains("the channel sent")));
+        frames += host.frames;
+    }
+    assert!(frames > 1000);
+}
