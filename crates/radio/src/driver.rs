@@ -113,6 +113,7 @@ impl Radio for ChannelRadio {
         if let Err(state) = self.exchange(host) {
             if self.session.state == LinkState::Attached {
                 self.retry = FIRST_RETRY;
+                host.lose_time();
             }
             self.session.state = state;
             self.connection = None;
@@ -191,10 +192,10 @@ impl Session {
                 self.next_frame = slot;
             }
         }
-        self.state = LinkState::Attached;
+        let regained = std::mem::replace(&mut self.state, LinkState::Attached) != self.state;
         self.hello.returning = true;
         self.hello.latest = now;
-        if self.told.replace(now) != Some(now) {
+        if self.told.replace(now) != Some(now) || regained {
             host.advance(now);
         }
         Ok(())

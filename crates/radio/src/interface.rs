@@ -5,11 +5,14 @@ use quiet_mesh_core::{Place, Plan, Run, Slot, Time};
 
 /// What a radio needs from the station that it serves.
 pub trait Host {
-    /// The clock reads `now`, which is later than any earlier reading. It is read on attaching, at
-    /// each block's start and at each deadline, but a station that was away misses readings.
+    /// The clock reads `now`, which never goes back. It is read on attaching, at each block's start
+    /// and at each deadline, but a station that was away misses readings.
     ///
     /// A virtual clock takes the return to mean that the station has done all that `now` calls for.
     fn advance(&mut self, now: Time);
+
+    /// The radio has lost the clock. The next [`Self::advance`] may repeat the last reading.
+    fn lose_time(&mut self) {}
 
     /// The plan for one block, given the station's own position, or `None` to stay silent.
     ///

@@ -4,24 +4,26 @@ use std::io::Write;
 use std::os::unix::net::UnixListener;
 
 use mio::{Poll, Token};
-use quiet_mesh_core::{Place, Plan, Run, Slot, Time, Timing};
+use quiet_mesh_core::{Class, Place, Plan, Run, Slot, Time, Timing};
 use quiet_mesh_radio::wire::{self, FromStation, Hello, PackedPlan, ToStation, WireError};
 use quiet_mesh_radio::{Address, ChannelRadio, Fleet, Host, LinkState, Radio};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-const FLEET: Fleet = Fleet {
-    timing: Timing {
-        stations: 4,
-        frame_len: 8,
-        block_slots: 64,
-        slots_per_run: 256,
-        guard_slot: 192,
-        slot_ns: 1,
-        period_ns: 256,
-    },
-    fingerprint: [9; 32],
-};
+fn toy_fleet() -> Fleet {
+    Fleet {
+        timing: Timing {
+            stations: 4,
+            frame_len: 8,
+            block_slots: 64,
+            slots_per_run: 256,
+            slot_ns: 1,
+            period_ns: 256,
+            ..Timing::of(&Class::new(4, 2, 1, 3))
+        },
+        fingerprint: [9; 32],
+    }
+}
 
 fn plan(speak: &[u32]) -> Plan {
     Plan {
@@ -66,7 +68,7 @@ fn only_playable_plans_unpack() {
 fn mutated_messages_parse_or_fail_cleanly() {
     let hello = Hello {
         station: 3,
-        fleet: FLEET,
+        fleet: toy_fleet(),
         boot: u64::MAX,
         returning: true,
         latest: Time::At { run: 9, slot: 64 },
@@ -89,7 +91,8 @@ fn mutated_messages_parse_or_fail_cleanly() {
                 _ => input[at] = rng.random(),
             }
         }
-        errors += usize::from(wire::decode::<ToStation>(&input, FLEET.max_message()).is_err());
+        errors +=
+            usize::from(wire::decode::<ToStation>(&input, toy_fleet().max_message()).is_err());
         if let Ok(Some((FromStation::Plan(Some(packed)), used))) = wire::decode(&input, 100)
             && let Ok(plan) = packed.unpack(64)
         {
@@ -158,7 +161,7 @@ fn no_channel_can_turn_time_back_or_have_a_frame_built_twice() {
             Time::At { run: 1, slot: 0 },
         );
         let mut radio =
-            ChannelRadio::new(address, 0, FLEET, latest, poll.registry(), Token(0)).unwrap();
+            ChannelRadio::new(address, 0, toy_fleet(), latest, poll.registry(), Token(0)).unwrap();
         radio.serve(&mut host);
         let mut script = Vec::new();
         for index in 0..60 {

@@ -16,7 +16,7 @@ use crate::toy::Station;
 fn hello(station: u16, boot: u64, returning: bool) -> Vec<u8> {
     let hello = Hello {
         station,
-        fleet: FLEET,
+        fleet: toy_fleet(),
         boot,
         returning,
         latest: Time::BeforeFirstRun,
@@ -50,18 +50,18 @@ fn clones_and_strangers_are_refused_and_listed() {
     let original = station(&config, 3);
     channel.await_stations(&[3]);
 
-    let mut other_class = FLEET;
+    let mut other_class = toy_fleet();
     other_class.timing.frame_len += 1;
     let fingerprint = [2; 32];
     let cases = [
-        (3, FLEET, "clone"),
-        (STATIONS, FLEET, "does not fit"),
+        (3, toy_fleet(), "clone"),
+        (STATIONS, toy_fleet(), "does not fit"),
         (4, other_class, "another class"),
         (
             5,
             Fleet {
                 fingerprint,
-                ..FLEET
+                ..toy_fleet()
             },
             "another class, algorithm or epoch",
         ),
@@ -109,7 +109,7 @@ fn a_new_epoch_takes_over_an_empty_channel_from_the_next_run() {
     let (address, fingerprint) = (Address::of_channel(dir.path()), [2; 32]);
     let fleet = Fleet {
         fingerprint,
-        ..FLEET
+        ..toy_fleet()
     };
     let station = Station::start(address, 0, fleet, Time::BeforeFirstRun);
     channel.await_stations(&[0]);

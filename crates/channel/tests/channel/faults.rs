@@ -14,11 +14,11 @@ const MAGIC_HEX: &str = "746f796672616d65";
 /// repeats. Returns the number of silent blocks and of filler frames.
 fn whole_or_silent(rows: &[Row], faultless: &[Row]) -> (usize, usize) {
     let slots = |rows: &[Row], block| -> Vec<u64> {
-        let own = |row: &&Row| row.post == 0 && row.slot / FLEET.timing.block_slots == block;
+        let own = |row: &&Row| row.post == 0 && row.slot / toy_fleet().timing.block_slots == block;
         rows.iter().filter(own).map(|row| row.slot).collect()
     };
     let mut silent = 0;
-    for block in 0..FLEET.timing.blocks_per_run() {
+    for block in 0..toy_fleet().timing.blocks_per_run() {
         let (heard, planned) = (slots(rows, block), slots(faultless, block));
         assert!(heard.is_empty() || heard == planned, "block {block}");
         silent += usize::from(heard != planned);
@@ -147,8 +147,10 @@ fn a_restart_at_a_hold_changes_nothing() {
     for time in [at(0, 7), deadline(0), deadline(1)] {
         channel.play_to(time);
         channel.stop();
+        eventually(|| (!stations[0].has_time()).then_some(()));
         channel = Running::start(&config);
         channel.await_stations(&everyone());
+        assert!(stations[0].has_time());
         assert_eq!(channel.control.status().unwrap().time, time);
     }
     let toys = reference(&config, 2, expected.path(), |_, _| {});

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use quiet_mesh_air::{Medium, Mesh, Tap, TapFormat};
 use quiet_mesh_channel::{Channel, Config};
-use quiet_mesh_core::{Place, Run, StationId, Time, Timing};
+use quiet_mesh_core::{Class, Place, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::Control;
 use quiet_mesh_radio::{Address, Fleet, Host};
 
@@ -15,26 +15,28 @@ pub const LONG: Duration = Duration::from_secs(120);
 
 pub const STATIONS: StationId = 12;
 
-pub const FLEET: Fleet = Fleet {
-    timing: Timing {
-        stations: STATIONS as usize,
-        frame_len: 24,
-        block_slots: 128,
-        slots_per_run: 40 * 128,
-        guard_slot: 39 * 128,
-        slot_ns: 200_000,
-        period_ns: 1_500_000_000,
-    },
-    fingerprint: [1; 32],
-};
+pub fn toy_fleet() -> Fleet {
+    Fleet {
+        timing: Timing {
+            stations: STATIONS as usize,
+            frame_len: 24,
+            block_slots: 128,
+            slots_per_run: 40 * 128,
+            slot_ns: 200_000,
+            period_ns: 1_500_000_000,
+            ..Timing::of(&Class::new(4, 2, 1, 3))
+        },
+        fingerprint: [1; 32],
+    }
+}
 
 pub fn at(run: Run, block: u64) -> Time {
-    let slot = block * FLEET.timing.block_slots;
+    let slot = block * toy_fleet().timing.block_slots;
     Time::At { run, slot }
 }
 
 pub fn deadline(run: Run) -> Time {
-    at(run, FLEET.timing.blocks_per_run())
+    at(run, toy_fleet().timing.blocks_per_run())
 }
 
 pub fn everyone() -> Vec<StationId> {
@@ -98,7 +100,7 @@ impl Running {
 
 pub fn station(config: &Config, id: StationId) -> Station {
     let address = Address::of_channel(&config.dir);
-    Station::start(address, id, FLEET, Time::BeforeFirstRun)
+    Station::start(address, id, toy_fleet(), Time::BeforeFirstRun)
 }
 
 pub fn eventually<T>(mut probe: impl FnMut() -> Option<T>) -> T {
@@ -120,7 +122,7 @@ pub fn reference(
     tap_dir: &Path,
     before_block: impl Fn(Time, &mut Medium),
 ) -> Vec<Toy> {
-    let timing = FLEET.timing;
+    let timing = toy_fleet().timing;
     let mut medium = Medium::new(config.mesh.clone(), config.seed);
     let mut toys: Vec<Toy> = (0..STATIONS).map(|id| Toy::new(id, timing)).collect();
     let tell = |toys: &mut [Toy], time| toys.iter_mut().for_each(|toy| toy.advance(time));

@@ -25,7 +25,7 @@ fn sockets_give_the_simulators_states_and_tap() {
     let tcp = Address::Tcp(channel.control.status().unwrap().tcp);
     let start = |id| match id % 2 {
         0 => station(&config, id),
-        _ => Station::start(tcp.clone(), id, FLEET, Time::BeforeFirstRun),
+        _ => Station::start(tcp.clone(), id, toy_fleet(), Time::BeforeFirstRun),
     };
     let stations: Vec<Station> = (0..STATIONS).map(start).collect();
     channel.await_stations(&everyone());
@@ -55,7 +55,7 @@ fn cuts_and_moves_start_at_the_held_block() {
     let config = config(dir.path());
     let (cuts, place) = ([vec![0, 1, 2, 3]], Place { x_m: 5.0, y_m: 1.0 });
     let (mut channel, stations) = Running::with_stations(&config);
-    let slot = 6 * FLEET.timing.block_slots + 1;
+    let slot = 6 * toy_fleet().timing.block_slots + 1;
     channel.play_to(Time::At { run: 0, slot });
     assert!(
         stations
@@ -105,9 +105,9 @@ fn the_real_clock_is_never_ahead_of_the_radio() {
     let (mut channel, stations) = Running::with_stations(&config);
     let started = Instant::now();
     channel.play_to(deadline(0));
-    assert!(started.elapsed().as_secs_f64() >= FLEET.timing.air_seconds());
+    assert!(started.elapsed().as_secs_f64() >= toy_fleet().timing.air_seconds());
     channel.play_to(at(1, 1));
-    assert!(started.elapsed() >= Duration::from_nanos(FLEET.timing.period_ns));
+    assert!(started.elapsed() >= Duration::from_nanos(toy_fleet().timing.period_ns));
     for station in &stations {
         let toy = station.toy();
         assert!(toy.times.contains(&deadline(0)) && toy.heard > 0);

@@ -87,6 +87,7 @@ struct Shared {
     /// Locked by a test to stall the station at its next frame.
     frame_gate: Mutex<()>,
     killed: AtomicBool,
+    lost_time: AtomicBool,
 }
 
 impl Station {
@@ -96,6 +97,7 @@ impl Station {
             state: Mutex::default(),
             frame_gate: Mutex::default(),
             killed: AtomicBool::new(false),
+            lost_time: AtomicBool::new(false),
         });
         let own = shared.clone();
         let thread = thread::spawn(move || {
@@ -124,6 +126,10 @@ impl Station {
         self.shared.frame_gate.lock().unwrap()
     }
 
+    pub fn has_time(&self) -> bool {
+        !self.shared.lost_time.load(Ordering::Relaxed)
+    }
+
     pub fn refusal(&self) -> Option<String> {
         match self.shared.state.lock().unwrap().clone() {
             Some(LinkState::Refused(reason)) => Some(reason),
@@ -142,7 +148,15 @@ impl Drop for Station {
 
 impl Host for &Shared {
     fn advance(&mut self, now: Time) {
-        self.toy.lock().unwrap().advance(now);
+        let mut toy = self.toy.lock().unwrap();
+        let regained = self.lost_time.swap(false, Ordering::Relaxed);
+        if !regained || toy.times.last() != Some(&now) {
+            toy.advance(now);
+        }
+    }
+
+    fn lose_time(&mut self) {
+        self.lost_time.store(true, Ordering::Relaxed);
     }
 
     fn plan(&mut self, run: Run, block: u64, place: Place) -> Option<Plan> {
