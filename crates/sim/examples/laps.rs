@@ -7,11 +7,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use clap::Parser;
 use quiet_mesh_core::{
-    Agreement, Census, Change, Event, Fleet, Input, Node, ScheduleKind, StationId, Time,
+    Agreement, Census, Change, Event, Fleet, Input, Node, Plan, ScheduleKind, Status, Time,
 };
 use quiet_mesh_scenario::generate::{self, Joint};
 use quiet_mesh_scenario::{FaultKind, Scenario};
-use quiet_mesh_sim::{Setup, Sim};
+use quiet_mesh_sim::{Block, Probe, Setup, Sim};
 use rayon::prelude::*;
 
 #[derive(Parser)]
@@ -43,6 +43,9 @@ struct Options {
     phased: bool,
     #[arg(long)]
     aloha: bool,
+    /// Print each run's progress.
+    #[arg(long)]
+    trace: bool,
 }
 
 /// One run, over the stations that no fault touched.
@@ -51,6 +54,17 @@ struct Sample {
     decided_lap: Option<u64>,
     committed: f64,
     members: f64,
+}
+
+/// Skips the rest of a run once everybody has decided.
+struct Silence(bool);
+
+impl Probe for Silence {
+    fn plans(&mut self, block: Block<'_>) {
+        if self.0 {
+            block.plans.fill(Plan::default());
+        }
+    }
 }
 
 fn main() -> Result<()> {
@@ -176,6 +190,7 @@ fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Sample> {
             .all(|fault| !fault.stations.contains(id))
     });
     let mut decided_lap = None;
+    let mut finished = Silence(false);
     for block in 0..timing.blocks_per_run() {
         let is_now = |time: f64| (time * timing.blocks_per_run() as f64) as u64 == block;
         for fault in &scenario.faults {
@@ -193,14 +208,24 @@ fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Sample> {
                 }
             }
         }
-        sim.step(&mut ());
-        let has_decided = |id: &&StationId| {
-            sim.node(**id)
-                .map(Node::status)
-                .is_some_and(|it| it.decided)
-        };
+        sim.step(&mut finished);
+        let statuses = sound.iter().filter_map(|&id| sim.node(id).map(Node::status));
+        let statuses: Vec<Status> = statuses.collect();
+        let decided = statuses.iter().filter(|status| status.decided).count();
+        finished.0 |= decided == sound.len();
+        if options.trace && block % 8 == 0 && !finished.0 {
+            let mut entries: Vec<usize> = statuses.iter().map(|status| status.entries).collect();
+            entries.sort_unstable();
+            println!(
+                "seed {seed} lap {}: entries {:?}, {} voted, at most {} votes known, {decided} decided",
+                (block + 1) * timing.block_slots / timing.lap_slots,
+                [0, 1, 2, 3, 4].map(|quarter| entries[(entries.len() - 1) * quarter / 4]),
+                statuses.iter().filter(|status| status.voted).count(),
+                statuses.iter().map(|status| status.votes).max().unwrap_or(0),
+            );
+        }
         if let (None, Time::At { slot, .. }) = (decided_lap, sim.time())
-            && 100 * sound.iter().filter(has_decided).count() >= 99 * sound.len()
+            && 100 * decided >= 99 * sound.len()
         {
             decided_lap = Some(slot / timing.lap_slots);
         }
