@@ -42,7 +42,7 @@ pub(crate) struct Input {
     pub change: Change,
     pub offered_at: Clock,
     pub answer: Answer,
-    /// The client's last word on it that was not a retreat to "waiting".
+    /// The client's first firm answer on it, or else the latest.
     pub fate: Option<(Clock, Fate)>,
 }
 

@@ -293,8 +293,8 @@ impl Judge {
         };
         let input = &mut self.facts.inputs[input];
         match input.fate {
-            None | Some((_, Fate::Waiting)) => input.fate = Some((at, fate)),
-            Some((_, first)) if fate != first && fate != Fate::Waiting => {
+            None | Some((_, Fate::Waiting | Fate::Unknown)) => input.fate = Some((at, fate)),
+            Some((_, first)) if fate != first && matches!(fate, Fate::Counted | Fate::Lost) => {
                 let detail = format!("called offer {offer} both counted and lost");
                 let run = at.run.max(0) as Run;
                 self.report

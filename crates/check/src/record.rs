@@ -263,10 +263,12 @@ pub enum Event {
 pub enum Fate {
     /// A committed run has counted it.
     Counted,
-    /// It is safe on the disk and waits for a run, or the station cannot tell yet.
+    /// It is safe on the disk and waits for a run, or the station is still recovering.
     Waiting,
     /// The station came back without it.
     Lost,
+    /// The station's records of it went with a disk, so it cannot tell.
+    Unknown,
 }
 
 /// A line of `events.jsonl`.

@@ -34,7 +34,8 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
         } => (first_run, position),
     };
     let station = input.station;
-    let losses = &facts.stations[&station].disk_losses;
+    let own = &facts.stations[&station];
+    let losses = &own.disk_losses;
     let first_loss = losses.iter().find(|loss| position < loss.back_at);
     if first_loss.is_none() && input.fate.is_none() {
         return Standing::Owed(first_run);
@@ -63,14 +64,20 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
         // A station that has been a member since its last loss knows what it lost, and must say.
         Some((told, Fate::Waiting)) if at_risk => {
             let last_loss = losses.last().map_or(-1, |loss| loss.struck.run);
-            let rejoined = facts.next_membership(station, last_loss.saturating_add(2) as Run);
-            if rejoined.is_some_and(|run| run as i64 <= told.run) {
+            let since = facts.decisions.range(last_loss.saturating_add(2) as Run..);
+            let rejoined = since
+                .take_while(|&(&run, _)| (run as i64) < told.run)
+                .any(|(&run, decision)| decision.counts(station) && own.committed(run));
+            if rejoined {
                 Standing::Owed(first_run)
             } else {
                 Standing::AtRisk(first_run)
             }
         }
-        None if at_risk => Standing::AtRisk(first_run),
+        Some((_, Fate::Unknown)) if first_loss.is_none() => {
+            misreported("could not tell an input's fate, though it kept its disk")
+        }
+        None | Some((_, Fate::Unknown)) if at_risk => Standing::AtRisk(first_run),
         _ => Standing::Owed(first_run),
     }
 }

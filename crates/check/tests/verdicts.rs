@@ -266,7 +266,9 @@ fn a_client_is_told_the_truth_about_a_loss() {
     back(10).fate(1, Fate::Lost).breaks(&[]);
     back(15).fate(1, Fate::Lost).breaks(&[Rule::Exact]);
     back(10).fate(1, Fate::Counted).breaks(&[Rule::Counted]);
-    back(10).fate(1, Fate::Waiting).breaks(&[Rule::Counted]);
+    let silent = back(10).run(&[], 10).fate(1, Fate::Waiting);
+    silent.breaks(&[Rule::Counted]);
+    back(10).fate(1, Fate::Unknown).breaks(&[]);
     back(15).fate(0, Fate::Lost).breaks(&[Rule::Reported]);
     let hasty = Story::new().add(1, 5).fate(0, Fate::Counted);
     hasty.run(&[], 5).breaks(&[Rule::Reported]);
