@@ -17,8 +17,6 @@ enum Cli {
     #[command(flatten)]
     Audit(quiet_mesh_audit::Command),
     #[command(flatten)]
-    Overlap(quiet_mesh_overlap::Command),
-    #[command(flatten)]
     Search(quiet_mesh_search::Command),
     #[command(flatten)]
     Plan(quiet_mesh_plan::Command),
@@ -44,7 +42,6 @@ fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
         Cli::Cluster(command) => command.run(catalog),
         Cli::Check(command) => command.run(None),
         Cli::Audit(command) => command.run(catalog),
-        Cli::Overlap(command) => command.run(catalog),
         Cli::Search(command) => command.run(catalog),
         Cli::Plan(command) => command.run(catalog),
         Cli::Scenario(command) => command.run(catalog),

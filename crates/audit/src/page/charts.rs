@@ -1,0 +1,181 @@
+//! The report's charts, each an SVG element.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use plotters::coord::types::RangedCoordf64;
+use plotters::prelude::*;
+
+use crate::judge::{Attempt, LIMIT};
+use crate::recording::{Recording, layout};
+
+/// Mesh A, mesh B, and two more. The template's legends use the same.
+pub const COLOURS: [RGBColor; 4] = [
+    RGBColor(0, 114, 178),
+    RGBColor(213, 94, 0),
+    RGBColor(0, 158, 115),
+    RGBColor(150, 80, 160),
+];
+const FAINT: RGBColor = RGBColor(232, 234, 237);
+/// How much of a run the glimpse shows.
+const GLIMPSE_LAPS: f64 = 12.0;
+
+type Chart<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, RangedCoordf64>>;
+
+struct Scale<'a> {
+    title: &'a str,
+    range: Range<f64>,
+    label: &'a dyn Fn(&f64) -> String,
+}
+
+fn chart(x: Scale, y: Scale, draw: impl FnOnce(&mut Chart) -> Result<()>) -> Result<String> {
+    let mut svg = String::new();
+    {
+        let area = SVGBackend::with_string(&mut svg, (540, 240)).into_drawing_area();
+        let mut chart = ChartBuilder::on(&area)
+            .margin(10)
+            .x_label_area_size(40)
+            .y_label_area_size(56)
+            .build_cartesian_2d(x.range, y.range)?;
+        (chart.configure_mesh())
+            .max_light_lines(0)
+            .bold_line_style(FAINT)
+            .label_style(("sans-serif", 15))
+            .y_labels(6)
+            .x_desc(x.title)
+            .y_desc(y.title)
+            .x_label_formatter(x.label)
+            .y_label_formatter(y.label)
+            .draw()?;
+        draw(&mut chart)?;
+        area.present()?;
+    }
+    Ok(svg)
+}
+
+fn line(
+    chart: &mut Chart,
+    points: impl Iterator<Item = (f64, f64)>,
+    colour: RGBColor,
+    dot: u32,
+) -> Result<()> {
+    let style = colour.filled().stroke_width(2);
+    chart.draw_series(LineSeries::new(points, style).point_size(dot))?;
+    Ok(())
+}
+
+/// Names the post at a whole index.
+fn post_label(ids: &[u32]) -> impl Fn(&f64) -> String {
+    |&index| match ids.get(index as usize) {
+        Some(id) if index >= 0.0 && index.fract() == 0.0 => id.to_string(),
+        _ => String::new(),
+    }
+}
+
+fn number(value: &f64) -> String {
+    ((value * 100.0).round() / 100.0).to_string()
+}
+
+/// One value for each post, in both meshes.
+pub fn by_post(title: &str, post_ids: &[u32], values: [Vec<f64>; 2]) -> Result<String> {
+    let most = values.iter().flatten().copied().fold(1.0, f64::max);
+    let x = Scale {
+        title: "post",
+        range: -0.5..post_ids.len() as f64 - 0.5,
+        label: &post_label(post_ids),
+    };
+    let y = Scale {
+        title,
+        range: 0.0..1.2 * most,
+        label: &number,
+    };
+    chart(x, y, |chart| {
+        // A's dots are larger, so that they show behind B's when the two agree.
+        for ((values, colour), dot) in values.iter().zip(COLOURS).zip([4, 2]) {
+            line(
+                chart,
+                (0..).map(f64::from).zip(values.iter().copied()),
+                colour,
+                dot,
+            )?;
+        }
+        Ok(())
+    })
+}
+
+/// A dot for each frame that a post heard at the start of one run.
+pub fn glimpse(mesh: &Recording, colour: RGBColor) -> Result<String> {
+    let lap = layout(&mesh.scenario).timing.lap_slots as f64;
+    let heard = mesh
+        .runs
+        .iter()
+        .map(|run| &run.glimpse)
+        .find(|heard| !heard.is_empty());
+    let dots = heard
+        .into_iter()
+        .flatten()
+        .map(|&(slot, post)| (slot as f64, post as f64));
+    let end = dots
+        .clone()
+        .next_back()
+        .map_or(lap, |(slot, _)| slot.clamp(1.0, GLIMPSE_LAPS * lap));
+    let post_ids = mesh.post_ids();
+    let x = Scale {
+        title: "slot",
+        range: 0.0..end,
+        label: &number,
+    };
+    let y = Scale {
+        title: "post",
+        range: -1.0..post_ids.len() as f64,
+        label: &post_label(&post_ids),
+    };
+    chart(x, y, |chart| {
+        let shown = dots.filter(|&(slot, _)| slot <= end);
+        chart.draw_series(shown.map(|dot| Circle::new(dot, 2, colour.filled())))?;
+        Ok(())
+    })
+}
+
+/// Each classifier's accuracy against the runs pooled, over the band that chance gives.
+pub fn pooling(attempts: &[Attempt]) -> Result<String> {
+    let pools = &attempts[0].pooled;
+    let position = |runs: usize| (runs as f64).log10();
+    let end = pools
+        .last()
+        .map_or(0.0, |pool| position(pool.runs))
+        .max(1.0);
+    let decade = |&power: &f64| match (power - power.round()).abs() < 1e-9 {
+        true => 10f64.powf(power.round()).to_string(),
+        false => String::new(),
+    };
+    let x = Scale {
+        title: "runs pooled",
+        range: 0.0..end,
+        label: &decade,
+    };
+    let y = Scale {
+        title: "accuracy, %",
+        range: 0.0..102.0,
+        label: &number,
+    };
+    chart(x, y, |chart| {
+        let edge = |side: usize| {
+            pools
+                .iter()
+                .map(move |pool| (position(pool.runs), 100.0 * pool.chance[side]))
+        };
+        let band: Vec<_> = edge(0).chain(edge(1).rev()).collect();
+        chart.draw_series([Polygon::new(band, BLACK.mix(0.1))])?;
+        let limit = [0.0, end].map(|x| (x, 100.0 * LIMIT));
+        chart.draw_series(DashedLineSeries::new(limit, 5, 4, BLACK.into()))?;
+        for (attempt, colour) in attempts.iter().zip(COLOURS) {
+            let points = attempt
+                .pooled
+                .iter()
+                .map(|pool| (position(pool.runs), 100.0 * pool.score.accuracy));
+            line(chart, points, colour, 3)?;
+        }
+        Ok(())
+    })
+}
