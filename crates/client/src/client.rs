@@ -1,0 +1,139 @@
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use quiet_mesh_core::{Ack, Fate, Run};
+
+use crate::{Error, MAX_WAIT_S, Pending, RunPage, RunReport, SOCKET, Status, Submission};
+
+/// Talks to the station that runs in one folder. It holds no connection, so it outlives restarts.
+#[derive(Clone, Debug)]
+pub struct Client {
+    socket: PathBuf,
+    timeout: Duration,
+}
+
+impl Client {
+    /// A client of the station in `folder`. The path of its socket will do as well.
+    pub fn new(folder: impl AsRef<Path>) -> Self {
+        let path = folder.as_ref();
+        Client {
+            socket: match path.ends_with(SOCKET) {
+                true => path.into(),
+                false => path.join(SOCKET),
+            },
+            timeout: Duration::from_secs(30),
+        }
+    }
+
+    /// How long a station may take to answer, on top of any wait asked for. The default is 30 s.
+    pub fn with_timeout(mut self, timeout: Duration) -> Self {
+        self.timeout = timeout.max(Duration::from_millis(1));
+        self
+    }
+
+    /// Changes the station's input, and returns once the change is synced to its disk.
+    pub fn submit(&self, submission: &Submission) -> Result<Ack, Error> {
+        self.begin_submit(submission)?.finish()
+    }
+
+    /// [`Self::submit`], without waiting for the answer.
+    pub fn begin_submit(&self, submission: &Submission) -> Result<Pending<Ack>, Error> {
+        let body = serde_json::to_string(submission).expect("plain data");
+        Pending::send(&self.socket, "POST /v1/inputs", &body, self.timeout)
+    }
+
+    /// How `run` stands now.
+    pub fn run(&self, run: Run) -> Result<RunReport, Error> {
+        self.wait_for_run(run, Duration::ZERO)
+    }
+
+    /// How `run` stands as soon as it is no longer pending, or after `wait`.
+    pub fn wait_for_run(&self, run: Run, wait: Duration) -> Result<RunReport, Error> {
+        self.begin_run(run, wait)?.finish()
+    }
+
+    /// [`Self::wait_for_run`], without waiting for the answer.
+    pub fn begin_run(&self, run: Run, wait: Duration) -> Result<Pending<RunReport>, Error> {
+        self.get_waiting(&format!("/v1/runs/{run}?"), wait)
+    }
+
+    /// The latest run whose deadline the station has seen pass.
+    pub fn latest_run(&self) -> Result<RunReport, Error> {
+        self.get("/v1/runs/latest")?.finish()
+    }
+
+    /// The next run to end, as soon as it has or after `wait`.
+    pub fn next_run(&self, wait: Duration) -> Result<RunReport, Error> {
+        self.get_waiting("/v1/runs/next?", wait)?.finish()
+    }
+
+    /// One page of the station's records, from run `from` on.
+    pub fn page(&self, from: Run) -> Result<RunPage, Error> {
+        self.get(&format!("/v1/runs?from={from}"))?.finish()
+    }
+
+    /// Every run from `from` on that the station has an outcome of or has learned.
+    pub fn runs(&self, from: Run) -> Result<Vec<RunReport>, Error> {
+        let (mut runs, mut next) = (Vec::new(), Some(from));
+        while let Some(from) = next {
+            let page = self.page(from)?;
+            runs.extend(page.runs);
+            next = page.next;
+        }
+        Ok(runs)
+    }
+
+    /// What has become of the input that was acknowledged with `first_run` and had `key`.
+    pub fn fate(&self, first_run: Run, key: Option<&str>) -> Result<Fate, Error> {
+        self.wait_for_fate(first_run, key, 0, Duration::ZERO)
+    }
+
+    /// [`Self::fate`], as soon as it is settled, or more than `known_exclusions` runs have excluded
+    /// the station, or `wait` has passed.
+    pub fn wait_for_fate(
+        &self,
+        first_run: Run,
+        key: Option<&str>,
+        known_exclusions: usize,
+        wait: Duration,
+    ) -> Result<Fate, Error> {
+        let query = form_urlencoded::Serializer::new(String::new())
+            .append_pair("first_run", &first_run.to_string())
+            .append_pair("known_exclusions", &known_exclusions.to_string())
+            .extend_pairs(key.map(|key| ("key", key)))
+            .finish();
+        self.get_waiting(&format!("/v1/fate?{query}&"), wait)?
+            .finish()
+    }
+
+    /// The station's state.
+    pub fn status(&self) -> Result<Status, Error> {
+        self.begin_status()?.finish()
+    }
+
+    /// [`Self::status`], without waiting for the answer.
+    pub fn begin_status(&self) -> Result<Pending<Status>, Error> {
+        self.get("/v1/status")
+    }
+
+    /// The station's metrics, in Prometheus' text format.
+    pub fn metrics(&self) -> Result<String, Error> {
+        let body = self.get::<()>("/metrics")?.body()?;
+        Ok(String::from_utf8_lossy(&body).into_owned())
+    }
+
+    /// Has the station take up a roster epoch that was installed in its folder while it ran.
+    pub fn reload(&self) -> Result<Status, Error> {
+        Pending::send(&self.socket, "POST /v1/reload", "", self.timeout)?.finish()
+    }
+
+    fn get<T>(&self, target: &str) -> Result<Pending<T>, Error> {
+        Pending::send(&self.socket, &format!("GET {target}"), "", self.timeout)
+    }
+
+    fn get_waiting<T>(&self, target: &str, wait: Duration) -> Result<Pending<T>, Error> {
+        let wait = wait.min(Duration::from_secs(MAX_WAIT_S));
+        let line = format!("GET {target}wait={}", wait.as_secs_f64());
+        Pending::send(&self.socket, &line, "", self.timeout.saturating_add(wait))
+    }
+}

@@ -1,0 +1,50 @@
+use std::io;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// The body of every response that is not a success.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    /// A stable name for the cause, such as `no-time-lock` or `overflow`.
+    pub error: String,
+    /// The cause, for people.
+    pub message: String,
+    /// Whether the same request may succeed later.
+    pub retry: bool,
+}
+
+/// Why a request has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Nothing was sent.
+    #[error("cannot reach a station at {socket}: {cause}")]
+    Unreachable {
+        /// Where it should listen.
+        socket: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The station died or stalled. It may have acted on the request.
+    #[error("the station did not answer: {0}")]
+    NoAnswer(io::Error),
+    /// The station said no.
+    #[error(transparent)]
+    Refused(#[from] Problem),
+    /// The answer is not this API's.
+    #[error("the station's answer is malformed: {0}")]
+    Malformed(String),
+}
+
+impl Error {
+    /// Whether the same request may succeed later. Send a submission again only with its key.
+    pub fn is_temporary(&self) -> bool {
+        match self {
+            Error::Unreachable { cause, .. } => cause.kind() != io::ErrorKind::PermissionDenied,
+            Error::NoAnswer(_) => true,
+            Error::Refused(problem) => problem.retry,
+            Error::Malformed(_) => false,
+        }
+    }
+}

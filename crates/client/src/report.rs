@@ -1,0 +1,111 @@
+use std::fmt;
+
+use quiet_mesh_core::{Decision, Outcome, Recovery, Run, Slot, StationId};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// How a run stands at one station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RunStatus {
+    /// It ended with a result.
+    Committed,
+    /// It ended without one.
+    Aborted,
+    /// The station has not seen its deadline pass, or is still saving its outcome.
+    Pending,
+    /// It is over, but the station was down or its record went with a disk.
+    NoRecord,
+}
+
+/// What one station says of one run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunReport {
+    /// The station.
+    pub station: StationId,
+    /// The run.
+    pub run: Run,
+    /// How it stands. `Committed` and `Aborted` never change.
+    pub status: RunStatus,
+    /// The deadline, if it committed or aborted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub end_slot: Option<Slot>,
+    /// The rovers that are not members, if it committed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub excluded: Option<Vec<StationId>>,
+    /// The algorithm's result, if it committed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub result: Option<Value>,
+    /// This station's input as the run counted it, in the order of the fields.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counted: Option<Vec<u32>>,
+    /// Set on the run that ended the station's recovery.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub recovery: Option<Recovery>,
+    /// What the others decided in a run that this station did not commit, if it has heard since.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub learned: Option<Decision>,
+}
+
+/// Consecutive records of one station.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunPage {
+    /// The runs that the station has an outcome of or has learned, in ascending order.
+    pub runs: Vec<RunReport>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<Run>,
+}
+
+impl RunReport {
+    /// The report of a run that has no outcome.
+    pub fn without_outcome(station: StationId, run: Run, status: RunStatus) -> Self {
+        RunReport {
+            station,
+            run,
+            status,
+            end_slot: None,
+            excluded: None,
+            result: None,
+            counted: None,
+            recovery: None,
+            learned: None,
+        }
+    }
+
+    /// The report of an outcome.
+    pub fn of(station: StationId, outcome: Outcome) -> Self {
+        let status = match outcome.decision {
+            Some(_) => RunStatus::Committed,
+            None => RunStatus::Aborted,
+        };
+        let (excluded, result) = outcome.decision.map(|it| (it.excluded, it.result)).unzip();
+        RunReport {
+            end_slot: Some(outcome.end_slot),
+            excluded,
+            result,
+            counted: outcome.counted,
+            recovery: outcome.recovery,
+            ..Self::without_outcome(station, outcome.run, status)
+        }
+    }
+
+    /// The station's own outcome, if it committed or aborted.
+    pub fn outcome(&self) -> Option<Outcome> {
+        Some(Outcome {
+            run: self.run,
+            end_slot: self.end_slot?,
+            decision: self.excluded.clone().map(|excluded| Decision {
+                excluded,
+                result: self.result.clone().unwrap_or_default(),
+            }),
+            counted: self.counted.clone(),
+            recovery: self.recovery.clone(),
+        })
+    }
+}
+
+impl fmt::Display for RunStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}

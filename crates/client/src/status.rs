@@ -1,0 +1,111 @@
+use quiet_mesh_core::{FieldKind, Role, Run, Slot, StationId, Time};
+use serde::{Deserialize, Serialize};
+
+/// A station's state. It names no neighbour and holds no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Its place on the roster.
+    pub station: StationId,
+    /// What its operator calls it.
+    pub name: Option<String>,
+    /// What it is for.
+    pub role: Role,
+    /// The roster epoch.
+    pub epoch: u32,
+    /// The epoch that is installed to follow it.
+    pub next_epoch: Option<NextEpoch>,
+    /// What the fleet computes.
+    pub algorithm: String,
+    /// The rovers on the roster.
+    pub rovers: usize,
+    /// The votes that decide a run.
+    pub quorum: usize,
+    /// Every run's deadline.
+    pub slots_per_run: Slot,
+    /// Whether the radio is on the air.
+    pub radio: RadioState,
+    /// The radio's clock, if the station is in step with it. Without it, it takes no input.
+    pub clock: Option<Clock>,
+    /// The latest run whose deadline the station has seen pass.
+    pub last_run: Option<Run>,
+    /// Whether runs exclude the station until it has caught up.
+    pub recovering: bool,
+    /// Whether the last write failed.
+    pub disk_failing: bool,
+    /// The input with every acknowledged change. While recovering it may be behind.
+    pub input: Vec<FieldValue>,
+    /// The run under way.
+    pub progress: Progress,
+    /// What the operator should act on.
+    pub alarms: Vec<String>,
+}
+
+/// A roster epoch that has not begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextEpoch {
+    /// Its number.
+    pub epoch: u32,
+    /// Its first run.
+    pub first_run: Run,
+}
+
+/// Whether a radio is on the air. [`Status::alarms`] says why not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RadioState {
+    /// It has the time.
+    Attached,
+    /// The air is out of reach.
+    Down,
+    /// The channel turned the station away.
+    Refused,
+}
+
+/// A reading of the radio's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clock {
+    /// The latest run to have started, if any has.
+    pub run: Option<Run>,
+    /// The slot about to be played. Between runs it stays at the deadline.
+    pub slot: Slot,
+}
+
+/// One field of a station's input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldValue {
+    /// What clients call it.
+    pub field: String,
+    /// Whether clients add to it or set it.
+    pub kind: FieldKind,
+    /// Its value.
+    pub value: u64,
+    /// The largest value that it holds.
+    pub max: u32,
+}
+
+/// How far the run under way has come at one station. None of it is an outcome.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The entries known.
+    pub entries: usize,
+    /// Whether the station has voted.
+    pub voted: bool,
+    /// The votes known for the leading table.
+    pub votes: usize,
+}
+
+impl From<Time> for Clock {
+    fn from(time: Time) -> Self {
+        let (run, slot) = match time {
+            Time::BeforeFirstRun => (None, 0),
+            Time::At { run, slot } => (Some(run), slot),
+        };
+        Clock { run, slot }
+    }
+}
+
+impl From<Clock> for Time {
+    fn from(Clock { run, slot }: Clock) -> Self {
+        run.map_or(Time::BeforeFirstRun, |run| Time::At { run, slot })
+    }
+}
