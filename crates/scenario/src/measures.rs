@@ -50,11 +50,8 @@ impl Measures {
     }
 
     /// Measures a mesh whose stations have `roles`, at least one of them a rover.
-    pub fn of_mesh(mut mesh: Mesh, roles: &[Role]) -> Self {
-        if let Some(links) = &mut mesh.links {
-            links.retain(|link| link.loss < 1.0);
-        }
-        let hearers = mesh.hearers();
+    pub fn of_mesh(mesh: Mesh, roles: &[Role]) -> Self {
+        let hearers = working(mesh).hearers();
         let rovers: Vec<StationId> = (0..)
             .zip(roles)
             .filter(|it| *it.1 == Role::Rover)
@@ -199,7 +196,19 @@ impl fmt::Display for Measures {
     }
 }
 
+fn working(mut mesh: Mesh) -> Mesh {
+    if let Some(links) = &mut mesh.links {
+        links.retain(|link| link.loss < 1.0);
+    }
+    mesh
+}
+
 impl Scenario {
+    /// [`Self::mesh`] without the links that lose every frame.
+    pub fn working_mesh(&self) -> Mesh {
+        working(self.mesh())
+    }
+
     /// A sentence for each bound of the class that the mesh breaks, at the start or after moves.
     /// Such a mesh is as safe and as well hidden as any, but its runs may abort.
     pub fn class_warnings(&self) -> Vec<String> {

@@ -1,5 +1,5 @@
 use quiet_mesh_air::{Link, Mesh};
-use quiet_mesh_core::{Class, Place, Role, Run, StationId};
+use quiet_mesh_core::{Class, Place, Placement, Role, Run, StationId};
 use serde::{Deserialize, Serialize};
 
 /// The field that an input changes unless it names another.
@@ -180,6 +180,16 @@ impl Scenario {
             .filter(|(_, station)| station.role == Role::Rover)
             .map(|(id, _)| id)
             .collect()
+    }
+
+    /// What a fleet with planned places is provisioned with.
+    pub fn placement(&self, secret: &[u8; 32]) -> Option<Placement> {
+        Some(Placement::new(
+            self.places.clone()?,
+            self.range_m,
+            self.drift_m,
+            secret,
+        ))
     }
 
     /// Gives the fleet planned places, by id, or takes them away. The class follows.

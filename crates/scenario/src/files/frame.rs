@@ -68,31 +68,36 @@ impl Frame {
     }
 
     pub(super) fn place(self, row: Row) -> Result<Place> {
-        let Frame::Degrees {
-            lat: lat0,
-            lon: lon0,
-        } = self
-        else {
+        if self == Frame::Metres {
             let metres = |column| row.number(column, -MAX_COORDINATE_M, MAX_COORDINATE_M);
             return Ok(Place {
                 x_m: metres(X)?,
                 y_m: metres(Y)?,
             });
+        }
+        let [lat, lon] = degrees(row)?;
+        self.metres(lat, lon).map_err(|why| row.error(LAT, why))
+    }
+
+    /// The place at a latitude and longitude near the fleet.
+    pub fn metres(self, lat: f64, lon: f64) -> Result<Place, String> {
+        let Frame::Degrees {
+            lat: lat0,
+            lon: lon0,
+        } = self
+        else {
+            return Err("the stations are in metres".to_owned());
         };
-        let [lat, lon] = degrees(row)?.map(f64::to_radians);
-        let (lat0, lon0) = (lat0.to_radians(), lon0.to_radians());
+        let [lat, lon, lat0, lon0] = [lat, lon, lat0, lon0].map(f64::to_radians);
         let (x_m, y_m, up_m) =
             map_3d::geodetic2enu(lat, lon, 0.0, lat0, lon0, 0.0, Ellipsoid::WGS84);
         let away_m = x_m.hypot(y_m).hypot(up_m);
         if away_m > MAX_FROM_ORIGIN_M {
-            return Err(row.error(
-                LAT,
-                format!(
-                    "this is {:.0} km from the middle of the fleet, and the limit is {} km; \
+            return Err(format!(
+                "this is {:.0} km from the middle of the fleet, and the limit is {} km; \
                  is it a missing fix, or are latitude and longitude swapped?",
-                    away_m / 1e3,
-                    MAX_FROM_ORIGIN_M / 1e3
-                ),
+                away_m / 1e3,
+                MAX_FROM_ORIGIN_M / 1e3
             ));
         }
         Ok(Place { x_m, y_m })

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Error, Result, anyhow};
-use quiet_mesh_core::{Algorithm, Catalog, Class, Radio, Run, ScheduleKind};
+use quiet_mesh_core::{Agreement, Algorithm, Catalog, Class, Radio, Run, ScheduleKind};
 use serde::{Deserialize, Serialize};
 use toml::de::DeTable;
 
@@ -40,6 +40,7 @@ struct ClassKeys {
     min_cut: Option<usize>,
     period_s: Option<u64>,
     schedule: Option<ScheduleKind>,
+    agreement: Option<Agreement>,
     radio: Option<RadioKeys>,
 }
 
@@ -136,6 +137,7 @@ impl Settings {
         class.min_cut = keys.min_cut.unwrap_or(class.min_cut);
         class.period_s = keys.period_s.unwrap_or(class.period_s);
         class.schedule = keys.schedule.unwrap_or(class.schedule);
+        class.agreement = keys.agreement.unwrap_or(class.agreement);
         class.radio = match keys.radio {
             None => class.radio,
             Some(RadioKeys::Timing {
@@ -208,6 +210,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
             min_cut: Some(class.min_cut),
             period_s: Some(class.period_s),
             schedule: Some(class.schedule),
+            agreement: Some(class.agreement).filter(|&it| it != Agreement::default()),
             radio: Some(radio),
         },
     })?)

@@ -1,0 +1,143 @@
+//! Where and how often rovers that are down split the mesh, which no protocol can mend.
+
+use petgraph::unionfind::UnionFind;
+use quiet_mesh_core::{Place, StationId};
+use quiet_mesh_scenario::Scenario;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use serde::Serialize;
+
+const MAX_DRAWS: usize = 2_000;
+/// The links that all draws together may visit, so that a dense mesh takes fewer.
+const MAX_LINK_VISITS: usize = 200_000_000;
+const WEAK_SPOTS: usize = 3;
+/// A spot that splits the mesh in fewer draws than this could be chance.
+const MIN_SPLITS: usize = 3;
+
+/// The shapes left by random draws of the rovers that are down.
+#[derive(Serialize)]
+pub(crate) struct Splits {
+    pub(crate) draws: usize,
+    /// The share in which every rover that is up reaches every other.
+    pub(crate) whole_share: f64,
+    /// The share in which a quorum does.
+    pub(crate) quorum_share: f64,
+    /// Where a new split comes most often, worst first.
+    pub(crate) weak_spots: Vec<WeakSpot>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct WeakSpot {
+    pub(crate) station: StationId,
+    pub(crate) place: Place,
+    /// The share of draws in which this station would have rejoined two parts.
+    pub(crate) share: f64,
+}
+
+impl Splits {
+    /// Counts only links that work both ways.
+    pub(crate) fn measure(scenario: &Scenario, down: usize, quorum: usize, seed: u64) -> Self {
+        let rovers = scenario.rovers();
+        let hearers = scenario.working_mesh().hearers();
+        let both_ways = |a: StationId| {
+            let answers = |b: &&StationId| {
+                rovers.binary_search(b).is_ok()
+                    && hearers[usize::from(**b)].binary_search(&a).is_ok()
+            };
+            hearers[usize::from(a)]
+                .iter()
+                .filter(answers)
+                .copied()
+                .collect()
+        };
+        let neighbours: Vec<Vec<StationId>> = rovers.iter().map(|&id| both_ways(id)).collect();
+        let links: usize = neighbours.iter().map(Vec::len).sum();
+        let draws = (MAX_LINK_VISITS / links.max(1)).clamp(1, MAX_DRAWS);
+
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut whole, mut with_quorum) = (0, 0);
+        let mut splits_at = vec![0; hearers.len()];
+        for _ in 0..draws {
+            let mut up = vec![true; hearers.len()];
+            rovers
+                .choose_multiple(rng, down)
+                .for_each(|&id| up[usize::from(id)] = false);
+            let is_up = |id: &&StationId| up[usize::from(**id)];
+            let mut parts = UnionFind::<StationId>::new(hearers.len());
+            for (&a, row) in rovers.iter().zip(&neighbours).filter(|(a, _)| is_up(a)) {
+                for &b in row.iter().take_while(|&&b| b < a).filter(is_up) {
+                    parts.union(a, b);
+                }
+            }
+            let mut sizes = vec![0; hearers.len()];
+            rovers
+                .iter()
+                .filter(is_up)
+                .for_each(|&id| sizes[usize::from(parts.find(id))] += 1);
+            let largest = sizes.into_iter().max().unwrap_or(0);
+            whole += usize::from(largest == rovers.len() - down);
+            with_quorum += usize::from(largest >= quorum);
+            for (&id, row) in rovers.iter().zip(&neighbours).filter(|(id, _)| !is_up(id)) {
+                let mut sides = row.iter().filter(is_up).map(|&it| parts.find(it));
+                let first = sides.next();
+                splits_at[usize::from(id)] += usize::from(sides.any(|side| Some(side) != first));
+            }
+        }
+        Splits {
+            draws,
+            whole_share: whole as f64 / draws as f64,
+            quorum_share: with_quorum as f64 / draws as f64,
+            weak_spots: weak_spots(scenario, &splits_at, draws),
+        }
+    }
+}
+
+/// The stations with the most splits, one for each neighbourhood.
+fn weak_spots(scenario: &Scenario, splits_at: &[usize], draws: usize) -> Vec<WeakSpot> {
+    let mut ranked: Vec<(StationId, &usize)> = (0..)
+        .zip(splits_at)
+        .filter(|it| *it.1 >= MIN_SPLITS)
+        .collect();
+    ranked.sort_by_key(|&(_, splits)| std::cmp::Reverse(splits));
+    let mut spots: Vec<WeakSpot> = Vec::new();
+    for (station, &splits) in ranked {
+        let place = scenario.stations[usize::from(station)].place;
+        let is_new = spots
+            .iter()
+            .all(|it| it.place.distance(place) > 4.0 * scenario.range_m);
+        if is_new && spots.len() < WEAK_SPOTS {
+            spots.push(WeakSpot {
+                station,
+                place,
+                share: splits as f64 / draws as f64,
+            });
+        }
+    }
+    spots
+}
+
+#[cfg(test)]
+mod tests {
+    use quiet_mesh_scenario::generate::{self, Joint};
+
+    use super::*;
+
+    #[test]
+    fn one_shared_station_splits_two_cliques_when_it_is_the_one_down() {
+        let scenario = generate::cliques(19, 10, Joint::SharedStation, 1);
+        let splits = Splits::measure(&scenario, 1, 11, 1);
+        assert!((splits.whole_share - 18.0 / 19.0).abs() < 0.02);
+        assert_eq!(splits.quorum_share, splits.whole_share);
+        let [spot] = &splits.weak_spots[..] else {
+            panic!("one weak spot")
+        };
+        assert_eq!(
+            scenario.mesh().hearers()[usize::from(spot.station)].len(),
+            18
+        );
+
+        let sturdy = Splits::measure(&generate::basin(19, 1), 1, 11, 1);
+        assert!(sturdy.whole_share == 1.0 && sturdy.weak_spots.is_empty());
+    }
+}
