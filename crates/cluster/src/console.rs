@@ -1,0 +1,75 @@
+//! What the terminal shows during a play.
+
+use std::cell::Cell;
+use std::fmt::Display;
+use std::io::{self, ErrorKind, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use quiet_mesh_core::{Slot, Time};
+
+/// How long a log goes without a word.
+const HEARTBEAT: Duration = Duration::from_secs(10);
+
+/// Results go to stdout and progress to stderr. With `--json`, stdout holds the JSON alone.
+pub(crate) struct Console {
+    bar: ProgressBar,
+    json: bool,
+    slots_per_run: Slot,
+    last_word: Cell<Instant>,
+}
+
+impl Console {
+    pub fn new(slots_per_run: Slot, json: bool) -> Self {
+        let style = ProgressStyle::with_template("{msg} {bar:40} {percent}%");
+        let bar = ProgressBar::new(slots_per_run)
+            .with_style(style.expect("the template is valid"))
+            .with_finish(ProgressFinish::AndClear);
+        Console {
+            bar,
+            json,
+            slots_per_run,
+            last_word: Cell::new(Instant::now()),
+        }
+    }
+
+    pub fn tick(&self, time: Time) {
+        let Time::At { run, slot } = time else {
+            return;
+        };
+        self.bar.set_position(slot);
+        self.bar.set_message(format!("run {run}"));
+        if self.bar.is_hidden() && self.last_word.get().elapsed() > HEARTBEAT {
+            let percent = 100 * slot / self.slots_per_run;
+            self.note(format!("run {run} is at {percent}%"));
+        }
+    }
+
+    /// Prints a result.
+    pub fn say(&self, text: impl Display) -> Result<()> {
+        if self.json {
+            self.note(text);
+            return Ok(());
+        }
+        self.print(text)
+    }
+
+    /// Prints to stdout. A reader that has gone does not end the play.
+    pub fn print(&self, text: impl Display) -> Result<()> {
+        self.last_word.set(Instant::now());
+        match self.bar.suspend(|| writeln!(io::stdout(), "{text}")) {
+            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn note(&self, text: impl Display) {
+        self.last_word.set(Instant::now());
+        let _ = self.bar.suspend(|| writeln!(io::stderr(), "{text}"));
+    }
+
+    pub fn warn(&self, text: impl Display) {
+        self.note(format_args!("warning: {text}"));
+    }
+}

@@ -1,0 +1,213 @@
+//! The record that `check` judges, written by every client of one play.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::{Context, Result};
+use quiet_mesh_check::{self as check, Clock, Event, Line, Recorder, Summary};
+use quiet_mesh_core::{Ack, Change, Fate, Input, Outcome, Run, StationId, Time};
+use quiet_mesh_scenario::FaultKind;
+
+use crate::stage::Told;
+
+const TALLY: &str = "tally";
+const WRITING: &str = "writing the history";
+
+/// An input that has been recorded as sent. Its key stays the same however often it is sent.
+pub(crate) struct Offer {
+    pub id: u64,
+    pub station: StationId,
+    pub input: Input,
+}
+
+/// An acknowledged offer.
+#[derive(Clone, Copy)]
+pub(crate) struct Receipt {
+    pub offer: u64,
+    pub first_run: Run,
+}
+
+pub(crate) fn key(offer: u64) -> String {
+    format!("stand-in-{offer}")
+}
+
+/// A handle on the record.
+#[derive(Clone)]
+pub(crate) struct Log(Arc<Mutex<State>>);
+
+struct State {
+    recorder: Option<Recorder>,
+    /// The latest reading of the clock.
+    now: Time,
+    offers: u64,
+    receipts: Vec<Vec<Receipt>>,
+}
+
+impl Log {
+    pub fn create(folder: &Path, stations: usize) -> Result<Self> {
+        let recorder = Recorder::create(folder)
+            .with_context(|| format!("starting the history in {}", folder.display()))?;
+        Ok(Log(Arc::new(Mutex::new(State {
+            recorder: Some(recorder),
+            now: Time::BeforeFirstRun,
+            offers: 0,
+            receipts: vec![Vec::new(); stations],
+        }))))
+    }
+
+    pub fn set_time(&self, time: Time) {
+        let mut state = self.lock();
+        state.now = state.now.max(time);
+    }
+
+    pub fn event(&self, event: Event) -> Result<()> {
+        self.lock().event(event)
+    }
+
+    /// Records an input as about to be sent, and gives it its key.
+    pub fn offer(&self, station: StationId, field: &str, change: Change) -> Result<Offer> {
+        let mut state = self.lock();
+        let id = state.offers;
+        state.offers += 1;
+        state.event(Event::Offer {
+            offer: id,
+            station,
+            field: field.to_owned(),
+            change: match change {
+                Change::Add(amount) => check::Change::Add(amount.into()),
+                Change::Set(value) => check::Change::Set(value.into()),
+            },
+        })?;
+        let input = Input {
+            field: field.to_owned(),
+            change,
+            key: Some(key(id)),
+        };
+        Ok(Offer { id, station, input })
+    }
+
+    pub fn acknowledged(&self, offer: &Offer, Ack { first_run, .. }: Ack) -> Result<()> {
+        let mut state = self.lock();
+        let (station, change, offer, field) = (
+            offer.station,
+            offer.input.change,
+            offer.id,
+            offer.input.field.as_str(),
+        );
+        state.receipts[usize::from(station)].push(Receipt { offer, first_run });
+        match (field, change) {
+            (TALLY, Change::Add(add)) => state.line(Line::Ack(check::Ack {
+                station,
+                add: add.into(),
+                first_run,
+                offer: Some(offer),
+            })),
+            _ => state.event(Event::Taken { offer, first_run }),
+        }
+    }
+
+    /// A station's acknowledged offers, oldest first.
+    pub fn receipts(&self, station: StationId) -> Vec<Receipt> {
+        self.lock().receipts[usize::from(station)].clone()
+    }
+
+    /// How many offers have been acknowledged.
+    pub fn acks(&self) -> usize {
+        self.lock().receipts.iter().map(Vec::len).sum()
+    }
+
+    /// Records an answer about `run`. `asked` is the clock before the question.
+    pub fn told(&self, station: StationId, run: Run, asked: Time, told: &Told) -> Result<()> {
+        let mut state = self.lock();
+        match (told, told.outcome()) {
+            (Told::Pending, _) => state.event_at(asked, Event::Pending { station, run })?,
+            (_, Some(outcome)) => state.line(line(station, outcome))?,
+            (_, None) => state.event(Event::NoRecord { station, run })?,
+        }
+        if let Told::Learned(_, decision) = told {
+            state.event(Event::Learned {
+                station,
+                run,
+                excluded: decision.excluded.clone(),
+                result: decision.result.clone(),
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn fate(&self, offer: u64, fate: &Fate) -> Result<()> {
+        let fate = match fate {
+            Fate::Waiting { .. } => check::Fate::Waiting,
+            Fate::Counted { .. } => check::Fate::Counted,
+            Fate::Lost { .. } => check::Fate::Lost,
+            Fate::Unknown { .. } => return Ok(()),
+        };
+        self.event(Event::Fate { offer, fate })
+    }
+
+    pub fn fault(&self, kind: FaultKind, stations: &[StationId], healed: bool) -> Result<()> {
+        let kind = match kind {
+            FaultKind::Crash => check::FaultKind::Crash,
+            FaultKind::Pause => check::FaultKind::Pause,
+            FaultKind::Wipe => check::FaultKind::Wipe,
+            FaultKind::Rollback => check::FaultKind::Rollback,
+            FaultKind::Cut => check::FaultKind::Cut,
+        };
+        let stations = stations.to_vec();
+        self.event(match healed {
+            true => Event::Healed { kind, stations },
+            false => Event::Fault { kind, stations },
+        })
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        self.lock().recorder()?.flush().context(WRITING)
+    }
+
+    /// Ends the record.
+    pub fn finish(&self, summary: Summary) -> Result<()> {
+        let recorder = self.lock().recorder.take().context(WRITING)?;
+        recorder.finish(summary).context(WRITING)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no client panics")
+    }
+}
+
+impl State {
+    fn recorder(&mut self) -> Result<&mut Recorder> {
+        self.recorder.as_mut().context("the history has ended")
+    }
+
+    fn line(&mut self, line: Line) -> Result<()> {
+        self.recorder()?.line(&line).context(WRITING)
+    }
+
+    fn event(&mut self, event: Event) -> Result<()> {
+        self.event_at(self.now, event)
+    }
+
+    fn event_at(&mut self, time: Time, event: Event) -> Result<()> {
+        let at = match time {
+            Time::BeforeFirstRun => Clock::BEFORE_FIRST_RUN,
+            Time::At { run, slot } => Clock::at(run, slot),
+        };
+        self.recorder()?.event(at, event).context(WRITING)
+    }
+}
+
+fn line(station: StationId, outcome: &Outcome) -> Line {
+    let decision = outcome.decision.as_ref();
+    Line::Outcome(check::Outcome {
+        station,
+        run: outcome.run,
+        status: match decision {
+            Some(_) => check::Status::Committed,
+            None => check::Status::Aborted,
+        },
+        end_slot: outcome.end_slot,
+        excluded: decision.map(|decision| decision.excluded.clone()),
+        result: decision.map(|decision| decision.result.clone()),
+    })
+}

@@ -1,0 +1,66 @@
+//! The options that `cluster` and `simulate` share.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use quiet_mesh_air::TapOptions;
+use quiet_mesh_core::{Catalog, Run, ScheduleKind};
+use quiet_mesh_scenario::Scenario;
+
+use crate::show::Show;
+
+pub(crate) const TAP: &str = "tap";
+
+/// Everything that a play may put in its folder.
+const RESULTS: [&str; 4] = ["summary.json", "history.jsonl", "events.jsonl", TAP];
+
+/// What to play, and where to record it.
+#[derive(Debug, clap::Args)]
+pub struct PlayOptions {
+    /// The scenario's folder
+    pub(crate) scenario: PathBuf,
+    /// The folder for the history, the summary and the tap. It must hold no earlier result
+    #[arg(long, value_name = "DIR")]
+    pub(crate) out: PathBuf,
+    /// How many runs to play [default: the scenario's]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(Run).range(1..))]
+    pub(crate) runs: Option<Run>,
+    /// The source of the keys and of link loss [default: a new one, which is printed]
+    #[arg(long, value_name = "N")]
+    pub(crate) seed: Option<u64>,
+    /// Who transmits when. `aloha` is fast, and shows the mesh's shape [default: the scenario's]
+    #[arg(long, value_parser = schedule())]
+    pub(crate) schedule: Option<ScheduleKind>,
+    #[command(flatten)]
+    pub(crate) tap: TapOptions,
+    /// Print the summary as JSON, and all else on stderr
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+fn schedule() -> impl TypedValueParser<Value = ScheduleKind> {
+    PossibleValuesParser::new(["one-speaker", "aloha"])
+        .try_map(|name| serde_json::from_value(name.into()))
+}
+
+impl PlayOptions {
+    /// Reads the scenario, and then claims the folder.
+    pub(crate) fn open(&self, catalog: &Catalog) -> Result<Show> {
+        let (mut scenario, algorithm) = Scenario::open(&self.scenario, catalog)?;
+        scenario.runs = self.runs.unwrap_or(scenario.runs);
+        scenario.class.schedule = self.schedule.unwrap_or(scenario.class.schedule);
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let show = Show::new(scenario, algorithm, seed)?;
+        for path in RESULTS.map(|name| self.out.join(name)) {
+            ensure!(
+                path.symlink_metadata().is_err(),
+                "{} exists; choose another --out, or remove it",
+                path.display()
+            );
+        }
+        fs::create_dir_all(&self.out).with_context(|| format!("making {}", self.out.display()))?;
+        Ok(show)
+    }
+}

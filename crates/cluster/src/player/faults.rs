@@ -1,0 +1,126 @@
+//! Strikes and heals faults, which may overlap on one station.
+
+use anyhow::Result;
+use quiet_mesh_core::{Role, StationId};
+use quiet_mesh_scenario::FaultKind;
+use quiet_mesh_sim::Power;
+
+use super::Player;
+use crate::stage::Stage;
+
+/// What has been done to one station.
+pub(super) struct Condition {
+    power: Power,
+    /// The faults in force that keep it dead, and that keep it stopped.
+    deaths: u32,
+    pauses: u32,
+    /// Whether it has been up since before this run's first slot.
+    pub steady: bool,
+    pub lost_disk: bool,
+}
+
+impl Condition {
+    pub fn new(role: Role) -> Self {
+        let retired = role == Role::Retired;
+        Condition {
+            power: if retired { Power::Down } else { Power::Up },
+            deaths: retired.into(),
+            pauses: 0,
+            steady: !retired,
+            lost_disk: false,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.power == Power::Up
+    }
+
+    pub fn start_run(&mut self) {
+        self.steady = self.is_up();
+    }
+
+    /// A dead station stays dead until every fault on it has ended.
+    fn due(&self) -> Power {
+        match (self.deaths, self.pauses, self.power) {
+            (0, 0, _) => Power::Up,
+            (0, _, Power::Up | Power::Paused) => Power::Paused,
+            _ => Power::Down,
+        }
+    }
+}
+
+impl<S: Stage> Player<'_, S> {
+    pub(super) fn back_up(&mut self, fault: usize) -> Result<()> {
+        for &station in &self.script.faults[fault].stations {
+            let backup = self.stage.back_up(station)?;
+            self.backups.insert((fault, station), backup);
+        }
+        Ok(())
+    }
+
+    pub(super) fn strike(&mut self, index: usize) -> Result<()> {
+        let fault = self.script.faults[index].clone();
+        self.log.fault(fault.kind, &fault.stations, false)?;
+        if fault.kind == FaultKind::Cut {
+            self.cuts.push(index);
+            self.cuts_of_run.push(index);
+            return self.stage.set_cuts(&self.sides(&self.cuts));
+        }
+        for &station in &fault.stations {
+            let loses_disk = matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback);
+            let condition = &mut self.conditions[usize::from(station)];
+            condition.steady = false;
+            condition.lost_disk |= loses_disk;
+            match fault.kind {
+                FaultKind::Pause => condition.pauses += 1,
+                _ => condition.deaths += 1,
+            }
+            self.switch(station)?;
+            if loses_disk {
+                let backup = self.backups.remove(&(index, station));
+                self.stage.restore(station, backup)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn heal(&mut self, index: usize) -> Result<()> {
+        let fault = self.script.faults[index].clone();
+        // Before the restart, so that no acknowledgement from the new disk is recorded ahead of it.
+        self.log.fault(fault.kind, &fault.stations, true)?;
+        if fault.kind == FaultKind::Cut {
+            self.cuts.retain(|&cut| cut != index);
+            return self.stage.set_cuts(&self.sides(&self.cuts));
+        }
+        for &station in &fault.stations {
+            let condition = &mut self.conditions[usize::from(station)];
+            match fault.kind {
+                FaultKind::Pause => condition.pauses -= 1,
+                _ => condition.deaths -= 1,
+            }
+            let outlasts_a_death = fault.kind == FaultKind::Pause
+                && (condition.power, condition.due()) == (Power::Down, Power::Up);
+            if outlasts_a_death {
+                self.log.fault(FaultKind::Crash, &[station], true)?;
+            }
+            self.switch(station)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn sides(&self, cuts: &[usize]) -> Vec<Vec<StationId>> {
+        let side = |&cut: &usize| self.script.faults[cut].stations.clone();
+        cuts.iter().map(side).collect()
+    }
+
+    fn switch(&mut self, station: StationId) -> Result<()> {
+        let condition = &mut self.conditions[usize::from(station)];
+        let due = condition.due();
+        match (std::mem::replace(&mut condition.power, due), due) {
+            (before, _) if before == due => Ok(()),
+            (_, Power::Down) => self.stage.kill(station),
+            (Power::Down, _) => self.stage.restart(station),
+            _ => self.stage.set_paused(station, due == Power::Paused),
+        }
+    }
+}

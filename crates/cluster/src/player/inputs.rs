@@ -1,0 +1,72 @@
+//! Offers the scenario's inputs, in order at each station, until they are acknowledged.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use quiet_mesh_check::Event;
+use quiet_mesh_core::Change;
+use quiet_mesh_scenario as scenario;
+
+use super::Player;
+use crate::log::Offer;
+use crate::stage::{Reply, Stage};
+
+/// What one station has yet to take.
+#[derive(Default)]
+pub(super) struct Queue {
+    sent: Option<Offer>,
+    unsent: VecDeque<(String, Change)>,
+}
+
+impl Queue {
+    pub fn push(&mut self, input: &scenario::Input) {
+        let change = match input.change {
+            scenario::Change::Add(amount) => Change::Add(amount),
+            scenario::Change::Set(value) => Change::Set(value),
+        };
+        self.unsent.push_back((input.field.clone(), change));
+    }
+
+    pub fn len(&self) -> usize {
+        self.unsent.len() + usize::from(self.sent.is_some())
+    }
+}
+
+impl<S: Stage> Player<'_, S> {
+    /// Gives each station that is up its inputs, as far as it takes them.
+    pub(super) fn offer_inputs(&mut self) -> Result<()> {
+        let mut stations = self.rovers_up();
+        loop {
+            let mut offers = Vec::new();
+            for station in stations.drain(..) {
+                let queue = &mut self.queues[usize::from(station)];
+                if let Some(offer) = queue.sent.take() {
+                    offers.push(offer);
+                } else if let Some((field, change)) = queue.unsent.pop_front() {
+                    offers.push(self.log.offer(station, &field, change)?);
+                }
+            }
+            if offers.is_empty() {
+                return Ok(());
+            }
+            let inputs: Vec<_> = offers.iter().map(|it| (it.station, &it.input)).collect();
+            let replies = self.stage.submit(&inputs)?;
+            for (offer, reply) in offers.into_iter().zip(replies) {
+                let station = offer.station;
+                match reply {
+                    Reply::Taken(ack) => self.log.acknowledged(&offer, ack)?,
+                    Reply::Refused(reason) => {
+                        self.log.event(Event::Refused { offer: offer.id })?;
+                        self.console
+                            .warn(format!("station {station} refused an input: {reason}"));
+                    }
+                    Reply::Later => {
+                        self.queues[usize::from(station)].sent = Some(offer);
+                        continue;
+                    }
+                }
+                stations.push(station);
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Follows a script on a stage, as the fleet's clients and as its bad luck.
+
+mod faults;
+mod inputs;
+mod joined;
+mod questions;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use anyhow::Result;
+use quiet_mesh_core::{Run, StationId, Time};
+
+use crate::console::Console;
+use crate::log::Log;
+use crate::report::{Report, RunReport};
+use crate::script::{Cue, Script};
+use crate::show::Show;
+use crate::stage::Stage;
+use faults::Condition;
+use inputs::Queue;
+
+pub(crate) struct Player<'a, S: Stage> {
+    show: &'a Show,
+    stage: &'a mut S,
+    log: Log,
+    console: &'a Console,
+    script: Script,
+    now: Time,
+    conditions: Vec<Condition>,
+    queues: Vec<Queue>,
+    /// By fault and station.
+    backups: HashMap<(usize, StationId), S::Backup>,
+    /// The faults that are cuts and in force, and those that have been in this run.
+    cuts: Vec<usize>,
+    cuts_of_run: Vec<usize>,
+    run_started: Instant,
+    runs: Vec<RunReport>,
+}
+
+impl<'a, S: Stage> Player<'a, S> {
+    pub fn new(show: &'a Show, stage: &'a mut S, log: Log, console: &'a Console) -> Self {
+        let stations = &show.scenario.stations;
+        Player {
+            script: Script::new(*show.timing(), &show.scenario.faults),
+            now: Time::BeforeFirstRun,
+            conditions: stations.iter().map(|it| Condition::new(it.role)).collect(),
+            queues: stations.iter().map(|_| Queue::default()).collect(),
+            backups: HashMap::new(),
+            cuts: Vec::new(),
+            cuts_of_run: Vec::new(),
+            run_started: Instant::now(),
+            runs: Vec::new(),
+            show,
+            stage,
+            log,
+            console,
+        }
+    }
+
+    /// Plays to the end or until `stop` is set, and completes the record.
+    pub fn play(mut self, stop: &Arc<AtomicBool>) -> Result<Report> {
+        while !stop.load(Ordering::Relaxed) {
+            let until = self.script.next_time();
+            let hold = self.script.next_hold(self.stage.can_stand());
+            let tick = self.stage.play(until, hold)?;
+            self.set_time(tick.now);
+            if tick.reached && !self.follow_cues(until)? {
+                break;
+            }
+        }
+        self.offer_inputs()?;
+        self.ask_again()?;
+        let totals = self.stage.finish()?;
+        let unsent = self.queues.iter().map(Queue::len).sum();
+        let report = Report::new(self.show, self.runs, totals, self.log.acks(), unsent);
+        self.log.finish(report.summary.clone())?;
+        Ok(report)
+    }
+
+    /// Returns whether there is more to play.
+    fn follow_cues(&mut self, time: Time) -> Result<bool> {
+        while let Some(cue) = self.script.take(time) {
+            match cue {
+                Cue::Prepare(run) if run == self.show.scenario.runs => return Ok(false),
+                Cue::Prepare(run) => self.prepare(run)?,
+                Cue::AskEarly(run) => self.ask_early(run)?,
+                Cue::Collect(run) => self.collect(run)?,
+                Cue::BackUp(fault) => self.back_up(fault)?,
+                Cue::Strike(fault) => self.strike(fault)?,
+                Cue::Heal(fault) | Cue::HealAtOnce(fault) => self.heal(fault)?,
+            }
+        }
+        self.offer_inputs()?;
+        Ok(true)
+    }
+
+    fn prepare(&mut self, run: Run) -> Result<()> {
+        self.script.add_run(run);
+        self.run_started = Instant::now();
+        self.cuts_of_run.clone_from(&self.cuts);
+        self.conditions.iter_mut().for_each(Condition::start_run);
+        let moves = of_run(&self.show.scenario.moves, run, |step| step.run);
+        if !moves.is_empty() {
+            let moves: Vec<_> = moves.iter().map(|it| (it.station, it.place)).collect();
+            self.stage.move_stations(&moves)?;
+        }
+        for input in of_run(&self.show.scenario.inputs, run, |input| input.run) {
+            self.queues[usize::from(input.station)].push(input);
+        }
+        self.offer_inputs()
+    }
+
+    fn set_time(&mut self, time: Time) {
+        self.now = time;
+        self.log.set_time(time);
+        self.console.tick(time);
+    }
+
+    fn read_clock(&mut self) -> Result<Time> {
+        let now = self.stage.now()?;
+        self.set_time(now);
+        Ok(now)
+    }
+
+    /// The rovers that can be asked.
+    fn rovers_up(&self) -> Vec<StationId> {
+        let mut rovers = self.show.scenario.rovers();
+        rovers.retain(|&rover| self.conditions[usize::from(rover)].is_up());
+        rovers
+    }
+}
+
+/// The part of `items`, which are in order of run, that belongs to `run`.
+fn of_run<T>(items: &[T], run: Run, run_of: impl Fn(&T) -> Run) -> &[T] {
+    let rest = &items[items.partition_point(|item| run_of(item) < run)..];
+    &rest[..rest.partition_point(|item| run_of(item) == run)]
+}

@@ -1,0 +1,76 @@
+//! Asks the stations how runs ended and what became of inputs.
+
+use anyhow::Result;
+use quiet_mesh_check::Event;
+use quiet_mesh_core::{Run, StationId};
+
+use super::Player;
+use crate::log::key;
+use crate::report::RunReport;
+use crate::stage::{Stage, Told};
+
+impl<S: Stage> Player<'_, S> {
+    pub(super) fn ask_early(&mut self, run: Run) -> Result<()> {
+        let answers = self.ask(run)?;
+        self.record_seen(run, &answers)
+    }
+
+    pub(super) fn collect(&mut self, run: Run) -> Result<()> {
+        let answers = self.ask(run)?;
+        self.record_seen(run, &answers)?;
+        let stations = self.joined(run);
+        self.log.event(Event::Joined { run, stations })?;
+        self.log.flush()?;
+        let rovers = self.show.setup.fleet.rovers();
+        let report = RunReport::new(run, rovers, &answers, self.run_started.elapsed());
+        self.console.say(&report)?;
+        self.runs.push(report);
+        Ok(())
+    }
+
+    /// Asks every rover that is up for every run, and after its last input. One that has lost a
+    /// disk is asked after all its inputs.
+    pub(super) fn ask_again(&mut self) -> Result<()> {
+        for run in 0..self.runs.len() as Run {
+            self.ask(run)?;
+        }
+        let (mut offers, mut inputs) = (Vec::new(), Vec::new());
+        for station in self.rovers_up() {
+            let receipts = self.log.receipts(station);
+            let first = match self.conditions[usize::from(station)].lost_disk {
+                true => 0,
+                false => receipts.len().saturating_sub(1),
+            };
+            for receipt in &receipts[first..] {
+                offers.push(receipt.offer);
+                inputs.push((station, receipt.first_run, key(receipt.offer)));
+            }
+        }
+        let fates = self.stage.fates(&inputs)?;
+        self.read_clock()?;
+        for (offer, fate) in offers.into_iter().zip(fates) {
+            fate.map_or(Ok(()), |fate| self.log.fate(offer, &fate))?;
+        }
+        Ok(())
+    }
+
+    fn ask(&mut self, run: Run) -> Result<Vec<(StationId, Told)>> {
+        let (rovers, asked) = (self.rovers_up(), self.now);
+        let answers = self.stage.ask(run, &rovers)?;
+        self.read_clock()?;
+        let answers: Vec<_> = rovers.into_iter().zip(answers).collect();
+        for (station, told) in &answers {
+            self.log.told(*station, run, asked, told)?;
+        }
+        Ok(answers)
+    }
+
+    fn record_seen(&self, run: Run, answers: &[(StationId, Told)]) -> Result<()> {
+        for &(station, ref told) in answers {
+            if told.outcome().is_some() {
+                self.log.event(Event::Seen { station, run })?;
+            }
+        }
+        Ok(())
+    }
+}

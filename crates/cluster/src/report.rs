@@ -1,0 +1,143 @@
+//! What a play came to.
+
+use std::fmt;
+use std::time::Duration;
+
+use quiet_mesh_check::Summary;
+use quiet_mesh_core::{Role, Run, StationId};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::show::Show;
+use crate::stage::{Told, Totals};
+
+/// How one run ended, as the rovers told it at its deadline.
+#[derive(Clone, Serialize)]
+pub(crate) struct RunReport {
+    pub run: Run,
+    pub committed: usize,
+    pub aborted: usize,
+    /// The rovers that were down or paused, or had no record.
+    pub silent: usize,
+    pub excluded: Option<Vec<StationId>>,
+    pub result: Option<Value>,
+    pub wall_seconds: f64,
+}
+
+impl RunReport {
+    pub fn new(run: Run, rovers: usize, answers: &[(StationId, Told)], took: Duration) -> Self {
+        let outcomes = answers.iter().filter_map(|(_, told)| told.outcome());
+        let mut decisions = outcomes.clone().filter_map(|it| it.decision.as_ref());
+        let (told, committed) = (outcomes.count(), decisions.clone().count());
+        let decision = decisions.next();
+        RunReport {
+            run,
+            committed,
+            aborted: told - committed,
+            silent: rovers - told,
+            excluded: decision.map(|decision| decision.excluded.clone()),
+            result: decision.map(|decision| decision.result.clone()),
+            wall_seconds: took.as_millis() as f64 / 1e3,
+        }
+    }
+}
+
+impl fmt::Display for RunReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "run {}: ", self.run)?;
+        match &self.result {
+            Some(Value::Object(fields)) => {
+                let field =
+                    |(name, value): (&String, _)| format!("{} {value}", name.escape_debug());
+                write!(f, "{}", Vec::from_iter(fields.iter().map(field)).join(", "))?;
+            }
+            Some(result) => write!(f, "{result}")?,
+            None => write!(f, "aborted")?,
+        }
+        write!(
+            f,
+            " ({} committed, {} aborted, {} silent; {:.1} s)",
+            self.committed, self.aborted, self.silent, self.wall_seconds
+        )?;
+        match self.excluded.as_deref() {
+            None => Ok(()),
+            Some([]) => write!(f, "\n  excluded: none"),
+            Some(excluded) => {
+                write!(f, "\n  excluded:")?;
+                for (row, ids) in excluded.chunks(20).enumerate() {
+                    f.write_str(if row == 0 { "" } else { "\n           " })?;
+                    ids.iter().try_for_each(|id| write!(f, " {id}"))?;
+                }
+                Ok(())
+            }
+        }
+    }
+}
+
+/// A whole play.
+pub(crate) struct Report {
+    pub summary: Summary,
+    committed_runs: usize,
+    inputs_unacknowledged: usize,
+}
+
+impl Report {
+    pub fn new(
+        show: &Show,
+        runs: Vec<RunReport>,
+        totals: Totals,
+        inputs_acknowledged: usize,
+        inputs_unacknowledged: usize,
+    ) -> Self {
+        let (scenario, timing) = (&show.scenario, show.timing());
+        let share = |slots| slots as f64 / totals.planned_slots.max(1) as f64;
+        let committed_runs = runs.iter().filter(|run| run.committed > 0).count();
+        let mut extra = totals.extra;
+        let figures = [
+            ("schedule", json!(scenario.class.schedule)),
+            ("frame_bytes", json!(timing.frame_len)),
+            ("listen_share", json!(share(totals.listen_slots))),
+            ("committed_runs", json!(committed_runs)),
+            ("inputs_acknowledged", json!(inputs_acknowledged)),
+            ("inputs_unacknowledged", json!(inputs_unacknowledged)),
+            ("per_run", json!(runs)),
+        ];
+        extra.extend(figures.map(|(key, value)| (key.to_owned(), value)));
+        let others = (0..).zip(&scenario.stations);
+        let others = others.filter(|(_, station)| station.role != Role::Rover);
+        let summary = Summary {
+            version: Some(quiet_mesh_check::FORMAT_VERSION),
+            seed: show.setup.seed,
+            runs: runs.len() as u64,
+            slots_per_run: timing.slots_per_run,
+            air_seconds: timing.air_seconds(),
+            transmit_share: share(totals.transmit_slots),
+            stations: Some(timing.stations),
+            decoys: others.map(|(id, _)| id).collect(),
+            algorithms: scenario.algorithms.clone(),
+            outside_class: show.outside_class.clone(),
+            extra,
+        };
+        Report {
+            summary,
+            committed_runs,
+            inputs_unacknowledged,
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} of {} runs committed; a station transmits in {:.1}% of slots",
+            self.committed_runs,
+            self.summary.runs,
+            100.0 * self.summary.transmit_share
+        )?;
+        match self.inputs_unacknowledged {
+            0 => Ok(()),
+            inputs => write!(f, "\n{inputs} inputs still wait for stations that are down"),
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! A scenario made ready to play.
+
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::Result;
+use quiet_mesh_core::{Algorithm, Fleet, Placement, Timing, insecure_secret};
+use quiet_mesh_scenario::Scenario;
+use quiet_mesh_sim::Setup;
+
+/// The fleet, mesh and keys with which the stand-in plays `scenario` from `seed`.
+pub fn setup(scenario: &Scenario, algorithm: Arc<dyn Algorithm>, seed: u64) -> Result<Setup> {
+    let secret = insecure_secret(!seed);
+    let placement = |places| Placement::new(places, scenario.range_m, scenario.drift_m, &secret);
+    Ok(Setup {
+        fleet: Fleet::new(scenario.class.clone(), 0, scenario.roles(), algorithm)?,
+        mesh: scenario.mesh(),
+        placement: scenario.places.clone().map(placement),
+        seed,
+    })
+}
+
+pub(crate) struct Show {
+    pub scenario: Scenario,
+    pub setup: Setup,
+    /// The bounds of its class that the mesh breaks.
+    pub outside_class: Vec<String>,
+}
+
+impl Show {
+    pub fn new(scenario: Scenario, algorithm: Arc<dyn Algorithm>, seed: u64) -> Result<Self> {
+        Ok(Show {
+            setup: setup(&scenario, algorithm, seed)?,
+            outside_class: scenario.class_warnings(),
+            scenario,
+        })
+    }
+
+    pub fn timing(&self) -> &Timing {
+        self.setup.fleet.timing()
+    }
+}
+
+impl fmt::Display for Show {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let timing = self.timing();
+        write!(
+            f,
+            "seed {}: {} stations; a run is {} slots, or {:.1} s of air",
+            self.setup.seed,
+            timing.stations,
+            timing.slots_per_run,
+            timing.air_seconds()
+        )
+    }
+}

@@ -1,0 +1,98 @@
+//! What a scenario is played on.
+
+use anyhow::Result;
+use quiet_mesh_core::{Ack, Decision, Fate, Input, Outcome, Place, Run, StationId, Time};
+use serde_json::{Map, Value};
+
+/// A fleet and its air, with the clock standing before the first run.
+pub(crate) trait Stage {
+    /// A copy of one station's store.
+    type Backup;
+
+    /// Lets the clock go as far as `hold`. Returns once it has reached `until`, or after a moment.
+    fn play(&mut self, until: Time, hold: Time) -> Result<Tick>;
+
+    /// Reads the clock.
+    fn now(&mut self) -> Result<Time>;
+
+    /// Whether the clock can stand in the middle of a run at no cost to the run.
+    fn can_stand(&self) -> bool;
+
+    /// Offers each input to its station. No station is named twice.
+    fn submit(&mut self, inputs: &[(StationId, &Input)]) -> Result<Vec<Reply>>;
+
+    /// Asks each station for a run's outcome.
+    fn ask(&mut self, run: Run, stations: &[StationId]) -> Result<Vec<Told>>;
+
+    /// Asks after acknowledged inputs, by station, first run and key.
+    fn fates(&mut self, inputs: &[(StationId, Run, String)]) -> Result<Vec<Option<Fate>>>;
+
+    /// Kills a station that is up or paused.
+    fn kill(&mut self, station: StationId) -> Result<()>;
+
+    /// Starts a dead station.
+    fn restart(&mut self, station: StationId) -> Result<()>;
+
+    /// Stops a station or lets it go on.
+    fn set_paused(&mut self, station: StationId, paused: bool) -> Result<()>;
+
+    /// Copies a station's store, whether it runs or not.
+    fn back_up(&mut self, station: StationId) -> Result<Self::Backup>;
+
+    /// Replaces a dead station's store with a backup, or with nothing.
+    fn restore(&mut self, station: StationId, backup: Option<Self::Backup>) -> Result<()>;
+
+    /// Replaces the cuts. Each parts its stations from the rest.
+    fn set_cuts(&mut self, cuts: &[Vec<StationId>]) -> Result<()>;
+
+    /// Moves stations.
+    fn move_stations(&mut self, moves: &[(StationId, Place)]) -> Result<()>;
+
+    /// Ends the play, and completes the tap.
+    fn finish(&mut self) -> Result<Totals>;
+}
+
+/// Where [`Stage::play`] got to.
+pub(crate) struct Tick {
+    pub now: Time,
+    pub reached: bool,
+}
+
+/// A station's answer to an input.
+pub(crate) enum Reply {
+    Taken(Ack),
+    /// It cannot take the input yet, or did not answer.
+    Later,
+    Refused(String),
+}
+
+/// A station's answer about a run.
+pub(crate) enum Told {
+    Outcome(Outcome),
+    Pending,
+    NoRecord,
+    /// It aborted or has no record, and has since heard what was decided.
+    Learned(Option<Outcome>, Decision),
+}
+
+impl Told {
+    /// The station's own outcome.
+    pub fn outcome(&self) -> Option<&Outcome> {
+        match self {
+            Told::Outcome(outcome) => Some(outcome),
+            Told::Learned(outcome, _) => outcome.as_ref(),
+            Told::Pending | Told::NoRecord => None,
+        }
+    }
+}
+
+/// What a stage measured.
+#[derive(Default)]
+pub(crate) struct Totals {
+    /// Summed over the stations that were on the air.
+    pub planned_slots: u64,
+    pub transmit_slots: u64,
+    pub listen_slots: u64,
+    /// Further keys for `summary.json`.
+    pub extra: Map<String, Value>,
+}
