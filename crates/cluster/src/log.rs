@@ -140,7 +140,7 @@ impl Log {
             Fate::Waiting { .. } => check::Fate::Waiting,
             Fate::Counted { .. } => check::Fate::Counted,
             Fate::Lost { .. } => check::Fate::Lost,
-            Fate::Unknown { .. } => return Ok(()),
+            Fate::Unknown { .. } => check::Fate::Unknown,
         };
         self.event(Event::Fate { offer, fate })
     }

@@ -4,18 +4,16 @@ use std::fmt;
 use std::sync::Arc;
 
 use anyhow::Result;
-use quiet_mesh_core::{Algorithm, Fleet, Placement, Timing, insecure_secret};
+use quiet_mesh_core::{Algorithm, Fleet, Timing, insecure_secret};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::Setup;
 
 /// The fleet, mesh and keys with which the stand-in plays `scenario` from `seed`.
 pub fn setup(scenario: &Scenario, algorithm: Arc<dyn Algorithm>, seed: u64) -> Result<Setup> {
-    let secret = insecure_secret(!seed);
-    let placement = |places| Placement::new(places, scenario.range_m, scenario.drift_m, &secret);
     Ok(Setup {
         fleet: Fleet::new(scenario.class.clone(), 0, scenario.roles(), algorithm)?,
         mesh: scenario.mesh(),
-        placement: scenario.places.clone().map(placement),
+        placement: scenario.placement(&insecure_secret(!seed)),
         seed,
     })
 }
