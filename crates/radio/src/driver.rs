@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 use mio::{Registry, Token};
 use quiet_mesh_core::{Slot, StationId, Time};
 
+use crate::control::Clock;
 use crate::wire::{self, FromStation, Hello, ToStation, WireError};
 use crate::{Address, Connection, Fleet, Host, LinkState, Radio, Received};
 
@@ -150,6 +151,7 @@ impl Session {
                 ToStation::Refused(reason) => {
                     return Err(LinkState::Refused(reason.replace(char::is_control, " ")));
                 }
+                ToStation::Welcome(clock) => host.clock(clock == Clock::Virtual),
                 ToStation::Time(_) if output.len() > unsent => break,
                 ToStation::Time(now) => self.tell(now, host).map_err(broken)?,
                 _ if self.state != LinkState::Attached => {

@@ -11,6 +11,10 @@ pub trait Host {
     /// A virtual clock takes the return to mean that the station has done all that `now` calls for.
     fn advance(&mut self, now: Time);
 
+    /// Says, before the first reading of each attachment, whether the clock `waits` for
+    /// [`Self::advance`] to return. On one that does not, no call may block.
+    fn clock(&mut self, _waits: bool) {}
+
     /// The radio has lost the clock. The next [`Self::advance`] may repeat the last reading.
     fn lose_time(&mut self) {}
 

@@ -6,6 +6,8 @@
 use quiet_mesh_core::{Place, Plan, Run, Slot, StationId, Time, Timing};
 use serde::{Deserialize, Serialize};
 
+use crate::control::Clock;
+
 /// The version of this protocol.
 pub const VERSION: u32 = 1;
 
@@ -67,6 +69,8 @@ pub enum ToStation<'a> {
     AskDone,
     /// A frame that the station received.
     Heard(Slot, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// The station is attached, to a channel with this clock.
+    Welcome(Clock),
 }
 
 /// A message from a station to the channel.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::Connection;
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_radio::wire::{self, FromStation, Hello, WireError};
+use quiet_mesh_radio::wire::{self, FromStation, Hello, ToStation, WireError};
 
 use super::{Conductor, Phase};
 use crate::calendar::Calendar;
@@ -48,6 +48,7 @@ impl Conductor {
         let seat = &mut self.seats[id];
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);
         self.last_attach = self.seats.now;
+        self.seats.send(id, &ToStation::Welcome(self.clock));
         self.join(id);
         Ok(())
     }
