@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use crate::durable::Durable;
 use crate::entry::{Entry, Stamped, Values};
+use crate::past::Past;
 use crate::round::Round;
 use crate::saver::Saver;
 use crate::{
@@ -16,6 +17,7 @@ pub(crate) struct Account {
     id: StationId,
     pub durable: Durable,
     pub saver: Saver,
+    pub past: Past,
     standing: Standing,
     /// The values of the memo fields. They are hints, and a restart forgets them.
     memos: Values,
@@ -40,6 +42,7 @@ impl Account {
         let durable = Durable::load(&fleet, id, store)?;
         let is_new = boot == Boot::First && durable.head.saved_at.is_none();
         Ok(Account {
+            past: Past::load(&fleet, durable.head.saved_at.and_then(Time::run), store)?,
             standing: match is_new {
                 true => Standing::Sound,
                 false => Standing::Recovering { since: None },
@@ -106,6 +109,12 @@ impl Account {
         }
     }
 
+    pub fn save_learned(&mut self) {
+        for (run, decision) in self.past.take_learned() {
+            self.saver.save_learned(run, decision);
+        }
+    }
+
     pub fn abort(&mut self, run: Run) {
         self.saver.save_outcome(self.aborted(run));
     }
@@ -123,6 +132,7 @@ impl Account {
         if round.is_decided() {
             let decision = round.table().decide(&self.fleet);
             self.remember(run, &decision);
+            self.past.keep(run, &decision);
             outcome.decision = Some(decision);
             if !round.has_saved_table() {
                 self.durable.archive.absorb(run, round.table());

@@ -47,8 +47,9 @@ pub(crate) enum Header {
     Votes(Proposal),
     /// The set is the stations that have an entry in the table.
     Shape(Proposal),
-    /// A request for an earlier run's decision, or a piece of one.
-    Past,
+    /// A request for an earlier run's decision, or a piece of one. The proposal is the table that
+    /// the sender holds.
+    Past(Proposal),
 }
 
 /// The widths of a frame's parts, which follow from the roster's size.
@@ -111,7 +112,7 @@ impl<'a> FrameWriter<'a> {
             Header::Entries(_) => 0,
             Header::Votes(_) => 1,
             Header::Shape(_) => 2,
-            Header::Past => 3,
+            Header::Past(_) => 3,
         };
         bits.put(kind, KIND_BITS);
         bits.put(sender.into(), id_bits);
@@ -123,13 +124,12 @@ impl<'a> FrameWriter<'a> {
                 bits.put(report.largest as u64, id_bits);
                 bits.put(report.slice as u64, SLICE_INDEX_BITS);
             }
-            Header::Votes(proposal) | Header::Shape(proposal) => {
+            Header::Votes(proposal) | Header::Shape(proposal) | Header::Past(proposal) => {
                 bits.put(proposal.digest, Digest::BITS);
                 bits.put(proposal.len as u64, id_bits);
                 bits.put(proposal.decided.into(), 1);
                 bits.put(proposal.held.into(), 1);
             }
-            Header::Past => {}
         }
     }
 
@@ -211,7 +211,7 @@ impl<'a> FrameReader<'a> {
             }),
             1 => Header::Votes(proposal(bits)),
             2 => Header::Shape(proposal(bits)),
-            _ => Header::Past,
+            _ => Header::Past(proposal(bits)),
         };
         (usize::from(sender) < self.layout.stations).then_some((sender, header))
     }

@@ -143,6 +143,7 @@ impl Node {
             }
             self.play(slot);
         }
+        self.account.save_learned();
         self.account.saver.allow_retry();
         self.publish();
         true
@@ -158,7 +159,8 @@ impl Node {
     /// sealed for that slot changes nothing.
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
         if let Some(round) = self.round.as_mut().filter(|_| self.in_step) {
-            round.hear(slot, frame, &self.account.durable.archive);
+            let Account { durable, past, .. } = &mut self.account;
+            round.hear(slot, frame, &durable.archive, past);
         }
     }
 
@@ -167,7 +169,7 @@ impl Node {
     /// nobody hears.
     pub fn frame(&self, slot: Slot, frame: &mut [u8]) {
         match &self.round {
-            Some(round) => round.frame(slot, self.salt, frame),
+            Some(round) => round.frame(slot, self.salt, &self.account.past, frame),
             None => fill(
                 &self.keys.filler_key(),
                 [slot, self.id.into(), self.salt],
@@ -299,6 +301,7 @@ impl Node {
             return;
         }
         self.close();
+        self.account.past.start_run(run);
         if let Some(before) = before {
             let missed = before.next_run()..run;
             for run in missed

@@ -27,6 +27,14 @@ pub struct Decision {
     pub result: Value,
 }
 
+impl Decision {
+    /// Whether it can be read back from inside an [`Outcome`]. JSON's parser limits nesting.
+    pub(crate) fn is_storable(&self) -> bool {
+        let nested = serde_json::to_vec(&[self]).expect("plain data");
+        serde_json::from_slice::<Value>(&nested).is_ok()
+    }
+}
+
 /// What a restarted station came back with. [`Node::fate`](crate::Node::fate) says what that means
 /// for any one input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,22 +3,23 @@ use crate::Slot;
 use crate::archive::Archive;
 use crate::entry::Entry;
 use crate::frame::{FrameReader, Header, Proposal, Report, hint};
+use crate::past::Past;
 use crate::set::ids_in;
 
 impl Round {
-    pub fn hear(&mut self, slot: Slot, frame: &[u8], archive: &Archive) {
+    pub fn hear(&mut self, slot: Slot, frame: &[u8], archive: &Archive, past: &mut Past) {
         if frame.len() != self.fleet.timing().frame_len || slot >= self.fleet.timing().guard_slot {
             return;
         }
         let mut scratch = std::mem::take(&mut self.scratch);
         frame.clone_into(&mut scratch);
         if let Some(body) = self.seal.open(slot, &mut scratch) {
-            self.read(slot, body, archive);
+            self.read(slot, body, archive, past);
         }
         self.scratch = scratch;
     }
 
-    fn read(&mut self, slot: Slot, body: &[u8], archive: &Archive) {
+    fn read(&mut self, slot: Slot, body: &[u8], archive: &Archive, past: &mut Past) {
         let fleet = self.fleet.clone();
         let mut reader = FrameReader::new(body, self.layout, fleet.fields(), self.run);
         let Some((sender, header)) = reader.header() else {
@@ -38,7 +39,10 @@ impl Round {
                 self.ballots.add_shape(proposal, reader.set(), slot);
                 self.note_proposal(neighbour, proposal);
             }
-            Header::Past => {}
+            Header::Past(proposal) => {
+                self.note_aside(neighbour, proposal, slot);
+                past.hear(sender, slot, &mut reader.bits);
+            }
         }
     }
 

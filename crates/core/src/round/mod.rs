@@ -1,6 +1,7 @@
 //! One station's part in one run: gather the entries, vote for a table, learn the winner.
 
 mod hear;
+mod spare;
 mod speak;
 
 use std::sync::Arc;

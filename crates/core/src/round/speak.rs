@@ -1,6 +1,7 @@
 use super::Round;
 use crate::ballots::Ballot;
 use crate::frame::{FrameWriter, Header, Proposal, Report, hint};
+use crate::past::Past;
 use crate::{Slot, TAG_LEN};
 
 /// Votes that changed within this many laps are still on their way to the neighbours.
@@ -14,13 +15,14 @@ enum Topic<'a> {
 }
 
 impl Round {
-    pub fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]) {
+    pub fn frame(&self, slot: Slot, salt: u64, past: &Past, frame: &mut [u8]) {
         let draws = self.draws(slot);
         let body_len = frame.len() - TAG_LEN;
         let fields = self.fleet.fields();
         let mut writer = FrameWriter::new(&mut frame[..body_len], self.layout, fields, self.run);
         let words = 0..self.table.present().words.len();
         match self.topic(slot, draws[0]) {
+            _ if self.speak_of_past(&mut writer, past, slot, draws) => {}
             Topic::Entries => {
                 let report = Report {
                     settled: self.is_settled(),

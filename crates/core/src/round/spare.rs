@@ -1,0 +1,58 @@
+//! Lends the frames that the run does not need to the decisions of earlier runs.
+
+use super::Round;
+use crate::Slot;
+use crate::frame::{FrameWriter, Header, Proposal, hint};
+use crate::past::{Past, Spare};
+use crate::set::StationSet;
+
+impl Round {
+    /// Writes a frame about earlier runs and returns true, if `slot` is given to them.
+    pub(super) fn speak_of_past(
+        &self,
+        writer: &mut FrameWriter<'_>,
+        past: &Past,
+        slot: Slot,
+        [_, draws @ ..]: [u64; 4],
+    ) -> bool {
+        let spare = (!past.is_idle()).then(|| self.spare(slot)).flatten();
+        let Some(message) = spare.and_then(|spare| past.message(slot, spare, draws)) else {
+            return false;
+        };
+        // The header still tells a neighbour that the table is decided.
+        let own = Proposal {
+            digest: self.table.digest(),
+            len: self.table.len(),
+            decided: self.is_decided(),
+            held: true,
+        };
+        writer.header(self.id, Header::Past(own));
+        message.write(&mut writer.bits);
+        true
+    }
+
+    /// Takes what the header of such a frame says about this run.
+    pub(super) fn note_aside(&mut self, neighbour: usize, theirs: Proposal, slot: Slot) {
+        if theirs.decided {
+            let nobody = StationSet::new(self.fleet.class().stations);
+            self.ballots.add_votes(theirs, &nobody, slot);
+        }
+        let table = Some((theirs.len, hint(theirs.digest)));
+        self.gossip.note_table(neighbour, table, &self.table);
+    }
+
+    fn spare(&self, slot: Slot) -> Option<Spare> {
+        if !self.is_decided() {
+            // With so few entries this late, the station is most likely cut off.
+            let is_hopeless =
+                slot >= self.fleet.timing().vote_slot && self.table.len() < self.fleet.quorum();
+            return is_hopeless.then_some(Spare::Few);
+        }
+        let own = Some((self.table.len(), hint(self.table.digest())));
+        let mut neighbours = self.gossip.live(slot);
+        match neighbours.any(|it| it.heard_at > self.table_changed_at && it.table != own) {
+            true => Some(Spare::Few),
+            false => Some(Spare::Most),
+        }
+    }
+}
