@@ -42,7 +42,7 @@ fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
         Cli::Cluster(command) => command.run(catalog),
         Cli::Check(command) => command.run(None),
         Cli::Audit(command) => command.run(catalog),
-        Cli::Search(command) => command.run(catalog),
+        Cli::Search(command) => command.run(),
         Cli::Plan(command) => command.run(catalog),
         Cli::Scenario(command) => command.run(catalog),
         Cli::Channel(command) => command.run(catalog),

@@ -13,6 +13,9 @@ pub(crate) struct Span {
     pub most: u128,
 }
 
+/// A reading that may never have been set. It is in doubt even if it was set to 0.
+const UNSET: Span = Span { least: 0, most: 1 };
+
 /// An input that may or may not count.
 pub(crate) struct Doubt<'a> {
     pub input: &'a Input,
@@ -66,16 +69,20 @@ impl<'a> Ledger<'a> {
     }
 
     fn take(&mut self, input: &'a Input, standing: Standing, from: Run) {
-        let span = self.owed.entry((input.station, &input.field)).or_default();
+        let field = (input.station, input.field.as_str());
         match (input.change, standing) {
             (Change::Add(add), Standing::Owed(_)) => {
+                let span = self.owed.entry(field).or_default();
                 span.least += u128::from(add);
                 span.most += u128::from(add);
             }
             (Change::Set(value), Standing::Owed(_)) => {
-                (span.least, span.most) = (value.into(), value.into());
+                let (least, most) = (value.into(), value.into());
+                self.owed.insert(field, Span { least, most });
             }
-            (Change::Set(value), Standing::AtRisk(_)) => span.widen(value.into()),
+            (Change::Set(value), Standing::AtRisk(_)) => {
+                self.owed.entry(field).or_insert(UNSET).widen(value.into());
+            }
             _ => self.doubts.push(Doubt {
                 input,
                 from,
@@ -98,7 +105,12 @@ impl<'a> Ledger<'a> {
         let owed = self.owed.iter().filter(|((_, name), _)| *name == field);
         let mut spans: HashMap<_, _> = owed.map(|(&(station, _), &span)| (station, span)).collect();
         for doubt in self.doubts.iter().filter(|d| d.input.field == field) {
-            let span = spans.entry(doubt.input.station).or_default();
+            let span = spans
+                .entry(doubt.input.station)
+                .or_insert(match doubt.input.change {
+                    Change::Add(_) => Span::default(),
+                    Change::Set(_) => UNSET,
+                });
             match (doubt.input.change, doubt.counted) {
                 (_, Some(false)) => {}
                 (Change::Set(value), _) => span.widen(value.into()),

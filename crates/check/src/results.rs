@@ -13,7 +13,7 @@ use crate::{Report, Rule, Run, StationId, coordinator};
 
 const CENSUS: &str = "census";
 
-/// A member's input, by field. A field that is absent is 0.
+/// A member's input, by field. A field that is absent has had no input.
 pub type Inputs<'a> = BTreeMap<&'a str, u64>;
 
 /// Evaluates algorithms other than the census, which the judge knows for itself.
@@ -45,8 +45,8 @@ pub(crate) fn judge(facts: &Facts, functions: Option<&dyn Functions>, report: &m
     for (&run, decision) in &facts.decisions {
         ledger.advance_to(run);
         for &name in &algorithms {
-            let result = match algorithms.len() {
-                1 => &decision.result,
+            let result = match name {
+                CENSUS => &decision.result,
                 _ => &decision.result[name],
             };
             if name != CENSUS {
@@ -97,9 +97,10 @@ fn sure_inputs<'a>(
     for &field in fields {
         let spans = ledger.spans(field);
         for (station, inputs) in &mut members {
-            let span = spans.get(station).copied().unwrap_or_default();
-            let sure = (span.least == span.most).then_some(span.least)?;
-            inputs.insert(field, sure.try_into().ok()?);
+            if let Some(span) = spans.get(station) {
+                let sure = (span.least == span.most).then_some(span.least)?;
+                inputs.insert(field, sure.try_into().ok()?);
+            }
         }
     }
     Some(members)

@@ -308,7 +308,9 @@ struct Maximum;
 
 impl Functions for Maximum {
     fn evaluate(&self, _: &str, members: &[(StationId, Inputs<'_>)]) -> Option<Value> {
-        let values = members.iter().map(|(_, inputs)| inputs["priority"]);
+        let values = members
+            .iter()
+            .filter_map(|(_, inputs)| inputs.get("priority"));
         Some(json!(values.max()))
     }
 }
@@ -321,7 +323,7 @@ fn another_algorithm_is_judged_by_the_callers_function() {
             ..summary()
         });
         let story = story.priority(1, 7).priority(2, 4);
-        let judge = story.result(&[], json!(result)).judge;
+        let judge = story.result(&[], json!({ "maximum": result })).judge;
         assert_eq!(judge.finish(Some(&Maximum), MIN_PROGRESS).passed(), sound);
     }
 }

@@ -1,5 +1,28 @@
 //! Seeded fault search on the Quiet Mesh core and store.
+//!
+//! A [`World`] is a simulated fleet with clients, whose every answer goes to the judge of
+//! `quiet-mesh check`. A test scripts one with [`Action`]s, and a [`Trial`] draws them from a seed.
 
+#![warn(missing_docs)]
+
+mod action;
+mod clients;
 mod command;
+mod coverage;
+mod drive;
+mod ether;
+mod meshes;
+mod nemesis;
+mod sweep;
+mod trial;
+mod witness;
+mod world;
 
-pub use command::Command;
+pub use action::Action;
+pub use command::{Command, Search};
+pub use coverage::Coverage;
+pub use drive::Drive;
+pub use meshes::huddle;
+pub use sweep::{Failure, Sweep};
+pub use trial::Trial;
+pub use world::{Verdict, World};

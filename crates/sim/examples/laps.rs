@@ -209,7 +209,9 @@ fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Sample> {
             }
         }
         sim.step(&mut finished);
-        let statuses = sound.iter().filter_map(|&id| sim.node(id).map(Node::status));
+        let statuses = sound
+            .iter()
+            .filter_map(|&id| sim.node(id).map(Node::status));
         let statuses: Vec<Status> = statuses.collect();
         let decided = statuses.iter().filter(|status| status.decided).count();
         finished.0 |= decided == sound.len();
@@ -221,7 +223,11 @@ fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Sample> {
                 (block + 1) * timing.block_slots / timing.lap_slots,
                 [0, 1, 2, 3, 4].map(|quarter| entries[(entries.len() - 1) * quarter / 4]),
                 statuses.iter().filter(|status| status.voted).count(),
-                statuses.iter().map(|status| status.votes).max().unwrap_or(0),
+                statuses
+                    .iter()
+                    .map(|status| status.votes)
+                    .max()
+                    .unwrap_or(0),
             );
         }
         if let (None, Time::At { slot, .. }) = (decided_lap, sim.time())

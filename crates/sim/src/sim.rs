@@ -219,6 +219,12 @@ impl<S: Store> Sim<S> {
         self.tell_time(id.into(), self.time);
     }
 
+    /// Shows one station a clock of its own, until the next block. Returns whether it would play.
+    pub fn tell(&mut self, id: StationId, time: Time) -> bool {
+        self.tell_time(id.into(), time);
+        self.hosts[usize::from(id)].on_air
+    }
+
     fn boot(&mut self, id: StationId, boot: Boot) -> Result<(), StoreError> {
         let host = &mut self.hosts[usize::from(id)];
         let node = Node::boot(self.fleet.clone(), id, host.keys.clone(), boot, &host.store)?;

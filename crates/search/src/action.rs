@@ -1,0 +1,48 @@
+//! What clients and misfortune can do to a fleet between two blocks.
+
+use quiet_mesh_air::Link;
+use quiet_mesh_core::{Change, Place, StationId};
+use quiet_mesh_sim::Disk;
+
+/// One step of a history. An action that makes no sense for a station's state does nothing.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// A client offers an input, and keeps offering it until it is acknowledged.
+    Offer(StationId, Change),
+    /// A client repeats the station's latest acknowledged input, with its key.
+    Repeat(StationId),
+    /// Every client asks after its inputs.
+    AskFates,
+    /// Cuts the power. A write in flight is lost.
+    Crash(StationId),
+    /// Cuts the power just after a write in flight has landed.
+    CrashAfterWrite(StationId),
+    /// Starts a station that is down, or wakes one that is paused.
+    Start(StationId),
+    /// Stops a station, which keeps its memory.
+    Pause(StationId),
+    /// Copies a station's store and keys.
+    Backup(StationId),
+    /// Kills a station and empties its store.
+    Wipe(StationId),
+    /// Kills a station and puts back the backup that is so many before its latest.
+    Rollback(StationId, usize),
+    /// Makes a disk slow, failing or sound.
+    Disk(StationId, Disk),
+    /// Makes a disk fail in the middle of a write, until [`Action::Disk`] mends it.
+    Tear(StationId),
+    /// Replaces the cuts: each group loses its links to the rest.
+    Cut(Vec<Vec<StationId>>),
+    /// Replaces the links, with their loss and direction. None restores the mesh as it began.
+    Links(Option<Vec<Link>>),
+    /// Moves a station.
+    Move(StationId, Place),
+    /// Replaces the stations that hear nothing.
+    Deafen(Vec<StationId>),
+    /// Replaces the stations that nobody can hear.
+    Mute(Vec<StationId>),
+    /// Sets the share of frames that are damaged or replaced by an earlier one.
+    Jam(f64),
+    /// Shows a station a clock that is so many blocks behind.
+    ClockBack(StationId, u64),
+}

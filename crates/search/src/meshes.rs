@@ -1,0 +1,117 @@
+//! Draws a fleet and its mesh from a seed.
+
+use std::sync::Arc;
+
+use quiet_mesh_air::{Link, Mesh};
+use quiet_mesh_core::{Agreement, Census, Class, Fleet, Place, Role, ScheduleKind, StationId};
+use quiet_mesh_scenario::{Measures, generate};
+use quiet_mesh_sim::Setup;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+/// Mostly the smallest fleets, where a few faults make a large share. From 21 two disks are spare.
+const SMALL_SIZES: [usize; 20] = [
+    1, 2, 3, 3, 4, 4, 4, 4, 4, 5, 5, 6, 6, 6, 7, 8, 9, 12, 21, 24,
+];
+
+/// From this size on the meshes are the generators' canyons, ladders and basins.
+const GENERATED_FROM: usize = 50;
+
+/// A fleet of `stations`, or of a small size. Its class is drawn tight around a small mesh.
+pub(crate) fn draw(stations: Option<usize>, rng: &mut impl Rng) -> Setup {
+    let small = *SMALL_SIZES.choose(rng).expect("not empty");
+    let stations = stations.unwrap_or(small);
+    let mut roles = vec![Role::Rover; stations];
+    let (mesh, mut class) = if stations < GENERATED_FROM {
+        let mut mesh = small_mesh(stations, rng);
+        if rng.random_ratio(1, 10) {
+            mesh.stations.push(mesh.stations[0]);
+            roles.push(Role::Decoy);
+        }
+        let loose = Class::new(roles.len(), 1, 0, 1);
+        let mut class = Measures::of_mesh(mesh.clone(), &roles).tightest(&loose);
+        if rng.random_ratio(1, 8) {
+            class.schedule = ScheduleKind::Aloha;
+        }
+        (mesh, class)
+    } else {
+        let scenario = match rng.random_range(0..4) {
+            0 => generate::ladder(stations, rng.random()),
+            1 => generate::basin(stations, rng.random()),
+            _ => generate::canyon(stations, rng.random()).scenario,
+        };
+        (scenario.mesh(), scenario.class)
+    };
+    class.agreement = *[Agreement::Phased, Agreement::Wave]
+        .choose(rng)
+        .expect("not empty");
+    setup(class, roles, mesh, rng.random())
+}
+
+fn setup(class: Class, roles: Vec<Role>, mesh: Mesh, seed: u64) -> Setup {
+    Setup {
+        fleet: Fleet::new(class, 0, roles, Arc::new(Census)).expect("a drawn class is valid"),
+        mesh,
+        placement: None,
+        seed,
+    }
+}
+
+/// A fleet of rovers that all hear each other.
+pub fn huddle(rovers: usize, agreement: Agreement) -> Setup {
+    let mut class = Class::new(rovers, 1, rovers - 1, rovers.max(2) - 1);
+    class.agreement = agreement;
+    let mesh = mesh_of(vec![Place::default(); rovers], None);
+    setup(class, vec![Role::Rover; rovers], mesh, 0)
+}
+
+fn mesh_of(stations: Vec<Place>, links: Option<Vec<Link>>) -> Mesh {
+    Mesh {
+        range_m: generate::RANGE_M,
+        stations,
+        links,
+        posts: Vec::new(),
+    }
+}
+
+fn small_mesh(stations: usize, rng: &mut impl Rng) -> Mesh {
+    let ids = 0..stations as StationId;
+    let half = ids.end / 2;
+    let shape = rng.random_range(0..8);
+    let linked = |a: StationId, b: StationId| match shape {
+        0 => b == a + 1,
+        1 => b == a + 1 || (a, b) == (0, ids.end - 1),
+        2 => a == 0,
+        3 => b == a + 1 || (a < half) == (b < half),
+        _ => true,
+    };
+    if shape > 5 {
+        return mesh_of(scatter(stations, rng), None);
+    }
+    let pairs = ids.clone().flat_map(|b| (0..b).map(move |a| (a, b)));
+    let links = pairs.filter(|&(a, b)| linked(a, b)).map(|(a, b)| Link {
+        a,
+        b,
+        loss: 0.0,
+        one_way: false,
+    });
+    mesh_of(vec![Place::default(); stations], Some(links.collect()))
+}
+
+/// Places each station in range of an earlier one.
+fn scatter(stations: usize, rng: &mut impl Rng) -> Vec<Place> {
+    let mut places = vec![Place::default()];
+    while places.len() < stations {
+        let &anchor = places.choose(rng).expect("not empty");
+        places.push(near(anchor, 0.7 * generate::RANGE_M, rng));
+    }
+    places
+}
+
+/// A place up to `reach_m` from `centre` along each axis.
+pub(crate) fn near(centre: Place, reach_m: f64, rng: &mut impl Rng) -> Place {
+    Place {
+        x_m: centre.x_m + rng.random_range(-reach_m..reach_m),
+        y_m: centre.y_m + rng.random_range(-reach_m..reach_m),
+    }
+}

@@ -1,0 +1,362 @@
+//! Draws the faults and inputs of one trial. Even their rates and kinds come from the seed, since
+//! a history with few kinds of fault goes deeper into each.
+
+use std::collections::BTreeMap;
+
+use quiet_mesh_air::{Link, Mesh};
+use quiet_mesh_core::{Change, StationId, Time};
+use quiet_mesh_sim::{Disk, Power, WriteFault};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::meshes::near;
+use crate::{Action, Drive, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Crash,
+    Pause,
+    Wipe,
+    Rollback,
+    Disk,
+    Cut,
+    /// A quorum is cut off from the rest, and later the voters restart on the other side.
+    Defect,
+    /// Only a few learn how the vote went.
+    Hush,
+    Links,
+    Move,
+    Deafen,
+    Mute,
+    Jam,
+    Clock,
+    Blackout,
+}
+
+const KINDS: [Kind; 15] = {
+    use Kind::*;
+    [
+        Crash, Pause, Wipe, Rollback, Disk, Cut, Defect, Hush, Links, Move, Deafen, Mute, Jam,
+        Clock, Blackout,
+    ]
+};
+
+/// Over this many rovers a fault strikes a share of them, and not one or two.
+const LARGE_FLEET: usize = 30;
+
+pub(crate) struct Nemesis {
+    rng: SmallRng,
+    mesh: Mesh,
+    kinds: Vec<Kind>,
+    faults_per_run: f64,
+    inputs_per_run: f64,
+    /// The chance that clients ask after their inputs at a deadline.
+    curiosity: f64,
+    /// The rover that gets more than its share of inputs and faults, so that they pile up.
+    victim: Option<StationId>,
+    /// Whether to lose more disks than promise 3 allows for.
+    pub is_reckless: bool,
+    block: u64,
+    later: BTreeMap<u64, Vec<Action>>,
+}
+
+impl Nemesis {
+    pub fn new(mesh: &Mesh, rovers: &[StationId], mut rng: SmallRng) -> Self {
+        let share = rng.random_range(0.2..0.9);
+        let mut kinds = KINDS.to_vec();
+        kinds.retain(|_| rng.random_bool(share));
+        let most_faults = if rovers.len() > LARGE_FLEET {
+            4.0
+        } else {
+            10.0
+        };
+        Nemesis {
+            mesh: mesh.clone(),
+            kinds,
+            faults_per_run: f64::powf(most_faults, rng.random_range(-0.2..1.0)),
+            inputs_per_run: rng.random_range(0.3..1.5) * (rovers.len() + 2) as f64,
+            curiosity: [0.0, 0.3, 1.0][rng.random_range(0..3)],
+            victim: rovers.choose(&mut rng).copied().filter(|_| rng.random()),
+            is_reckless: rng.random_ratio(1, 16),
+            block: 0,
+            later: BTreeMap::new(),
+            rng,
+        }
+    }
+
+    /// Acts before the next block.
+    pub fn strike(&mut self, world: &mut World<impl Drive>) {
+        self.block += 1;
+        self.act_due(world);
+        for _ in 0..self.times(self.inputs_per_run, world) {
+            self.input(world);
+        }
+        for _ in 0..self.times(self.faults_per_run, world) {
+            if let Some(&kind) = self.kinds.choose(&mut self.rng) {
+                self.fault(kind, world);
+            }
+        }
+        if self.kinds.contains(&Kind::Rollback) {
+            for _ in 0..self.times(2.0, world) {
+                self.each_of_group(world, Action::Backup);
+            }
+        }
+        if world.is_between_runs() && self.rng.random_bool(self.curiosity) {
+            world.act(Action::AskFates);
+        }
+        self.act_due(world);
+    }
+
+    fn act_due(&mut self, world: &mut World<impl Drive>) {
+        for action in self.later.remove(&self.block).unwrap_or_default() {
+            world.act(action);
+        }
+    }
+
+    /// How often to do now what is done `per_run` times a run. Half goes to the edges of phases.
+    fn times(&mut self, per_run: f64, world: &World<impl Drive>) -> u64 {
+        let timing = world.sim().fleet().timing();
+        let slot = match world.sim().time() {
+            Time::At { slot, .. } => slot,
+            Time::BeforeFirstRun => timing.slots_per_run,
+        };
+        let block = timing.block_slots;
+        let edges = [
+            block,
+            timing.entry_slot,
+            timing.entry_slot + block,
+            timing.vote_slot,
+            timing.vote_slot + block,
+            timing.guard_slot,
+            timing.slots_per_run,
+        ];
+        let on_edge = f64::from(u8::from(edges.contains(&slot))) / edges.len() as f64;
+        let mean = per_run / 2.0 * (on_edge + 1.0 / timing.blocks_per_run() as f64);
+        (mean + self.rng.random::<f64>()) as u64
+    }
+
+    fn input(&mut self, world: &mut World<impl Drive>) {
+        let station = self.rover(world);
+        // Amounts that differ widely let the judge tell from a sum which of them it holds.
+        let bits = self.rng.random_range(1..=22);
+        world.act(match self.rng.random_range(0..10) {
+            0 => Action::Repeat(station),
+            1 => Action::Offer(station, Change::Set(self.rng.random_range(0..128))),
+            _ => Action::Offer(station, Change::Add(self.rng.random_range(1..1 << bits))),
+        });
+    }
+
+    fn fault(&mut self, kind: Kind, world: &mut World<impl Drive>) {
+        let end = self.end(world);
+        match kind {
+            Kind::Crash | Kind::Pause | Kind::Wipe | Kind::Rollback => {
+                for station in self.group(world) {
+                    self.fell(kind, station, end, world);
+                }
+            }
+            Kind::Blackout => {
+                for station in world.rovers().to_vec() {
+                    let start = end + u64::from(self.rng.random_ratio(1, 4));
+                    self.fell(Kind::Crash, station, start, world);
+                }
+            }
+            Kind::Disk => {
+                for station in self.group(world) {
+                    self.spoil_disk(station, world);
+                    self.at(end, Action::Disk(station, Disk::default()));
+                }
+            }
+            Kind::Cut => {
+                let size = self.side(world);
+                world.act(Action::Cut(vec![self.some(size, world)]));
+                self.at(end, Action::Cut(Vec::new()));
+            }
+            Kind::Defect => self.defect(world),
+            Kind::Hush => self.hush(world),
+            Kind::Links => {
+                world.act(Action::Links(Some(self.poor_links())));
+                self.at(end, Action::Links(None));
+            }
+            Kind::Move => {
+                for station in self.group(world) {
+                    let home = self.mesh.stations[usize::from(station)];
+                    let away = near(home, 2.0 * self.mesh.range_m, &mut self.rng);
+                    world.act(Action::Move(station, away));
+                    self.at(end, Action::Move(station, home));
+                }
+            }
+            Kind::Deafen | Kind::Mute => {
+                let action = [Action::Deafen, Action::Mute][usize::from(kind == Kind::Mute)];
+                world.act(action(self.group(world)));
+                self.at(end, action(Vec::new()));
+            }
+            Kind::Jam => {
+                world.act(Action::Jam(1.0 - self.rng.random::<f64>().powi(3)));
+                self.at(end, Action::Jam(0.0));
+            }
+            Kind::Clock => {
+                let run = world.sim().fleet().timing().blocks_per_run();
+                let blocks = self.rng.random_range(1..3 * run);
+                self.each_of_group(world, |station| Action::ClockBack(station, blocks));
+            }
+        }
+    }
+
+    fn fell(&mut self, kind: Kind, station: StationId, end: u64, world: &mut World<impl Drive>) {
+        let may_lose_disk = self.is_reckless || world.can_spare_disk(station);
+        world.act(match kind {
+            Kind::Pause => Action::Pause(station),
+            Kind::Wipe if may_lose_disk => Action::Wipe(station),
+            Kind::Rollback if may_lose_disk => {
+                Action::Rollback(station, self.rng.random_range(0..3usize).pow(2))
+            }
+            _ if self.rng.random() => Action::CrashAfterWrite(station),
+            _ => Action::Crash(station),
+        });
+        self.at(end, Action::Start(station));
+    }
+
+    fn spoil_disk(&mut self, station: StationId, world: &mut World<impl Drive>) {
+        let run = world.sim().fleet().timing().blocks_per_run() as u32;
+        let delay_blocks = [0, 1, 2, 4, run][self.rng.random_range(0..5)];
+        let faults = [None, None, Some(WriteFault::Lost), Some(WriteFault::Landed)];
+        let disk = Disk {
+            delay_blocks,
+            fault: faults[self.rng.random_range(0..4)],
+        };
+        world.act(Action::Disk(station, disk));
+        if disk.fault.is_none() && self.rng.random_ratio(2, 3) {
+            world.act(Action::Tear(station));
+        }
+    }
+
+    /// The history that a second vote needs: two quorums, one after the other, within one run.
+    fn defect(&mut self, world: &mut World<impl Drive>) {
+        let timing = *world.sim().fleet().timing();
+        let rovers = self.some(usize::MAX, world);
+        let spare = rovers.len() - world.sim().fleet().quorum();
+        let (first, second) = (&rovers[..spare], &rovers[rovers.len() - spare..]);
+        let start = self.next_start(world);
+        let turn = start + timing.vote_slot / timing.block_slots + self.rng.random_range(1..4);
+        self.at(start, Action::Cut(vec![first.to_vec()]));
+        self.at(turn, Action::Cut(vec![second.to_vec()]));
+        for &station in &rovers[spare..rovers.len() - spare] {
+            self.at(turn, Action::Crash(station));
+            self.at(turn, Action::Start(station));
+        }
+        self.at(start + timing.blocks_per_run(), Action::Cut(Vec::new()));
+    }
+
+    fn hush(&mut self, world: &mut World<impl Drive>) {
+        let timing = *world.sim().fleet().timing();
+        let start = self.next_start(world);
+        let vote = timing.vote_slot / timing.block_slots;
+        let from = start + [vote, self.rng.random_range(1..=vote)][self.rng.random_range(0..2)];
+        let deaf = self.some(world.rovers().len() - 1, world);
+        self.at(from, Action::Deafen(deaf));
+        self.at(start + timing.blocks_per_run(), Action::Deafen(Vec::new()));
+    }
+
+    fn poor_links(&mut self) -> Vec<Link> {
+        let (one_way, most_loss) = (self.rng.random_range(0.0..0.7), self.rng.random::<f64>());
+        let mut links = Vec::new();
+        for (a, hearers) in (0..).zip(self.mesh.hearers()) {
+            for b in hearers.into_iter().filter(|&b| a < b) {
+                let (a, b) = if self.rng.random() { (a, b) } else { (b, a) };
+                links.push(Link {
+                    a,
+                    b,
+                    loss: most_loss * self.rng.random::<f64>(),
+                    one_way: self.rng.random_bool(one_way),
+                });
+            }
+        }
+        links
+    }
+
+    fn at(&mut self, block: u64, action: Action) {
+        self.later.entry(block).or_default().push(action);
+    }
+
+    /// The turn just before the next run's first block.
+    fn next_start(&self, world: &World<impl Drive>) -> u64 {
+        let timing = world.sim().fleet().timing();
+        match world.sim().time() {
+            Time::At { slot, .. } => {
+                self.block + (timing.slots_per_run - slot) / timing.block_slots
+            }
+            Time::BeforeFirstRun => self.block,
+        }
+    }
+
+    /// When a fault that begins now ends: at once, soon, around a run's start, or runs later.
+    fn end(&mut self, world: &World<impl Drive>) -> u64 {
+        let run = world.sim().fleet().timing().blocks_per_run();
+        let start = self.next_start(world);
+        let end = match self.rng.random_range(0..8) {
+            0 | 1 => self.block,
+            2 => self.block + self.rng.random_range(1..4),
+            3 | 4 => self.block + self.rng.random_range(1..=run),
+            5 => (start + self.rng.random_range(0..4)).saturating_sub(1),
+            6 => start + run,
+            _ => self.block + self.rng.random_range(run..4 * run),
+        };
+        end.max(self.block)
+    }
+
+    fn rover(&mut self, world: &World<impl Drive>) -> StationId {
+        let any = *world
+            .rovers()
+            .choose(&mut self.rng)
+            .expect("a fleet has a rover");
+        let small = world.rovers().len() <= LARGE_FLEET;
+        (self.victim.filter(|_| small && self.rng.random())).unwrap_or(any)
+    }
+
+    /// The size of one side of a cut: an even split, just over or under a quorum, or any.
+    fn side(&mut self, world: &World<impl Drive>) -> usize {
+        let (rovers, quorum) = (world.rovers().len(), world.sim().fleet().quorum());
+        let any = self.rng.random_range(1..=rovers);
+        [rovers / 2, quorum, quorum - 1, 1, any][self.rng.random_range(0..5)]
+    }
+
+    /// Up to `count` rovers: a stretch of the mesh, or any.
+    fn some(&mut self, count: usize, world: &World<impl Drive>) -> Vec<StationId> {
+        let mut rovers = world.rovers().to_vec();
+        rovers.shuffle(&mut self.rng);
+        if rovers.len() > LARGE_FLEET || self.rng.random() {
+            let x_m = |id: &StationId| self.mesh.stations[usize::from(*id)].x_m;
+            rovers.sort_by(|a, b| x_m(a).total_cmp(&x_m(b)));
+        }
+        rovers.truncate(count);
+        rovers
+    }
+
+    /// Whom one fault strikes.
+    fn group(&mut self, world: &World<impl Drive>) -> Vec<StationId> {
+        let rovers = world.rovers();
+        let count = match self.rng.random_range(0..8) {
+            0 if rovers.len() > LARGE_FLEET => rovers.len() * 3 / 10,
+            _ if rovers.len() > LARGE_FLEET => self.rng.random_range(1..=rovers.len() / 20),
+            0 | 1 => self.rng.random_range(1..=rovers.len()),
+            _ => return vec![self.rover(world)],
+        };
+        rovers
+            .choose_multiple(&mut self.rng, count)
+            .copied()
+            .collect()
+    }
+
+    fn each_of_group(
+        &mut self,
+        world: &mut World<impl Drive>,
+        action: impl Fn(StationId) -> Action,
+    ) {
+        for station in self.group(world) {
+            if world.sim().power(station) == Power::Up {
+                world.act(action(station));
+            }
+        }
+    }
+}

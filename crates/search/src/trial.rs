@@ -1,0 +1,63 @@
+//! One seed's history: a storm of faults, then calm until every rover is counted again.
+
+use quiet_mesh_check::Rule;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::nemesis::Nemesis;
+use crate::{Action, Drive, Verdict, World, meshes};
+
+/// One run ends every recovery and the next counts everyone. The rest allow for bad luck on the air.
+const MAX_CALM_RUNS: usize = 5;
+
+/// What decides a history.
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    /// The source of the mesh, the keys, the inputs and the faults.
+    pub seed: u64,
+    /// The fleet's size. None draws one from 1 to 24.
+    pub stations: Option<usize>,
+    /// The runs with faults.
+    pub runs: u64,
+    /// Whether to keep every step in [`Verdict::trace`].
+    pub trace: bool,
+}
+
+impl Trial {
+    /// Plays the history on stores of kind `D`.
+    pub fn play<D: Drive>(self) -> Verdict {
+        let mut rng = SmallRng::seed_from_u64(self.seed);
+        let setup = meshes::draw(self.stations, &mut rng);
+        let mut world = World::<D>::new(&setup);
+        if self.trace {
+            world.keep_trace();
+        }
+        let nemesis_rng = SmallRng::seed_from_u64(rng.random());
+        let mut nemesis = Nemesis::new(&setup.mesh, world.rovers(), nemesis_rng);
+        for _ in 0..self.runs * setup.fleet.timing().blocks_per_run() {
+            nemesis.strike(&mut world);
+            world.step();
+        }
+        world.heal();
+        let recovered = (0..MAX_CALM_RUNS).any(|_| world.play_calm_run());
+        world.act(Action::AskFates);
+        let mut verdict = world.finish();
+        if !recovered {
+            let stuck = format!("{MAX_CALM_RUNS} calm runs did not count every rover");
+            verdict.faults.push(stuck);
+        }
+        if nemesis.is_reckless {
+            // With too many disks gone inputs may go too, but stations must still agree.
+            let needs_disks = [Rule::Exact, Rule::Counted, Rule::Reported];
+            let breaches = &mut verdict.report.breaches;
+            breaches.retain(|breach| !needs_disks.contains(&breach.rule));
+            let coverage = &mut verdict.coverage;
+            coverage.add("seeds with no limit on lost disks, judged on agreement", 1);
+        }
+        if self.trace {
+            let (class, timing) = (setup.fleet.class(), setup.fleet.timing());
+            verdict.trace.insert(0, format!("{class:?}\n{timing:?}"));
+        }
+        verdict
+    }
+}

@@ -1,0 +1,84 @@
+//! Passes what clients see to the judge, and to the trace of a replay.
+
+use std::fmt::Debug;
+
+use quiet_mesh_check::{Clock, Event, Judge, Line, Report, Status, Summary};
+use quiet_mesh_core::{Fleet, Outcome, Role, StationId, Time};
+
+pub(crate) struct Witness {
+    judge: Judge,
+    pub clock: Clock,
+    /// Every step in words, if it is wanted.
+    pub trace: Option<Vec<String>>,
+    /// What is wrong that a client's record cannot show.
+    pub faults: Vec<String>,
+}
+
+impl Witness {
+    pub fn new(fleet: &Fleet) -> Self {
+        let others = (0..).zip(fleet.roles()).filter(|it| *it.1 != Role::Rover);
+        let summary = Summary {
+            slots_per_run: fleet.timing().slots_per_run,
+            stations: Some(fleet.class().stations),
+            decoys: others.map(|(id, _)| id).collect(),
+            ..Summary::default()
+        };
+        Witness {
+            judge: Judge::new(summary),
+            clock: Clock::BEFORE_FIRST_RUN,
+            trace: None,
+            faults: Vec::new(),
+        }
+    }
+
+    pub fn set_time(&mut self, time: Time) {
+        if let Time::At { run, slot } = time {
+            self.clock = Clock::at(run, slot);
+        }
+    }
+
+    pub fn note(&mut self, what: impl Debug) {
+        if let Some(trace) = &mut self.trace {
+            let Clock { run, slot } = self.clock;
+            trace.push(format!("run {run} slot {slot}: {what:?}"));
+        }
+    }
+
+    pub fn fault(&mut self, station: StationId, what: impl std::fmt::Display) {
+        let Clock { run, slot } = self.clock;
+        self.faults
+            .push(format!("run {run}, slot {slot}: station {station} {what}"));
+    }
+
+    pub fn event(&mut self, event: Event) {
+        self.judge.event(self.clock, event);
+    }
+
+    pub fn line(&mut self, line: Line) {
+        self.judge.line(line);
+    }
+
+    pub fn outcome(&mut self, station: StationId, outcome: Outcome) {
+        let Outcome { run, end_slot, .. } = outcome;
+        let (excluded, result) = outcome.decision.map(|it| (it.excluded, it.result)).unzip();
+        self.line(Line::Outcome(quiet_mesh_check::Outcome {
+            station,
+            run,
+            status: match result {
+                Some(_) => Status::Committed,
+                None => Status::Aborted,
+            },
+            end_slot,
+            excluded,
+            result,
+        }));
+        self.event(Event::Seen { station, run });
+    }
+
+    /// Progress is a share over many trials, so one trial is held to none.
+    pub fn finish(self) -> (Report, Vec<String>, Vec<String>) {
+        let mut report = self.judge.finish(None, 0.0);
+        report.runs = (self.clock.run + 1) as u64;
+        (report, self.faults, self.trace.unwrap_or_default())
+    }
+}

@@ -1,0 +1,303 @@
+//! A simulated fleet with its clients, and a judge that hears all that they are told.
+
+mod act;
+
+use std::collections::BTreeMap;
+
+use quiet_mesh_air::Mesh;
+use quiet_mesh_check::{self as check, Report};
+use quiet_mesh_core::{Event, Fate, Keys, MemoryStore, Outcome, Run, StationId, Time};
+use quiet_mesh_sim::{Power, Setup, Sim};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::clients::Clients;
+use crate::ether::Ether;
+use crate::witness::Witness;
+use crate::{Coverage, Drive};
+
+/// What a history came to.
+#[derive(Debug)]
+pub struct Verdict {
+    /// The judge's report on what the clients were told.
+    pub report: Report,
+    /// What else was wrong: on the air, at a store, or with the timing of an answer.
+    pub faults: Vec<String>,
+    /// What the history reached.
+    pub coverage: Coverage,
+    /// Every step, if [`World::keep_trace`] was called.
+    pub trace: Vec<String>,
+}
+
+impl Verdict {
+    /// Every breach and fault, in words.
+    pub fn failures(&self) -> Vec<String> {
+        let breaches = self.report.breaches.iter();
+        let breaches = breaches.map(|it| format!("promise {} ({:?}), {it}", it.promise, it.rule));
+        breaches.chain(self.faults.iter().cloned()).collect()
+    }
+}
+
+/// What the world knows of one station.
+struct Dossier<D: Drive> {
+    backups: Vec<(D::Image, Keys)>,
+    /// The faults that its next start heals.
+    ailments: Vec<check::FaultKind>,
+    has_bad_disk: bool,
+    /// The latest run in which it was not up with a sound disk throughout.
+    troubled_in: Option<Run>,
+    /// The run of its latest wipe or rollback.
+    lost_disk_in: Option<i64>,
+    /// The latest committed run that had it as a member.
+    counted_in: Option<Run>,
+}
+
+/// A fleet that is played block by block, with an [`Action`](crate::Action) between any two.
+pub struct World<D: Drive = MemoryStore> {
+    sim: Sim<D>,
+    first_mesh: Mesh,
+    cuts: Vec<Vec<StationId>>,
+    rovers: Vec<StationId>,
+    dossiers: Vec<Dossier<D>>,
+    /// For each run, whether some station committed it and whether some station aborted it.
+    endings: BTreeMap<Run, (bool, bool)>,
+    clients: Clients,
+    ether: Ether,
+    witness: Witness,
+    coverage: Coverage,
+    rng: SmallRng,
+}
+
+impl<D: Drive> World<D> {
+    /// A new fleet, before its first run.
+    pub fn new(setup: &Setup) -> Self {
+        let fleet = &setup.fleet;
+        let stations = 0..fleet.class().stations as StationId;
+        let empty = |_| D::open(D::Image::default()).expect("an empty store opens");
+        let dossier = |_| Dossier {
+            backups: Vec::new(),
+            ailments: Vec::new(),
+            has_bad_disk: false,
+            troubled_in: None,
+            lost_disk_in: None,
+            counted_in: None,
+        };
+        World {
+            sim: Sim::with_stores(setup, empty).expect("a station boots on an empty store"),
+            first_mesh: setup.mesh.clone(),
+            cuts: Vec::new(),
+            rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
+            dossiers: stations.map(dossier).collect(),
+            endings: BTreeMap::new(),
+            clients: Clients::default(),
+            ether: Ether::new(fleet.class().schedule, setup.seed),
+            witness: Witness::new(fleet),
+            coverage: Coverage::default(),
+            rng: SmallRng::seed_from_u64(!setup.seed),
+        }
+    }
+
+    /// Keeps every step from now on, for [`Verdict::trace`].
+    pub fn keep_trace(&mut self) {
+        self.witness.trace = Some(Vec::new());
+    }
+
+    /// The fleet, to look at.
+    pub fn sim(&self) -> &Sim<D> {
+        &self.sim
+    }
+
+    /// The rovers.
+    pub fn rovers(&self) -> &[StationId] {
+        &self.rovers
+    }
+
+    /// Whether the clock is before the first run or at a deadline.
+    pub fn is_between_runs(&self) -> bool {
+        let deadline = self.sim.fleet().timing().slots_per_run;
+        !matches!(self.sim.time(), Time::At { slot, .. } if slot < deadline)
+    }
+
+    /// Whether the promises' assumption would still hold if `station` lost its disk: no more than
+    /// the spare disks go between a rover's last counted run and now.
+    pub fn can_spare_disk(&self, station: StationId) -> bool {
+        let dossiers = || (self.rovers.iter()).map(|&id| (id, &self.dossiers[usize::from(id)]));
+        let since = dossiers().filter_map(|(_, it)| it.counted_in).min();
+        let since = since.map_or(-1, |run| run as i64);
+        let lost = dossiers().filter(|(id, it)| *id == station || it.lost_disk_in >= Some(since));
+        lost.count() <= check::disks_tolerated(self.rovers.len())
+    }
+
+    /// Plays one block.
+    pub fn step(&mut self) {
+        let run = match self.is_between_runs() {
+            true => self.sim.time().next_run(),
+            false => self.sim.time().next_run() - 1,
+        };
+        for (id, dossier) in (0..).zip(&mut self.dossiers) {
+            if self.sim.power(id) != Power::Up || dossier.has_bad_disk {
+                dossier.troubled_in = Some(run);
+            }
+        }
+        self.sim.step(&mut self.ether);
+        self.witness.set_time(self.sim.time());
+        self.serve_clients();
+        let is_over = self.is_between_runs();
+        for station in self.rovers.clone() {
+            let told = self.ask(station, run);
+            if is_over && !told && self.dossiers[usize::from(station)].troubled_in < Some(run) {
+                self.witness
+                    .fault(station, "had no outcome at the deadline");
+            }
+        }
+    }
+
+    /// Plays on to the next deadline, and returns its run.
+    pub fn play_run(&mut self) -> Run {
+        self.step();
+        while !self.is_between_runs() {
+            self.step();
+        }
+        self.sim.time().next_run() - 1
+    }
+
+    /// Plays a whole run that every rover is owed. Returns whether each committed it as a member.
+    pub fn play_calm_run(&mut self) -> bool {
+        let run = self.play_run();
+        let stations = self.rovers.clone();
+        self.witness.event(check::Event::Joined { run, stations });
+        let outcome = |&id| self.sim.outcome(id, run).ok().flatten();
+        (self.rovers.iter()).all(|id| outcome(id).is_some_and(|it| it.counted.is_some()))
+    }
+
+    /// What each offer's client was last told of it, in the order of the offers.
+    pub fn fates(&self) -> Vec<Option<Fate>> {
+        self.clients.fates().map(|fate| fate.cloned()).collect()
+    }
+
+    /// Asks every station about every run and input once more, and judges the history.
+    pub fn finish(mut self) -> Verdict {
+        for station in self.rovers.clone() {
+            self.ask_every_run(station);
+        }
+        self.clients.ask_fates(&self.sim, true, &mut self.witness);
+        let mut coverage = self.coverage;
+        let split = self
+            .endings
+            .values()
+            .filter(|&&ending| ending == (true, true));
+        coverage.add(
+            "runs that some committed and some aborted",
+            split.count() as u64,
+        );
+        coverage.add("frames", self.ether.frames);
+        let fates = self.clients.fates().flatten();
+        let unknown = fates.filter(|fate| matches!(fate, Fate::Unknown { .. }));
+        coverage.add(
+            "inputs whose fate was told as unknown",
+            unknown.count() as u64,
+        );
+        let (report, mut faults, trace) = self.witness.finish();
+        faults.extend(self.ether.faults);
+        coverage.add("runs", report.runs);
+        coverage.add("runs committed", report.committed_runs);
+        coverage.add("inputs acknowledged", report.acks);
+        coverage.add("inputs lost with a disk", report.lost_with_disks);
+        Verdict {
+            report,
+            faults,
+            coverage,
+            trace,
+        }
+    }
+
+    fn serve_clients(&mut self) {
+        self.take_events();
+        self.clients.send(&mut self.sim);
+        self.take_events();
+    }
+
+    fn take_events(&mut self) {
+        for (station, event) in self.sim.take_events() {
+            self.witness
+                .note(format_args!("station {station}: {event:?}"));
+            match event {
+                Event::Answer { ticket, answer } => {
+                    self.coverage.count_if("inputs refused", answer.is_err());
+                    self.clients.answered(ticket, answer, &mut self.witness);
+                }
+                Event::Outcome(outcome) => {
+                    if let Some(recovery) = &outcome.recovery {
+                        self.coverage.add("recoveries", 1);
+                        self.coverage
+                            .count_if("recoveries from the mesh", recovery.disk_was_old);
+                    }
+                    self.tell(station, outcome);
+                }
+                Event::Learned(run) => self.ask_learned(station, run),
+                Event::KeysAdvanced => {}
+                alarm => self.witness.fault(station, format!("raised {alarm:?}")),
+            }
+        }
+    }
+
+    fn tell(&mut self, station: StationId, outcome: Outcome) {
+        let (committed, aborted) = self.endings.entry(outcome.run).or_default();
+        match &outcome.decision {
+            Some(decision) if !std::mem::replace(committed, true) => {
+                for (id, dossier) in (0..).zip(&mut self.dossiers) {
+                    if decision.excluded.binary_search(&id).is_err() {
+                        dossier.counted_in = dossier.counted_in.max(Some(outcome.run));
+                    }
+                }
+            }
+            Some(_) => {}
+            None => *aborted = true,
+        }
+        self.witness.outcome(station, outcome);
+    }
+
+    /// Asks a station for its outcome of `run`, and returns whether it told one.
+    fn ask(&mut self, station: StationId, run: Run) -> bool {
+        let up = self.sim.power(station) == Power::Up;
+        let Some(node) = self.sim.node(station).filter(|_| up) else {
+            return false;
+        };
+        match node.outcome(run, self.sim.store(station)) {
+            Ok(Some(outcome)) => {
+                self.tell(station, outcome);
+                return true;
+            }
+            Ok(None) if node.is_over(run) && !node.is_saving(run) => {
+                self.witness.event(check::Event::NoRecord { station, run });
+            }
+            Err(error) if !self.dossiers[usize::from(station)].has_bad_disk => {
+                self.witness
+                    .fault(station, format!("could not read: {error}"));
+            }
+            Ok(None) | Err(_) => {}
+        }
+        false
+    }
+
+    fn ask_every_run(&mut self, station: StationId) {
+        for run in 0..self.sim.time().next_run() {
+            self.ask(station, run);
+        }
+    }
+
+    fn ask_learned(&mut self, station: StationId, run: Run) {
+        let node = self.sim.node(station);
+        let learned = node.and_then(|node| node.learned(run, self.sim.store(station)).ok()?);
+        if let Some(decision) = learned {
+            self.coverage.add("results learned later", 1);
+            self.witness.event(check::Event::Learned {
+                station,
+                run,
+                excluded: decision.excluded,
+                result: decision.result,
+            });
+            self.witness.event(check::Event::Seen { station, run });
+        }
+    }
+}

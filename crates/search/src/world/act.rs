@@ -1,0 +1,209 @@
+//! Carries out each [`Action`].
+
+use quiet_mesh_air::Medium;
+use quiet_mesh_check::{Event, FaultKind};
+use quiet_mesh_core::{StationId, Time};
+use quiet_mesh_sim::{Disk, Power};
+use rand::Rng;
+
+use super::World;
+use crate::{Action, Drive};
+
+impl<D: Drive> World<D> {
+    /// Does `action` now, between two blocks.
+    pub fn act(&mut self, action: Action) {
+        if action != Action::AskFates {
+            self.witness.note(&action);
+        }
+        match action {
+            Action::Offer(station, change) => {
+                self.coverage
+                    .count_if("inputs offered mid-run", !self.is_between_runs());
+                self.clients.offer(station, change, &mut self.witness);
+            }
+            Action::Repeat(station) => self.clients.repeat(station),
+            Action::AskFates => self.clients.ask_fates(&self.sim, false, &mut self.witness),
+            Action::Crash(station) => self.crash(station),
+            Action::CrashAfterWrite(station) => {
+                // A write that fails as the power goes is one more way to lose it.
+                let _ = self.sim.crash_after_write(station);
+                self.crash(station);
+            }
+            Action::Start(station) => self.start(station),
+            Action::Pause(station) if self.sim.power(station) == Power::Up => {
+                self.ail(station, FaultKind::Pause, "pauses");
+                self.sim.pause(station);
+            }
+            Action::Pause(_) => {}
+            Action::Backup(station) => {
+                let image = self.sim.store(station).image(self.rng.random());
+                let backup = (image, self.sim.keys_mut(station).clone());
+                self.dossiers[usize::from(station)].backups.push(backup);
+            }
+            Action::Wipe(station) => {
+                self.lose_disk(station, FaultKind::Wipe, "wipes", D::Image::default());
+            }
+            Action::Rollback(station, age) => self.roll_back(station, age),
+            Action::Disk(station, disk) => {
+                self.sim.set_disk(station, disk);
+                self.sim.store_mut(station).break_down(None);
+                self.mark_disk(station, disk != Disk::default());
+                self.coverage.count_if("slow disks", disk.delay_blocks > 0);
+                self.coverage
+                    .count_if("failing disks", disk.fault.is_some());
+            }
+            Action::Tear(station) => {
+                let seed = Some(self.rng.random());
+                self.sim.store_mut(station).break_down(seed);
+                self.mark_disk(station, true);
+            }
+            Action::Cut(groups) => {
+                self.coverage.count_if("cuts", !groups.is_empty());
+                self.sim.medium().set_cuts(&groups);
+                self.cuts = groups;
+            }
+            Action::Links(links) => {
+                self.coverage
+                    .count_if("changes to lossy and one-way links", links.is_some());
+                let mut mesh = self.first_mesh.clone();
+                mesh.links = links.or(mesh.links);
+                *self.sim.medium() = Medium::new(mesh, self.rng.random());
+                self.sim.medium().set_cuts(&self.cuts);
+            }
+            Action::Move(station, place) => {
+                self.coverage.add("moves", 1);
+                self.sim.medium().move_station(station, place);
+            }
+            Action::Deafen(stations) => self.ether.deaf = stations,
+            Action::Mute(stations) => self.ether.mute = stations,
+            Action::Jam(share) => self.ether.jam = share,
+            Action::ClockBack(station, blocks) => self.show_earlier_clock(station, blocks),
+        }
+        self.serve_clients();
+    }
+
+    /// Ends every fault, and puts the mesh back as it began.
+    pub fn heal(&mut self) {
+        let air = [
+            Action::Cut(Vec::new()),
+            Action::Links(None),
+            Action::Deafen(Vec::new()),
+            Action::Mute(Vec::new()),
+            Action::Jam(0.0),
+        ];
+        for action in air {
+            self.act(action);
+        }
+        for station in self.rovers.clone() {
+            if self.dossiers[usize::from(station)].has_bad_disk {
+                self.act(Action::Disk(station, Disk::default()));
+            }
+            if self.sim.power(station) != Power::Up {
+                self.act(Action::Start(station));
+            }
+        }
+    }
+
+    fn ail(&mut self, station: StationId, kind: FaultKind, name: &'static str) {
+        self.coverage.add(name, 1);
+        let status = self.sim.node(station).map(|node| node.status());
+        let between_runs = self.is_between_runs();
+        if let Some(status) = status {
+            self.coverage
+                .count_if("faults during recovery", status.recovering);
+            self.coverage.count_if("faults after a vote", status.voted);
+        }
+        self.coverage.count_if("faults between runs", between_runs);
+        let dossier = &mut self.dossiers[usize::from(station)];
+        dossier.ailments.push(kind);
+        dossier.troubled_in = self.sim.time().run();
+        let stations = vec![station];
+        self.witness.event(Event::Fault { kind, stations });
+    }
+
+    fn mark_disk(&mut self, station: StationId, is_bad: bool) {
+        let (kind, stations) = (FaultKind::Disk, vec![station]);
+        let was_bad = &mut self.dossiers[usize::from(station)].has_bad_disk;
+        match (std::mem::replace(was_bad, is_bad), is_bad) {
+            (false, true) => self.witness.event(Event::Fault { kind, stations }),
+            (true, false) => self.witness.event(Event::Healed { kind, stations }),
+            _ => {}
+        }
+    }
+
+    fn crash(&mut self, station: StationId) {
+        self.ail(station, FaultKind::Crash, "crashes");
+        let image = self.sim.store(station).image(self.rng.random());
+        self.power_off(station, image);
+        let all_down = (self.rovers.iter()).all(|&id| self.sim.power(id) == Power::Down);
+        self.coverage.count_if("whole fleet down", all_down);
+    }
+
+    fn power_off(&mut self, station: StationId, image: D::Image) {
+        self.sim.crash(station);
+        self.clients.hang_up(station);
+        match D::open(image) {
+            Ok(store) => *self.sim.store_mut(station) = store,
+            Err(error) => self
+                .witness
+                .fault(station, format!("lost its store: {error}")),
+        }
+    }
+
+    fn lose_disk(&mut self, station: StationId, kind: FaultKind, name: &'static str, to: D::Image) {
+        self.ail(station, kind, name);
+        self.power_off(station, to);
+        self.clients.give_up(station);
+        self.dossiers[usize::from(station)].lost_disk_in = Some(self.witness.clock.run);
+    }
+
+    fn roll_back(&mut self, station: StationId, age: usize) {
+        let backups = &self.dossiers[usize::from(station)].backups;
+        let backup = backups.iter().rev().nth(age).or(backups.first());
+        if let Some((image, keys)) = backup.cloned() {
+            self.lose_disk(station, FaultKind::Rollback, "rollbacks", image);
+            *self.sim.keys_mut(station) = keys;
+        }
+    }
+
+    fn start(&mut self, station: StationId) {
+        let ailments = std::mem::take(&mut self.dossiers[usize::from(station)].ailments);
+        for kind in ailments {
+            let stations = vec![station];
+            self.witness.event(Event::Healed { kind, stations });
+        }
+        match self.sim.power(station) {
+            Power::Up => return,
+            Power::Paused => self.sim.resume(station),
+            Power::Down => {
+                if let Err(error) = self.sim.restart(station) {
+                    self.witness
+                        .fault(station, format!("could not boot: {error}"));
+                }
+            }
+        }
+        self.take_events();
+        self.ask_every_run(station);
+    }
+
+    fn show_earlier_clock(&mut self, station: StationId, blocks: u64) {
+        let timing = self.sim.fleet().timing();
+        let (Time::At { run, slot }, Power::Up) = (self.sim.time(), self.sim.power(station)) else {
+            return;
+        };
+        // The block before `slot` is the last that the station was told of.
+        let back = (blocks + 1) * timing.block_slots;
+        let Some(slots) = (run * timing.slots_per_run + slot).checked_sub(back) else {
+            return;
+        };
+        let earlier = Time::At {
+            run: slots / timing.slots_per_run,
+            slot: slots % timing.slots_per_run,
+        };
+        self.coverage.add("clock steps back", 1);
+        if self.sim.tell(station, earlier) {
+            self.witness
+                .fault(station, format!("would play {earlier:?} again"));
+        }
+    }
+}
