@@ -12,8 +12,6 @@ const MAX_DRAWS: usize = 2_000;
 /// The links that all draws together may visit, so that a dense mesh takes fewer.
 const MAX_LINK_VISITS: usize = 200_000_000;
 const WEAK_SPOTS: usize = 3;
-/// A spot that splits the mesh in fewer draws than this could be chance.
-const MIN_SPLITS: usize = 3;
 
 /// The shapes left by random draws of the rovers that are down.
 #[derive(Serialize)]
@@ -95,9 +93,12 @@ impl Splits {
 
 /// The stations with the most splits, one for each neighbourhood.
 fn weak_spots(scenario: &Scenario, splits_at: &[usize], draws: usize) -> Vec<WeakSpot> {
+    // Where every station is as weak as the next, as on a ladder, chance alone picks the worst.
+    let mean = splits_at.iter().sum::<usize>() as f64 / splits_at.len() as f64;
+    let beyond_chance = (mean + 5.0 * mean.sqrt()) as usize + 3;
     let mut ranked: Vec<(StationId, &usize)> = (0..)
         .zip(splits_at)
-        .filter(|it| *it.1 >= MIN_SPLITS)
+        .filter(|it| *it.1 >= beyond_chance)
         .collect();
     ranked.sort_by_key(|&(_, splits)| std::cmp::Reverse(splits));
     let mut spots: Vec<WeakSpot> = Vec::new();
@@ -136,6 +137,9 @@ mod tests {
             scenario.mesh().hearers()[usize::from(spot.station)].len(),
             18
         );
+
+        let even = Splits::measure(&generate::ladder(400, 1), 20, 211, 1);
+        assert!(even.whole_share < 0.7 && even.weak_spots.is_empty());
 
         let sturdy = Splits::measure(&generate::basin(19, 1), 1, 11, 1);
         assert!(sturdy.whole_share == 1.0 && sturdy.weak_spots.is_empty());

@@ -35,6 +35,7 @@ fn section(f: &mut fmt::Formatter<'_>, title: &str, paragraphs: &[String]) -> fm
     for (nth, paragraph) in paragraphs.iter().enumerate() {
         let lead = if nth == 0 { &first } else { &indent };
         let options = textwrap::Options::new(WIDTH)
+            .word_splitter(textwrap::WordSplitter::NoHyphenation)
             .initial_indent(lead)
             .subsequent_indent(&indent);
         writeln!(f, "{}", textwrap::fill(paragraph, options))?;
@@ -54,18 +55,18 @@ impl Report {
                 .iter()
                 .map(|how| format!("Runs may abort: {how}.")),
         );
+        lines.extend(
+            self.outside_class
+                .is_empty()
+                .then(|| "The mesh is inside it.".to_owned()),
+        );
         if self.covering_class != self.class {
-            let verdict = if self.outside_class.is_empty() {
-                "The mesh is inside it. So it is with"
-            } else {
-                "The largest part is inside"
-            };
             let (class, air) = (
                 bounds(&self.covering_class),
                 duration(self.covering_air_seconds),
             );
             lines.push(format!(
-                "{verdict} {class}, for a run of {air}. --refit uses that class."
+                "--refit takes the class that covers this mesh: {class}, with a run of {air}."
             ));
         }
         lines
@@ -109,10 +110,11 @@ impl Report {
     fn battery_lines(&self) -> Vec<String> {
         let line = |(nth, schedule): (usize, &Schedule)| {
             let Schedule { cost, duty, .. } = schedule;
-            let lead = if nth == 0 {
-                "Each run, a rover".to_owned()
-            } else {
-                format!("With {} it", name(schedule))
+            let lead = match (nth, schedule.schedule, schedule.planned) {
+                (0, ..) => "Each run, a rover",
+                (_, ScheduleKind::Aloha, _) => "On aloha it",
+                (_, ScheduleKind::OneSpeaker, true) => "On one-speaker with planned places it",
+                (_, ScheduleKind::OneSpeaker, false) => "On one-speaker with no planned places it",
             };
             let energy = cost.joules.map_or(String::new(), |joules| {
                 let watt_hours_a_day = joules * 24.0 / cost.cycle_seconds;

@@ -119,7 +119,8 @@ fn untidy_tables_read_like_the_clean_one() {
         STATIONS
             .replace("200.5", "2.005E+02")
             .replace("-4", "−4")
-            .replace("\n1,", "\n1.0,"),
+            .replace("\n1,", "\n1.0,")
+            .replace("\n2,", "\n2E+00,"),
         format!("Fleet survey; id and x_m checked\nName,North canyon\n\n{STATIONS}"),
         format!("sep=;\n{}", STATIONS.replace(',', ";")),
         "name,y,x\nAda,0,0\n\"Big\u{a0}Bo\",\"-4,25\",\"200,5\"\nCy,0,400".to_owned(),
@@ -214,6 +215,11 @@ fn a_bad_station_is_named_by_line_and_field() {
         ),
         ("id,x_m,y_m,name\n", "", "line 1: found no header row"),
         (STATIONS, "", "is empty"),
+        (
+            STATIONS,
+            "name,x,y\nA,1,1\nB,9,9\nTotal,10,10",
+            "line 4, `name`: \"Total\" looks like a row of totals",
+        ),
         (
             STATIONS,
             "X,Y,id\n7.1,46.2,0\n7.11,46.2,1\n7.12,46.2,2",

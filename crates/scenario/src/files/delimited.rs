@@ -17,7 +17,9 @@ pub(super) fn csv(path: &Path, text: &str, schema: Schema) -> Result<Cells> {
     let mut headers = Vec::new();
     let mut offset = 0;
     for (line, content) in (1..=HEADER_SEARCH_LINES).zip(text.split_inclusive('\n')) {
-        for separator in [b',', b';', b'\t'] {
+        let could_split =
+            |&it: &u8| content.contains(char::from(it)) && content.contains(char::is_alphabetic);
+        for separator in [b',', b';', b'\t'].into_iter().filter(could_split) {
             let headings = records(content, separator)
                 .next()
                 .transpose()?

@@ -1,7 +1,5 @@
 //! Numbers as spreadsheets write them. What could be read in two ways is refused.
 
-use std::num::IntErrorKind;
-
 /// What separates a number from its fraction throughout one file.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Mark {
@@ -34,7 +32,10 @@ fn could_group_thousands(text: &str) -> bool {
     digits
         .split_once(['.', ','])
         .is_some_and(|(before, after)| {
-            (1..=3).contains(&before.len()) && !before.starts_with('0') && after.len() == 3
+            (1..=3).contains(&before.len())
+                && !before.starts_with('0')
+                && after.len() == 3
+                && after.bytes().all(|it| it.is_ascii_digit())
         })
 }
 
@@ -63,14 +64,11 @@ pub(super) fn whole(text: &str) -> Result<u32, String> {
     if could_group_thousands(text) {
         return Err(format!("is not a whole number, or {GROUPED}"));
     }
-    let digits = match text.split_once(['.', ',']) {
-        Some((digits, fraction)) if fraction.bytes().all(|it| it == b'0') => digits,
-        _ => text,
-    };
-    digits
-        .parse()
-        .map_err(|error: std::num::ParseIntError| match error.kind() {
-            IntErrorKind::PosOverflow => format!("overflows: the most is {}", u32::MAX),
-            _ => "is not a whole number from 0 up".to_owned(),
-        })
+    match text.replace(',', ".").parse::<f64>() {
+        Ok(value) if value.is_finite() && value > u32::MAX.into() => {
+            Err(format!("overflows: the most is {}", u32::MAX))
+        }
+        Ok(value) if value >= 0.0 && value.fract() == 0.0 => Ok(value as u32),
+        _ => Err("is not a whole number from 0 up".to_owned()),
+    }
 }

@@ -146,6 +146,7 @@ fn unescaped(text: &str) -> &str {
 fn name(row: Row, column: Column) -> Result<String> {
     row.parse(column, |text| match text {
         _ if text.contains(char::is_control) => Err("holds a control character"),
+        _ if text.eq_ignore_ascii_case("total") => Err("looks like a row of totals; remove it"),
         _ if text.chars().count() > 100 => Err("is longer than 100 characters"),
         _ => Ok(unescaped(text).to_owned()),
     })

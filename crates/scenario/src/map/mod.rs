@@ -34,6 +34,8 @@ const INK: &str = "#444b54";
 #[derive(Clone, Debug)]
 pub struct Map {
     mesh: Mesh,
+    /// By id. Only the links between rovers carry anything, so only they are drawn.
+    roles: Vec<Role>,
     /// A line of text above the map.
     pub title: String,
     /// How each station looks, by id.
@@ -84,6 +86,7 @@ impl Map {
         );
         Map {
             mesh: mesh.clone(),
+            roles: vec![Role::Rover; mesh.stations.len()],
             title: String::new(),
             stations: pins(mesh.stations.len(), Self::ROVER, "station"),
             posts: pins(mesh.posts.len(), Self::POST, "post"),
@@ -97,6 +100,7 @@ impl Map {
     /// A map of a scenario before any move, with its roles, names and post ids.
     pub fn of(scenario: &Scenario) -> Self {
         let mut map = Map::new(&scenario.mesh());
+        map.roles = scenario.roles();
         for (pin, station) in map.stations.iter_mut().zip(&scenario.stations) {
             if let Some(name) = &station.name {
                 pin.tooltip += &format!(": {name}");
@@ -110,7 +114,7 @@ impl Map {
         for (pin, post) in map.posts.iter_mut().zip(&scenario.posts) {
             pin.tooltip = format!("post {}", post.id);
         }
-        if scenario.roles().contains(&Role::Decoy) {
+        if map.roles.contains(&Role::Decoy) {
             map.legend.insert(1, (Self::DECOY, "decoy".to_owned()));
         }
         map
@@ -225,7 +229,16 @@ impl Map {
         let every = (0..)
             .zip(&hearers)
             .flat_map(|(a, row)| row.iter().map(move |&b| (a, b)));
-        let mut links: Vec<_> = every.filter(once).take(MAX_LINKS + 1).collect();
+        let carries = |&(a, b): &(StationId, StationId)| {
+            [a, b]
+                .iter()
+                .all(|&id| self.roles[usize::from(id)] == Role::Rover)
+        };
+        let mut links: Vec<_> = every
+            .filter(once)
+            .filter(carries)
+            .take(MAX_LINKS + 1)
+            .collect();
         if links.len() > MAX_LINKS {
             links.clear();
         }
