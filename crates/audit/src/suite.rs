@@ -39,9 +39,20 @@ impl Meshes {
             posts: posts.clone(),
             ..scenario
         };
+        let canyon = with_posts(canyon);
+        // Two small canyons can be nearly alike, which would hide a leak.
+        let earshots = canyon.mesh().earshots();
+        let unlikeness = |other: &Scenario| -> usize {
+            let pairs = other.mesh().earshots().into_iter().zip(&earshots);
+            pairs.map(|(a, b)| a.len().abs_diff(b.len())).sum()
+        };
+        let others = (1..=8).map(|step| generate::canyon(stations, seed.wrapping_add(step)));
+        let other = others
+            .map(|other| with_posts(other.scenario))
+            .max_by_key(unlikeness);
         Meshes {
-            canyon: with_posts(canyon),
-            other: with_posts(generate::canyon(stations, seed.wrapping_add(1)).scenario),
+            canyon,
+            other: other.expect("there are candidates"),
             ladder: with_posts(generate::ladder(stations, seed)),
         }
     }

@@ -181,10 +181,15 @@ impl Extractor {
                 let worst = self.counts.at(Family::PostSkew, post);
                 *worst = chi_square.max(*worst);
             }
-            // The mean, in thousandths.
-            *self.counts.at(Family::ByteSums, position) =
+            *self.counts.at(Family::ByteMeans, position) =
                 (1000 * sum).checked_div(bytes).unwrap_or(0);
         }
+        // As counts, these would be 256 noisy copies of the number of frames.
+        let values = &mut self.counts.0[Family::ByteValues as usize];
+        let bytes = values.iter().sum::<u64>().max(1);
+        values
+            .iter_mut()
+            .for_each(|count| *count = *count * 1_000_000 / bytes);
     }
 }
 
@@ -222,7 +227,7 @@ mod tests {
         assert_eq!(family(Family::Crowds)[..4], [0, 2, 1, 0]);
         assert_eq!(family(Family::RepeatedFrames), [1]);
         assert_eq!(family(Family::OddLengths), [0, 1, 0]);
-        assert_eq!(family(Family::ByteSums), [3000, 3750]);
+        assert_eq!(family(Family::ByteMeans), [3000, 3750]);
         assert_eq!(family(Family::PostSkew), [510, 255, 255]);
         assert_eq!(family(Family::WindowBusy)[19], 4);
         let together = &layout.features()[layout.columns(Family::Together)];

@@ -16,7 +16,7 @@ pub use report::{Attempt, MeshSummary, Pooled, Report, Verdict};
 /// The accuracy that promise 4 allows.
 pub const LIMIT: f64 = 0.55;
 /// How often an audit of two meshes that sound alike may report a leak.
-pub const FALSE_ALARM: f64 = 1e-3;
+const FALSE_ALARM: f64 = 1e-3;
 const POOL_SIZES: [usize; 10] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000];
 /// Fewer pools than this of each mesh would give a meaningless accuracy.
 const LEAST_POOLS: usize = 10;
@@ -113,9 +113,10 @@ pub fn judge(meshes: [&Recording; 2], train: usize) -> Result<Report> {
 fn pool(odds: &[f64]) -> Vec<Pooled> {
     // A small offset would grow with the pool until every guess was the same. The rival can remove
     // it without the labels.
-    let offset = mean(odds);
+    let offset = |runs: usize| if runs == 1 { 0.0 } else { mean(odds) };
     let halves = by_mesh(odds);
     let pooled = |runs: usize| {
+        let offset = offset(runs);
         let guesses = halves.iter().zip([false, true]).flat_map(|(odds, b)| {
             (odds.chunks_exact(runs)).map(move |pool| (mean(pool) > offset) == b)
         });

@@ -39,6 +39,8 @@ pub struct Planted {
     skippers: Vec<Skipper>,
     /// The order of the current lap's speakers, the next one last.
     turns: Vec<usize>,
+    /// The stations that held no decision just before the guard slot.
+    undecided: Vec<usize>,
     rng: StdRng,
 }
 
@@ -65,6 +67,7 @@ impl Planted {
             timing: Timing::of(&scenario.class),
             skippers,
             turns: Vec::new(),
+            undecided: Vec::new(),
             rng,
         }
     }
@@ -76,11 +79,13 @@ impl Planted {
             Control::Mixture => self.mix(plans),
             Control::Turns => self.take_turns(plans),
             Control::Quiet if first >= self.timing.guard_slot => {
-                for (plan, node) in plans.iter_mut().zip(block.nodes) {
-                    if !node.is_some_and(|node| node.status().decided) {
-                        fall_silent(plan);
-                    }
-                }
+                self.undecided
+                    .iter()
+                    .for_each(|&id| fall_silent(&mut plans[id]));
+            }
+            Control::Quiet => {
+                let decided = |id: usize| block.nodes[id].is_some_and(|node| node.status().decided);
+                self.undecided = (0..plans.len()).filter(|&id| !decided(id)).collect();
             }
             _ => {}
         }

@@ -15,14 +15,16 @@ use rand::prelude::*;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::judge::{FALSE_ALARM, Verdict};
+use crate::judge::Verdict;
 use crate::recording::{Heard, layout};
 use questions::Question;
 pub use world::{Recipe, World};
 
 /// With fewer worlds, not even perfect answers could be told from luck.
 pub const LEAST_WORLDS: usize = 20;
-const SHUFFLES: usize = 200_000;
+/// How often a fleet that leaks nothing may be said to. A few worlds can show no less.
+const FALSE_ALARM: f64 = 0.01;
+const SHUFFLES: usize = 100_000;
 
 /// What a rival learned from pooled runs.
 #[derive(Debug, Serialize)]
@@ -50,10 +52,10 @@ pub struct Answer {
     pub learned: bool,
 }
 
-/// `count` worlds, of which every fourth is a ladder.
+/// `count` worlds, of which every third is a ladder.
 pub fn worlds(recipe: &Recipe, count: usize) -> Result<Vec<World>> {
     (0..count)
-        .map(|index| World::generate(recipe, index, index % 4 == 3))
+        .map(|index| World::generate(recipe, index, index % 3 == 2))
         .collect()
 }
 
