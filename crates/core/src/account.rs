@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use crate::algorithms::{contain, shown};
 use crate::durable::Durable;
 use crate::entry::{Entry, Stamped, Values};
 use crate::past::Past;
@@ -130,17 +131,20 @@ impl Account {
             alarm = Some(Event::CloneHeard(run));
         }
         if round.is_decided() {
-            let decision = round.table().decide(&self.fleet);
-            self.remember(run, &decision);
-            self.past.keep(run, &decision);
-            outcome.decision = Some(decision);
+            // The table stands even if the algorithm fails, so a recovery still ends. Otherwise one
+            // that fails on a run with no members would keep a restarted fleet excluded for good.
+            outcome.decision = round.table().decide(&self.fleet);
+            match &outcome.decision {
+                Some(decision) => self.remember(run, decision),
+                None => alarm = alarm.or(Some(Event::AlgorithmFailed(run))),
+            }
             if !round.has_saved_table() {
                 self.durable.archive.absorb(run, round.table());
                 self.saver.save_archive(None);
             }
             match (own, self.standing) {
-                (Some(Entry::Sound(values)), _) => {
-                    outcome.counted = Some(values[..self.fleet.fields().len()].to_vec());
+                (Some(Entry::Sound(values)), _) if outcome.decision.is_some() => {
+                    outcome.counted = Some(shown(self.fleet.fields(), values).collect());
                 }
                 (Some(Entry::Flagged(vouched)), Standing::Recovering { since })
                     if Some(run) > since =>
@@ -166,7 +170,7 @@ impl Account {
         let totals = ledger.totals();
         // Inputs on their way to the disk were checked against the old total.
         let mut limits = fields.iter().zip(totals).zip(self.saver.staged_additions());
-        if limits.any(|((field, total), staged)| total + staged > field.max().into()) {
+        if limits.any(|((field, total), staged)| total + staged > field.stored_max().into()) {
             return None;
         }
         let restored_through = ledger.anchor().run;
@@ -179,15 +183,17 @@ impl Account {
             restored_through,
             disk_through,
             disk_was_old: compared.any(|(field, (a, b))| field.kind != FieldKind::Memo && a != b),
-            input: totals[..fields.len()].iter().map(|&it| it as u32).collect(),
+            input: shown(fields, totals.map(|it| it as u32)).collect(),
         })
     }
 
     fn remember(&mut self, run: Run, decision: &Decision) {
+        self.past.keep(run, decision);
         for (memo, field) in self.memos.iter_mut().zip(self.fleet.fields()) {
             if field.kind == FieldKind::Memo {
                 let algorithm = self.fleet.algorithm();
-                *memo = algorithm.memo(&field.name, self.id, run, &decision.result) & field.max();
+                let value = contain(|| algorithm.memo(&field.name, self.id, run, &decision.result));
+                *memo = value.unwrap_or(0) & field.max();
             }
         }
     }

@@ -82,10 +82,16 @@ impl Request {
                 takes: if is_tally { "add" } else { "set" },
             });
         }
+        let change = match input.change {
+            Change::Set(value) => {
+                Change::Set(field.to_stored(value).ok_or_else(|| overflow(field))?)
+            }
+            add => add,
+        };
         Ok(Request {
             ticket,
             field: index,
-            change: input.change,
+            change,
             key: input.key.as_deref().map(hash_key),
         })
     }
@@ -179,11 +185,8 @@ impl Durable {
             };
         }
         let limit = &self.head.fields[field];
-        if changed(*total, Some(change)) > limit.max().into() {
-            return Err(Refusal::Overflow {
-                field: limit.name.clone(),
-                max: limit.max(),
-            });
+        if changed(*total, Some(change)) > limit.stored_max().into() {
+            return Err(overflow(limit));
         }
         *total = changed(*total, Some(change));
         staged.changes.push((field, change));
@@ -234,6 +237,13 @@ impl Head {
             self.ledger.push(staged.first_run, field, change);
         }
         self.receipts += staged.receipts.len() as u64;
+    }
+}
+
+fn overflow(field: &Field) -> Refusal {
+    Refusal::Overflow {
+        field: field.name.clone(),
+        max: field.max(),
     }
 }
 

@@ -52,7 +52,7 @@ impl Fleet {
         let names: HashSet<&str> = fields.iter().map(|field| field.name.as_str()).collect();
         if !(1..=MAX_FIELDS).contains(&fields.len())
             || names.len() != fields.len()
-            || fields.iter().any(|field| !(1..=32).contains(&field.bits))
+            || !fields.iter().all(Field::is_valid)
         {
             return Err(FleetError::Fields(algorithm.name()));
         }

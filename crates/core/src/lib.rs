@@ -6,12 +6,10 @@
 #![warn(missing_docs)]
 
 mod account;
-mod algorithm;
+mod algorithms;
 mod archive;
 mod ballots;
 mod bits;
-mod catalog;
-mod census;
 mod class;
 mod durable;
 mod entry;
@@ -36,9 +34,9 @@ mod table;
 mod time;
 mod timing;
 
-pub use algorithm::{Algorithm, Field, FieldKind, MAX_FIELDS, Member};
-pub use catalog::{Catalog, CatalogError};
-pub use census::Census;
+pub use algorithms::{
+    Algorithm, Catalog, CatalogError, Census, Field, FieldKind, MAX_FIELDS, Member,
+};
 pub use class::{
     Agreement, Class, ClassError, MAX_STATIONS, Place, Radio, Role, ScheduleKind, StationId,
 };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use serde::Serialize;
 
 use crate::account::Account;
+use crate::algorithms::shown;
 use crate::durable::Request;
 use crate::fate;
 use crate::round::Round;
@@ -49,6 +50,9 @@ pub enum Event {
     /// The mesh's tally and the inputs taken since the restart do not fit the field together. The
     /// station stays excluded rather than count less.
     RecoveryOverflow(Run),
+    /// The algorithm panicked on this run's inputs, or nested its result too deeply to be stored.
+    /// The run aborts.
+    AlgorithmFailed(Run),
 }
 
 /// A station's state. It names no neighbour.
@@ -61,6 +65,7 @@ pub struct Status {
     /// Whether the last write failed.
     pub disk_failing: bool,
     /// The input with every acknowledged change, by field. While recovering it may be behind.
+    /// [`Field::reading`](crate::Field::reading) says whether a field is set.
     pub input: Vec<u64>,
     /// The entries known in the run under way.
     pub entries: usize,
@@ -284,11 +289,18 @@ impl Node {
     /// The station's state.
     pub fn status(&self) -> Status {
         let (entries, votes, voted) = self.round.as_ref().map(Round::progress).unwrap_or_default();
+        let totals = self
+            .account
+            .durable
+            .head
+            .ledger
+            .totals()
+            .map(|it| it as u32);
         Status {
             time: self.now.filter(|_| self.in_step),
             recovering: self.account.is_recovering(),
             disk_failing: self.account.saver.has_failed(),
-            input: self.account.durable.head.ledger.totals()[..self.fleet.fields().len()].to_vec(),
+            input: shown(self.fleet.fields(), totals).map(u64::from).collect(),
             entries,
             votes,
             voted,

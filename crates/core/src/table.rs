@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 
+use crate::algorithms::{contain, shown};
 use crate::entry::{Entry, Stamped, Values};
 use crate::keys::Key;
 use crate::set::StationSet;
@@ -99,20 +100,19 @@ impl Table {
         }
     }
 
-    /// Runs the fleet's algorithm over the sound entries.
-    pub fn decide(&self, fleet: &Fleet) -> Decision {
+    /// Runs the fleet's algorithm over the sound entries. None if it fails.
+    pub fn decide(&self, fleet: &Fleet) -> Option<Decision> {
         let rovers = (0..fleet.class().stations as StationId).filter(|&id| fleet.is_rover(id));
         let (members, excluded): (Vec<_>, Vec<_>) =
             rovers.partition(|&id| matches!(self.get(id), Some(Entry::Sound(_))));
-        let member = |station| Member {
-            station,
-            input: self.values_of(station),
-        };
-        let members: Vec<Member<'_>> = members.into_iter().map(member).collect();
-        Decision {
-            excluded,
-            result: fleet.algorithm().evaluate(&members),
-        }
+        let input = |&id| shown(fleet.fields(), self.values_of(id).iter().copied());
+        let inputs: Vec<u32> = members.iter().flat_map(input).collect();
+        let members = members.into_iter().zip(inputs.chunks(self.width));
+        let members: Vec<_> = members
+            .map(|(station, input)| Member { station, input })
+            .collect();
+        let result = contain(|| fleet.algorithm().evaluate(&members))?;
+        Some(Decision { excluded, result }).filter(Decision::is_storable)
     }
 
     fn values_of(&self, id: StationId) -> &[u32] {

@@ -4,6 +4,11 @@ use serde_json::{Value, json};
 
 use crate::{Algorithm, Field, FieldKind, Member, Run, StationId};
 
+pub(super) const CENSUS: &str = "census";
+
+/// The census has these at the top of a result, so no algorithm may be named after one.
+pub(super) const RESULT_KEYS: [&str; 3] = ["coordinator", "count", "sum"];
+
 const TALLY: usize = 0;
 const PRIORITY: usize = 1;
 const TERM: usize = 2;
@@ -17,7 +22,7 @@ pub struct Census;
 
 impl Algorithm for Census {
     fn name(&self) -> String {
-        "census".to_owned()
+        CENSUS.to_owned()
     }
 
     fn fields(&self) -> Vec<Field> {

@@ -1,0 +1,72 @@
+use std::sync::Arc;
+
+use super::census::{CENSUS, RESULT_KEYS};
+use super::combined::Combined;
+use super::statistic::{self, Statistic};
+use crate::{Algorithm, Census};
+
+/// The algorithms that a program can run, by name. The default has the shipped ones.
+#[derive(Clone, Default)]
+pub struct Catalog {
+    added: Vec<Arc<dyn Algorithm>>,
+}
+
+/// A choice of algorithms that cannot run.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct CatalogError(pub(super) String);
+
+impl Catalog {
+    /// Adds `algorithm` under its own name.
+    #[must_use]
+    pub fn with(mut self, algorithm: impl Algorithm + 'static) -> Self {
+        self.added.push(Arc::new(algorithm));
+        self
+    }
+
+    /// The algorithm that runs all of `names`, in whatever order, in one run. Its result is an
+    /// object that has the census's keys, and every other algorithm's result under its name.
+    pub fn resolve(&self, names: &[String]) -> Result<Arc<dyn Algorithm>, CatalogError> {
+        let mut names: Vec<&str> = names.iter().map(String::as_str).collect();
+        names.sort_by_key(|&name| (name != CENSUS, name));
+        if let Some([name, _]) = names.array_windows().find(|[a, b]| a == b) {
+            return Err(CatalogError(format!("algorithm {name:?} is listed twice")));
+        }
+        let parts = names.iter().map(|name| self.find(name));
+        let mut parts = parts.collect::<Result<Vec<_>, _>>()?;
+        match names[..] {
+            [] => Err(CatalogError(format!("no algorithm: {}", self.choices()))),
+            [CENSUS] => Ok(parts.remove(0)),
+            _ => Ok(Arc::new(Combined::new(parts)?)),
+        }
+    }
+
+    fn find(&self, name: &str) -> Result<Arc<dyn Algorithm>, CatalogError> {
+        let fault = |reason: &str| CatalogError(format!("algorithm {name:?} {reason}"));
+        let shipped = match name {
+            CENSUS => Some(Ok(Arc::new(Census) as Arc<dyn Algorithm>)),
+            _ => Statistic::parse(name).map(|it| it.map(|it| Arc::new(it) as _)),
+        };
+        let added: Vec<_> = self.added.iter().filter(|it| it.name() == name).collect();
+        let is_word =
+            !name.is_empty() && !name.contains(|c: char| c.is_whitespace() || c.is_control());
+        match (shipped, &added[..]) {
+            (Some(shipped), []) => shipped.map_err(|reason| fault(&reason)),
+            (None, []) => Err(fault(&format!("is unknown: {}", self.choices()))),
+            (None, [_]) if !is_word => Err(fault("needs a name without spaces")),
+            (None, [added]) if !RESULT_KEYS.contains(&name) => Ok(Arc::clone(added)),
+            _ => Err(fault("has a name that is taken: give yours another")),
+        }
+    }
+
+    fn choices(&self) -> String {
+        let shipped = [CENSUS]
+            .iter()
+            .chain(&statistic::FORMS)
+            .map(|&it| it.to_owned());
+        let names: Vec<String> = shipped
+            .chain(self.added.iter().map(|it| it.name()))
+            .collect();
+        format!("this program has {}", names.join(", "))
+    }
+}

@@ -1,0 +1,70 @@
+//! What a fleet computes: the trait, the shipped algorithms, and how several share a run.
+
+mod catalog;
+mod census;
+mod combined;
+mod field;
+mod statistic;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use serde_json::Value;
+
+pub use self::catalog::{Catalog, CatalogError};
+pub use self::census::Census;
+pub(crate) use self::field::shown;
+pub use self::field::{Field, FieldKind, MAX_FIELDS};
+use crate::{Run, StationId};
+
+/// A station that a run counts, with its input.
+#[derive(Clone, Copy, Debug)]
+pub struct Member<'a> {
+    /// The station.
+    pub station: StationId,
+    /// One value for each of [`Algorithm::fields`], in that order.
+    pub input: &'a [u32],
+}
+
+impl Member<'_> {
+    /// The value of the [optional](Field::optional) field at `index`, if it has been set.
+    pub fn reading(&self, index: usize) -> Option<u32> {
+        Some(self.input[index]).filter(|&value| value != Field::UNSET)
+    }
+}
+
+/// A shared algorithm: a fixed-width input, and a deterministic function of the members' inputs.
+pub trait Algorithm: Send + Sync {
+    /// Names the function, with no spaces. Stations whose names differ cannot read each other's
+    /// frames, so change the name whenever the function changes.
+    fn name(&self) -> String;
+
+    /// The input's fields: from 1 to [`MAX_FIELDS`].
+    fn fields(&self) -> Vec<Field>;
+
+    /// The result for `members`, which come in ascending order of station and may be none. Every
+    /// station must get the same value: use no clock, randomness or hash order. The radio waits
+    /// while this runs, so take milliseconds. A panic aborts the run and nothing else.
+    fn evaluate(&self, members: &[Member<'_>]) -> Value;
+
+    /// What `station` enters in the [`FieldKind::Memo`] field named `field`, given this algorithm's
+    /// result in the latest run that it committed. It is 0 after a restart.
+    fn memo(&self, field: &str, station: StationId, run: Run, result: &Value) -> u32 {
+        let _ = (field, station, run, result);
+        0
+    }
+
+    /// The width of the fields that clients fill, which sizes a run.
+    fn input_bits(&self) -> usize {
+        let filled = self
+            .fields()
+            .into_iter()
+            .filter(|field| field.kind != FieldKind::Memo);
+        filled.map(|field| field.bits as usize).sum()
+    }
+}
+
+/// Calls a user's code, and gives None if it panics. That code runs only where a run commits, so a
+/// station that died of it would show the commit by falling silent.
+pub(crate) fn contain<T>(call: impl FnOnce() -> T) -> Option<T> {
+    catch_unwind(AssertUnwindSafe(call)).ok()
+}
