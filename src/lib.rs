@@ -1,14 +1,53 @@
 //! The `quiet-mesh` command line, as a library so that a crate with its own [`Algorithm`] gets
-//! every command.
+//! every command:
+//!
+//! ```no_run
+//! use quiet_mesh::serde_json::{Value, json};
+//! use quiet_mesh::{Algorithm, Catalog, Field, Member};
+//!
+//! /// The rovers that report trouble.
+//! struct Stuck;
+//!
+//! impl Algorithm for Stuck {
+//!     fn name(&self) -> String {
+//!         "stuck".to_owned()
+//!     }
+//!
+//!     fn fields(&self) -> Vec<Field> {
+//!         vec![Field::optional("stuck", 2)]
+//!     }
+//!
+//!     fn evaluate(&self, members: &[Member<'_>]) -> Value {
+//!         let stuck = members.iter().filter(|member| member.reading(0) == Some(1));
+//!         json!(stuck.map(|member| member.station).collect::<Vec<_>>())
+//!     }
+//! }
+//!
+//! fn main() -> std::process::ExitCode {
+//!     quiet_mesh::main(Catalog::default().with(Stuck))
+//! }
+//! ```
+
+mod functions;
+mod help;
 
 use std::process::ExitCode;
 
-use clap::Parser;
-pub use quiet_mesh_core::{Algorithm, Catalog, Field, FieldKind, Member};
+use clap::{CommandFactory, FromArgMatches, Parser};
+pub use quiet_mesh_core::{
+    Algorithm, Catalog, Field, FieldKind, MAX_FIELDS, Member, Run, StationId,
+};
+pub use serde_json;
+
+use crate::functions::CatalogFunctions;
 
 /// Shared algorithms on a radio mesh that hides its shape and its inputs.
 #[derive(Parser)]
-#[command(version)]
+#[command(
+    version,
+    after_help = "Start with `demo`. Every command has its own --help.\n\
+                  Exit code 1 is a verdict, such as a breach or a leak, and 2 is an error."
+)]
 enum Cli {
     #[command(flatten)]
     Cluster(quiet_mesh_cluster::Command),
@@ -26,6 +65,12 @@ enum Cli {
     Channel(quiet_mesh_channel::Command),
     #[command(flatten)]
     Station(quiet_mesh_station::Command),
+    /// Print a completion script for a shell
+    #[command(after_help = "For example: source <(quiet-mesh completions bash)")]
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
 }
 
 /// Runs the command line with the algorithms of `catalog`. Exit code 1 is a verdict (a breach or
@@ -38,14 +83,16 @@ pub fn main(catalog: Catalog) -> ExitCode {
 }
 
 fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
-    match Cli::parse() {
+    let command_line = || help::arrange(Cli::command());
+    match Cli::from_arg_matches(&command_line().get_matches())? {
         Cli::Cluster(command) => command.run(catalog),
-        Cli::Check(command) => command.run(None),
+        Cli::Check(command) => command.run(Some(&CatalogFunctions(catalog))),
         Cli::Audit(command) => command.run(catalog),
         Cli::Search(command) => command.run(),
         Cli::Plan(command) => command.run(catalog),
         Cli::Scenario(command) => command.run(catalog),
         Cli::Channel(command) => command.run(catalog),
         Cli::Station(command) => command.run(catalog),
+        Cli::Completions { shell } => help::completions(shell, command_line()),
     }
 }

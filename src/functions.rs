@@ -1,0 +1,58 @@
+//! Lets `check` recompute the results of a catalog's algorithms from what clients sent.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use quiet_mesh_check::{Functions, Inputs};
+use quiet_mesh_core::{Catalog, Field, FieldKind, Member, StationId};
+use serde_json::Value;
+
+pub(crate) struct CatalogFunctions<'a>(pub &'a Catalog);
+
+impl Functions for CatalogFunctions<'_> {
+    fn evaluate(&self, name: &str, members: &[(StationId, Inputs<'_>)]) -> Option<Value> {
+        let algorithm = self.0.resolve(&[name.to_owned()]).ok()?;
+        let fields = algorithm.fields();
+        // No client sends a memo, so the history does not hold it.
+        if fields.iter().any(|field| field.kind == FieldKind::Memo) {
+            return None;
+        }
+        let input = |sent| fields.iter().map(move |field| value(field, sent));
+        let inputs = members.iter().flat_map(|(_, sent)| input(sent));
+        let inputs: Vec<u32> = inputs.collect::<Option<_>>()?;
+        let members = members.iter().zip(inputs.chunks(fields.len()));
+        let members = members.map(|(&(station, _), input)| Member { station, input });
+        let members: Vec<_> = members.collect();
+        let result = catch_unwind(AssertUnwindSafe(|| algorithm.evaluate(&members)));
+        Some(result.map_or("a panic".into(), |mut result| result[name].take()))
+    }
+}
+
+fn value(field: &Field, sent: &Inputs<'_>) -> Option<u32> {
+    match sent.get(field.name.as_str()) {
+        Some(&value) => value.try_into().ok(),
+        None if field.optional => Some(Field::UNSET),
+        None => Some(0),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_field_without_input_is_unset_or_zero_as_its_kind_has_it() {
+        let members = [
+            (3, Inputs::new()),
+            (4, Inputs::from([("reading", 8), ("tally", 2)])),
+        ];
+        let evaluate = |name| CatalogFunctions(&Catalog::default()).evaluate(name, &members);
+        assert_eq!(evaluate("min"), Some(json!({ "station": 4, "value": 8 })));
+        assert_eq!(
+            evaluate("min:tally"),
+            Some(json!({ "station": 3, "value": 0 }))
+        );
+        assert_eq!(evaluate("unknown"), None);
+    }
+}
