@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::message::{GAP_PIECES, MAX_PIECES};
+use crate::set::StationSet;
 use crate::{Decision, Run, StationId};
 
 /// The longest parcel. With the number of runs held, it bounds a station's memory.
@@ -18,17 +19,52 @@ pub(super) struct Parcel(Vec<u8>);
 
 #[derive(Serialize, Deserialize)]
 struct Content {
-    /// From each excluded station to the next, which mostly takes one byte.
-    steps: Vec<StationId>,
+    excluded: Ids,
     json: Vec<u8>,
+}
+
+/// Ascending ids, in the shorter of two forms.
+#[derive(Serialize, Deserialize)]
+enum Ids {
+    /// From each to the next, which mostly takes one byte.
+    Steps(Vec<StationId>),
+    /// The words of a [`StationSet`].
+    Bits(Vec<[u8; 8]>),
+}
+
+impl Ids {
+    fn of(ids: &[StationId]) -> Self {
+        let mut set = StationSet::new(ids.last().map_or(0, |&id| usize::from(id) + 1));
+        if ids.len() <= 8 * set.words.len() {
+            let step = |last: &mut StationId, &id| Some(id - std::mem::replace(last, id));
+            return Ids::Steps(ids.iter().scan(0, step).collect());
+        }
+        ids.iter().for_each(|&id| set.insert(id));
+        Ids::Bits(set.words.into_iter().map(u64::to_le_bytes).collect())
+    }
+
+    fn list(self) -> Vec<StationId> {
+        match self {
+            Ids::Steps(steps) => {
+                let step = |id: &mut StationId, step| {
+                    *id = id.saturating_add(step);
+                    Some(*id)
+                };
+                steps.into_iter().scan(0, step).collect()
+            }
+            Ids::Bits(words) => {
+                let words = words.into_iter().map(u64::from_le_bytes).collect();
+                StationSet { words }.iter().collect()
+            }
+        }
+    }
 }
 
 impl Parcel {
     /// None if the decision is too long to pass on.
     pub fn pack(run: Run, decision: &Decision, piece_len: usize) -> Option<Self> {
-        let step = |last: &mut StationId, &id| Some(id - std::mem::replace(last, id));
         let content = Content {
-            steps: decision.excluded.iter().scan(0, step).collect(),
+            excluded: Ids::of(&decision.excluded),
             json: serde_json::to_vec(&decision.result).expect("plain data"),
         };
         let mut bytes = postcard::to_extend(&content, vec![0; HASH_LEN]).expect("plain data");
@@ -44,11 +80,8 @@ impl Parcel {
         if *sum != hash(run, rest) {
             return None;
         }
-        let Content { steps, json } = postcard::from_bytes(rest).ok()?;
-        let mut excluded: Vec<StationId> = Vec::new();
-        for step in steps {
-            excluded.push(step.checked_add(excluded.last().copied().unwrap_or(0))?);
-        }
+        let Content { excluded, json } = postcard::from_bytes(rest).ok()?;
+        let excluded = excluded.list();
         let is_roster = excluded.is_sorted_by(|a, b| a < b)
             && excluded.last().is_none_or(|&id| usize::from(id) < stations);
         let result = serde_json::from_slice(&json).ok()?;
@@ -127,6 +160,18 @@ mod tests {
         let mut add = |index| assembly.add(count, index, parcel.piece(index, PIECE_LEN));
         assert!((1..count).rev().all(|index| add(index).is_none()));
         assert_eq!(add(0).unwrap().unpack(7, 800), Some(decision(1000)));
+    }
+
+    #[test]
+    fn many_excluded_stations_take_a_bit_each() {
+        let excluded = (0..800).step_by(2).collect();
+        let decision = Decision {
+            excluded,
+            ..decision(0)
+        };
+        let parcel = Parcel::pack(7, &decision, PIECE_LEN).unwrap();
+        assert_eq!(parcel.pieces(PIECE_LEN), 4);
+        assert_eq!(parcel.unpack(7, 800), Some(decision));
     }
 
     #[test]
