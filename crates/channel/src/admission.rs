@@ -1,10 +1,15 @@
+use std::time::Duration;
+
 use quiet_mesh_core::{StationId, Timing};
 use quiet_mesh_radio::Fleet;
 use quiet_mesh_radio::control::Refusal;
 use quiet_mesh_radio::wire::{self, Hello};
 
 use crate::folder::is_playable;
-use crate::seats::Seats;
+use crate::seats::{Seat, Seats};
+
+/// A refused station tries again well within this.
+const WISH_LASTS: Duration = Duration::from_secs(3);
 
 /// How many different refusals are remembered.
 const KEPT: usize = 100;
@@ -14,7 +19,7 @@ pub(crate) fn check(
     version: u32,
     hello: &Hello,
     fleet: Option<Fleet>,
-    seats: &Seats,
+    seats: &mut Seats,
 ) -> Result<(), String> {
     let (id, roster, stations) = (
         hello.station,
@@ -35,8 +40,11 @@ pub(crate) fn check(
     if !is_sane(&hello.fleet.timing) || !is_playable(hello.latest) {
         return Err("this station's timing or clock is outside what a channel can play".into());
     }
-    let occupied = || seats.iter().any(|seat| seat.connection.is_some());
-    if fleet != Some(hello.fleet) && occupied() {
+    let (now, is_other) = (seats.now, fleet != Some(hello.fleet));
+    if is_other {
+        seats[id].wish = Some((hello.fleet, now));
+    }
+    if is_other && !outnumbers(hello.fleet, fleet, seats) {
         return Err(
             "this station was provisioned for another class, algorithm or epoch than the stations \
              on this channel"
@@ -45,6 +53,7 @@ pub(crate) fn check(
     }
     let seat = &seats[id];
     match seat.boot {
+        _ if is_other => Ok(()),
         Some(boot) if boot == hello.boot => Ok(()),
         Some(_) if seat.connection.is_some() => Err(format!(
             "station {id} is attached already, so this is a clone: is its folder a copy?"
@@ -55,6 +64,24 @@ pub(crate) fn check(
         )),
         _ => Ok(()),
     }
+}
+
+/// Whether more stations want `rival` than the fleet that is `playing`. So neither one stray station
+/// nor the retired rovers of an earlier epoch can keep a fleet off the channel.
+fn outnumbers(rival: Fleet, playing: Option<Fleet>, seats: &Seats) -> bool {
+    let wants = |seat: &Seat| match seat.wish {
+        _ if seat.is_on_air() => playing,
+        Some((fleet, at)) if seats.now - at < WISH_LASTS => Some(fleet),
+        _ => None,
+    };
+    let support = |fleet| {
+        seats
+            .iter()
+            .filter_map(wants)
+            .filter(|&it| Some(it) == fleet)
+            .count()
+    };
+    support(Some(rival)) > support(playing)
 }
 
 /// Whether the channel's arithmetic and memory hold for this timing.

@@ -3,8 +3,8 @@ use std::ops::{Index, IndexMut};
 use std::time::Instant;
 
 use quiet_mesh_core::{Plan, StationId, Time};
-use quiet_mesh_radio::Connection;
 use quiet_mesh_radio::wire::{self, ToStation};
+use quiet_mesh_radio::{Connection, Fleet};
 
 use crate::calendar::Serial;
 
@@ -50,6 +50,8 @@ pub(crate) struct Seat {
     pub boot: Option<u64>,
     /// Its id, if it runs on this machine.
     pub pid: Option<i32>,
+    /// The other fleet for which this station was last refused, and when.
+    pub wish: Option<(Fleet, Instant)>,
     /// In the order of the questions, each with when it was asked.
     pub owed: VecDeque<(Owed, Instant)>,
     /// How many of `owed` are [`Owed::Done`].

@@ -176,7 +176,7 @@ impl Channel {
                 return Ok(());
             }
             Ok(Some((FromStation::Hello(version, hello), length))) => {
-                admission::check(version, &hello, conductor.fleet, &conductor.seats)
+                admission::check(version, &hello, conductor.fleet, &mut conductor.seats)
                     .map(|()| (hello, length))
                     .map_err(|reason| (Some(hello.station), reason))
             }

@@ -31,6 +31,10 @@ impl Conductor {
         let (id, calendar) = (hello.station, Calendar(hello.fleet.timing));
         self.detach(id);
         if self.fleet != Some(hello.fleet) {
+            for other in self.seats.ids() {
+                self.detach(other);
+                self.seats[other].boot = None;
+            }
             self.finish_blocks()?;
             // A new epoch starts with a new run.
             let resume_at = match self.fleet.replace(hello.fleet) {
@@ -47,6 +51,7 @@ impl Conductor {
         }
         let seat = &mut self.seats[id];
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);
+        seat.wish = None;
         self.last_attach = self.seats.now;
         self.seats.send(id, &ToStation::Welcome(self.clock));
         self.join(id);

@@ -100,21 +100,24 @@ fn a_process_cannot_return_after_a_clone_had_its_seat() {
 }
 
 #[test]
-fn a_new_epoch_takes_over_an_empty_channel_from_the_next_run() {
+fn a_new_epoch_takes_over_from_fewer_stations_at_the_next_run() {
     let dir = tempfile::tempdir().unwrap();
     let config = config(dir.path());
-    let (mut channel, stations) = Running::with_stations(&config);
+    let (mut channel, mut retired) = Running::with_stations(&config);
     channel.play_to(at(0, 3));
-    drop(stations);
+    retired.drain(..10);
     let (address, fingerprint) = (Address::of_channel(dir.path()), [2; 32]);
     let fleet = Fleet {
         fingerprint,
         ..toy_fleet()
     };
-    let station = Station::start(address, 0, fleet, Time::BeforeFirstRun);
-    channel.await_stations(&[0]);
+    let start = |id| Station::start(address.clone(), id, fleet, Time::BeforeFirstRun);
+    let stations = [0, 1, 2].map(start);
+    channel.await_stations(&[0, 1, 2]);
     channel.play_to(at(1, 1));
-    assert_eq!(station.toy().times, [deadline(0), at(1, 0), at(1, 1)]);
+    assert_eq!(stations[0].toy().times, [deadline(0), at(1, 0), at(1, 1)]);
+    assert!(eventually(|| retired[0].refusal()).contains("epoch"));
+    assert_eq!(retired[0].toy().times.last(), Some(&at(0, 3)));
     channel.stop();
 }
 
