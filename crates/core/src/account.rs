@@ -130,10 +130,13 @@ impl Account {
             self.doubt(Some(run));
             alarm = Some(Event::CloneHeard(run));
         }
+        // Evaluated on an abort too, so that an algorithm slow enough to delay the radio's next
+        // plan does not show the commit.
+        let decision = round.table().decide(&self.fleet);
         if round.is_decided() {
             // The table stands even if the algorithm fails, so a recovery still ends. Otherwise one
             // that fails on a run with no members would keep a restarted fleet excluded for good.
-            outcome.decision = round.table().decide(&self.fleet);
+            outcome.decision = decision;
             match &outcome.decision {
                 Some(decision) => self.remember(run, decision),
                 None => alarm = alarm.or(Some(Event::AlgorithmFailed(run))),

@@ -3,6 +3,7 @@
 mod strip;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use quiet_mesh_air::Delivery;
 use quiet_mesh_core::{
@@ -195,6 +196,34 @@ fn a_restarted_fleet_recovers_though_its_algorithm_panics_without_members() {
     );
     let result = result(&mut sim);
     assert_eq!((&result["count"], &result["sum"]), (&json!(12), &json!(3)));
+}
+
+#[test]
+fn the_algorithm_takes_its_time_whether_a_run_commits_or_aborts() {
+    #[derive(Default)]
+    struct Calls(AtomicU16);
+    impl Algorithm for Calls {
+        fn name(&self) -> String {
+            "calls".to_owned()
+        }
+
+        fn fields(&self) -> Vec<Field> {
+            Census.fields()
+        }
+
+        fn evaluate(&self, _: &[Member<'_>]) -> Value {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            Value::Null
+        }
+    }
+    let calls = Arc::new(Calls::default());
+    let mut sim = Sim::new(&setup(STATIONS.into(), calls.clone()));
+    for (cut, commits) in [(0..0, true), (0..6, false)] {
+        sim.medium().set_cuts(&[cut.collect()]);
+        let run = sim.play_run(&mut ());
+        assert_eq!(committed(&sim, 0, run).is_some(), commits);
+        assert_eq!(calls.0.swap(0, Ordering::Relaxed), STATIONS);
+    }
 }
 
 /// Puts a station of another fleet, with the same keys, in the place of station 0.

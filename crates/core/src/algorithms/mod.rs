@@ -43,7 +43,8 @@ pub trait Algorithm: Send + Sync {
 
     /// The result for `members`, which come in ascending order of station and may be none. Every
     /// station must get the same value: use no clock, randomness or hash order. The radio waits
-    /// while this runs, so take milliseconds. A panic aborts the run and nothing else.
+    /// while this runs, so take milliseconds. A panic aborts the run and nothing else. It is called
+    /// when a run aborts too, on the inputs that arrived, and that value is dropped.
     fn evaluate(&self, members: &[Member<'_>]) -> Value;
 
     /// What `station` enters in the [`FieldKind::Memo`] field named `field`, given this algorithm's
@@ -63,8 +64,8 @@ pub trait Algorithm: Send + Sync {
     }
 }
 
-/// Calls a user's code, and gives None if it panics. That code runs only where a run commits, so a
-/// station that died of it would show the commit by falling silent.
+/// Calls a user's code, and gives None if it panics. A station that died of it would fall silent,
+/// and so tell the posts something of the inputs.
 pub(crate) fn contain<T>(call: impl FnOnce() -> T) -> Option<T> {
     catch_unwind(AssertUnwindSafe(call)).ok()
 }
