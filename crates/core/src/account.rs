@@ -1,3 +1,4 @@
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use crate::algorithms::{contain, shown};
@@ -13,6 +14,7 @@ use crate::{
 
 /// What a station answers for from run to run: what it enters, what it saves before it votes, and
 /// when it may trust its own disk.
+#[derive(Clone)]
 pub(crate) struct Account {
     fleet: Arc<Fleet>,
     id: StationId,
@@ -24,13 +26,19 @@ pub(crate) struct Account {
     memos: Values,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Standing {
     Sound,
     /// The ledger may lack inputs that runs up to `since` have counted.
     Recovering {
         since: Option<Run>,
     },
+}
+
+impl Hash for Account {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.durable, &self.saver, self.standing, self.memos).hash(state);
+    }
 }
 
 impl Account {

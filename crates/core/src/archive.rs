@@ -5,7 +5,7 @@ use crate::table::Table;
 use crate::{Run, StationId};
 
 /// The latest entry of every station, over all the tables that this station has saved.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Archive {
     width: usize,
     runs: Vec<Option<Run>>,

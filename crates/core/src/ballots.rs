@@ -20,6 +20,7 @@ pub(crate) struct Ballot {
 }
 
 /// The votes that a station knows of in one run.
+#[derive(Clone)]
 pub(crate) struct Ballots {
     stations: usize,
     quorum: usize,
@@ -87,5 +88,13 @@ impl Ballots {
         self.ballots
             .sort_by_key(|it| std::cmp::Reverse((it.decided, it.votes, it.len, it.digest)));
         self.ballots.truncate(MAX_BALLOTS);
+    }
+}
+
+impl std::hash::Hash for Ballots {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        for ballot in &self.ballots {
+            (ballot.digest, &ballot.voters, ballot.decided).hash(state);
+        }
     }
 }

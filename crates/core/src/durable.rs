@@ -14,7 +14,7 @@ use crate::{
 pub const RECEIPTS: usize = 4096;
 
 /// The value of [`Record::Ledger`], which is part of every write.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Head {
     station: StationId,
     fields: Vec<Field>,
@@ -26,7 +26,7 @@ pub(crate) struct Head {
     has_archive: bool,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
 struct Receipt {
     number: u64,
     key: KeyHash,
@@ -38,7 +38,7 @@ struct Receipt {
 type KeyHash = [u8; 16];
 
 /// An input that names a field of the right kind.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub(crate) struct Request {
     pub ticket: u64,
     field: usize,
@@ -47,7 +47,7 @@ pub(crate) struct Request {
 }
 
 /// The inputs of one write. They reach the ledger in memory only once they are on the disk.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Staged {
     pub first_run: Run,
     pub answers: Vec<(u64, Result<Ack, Refusal>)>,
@@ -56,6 +56,7 @@ pub(crate) struct Staged {
 }
 
 /// What a station keeps on its disk, outcomes aside.
+#[derive(Clone, Hash)]
 pub(crate) struct Durable {
     pub head: Head,
     pub archive: Archive,

@@ -7,7 +7,9 @@ pub(crate) type Values = [u32; MAX_FIELDS];
 
 /// A station's input as it stood at the start of a run. Of two, the later one holds every input
 /// that any run has counted, even where it is the smaller.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(crate) struct Stamped {
     /// None for a station that has never entered a run.
     pub run: Option<Run>,
@@ -15,7 +17,7 @@ pub(crate) struct Stamped {
 }
 
 /// What a table holds for one station. Where two entries meet, the greater one stays.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Entry {
     /// The input of a member.
     Sound(Values),

@@ -31,7 +31,7 @@ pub(crate) struct Report {
 }
 
 /// The start of a frame about one proposed table. A set of stations follows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Proposal {
     pub digest: Digest,
     pub len: usize,

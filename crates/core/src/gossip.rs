@@ -13,6 +13,7 @@ const SPREAD_LAPS: Slot = 10;
 const FAR_BEHIND: usize = 8;
 
 /// What one neighbour is known to hold.
+#[derive(Clone)]
 pub(crate) struct Neighbour {
     id: StationId,
     pub heard_at: Slot,
@@ -23,6 +24,7 @@ pub(crate) struct Neighbour {
     overdue: StationSet,
 }
 
+#[derive(Clone)]
 struct Arrival {
     id: StationId,
     slot: Slot,
@@ -30,6 +32,7 @@ struct Arrival {
     hint: u32,
 }
 
+#[derive(Clone)]
 pub(crate) struct Gossip {
     stations: usize,
     lap: Slot,

@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use crate::Run;
 
 /// What a client does to a field.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Change {
     /// Adds to a [`FieldKind::Tally`](crate::FieldKind).
@@ -36,7 +36,7 @@ impl Input {
 }
 
 /// The input is synced to the station's disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ack {
     /// The first run that can count it.
     pub first_run: Run,
@@ -45,7 +45,7 @@ pub struct Ack {
 }
 
 /// Why an input is not acknowledged.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Refusal {
     /// The station cannot name the first run.
     #[error("the station has no time lock yet")]

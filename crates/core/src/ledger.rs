@@ -7,7 +7,7 @@ use crate::{Change, MAX_FIELDS, Run};
 ///
 /// The changes stay apart, each with its first run, so that they can be laid on a later anchor
 /// from the mesh with none lost and none counted twice.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     anchor: Stamped,
     /// In ascending order of first run.
@@ -15,7 +15,7 @@ pub(crate) struct Ledger {
 }
 
 /// The net effect of the inputs that share a first run.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Batch {
     first_run: Run,
     changes: [Option<Change>; MAX_FIELDS],

@@ -1,4 +1,5 @@
 use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -82,6 +83,7 @@ pub struct Status {
 /// The driver calls [`advance`](Self::advance) at the start of each block and at each deadline.
 /// After that, and after [`submit`](Self::submit) or [`written`](Self::written), it takes
 /// [`poll_write`](Self::poll_write) and [`poll_event`](Self::poll_event) until they are empty.
+#[derive(Clone)]
 pub struct Node {
     fleet: Arc<Fleet>,
     id: StationId,
@@ -95,6 +97,15 @@ pub struct Node {
     /// Saved, and waiting for their deadline.
     unpublished: VecDeque<Outcome>,
     events: VecDeque<Event>,
+}
+
+/// Hashes all that bears on entries, votes and outcomes, and nothing that only steers the gossip,
+/// so that a model checker can tell when two histories have met.
+impl Hash for Node {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.id, self.now, self.in_step).hash(state);
+        (&self.account, &self.round, &self.unpublished).hash(state);
+    }
 }
 
 impl Node {

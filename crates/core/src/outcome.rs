@@ -4,7 +4,7 @@ use serde_json::Value;
 use crate::{Run, Slot, StationId};
 
 /// How one run ended at one station. It is written once and never changes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct Outcome {
     /// The run.
     pub run: Run,
@@ -19,7 +19,7 @@ pub struct Outcome {
 }
 
 /// What a quorum decided. It is the same at every station.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct Decision {
     /// The rovers that are not members, in ascending order.
     pub excluded: Vec<StationId>,
@@ -37,7 +37,7 @@ impl Decision {
 
 /// What a restarted station came back with. [`Node::fate`](crate::Node::fate) says what that means
 /// for any one input.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Recovery {
     /// The run under way, or last ended, when the station restarted.
     pub since_run: Option<Run>,

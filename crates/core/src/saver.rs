@@ -13,7 +13,7 @@ const MAX_REQUESTS: usize = 1024;
 pub(crate) const MAX_UNSAVED_OUTCOMES: usize = 256;
 
 /// Orders a station's writes: one at a time, each with all that is waiting.
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub(crate) struct Saver {
     requests: Vec<Request>,
     waiting: Cargo,
@@ -24,7 +24,7 @@ pub(crate) struct Saver {
 }
 
 /// What a write carries besides inputs. Unlike them, it is tried again after a failure.
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub(crate) struct Cargo {
     archive: bool,
     /// The run whose vote waits for the archive.

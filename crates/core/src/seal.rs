@@ -9,6 +9,7 @@ pub const TAG_LEN: usize = 16;
 
 /// Seals and opens the frames of one run. The slot is the nonce, so a frame is ciphertext and tag
 /// alone, and opens in no other slot, run or fleet.
+#[derive(Clone)]
 pub struct Seal {
     cipher: Aes128GcmSiv,
     pub(crate) digest_key: Key,

@@ -1,7 +1,7 @@
 use crate::StationId;
 
 /// A set of stations, as the words that frames carry.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct StationSet {
     pub words: Vec<u64>,
 }

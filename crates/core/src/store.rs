@@ -11,7 +11,7 @@ pub const FORMAT_VERSION: u8 = 1;
 const CHECKSUM_LEN: usize = 8;
 
 /// Names one record of a station's store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Record {
     /// The station's own input.
     Ledger,

@@ -11,6 +11,7 @@ use crate::{Decision, Fleet, MAX_FIELDS, Member, Run, StationId};
 pub(crate) type Digest = u64;
 
 /// The entries that a station knows in one run.
+#[derive(Clone)]
 pub(crate) struct Table {
     key: Key,
     width: usize,

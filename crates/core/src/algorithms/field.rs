@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_FIELDS: usize = 8;
 
 /// How a field gets its value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum FieldKind {
     /// A running total that clients add to.
@@ -17,7 +17,7 @@ pub enum FieldKind {
 }
 
 /// One unsigned number in every station's input.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Field {
     /// What clients call it.
     pub name: String,

@@ -28,6 +28,7 @@ pub(crate) enum Spare {
     Few,
 }
 
+#[derive(Clone)]
 struct Asker {
     id: StationId,
     ask: Ask,
@@ -36,6 +37,7 @@ struct Asker {
 
 /// What a station holds of the last [`LEARNABLE_RUNS`] runs, and who wants it. A run's age is 0 for
 /// the one before the run under way.
+#[derive(Clone)]
 pub(crate) struct Past {
     stations: usize,
     piece_len: usize,

@@ -15,6 +15,7 @@ const HASH_LEN: usize = 8;
 
 /// A hash, then the decision, then zeros up to a whole number of pieces. Every holder of a decision
 /// packs the same bytes, so pieces from different neighbours fit together.
+#[derive(Clone)]
 pub(super) struct Parcel(Vec<u8>);
 
 #[derive(Serialize, Deserialize)]
@@ -98,7 +99,7 @@ impl Parcel {
 }
 
 /// The pieces of one parcel that have arrived.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Assembly {
     count: usize,
     pieces: BTreeMap<usize, Vec<u8>>,

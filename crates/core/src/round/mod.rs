@@ -1,5 +1,6 @@
 //! One station's part in one run: gather the entries, vote for a table, learn the winner.
 
+mod hash;
 mod hear;
 mod spare;
 mod speak;
@@ -14,7 +15,7 @@ use crate::gossip::Gossip;
 use crate::table::{Digest, Table};
 use crate::{Agreement, Fleet, Keys, Run, Seal, Slot, StationId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Vote {
     /// The run was under way at boot, so an earlier start may have voted.
     Barred,
@@ -24,6 +25,7 @@ enum Vote {
     Cast(Proposal),
 }
 
+#[derive(Clone)]
 pub(crate) struct Round {
     fleet: Arc<Fleet>,
     layout: Layout,
