@@ -1,10 +1,14 @@
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Client;
 use quiet_mesh_core::StationId;
+
+/// The operator's record of an epoch, beside the stations' folders.
+pub(crate) const ROSTER_FILE: &str = "roster.json";
 
 /// One station's folder. Its identity is kept apart from its state, which may be lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,7 +53,56 @@ impl Folder {
 
     /// Removes the store and keeps the identity. The station must be down.
     pub fn wipe(&self) -> io::Result<()> {
-        remove_if_present(&self.store())
+        remove_if_present(&self.store())?;
+        remove_if_present(&self.last_run())
+    }
+
+    /// Fails, with what to do instead, unless this is a station's folder.
+    pub(crate) fn check(&self) -> Result<()> {
+        let path = self.0.display();
+        fs::read_dir(&self.0).with_context(|| format!("cannot open the folder {path}"))?;
+        ensure!(
+            !self.0.join(ROSTER_FILE).exists() || self.identity().exists(),
+            "{path} holds a whole fleet: name one station's folder in it"
+        );
+        ensure!(
+            self.identity().is_dir(),
+            "{path} is not a station's folder: it has no `identity`. `quiet-mesh provision` makes one"
+        );
+        Ok(())
+    }
+
+    /// Keeps any other station out for as long as the handle is open. The kernel drops the lock
+    /// with the process, so none is ever stale.
+    pub(crate) fn lock(&self) -> Result<File> {
+        let handle = File::open(&self.0)?;
+        match handle.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("a station is already running in {}", self.0.display())
+            }
+            locked => locked.with_context(|| format!("cannot lock {}", self.0.display()))?,
+        }
+        Ok(handle)
+    }
+
+    /// Closes the identity and the state to other users, since copying may have opened them.
+    pub(crate) fn make_private(&self) -> Result<()> {
+        for path in [self.identity(), self.0.join("state")] {
+            if fs::metadata(&path).is_ok_and(|it| it.permissions().mode() & 0o077 != 0) {
+                fs::set_permissions(&path, Permissions::from_mode(0o700))
+                    .with_context(|| format!("other users can read {}", path.display()))?;
+                log::warn!("other users could read {}, and now cannot", path.display());
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn socket(&self) -> PathBuf {
+        self.0.join(quiet_mesh_client::SOCKET)
+    }
+
+    pub(crate) fn last_run(&self) -> PathBuf {
+        self.0.join("state/last-run")
     }
 
     pub(crate) fn identity(&self) -> PathBuf {
@@ -92,4 +145,9 @@ pub(crate) fn create_private_file(path: &Path, content: &[u8]) -> io::Result<Fil
     let mut file = options.open(path)?;
     file.write_all(content)?;
     Ok(file)
+}
+
+/// Makes a file's bytes or a folder's entries survive a power cut.
+pub(crate) fn sync(path: &Path) -> io::Result<()> {
+    File::open(Path::new(".").join(path))?.sync_all()
 }

@@ -3,6 +3,12 @@
 //! A power cut tears at most one copy. Unlike a rename, this leaves no old key in a freed block,
 //! and works on a full disk.
 
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
 use quiet_mesh_core::Keys;
 use zeroize::Zeroizing;
 
@@ -10,12 +16,62 @@ use zeroize::Zeroizing;
 const COPY_LEN: usize = 4096;
 const CONTENT_LEN: usize = 128;
 
-/// The whole file for `keys`. They open only beside the identity whose digest is `binding`.
-pub(crate) fn image(keys: &Keys, binding: &[u8; 32]) -> Zeroizing<Vec<u8>> {
-    let mut image = Zeroizing::new(vec![0; 2 * COPY_LEN]);
-    let (content, rest) = image.split_at_mut(CONTENT_LEN);
-    postcard::to_slice(keys, content).expect("two keys and a run");
-    rest[..blake3::OUT_LEN].copy_from_slice(blake3::keyed_hash(binding, content).as_bytes());
-    image.copy_within(..COPY_LEN, COPY_LEN);
-    image
+pub(crate) struct KeyFile {
+    file: File,
+    binding: [u8; 32],
+    /// The copy to overwrite next. The other one is known to be whole.
+    spare: usize,
+}
+
+impl KeyFile {
+    /// The whole file for `keys`. They open only beside the identity whose digest is `binding`.
+    pub fn image(keys: &Keys, binding: &[u8; 32]) -> Zeroizing<Vec<u8>> {
+        let mut image = Zeroizing::new(vec![0; 2 * COPY_LEN]);
+        let (content, rest) = image.split_at_mut(CONTENT_LEN);
+        postcard::to_slice(keys, content).expect("two keys and a run");
+        rest[..blake3::OUT_LEN].copy_from_slice(blake3::keyed_hash(binding, content).as_bytes());
+        image.copy_within(..COPY_LEN, COPY_LEN);
+        image
+    }
+
+    /// Reads the later of the whole copies.
+    pub fn open(path: &Path, binding: [u8; 32]) -> Result<(Self, Keys)> {
+        let file = OpenOptions::new().read(true).write(true).open(path)?;
+        let read = |copy: usize| {
+            let mut bytes = Zeroizing::new([0; CONTENT_LEN + blake3::OUT_LEN]);
+            let offset = (copy * COPY_LEN) as u64;
+            file.read_exact_at(&mut *bytes, offset).ok()?;
+            let (content, sum) = bytes.split_at(CONTENT_LEN);
+            let keys: Keys = postcard::from_bytes(content).ok()?;
+            (blake3::keyed_hash(&binding, content) == *sum).then_some((copy, keys))
+        };
+        let latest = (0..2).filter_map(read).max_by_key(|(_, keys)| keys.run());
+        let (copy, keys) = latest.context("it is damaged, or a file beside it has changed")?;
+        let spare = 1 - copy;
+        let file = KeyFile {
+            file,
+            binding,
+            spare,
+        };
+        Ok((file, keys))
+    }
+
+    /// Puts `keys` in the place of the earlier ones.
+    pub fn save(&mut self, keys: &Keys) -> io::Result<()> {
+        let image = Self::image(keys, &self.binding);
+        for _ in 0..2 {
+            let offset = (self.spare * COPY_LEN) as u64;
+            self.file.write_all_at(&image[..COPY_LEN], offset)?;
+            self.file.sync_data()?;
+            self.spare = 1 - self.spare;
+        }
+        Ok(())
+    }
+
+    /// Overwrites the keys at `path` with nothing.
+    pub fn erase(path: &Path) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).open(path)?;
+        file.write_all_at(&[0; 2 * COPY_LEN], 0)?;
+        file.sync_data()
+    }
 }

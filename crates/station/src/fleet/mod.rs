@@ -1,9 +1,13 @@
 //! What a fleet is provisioned with, and how that lies in its stations' folders.
 
+pub(crate) mod epochs;
 mod identity;
 mod key_file;
 mod provision;
 mod roster;
 
+pub use epochs::install_epoch;
+pub(crate) use identity::Identity;
+pub(crate) use key_file::KeyFile;
 pub use provision::provision;
 pub use roster::Roster;

@@ -9,10 +9,7 @@ use rayon::prelude::*;
 use super::Roster;
 use super::identity::{self, Card, FORMAT};
 use crate::Folder;
-use crate::folder::{create_private_file, create_private_folder};
-
-/// The operator's record of an epoch, beside the stations' folders.
-pub(crate) const ROSTER_FILE: &str = "roster.json";
+use crate::folder::{ROSTER_FILE, create_private_file, create_private_folder};
 
 /// Makes a [`Folder::of`] each station that is not retired, in `out`, which must be new or empty.
 ///

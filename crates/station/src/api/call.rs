@@ -1,0 +1,160 @@
+//! What a request asks for.
+
+use std::time::Duration;
+
+use quiet_mesh_client::{MAX_WAIT_S, Submission};
+use quiet_mesh_core::{Change, Input, Run};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
+
+use super::http::{Code, Failure, Request, bad_request};
+
+pub(super) const MAX_KEY_BYTES: usize = 256;
+
+/// Every method and path.
+pub(super) const ROUTES: [(&str, &str); 8] = [
+    ("POST", "/v1/inputs"),
+    ("GET", "/v1/fate"),
+    ("GET", "/v1/runs"),
+    ("GET", "/v1/runs/{run}"),
+    ("GET", "/v1/status"),
+    ("POST", "/v1/reload"),
+    ("GET", "/metrics"),
+    ("GET", "/openapi.json"),
+];
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Call {
+    Submit(Input),
+    Fate(FateQuery),
+    Page(PageQuery),
+    Run(WhichRun, Duration),
+    Status,
+    Reload,
+    Metrics,
+    OpenApi,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum WhichRun {
+    Number(Run),
+    Latest,
+    Next,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct FateQuery {
+    pub first_run: Run,
+    pub key: Option<String>,
+    #[serde(default)]
+    pub known_exclusions: usize,
+    #[serde(default, deserialize_with = "seconds")]
+    pub wait: Duration,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PageQuery {
+    #[serde(default)]
+    pub from: Run,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RunQuery {
+    #[serde(default, deserialize_with = "seconds")]
+    wait: Duration,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoQuery {}
+
+impl Call {
+    pub fn of(request: &Request) -> Result<Self, Failure> {
+        let run = request.path.strip_prefix("/v1/runs/");
+        let path = run.map_or(request.path, |_| "/v1/runs/{run}");
+        let Some((method, _)) = ROUTES.iter().find(|(_, known)| *known == path) else {
+            let message = format!("there is no {path:?}: /openapi.json lists the paths");
+            return Err(Code::NOT_FOUND.because("not-found", message));
+        };
+        if *method != request.method {
+            let message = format!("{path} takes {method}");
+            return Err(Code::WRONG_METHOD.because("wrong-method", message));
+        }
+        let plain = |call| query(request).map(|NoQuery {}| call);
+        match (path, run) {
+            (_, Some(run)) => Ok(Call::Run(which(run)?, query::<RunQuery>(request)?.wait)),
+            ("/v1/inputs", _) => plain(Call::Submit(input(request)?)),
+            ("/v1/fate", _) => query(request).map(Call::Fate),
+            ("/v1/runs", _) => query(request).map(Call::Page),
+            ("/v1/status", _) => plain(Call::Status),
+            ("/v1/reload", _) => plain(Call::Reload),
+            ("/metrics", _) => plain(Call::Metrics),
+            _ => plain(Call::OpenApi),
+        }
+    }
+}
+
+fn which(run: &str) -> Result<WhichRun, Failure> {
+    match run {
+        "latest" => Ok(WhichRun::Latest),
+        "next" => Ok(WhichRun::Next),
+        number => number.parse().map(WhichRun::Number).map_err(|_| {
+            bad_request(format!(
+                "`run` is {number:?}, not a number, `latest` or `next`"
+            ))
+        }),
+    }
+}
+
+fn input(request: &Request) -> Result<Input, Failure> {
+    // Windows tools put a byte-order mark before a file's JSON.
+    let body = (request.body.strip_prefix("\u{feff}".as_bytes())).unwrap_or(request.body);
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(bad_request(r#"the body must be JSON, such as {"add": 5}"#));
+    }
+    let mut json = serde_json::Deserializer::from_slice(body);
+    let submission: Submission = named("the body", &mut json)?;
+    (json.end()).map_err(|error| bad_request(format!("the body: {error}")))?;
+    let change = match (submission.add, submission.set) {
+        (Some(amount), None) => Change::Add(amount),
+        (None, Some(value)) => Change::Set(value),
+        _ => return Err(bad_request("the body needs either `add` or `set`")),
+    };
+    let header = request.idempotency_key.map(str::from_utf8).transpose();
+    let header = header.map_err(|_| bad_request("`Idempotency-Key` is not UTF-8"))?;
+    let key = match (submission.key, header) {
+        (Some(key), Some(header)) if key != header => {
+            return Err(bad_request("`key` and `Idempotency-Key` differ"));
+        }
+        (key, header) => key.or(header.map(str::to_owned)),
+    };
+    if (key.as_ref()).is_some_and(|key| !(1..=MAX_KEY_BYTES).contains(&key.len())) {
+        return Err(bad_request(format!(
+            "`key` must be 1 to {MAX_KEY_BYTES} bytes"
+        )));
+    }
+    let field = submission.field.unwrap_or_else(|| Input::add(0).field);
+    Ok(Input { field, change, key })
+}
+
+fn query<T: DeserializeOwned>(request: &Request) -> Result<T, Failure> {
+    let pairs = form_urlencoded::parse(request.query.as_bytes());
+    named("the query", serde_urlencoded::Deserializer::new(pairs))
+}
+
+/// Deserializes, and names the field at fault.
+fn named<'a, T: Deserialize<'a>>(whole: &str, from: impl Deserializer<'a>) -> Result<T, Failure> {
+    serde_path_to_error::deserialize(from).map_err(|error| match &*error.path().to_string() {
+        "." | "?" => bad_request(format!("{whole}: {}", error.inner())),
+        field => bad_request(format!("`{field}`: {}", error.inner())),
+    })
+}
+
+fn seconds<'a, D: Deserializer<'a>>(from: D) -> Result<Duration, D::Error> {
+    let wait = Duration::try_from_secs_f64(f64::deserialize(from)?).ok();
+    let wait = wait.filter(|&wait| wait <= Duration::from_secs(MAX_WAIT_S));
+    wait.ok_or_else(|| serde::de::Error::custom(format!("expected 0 to {MAX_WAIT_S} seconds")))
+}

@@ -1,0 +1,114 @@
+//! What the station tells its operator: the log, and the counts behind its metrics.
+
+use log::{error, info, warn};
+use quiet_mesh_client::{RadioState, Status};
+use quiet_mesh_core::{Event, Outcome, Run};
+
+/// The log names no neighbour, and holds no key, input or result.
+#[derive(Default)]
+pub(super) struct Journal {
+    pub acknowledged: u64,
+    pub refused: u64,
+    pub committed: u64,
+    pub excluded: u64,
+    pub aborted: u64,
+    pub learned: u64,
+    clone_heard: Option<Run>,
+    overflowed: Option<Run>,
+    algorithm_failed: Option<Run>,
+    logged: Option<Status>,
+}
+
+impl Journal {
+    pub fn count(&mut self, event: &Event) {
+        match *event {
+            Event::Answer { answer: Ok(_), .. } => self.acknowledged += 1,
+            Event::Answer { .. } => self.refused += 1,
+            Event::Outcome(ref outcome) if outcome.decision.is_some() => {
+                self.committed += 1;
+                self.algorithm_failed.take_if(|&mut run| run < outcome.run);
+                self.excluded += u64::from(outcome.counted.is_none());
+                self.overflowed.take_if(|_| outcome.recovery.is_some());
+            }
+            Event::Outcome(_) => self.aborted += 1,
+            Event::Learned(_) => self.learned += 1,
+            Event::CloneHeard(run) => self.clone_heard = Some(run),
+            Event::RecoveryOverflow(run) => self.overflowed = Some(run),
+            Event::AlgorithmFailed(run) => self.algorithm_failed = Some(run),
+            Event::KeysAdvanced => {}
+        }
+    }
+
+    pub fn alarms(&self) -> impl Iterator<Item = String> {
+        let clone = self.clone_heard.map(|run| {
+            format!("a clone entered run {run} under this station's id: find the copy of its folder and stop it")
+        });
+        let overflow = self.overflowed.map(|_| {
+            "the station stays excluded: the mesh's tally for it and the inputs since its restart overflow together".to_owned()
+        });
+        let failure = self
+            .algorithm_failed
+            .map(|run| format!("the algorithm failed on the inputs of run {run}, which aborted"));
+        [clone, overflow, failure].into_iter().flatten()
+    }
+
+    pub fn log_event(event: &Event) {
+        match event {
+            Event::Outcome(outcome) => log_outcome(outcome),
+            Event::Learned(run) => info!("learned the result of run {run}"),
+            _ => {}
+        }
+    }
+
+    /// Logs how `status` differs from the last one.
+    pub fn log_status(&mut self, status: Status) {
+        let before = self.logged.as_ref();
+        if before.map(|it| it.epoch) != Some(status.epoch) {
+            let Status { station, epoch, .. } = status;
+            info!(
+                "station {station} runs {} in epoch {epoch}",
+                status.algorithm
+            );
+        }
+        if let Some(next) = status.next_epoch
+            && before.and_then(|it| it.next_epoch) != Some(next)
+        {
+            info!("epoch {} begins with run {}", next.epoch, next.first_run);
+        }
+        if let Some(before) = before {
+            if status.radio == RadioState::Attached && before.radio != status.radio {
+                info!("the radio is attached");
+            }
+            if before.disk_failing && !status.disk_failing {
+                info!("the disk works again");
+            }
+            for alarm in status
+                .alarms
+                .iter()
+                .filter(|it| !before.alarms.contains(it))
+            {
+                match status.radio {
+                    RadioState::Down => warn!("{alarm}"),
+                    _ => error!("{alarm}"),
+                }
+            }
+        }
+        self.logged = Some(status);
+    }
+}
+
+fn log_outcome(outcome: &Outcome) {
+    let run = outcome.run;
+    match (&outcome.decision, &outcome.counted) {
+        (None, _) => info!("run {run} aborted"),
+        (Some(_), Some(_)) => info!("run {run} committed"),
+        (Some(_), None) => info!("run {run} committed, with this station excluded"),
+    }
+    match &outcome.recovery {
+        Some(recovery) if recovery.disk_was_old => warn!(
+            "recovered in run {run}: the disk was old, so inputs that no run had counted may be lost"
+        ),
+        Some(_) => info!("recovered in run {run}"),
+        None => {}
+    }
+}

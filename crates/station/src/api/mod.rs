@@ -1,0 +1,15 @@
+//! The client API: HTTP and JSON on a Unix socket, one request to a connection.
+
+mod call;
+mod connection;
+mod http;
+mod journal;
+mod listener;
+mod metrics;
+mod records;
+mod server;
+mod status;
+
+pub(crate) use server::Server;
+
+const OPENAPI: &str = include_str!("../../openapi.json");

@@ -1,0 +1,72 @@
+//! Answers from the store.
+
+use quiet_mesh_client::{RunPage, RunReport, RunStatus};
+use quiet_mesh_core::{Fate, Record, Run, StationId, StoreError};
+
+use crate::RedbStore;
+use crate::daemon::{Shared, State};
+
+/// A page ends with the report that takes it past this. It then fits a socket's buffer, so a slow
+/// reader costs the station no memory.
+const PAGE_BYTES: usize = 64 << 10;
+
+pub(super) struct Records<'a> {
+    shared: &'a Shared,
+    store: &'a RedbStore,
+    station: StationId,
+}
+
+impl<'a> Records<'a> {
+    pub fn of(shared: &'a Shared) -> Self {
+        Records {
+            shared,
+            store: &shared.store,
+            station: shared.lock().identity.id(),
+        }
+    }
+
+    pub fn report(&self, run: Run) -> Result<RunReport, StoreError> {
+        let without = |status| RunReport::without_outcome(self.station, run, status);
+        if !is_settled(&self.shared.lock(), run) || !self.shared.lock().node.is_over(run) {
+            return Ok(without(RunStatus::Pending));
+        }
+        let mut report = match self.shared.lock().node.outcome(run, self.store)? {
+            Some(outcome) => RunReport::of(self.station, outcome),
+            None => without(RunStatus::NoRecord),
+        };
+        if report.status != RunStatus::Committed {
+            report.learned = self.shared.lock().node.learned(run, self.store)?;
+        }
+        Ok(report)
+    }
+
+    pub fn page(&self, mut from: Run) -> Result<RunPage, StoreError> {
+        let (mut runs, mut bytes) = (Vec::new(), 0);
+        let next = loop {
+            let own = self.store.first_run(Record::Outcome, from)?;
+            let learned = self.store.first_run(Record::Learned, from)?;
+            let Some(run) = own.into_iter().chain(learned).min() else {
+                break None;
+            };
+            let report = self.report(run)?;
+            if report.status == RunStatus::Pending {
+                break None;
+            } else if bytes > PAGE_BYTES {
+                break Some(run);
+            }
+            bytes += serde_json::to_vec(&report).expect("plain data").len();
+            runs.push(report);
+            from = run + 1;
+        };
+        Ok(RunPage { runs, next })
+    }
+
+    pub fn fate(&self, first_run: Run, key: Option<&str>) -> Result<Fate, StoreError> {
+        self.shared.lock().node.fate(first_run, key, self.store)
+    }
+}
+
+/// Whether the store has the last word on `run`.
+fn is_settled(state: &State, run: Run) -> bool {
+    Some(run) <= state.last_run && !state.node.is_saving(run)
+}

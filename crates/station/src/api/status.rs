@@ -1,0 +1,79 @@
+use quiet_mesh_client::{FieldValue, NextEpoch, Progress, RadioState, Status};
+use quiet_mesh_core::FieldKind;
+use quiet_mesh_radio::LinkState;
+
+use crate::daemon::State;
+
+/// The station's status. `heard` is the alarms that came as events.
+pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
+    let (identity, node) = (&state.identity, state.node.status());
+    let fleet = &identity.fleet;
+    let filled = fleet.fields().iter().zip(node.input);
+    let filled =
+        filled.filter(|(field, _)| field.kind != FieldKind::Memo && fleet.is_rover(identity.id()));
+    Status {
+        station: identity.id(),
+        name: identity.card.name.clone(),
+        role: fleet.roles()[usize::from(identity.id())],
+        epoch: fleet.epoch(),
+        next_epoch: state.next.as_ref().map(|next| NextEpoch {
+            epoch: next.fleet.epoch(),
+            first_run: next.first_run(),
+        }),
+        algorithm: fleet.algorithm().name(),
+        rovers: fleet.rovers(),
+        quorum: fleet.quorum(),
+        slots_per_run: fleet.timing().slots_per_run,
+        radio: match state.link {
+            LinkState::Attached => RadioState::Attached,
+            LinkState::Down(_) => RadioState::Down,
+            LinkState::Refused(_) => RadioState::Refused,
+        },
+        clock: node.time.map(Into::into),
+        last_run: state.last_run,
+        recovering: node.recovering,
+        disk_failing: state.write_error.is_some() || state.keys_error.is_some(),
+        input: (filled.map(|(field, value)| FieldValue {
+            field: field.name.clone(),
+            kind: field.kind,
+            value,
+            max: field.max(),
+        }))
+        .collect(),
+        progress: Progress {
+            entries: node.entries,
+            voted: node.voted,
+            votes: node.votes,
+        },
+        alarms: alarms(state).chain(heard).collect(),
+    }
+}
+
+fn alarms(state: &State) -> impl Iterator<Item = String> {
+    let radio = (state.link != LinkState::Attached).then(|| format!("the radio is {}", state.link));
+    let write = state.write_error.as_ref();
+    let write =
+        write.map(|error| format!("the station cannot save, so it takes no input: {error}"));
+    let keys = state.keys_error.as_ref();
+    let keys = keys.map(|error| format!("old keys could not be erased: {error}"));
+    [radio, out_of_step(state), write, keys]
+        .into_iter()
+        .flatten()
+}
+
+fn out_of_step(state: &State) -> Option<String> {
+    let now = state.reading.filter(|_| !state.in_step)?;
+    let (identity, next) = (&state.identity, state.next.as_ref());
+    if next.is_some_and(|next| next.has_begun(state.last_run)) {
+        return None;
+    }
+    let keys = state.node.keys().run();
+    Some(if now < identity.begins() {
+        let (epoch, run) = (identity.fleet.epoch(), identity.first_run());
+        format!("the station is silent until epoch {epoch} begins, with run {run}")
+    } else {
+        format!(
+            "the station is silent: the clock is behind its keys, which are at run {keys}, or too far ahead of them"
+        )
+    })
+}

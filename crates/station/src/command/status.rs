@@ -1,0 +1,97 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use quiet_mesh_client::{Clock, RadioState, Status};
+use quiet_mesh_core::Role;
+
+use super::{connect, print, print_json};
+
+#[derive(Debug, clap::Args)]
+pub struct ShowStatus {
+    /// The station's folder
+    folder: PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// Print Prometheus metrics
+    #[arg(long, conflicts_with = "json")]
+    metrics: bool,
+}
+
+impl ShowStatus {
+    pub(super) fn run(self) -> Result<ExitCode> {
+        let (client, status) = connect(&self.folder)?;
+        if self.metrics {
+            print(client.metrics()?.trim_end())?;
+        } else if self.json {
+            print_json(&status)?;
+        } else {
+            for (label, text) in lines(&status) {
+                print(format!("{label:<9}{text}"))?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn lines(status: &Status) -> Vec<(&'static str, String)> {
+    let name = status.name.as_ref().map(|name| format!(" {name:?}"));
+    let standing = match (status.role, status.recovering) {
+        (Role::Rover, false) => "a rover",
+        (Role::Rover, true) => "a rover, recovering: runs exclude it until it has caught up",
+        _ => "a decoy",
+    };
+    let Status {
+        station,
+        epoch,
+        algorithm,
+        rovers,
+        quorum,
+        ..
+    } = status;
+    let next = status.next_epoch;
+    let next = next.map(|it| format!(", then {} from run {}", it.epoch, it.first_run));
+    let radio = match status.radio {
+        RadioState::Attached => "attached",
+        RadioState::Down => "down",
+        RadioState::Refused => "refused",
+    };
+    let mut lines = vec![
+        (
+            "station",
+            format!("{station}{}, {standing}", name.unwrap_or_default()),
+        ),
+        (
+            "fleet",
+            format!("{algorithm} on {rovers} rovers, with a quorum of {quorum}"),
+        ),
+        ("epoch", format!("{epoch}{}", next.unwrap_or_default())),
+        ("radio", radio.to_owned()),
+        ("clock", clock(status)),
+    ];
+    if status.role == Role::Rover {
+        let values = (status.input.iter()).map(|it| format!("{} {}", it.field, it.value));
+        lines.push(("input", values.collect::<Vec<_>>().join(", ")));
+    }
+    let progress = status.progress;
+    if progress.entries > 0 {
+        lines.push((
+            "run",
+            format!("{} entries, {} votes", progress.entries, progress.votes),
+        ));
+    }
+    lines.extend(status.alarms.iter().map(|alarm| ("alarm", alarm.clone())));
+    lines
+}
+
+fn clock(status: &Status) -> String {
+    let Some(Clock { run, slot }) = status.clock else {
+        return "no time lock, so the station is silent and takes no input".to_owned();
+    };
+    match run {
+        None => "before the first run".to_owned(),
+        Some(run) if slot == status.slots_per_run => format!("run {run} is over"),
+        Some(run) => format!("run {run}, slot {slot} of {}", status.slots_per_run),
+    }
+}

@@ -1,0 +1,154 @@
+//! The thread that serves the radio.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use mio::{Events, Poll, Token};
+use quiet_mesh_core::{Place, Plan, Planner, Run, Slot, Time};
+use quiet_mesh_radio::{Address, ChannelRadio, Host, LinkState, Radio};
+
+use super::{Notice, Shared, State};
+use crate::fleet::Identity;
+
+const RADIO: Token = Token(1);
+
+/// Between tries of the two epochs on a channel that refuses both.
+const RETUNE_PAUSE: Duration = Duration::from_millis(200);
+
+/// One attachment's view of the station.
+struct Tuned<'a> {
+    shared: &'a Shared,
+    /// The epoch that the radio names to the channel. It is the next one for a station that slept
+    /// through the changeover, which only listens for the time that tells it so.
+    epoch: Arc<Identity>,
+    planner: Planner,
+    planned_run: Option<Run>,
+    clock_waits: bool,
+}
+
+pub(super) fn serve(shared: &Shared, channel: &Address, poll: &mut Poll) -> Result<()> {
+    let mut epoch = shared.lock().identity.clone();
+    while !shared.is_stopping() {
+        let (class, placement) = (epoch.fleet.class(), epoch.placement.as_ref());
+        let mut tuned = Tuned {
+            shared,
+            planner: Planner::new(class, epoch.id(), placement),
+            planned_run: None,
+            clock_waits: true,
+            epoch,
+        };
+        epoch = tuned.serve(channel, poll)?;
+        shared.update(State::lose_time);
+    }
+    Ok(())
+}
+
+impl Tuned<'_> {
+    /// Returns the epoch to tune to next.
+    fn serve(&mut self, channel: &Address, poll: &mut Poll) -> Result<Arc<Identity>> {
+        let (current, latest) = {
+            let state = self.shared.lock();
+            (state.identity.clone(), state.latest_known())
+        };
+        let (id, fleet) = (self.epoch.id(), self.epoch.radio_fleet());
+        let latest = self.in_this_timing(latest);
+        let mut radio =
+            ChannelRadio::new(channel.clone(), id, fleet, latest, poll.registry(), RADIO)?;
+        let mut events = Events::with_capacity(4);
+        while !self.shared.is_stopping() {
+            match poll.poll(&mut events, radio.timeout()) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                polled => polled?,
+            }
+            radio.serve(self);
+            let state = self.shared.lock();
+            if !Arc::ptr_eq(&state.identity, &current) {
+                return Ok(state.identity.clone());
+            }
+            let is_refused = matches!(radio.state(), LinkState::Refused(_));
+            let other = match self.is_current(&state) {
+                true => state.next.clone().filter(|_| is_refused),
+                false => Some(current.clone()).filter(|_| is_refused),
+            };
+            let has_changed = state.link != *radio.state();
+            drop(state);
+            if has_changed {
+                self.shared.update(|state| {
+                    state.link = radio.state().clone();
+                    state.tell(Notice::Changed);
+                });
+            }
+            if let Some(other) = other {
+                std::thread::sleep(RETUNE_PAUSE);
+                return Ok(other);
+            }
+        }
+        Ok(current)
+    }
+
+    /// A time from an epoch with longer runs may lie past this one's deadline.
+    fn in_this_timing(&self, time: Time) -> Time {
+        time.run()
+            .map_or(time, |run| time.min(self.epoch.deadline(run)))
+    }
+
+    fn is_current(&self, state: &State) -> bool {
+        Arc::ptr_eq(&state.identity, &self.epoch)
+    }
+}
+
+impl Host for Tuned<'_> {
+    fn clock(&mut self, waits: bool) {
+        self.clock_waits = waits;
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.shared.update(|state| {
+            if self.is_current(state) {
+                return state.advance(now);
+            }
+            let over = self.epoch.last_run_at(now);
+            if self.epoch.has_begun(over) {
+                state.pass_deadline(over);
+                state.end_epoch_if_due();
+            }
+        });
+        if self.clock_waits {
+            self.shared.wait_for_writes();
+        }
+    }
+
+    fn lose_time(&mut self) {
+        self.shared.update(State::lose_time);
+    }
+
+    fn plan(&mut self, run: Run, block: u64, place: Place) -> Option<Plan> {
+        let state = self.shared.lock();
+        if !self.is_current(&state) || !state.plays(run) {
+            return None;
+        }
+        let keys = (self.planned_run != Some(run)).then(|| state.node.keys().clone());
+        drop(state);
+        if let Some(keys) = keys {
+            self.planner.start_run(&keys.schedule_key(run)?);
+            self.planned_run = Some(run);
+        }
+        let mut plan = Plan::default();
+        self.planner.plan(block, Some(place), &mut plan);
+        Some(plan)
+    }
+
+    fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
+        let mut frame = vec![0; self.epoch.fleet.timing().frame_len];
+        let state = self.shared.lock();
+        let speaks = state.in_step && self.is_current(&state);
+        speaks.then(|| state.node.frame(slot, &mut frame))?;
+        Some(frame)
+    }
+
+    fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        self.shared.lock().node.hear(slot, frame);
+    }
+}

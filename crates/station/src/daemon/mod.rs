@@ -1,0 +1,170 @@
+//! One running station: three threads around one [`State`].
+//!
+//! The radio's thread does no IO but its socket's, and nobody does IO while holding the state. So
+//! neither the disk, nor a client, nor the log can delay a plan or a frame.
+
+mod air;
+mod disk;
+mod last_run;
+mod shared;
+mod state;
+
+use std::fs::{self, File};
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Context, Result, anyhow};
+use mio::{Poll, Token, Waker};
+use quiet_mesh_core::{Boot, Catalog, Node};
+use quiet_mesh_radio::Address;
+
+use crate::api::Server;
+use crate::fleet::{Identity, KeyFile, epochs};
+use crate::folder::sync;
+use crate::{FileVolume, Folder, RedbStore, Volume};
+use disk::Disk;
+use last_run::LastRun;
+pub(crate) use shared::Shared;
+pub(crate) use state::{Counts, Notice, State};
+
+/// What one thread raises to wake another's event loop.
+pub(crate) const WAKE: Token = Token(0);
+
+/// A station that has read its folder and listens for clients.
+pub struct Daemon {
+    shared: Arc<Shared>,
+    channel: Address,
+    air_poll: Poll,
+    disk: Disk,
+    server: Server,
+    _lock: File,
+}
+
+/// Ends a [`Daemon::run`] from another thread.
+#[derive(Clone)]
+pub struct Stopper(Arc<Shared>);
+
+impl Daemon {
+    /// Opens the station in `folder`, whose radio stands on the channel at `channel`.
+    pub fn open(folder: &Folder, channel: Address, catalog: &Catalog) -> Result<Self> {
+        Self::open_on(FileVolume(folder.store()), folder, channel, catalog)
+    }
+
+    /// [`Self::open`], with the store on `volume`.
+    pub fn open_on(
+        volume: impl Volume,
+        folder: &Folder,
+        channel: Address,
+        catalog: &Catalog,
+    ) -> Result<Self> {
+        folder.check()?;
+        let lock = folder.lock()?;
+        folder.make_private()?;
+        epochs::finish_retiring(folder).context("cannot erase the keys of an ended epoch")?;
+        let identity = Arc::new(epochs::current(folder, catalog)?);
+        let next = epochs::next(folder, &identity, catalog)?.map(Arc::new);
+        let boot = take_first_start(folder, &identity)?;
+        let store = RedbStore::open(volume, identity.fleet_id());
+        let store = store.with_context(|| unusable_store(folder))?;
+        let (node, keys) = boot_node(folder, &identity, boot, &store)?;
+        let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
+
+        let (air_poll, api_poll) = (Poll::new()?, Poll::new()?);
+        let shared = Arc::new(Shared::new(
+            State::new(node, identity, next, seen_through),
+            store,
+            Waker::new(air_poll.registry(), WAKE)?,
+            Waker::new(api_poll.registry(), WAKE)?,
+        ));
+        Ok(Daemon {
+            server: Server::bind(folder, api_poll, shared.clone())?,
+            disk: Disk {
+                folder: folder.clone(),
+                catalog: catalog.clone(),
+                keys,
+                last_run,
+            },
+            shared,
+            channel,
+            air_poll,
+            _lock: lock,
+        })
+    }
+
+    /// A handle that ends [`Self::run`].
+    pub fn stopper(&self) -> Stopper {
+        Stopper(self.shared.clone())
+    }
+
+    /// Has SIGINT and SIGTERM end [`Self::run`]. Any other death is just as safe.
+    pub fn stop_on_signals(&mut self) -> Result<()> {
+        self.server.stop_on_signals()
+    }
+
+    /// Runs until it is stopped, or until one of its threads fails.
+    pub fn run(mut self) -> Result<()> {
+        let shared = &*self.shared;
+        thread::scope(|scope| {
+            let named = |name: &str| thread::Builder::new().name(name.into());
+            let stop_on_leaving = shared.stop_on_drop();
+            let air = named("radio").spawn_scoped(scope, || {
+                let _stop = shared.stop_on_drop();
+                air::serve(shared, &self.channel, &mut self.air_poll)
+            })?;
+            let disk = named("disk").spawn_scoped(scope, || {
+                let _stop = shared.stop_on_drop();
+                self.disk.serve(shared)
+            })?;
+            let served = self.server.serve();
+            drop(stop_on_leaving);
+            let panicked = |_| Err(anyhow!("a thread of the station panicked"));
+            let [air, disk] = [air, disk].map(|thread| thread.join().unwrap_or_else(panicked));
+            served.and(air).and(disk)
+        })
+    }
+}
+
+impl Stopper {
+    /// Asks the station to stop. A write under way is finished first.
+    pub fn stop(&self) {
+        self.0.stop();
+    }
+}
+
+/// Only a start that has durably removed the mark is the first: a later one with an empty store
+/// must not take itself for new.
+fn take_first_start(folder: &Folder, identity: &Identity) -> Result<Boot> {
+    let mark = folder.never_started();
+    if !mark.try_exists()? {
+        return restart();
+    }
+    (identity.sync())
+        .and_then(|()| fs::remove_file(&mark))
+        .and_then(|()| sync(&folder.identity()))
+        .with_context(|| format!("cannot remove {}", mark.display()))?;
+    Ok(Boot::First)
+}
+
+fn restart() -> Result<Boot> {
+    let salt = getrandom::u64().context("the system gives no randomness")?;
+    Ok(Boot::Restart { salt })
+}
+
+fn boot_node(
+    folder: &Folder,
+    identity: &Identity,
+    boot: Boot,
+    store: &RedbStore,
+) -> Result<(Node, KeyFile)> {
+    let (file, keys) = identity.open_keys()?;
+    let node = Node::boot(identity.fleet.clone(), identity.id(), keys, boot, store);
+    Ok((node.with_context(|| unusable_store(folder))?, file))
+}
+
+fn unusable_store(folder: &Folder) -> String {
+    format!(
+        "cannot use {} (it is untouched: restore a backup, or move it away and the station will \
+         recover its input from the mesh)",
+        folder.store().display()
+    )
+}

@@ -1,0 +1,109 @@
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+
+use mio::Waker;
+
+use super::State;
+use crate::RedbStore;
+
+/// What the three threads have in common, and how each wakes the others.
+pub(crate) struct Shared {
+    pub store: RedbStore,
+    state: Mutex<State>,
+    disk_has_work: Condvar,
+    disk_has_worked: Condvar,
+    air: Waker,
+    api: Waker,
+    stopping: AtomicBool,
+}
+
+pub(super) struct StopOnDrop<'a>(&'a Shared);
+
+type Locked<'a> = MutexGuard<'a, State>;
+
+const NO_PANIC: &str = "no thread has panicked";
+
+impl Shared {
+    pub(super) fn new(state: State, store: RedbStore, air: Waker, api: Waker) -> Self {
+        Shared {
+            store,
+            state: Mutex::new(state),
+            disk_has_work: Condvar::new(),
+            disk_has_worked: Condvar::new(),
+            air,
+            api,
+            stopping: AtomicBool::new(false),
+        }
+    }
+
+    /// Do no IO while holding this.
+    pub fn lock(&self) -> Locked<'_> {
+        self.state.lock().expect(NO_PANIC)
+    }
+
+    /// Changes the state, and wakes whichever thread has something to do about it.
+    pub fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.lock();
+        let result = change(&mut state);
+        let has_news = state.collect();
+        let has_chores = state.has_chores();
+        drop(state);
+        if has_chores {
+            self.disk_has_work.notify_one();
+        }
+        if has_news {
+            // Waking fails only when the descriptor is gone, and the thread with it.
+            let _ = self.api.wake();
+        }
+        result
+    }
+
+    /// The state, once the disk has something to do. `None` when the station stops.
+    pub(super) fn wait_for_chores(&self) -> Option<Locked<'_>> {
+        self.disk_has_worked.notify_one();
+        let idle = |state: &mut State| !state.has_chores() && !self.is_stopping();
+        let state = self.disk_has_work.wait_while(self.lock(), idle);
+        Some(state.expect(NO_PANIC)).filter(|_| !self.is_stopping())
+    }
+
+    /// Waits for the write under way, and for the one that takes whatever waits behind it. Clients
+    /// may keep the disk busy for ever, so it does not wait for any more.
+    pub(super) fn wait_for_writes(&self) {
+        let state = self.lock();
+        let enough = state.counts.writes + 2;
+        let busy = |state: &mut State| {
+            state.is_writing() && state.counts.writes < enough && !self.is_stopping()
+        };
+        drop(self.disk_has_worked.wait_while(state, busy));
+    }
+
+    pub(super) fn wake_air(&self) {
+        let _ = self.air.wake();
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn stop(&self) {
+        // Under the lock, so that no thread is between its check and its sleep.
+        let state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        self.stopping.store(true, Ordering::Relaxed);
+        drop(state);
+        self.disk_has_work.notify_all();
+        self.disk_has_worked.notify_all();
+        self.wake_air();
+        let _ = self.api.wake();
+    }
+
+    /// A station with one thread dead must not look alive.
+    pub(super) fn stop_on_drop(&self) -> StopOnDrop<'_> {
+        StopOnDrop(self)
+    }
+}
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}

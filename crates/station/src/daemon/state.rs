@@ -1,0 +1,246 @@
+//! The node, and what its driver has yet to do for it.
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::sync::Arc;
+
+use quiet_mesh_core::{Event, Keys, Node, Run, Time, Write};
+use quiet_mesh_radio::LinkState;
+
+use crate::fleet::Identity;
+
+/// The most notices that wait for a blocked API thread.
+const MAX_NOTICES: usize = 2048;
+
+pub(crate) struct State {
+    pub node: Node,
+    pub identity: Arc<Identity>,
+    pub next: Option<Arc<Identity>>,
+    /// The radio's latest reading, while it has the clock.
+    pub reading: Option<Time>,
+    /// Whether the node follows that reading.
+    pub in_step: bool,
+    /// The latest run whose deadline the station has seen pass.
+    pub last_run: Option<Run>,
+    pub link: LinkState,
+    pub write_error: Option<String>,
+    pub keys_error: Option<String>,
+    pub counts: Counts,
+    chores: Chores,
+    notices: VecDeque<Notice>,
+    has_news: bool,
+}
+
+/// What has happened since the process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Counts {
+    /// Those that failed too.
+    pub writes: u64,
+    pub failed_writes: u64,
+}
+
+#[derive(Default)]
+struct Chores {
+    write: Option<Write>,
+    writing: bool,
+    keys: bool,
+    last_run: bool,
+    reloads: Vec<u64>,
+}
+
+/// One job for the disk's thread.
+pub(super) enum Chore {
+    Write(Write),
+    SaveKeys(Keys),
+    NoteLastRun(Run),
+    Reload(u64),
+    ChangeEpoch(Arc<Identity>),
+}
+
+/// What the API's thread is told, for its clients or for the log.
+pub(crate) enum Notice {
+    Event(Event),
+    /// A deadline has passed.
+    Deadline,
+    /// The answer to [`State::reload`].
+    Reloaded(u64, Result<(), String>),
+    /// Something that the status shows has changed.
+    Changed,
+}
+
+impl State {
+    pub(super) fn new(
+        node: Node,
+        identity: Arc<Identity>,
+        next: Option<Arc<Identity>>,
+        last_run: Option<Run>,
+    ) -> Self {
+        let mut state = State {
+            node,
+            identity,
+            next,
+            reading: None,
+            in_step: false,
+            last_run,
+            link: LinkState::Down("not connected yet".into()),
+            write_error: None,
+            keys_error: None,
+            counts: Counts::default(),
+            chores: Chores::default(),
+            notices: VecDeque::new(),
+            has_news: false,
+        };
+        // A crash between the two copies of the keys leaves an old one to erase.
+        state.chores.keys = state.node.keys().run() > 0;
+        state.last_run = last_run.max(state.identity.last_run_at(state.latest_known()));
+        state
+    }
+
+    /// The latest time that the station has ever been told.
+    pub fn latest_known(&self) -> Time {
+        let run = self.node.keys().run();
+        let by_keys = (Some(run) > self.identity.begins().run() && run > 0)
+            .then_some(Time::At { run, slot: 0 });
+        let by_note = self.last_run.map(|run| self.identity.deadline(run));
+        let latest = by_keys.max(by_note);
+        latest.unwrap_or(Time::BeforeFirstRun)
+    }
+
+    /// Follows a reading of the clock, as far as this epoch goes.
+    pub(super) fn advance(&mut self, now: Time) {
+        let was = (self.in_step, self.reading.replace(now).is_some());
+        let over = self.identity.last_run_at(now);
+        if self.next.as_ref().is_some_and(|next| next.has_begun(over)) {
+            self.pass_deadline(over);
+        }
+        if !self.end_epoch_if_due() {
+            self.in_step = now >= self.identity.begins() && self.node.advance(now);
+            // A reading that the node refuses may be wrong, and must bring no outcome forward.
+            if self.in_step {
+                self.pass_deadline(over);
+            }
+        }
+        if was != (self.in_step, true) {
+            self.tell(Notice::Changed);
+        }
+    }
+
+    pub(super) fn lose_time(&mut self) {
+        (self.reading, self.in_step) = (None, false);
+        self.node.lose_time();
+    }
+
+    pub(super) fn pass_deadline(&mut self, run: Option<Run>) {
+        if run > self.last_run {
+            self.last_run = run;
+            self.chores.last_run = true;
+            self.tell(Notice::Deadline);
+        }
+    }
+
+    /// Once the next epoch has begun, lets the node close this one's last run and go no further.
+    pub(super) fn end_epoch_if_due(&mut self) -> bool {
+        let Some(last) = self.begun_epoch().map(|next| next.first_run() - 1) else {
+            return false;
+        };
+        self.node.advance(self.identity.deadline(last));
+        self.node.lose_time();
+        self.in_step = false;
+        true
+    }
+
+    pub(super) fn begin_epoch(&mut self, node: Node, identity: Arc<Identity>) {
+        (self.node, self.identity, self.next) = (node, identity, None);
+        self.lose_time();
+        self.tell(Notice::Changed);
+    }
+
+    /// Whether the station may go on the air in `run` of this epoch.
+    pub(super) fn plays(&self, run: Run) -> bool {
+        let is_early = self.reading.is_some_and(|now| now < self.identity.begins());
+        (self.in_step || is_early)
+            && run >= self.identity.first_run()
+            && self.next.as_ref().is_none_or(|next| run < next.first_run())
+    }
+
+    /// Has the disk's thread look for a new epoch. A [`Notice::Reloaded`] with `ticket` follows.
+    pub fn reload(&mut self, ticket: u64) {
+        self.chores.reloads.push(ticket);
+    }
+
+    pub(super) fn written(&mut self, error: Option<String>) {
+        self.chores.writing = false;
+        self.counts.writes += 1;
+        self.counts.failed_writes += u64::from(error.is_some());
+        self.node.written(error.is_none());
+        self.chores.keys |= error.is_none() && self.keys_error.is_some();
+        if error != self.write_error {
+            self.write_error = error;
+            self.tell(Notice::Changed);
+        }
+    }
+
+    pub(super) fn tell(&mut self, notice: Notice) {
+        if self.notices.len() == MAX_NOTICES {
+            self.notices.pop_front();
+        }
+        self.notices.push_back(notice);
+        self.has_news = true;
+    }
+
+    pub fn take_notices(&mut self) -> VecDeque<Notice> {
+        take(&mut self.notices)
+    }
+
+    /// Takes the node's write and events. Returns whether the API's thread has new notices.
+    pub(super) fn collect(&mut self) -> bool {
+        if let Some(write) = self.node.poll_write() {
+            (self.chores.write, self.chores.writing) = (Some(write), true);
+        }
+        while let Some(event) = self.node.poll_event() {
+            match event {
+                Event::KeysAdvanced => self.chores.keys = true,
+                event => self.tell(Notice::Event(event)),
+            }
+        }
+        take(&mut self.has_news)
+    }
+
+    pub(super) fn is_writing(&self) -> bool {
+        self.chores.writing
+    }
+
+    pub(super) fn has_chores(&self) -> bool {
+        let chores = &self.chores;
+        chores.write.is_some()
+            || chores.keys
+            || chores.last_run
+            || !chores.reloads.is_empty()
+            || self.epoch_to_begin().is_some()
+    }
+
+    /// Writes come last, since clients could keep them coming for ever.
+    pub(super) fn take_chore(&mut self) -> Option<Chore> {
+        if take(&mut self.chores.last_run) {
+            self.last_run.map(Chore::NoteLastRun)
+        } else if take(&mut self.chores.keys) {
+            Some(Chore::SaveKeys(self.node.keys().clone()))
+        } else if let Some(ticket) = self.chores.reloads.pop() {
+            Some(Chore::Reload(ticket))
+        } else if let Some(next) = self.epoch_to_begin() {
+            Some(Chore::ChangeEpoch(next.clone()))
+        } else {
+            self.chores.write.take().map(Chore::Write)
+        }
+    }
+
+    fn begun_epoch(&self) -> Option<&Arc<Identity>> {
+        (self.next.as_ref()).filter(|next| next.has_begun(self.last_run))
+    }
+
+    /// The old node must have saved all that it holds, since the new one starts from the store.
+    fn epoch_to_begin(&self) -> Option<&Arc<Identity>> {
+        let is_saved = !self.chores.writing && self.write_error.is_none();
+        self.begun_epoch().filter(|_| is_saved)
+    }
+}
