@@ -49,7 +49,7 @@ pub use node::{Boot, Event, Node, Status};
 pub use outcome::{Decision, Outcome, Recovery};
 pub use past::LEARNABLE_RUNS;
 pub use plan::Plan;
-pub use schedule::{FleetPlanner, Placement, Planner, aloha_share};
+pub use schedule::{FleetPlanner, Layer, Placement, Planner, Ranking, aloha_share};
 pub use seal::{Seal, TAG_LEN};
 pub use store::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};
 pub use time::{Run, Slot, Time};

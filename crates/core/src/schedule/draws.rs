@@ -5,6 +5,9 @@ use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
 
 use crate::StationId;
 
+/// How many values a 32-bit draw has.
+pub(super) const WORD_VALUES: f64 = (1u64 << 32) as f64;
+
 /// One draw of 128 bits.
 pub(super) type Bits = [u8; 16];
 
@@ -14,6 +17,7 @@ pub(super) enum Purpose {
     Speaker,
     Level,
     Coin,
+    Layer,
 }
 
 /// The draws of one purpose, station and block, numbered from 0.
@@ -80,4 +84,19 @@ impl Draws {
 pub(super) fn words(draws: &[Bits]) -> impl Iterator<Item = u32> + Clone {
     let (words, _) = draws.as_flattened().as_chunks();
     words.iter().map(|&word| u32::from_le_bytes(word))
+}
+
+/// An endless row of numbers in [0, 1) that depends on `secret` and `purpose` alone.
+pub(super) fn secret_numbers(
+    secret: &[u8; 32],
+    purpose: &str,
+) -> impl Iterator<Item = f64> + use<> {
+    let mut hasher = blake3::Hasher::new_keyed(secret);
+    let mut output = hasher.update(purpose.as_bytes()).finalize_xof();
+    let batches = std::iter::repeat_with(move || {
+        let mut batch = [[0; 4]; 256];
+        output.fill(batch.as_flattened_mut());
+        batch.map(|bytes| f64::from(u32::from_le_bytes(bytes)) / WORD_VALUES)
+    });
+    batches.flatten()
 }

@@ -3,13 +3,21 @@
 //! A plan follows from the run's key, the block, the station's id and what was provisioned. Nothing
 //! heard on the air can reach this module.
 
+mod backbone;
 mod coins;
 mod draws;
+mod duties;
+mod links;
 mod placement;
+mod planned;
+mod ranking;
+mod windows;
 
 use coins::{Biases, Coins};
 use draws::{Draws, Purpose, Stream};
 pub use placement::Placement;
+use planned::Planned;
+pub use ranking::{Layer, Ranking};
 
 use crate::{Class, Place, Plan, ScheduleKind, StationId, Timing};
 
@@ -41,6 +49,7 @@ impl Planner {
     }
 
     /// Replaces `plan` with the plan for a block of this run. `position` is the station's own fix.
+    /// In a planned fleet, a station with no fix or beyond its allowed drift gets an empty plan.
     ///
     /// # Panics
     /// If no run has started.
@@ -94,11 +103,15 @@ struct Schedule {
     biases: Biases,
     coins: Coins,
     speakers: Vec<u32>,
+    planned: Option<Planned>,
 }
 
 impl Schedule {
-    fn new(class: &Class, _placement: Option<&Placement>) -> Self {
+    fn new(class: &Class, placement: Option<&Placement>) -> Self {
         let slots = Timing::of(class).block_slots as usize;
+        let placement = placement.filter(|_| class.schedule == ScheduleKind::OneSpeaker);
+        let places = placement.map_or(class.stations, |it| it.places.len());
+        assert_eq!(places, class.stations, "one place a station");
         Schedule {
             kind: class.schedule,
             stations: class.stations,
@@ -107,6 +120,7 @@ impl Schedule {
             biases: Biases::constant(aloha_share(class), slots),
             coins: Coins::default(),
             speakers: Vec::new(),
+            planned: placement.map(Planned::new),
         }
     }
 
@@ -115,11 +129,20 @@ impl Schedule {
         &mut self,
         block: u64,
         first: StationId,
-        _position: impl Fn(StationId) -> Option<Place>,
+        position: impl Fn(StationId) -> Option<Place>,
         plans: &mut [Plan],
     ) {
         let draws = self.draws.as_ref().expect("a run has started");
         if self.kind == ScheduleKind::OneSpeaker {
+            let stream = Stream::new(Purpose::Speaker, block, 0);
+            draws.below(stream, self.stations as u32, self.slots, &mut self.speakers);
+            if let Some(planned) = &mut self.planned {
+                planned.draw(draws, block, &self.speakers);
+                for (id, plan) in (first..).zip(plans) {
+                    planned.plan(draws, block, id, position(id), plan);
+                }
+                return;
+            }
             let levels = Stream::new(Purpose::Level, block, 0);
             self.biases.draw(draws, levels, self.slots);
         }
@@ -132,8 +155,6 @@ impl Schedule {
         }
         match self.kind {
             ScheduleKind::OneSpeaker => {
-                let stream = Stream::new(Purpose::Speaker, block, 0);
-                draws.below(stream, self.stations as u32, self.slots, &mut self.speakers);
                 for (slot, &speaker) in self.speakers.iter().enumerate() {
                     if let Some(plan) = plans.get_mut(speaker.wrapping_sub(first.into()) as usize) {
                         plan.speak.push(slot as u32);

@@ -1,0 +1,205 @@
+//! The one-speaker schedule of a fleet with planned places.
+
+use super::draws::{Bits, Draws, Purpose, Stream, WORD_VALUES, words};
+use super::duties::{Duties, Rota};
+use super::placement::Placement;
+use crate::{Place, Plan, StationId};
+
+/// What one slot drew.
+#[derive(Clone, Copy, Default)]
+struct Turn {
+    slot: u32,
+    /// The chance that a station of the speaker's own rank covers, in units of 2^-32.
+    level: u32,
+    layer: u16,
+    speaker_rank: u16,
+}
+
+/// A slot that a coin decides.
+#[derive(Clone, Copy)]
+struct Toss {
+    slot: u32,
+    /// The chance of heads, in units of 2^-32.
+    chance: u32,
+    heads: Act,
+    tails: Act,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Act {
+    Cover,
+    Listen,
+    Sleep,
+}
+
+#[derive(Clone)]
+pub(super) struct Planned {
+    rota: Rota,
+    /// Each station's duties, and the position that they are for.
+    duties: Vec<Option<(Place, Duties)>>,
+    /// The tickets of each layer and all before it.
+    ticket_ends: Vec<u32>,
+    /// The block's slots by speaker: those of `s` are from `starts[s]` to `starts[s + 1]`.
+    turns: Vec<Turn>,
+    starts: Vec<usize>,
+    own_ranks: Vec<u16>,
+    tosses: Vec<Toss>,
+    tickets: Vec<u32>,
+    drawn: Vec<Bits>,
+}
+
+impl Planned {
+    pub(super) fn new(placement: &Placement) -> Self {
+        let rota = Rota::new(placement);
+        let ends = rota.ranking.layers.iter().scan(0, |sum, layer| {
+            *sum += layer.tickets;
+            Some(*sum)
+        });
+        Planned {
+            duties: vec![None; placement.places.len()],
+            ticket_ends: ends.collect(),
+            rota,
+            turns: Vec::new(),
+            starts: Vec::new(),
+            own_ranks: Vec::new(),
+            tosses: Vec::new(),
+            tickets: Vec::new(),
+            drawn: Vec::new(),
+        }
+    }
+
+    /// Draws what all stations share in a block with these speakers.
+    pub(super) fn draw(&mut self, draws: &Draws, block: u64, speakers: &[u32]) {
+        let (slots, ranking) = (speakers.len(), &self.rota.ranking);
+        let stream = |purpose| Stream::new(purpose, block, 0);
+        draws.below(
+            stream(Purpose::Layer),
+            ranking.tickets(),
+            slots,
+            &mut self.tickets,
+        );
+        draws.fill(stream(Purpose::Level), slots / 4, &mut self.drawn);
+        // A counting sort, which leaves each speaker's start one place before where it was counted.
+        self.starts.clear();
+        self.starts.resize(self.duties.len() + 2, 0);
+        for &speaker in speakers {
+            self.starts[speaker as usize + 2] += 1;
+        }
+        for speaker in 1..self.starts.len() {
+            self.starts[speaker] += self.starts[speaker - 1];
+        }
+        self.turns.resize(slots, Turn::default());
+        for (slot, level) in words(&self.drawn).enumerate() {
+            let speaker = speakers[slot] as usize;
+            let layer = self
+                .ticket_ends
+                .partition_point(|&end| end <= self.tickets[slot]);
+            self.turns[self.starts[speaker + 1]] = Turn {
+                slot: slot as u32,
+                level,
+                layer: layer as u16,
+                speaker_rank: ranking.layers[layer].ranks[speaker],
+            };
+            self.starts[speaker + 1] += 1;
+        }
+    }
+
+    /// Plans the drawn block for one station. With no fix, or too far from its place, the others'
+    /// covers may not reach its listeners, so it stays off the air.
+    pub(super) fn plan(
+        &mut self,
+        draws: &Draws,
+        block: u64,
+        station: StationId,
+        position: Option<Place>,
+        plan: &mut Plan,
+    ) {
+        plan.speak.clear();
+        for mask in [&mut plan.transmit, &mut plan.listen] {
+            mask.clear();
+            mask.resize(self.turns.len() / 64, 0);
+        }
+        let Some(position) = position.filter(|&it| self.rota.placement.allows(station, it)) else {
+            return;
+        };
+        let id = usize::from(station);
+        self.duties[id].take_if(|(known, _)| *known != position);
+        let (_, duties) =
+            self.duties[id].get_or_insert_with(|| (position, self.rota.duties(id, position)));
+        let turns_of = |speaker: usize| &self.turns[self.starts[speaker]..self.starts[speaker + 1]];
+        self.own_ranks.clear();
+        self.own_ranks
+            .extend(self.rota.ranking.layers.iter().map(|layer| layer.ranks[id]));
+        self.tosses.clear();
+
+        for turn in turns_of(id) {
+            plan.speak.push(turn.slot);
+            mark(plan, turn.slot, true, false);
+        }
+        for &(speaker, is_audible) in &duties.near {
+            for turn in turns_of(speaker) {
+                let rank = self.own_ranks[usize::from(turn.layer)];
+                mark(
+                    plan,
+                    turn.slot,
+                    rank < turn.speaker_rank,
+                    is_audible & (rank > turn.speaker_rank),
+                );
+                if rank == turn.speaker_rank {
+                    let tails = if is_audible { Act::Listen } else { Act::Sleep };
+                    self.tosses.push(Toss {
+                        slot: turn.slot,
+                        chance: turn.level,
+                        heads: Act::Cover,
+                        tails,
+                    });
+                }
+            }
+        }
+        for (idle, act) in [
+            (&duties.idle_covers, Act::Cover),
+            (&duties.idle_listens, Act::Listen),
+        ] {
+            for &(speaker, chance) in idle {
+                let slots = turns_of(speaker).iter().map(|turn| turn.slot);
+                if chance < 1.0 {
+                    let chance = (chance * WORD_VALUES) as u32;
+                    self.tosses.extend(slots.map(|slot| Toss {
+                        slot,
+                        chance,
+                        heads: act,
+                        tails: Act::Sleep,
+                    }));
+                } else {
+                    slots.for_each(|slot| act.mark(plan, slot));
+                }
+            }
+        }
+
+        let coins = Stream::new(Purpose::Coin, block, station);
+        self.drawn.clear();
+        self.drawn.extend(
+            self.tosses
+                .iter()
+                .map(|toss| coins.counter(toss.slot as usize)),
+        );
+        draws.resolve(&mut self.drawn);
+        for (toss, &coin) in self.tosses.iter().zip(&self.drawn) {
+            let is_heads = (u128::from_le_bytes(coin) as u32) < toss.chance;
+            if is_heads { toss.heads } else { toss.tails }.mark(plan, toss.slot);
+        }
+    }
+}
+
+impl Act {
+    fn mark(self, plan: &mut Plan, slot: u32) {
+        mark(plan, slot, self == Act::Cover, self == Act::Listen);
+    }
+}
+
+/// Sets a slot's bits without branching on them, which no predictor could guess.
+fn mark(plan: &mut Plan, slot: u32, transmits: bool, listens: bool) {
+    let (word, bit) = (slot as usize / 64, slot % 64);
+    plan.transmit[word] |= u64::from(transmits) << bit;
+    plan.listen[word] |= u64::from(listens) << bit;
+}

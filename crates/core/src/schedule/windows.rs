@@ -1,0 +1,163 @@
+//! Layers in which posts hear the backbone, and the other stations speak unnoticed.
+//!
+//! Two posts can tell only where the first-ranked station in range changes. In a window layer that
+//! is at the edges of the *walls*: backbone stations more than a range from a *host*. Around each
+//! host the walls leave a gap, which any station close to the host fills from end to end. So which
+//! of them speaks there, and how many there are, does not show.
+
+use super::draws::secret_numbers;
+use super::links::{Links, ascending};
+use super::placement::{Placement, apart};
+use super::ranking::Layer;
+
+/// How far from every host a wall stands, in ranges.
+const CLEARANCE: f64 = 1.2;
+/// The least stretch of walls between two windows, in ranges.
+const WALL_LENGTH: f64 = 0.8;
+/// Backbone stations closer than this to a host, in ranges, rank last. That evens out the covering.
+const REST_RADIUS: f64 = 0.7;
+/// The windows in which a station outside the backbone speaks.
+const HOSTS: usize = 2;
+/// The share of slots that sweep along the mesh.
+const SWEEP_SHARE: f64 = 0.3;
+/// How far behind its place a station outside the backbone ranks in a sweep, in ranges. It is then
+/// heard only across a hole in the backbone that is wider than this.
+const SWEEP_LAG: f64 = 0.6;
+/// How far a layer's share may stray from even, so that no step in a recording has a known size.
+const SHARE_SPREAD: f64 = 0.6;
+const TICKETS: f64 = 1_000_000.0;
+
+/// A station's standing in a window layer, first to last.
+#[derive(Clone, Copy, PartialEq)]
+enum Tier {
+    Wall,
+    /// A host and its guests, ordered afresh in each slot.
+    Window,
+    /// Backbone that takes over from a fallen wall.
+    Guard,
+    Hidden,
+    Resting,
+}
+
+/// The ranks that each tier has to itself.
+const TIER_RANKS: u16 = 1 << 13;
+
+/// The window layers and the two sweeps.
+pub(super) fn layers(
+    placement: &Placement,
+    links: &Links,
+    backbone: &[bool],
+    depths: &[Option<f64>],
+) -> Vec<Layer> {
+    let hosts = hosts(placement, links, backbone);
+    let turns = turns(placement, backbone, depths);
+    let mut numbers = secret_numbers(&placement.secret, "windows");
+    let mut orders = Vec::new();
+    for turn in &turns {
+        let ranks = (0..backbone.len()).zip(&mut numbers).map(|(id, number)| {
+            let tier = tier(placement, id, backbone[id], &hosts[id], turn);
+            let within = if tier == Tier::Window { 0.0 } else { number };
+            tier as u16 * TIER_RANKS + (within * f64::from(TIER_RANKS)) as u16
+        });
+        orders.push(((1.0 - SWEEP_SHARE) / turns.len() as f64, ranks.collect()));
+    }
+    for direction in [1.0, -1.0] {
+        orders.push((
+            SWEEP_SHARE / 2.0,
+            sweep(placement, backbone, depths, direction),
+        ));
+    }
+    let layers = orders
+        .into_iter()
+        .zip(numbers)
+        .map(|((share, ranks), number)| Layer {
+            tickets: (TICKETS * share * (1.0 + SHARE_SPREAD * (2.0 * number - 1.0))) as u32,
+            ranks,
+        });
+    layers.collect()
+}
+
+/// For each station, the backbone stations in whose windows it speaks.
+fn hosts(placement: &Placement, links: &Links, backbone: &[bool]) -> Vec<Vec<usize>> {
+    let hosts_of = |id: usize| {
+        if backbone[id] {
+            return vec![id];
+        }
+        let mut hosts = links.neighbours[id].clone();
+        hosts.retain(|&other| backbone[other] && links.relays[id]);
+        let metres = |other: usize| apart(placement.places[id], placement.places[other]);
+        hosts.sort_by(|&a, &b| metres(a).total_cmp(&metres(b)));
+        hosts.truncate(HOSTS);
+        hosts
+    };
+    (0..backbone.len()).map(hosts_of).collect()
+}
+
+/// Sorts the backbone into sets whose stations are far enough apart to be hosts at once.
+fn turns(placement: &Placement, backbone: &[bool], depths: &[Option<f64>]) -> Vec<Vec<usize>> {
+    let places = &placement.places;
+    let apart_m = (2.0 * CLEARANCE + WALL_LENGTH) * placement.range_m;
+    // Working outward from one edge packs the sets tightly.
+    let members =
+        (depths.iter().zip(backbone)).map(|(depth, member)| member.then(|| depth.unwrap_or(0.0)));
+    let mut turns: Vec<Vec<usize>> = Vec::new();
+    for id in ascending(&members.collect::<Vec<_>>()) {
+        let is_clear = |&other: &usize| apart(places[id], places[other]) >= apart_m;
+        match turns.iter_mut().find(|turn| turn.iter().all(is_clear)) {
+            Some(turn) => turn.push(id),
+            None => turns.push(vec![id]),
+        }
+    }
+    turns
+}
+
+fn tier(
+    placement: &Placement,
+    id: usize,
+    is_backbone: bool,
+    hosts: &[usize],
+    turn: &[usize],
+) -> Tier {
+    let places = &placement.places;
+    let is_within = |ranges: f64| {
+        let reach_m = ranges * placement.range_m;
+        turn.iter()
+            .any(|&host| apart(places[id], places[host]) <= reach_m)
+    };
+    if hosts.iter().any(|host| turn.contains(host)) {
+        Tier::Window
+    } else if !is_backbone {
+        Tier::Hidden
+    } else if is_within(REST_RADIUS) {
+        Tier::Resting
+    } else if is_within(CLEARANCE) {
+        Tier::Guard
+    } else {
+        Tier::Wall
+    }
+}
+
+/// Ranks by depth, so that each listener hears its farthest backbone neighbour on one side.
+fn sweep(
+    placement: &Placement,
+    backbone: &[bool],
+    depths: &[Option<f64>],
+    direction: f64,
+) -> Vec<u16> {
+    let lag_m = |member: bool| {
+        if member {
+            0.0
+        } else {
+            SWEEP_LAG * placement.range_m
+        }
+    };
+    let keys = depths
+        .iter()
+        .zip(backbone)
+        .map(|(depth, &member)| Some(direction * (*depth)? + lag_m(member)));
+    let mut ranks = vec![u16::MAX; backbone.len()];
+    for (rank, id) in (0..).zip(ascending(&keys.collect::<Vec<_>>())) {
+        ranks[id] = rank;
+    }
+    ranks
+}
