@@ -1,5 +1,23 @@
 //! What listening posts that share stations learn about a Quiet Mesh fleet.
+//!
+//! Under every [`Defence`] a post hears a frame exactly when the speaker is the first-ranked live
+//! station in its range. So all that two posts can learn is how often they have the same first
+//! station, and [`Mixture`] computes that without playing a slot. [`attack`] trains a rival on many
+//! generated canyons and scores it on others.
 
+#![warn(missing_docs)]
+
+mod attack;
 mod command;
+mod crossing;
+mod defence;
+mod features;
+mod fleet;
+mod mixture;
+mod recording;
 
+pub use attack::{Findings, Layout, Trial, attack};
 pub use command::Command;
+pub use defence::Defence;
+pub use fleet::Conditions;
+pub use mixture::Mixture;
