@@ -6,50 +6,45 @@ use anyhow::Result;
 use quiet_mesh_core::Catalog;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use crate::console::Console;
-use crate::log::Log;
-use crate::options::{PlayOptions, TAP};
-use crate::player::Player;
-use crate::simulated::Simulated;
+use crate::cluster::ClusterOptions;
+use crate::demo::DemoOptions;
+use crate::injection::FaultOptions;
+use crate::options::PlayOptions;
+use crate::simulate::simulate;
 
 /// This crate's subcommands of `quiet-mesh`.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Run a few censuses on an 800-rover canyon of real processes, with crashes
+    Demo(DemoOptions),
+    /// Play a scenario on a channel process and one process for each station
+    Cluster(ClusterOptions),
     /// Play a scenario in one process, on the stations' own core
     Simulate(PlayOptions),
+    /// Strike a running cluster with a fault, which its history records
+    Fault(FaultOptions),
 }
 
 impl Command {
     /// Runs the subcommand.
     pub fn run(self, catalog: &Catalog) -> Result<ExitCode> {
         match self {
-            Command::Simulate(options) => simulate(&options, catalog),
+            Command::Demo(options) => return options.run(catalog, &*stop_signal()?),
+            Command::Cluster(options) => options.run(catalog, &*stop_signal()?)?,
+            Command::Simulate(options) => simulate(&options, catalog, &*stop_signal()?)?,
+            Command::Fault(options) => options.run()?,
         }
+        Ok(ExitCode::SUCCESS)
     }
-}
-
-fn simulate(options: &PlayOptions, catalog: &Catalog) -> Result<ExitCode> {
-    let show = options.open(catalog)?;
-    let console = Console::new(show.timing().slots_per_run, options.json);
-    console.say(&show)?;
-    for warning in &show.outside_class {
-        console.warn(warning);
-    }
-    let log = Log::create(&options.out, show.timing().stations)?;
-    let mut stage = Simulated::new(&show, options.tap, options.out.join(TAP));
-    let report = Player::new(&show, &mut stage, log, &console).play(&stop_signal()?)?;
-    console.say(&report)?;
-    if options.json {
-        console.print(serde_json::to_string_pretty(&report.summary)?)?;
-    }
-    anyhow::ensure!(report.summary.runs == show.scenario.runs, "interrupted");
-    Ok(ExitCode::SUCCESS)
 }
 
 /// Set by the first signal to end. A second one ends the process at once.
 fn stop_signal() -> Result<Arc<AtomicBool>> {
     let stop = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
+    // `nohup` must go on working.
+    let ignored = procfs::process::Process::myself()?.status()?.sigign;
+    let hangup = (ignored & 1 << (SIGHUP - 1) == 0).then_some(SIGHUP);
+    for signal in [SIGINT, SIGTERM].into_iter().chain(hangup) {
         signal_hook::flag::register_conditional_default(signal, stop.clone())?;
         signal_hook::flag::register(signal, stop.clone())?;
     }

@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use quiet_mesh_core::{Slot, Time};
+use serde::Serialize;
+
+use crate::show::Show;
 
 /// How long a log goes without a word.
 const HEARTBEAT: Duration = Duration::from_secs(10);
@@ -16,12 +19,13 @@ const HEARTBEAT: Duration = Duration::from_secs(10);
 pub(crate) struct Console {
     bar: ProgressBar,
     json: bool,
+    quiet: bool,
     slots_per_run: Slot,
     last_word: Cell<Instant>,
 }
 
 impl Console {
-    pub fn new(slots_per_run: Slot, json: bool) -> Self {
+    fn new(slots_per_run: Slot, json: bool) -> Self {
         let style = ProgressStyle::with_template("{msg} {bar:40} {percent}%");
         let bar = ProgressBar::new(slots_per_run)
             .with_style(style.expect("the template is valid"))
@@ -29,8 +33,39 @@ impl Console {
         Console {
             bar,
             json,
+            quiet: false,
             slots_per_run,
             last_word: Cell::new(Instant::now()),
+        }
+    }
+
+    /// A console that shows nothing.
+    pub fn quiet() -> Self {
+        Console {
+            bar: ProgressBar::hidden(),
+            json: true,
+            quiet: true,
+            slots_per_run: 1,
+            last_word: Cell::new(Instant::now()),
+        }
+    }
+
+    /// The console of `show`, which has named its seed and given its warnings.
+    pub fn introduce(show: &Show, json: bool) -> Result<Self> {
+        let console = Console::new(show.timing().slots_per_run, json);
+        console.say(show)?;
+        for bound in &show.outside_class {
+            console.warn(bound);
+        }
+        Ok(console)
+    }
+
+    /// Prints the end of a play.
+    pub fn conclude(&self, text: impl Display, json: &impl Serialize) -> Result<()> {
+        self.say(text)?;
+        match self.json {
+            true => self.print(serde_json::to_string_pretty(json)?),
+            false => Ok(()),
         }
     }
 
@@ -56,7 +91,7 @@ impl Console {
     }
 
     /// Prints to stdout. A reader that has gone does not end the play.
-    pub fn print(&self, text: impl Display) -> Result<()> {
+    fn print(&self, text: impl Display) -> Result<()> {
         self.last_word.set(Instant::now());
         match self.bar.suspend(|| writeln!(io::stdout(), "{text}")) {
             Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
@@ -66,7 +101,9 @@ impl Console {
 
     pub fn note(&self, text: impl Display) {
         self.last_word.set(Instant::now());
-        let _ = self.bar.suspend(|| writeln!(io::stderr(), "{text}"));
+        if !self.quiet {
+            let _ = self.bar.suspend(|| writeln!(io::stderr(), "{text}"));
+        }
     }
 
     pub fn warn(&self, text: impl Display) {

@@ -5,17 +5,28 @@
 
 #![warn(missing_docs)]
 
+mod board;
+mod chaos;
+mod cluster;
 mod command;
 mod console;
+mod demo;
+mod injection;
+mod live;
 mod log;
 mod options;
+mod out;
 mod player;
+mod processes;
 mod report;
 mod script;
 mod show;
+mod simulate;
 mod simulated;
 mod stage;
+mod usage;
 
 pub use command::Command;
 pub use script::time_of;
 pub use show::setup;
+pub use simulate::rehearse;

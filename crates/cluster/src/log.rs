@@ -1,5 +1,6 @@
 //! The record that `check` judges, written by every client of one play.
 
+use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -47,12 +48,19 @@ impl Log {
     pub fn create(folder: &Path, stations: usize) -> Result<Self> {
         let recorder = Recorder::create(folder)
             .with_context(|| format!("starting the history in {}", folder.display()))?;
-        Ok(Log(Arc::new(Mutex::new(State {
-            recorder: Some(recorder),
+        let log = Log::discarding(stations);
+        log.lock().recorder = Some(recorder);
+        Ok(log)
+    }
+
+    /// A log that writes nothing.
+    pub fn discarding(stations: usize) -> Self {
+        Log(Arc::new(Mutex::new(State {
+            recorder: None,
             now: Time::BeforeFirstRun,
             offers: 0,
             receipts: vec![Vec::new(); stations],
-        }))))
+        })))
     }
 
     pub fn set_time(&self, time: Time) {
@@ -120,6 +128,7 @@ impl Log {
     pub fn told(&self, station: StationId, run: Run, asked: Time, told: &Told) -> Result<()> {
         let mut state = self.lock();
         match (told, told.outcome()) {
+            (Told::Silent(_), _) => {}
             (Told::Pending, _) => state.event_at(asked, Event::Pending { station, run })?,
             (_, Some(outcome)) => state.line(line(station, outcome))?,
             (_, None) => state.event(Event::NoRecord { station, run })?,
@@ -161,13 +170,14 @@ impl Log {
     }
 
     pub fn flush(&self) -> Result<()> {
-        self.lock().recorder()?.flush().context(WRITING)
+        self.lock().write(Recorder::flush)
     }
 
     /// Ends the record.
     pub fn finish(&self, summary: Summary) -> Result<()> {
-        let recorder = self.lock().recorder.take().context(WRITING)?;
-        recorder.finish(summary).context(WRITING)
+        let recorder = self.lock().recorder.take();
+        let finished = recorder.map_or(Ok(()), |recorder| recorder.finish(summary));
+        finished.context(WRITING)
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -176,12 +186,15 @@ impl Log {
 }
 
 impl State {
-    fn recorder(&mut self) -> Result<&mut Recorder> {
-        self.recorder.as_mut().context("the history has ended")
+    fn write(&mut self, write: impl FnOnce(&mut Recorder) -> io::Result<()>) -> Result<()> {
+        self.recorder
+            .as_mut()
+            .map_or(Ok(()), write)
+            .context(WRITING)
     }
 
     fn line(&mut self, line: Line) -> Result<()> {
-        self.recorder()?.line(&line).context(WRITING)
+        self.write(|recorder| recorder.line(&line))
     }
 
     fn event(&mut self, event: Event) -> Result<()> {
@@ -193,7 +206,7 @@ impl State {
             Time::BeforeFirstRun => Clock::BEFORE_FIRST_RUN,
             Time::At { run, slot } => Clock::at(run, slot),
         };
-        self.recorder()?.event(at, event).context(WRITING)
+        self.write(|recorder| recorder.event(at, event))
     }
 }
 

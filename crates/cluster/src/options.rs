@@ -1,20 +1,14 @@
 //! The options that `cluster` and `simulate` share.
 
-use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quiet_mesh_air::TapOptions;
 use quiet_mesh_core::{Catalog, Run, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
 
 use crate::show::Show;
-
-pub(crate) const TAP: &str = "tap";
-
-/// Everything that a play may put in its folder.
-const RESULTS: [&str; 4] = ["summary.json", "history.jsonl", "events.jsonl", TAP];
 
 /// What to play, and where to record it.
 #[derive(Debug, clap::Args)]
@@ -46,21 +40,12 @@ fn schedule() -> impl TypedValueParser<Value = ScheduleKind> {
 }
 
 impl PlayOptions {
-    /// Reads the scenario, and then claims the folder.
+    /// Reads the scenario, as the options change it.
     pub(crate) fn open(&self, catalog: &Catalog) -> Result<Show> {
         let (mut scenario, algorithm) = Scenario::open(&self.scenario, catalog)?;
         scenario.runs = self.runs.unwrap_or(scenario.runs);
         scenario.class.schedule = self.schedule.unwrap_or(scenario.class.schedule);
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        let show = Show::new(scenario, algorithm, seed)?;
-        for path in RESULTS.map(|name| self.out.join(name)) {
-            ensure!(
-                path.symlink_metadata().is_err(),
-                "{} exists; choose another --out, or remove it",
-                path.display()
-            );
-        }
-        fs::create_dir_all(&self.out).with_context(|| format!("making {}", self.out.display()))?;
-        Ok(show)
+        Show::new(scenario, algorithm, seed)
     }
 }

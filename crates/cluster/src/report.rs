@@ -3,10 +3,11 @@
 use std::fmt;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use quiet_mesh_check::Summary;
 use quiet_mesh_core::{Role, Run, StationId};
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use crate::show::Show;
 use crate::stage::{Told, Totals};
@@ -22,6 +23,8 @@ pub(crate) struct RunReport {
     pub excluded: Option<Vec<StationId>>,
     pub result: Option<Value>,
     pub wall_seconds: f64,
+    #[serde(flatten)]
+    pub costs: Map<String, Value>,
 }
 
 impl RunReport {
@@ -38,6 +41,7 @@ impl RunReport {
             excluded: decision.map(|decision| decision.excluded.clone()),
             result: decision.map(|decision| decision.result.clone()),
             wall_seconds: took.as_millis() as f64 / 1e3,
+            costs: Map::new(),
         }
     }
 }
@@ -79,6 +83,7 @@ pub(crate) struct Report {
     pub summary: Summary,
     committed_runs: usize,
     inputs_unacknowledged: usize,
+    failed: Vec<StationId>,
 }
 
 impl Report {
@@ -122,7 +127,14 @@ impl Report {
             summary,
             committed_runs,
             inputs_unacknowledged,
+            failed: totals.failed,
         }
+    }
+
+    /// An error if any station ended of its own accord.
+    pub fn ensure_no_failure(&self) -> Result<()> {
+        ensure!(self.failed.is_empty(), "stations {:?} failed", self.failed);
+        Ok(())
     }
 }
 
@@ -135,6 +147,17 @@ impl fmt::Display for Report {
             self.summary.runs,
             100.0 * self.summary.transmit_share
         )?;
+        let extra = &self.summary.extra;
+        if let Some(kib) = extra.get("peak_station_kib").and_then(Value::as_f64) {
+            write!(f, " and needed at most {:.1} MiB", kib / 1024.0)?;
+        }
+        if let Some(delay) = extra.get("outcome_delay_ms") {
+            write!(
+                f,
+                "\nwaiting clients had their outcomes {} ms after the deadline (p99 {} ms)",
+                delay["median"], delay["p99"]
+            )?;
+        }
         match self.inputs_unacknowledged {
             0 => Ok(()),
             inputs => write!(f, "\n{inputs} inputs still wait for stations that are down"),

@@ -1,9 +1,11 @@
 //! What happens when.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use quiet_mesh_core::{Run, Time, Timing};
+use quiet_mesh_core::{Run, Slot, Time, Timing};
 use quiet_mesh_scenario::{Fault, FaultKind};
+
+const PREPARED: &str = "each run adds the cue that prepares the next";
 
 /// The reading of the clock at which something due `at` runs from the start happens: the start of
 /// the block that holds it. A whole number is the moment before that run's first slot, and
@@ -39,15 +41,23 @@ pub(crate) enum Cue {
     Strike(usize),
     /// End a fault that is shorter than a block.
     HealAtOnce(usize),
+    RestartChannel,
     /// Ask for the outcome of a run in its last block, when there must be none.
     AskEarly(Run),
+}
+
+/// What the clock does while a cue is followed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pacing {
+    Held,
+    Running,
 }
 
 /// The cues still to come.
 pub(crate) struct Script {
     timing: Timing,
     pub faults: Vec<Fault>,
-    cues: BTreeSet<(Time, Cue)>,
+    cues: BTreeMap<(Time, Cue), Pacing>,
 }
 
 impl Script {
@@ -55,7 +65,7 @@ impl Script {
         let mut script = Script {
             timing,
             faults: Vec::new(),
-            cues: BTreeSet::from([(Time::BeforeFirstRun, Cue::Prepare(0))]),
+            cues: BTreeMap::from([((Time::BeforeFirstRun, Cue::Prepare(0)), Pacing::Held)]),
         };
         for fault in faults {
             script.add_fault(fault.clone());
@@ -67,11 +77,9 @@ impl Script {
     pub fn add_run(&mut self, run: Run) {
         let slot = self.timing.slots_per_run - self.timing.block_slots;
         let deadline = before(run + 1, &self.timing);
-        self.cues.extend([
-            (Time::At { run, slot }, Cue::AskEarly(run)),
-            (deadline, Cue::Collect(run)),
-            (deadline, Cue::Prepare(run + 1)),
-        ]);
+        self.add(Time::At { run, slot }, Cue::AskEarly(run));
+        self.add(deadline, Cue::Collect(run));
+        self.add(deadline, Cue::Prepare(run + 1));
     }
 
     /// A rollback brings back the store from before the inputs of the run before the fault's.
@@ -79,34 +87,93 @@ impl Script {
         let (index, start) = (self.faults.len(), time_of(fault.at, &self.timing));
         if fault.kind == FaultKind::Rollback {
             let run = (fault.at as Run).saturating_sub(1);
-            self.cues
-                .insert((before(run, &self.timing), Cue::BackUp(index)));
+            self.add(before(run, &self.timing), Cue::BackUp(index));
         }
-        self.cues.insert((start, Cue::Strike(index)));
-        if let Some(end) = fault.until.map(|until| time_of(until, &self.timing)) {
-            self.cues.insert(match end > start {
-                true => (end, Cue::Heal(index)),
-                false => (start, Cue::HealAtOnce(index)),
-            });
+        self.add(start, Cue::Strike(index));
+        match fault.until.map(|until| time_of(until, &self.timing)) {
+            Some(end) if end > start => self.add(end, Cue::Heal(index)),
+            Some(_) => self.add(start, Cue::HealAtOnce(index)),
+            None => {}
         }
         self.faults.push(fault);
     }
 
+    /// Adds a fault that the clock does not wait for, and returns its index.
+    pub fn add_surprise(&mut self, fault: Fault) -> usize {
+        let index = self.faults.len();
+        let start = self.add_running(fault.at, Cue::Strike(index));
+        match fault.until {
+            Some(until) if self.moment(until) > start => self.add_running(until, Cue::Heal(index)),
+            Some(_) => self.add_running(fault.at, Cue::HealAtOnce(index)),
+            None => start,
+        };
+        self.faults.push(fault);
+        index
+    }
+
+    /// Adds a cue that the clock does not wait for, `at` runs from the start. Returns its time.
+    pub fn add_running(&mut self, at: f64, cue: Cue) -> Time {
+        let time = self.moment(at);
+        self.cues.insert((time, cue), Pacing::Running);
+        time
+    }
+
+    /// Drops the cue that starts a fault, which the caller strikes itself.
+    pub fn drop_strike(&mut self, fault: usize) {
+        self.cues.retain(|&(_, cue), _| cue != Cue::Strike(fault));
+    }
+
+    /// Drops what is left of a fault. Returns whether it has struck and not yet ended.
+    pub fn call_off(&mut self, fault: usize) -> bool {
+        let (mut strikes, mut heals) = (false, false);
+        self.cues.retain(|&(_, cue), _| {
+            let strike = cue == Cue::Strike(fault);
+            let heal = cue == Cue::Heal(fault) || cue == Cue::HealAtOnce(fault);
+            (strikes, heals) = (strikes || strike, heals || heal);
+            !strike && !heal
+        });
+        !strikes && (heals || self.faults[fault].until.is_none())
+    }
+
+    /// How many runs `time` is from the start.
+    pub fn runs_until(&self, time: Time) -> f64 {
+        match time {
+            Time::BeforeFirstRun => 0.0,
+            Time::At { run, slot } => run as f64 + slot as f64 / self.timing.slots_per_run as f64,
+        }
+    }
+
     /// When the next cue is due.
     pub fn next_time(&self) -> Time {
-        self.cues.first().expect("a run is always prepared").0
+        let ((time, _), _) = self.cues.first_key_value().expect(PREPARED);
+        *time
     }
 
     /// Where the clock must next stand. Without `mid_run`, that is only between runs.
     pub fn next_hold(&self, mid_run: bool) -> Time {
-        let mut cues = self.cues.iter();
-        let hold = cues.find(|(_, cue)| mid_run || matches!(cue, Cue::Prepare(_)));
-        hold.expect("a run is always prepared").0
+        let hold = self.cues.iter().find(|&(&(_, cue), &pacing)| {
+            mid_run && pacing == Pacing::Held || matches!(cue, Cue::Prepare(_))
+        });
+        let ((time, _), _) = hold.expect(PREPARED);
+        *time
     }
 
     /// Takes the next cue, if it is due by `time`.
     pub fn take(&mut self, time: Time) -> Option<Cue> {
-        let due = self.next_time() <= time;
-        due.then(|| self.cues.pop_first())?.map(|(_, cue)| cue)
+        let next = self.cues.first_entry().filter(|it| it.key().0 <= time)?;
+        Some(next.remove_entry().0.1)
+    }
+
+    fn add(&mut self, time: Time, cue: Cue) {
+        self.cues.insert((time, cue), Pacing::Held);
+    }
+
+    /// As [`time_of`], to the slot.
+    fn moment(&self, at: f64) -> Time {
+        let (run, slot) = (at as Run, at.fract() * self.timing.slots_per_run as f64);
+        match slot as Slot {
+            0 => before(run, &self.timing),
+            slot => Time::At { run, slot },
+        }
     }
 }

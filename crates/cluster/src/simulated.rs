@@ -1,46 +1,52 @@
 //! The stage that is one process.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use quiet_mesh_air::{Delivery, Tap, TapOptions};
 use quiet_mesh_core::{Event, Fate, Input, MemoryStore, Place, Run, StationId, Time};
 use quiet_mesh_sim::{Block, Probe, Sim};
+use serde_json::{Map, Value};
 
 use crate::show::Show;
 use crate::stage::{Reply, Stage, Tick, Told, Totals};
+use crate::usage::Usage;
 
-pub(crate) struct Simulated {
-    sim: Sim,
-    posts: Posts,
+pub(crate) struct Simulated<'a> {
+    pub sim: Sim,
+    posts: Posts<'a>,
+    cpu: Duration,
     post_ids: Vec<u32>,
     tap_options: TapOptions,
     tap_dir: PathBuf,
 }
 
 /// Counts the plans and records the frames.
-#[derive(Default)]
-struct Posts {
+struct Posts<'a> {
+    probe: &'a mut dyn Probe,
     totals: Totals,
     tap: Option<Tap>,
     failure: Option<std::io::Error>,
 }
 
-impl Probe for Posts {
+impl Probe for Posts<'_> {
     fn plans(&mut self, block: Block<'_>) {
         let ones = |mask: &[u64]| {
             mask.iter()
                 .map(|it| u64::from(it.count_ones()))
                 .sum::<u64>()
         };
-        for plan in block.plans {
+        for plan in &*block.plans {
             self.totals.planned_slots += 64 * plan.transmit.len() as u64;
             self.totals.transmit_slots += ones(&plan.transmit);
             self.totals.listen_slots += ones(&plan.listen);
         }
+        self.probe.plans(block);
     }
 
-    fn frame(&mut self, _: Run, delivery: Delivery<'_>, frame: &mut [u8]) {
+    fn frame(&mut self, run: Run, delivery: Delivery<'_>, frame: &mut [u8]) {
+        self.probe.frame(run, delivery, frame);
         if let Some(tap) = &mut self.tap
             && let Err(error) = tap.record(delivery.slot, delivery.posts, frame)
         {
@@ -49,11 +55,22 @@ impl Probe for Posts {
     }
 }
 
-impl Simulated {
-    pub fn new(show: &Show, tap_options: TapOptions, tap_dir: PathBuf) -> Self {
+impl<'a> Simulated<'a> {
+    pub fn new(
+        show: &Show,
+        probe: &'a mut dyn Probe,
+        tap_options: TapOptions,
+        tap_dir: PathBuf,
+    ) -> Self {
         Simulated {
             sim: Sim::new(&show.setup),
-            posts: Posts::default(),
+            posts: Posts {
+                probe,
+                totals: Totals::default(),
+                tap: None,
+                failure: None,
+            },
+            cpu: Usage::own().cpu,
             post_ids: show.scenario.posts.iter().map(|post| post.id).collect(),
             tap_options,
             tap_dir,
@@ -100,7 +117,7 @@ impl Simulated {
     }
 }
 
-impl Stage for Simulated {
+impl Stage for Simulated<'_> {
     type Backup = MemoryStore;
 
     fn play(&mut self, until: Time, _hold: Time) -> Result<Tick> {
@@ -109,7 +126,11 @@ impl Stage for Simulated {
         }
         let now = self.sim.time();
         let reached = now >= until;
-        Ok(Tick { now, reached })
+        Ok(Tick {
+            now,
+            reached,
+            exits: Vec::new(),
+        })
     }
 
     fn now(&mut self) -> Result<Time> {
@@ -186,6 +207,21 @@ impl Stage for Simulated {
         for &(station, place) in moves {
             self.sim.medium().move_station(station, place);
         }
+        Ok(())
+    }
+
+    /// The simulated air has no process, and loses nothing.
+    fn restart_channel(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn measure_run(&mut self) -> Map<String, Value> {
+        let before = std::mem::replace(&mut self.cpu, Usage::own().cpu);
+        let seconds = self.cpu.saturating_sub(before).as_secs_f64();
+        Map::from_iter([("cpu_seconds".to_owned(), seconds.into())])
+    }
+
+    fn halt(&mut self) -> Result<()> {
         Ok(())
     }
 

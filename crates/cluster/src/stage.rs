@@ -48,6 +48,15 @@ pub(crate) trait Stage {
     /// Moves stations.
     fn move_stations(&mut self, moves: &[(StationId, Place)]) -> Result<()>;
 
+    /// Kills whatever plays the air and starts it again.
+    fn restart_channel(&mut self) -> Result<()>;
+
+    /// What the run that has just ended cost, as keys for `summary.json`.
+    fn measure_run(&mut self) -> Map<String, Value>;
+
+    /// Stops the clock, and any clients of the stage's own.
+    fn halt(&mut self) -> Result<()>;
+
     /// Ends the play, and completes the tap.
     fn finish(&mut self) -> Result<Totals>;
 }
@@ -56,6 +65,8 @@ pub(crate) trait Stage {
 pub(crate) struct Tick {
     pub now: Time,
     pub reached: bool,
+    /// The stations that died unbidden, and how.
+    pub exits: Vec<(StationId, String)>,
 }
 
 /// A station's answer to an input.
@@ -73,6 +84,8 @@ pub(crate) enum Told {
     NoRecord,
     /// It aborted or has no record, and has since heard what was decided.
     Learned(Option<Outcome>, Decision),
+    /// It did not answer, for this reason.
+    Silent(String),
 }
 
 impl Told {
@@ -81,7 +94,7 @@ impl Told {
         match self {
             Told::Outcome(outcome) => Some(outcome),
             Told::Learned(outcome, _) => outcome.as_ref(),
-            Told::Pending | Told::NoRecord => None,
+            Told::Pending | Told::NoRecord | Told::Silent(_) => None,
         }
     }
 }
@@ -93,6 +106,8 @@ pub(crate) struct Totals {
     pub planned_slots: u64,
     pub transmit_slots: u64,
     pub listen_slots: u64,
+    /// The stations that ended of their own accord.
+    pub failed: Vec<StationId>,
     /// Further keys for `summary.json`.
     pub extra: Map<String, Value>,
 }

@@ -64,7 +64,7 @@ impl<S: Stage> Player<'_, S> {
         if fault.kind == FaultKind::Cut {
             self.cuts.push(index);
             self.cuts_of_run.push(index);
-            return self.stage.set_cuts(&self.sides(&self.cuts));
+            return self.apply_cuts();
         }
         for &station in &fault.stations {
             let loses_disk = matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback);
@@ -90,7 +90,7 @@ impl<S: Stage> Player<'_, S> {
         self.log.fault(fault.kind, &fault.stations, true)?;
         if fault.kind == FaultKind::Cut {
             self.cuts.retain(|&cut| cut != index);
-            return self.stage.set_cuts(&self.sides(&self.cuts));
+            return self.apply_cuts();
         }
         for &station in &fault.stations {
             let condition = &mut self.conditions[usize::from(station)];
@@ -108,6 +108,23 @@ impl<S: Stage> Player<'_, S> {
         Ok(())
     }
 
+    /// Records a death that nobody planned. The station stays down.
+    pub(super) fn mourn(&mut self, station: StationId, how: &str) -> Result<()> {
+        self.console.warn(format!("station {station} {how}"));
+        let condition = &mut self.conditions[usize::from(station)];
+        condition.steady = false;
+        condition.deaths += 1;
+        self.log.fault(FaultKind::Crash, &[station], false)?;
+        self.switch(station)
+    }
+
+    fn apply_cuts(&mut self) -> Result<()> {
+        let sides = self.sides(&self.cuts);
+        self.stage.set_cuts(&sides)?;
+        self.board.lock().cuts = sides;
+        Ok(())
+    }
+
     pub(super) fn sides(&self, cuts: &[usize]) -> Vec<Vec<StationId>> {
         let side = |&cut: &usize| self.script.faults[cut].stations.clone();
         cuts.iter().map(side).collect()
@@ -116,6 +133,7 @@ impl<S: Stage> Player<'_, S> {
     fn switch(&mut self, station: StationId) -> Result<()> {
         let condition = &mut self.conditions[usize::from(station)];
         let due = condition.due();
+        self.board.lock().power[usize::from(station)] = due;
         match (std::mem::replace(&mut condition.power, due), due) {
             (before, _) if before == due => Ok(()),
             (_, Power::Down) => self.stage.kill(station),

@@ -12,6 +12,9 @@ const MAX_LOSS: f64 = 0.5;
 impl<S: Stage> Player<'_, S> {
     /// The rovers that were on the air for all of `run`, and joined to a quorum of such rovers.
     pub(super) fn joined(&self, run: Run) -> Vec<StationId> {
+        if self.air_lost {
+            return Vec::new();
+        }
         let scenario = &self.show.scenario;
         let mut mesh = scenario.mesh_at(run);
         if let Some(links) = &mut mesh.links {

@@ -4,16 +4,19 @@ mod faults;
 mod inputs;
 mod joined;
 mod questions;
+mod surprises;
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::Result;
 use quiet_mesh_core::{Run, StationId, Time};
 
+use crate::board::Board;
+use crate::chaos::Chaos;
 use crate::console::Console;
+use crate::injection::Desk;
 use crate::log::Log;
 use crate::report::{Report, RunReport};
 use crate::script::{Cue, Script};
@@ -23,6 +26,11 @@ use faults::Condition;
 use inputs::Queue;
 
 pub(crate) struct Player<'a, S: Stage> {
+    /// Adds faults of its own to each run.
+    pub chaos: Option<Chaos>,
+    /// Takes faults from the command line.
+    pub desk: Option<Desk>,
+    pub board: Board,
     show: &'a Show,
     stage: &'a mut S,
     log: Log,
@@ -36,6 +44,10 @@ pub(crate) struct Player<'a, S: Stage> {
     /// The faults that are cuts and in force, and those that have been in this run.
     cuts: Vec<usize>,
     cuts_of_run: Vec<usize>,
+    /// The faults from the desk that have not been called off.
+    injected: Vec<usize>,
+    /// Whether the air itself has failed in this run.
+    air_lost: bool,
     run_started: Instant,
     runs: Vec<RunReport>,
 }
@@ -44,6 +56,11 @@ impl<'a, S: Stage> Player<'a, S> {
     pub fn new(show: &'a Show, stage: &'a mut S, log: Log, console: &'a Console) -> Self {
         let stations = &show.scenario.stations;
         Player {
+            chaos: None,
+            desk: None,
+            board: Board::new(stations.len()),
+            injected: Vec::new(),
+            air_lost: false,
             script: Script::new(*show.timing(), &show.scenario.faults),
             now: Time::BeforeFirstRun,
             conditions: stations.iter().map(|it| Condition::new(it.role)).collect(),
@@ -61,16 +78,22 @@ impl<'a, S: Stage> Player<'a, S> {
     }
 
     /// Plays to the end or until `stop` is set, and completes the record.
-    pub fn play(mut self, stop: &Arc<AtomicBool>) -> Result<Report> {
+    pub fn play(mut self, stop: &AtomicBool) -> Result<Report> {
         while !stop.load(Ordering::Relaxed) {
             let until = self.script.next_time();
             let hold = self.script.next_hold(self.stage.can_stand());
             let tick = self.stage.play(until, hold)?;
             self.set_time(tick.now);
+            for (station, how) in tick.exits {
+                self.mourn(station, &how)?;
+            }
             if tick.reached && !self.follow_cues(until)? {
                 break;
             }
+            self.serve_desk()?;
         }
+        self.desk = None;
+        self.stage.halt()?;
         self.offer_inputs()?;
         self.ask_again()?;
         let totals = self.stage.finish()?;
@@ -88,6 +111,7 @@ impl<'a, S: Stage> Player<'a, S> {
                 Cue::Prepare(run) => self.prepare(run)?,
                 Cue::AskEarly(run) => self.ask_early(run)?,
                 Cue::Collect(run) => self.collect(run)?,
+                Cue::RestartChannel => self.restart_channel()?,
                 Cue::BackUp(fault) => self.back_up(fault)?,
                 Cue::Strike(fault) => self.strike(fault)?,
                 Cue::Heal(fault) | Cue::HealAtOnce(fault) => self.heal(fault)?,
@@ -99,7 +123,8 @@ impl<'a, S: Stage> Player<'a, S> {
 
     fn prepare(&mut self, run: Run) -> Result<()> {
         self.script.add_run(run);
-        self.run_started = Instant::now();
+        self.add_chaos(run);
+        (self.run_started, self.air_lost) = (Instant::now(), false);
         self.cuts_of_run.clone_from(&self.cuts);
         self.conditions.iter_mut().for_each(Condition::start_run);
         let moves = of_run(&self.show.scenario.moves, run, |step| step.run);
@@ -116,6 +141,7 @@ impl<'a, S: Stage> Player<'a, S> {
     fn set_time(&mut self, time: Time) {
         self.now = time;
         self.log.set_time(time);
+        self.board.lock().time = time;
         self.console.tick(time);
     }
 

@@ -22,7 +22,11 @@ impl<S: Stage> Player<'_, S> {
         self.log.event(Event::Joined { run, stations })?;
         self.log.flush()?;
         let rovers = self.show.setup.fleet.rovers();
-        let report = RunReport::new(run, rovers, &answers, self.run_started.elapsed());
+        let report = RunReport {
+            costs: self.stage.measure_run(),
+            ..RunReport::new(run, rovers, &answers, self.run_started.elapsed())
+        };
+        self.board.lock().post(&report, &answers);
         self.console.say(&report)?;
         self.runs.push(report);
         Ok(())
@@ -60,6 +64,10 @@ impl<S: Stage> Player<'_, S> {
         self.read_clock()?;
         let answers: Vec<_> = rovers.into_iter().zip(answers).collect();
         for (station, told) in &answers {
+            if let Told::Silent(why) = told {
+                self.console
+                    .warn(format!("station {station}, asked for run {run}: {why}"));
+            }
             self.log.told(*station, run, asked, told)?;
         }
         Ok(answers)

@@ -1,0 +1,93 @@
+//! What the live page shows.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use quiet_mesh_core::{Role, Run, StationId, Time, Timing};
+use quiet_mesh_radio::control::Control;
+use quiet_mesh_sim::Power;
+use quiet_mesh_station::Folder;
+use serde_json::{Value, json};
+
+use crate::board::Board;
+use crate::out::{CHANNEL, FLEET};
+use crate::processes::ask_all;
+use crate::show::Show;
+
+/// A station that takes longer is shown as not answering.
+const ANSWER_WITHIN: Duration = Duration::from_millis(250);
+
+pub(super) struct Watcher {
+    board: Board,
+    out: PathBuf,
+    timing: Timing,
+    roles: Vec<Role>,
+    move_runs: Vec<Run>,
+    fixed: Value,
+}
+
+impl Watcher {
+    pub fn new(show: &Show, out: &Path, board: Board) -> Self {
+        let (scenario, fleet) = (&show.scenario, &show.setup.fleet);
+        Watcher {
+            board,
+            out: out.to_owned(),
+            timing: *show.timing(),
+            roles: scenario.roles(),
+            move_runs: scenario.moves.iter().map(|step| step.run).collect(),
+            fixed: json!({
+                "rovers": fleet.rovers(),
+                "quorum": fleet.quorum(),
+                "schedule": scenario.class.schedule,
+                "air_seconds": show.timing().air_seconds(),
+                "post_ids": Vec::from_iter(scenario.posts.iter().map(|post| post.id)),
+            }),
+        }
+    }
+
+    /// The latest run to have started.
+    pub fn run(&self) -> Run {
+        self.board.lock().time.run().unwrap_or(0)
+    }
+
+    pub fn state(&self) -> Value {
+        let facts = self.board.lock().clone();
+        let (run, slot) = match facts.time {
+            Time::BeforeFirstRun => (0, 0),
+            Time::At { run, slot } => (run, slot),
+        };
+        let mut stations = Vec::from_iter(facts.power.iter().zip(&self.roles).map(|state| {
+            let state = match state {
+                (_, Role::Retired) => "retired",
+                (Power::Down, _) => "down",
+                (Power::Paused, _) => "paused",
+                (Power::Up, Role::Decoy) => "decoy",
+                (Power::Up, Role::Rover) => "up",
+            };
+            json!({ "state": state })
+        }));
+        let up = (0..).zip(&stations).filter(|(_, it)| it["state"] == "up");
+        let up: Vec<StationId> = up.map(|(id, _)| id).collect();
+        let fleet = self.out.join(FLEET);
+        let client = |id| Folder::of(&fleet, id).client().with_timeout(ANSWER_WITHIN);
+        for (&id, status) in up.iter().zip(ask_all(&up, |&id| client(id).begin_status())) {
+            if let Ok(status) = status {
+                stations[usize::from(id)]["progress"] = json!(status.progress);
+                stations[usize::from(id)]["recovering"] = json!(status.recovering);
+            }
+        }
+        let control = Control::connect(&self.out.join(CHANNEL), Duration::ZERO);
+        json!({
+            "fleet": self.fixed,
+            "timing": self.timing,
+            "run": run,
+            "slot": slot,
+            "moves": self.move_runs.partition_point(|&moved| moved <= run),
+            "stations": stations,
+            "cuts": facts.cuts,
+            "committed": facts.committed,
+            "runs": facts.runs,
+            "heard": control.and_then(|mut control| control.posts()).ok(),
+        })
+    }
+}

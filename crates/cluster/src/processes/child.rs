@@ -1,0 +1,136 @@
+//! A child process that cannot outlive its parent.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
+use std::process::{self, Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rustix::process::{
+    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
+};
+
+use crate::usage::Usage;
+
+/// How long a process gets to act on a signal.
+const GRACE: Duration = Duration::from_secs(10);
+
+/// Dropping it kills it.
+pub(super) struct Child {
+    process: process::Child,
+    log: PathBuf,
+}
+
+/// How a child ended unbidden.
+pub(super) struct Exit {
+    pub how: String,
+    /// Whether it failed, as against being ended from outside.
+    pub failed: bool,
+}
+
+impl Child {
+    /// The kernel kills the child when the calling thread ends, however that ends and even if the
+    /// child is stopped. In a process group of its own, it is spared the terminal's Ctrl-C.
+    pub fn spawn(command: &mut Command, log: PathBuf) -> Result<Self> {
+        let file = File::options().append(true).create(true).open(&log);
+        let file = file.with_context(|| format!("opening {}", log.display()))?;
+        command.stdin(Stdio::null()).process_group(0);
+        command.stdout(file.try_clone()?).stderr(file);
+        let parent = getpid();
+        let die_with_parent = move || {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            match getppid() == Some(parent) {
+                true => Ok(()),
+                false => Err(io::ErrorKind::Interrupted.into()),
+            }
+        };
+        // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
+        #[allow(unsafe_code)]
+        unsafe {
+            command.pre_exec(die_with_parent);
+        }
+        let program = command.get_program().display().to_string();
+        let process = command
+            .spawn()
+            .with_context(|| format!("starting {program}"))?;
+        Ok(Child { process, log })
+    }
+
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        // Once it is reaped, its id may be another process's.
+        if !self.has_ended() {
+            kill_process(Pid::from_child(&self.process), signal)?;
+        }
+        Ok(())
+    }
+
+    pub fn usage(&self) -> Usage {
+        Usage::of(self.process.id())
+    }
+
+    /// Whether every thread has stopped or ended.
+    pub fn is_still(&self) -> bool {
+        let tasks =
+            procfs::process::Process::new(self.process.id() as i32).and_then(|it| it.tasks());
+        let mut states = tasks
+            .into_iter()
+            .flatten()
+            .flatten()
+            .flat_map(|task| task.stat());
+        states.all(|stat| matches!(stat.state, 'T' | 't' | 'Z' | 'X'))
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        matches!(self.process.try_wait(), Ok(Some(_)))
+    }
+
+    pub fn exit(&mut self) -> Option<Exit> {
+        let status = self.process.try_wait().ok()??;
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let failed = !status.success() && status.signal() != Some(Signal::KILL.as_raw());
+        let mut how = format!(
+            "ended unplanned ({status}); its log is {}",
+            self.log.display()
+        );
+        for line in log
+            .lines()
+            .rev()
+            .take(3 * usize::from(failed))
+            .collect::<Vec<_>>()
+            .iter()
+            .rev()
+        {
+            how += &format!("\n  {line}");
+        }
+        Some(Exit { how, failed })
+    }
+}
+
+impl Drop for Child {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+/// Gives children their time to act on a signal.
+pub(super) fn wait_for(mut done: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !done() && started.elapsed() < GRACE {
+        sleep(Duration::from_millis(1));
+    }
+}
+
+/// Lets the launcher's clients have a connection to every station. The channel, which needs as
+/// many, says so if the hard limit is too low.
+pub(super) fn raise_descriptor_limit() -> Result<()> {
+    let mut limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    limit.current = limit.maximum;
+    Ok(rustix::process::setrlimit(
+        rustix::process::Resource::Nofile,
+        limit,
+    )?)
+}

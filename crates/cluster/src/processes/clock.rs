@@ -1,0 +1,134 @@
+//! Lets the channel's clock go from one cue to the next.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, bail, ensure};
+use quiet_mesh_core::{Slot, Time};
+use quiet_mesh_radio::control::{Clock, Control, Status};
+
+use super::waiters::Waiters;
+use super::{PATIENCE, Processes, TICK};
+
+/// How long before a deadline on the real clock the clients start to wait for it.
+const WAITERS_LEAD: Duration = Duration::from_secs(3);
+
+impl Processes {
+    /// As [`Stage::play`](crate::stage::Stage::play). Returns the time, and whether it is `until`.
+    pub(super) fn let_clock_go(&mut self, until: Time, hold: Time) -> Result<(Time, bool)> {
+        if self.standing {
+            self.settle()?;
+        }
+        let paced = self.paced(hold);
+        let (block, offset) = self.split(until);
+        self.air.ask(|control| control.hold_at(paced))?;
+        let mut reached = self.air.ask(|control| control.wait_until(block, TICK))?;
+        let status = self.air.ask(Control::status)?;
+        self.note_exits(&status.absent);
+        if self.clock == Clock::Real {
+            self.watch_deadline(&status);
+            if reached && status.time == block {
+                let due = announced(&status) + self.length(offset);
+                let left = due.duration_since(SystemTime::now()).unwrap_or_default();
+                sleep(left.min(TICK));
+                reached = left <= TICK;
+            }
+        }
+        self.standing = reached && until == hold;
+        Ok((status.time, reached))
+    }
+
+    /// Waits until the stations that have just been started or woken are on the air.
+    pub(super) fn settle(&mut self) -> Result<()> {
+        let started = Instant::now();
+        while !self.try_settle(started)? {}
+        Ok(())
+    }
+
+    /// Waits a moment of [`Self::settle`], which began at `started`. Returns whether that is over.
+    pub(super) fn try_settle(&mut self, started: Instant) -> Result<bool> {
+        let starting = Vec::from_iter(self.starting.iter().copied());
+        if starting.is_empty() || self.air.ask(|it| it.wait_attached(&starting, TICK))? {
+            self.starting.clear();
+            return Ok(true);
+        }
+        self.note_exits(&starting);
+        if started.elapsed() > PATIENCE {
+            let status = self.air.ask(Control::status)?;
+            let missing = status.absent.iter().chain(&status.unresponsive);
+            let missing = Vec::from_iter(missing.filter(|id| self.starting.contains(id)));
+            let reason = status
+                .refusals
+                .last()
+                .map_or("see their logs", |it| &it.reason);
+            bail!("stations {missing:?} have not reached the channel: {reason}");
+        }
+        Ok(false)
+    }
+
+    /// Brings the clock to a stand wherever it is.
+    pub(super) fn stand(&mut self) -> Result<()> {
+        self.air.ask(|it| it.hold_at(Time::BeforeFirstRun))?;
+        let asked = Instant::now();
+        while !self.air.ask(Control::status)?.held {
+            ensure!(
+                asked.elapsed() < PATIENCE,
+                "the channel's clock does not stop"
+            );
+            sleep(TICK);
+        }
+        Ok(())
+    }
+
+    /// How far a paced clock may have gone by now, up to `hold`.
+    fn paced(&mut self, hold: Time) -> Time {
+        let (Some(pace), Some(run)) = (self.pace, hold.run()) else {
+            return hold;
+        };
+        let since = self.run_started.filter(|&(started, _)| started == run);
+        let (_, since) = *self
+            .run_started
+            .insert(since.unwrap_or((run, Instant::now())));
+        let share = since.elapsed().as_secs_f64() / pace;
+        let slot = (share * self.timing.slots_per_run as f64) as Slot;
+        hold.min(self.split(Time::At { run, slot }).0)
+    }
+
+    /// The start of the block that holds `time`, and the slots since.
+    fn split(&self, time: Time) -> (Time, Slot) {
+        let Time::At { run, slot } = time else {
+            return (time, 0);
+        };
+        let offset = slot % self.timing.block_slots;
+        let slot = slot - offset;
+        (Time::At { run, slot }, offset)
+    }
+
+    fn length(&self, slots: Slot) -> Duration {
+        Duration::from_nanos(slots * self.timing.slot_ns)
+    }
+
+    fn watch_deadline(&mut self, status: &Status) {
+        // The first reading of a run can come before the clock has started to move.
+        let Time::At {
+            run,
+            slot: slot @ 1..,
+        } = status.time
+        else {
+            return;
+        };
+        let left = self.length(self.timing.slots_per_run - slot);
+        let due = announced(status) + left;
+        let lead = WAITERS_LEAD.max(self.length(self.timing.block_slots));
+        if let Some(waiters) = &mut self.waiters {
+            waiters.due = waiters.due.min(due);
+        } else if !left.is_zero() && left <= lead {
+            let clients = self.stations.up().into_iter().map(|id| self.client(id));
+            self.waiters = Some(Waiters::start(run, clients.collect(), due));
+        }
+    }
+}
+
+fn announced(status: &Status) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_micros(status.time_unix_us)
+}

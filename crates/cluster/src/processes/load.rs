@@ -1,0 +1,171 @@
+//! Clients that add inputs at all times, whatever the clock and the faults are doing.
+
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use quiet_mesh_check::Event;
+use quiet_mesh_client::{Client, Error};
+use quiet_mesh_core::{Ack, Change, Field, FieldKind, StationId};
+use quiet_mesh_station::Folder;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Distribution, Exp1, Pareto};
+
+use super::exchanges::Exchanges;
+use crate::log::{Log, Offer};
+use crate::out::FLEET;
+use crate::show::Show;
+
+/// A station with this many unanswered inputs gets no more.
+const CLIENTS_PER_STATION: u8 = 3;
+const TURN: Duration = Duration::from_millis(2);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// At the end, the clients give up once nothing has been acknowledged for this long.
+const LINGER: Duration = Duration::from_secs(1);
+
+pub(crate) struct Load {
+    /// Dropping it ends the load. A message is answered once the answers that had come are logged.
+    calls: Sender<Sender<()>>,
+    thread: JoinHandle<Result<()>>,
+}
+
+struct Clients {
+    log: Log,
+    field: Field,
+    rovers: Vec<(StationId, Client)>,
+    /// By index into `rovers`, as every index here.
+    unanswered: Vec<u8>,
+    sent: Exchanges<(usize, Offer), Ack>,
+    to_retry: Vec<(Instant, usize, Offer)>,
+    last_ack: Instant,
+    rng: StdRng,
+}
+
+impl Load {
+    /// The field that the clients add to.
+    pub fn field(show: &Show) -> Result<Field> {
+        let mut fields = show.setup.fleet.fields().iter();
+        let tally = fields.find(|field| field.kind == FieldKind::Tally);
+        tally
+            .cloned()
+            .context("--load needs an algorithm with a tally")
+    }
+
+    pub fn start(show: &Show, out: &Path, per_second: f64, log: Log) -> Result<Self> {
+        let client = |id| (id, Folder::of(&out.join(FLEET), id).client());
+        let rovers = Vec::from_iter(show.scenario.rovers().into_iter().map(client));
+        let clients = Clients {
+            log,
+            field: Load::field(show)?,
+            unanswered: vec![0; rovers.len()],
+            rovers,
+            sent: Exchanges(Vec::new()),
+            to_retry: Vec::new(),
+            last_ack: Instant::now(),
+            rng: StdRng::seed_from_u64(!show.setup.seed),
+        };
+        let (calls, called) = mpsc::channel();
+        let thread = thread::spawn(move || clients.run(per_second, &called));
+        Ok(Load { calls, thread })
+    }
+
+    /// Returns once every answer that has already arrived is in the log.
+    pub(super) fn catch_up(&self) {
+        let (done, wait) = mpsc::channel();
+        if self.calls.send(done).is_ok() {
+            let _ = wait.recv();
+        }
+    }
+
+    pub(super) fn stop(self) -> Result<()> {
+        drop(self.calls);
+        let ended = self.thread.join();
+        ended.map_err(|_| anyhow!("the load's clients panicked"))?
+    }
+}
+
+impl Clients {
+    fn run(mut self, per_second: f64, called: &Receiver<Sender<()>>) -> Result<()> {
+        let mut next = Instant::now();
+        loop {
+            let call = called.try_recv();
+            if matches!(call, Err(TryRecvError::Disconnected)) {
+                break;
+            }
+            // Clients that have fallen behind do not make up for it.
+            let now = Instant::now();
+            next = next.max(now - RETRY_AFTER);
+            while next <= now {
+                self.add_input()?;
+                let gap: f64 = Exp1.sample(&mut self.rng);
+                next += Duration::from_secs_f64(gap / per_second);
+            }
+            self.turn()?;
+            if let Ok(done) = call {
+                let _ = done.send(());
+            }
+        }
+        self.last_ack = Instant::now();
+        while self.unanswered.iter().any(|&it| it > 0) && self.last_ack.elapsed() < LINGER {
+            self.turn()?;
+        }
+        Ok(())
+    }
+
+    /// Most inputs are a few samples and a rare one is thousands. Some rovers get far more inputs.
+    fn add_input(&mut self) -> Result<()> {
+        let rover = (self.rng.random::<f64>().powi(2) * self.rovers.len() as f64) as usize;
+        let amount = Pareto::new(1.0, 1.1)?.sample(&mut self.rng) as u32;
+        if self.unanswered[rover] == CLIENTS_PER_STATION {
+            return Ok(());
+        }
+        self.unanswered[rover] += 1;
+        let change = Change::Add(amount.min(self.field.max() >> 12).max(1));
+        let offer = self
+            .log
+            .offer(self.rovers[rover].0, &self.field.name, change)?;
+        self.send(rover, offer)
+    }
+
+    fn turn(&mut self) -> Result<()> {
+        let now = Instant::now();
+        let due = Vec::from_iter(self.to_retry.extract_if(.., |&mut (due, ..)| due <= now));
+        for (_, rover, offer) in due {
+            self.send(rover, offer)?;
+        }
+        for ((rover, offer), request) in self.sent.ready(TURN) {
+            self.settle(rover, offer, request.finish())?;
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, rover: usize, offer: Offer) -> Result<()> {
+        match self.rovers[rover].1.begin_submit(&(&offer.input).into()) {
+            Ok(request) => self.sent.0.push(((rover, offer), request)),
+            Err(error) => self.settle(rover, offer, Err(error))?,
+        }
+        Ok(())
+    }
+
+    fn settle(&mut self, rover: usize, offer: Offer, answer: Result<Ack, Error>) -> Result<()> {
+        match answer {
+            Ok(ack) => {
+                self.last_ack = Instant::now();
+                self.log.acknowledged(&offer, ack)?;
+            }
+            Err(Error::Refused(problem)) if !problem.retry => {
+                self.log.event(Event::Refused { offer: offer.id })?;
+            }
+            Err(_) => {
+                self.to_retry
+                    .push((Instant::now() + RETRY_AFTER, rover, offer));
+                return Ok(());
+            }
+        }
+        self.unanswered[rover] -= 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! The station processes and their folders.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use quiet_mesh_core::StationId;
+use quiet_mesh_station::Folder;
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use super::child::{Child, Exit, wait_for};
+use crate::out::{CHANNEL, FLEET, LOGS};
+use crate::usage::Usage;
+
+pub(super) struct Stations {
+    program: PathBuf,
+    out: PathBuf,
+    /// By id. A dead station has none.
+    children: Vec<Option<Child>>,
+    paused: Vec<bool>,
+    /// What the dead have cost.
+    spent: Usage,
+}
+
+/// A copy of a store, which is deleted when it is dropped.
+pub(crate) struct Backup(TempDir);
+
+impl Backup {
+    fn file(&self) -> PathBuf {
+        self.0.path().join("store")
+    }
+}
+
+impl Stations {
+    pub fn new(program: &Path, out: &Path, roster: usize) -> Self {
+        Stations {
+            program: program.to_owned(),
+            out: out.to_owned(),
+            children: (0..roster).map(|_| None).collect(),
+            paused: vec![false; roster],
+            spent: Usage::default(),
+        }
+    }
+
+    pub fn folder(&self, id: StationId) -> Folder {
+        Folder::of(&self.out.join(FLEET), id)
+    }
+
+    /// The stations that have been started, and neither killed nor stopped.
+    pub fn up(&self) -> Vec<StationId> {
+        let ids = (0..).zip(self.children.iter().zip(&self.paused));
+        let up = ids.filter(|(_, (child, paused))| child.is_some() && !**paused);
+        up.map(|(id, _)| id).collect()
+    }
+
+    pub fn start(&mut self, id: StationId) -> Result<()> {
+        let mut command = Command::new(&self.program);
+        command.arg("station").arg(self.folder(id).path());
+        command.arg("--channel").arg(self.out.join(CHANNEL));
+        let log = self.out.join(LOGS).join(format!("station-{id}.log"));
+        self.children[usize::from(id)] = Some(Child::spawn(&mut command, log)?);
+        Ok(())
+    }
+
+    pub fn kill(&mut self, id: StationId) {
+        self.paused[usize::from(id)] = false;
+        if let Some(child) = self.children[usize::from(id)].take() {
+            self.spent = self.spent.and(child.usage());
+        }
+    }
+
+    pub fn set_paused(&mut self, id: StationId, paused: bool) -> Result<()> {
+        self.paused[usize::from(id)] = paused;
+        let signal = if paused { Signal::STOP } else { Signal::CONT };
+        let child = self.children[usize::from(id)].as_mut();
+        child.map_or(Ok(()), |child| child.signal(signal))
+    }
+
+    /// How the station ended, if it has though nobody killed it.
+    pub fn exit(&mut self, id: StationId) -> Option<Exit> {
+        let exit = self.children[usize::from(id)].as_mut()?.exit()?;
+        self.children[usize::from(id)] = None;
+        Some(exit)
+    }
+
+    /// Stops the station for the copy, which so holds what a kill would have left.
+    pub fn back_up(&mut self, id: StationId) -> Result<Backup> {
+        let backup = Backup(TempDir::with_prefix_in("backup-", self.out.join(FLEET))?);
+        let was_paused = self.paused[usize::from(id)];
+        self.set_paused(id, true)?;
+        let child = self.children[usize::from(id)].as_ref();
+        wait_for(|| child.is_none_or(Child::is_still));
+        let copied = self.folder(id).back_up(&backup.file());
+        copied.with_context(|| format!("copying the store of station {id}"))?;
+        self.set_paused(id, was_paused)?;
+        Ok(backup)
+    }
+
+    pub fn restore(&self, id: StationId, backup: Option<Backup>) -> Result<()> {
+        let replaced = match backup {
+            Some(backup) => self.folder(id).roll_back(&backup.file()),
+            None => self.folder(id).wipe(),
+        };
+        replaced.with_context(|| format!("replacing the store of station {id}"))
+    }
+
+    /// The time of all stations so far, and the peak of the largest.
+    pub fn usage(&self) -> Usage {
+        let living = self.children.iter().flatten().map(Child::usage);
+        living.fold(self.spent, Usage::and)
+    }
+
+    /// Lets each station close its store and remove its socket.
+    pub fn stop(&mut self) -> Result<()> {
+        for child in self.children.iter_mut().flatten() {
+            child.signal(Signal::TERM)?;
+            child.signal(Signal::CONT)?;
+        }
+        wait_for(|| self.children.iter_mut().flatten().all(Child::has_ended));
+        self.children.fill_with(|| None);
+        Ok(())
+    }
+}
+
+impl Drop for Stations {
+    /// All are signalled before any is waited for.
+    fn drop(&mut self) {
+        for child in self.children.iter_mut().flatten() {
+            let _ = child.signal(Signal::KILL);
+        }
+    }
+}
