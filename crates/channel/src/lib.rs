@@ -26,4 +26,5 @@ mod steering;
 
 pub use command::Command;
 pub use config::Config;
+pub use process::raise_descriptor_limit;
 pub use server::Channel;

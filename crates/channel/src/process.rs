@@ -28,7 +28,7 @@ pub(crate) fn activity(pid: Option<i32>) -> Activity {
 }
 
 /// Makes room for a socket to each station, as far as the hard limit allows.
-pub(crate) fn raise_descriptor_limit(stations: usize) -> anyhow::Result<()> {
+pub fn raise_descriptor_limit(stations: usize) -> anyhow::Result<()> {
     use rustix::process::{Resource, getrlimit, setrlimit};
 
     let mut limit = getrlimit(Resource::Nofile);

@@ -160,7 +160,8 @@ impl Session {
                 ToStation::AskPlan { run, block, place } => {
                     let starts = self.block_start(block).map(|slot| Time::At { run, slot });
                     let plan = (starts >= self.told).then(|| host.plan(run, block, place));
-                    wire::encode(&FromStation::Plan(plan.flatten().map(Into::into)), output);
+                    let plan = plan.flatten().filter(|plan| !plan.transmit.is_empty());
+                    wire::encode(&FromStation::Plan(plan.map(Into::into)), output);
                 }
                 ToStation::AskFrame(slot) => {
                     let mut frame = None;

@@ -18,7 +18,8 @@ pub trait Host {
     /// The radio has lost the clock. The next [`Self::advance`] may repeat the last reading.
     fn lose_time(&mut self) {}
 
-    /// The plan for one block, given the station's own position, or `None` to stay silent.
+    /// The plan for one block, given the station's own position, or `None` or an empty plan to stay
+    /// silent.
     ///
     /// Plans are asked for ahead of the clock, so that a slow [`Self::advance`] cannot delay one.
     /// A real clock asks for a run's first plans before that run starts. A block may be asked for
