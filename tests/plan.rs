@@ -1,46 +1,11 @@
 //! `generate` and `plan`, as an operator runs them.
 
+mod common;
+
 use std::fs;
-use std::path::Path;
-use std::process::{Command, Output};
 
-use serde_json::Value;
+use common::{assert_refused, json, printed};
 use tempfile::tempdir;
-
-fn run(folder: &Path, line: &str) -> Output {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
-    command
-        .args(line.split(' '))
-        .current_dir(folder)
-        .output()
-        .unwrap()
-}
-
-#[track_caller]
-fn printed(folder: &Path, line: &str) -> String {
-    let output = run(folder, line);
-    assert!(
-        output.status.success(),
-        "{}",
-        String::from_utf8_lossy(&output.stderr)
-    );
-    String::from_utf8(output.stdout).unwrap()
-}
-
-#[track_caller]
-fn json(folder: &Path, line: &str) -> Value {
-    serde_json::from_str(&printed(folder, &format!("{line} --json"))).unwrap()
-}
-
-#[track_caller]
-fn assert_refused(folder: &Path, line: &str, expected: &str) {
-    let output = run(folder, line);
-    let message = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        output.status.code() == Some(2) && message.contains(expected),
-        "{message}"
-    );
-}
 
 #[test]
 fn a_sound_mesh_commits_and_one_without_a_quorum_does_not() {

@@ -1,9 +1,14 @@
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 
-/// Counts runs on stderr: as a bar on a terminal, and otherwise as a line for each tenth.
-pub struct Progress(ProgressBar);
+const SECONDS_PER_LINE: u64 = 20;
+
+/// Counts runs on stderr: as a bar on a terminal, and otherwise as a line now and then.
+pub struct Progress {
+    bar: ProgressBar,
+    lines: AtomicU64,
+}
 
 impl Progress {
     pub fn new(runs: usize) -> Self {
@@ -13,17 +18,18 @@ impl Progress {
         if bar.is_hidden() && runs > 0 {
             eprintln!("recording {runs} runs");
         }
-        Progress(bar.with_finish(ProgressFinish::AndClear))
+        Progress {
+            bar: bar.with_finish(ProgressFinish::AndClear),
+            lines: AtomicU64::new(0),
+        }
     }
 
     pub fn advance(&self) {
-        let bar = &self.0;
+        let bar = &self.bar;
         bar.inc(1);
-        let (done, runs) = (bar.position(), bar.length().unwrap_or(0));
-        if bar.is_hidden()
-            && done.is_multiple_of(runs.div_ceil(10))
-            && bar.elapsed() > Duration::from_secs(5)
-        {
+        let due = bar.elapsed().as_secs() / SECONDS_PER_LINE;
+        if bar.is_hidden() && self.lines.fetch_max(due, Ordering::Relaxed) < due {
+            let (done, runs) = (bar.position(), bar.length().unwrap_or(0));
             eprintln!("{done} of {runs} runs, {} left", HumanDuration(bar.eta()));
         }
     }

@@ -1,11 +1,11 @@
 //! One mesh under some conditions, and the fresh runs that are drawn from it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use quiet_mesh_core::{Algorithm, Catalog, Field, FieldKind, Place, Run, ScheduleKind, StationId};
+use quiet_mesh_core::{Catalog, Field, FieldKind, Place, Run, ScheduleKind, StationId};
 use quiet_mesh_scenario::{Change, Fault, FaultKind, Input, Scenario, generate};
+use quiet_mesh_sim::Setup;
 use rand::prelude::*;
 
 use crate::conditions::{Conditions, Inputs};
@@ -19,10 +19,9 @@ pub struct Side {
     pub name: String,
     pub scenario: Scenario,
     pub conditions: Conditions,
-    pub algorithm: Arc<dyn Algorithm>,
-    /// The seed of the one secret that a fleet keeps from run to run: that of its planned places.
+    /// The fleet, with the one secret that it keeps from run to run: that of its planned places.
     /// Sides with the same plan share it, so that they differ in nothing but what is audited.
-    pub placement_seed: u64,
+    pub setup: Setup,
     /// Every draw follows from this, and it follows from the seed and all of the above. So no two
     /// sides share a key, and equal sides share their recordings.
     identity: [u8; 32],
@@ -75,10 +74,13 @@ impl Side {
             name: [&[name.escape_debug().to_string()], settings]
                 .concat()
                 .join(" "),
+            setup: quiet_mesh_cluster::setup(
+                &scenario,
+                algorithm,
+                StdRng::from_seed(plan.into()).random(),
+            )?,
             scenario,
             conditions,
-            algorithm,
-            placement_seed: StdRng::from_seed(plan.into()).random(),
             identity: identity.into(),
         })
     }
@@ -148,7 +150,7 @@ impl Side {
             };
         }
         let mut inputs = Vec::new();
-        for field in self.algorithm.fields() {
+        for field in self.setup.fleet.fields() {
             let change = match field.kind {
                 FieldKind::Tally => Change::Add,
                 FieldKind::Reading => Change::Set,
@@ -160,7 +162,7 @@ impl Side {
                     run: 0,
                     station,
                     field: field.name.clone(),
-                    change: change(self.value(&field, station, scripted, rng)),
+                    change: change(self.value(field, station, scripted, rng)),
                 });
             }
         }

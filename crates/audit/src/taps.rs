@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::Slot;
 use quiet_mesh_scenario::Scenario;
 use rayon::prelude::*;
@@ -29,7 +29,7 @@ pub fn gather(
     scenario: &Scenario,
     folders: &[PathBuf],
 ) -> Result<Vec<Heard>> {
-    let mesh = format!("{:?} {:?}", layout(scenario), scenario.mesh());
+    let mesh = format!("{:?} {scenario:?}", layout(scenario));
     let key = format!("taps-{letter}-{:.16}", blake3::hash(mesh.as_bytes()));
     let files: Vec<Vec<PathBuf>> = folders
         .iter()
@@ -45,6 +45,16 @@ pub fn gather(
         runs[1..]
             .iter_mut()
             .for_each(|run| run.glimpse = Vec::new());
+        let mut seen = HashSet::new();
+        if let Some(index) = runs
+            .iter()
+            .position(|run| !run.is_silent() && !seen.insert(&run.row))
+        {
+            bail!(
+                "{} repeats an earlier run: a file was copied, or a key used twice",
+                files[index].display()
+            );
+        }
         store.add(&key, &runs)
     })?;
     // A folder that has grown since it was last added would otherwise count its old runs twice.

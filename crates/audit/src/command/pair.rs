@@ -51,8 +51,8 @@ impl Args {
         catalog: &Catalog,
     ) -> Result<bool> {
         let mut scenarios = [
-            Scenario::load(&self.scenario_a)?,
-            Scenario::load(&self.scenario_b)?,
+            Scenario::open(&self.scenario_a, catalog)?.0,
+            Scenario::open(&self.scenario_b, catalog)?.0,
         ];
         if let Some(pattern) = self.posts {
             let mut choice = PostChoice::in_proportion(pattern, scenarios[0].class.stations);
@@ -133,7 +133,7 @@ impl TapArgs {
         let side = |path: &PathBuf| {
             Side::new(
                 &path.to_string_lossy(),
-                Scenario::load(path)?,
+                Scenario::open(path, catalog)?.0,
                 &[],
                 0,
                 catalog,

@@ -1,63 +1,89 @@
 use anyhow::Result;
-use quiet_mesh_core::{self as core, Fleet, Placement, insecure_secret};
-use quiet_mesh_scenario::{Change, FaultKind};
-use quiet_mesh_sim::{Probe, Setup, Sim};
+use quiet_mesh_cluster::time_of;
+use quiet_mesh_core::{Input, MemoryStore, StationId};
+use quiet_mesh_scenario::{Change, Fault, FaultKind};
+use quiet_mesh_sim::{Power, Probe, Setup, Sim};
 
 use crate::side::{Side, Trial};
 
 /// Plays a trial's inputs and faults, and returns whether any station committed.
 pub fn play(side: &Side, trial: &Trial, probe: &mut impl Probe) -> Result<bool> {
     let scenario = &trial.scenario;
-    let fleet = Fleet::new(
-        scenario.class.clone(),
-        0,
-        scenario.roles(),
-        side.algorithm.clone(),
-    )?;
-    let blocks = fleet.timing().blocks_per_run();
-    let placement = scenario.places.clone().map(|places| {
-        let secret = insecure_secret(side.placement_seed);
-        Placement::new(places, scenario.range_m, scenario.drift_m, &secret)
-    });
     let mut sim = Sim::new(&Setup {
-        fleet,
         mesh: scenario.mesh(),
-        placement,
         seed: trial.seed,
+        ..side.setup.clone()
     });
     for input in &scenario.inputs {
         let change = match input.change {
-            Change::Add(amount) => core::Change::Add(amount),
-            Change::Set(value) => core::Change::Set(value),
+            Change::Add(amount) => quiet_mesh_core::Change::Add(amount),
+            Change::Set(value) => quiet_mesh_core::Change::Set(value),
         };
         let (field, key) = (input.field.clone(), None);
-        sim.submit(input.station, 0, &core::Input { field, change, key });
+        sim.submit(input.station, 0, &Input { field, change, key });
     }
-    let block_of = |time: f64| (time * blocks as f64) as u64;
-    for block in 0..blocks {
-        let mut cuts = Vec::new();
-        for fault in &scenario.faults {
-            let (start, end) = (block_of(fault.at), fault.until.map_or(blocks, block_of));
-            if fault.kind == FaultKind::Cut && (start..end).contains(&block) {
-                cuts.push(fault.stations.clone());
-            }
-            for &id in &fault.stations {
-                match fault.kind {
-                    FaultKind::Cut => {}
-                    FaultKind::Pause if block == end => sim.resume(id),
-                    FaultKind::Pause if block == start => sim.pause(id),
-                    _ if block == end => sim.restart(id)?,
-                    _ if block == start => sim.crash(id),
-                    _ => {}
-                }
-            }
+    let timing = *sim.fleet().timing();
+    let mut before: Vec<&Fault> = Vec::new();
+    for _ in 0..timing.blocks_per_run() {
+        let now = sim.time();
+        let holds = |fault: &&Fault| {
+            let start = time_of(fault.at, &timing);
+            now == start || now > start && fault.until.is_none_or(|end| now < time_of(end, &timing))
+        };
+        let faults: Vec<&Fault> = scenario.faults.iter().filter(holds).collect();
+        if faults != before {
+            let touched = before
+                .iter()
+                .chain(&faults)
+                .filter(|fault| fault.kind != FaultKind::Cut);
+            impose(&mut sim, touched.flat_map(|fault| &fault.stations), &faults)?;
         }
-        sim.medium().set_cuts(&cuts);
+        before = faults;
         sim.step(probe);
     }
-    let committed = |id| {
-        sim.outcome(id, 0)
-            .is_ok_and(|it| it.is_some_and(|it| it.decision.is_some()))
-    };
-    Ok(scenario.rovers().into_iter().any(committed))
+    for rover in scenario.rovers() {
+        if sim
+            .outcome(rover, 0)?
+            .is_some_and(|outcome| outcome.decision.is_some())
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Puts the air and `stations` under these faults and no others.
+fn impose<'a>(
+    sim: &mut Sim,
+    stations: impl Iterator<Item = &'a StationId>,
+    faults: &[&Fault],
+) -> Result<()> {
+    let cuts = faults.iter().filter(|fault| fault.kind == FaultKind::Cut);
+    sim.medium()
+        .set_cuts(&cuts.map(|cut| cut.stations.clone()).collect::<Vec<_>>());
+    for &id in stations {
+        let suffers = |kind| {
+            faults
+                .iter()
+                .any(|it| it.kind == kind && it.stations.contains(&id))
+        };
+        // In a fleet's first run, an older store is an empty one.
+        let loses_store = suffers(FaultKind::Wipe) || suffers(FaultKind::Rollback);
+        if loses_store || suffers(FaultKind::Crash) {
+            sim.crash(id);
+            if loses_store {
+                *sim.store_mut(id) = MemoryStore::default();
+            }
+            continue;
+        }
+        if sim.node(id).is_none() {
+            sim.restart(id)?;
+        }
+        match (suffers(FaultKind::Pause), sim.power(id)) {
+            (true, _) => sim.pause(id),
+            (false, Power::Paused) => sim.resume(id),
+            (false, _) => {}
+        }
+    }
+    Ok(())
 }

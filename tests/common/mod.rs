@@ -1,0 +1,43 @@
+//! Runs the program as a user would, in a folder of the test's own.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+pub fn run(folder: &Path, line: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
+    command
+        .args(line.split(' '))
+        .current_dir(folder)
+        .output()
+        .unwrap()
+}
+
+#[track_caller]
+pub fn printed(folder: &Path, line: &str) -> String {
+    let output = run(folder, line);
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[track_caller]
+pub fn json(folder: &Path, line: &str) -> Value {
+    serde_json::from_str(&printed(folder, &format!("{line} --json"))).unwrap()
+}
+
+#[track_caller]
+pub fn assert_refused(folder: &Path, line: &str, expected: &str) {
+    let output = run(folder, line);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(2) && message.contains(expected),
+        "{message}"
+    );
+}
