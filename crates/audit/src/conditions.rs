@@ -19,6 +19,7 @@ Conditions, for --with, --with-a and --with-b:
   split=on        The mesh is cut in three, so every run aborts
   rockfall=COUNT  The rovers nearest the middle post fail half way through each run
   plan=on         Every station is provisioned with its position as its planned place
+  secret=fresh    The secret of the planned places is new in each run, not `fixed` [default]
   receiver=KIND   The posts have a `packet` [default], `energy`, `capture` or `fading` receiver
   control=KIND    Plant a leak: `aloha`, `mixture`, `turns`, `late`, `bias`, `quiet`,
                   `clear-byte` or `reacts`";
@@ -29,6 +30,15 @@ pub enum Inputs {
     Random,
     Zero,
     Huge,
+}
+
+/// How long the secret of a fleet's planned places lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Secret {
+    /// As in a real fleet. Posts that share stations can learn the secret's own fingerprint.
+    Fixed,
+    /// Leaves the rival only what the shape gives away.
+    Fresh,
 }
 
 /// See [`HELP`].
@@ -42,6 +52,7 @@ pub struct Conditions {
     pub split: bool,
     pub rockfall: usize,
     pub plan: bool,
+    pub secret: Secret,
     pub receiver: Receiver,
     pub control: Option<Control>,
 }
@@ -58,6 +69,7 @@ impl Conditions {
             split: false,
             rockfall: 0,
             plan: false,
+            secret: Secret::Fixed,
             receiver: Receiver::Packet,
             control: None,
         };
@@ -78,6 +90,7 @@ impl Conditions {
             "split" => self.split = switch(value)?,
             "rockfall" => self.rockfall = value.parse()?,
             "plan" => self.plan = switch(value)?,
+            "secret" => self.secret = choice(value)?,
             "receiver" => self.receiver = choice(value)?,
             "control" => self.control = Some(choice(value)?),
             _ => bail!("unknown key; `quiet-mesh audit --help` lists them"),

@@ -14,6 +14,8 @@ pub enum Pattern {
     Pairs,
     /// In groups of five, within a range of their centre
     Clusters,
+    /// In an even row, 1.2 ranges apart
+    Chain,
 }
 
 /// A layout of posts, in place of a scenario's own.
@@ -21,6 +23,8 @@ pub enum Pattern {
 pub struct PostChoice {
     pub pattern: Pattern,
     pub count: usize,
+    /// The distance within a pair, along a chain, or from a cluster's centre.
+    pub gap_m: Option<f64>,
 }
 
 impl PostChoice {
@@ -29,20 +33,23 @@ impl PostChoice {
         PostChoice {
             pattern,
             count: (stations / 16).clamp(2, 50),
+            gap_m: None,
         }
     }
 
     /// Posts over the ground that `scenario` spans.
     pub fn lay_out(&self, scenario: &Scenario, seed: u64) -> Vec<Post> {
+        let gap = |ranges: f64| self.gap_m.unwrap_or(ranges * scenario.range_m);
         let layout = match self.pattern {
             Pattern::Spaced => PostLayout::Spaced,
             Pattern::Random => PostLayout::Random,
-            Pattern::Pairs => PostLayout::Pairs {
-                gap_m: 0.4 * scenario.range_m,
-            },
+            Pattern::Pairs => PostLayout::Pairs { gap_m: gap(0.4) },
             Pattern::Clusters => PostLayout::Clusters {
                 size: 5,
-                radius_m: scenario.range_m,
+                radius_m: gap(1.0),
+            },
+            Pattern::Chain => PostLayout::Chain {
+                spacing_m: gap(1.2),
             },
         };
         generate::posts(scenario, layout, self.count, seed)

@@ -238,7 +238,12 @@ impl Builder<'_> {
         let Meshes { canyon, other, .. } = self.meshes;
         let relaid = |pattern| {
             let count = canyon.posts.len();
-            let posts = PostChoice { pattern, count }.lay_out(canyon, self.seed);
+            let posts = PostChoice {
+                pattern,
+                count,
+                gap_m: None,
+            }
+            .lay_out(canyon, self.seed);
             [canyon, other].map(|mesh| Scenario {
                 posts: posts.clone(),
                 ..mesh.clone()

@@ -16,7 +16,7 @@ use crate::store::{Shard, Store};
 /// This crate's subcommands of `quiet-mesh`.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Play the rival: can two meshes be told apart from what the posts hear?
+    /// Test whether listening posts can tell two meshes apart
     ///
     /// Exits 0 when the meshes are shown to be hidden, and 1 when they are not.
     Audit(Box<Audit>),
@@ -42,7 +42,7 @@ pub struct Audit {
 enum Other {
     /// Tell two meshes apart from taps that `cluster` or `simulate` recorded
     Taps(pair::TapArgs),
-    /// Pool thousands of runs of one fleet, and look for its shape, top rover and faults
+    /// Pool thousands of runs, and look for the shape, top rover and faults
     #[command(after_help = conditions::HELP)]
     Pooled(pooled::Args),
     /// Run a fixed set of audits, and check that each comes out as it should

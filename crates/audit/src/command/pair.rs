@@ -37,6 +37,9 @@ pub struct Args {
     /// The posts in that layout [default: one for 16 stations, and at most 50]
     #[arg(long, value_name = "N", requires = "posts", value_parser = clap::value_parser!(u8).range(1..))]
     post_count: Option<u8>,
+    /// The distance within a pair, along a chain, or from a cluster's centre
+    #[arg(long, value_name = "METRES", requires = "posts", value_parser = quiet_mesh_scenario::metres)]
+    post_gap: Option<f64>,
     /// Also write every run's features to features.csv
     #[arg(long)]
     export: bool,
@@ -57,6 +60,7 @@ impl Args {
         if let Some(pattern) = self.posts {
             let mut choice = PostChoice::in_proportion(pattern, scenarios[0].class.stations);
             choice.count = self.post_count.map_or(choice.count, usize::from);
+            choice.gap_m = self.post_gap;
             let posts = choice.lay_out(&scenarios[0], playing.seed);
             scenarios
                 .iter_mut()

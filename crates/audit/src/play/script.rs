@@ -1,19 +1,24 @@
 use anyhow::Result;
 use quiet_mesh_cluster::time_of;
-use quiet_mesh_core::{Input, MemoryStore, StationId};
+use quiet_mesh_core::{Input, MemoryStore, StationId, insecure_secret};
 use quiet_mesh_scenario::{Change, Fault, FaultKind};
 use quiet_mesh_sim::{Power, Probe, Setup, Sim};
 
+use crate::conditions::Secret;
 use crate::side::{Side, Trial};
 
 /// Plays a trial's inputs and faults, and returns whether any station committed.
 pub fn play(side: &Side, trial: &Trial, probe: &mut impl Probe) -> Result<bool> {
     let scenario = &trial.scenario;
-    let mut sim = Sim::new(&Setup {
+    let mut setup = Setup {
         mesh: scenario.mesh(),
         seed: trial.seed,
         ..side.setup.clone()
-    });
+    };
+    if side.conditions.secret == Secret::Fresh {
+        setup.placement = scenario.placement(&insecure_secret(!trial.seed));
+    }
+    let mut sim = Sim::new(&setup);
     for input in &scenario.inputs {
         let change = match input.change {
             Change::Add(amount) => quiet_mesh_core::Change::Add(amount),
