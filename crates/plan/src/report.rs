@@ -41,9 +41,7 @@ pub(crate) struct Report {
     pub(crate) splits: Splits,
     pub(crate) exposure: Exposure,
     pub(crate) area: Option<Area>,
-    #[serde(skip)]
     pub(crate) range_m: f64,
-    #[serde(skip)]
     pub(crate) frame: Frame,
 }
 

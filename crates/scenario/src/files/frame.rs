@@ -22,7 +22,8 @@ const MAX_COORDINATE_M: f64 = 1e8;
 const MAX_FROM_ORIGIN_M: f64 = 500_000.0;
 
 /// How a scenario's files give positions.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
+#[serde(tag = "unit", rename_all = "kebab-case")]
 pub enum Frame {
     /// As metres east and north.
     Metres,

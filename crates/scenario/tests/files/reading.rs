@@ -1,0 +1,207 @@
+use std::fs;
+
+use quiet_mesh_air::Link;
+use quiet_mesh_core::{Radio, Role, ScheduleKind};
+use quiet_mesh_scenario::generate::{self, PostLayout};
+use quiet_mesh_scenario::{Change, Fault, FaultKind, Input, Map, Scenario, Survey};
+use tempfile::tempdir;
+
+use crate::{STATIONS, assert_refused, folder, read, survey};
+
+#[test]
+fn a_saved_scenario_loads_the_same() {
+    let mut scenario = generate::ladder(40, 1);
+    scenario.runs = 3;
+    scenario.class.schedule = ScheduleKind::Aloha;
+    scenario.class.radio = Radio {
+        bits_per_s: 123_456,
+        overhead_us: 7,
+    };
+    scenario.posts = generate::posts(&scenario, PostLayout::Random, 4, 1);
+    scenario.inputs = generate::inputs(&scenario, 1);
+    scenario.inputs.push(Input {
+        run: 2,
+        station: 1,
+        field: "battery".into(),
+        change: Change::Set(9),
+    });
+    scenario.faults = generate::faults(&scenario, 0.1, 0..2, 1);
+    scenario.faults.push(Fault {
+        at: 2.5,
+        until: None,
+        kind: FaultKind::Cut,
+        stations: vec![3, 1],
+    });
+    scenario.moves = generate::moves(&scenario, 0.1, 20.0, 1);
+    scenario.set_places(Some(generate::places(&scenario, 20.0, 1)));
+    scenario.add_decoys(&[Default::default()]);
+    scenario.links.as_mut().unwrap().push(Link {
+        a: 40,
+        b: 0,
+        loss: 0.125,
+        one_way: true,
+    });
+    let names = ["=1+1", "'quoted", "Smith, \"Jo\"", "Тоз", "@home"];
+    for (station, name) in scenario.stations.iter_mut().zip(names) {
+        station.name = Some(name.to_owned());
+    }
+    let folder = tempdir().unwrap();
+    scenario.save(&folder).unwrap();
+    assert_eq!(Scenario::load(&folder).unwrap(), scenario);
+    let stations = fs::read_to_string(folder.path().join("stations.csv")).unwrap();
+    assert!(stations.contains(",'=1+1") && stations.contains(",'@home"));
+
+    let refusal = generate::basin(9, 1).save(&folder).unwrap_err();
+    assert!(format!("{refusal:#}").contains("not empty"));
+    assert_eq!(Scenario::load(&folder).unwrap(), scenario);
+}
+
+#[test]
+fn untidy_tables_read_like_the_clean_one() {
+    let clean = read("stations.csv", STATIONS);
+    assert_eq!(clean.stations[1].place.y_m, -4.25);
+    let untidy = [
+        format!("\u{feff}{STATIONS}"),
+        STATIONS.replace('\n', "\r\n"),
+        STATIONS.replace('\n', "\r"),
+        STATIONS.replace(',', "\t"),
+        STATIONS.replace(',', " , "),
+        STATIONS.replace(',', ";").replace('.', ","),
+        STATIONS.replace('\n', ",\n,,,\n\n  \n# checked\n"),
+        STATIONS.replace("id,x_m,y_m,name", "ID,X (m),Y (m),Rover name"),
+        STATIONS
+            .replace("200.5", "2.005E+02")
+            .replace("-4", "−4")
+            .replace("\n1,", "\n1.0,")
+            .replace("\n2,", "\n2E+00,"),
+        format!("Fleet survey; id and x_m checked\nName,North canyon\n\n{STATIONS}"),
+        format!("sep=;\n{}", STATIONS.replace(',', ";")),
+        "name,y,x\nAda,0,0\n\"Big\u{a0}Bo\",\"-4,25\",\"200,5\"\nCy,0,400".to_owned(),
+        "id,x,y\nAda,0,0\nBig Bo,200.5,-4.25\nCy,400,0".to_owned(),
+        "id,x,y,name,notes\n2,400,0,Cy,\"two\nlines\"\n0,0,0,Ada\n1,200.5,-4.25,Big Bo".to_owned(),
+    ];
+    for text in untidy {
+        let found = survey(&[("Stations.CSV", text.as_bytes())]).unwrap();
+        assert_eq!(
+            (&found.scenario, found.warnings),
+            (&clean, vec![]),
+            "{text}"
+        );
+    }
+    let utf16: Vec<u8> = format!("\u{feff}{STATIONS}")
+        .encode_utf16()
+        .flat_map(u16::to_le_bytes)
+        .collect();
+    assert_eq!(read("stations.csv", utf16), clean);
+}
+
+#[test]
+fn links_read_alike_in_every_format() {
+    let clean = read("links.csv", "a,b\n0,1\n1,2").links;
+    assert_eq!(clean.as_ref().unwrap().len(), 2);
+    let netjson = r#"{"type": "NetworkGraph",
+        "nodes": [{"id": "10.0.0.1", "label": "Ada"}, {"id": "Big Bo"}, {"id": "2"}],
+        "links": [{"source": "10.0.0.1", "target": "Big Bo", "cost": 1.5},
+                  {"source": "Big Bo", "target": "10.0.0.1", "cost": 1},
+                  {"source": "Big Bo", "target": "2", "cost": 1}]}"#;
+    assert_eq!(read("links.json", netjson).links, clean);
+    assert_eq!(
+        read("links.txt", "# from networkx\n0 1 {}\n1\tCy\n").links,
+        clean
+    );
+    assert_eq!(
+        read("links.csv", "Source;Target;One way\nAda;Big Bo;FALSE\n1;2;").links,
+        clean
+    );
+}
+
+#[test]
+fn events_may_name_their_rovers() {
+    let faults = read(
+        "faults.csv",
+        "at;until;kind;stations\n1,5;;Crash;Big Bo\n0,125;2;cut;Cy 0, Big Bo",
+    )
+    .faults;
+    assert_eq!(
+        (faults[0].at, &faults[0].stations[..]),
+        (0.125, &[2, 0, 1][..])
+    );
+    assert_eq!((faults[1].until, &faults[1].stations[..]), (None, &[1][..]));
+    assert_eq!(
+        read("inputs.csv", "run,rover,add\n0,Cy,7").inputs[0].station,
+        2
+    );
+}
+
+#[test]
+fn degrees_become_true_metres() {
+    let point = |name, lon, lat| {
+        format!(
+            r#"{{"type": "Feature", "properties": {{"Name": "{name}", "role": null}}, "geometry": {{"type": "Point", "coordinates": [{lon}, {lat}, 900]}}}}"#
+        )
+    };
+    let geojson = |features: [String; 3]| {
+        format!(
+            "{{\"type\": \"FeatureCollection\", \"features\": [\n{}]}}",
+            features.join(",\n")
+        )
+    };
+    let points = [
+        point("A", 179.999, 60.0),
+        point("B", -179.999, 60.0),
+        point("C", 179.999, 60.27),
+    ];
+    let found = survey(&[("stations.geojson", geojson(points.clone()).as_bytes())]).unwrap();
+    let table = "Name;Latitude;Longitude\nA;60;179,999\nB;60;-179,999\nC;60,27;179,999";
+    assert_eq!(read("stations.csv", table), found.scenario);
+
+    // The geodesics on WGS 84 are 111.600 m and 30,081.93 m.
+    let [a, b, c] = found.scenario.positions()[..] else {
+        panic!("three stations")
+    };
+    assert!((a.distance(b) - 111.6).abs() < 0.01 && (a.distance(c) - 30_081.93).abs() < 0.2);
+    let (lat, lon) = found.frame.degrees(c).unwrap();
+    assert!((lat - 60.27).abs() < 1e-7 && (lon - 179.999).abs() < 1e-7);
+
+    let [a, b, _] = points;
+    let twice = geojson([a.clone(), b.clone(), a.clone()]);
+    assert_refused(
+        "stations.geojson",
+        twice,
+        "line 4, `name`: \"A\" is a duplicate of line 2",
+    );
+    let line = geojson([a.clone(), b.replace("Point", "LineString"), a]);
+    assert_refused(
+        "stations.geojson",
+        line,
+        "line 3: unknown variant `LineString`",
+    );
+}
+
+#[test]
+fn bare_positions_keep_their_own_numbers_as_names() {
+    let folder = folder(&[
+        ("fleet.csv", b"id,x,y,role\n1,0,0\n2,900,0\n3,50,0,decoy"),
+        ("edges.txt", b"1 2"),
+    ]);
+    let path = |name| folder.path().join(name);
+    let scenario = Survey::of_positions(&path("fleet.csv"), Some(&path("edges.txt")), 100.0)
+        .unwrap()
+        .scenario;
+    assert_eq!(scenario.roles(), [Role::Rover, Role::Rover, Role::Decoy]);
+    assert_eq!(scenario.stations[0].name.as_deref(), Some("1"));
+    assert_eq!(scenario.mesh().hearers(), [vec![1], vec![0], vec![]]);
+    assert_eq!(scenario.class_warnings(), [""; 0]);
+}
+
+#[test]
+fn what_is_left_unread_is_reported() {
+    let found = survey(&[("links.csv", b"a,b,weight\n0,1,3"), ("faults.csv.bak", b"")]).unwrap();
+    assert!(matches!(&found.warnings[..], [one] if one.ends_with("columns not read: \"weight\"")));
+}
+
+#[test]
+fn a_name_stays_text_on_the_map() {
+    let svg = Map::of(&read("stations.csv", STATIONS.replace("Cy", "<script>&"))).svg();
+    assert!(svg.contains("station 2: &lt;script&gt;&amp;") && !svg.contains("<script"));
+}

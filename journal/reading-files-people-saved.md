@@ -1,0 +1,45 @@
+# Reading files that people saved
+
+**Problem.** A scenario comes from a survey team's spreadsheet or map program. A misread position or a
+skipped fault file does not crash anything. It gives a confident answer about another mesh.
+
+**One table under every format.** CSV, GeoJSON, NetJSON and edge lists each become rows of text cells
+with a line number, and one layer interprets them. The other way was a serde struct for each file and
+format. That is shorter for clean CSV, but it would repeat the rules for ids, names and duplicates in
+each format, and serde loses a JSON item's line once the item is parsed. Here the line comes from the
+offset of the item's raw slice.
+
+**The header chooses the dialect.** Counting separators goes wrong on a title row, and on `1,5;2,5`.
+We know the column names, so the header is the line and separator that name the most of them. That
+settles titles, `sep=` lines and export details with no rule for each. The first version built a CSV
+reader for 30 lines times 3 separators in every file, which was most of the 25 ms that a 1,000-station
+folder took to load. It now tries only lines that have a letter and that separator.
+
+**Unknown columns.** Three options:
+
+| Rule | Fails on |
+|---|---|
+| Ignore them | `untill`, `loss %`, `rol`: the answer changes in silence |
+| Refuse them | Every real export, which has serial numbers and notes |
+| Refuse those that resemble an absent column, warn of the rest (chosen) | A synonym that we did not think of, which gets only the warning |
+
+File names follow the same rule, since `fault.csv` would otherwise play a run with no faults. Plain edit
+distance was too eager: `z_m` is one edit from `y_m`, and `costs.csv` one from `posts.csv`. A slip must
+now keep its first letter.
+
+**Decimal marks are decided for a file, not a cell.** `1.200` in a semicolon file is 1.2 or 1200. A mark
+that is unusual for the separator must prove itself in some cell that cannot be a group of thousands.
+If no cell does, the file is refused.
+
+**Wrong guesses.**
+- I folded all punctuation out of headings, so `loss %` read as `loss`, and a loss of 1% as a dead link.
+- I took `X,Y` for metres. Map programs export degrees under those names, and the fleet became one clique
+  a few centimetres wide. Bare `x` and `y` that span under 5 units within the range of degrees are refused.
+- I refused exponents in counts, fearing a spreadsheet's rounding. A spreadsheet shortens numbers on its own
+  only well past 32 bits, so they are now read.
+- With names and no ids, a row of totals is a valid rover. It is refused by its name.
+
+**Evidence.** We rewrote eight sample files in 364 ways that people save them. None was misread or crashed
+the reader, one ordinary form was refused (the exponents), and each other refusal gave the file and the
+cause. A seeded test damages 2,000 more. Over 30 km at 60° north, projected distance is within 0.2 m of the
+geodesic.
