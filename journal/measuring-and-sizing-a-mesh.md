@@ -20,14 +20,14 @@ cut. Stoer-Wagner does not take directed graphs.
 | Ring | 3.6 s | 2.9 s |
 | Degree 879 | 34.8 s | 3.8 s |
 
-I expected depth to be the cost on dense meshes. It was the flows, which hashed every edge they scanned. Both
+I had estimated the dense case at a few seconds, but the flows hashed every edge that they scanned. Both
 measures match exhaustive search on 3,000 small graphs, and networkx on 150 meshes of up to 120 stations.
 
 ## The narrowest cut is seldom the weak spot
 
 On a generated canyon the narrowest cut was the five links of the last rover, which matter to nobody else. So
 `plan` also draws who is down 2,000 times and counts where the mesh parts. That is far cheaper than playing
-runs, and it found what six played runs hid: all six committed on the 800-station ladder, yet with 5% down at
+runs, and it found what six played runs (on `aloha`) hid: all six committed on the 800-station ladder, yet with 5% down at
 once the ladder stays whole in 36% of draws and holds a quorum in only 82%. A class bounds links, not rovers,
 and no protocol mends a lost rung.
 

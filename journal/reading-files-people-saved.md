@@ -33,7 +33,7 @@ If no cell does, the file is refused.
 
 **Wrong guesses.**
 - I folded all punctuation out of headings, so `loss %` read as `loss`, and a loss of 1% as a dead link.
-- I took `X,Y` for metres. Map programs export degrees under those names, and the fleet became one clique
+- I took `X,Y` for metres. Map programs export degrees under those names, and the fleet would be one clique
   a few centimetres wide. Bare `x` and `y` that span under 5 units within the range of degrees are refused.
 - I refused exponents in counts, fearing a spreadsheet's rounding. A spreadsheet shortens numbers on its own
   only well past 32 bits, so they are now read.

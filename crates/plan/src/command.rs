@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use quiet_mesh_core::{Catalog, Place, ScheduleKind};
-use quiet_mesh_scenario::{Frame, Measures, RadioProfile, Scenario, Survey, metres, share};
+use quiet_mesh_scenario::{Frame, Measures, RadioProfile, Scenario, Survey, metres, schedule_parser, share};
 
 use crate::decoys::Cover;
 use crate::report::{Area, Questions, Report};
@@ -86,11 +86,6 @@ pub struct Plan {
 fn radio_parser() -> impl TypedValueParser<Value = &'static RadioProfile> {
     PossibleValuesParser::new(RadioProfile::ALL.iter().map(|it| it.name))
         .try_map(|name| RadioProfile::named(&name))
-}
-
-fn schedule_parser() -> impl TypedValueParser<Value = ScheduleKind> {
-    PossibleValuesParser::new(["one-speaker", "aloha"])
-        .try_map(|name| serde_json::from_value(name.into()))
 }
 
 fn rectangle(text: &str) -> Result<[f64; 4], &'static str> {

@@ -2,8 +2,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ValueEnum, value_parser};
-use quiet_mesh_core::{Catalog, MAX_STATIONS, Run};
+use quiet_mesh_core::{Catalog, MAX_STATIONS, Run, ScheduleKind};
 
 use crate::generate::{self, Joint, PostLayout};
 use crate::{Measures, Scenario};
@@ -103,6 +104,12 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
 pub fn metres(text: &str) -> Result<f64, &'static str> {
     let parsed = text.parse().ok().filter(|it| (0.0..=1e6).contains(it));
     parsed.ok_or("expected metres, from 0 to 1000000")
+}
+
+/// Parses a schedule's name.
+pub fn schedule_parser() -> impl TypedValueParser<Value = ScheduleKind> {
+    PossibleValuesParser::new(["one-speaker", "aloha"])
+        .try_map(|name| serde_json::from_value(name.into()))
 }
 
 impl Command {

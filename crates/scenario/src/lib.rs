@@ -16,7 +16,7 @@ mod measures;
 mod radios;
 mod scenario;
 
-pub use command::{Command, metres, share};
+pub use command::{Command, metres, schedule_parser, share};
 pub use files::{Frame, Survey};
 pub use map::{Map, Pin};
 pub use measures::Measures;
