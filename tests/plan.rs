@@ -95,7 +95,8 @@ fn posts_that_learn_something_are_named() {
         "id,x_m,y_m\n1,-240,0\n2,500,0\n3,700,0\n4,1500,0\n5,1500,900",
     )
     .unwrap();
-    let expected = serde_json::json!({"posts": 5, "silent_posts": [5], "fragile_posts": [1], "overlapping_posts": [2, 3]});
+    let expected = serde_json::json!({"posts": 5, "silent_posts": [5], "fragile_posts": [1], "overlapping_posts": [2, 3],
+        "defence": {"kind": "unplanned"}, "stray_stations": []});
     assert_eq!(json(folder, "plan line --runs 0")["exposure"], expected);
 }
 
@@ -115,4 +116,29 @@ fn nothing_of_the_user_s_is_overwritten() {
     for _ in 0..2 {
         printed(folder, "plan canyon --runs 0 --map map.svg");
     }
+}
+
+#[test]
+fn planned_places_save_battery_and_silence_strays() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    printed(
+        folder,
+        "generate canyon --stations 400 --planned 50 --out canyon",
+    );
+    let plan = json(folder, "plan canyon --runs 0");
+    let joules = |nth: usize| plan["schedules"][nth]["cost"]["joules"].as_f64().unwrap();
+    assert_eq!(
+        (
+            &plan["schedules"][0]["planned"],
+            &plan["schedules"][1]["planned"]
+        ),
+        (&true.into(), &false.into())
+    );
+    assert!(joules(0) < joules(1) / 2.0);
+    assert_eq!(plan["exposure"]["defence"]["kind"], "backbone");
+    assert!(
+        printed(folder, "plan canyon --runs 0 --drift 40")
+            .contains("too far from their planned places")
+    );
 }

@@ -6,7 +6,9 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use quiet_mesh_core::{Catalog, Place, ScheduleKind};
-use quiet_mesh_scenario::{Frame, Measures, RadioProfile, Scenario, Survey, metres, schedule_parser, share};
+use quiet_mesh_scenario::{
+    Frame, Measures, RadioProfile, Scenario, Survey, metres, schedule_parser, share,
+};
 
 use crate::decoys::Cover;
 use crate::report::{Area, Questions, Report};

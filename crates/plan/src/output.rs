@@ -8,7 +8,9 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::Place;
 use quiet_mesh_scenario::{Map, Scenario};
 
+use crate::exposure::Defence;
 use crate::report::Report;
+use crate::splits::one_for_each_neighbourhood;
 
 /// Starts every map, so that an earlier one can be told from a file of the user's.
 const MAP_SIGNATURE: &str = "<!-- quiet-mesh plan -->\n";
@@ -57,15 +59,17 @@ pub(crate) fn write_map(
             "narrowest cut".to_owned(),
         ));
     }
-    for spot in &report.splits.weak_spots {
-        if map
-            .marks
-            .iter()
-            .all(|(place, _)| place.distance(spot.place) > 2.0 * scenario.range_m)
-        {
-            map.marks.push((spot.place, "weak spot".to_owned()));
-        }
+    let weak_spots = report.splits.weak_spots.iter();
+    map.marks
+        .extend(weak_spots.map(|spot| (spot.place, "weak spot".to_owned())));
+    if let Defence::Backbone { sparse_places, .. } = &report.exposure.defence {
+        map.marks.extend(
+            sparse_places
+                .iter()
+                .map(|&place| (place, "sparse".to_owned())),
+        );
     }
+    map.marks = one_for_each_neighbourhood(map.marks, |it| it.0, scenario.range_m);
     let mut alerts = Vec::new();
     let exposed = map.posts.iter_mut().zip(&scenario.posts);
     for (pin, _) in exposed.filter(|(_, post)| report.exposure.includes(post.id)) {

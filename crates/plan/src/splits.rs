@@ -101,21 +101,32 @@ fn weak_spots(scenario: &Scenario, splits_at: &[usize], draws: usize) -> Vec<Wea
         .filter(|it| *it.1 >= beyond_chance)
         .collect();
     ranked.sort_by_key(|&(_, splits)| std::cmp::Reverse(splits));
-    let mut spots: Vec<WeakSpot> = Vec::new();
-    for (station, &splits) in ranked {
-        let place = scenario.stations[usize::from(station)].place;
-        let is_new = spots
+    let spots = ranked.into_iter().map(|(station, &splits)| WeakSpot {
+        station,
+        place: scenario.stations[usize::from(station)].place,
+        share: splits as f64 / draws as f64,
+    });
+    let mut spots = one_for_each_neighbourhood(spots, |it| it.place, scenario.range_m);
+    spots.truncate(WEAK_SPOTS);
+    spots
+}
+
+/// The items that are not close to an earlier one.
+pub(crate) fn one_for_each_neighbourhood<T>(
+    items: impl IntoIterator<Item = T>,
+    place: fn(&T) -> Place,
+    range_m: f64,
+) -> Vec<T> {
+    let mut kept: Vec<T> = Vec::new();
+    for item in items {
+        if kept
             .iter()
-            .all(|it| it.place.distance(place) > 4.0 * scenario.range_m);
-        if is_new && spots.len() < WEAK_SPOTS {
-            spots.push(WeakSpot {
-                station,
-                place,
-                share: splits as f64 / draws as f64,
-            });
+            .all(|it| place(it).distance(place(&item)) > 4.0 * range_m)
+        {
+            kept.push(item);
         }
     }
-    spots
+    kept
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use comfy_table::{Table, presets};
 use quiet_mesh_core::{Class, Place, ScheduleKind};
 
 use crate::airtime::{Cost, Schedule};
+use crate::exposure::Defence;
 use crate::report::Report;
 
 const WIDTH: usize = 100;
@@ -224,16 +225,48 @@ impl Report {
                 exposure.posts
             ));
         }
-        let defence = match self.class.planned {
-            true => "This fleet's planned places blur that, but do not remove it",
-            false => "This fleet has no planned places to blur that with (--planned)",
-        };
-        lines.push(format!(
-            "Posts under {:.0} m apart can share stations, and learn from them the local density and so the chokepoints. {defence}.",
-            2.0 * self.range_m
-        ));
+        lines.push(self.defence_line());
+        if !exposure.stray_stations.is_empty() {
+            lines.push(format!(
+                "{} stations are too far from their planned places (--drift), so they stay silent and are excluded: {}.",
+                exposure.stray_stations.len(),
+                list(exposure.stray_stations.iter())
+            ));
+        }
         lines.push("A receiver that detects energy counts the transmitters in its range. The class is public. Inputs, results and commits are hidden from all.".to_owned());
         lines
+    }
+
+    fn defence_line(&self) -> String {
+        let posts = format!(
+            "Posts under {:.0} m apart can share stations",
+            2.0 * self.range_m
+        );
+        let undefended =
+            format!("{posts}, count the rovers near them and so find the chokepoints.");
+        match &self.exposure.defence {
+            Defence::Unplanned => {
+                format!("{undefended} Planned places (--planned) shrink that.")
+            }
+            Defence::Flat => {
+                format!("{undefended} This mesh is too odd for its planned places to hide that.")
+            }
+            Defence::Backbone {
+                rovers,
+                sparse_places,
+            } => {
+                let sparse = match sparse_places.len() {
+                    0 => "No stretch is too sparse to blend in".to_owned(),
+                    _ => format!(
+                        "These stretches are sparser still, and show as chokepoints: {}",
+                        list(sparse_places.iter().map(|&it| self.place(it)))
+                    ),
+                };
+                format!(
+                    "{posts}. They see an even backbone of about {rovers} rovers, camps faintly, and more as rovers stray from their places. {sparse}."
+                )
+            }
+        }
     }
 
     fn radio_table(&self) -> Table {

@@ -239,16 +239,13 @@ impl Scenario {
         warnings
     }
 
-    /// Says so if stations start farther from their planned places than `drift_m` allows.
-    pub fn drift_warning(&self) -> Option<String> {
-        let planned = self.stations.iter().zip(self.places.as_ref()?);
-        let mut strays = (planned.enumerate())
-            .filter(|(_, (station, place))| station.place.distance(**place) > self.drift_m);
-        let (first, _) = strays.next()?;
-        Some(format!(
-            "{} stations, such as station {first}, start over `drift_m` = {} m from their planned places, and stay silent there",
-            1 + strays.count(),
-            self.drift_m
-        ))
+    /// The stations that start farther from their planned places than `drift_m` allows. They stay
+    /// silent, and are excluded.
+    pub fn strays(&self) -> Vec<StationId> {
+        let planned = (0..).zip(&self.stations).zip(self.places.iter().flatten());
+        planned
+            .filter(|((_, station), place)| station.place.distance(**place) > self.drift_m)
+            .map(|((id, _), _)| id)
+            .collect()
     }
 }

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use quiet_mesh_air::{Link, Mesh};
 use quiet_mesh_core::{Class, Place, Placement, Role, Run, StationId};
 use serde::{Deserialize, Serialize};
@@ -119,7 +121,7 @@ pub struct Move {
 
 impl Scenario {
     /// The allowance for drift when a scenario states none.
-    pub const DEFAULT_DRIFT_M: f64 = 150.0;
+    pub const DEFAULT_DRIFT_M: f64 = 100.0;
 
     /// One census on rovers at `positions`, with no posts, inputs or faults.
     pub fn new(class: Class, range_m: f64, positions: impl IntoIterator<Item = Place>) -> Self {
@@ -184,12 +186,29 @@ impl Scenario {
 
     /// What a fleet with planned places is provisioned with.
     pub fn placement(&self, secret: &[u8; 32]) -> Option<Placement> {
-        Some(Placement::new(
-            self.places.clone()?,
-            self.range_m,
-            self.drift_m,
-            secret,
-        ))
+        let bystanders = (0..)
+            .zip(&self.stations)
+            .filter(|(_, it)| it.role != Role::Rover);
+        let placement = Placement::new(self.places.clone()?, self.range_m, self.drift_m, secret)
+            .with_bystanders(bystanders.map(|(id, _)| id));
+        let Some(links) = &self.links else {
+            return Some(placement);
+        };
+        // The schedule leans on these links, so they must be good both ways.
+        let good = links.iter().filter(|link| link.loss < 0.5);
+        let heard: BTreeSet<_> = good
+            .flat_map(|link| {
+                [
+                    Some((link.a, link.b)),
+                    (!link.one_way).then_some((link.b, link.a)),
+                ]
+            })
+            .flatten()
+            .collect();
+        let both_ways = heard
+            .iter()
+            .filter(|&&(a, b)| a < b && heard.contains(&(b, a)));
+        Some(placement.with_links(both_ways.copied()))
     }
 
     /// Gives the fleet planned places, by id, or takes them away. The class follows.

@@ -139,9 +139,9 @@ fn events_keep_to_their_shares_and_allowances() {
     );
     scenario.set_places(Some(generate::places(&scenario, 40.0, 1)));
     scenario.drift_m = 40.0;
-    assert_eq!(scenario.drift_warning(), None);
+    assert!(scenario.strays().is_empty());
     scenario.drift_m = 30.0;
-    assert!(scenario.drift_warning().is_some());
+    assert!(!scenario.strays().is_empty());
 
     let added = generate::inputs(&scenario, 1)
         .into_iter()

@@ -87,8 +87,12 @@ impl Survey {
         }
         if let Some(path) = folder.find("places", PLACE_FORMATS)? {
             scenario.set_places(Some(roster.planned_places(&reader, &path)?));
-            if let Some(warning) = scenario.drift_warning() {
-                reader.warn(&path, &warning);
+            if let strays @ [first, ..] = &scenario.strays()[..] {
+                let (count, drift_m) = (strays.len(), scenario.drift_m);
+                reader.warn(&path, &format!(
+                    "{count} stations, such as station {first}, start over `drift_m` = {drift_m} m \
+                     from their planned places, and stay silent there"
+                ));
             }
         }
         Ok(reader.finish(scenario, roster.frame))
