@@ -1,7 +1,13 @@
 use quiet_mesh_core::{Place, Plan, Run, Slot, StationId};
 
-use crate::reach::{Hearer, Reach};
+use crate::reach::Reach;
 use crate::{Mesh, Receptions};
+
+/// A block is resolved this many words at a time, so that a radio's share is one cache line.
+const TILE_WORDS: usize = 8;
+const TILE_SLOTS: usize = 64 * TILE_WORDS;
+
+type Tile = [u64; TILE_WORDS];
 
 /// The air between the stations of one mesh.
 ///
@@ -62,72 +68,123 @@ impl Medium {
         let reach = &*self
             .reach
             .get_or_insert_with(|| Reach::of(&self.mesh, &self.cuts));
-        let transmit: Vec<&[u64]> = plans
-            .iter()
-            .map(|plan| plan.map_or(&[][..], |plan| &plan.transmit))
-            .collect();
-        // Only the slots with a speaker matter, and only within two hops of it. Bit `i` of these
-        // words is about the speaker's `i`th speech.
-        let mut on_air = vec![0u64; stations];
-        let mut clean: Vec<(usize, u64)> = Vec::new();
-        let mut receivers = Vec::new();
+        let mut on_air = vec![Tile::default(); stations];
+        let mut clean = vec![Tile::default(); reach.sources.len()];
+        let mut receivers = vec![0; reach.sources.len()];
+        let tile_of = |offset: u32| offset as usize / TILE_SLOTS;
         self.receptions.clear();
-        for (from, plan) in plans.iter().enumerate() {
-            for offsets in plan.iter().flat_map(|plan| plan.speak.chunks(64)) {
-                for &other in &reach.rivals[from] {
-                    on_air[usize::from(other)] = gather(transmit[usize::from(other)], offsets);
-                }
-                on_air[from] = 0;
-                clean.clear();
-                for (index, hearer) in reach.hearers[from].iter().enumerate() {
-                    let noise = reach.noise[hearer.receiver].iter();
-                    let noise = noise.fold(0, |any, &other| any | on_air[usize::from(other)]);
-                    let speeches = !noise & u64::MAX >> (64 - offsets.len());
-                    if speeches != 0 {
-                        clean.push((index, speeches));
+        for speeches in speeches(plans).chunk_by(|a, b| tile_of(a.0) == tile_of(b.0)) {
+            find_clean(
+                reach,
+                plans,
+                tile_of(speeches[0].0),
+                &mut on_air,
+                &mut clean,
+            );
+            for &(offset, speaker) in speeches {
+                let (slot, from) = (first_slot + Slot::from(offset), usize::from(speaker));
+                let (word, bit) = (offset as usize / 64 % TILE_WORDS, offset % 64);
+                for &(hearer, loss) in &reach.lossy[from] {
+                    let heard = &mut clean[usize::from(hearer)][word];
+                    if *heard >> bit & 1 == 1
+                        && link_draw(&self.loss_key, [run, slot, speaker.into(), hearer.into()])
+                            < loss
+                    {
+                        *heard &= !(1 << bit);
                     }
                 }
-                let mut any_clean = clean.iter().fold(0, |any, (_, speeches)| any | speeches);
-                while any_clean != 0 {
-                    let speech = any_clean.trailing_zeros();
-                    any_clean &= any_clean - 1;
-                    let offset = offsets[speech as usize];
-                    let slot = first_slot + Slot::from(offset);
-                    let mut listeners = 0;
-                    receivers.clear();
-                    for &(index, _) in clean.iter().filter(|(_, bits)| bits >> speech & 1 == 1) {
-                        let Hearer { receiver, loss } = reach.hearers[from][index];
-                        let Some(plan) = plans.get(receiver) else {
-                            receivers.push((receiver - stations) as u16);
-                            continue;
-                        };
-                        let link = [run, slot, from as u64, receiver as u64];
-                        if plan.is_some_and(|plan| gather(&plan.listen, &[offset]) == 1)
-                            && (loss == 0.0 || link_draw(&self.loss_key, link) >= loss)
-                        {
-                            receivers.push(receiver as u16);
-                            listeners += 1;
-                        }
-                    }
-                    if !receivers.is_empty() {
-                        self.receptions
-                            .push(slot, from as StationId, &receivers, listeners);
-                    }
+                let (by_station, by_post) = clean.split_at(stations);
+                let listeners = select(&reach.hearers[from], by_station, offset, &mut receivers);
+                let posts = select(
+                    &reach.posts[from],
+                    by_post,
+                    offset,
+                    &mut receivers[listeners..],
+                );
+                if listeners + posts > 0 {
+                    let receivers = &receivers[..listeners + posts];
+                    self.receptions.push(slot, speaker, receivers, listeners);
                 }
             }
         }
-        self.receptions.sort();
         &self.receptions
     }
 }
 
-/// The bits of `mask` at up to 64 offsets, packed in their order.
+/// Every (offset, speaker) of a block, in order.
+fn speeches(plans: &[Option<&Plan>]) -> Vec<(u32, StationId)> {
+    let spoken = || {
+        let playing = (0..)
+            .zip(plans)
+            .filter_map(|(id, plan)| Some((id, (*plan)?)));
+        playing.flat_map(|(id, plan)| plan.speak.iter().map(move |&offset| (offset, id)))
+    };
+    // A counting sort, since there are about as many speeches as slots.
+    let slots = plans.iter().flatten().map(|plan| 64 * plan.transmit.len());
+    let mut next = vec![0u32; slots.max().unwrap_or(0) + 1];
+    spoken().for_each(|(offset, _)| next[offset as usize + 1] += 1);
+    for offset in 1..next.len() {
+        next[offset] += next[offset - 1];
+    }
+    let mut sorted = vec![(0, 0); next[next.len() - 1] as usize];
+    spoken().for_each(|(offset, id)| {
+        sorted[next[offset as usize] as usize] = (offset, id);
+        next[offset as usize] += 1;
+    });
+    sorted
+}
+
+/// Marks, for each station and post, the slots of one tile in which it listens and exactly one
+/// transmitter in its range is on.
+#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn find_clean(
+    reach: &Reach,
+    plans: &[Option<&Plan>],
+    tile: usize,
+    on_air: &mut [Tile],
+    clean: &mut [Tile],
+) {
+    clean[plans.len()..].fill([!0; TILE_WORDS]);
+    for ((plan, on_air), listening) in plans.iter().zip(&mut *on_air).zip(&mut *clean) {
+        *on_air = plan.map_or_else(Tile::default, |plan| cut_tile(&plan.transmit, tile));
+        let listen = plan.map_or_else(Tile::default, |plan| cut_tile(&plan.listen, tile));
+        *listening = std::array::from_fn(|word| listen[word] & !on_air[word]);
+    }
+    for (sources, listening) in reach.sources.iter().zip(clean) {
+        let (mut once, mut twice) = (Tile::default(), Tile::default());
+        for &source in sources {
+            let on = &on_air[usize::from(source)];
+            for word in 0..TILE_WORDS {
+                twice[word] |= once[word] & on[word];
+                once[word] |= on[word];
+            }
+        }
+        for word in 0..TILE_WORDS {
+            listening[word] &= once[word] & !twice[word];
+        }
+    }
+}
+
 #[inline]
-fn gather(mask: &[u64], offsets: &[u32]) -> u64 {
-    offsets.iter().rev().fold(0, |bits, &offset| {
-        let word = mask.get(offset as usize / 64).copied().unwrap_or(0);
-        bits << 1 | word >> (offset % 64) & 1
-    })
+fn cut_tile(mask: &[u64], tile: usize) -> Tile {
+    let rest = mask.get(tile * TILE_WORDS..).unwrap_or_default();
+    match rest.first_chunk() {
+        Some(&whole) => whole,
+        None => std::array::from_fn(|word| rest.get(word).copied().unwrap_or(0)),
+    }
+}
+
+/// Copies to `chosen` the candidates for which the slot is clean, and counts them. It does not
+/// branch on the bit, which no predictor could guess.
+#[inline]
+fn select(candidates: &[u16], clean: &[Tile], offset: u32, chosen: &mut [u16]) -> usize {
+    let (word, bit) = (offset as usize / 64 % TILE_WORDS, offset % 64);
+    let mut count = 0;
+    for &candidate in candidates {
+        chosen[count] = candidate;
+        count += (clean[usize::from(candidate)][word] >> bit & 1) as usize;
+    }
+    count
 }
 
 /// A draw in [0, 1) for one run, slot, speaker and hearer, which no other draw affects.

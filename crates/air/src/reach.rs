@@ -2,23 +2,17 @@ use quiet_mesh_core::StationId;
 
 use crate::Mesh;
 
-/// A station or a post in range of a speaker.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Hearer {
-    /// A station's id, or a post's index counted on from the last station.
-    pub receiver: usize,
-    pub loss: f64,
-}
-
 /// Who is in range of whom once the cuts are made, laid out for the slot loop.
 #[derive(Clone, Debug)]
 pub(crate) struct Reach {
-    /// For each station, the receivers that hear it, in ascending order.
-    pub hearers: Vec<Vec<Hearer>>,
-    /// For each receiver, the transmitters that it picks up, its own included.
-    pub noise: Vec<Vec<StationId>>,
-    /// For each station, the transmitters that one of its hearers picks up.
-    pub rivals: Vec<Vec<StationId>>,
+    /// For each station, the stations that hear it.
+    pub hearers: Vec<Vec<StationId>>,
+    /// For each station, those of its hearers whose link loses frames, and how often.
+    pub lossy: Vec<Vec<(StationId, f64)>>,
+    /// For each station, the posts that hear it.
+    pub posts: Vec<Vec<u16>>,
+    /// For each station and then each post, the stations that it hears.
+    pub sources: Vec<Vec<StationId>>,
 }
 
 impl Reach {
@@ -34,36 +28,33 @@ impl Reach {
                 row.retain(|&(id, _)| inside[usize::from(id)] == inside[station]);
             }
         }
-        let mut hearers = vec![Vec::new(); stations];
-        let mut noise: Vec<Vec<StationId>> = (0..).take(stations).map(|id| vec![id]).collect();
-        for (speaker, row) in (0..).zip(rows) {
-            for (id, loss) in row {
-                let receiver = usize::from(id);
-                hearers[usize::from(speaker)].push(Hearer { receiver, loss });
-                noise[receiver].push(speaker);
-            }
+        let hearers: Vec<Vec<StationId>> = rows
+            .iter()
+            .map(|row| row.iter().map(|&(id, _)| id).collect())
+            .collect();
+        for row in &mut rows {
+            row.retain(|&(_, loss)| loss > 0.0);
         }
-        for (receiver, earshot) in (stations..).zip(mesh.earshots()) {
-            for &speaker in &earshot {
-                let loss = 0.0;
-                hearers[usize::from(speaker)].push(Hearer { receiver, loss });
-            }
-            noise.push(earshot);
-        }
-        let mut listed_for = vec![usize::MAX; stations];
-        let rivals_of = |(speaker, hearers): (usize, &Vec<Hearer>)| {
-            let heard = hearers.iter().flat_map(|hearer| &noise[hearer.receiver]);
-            heard
-                .copied()
-                .filter(|&id| {
-                    std::mem::replace(&mut listed_for[usize::from(id)], speaker) != speaker
-                })
-                .collect()
-        };
+        let earshots = mesh.earshots();
+        let posts = invert(&earshots, stations);
+        let mut sources = invert(&hearers, stations);
+        sources.extend(earshots);
         Reach {
-            rivals: hearers.iter().enumerate().map(rivals_of).collect(),
             hearers,
-            noise,
+            lossy: rows,
+            posts,
+            sources,
         }
     }
+}
+
+/// For each station, the numbers of the rows that list it.
+fn invert(rows: &[Vec<StationId>], stations: usize) -> Vec<Vec<u16>> {
+    let mut inverse = vec![Vec::new(); stations];
+    for (number, row) in (0..=u16::MAX).zip(rows) {
+        for &id in row {
+            inverse[usize::from(id)].push(number);
+        }
+    }
+    inverse
 }

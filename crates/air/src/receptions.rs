@@ -66,11 +66,6 @@ impl Receptions {
         self.receivers.clear();
     }
 
-    pub(crate) fn sort(&mut self) {
-        self.entries
-            .sort_unstable_by_key(|entry| (entry.slot, entry.speaker));
-    }
-
     /// Adds a delivery to `receivers`, of which the first `listeners` are stations.
     pub(crate) fn push(
         &mut self,
