@@ -20,6 +20,7 @@ mod pace;
 mod process;
 mod recorder;
 mod seats;
+mod senders;
 mod server;
 mod steer;
 mod steering;

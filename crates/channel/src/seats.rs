@@ -1,10 +1,11 @@
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 use std::time::Instant;
 
 use quiet_mesh_core::{Plan, StationId, Time};
 use quiet_mesh_radio::wire::{self, ToStation};
-use quiet_mesh_radio::{Connection, Fleet};
+use quiet_mesh_radio::{Connection, Fleet, Outlet};
 
 use crate::calendar::Serial;
 
@@ -162,10 +163,13 @@ impl Seats {
         }
     }
 
-    pub fn take_flushes(&mut self) -> Vec<StationId> {
-        let ids = std::mem::take(&mut self.to_flush);
-        ids.iter().for_each(|&id| self[id].queued = false);
-        ids
+    pub fn take_flushes(&mut self) -> Vec<Arc<Outlet>> {
+        let stage = |id: StationId| {
+            let seat = &mut self.seats[usize::from(id)];
+            seat.queued = false;
+            Some(seat.connection.as_mut()?.stage().clone())
+        };
+        self.to_flush.drain(..).filter_map(stage).collect()
     }
 
     pub fn has_flushes(&self) -> bool {

@@ -15,6 +15,7 @@ use quiet_mesh_radio::{Address, Connection, Received};
 
 use crate::conductor::Conductor;
 use crate::folder::Folder;
+use crate::senders::Senders;
 use crate::steering::Controller;
 use crate::{Config, admission, process};
 
@@ -46,6 +47,7 @@ pub struct Channel {
     newcomers: BTreeMap<Token, Newcomer>,
     controllers: BTreeMap<Token, Controller>,
     last_token: Token,
+    senders: Senders,
     conductor: Conductor,
 }
 
@@ -76,6 +78,7 @@ impl Channel {
         registry.register(&mut unix, LISTENERS, Interest::READABLE)?;
         registry.register(&mut control, LISTENERS, Interest::READABLE)?;
         Ok(Channel {
+            senders: Senders::new(registry)?,
             poll,
             unix,
             tcp_address: tcp.local_addr()?,
@@ -144,17 +147,17 @@ impl Channel {
         };
         while let Some((stream, _)) = unless_blocked(self.control.accept())? {
             let token = next_token();
-            let connection = Connection::new(Box::new(stream), registry, token)?;
+            let connection = Connection::new(stream, registry, token)?;
             self.controllers.insert(token, Controller::new(connection));
         }
         while let Some((stream, _)) = unless_blocked(self.unix.accept())? {
             let (token, pid) = (next_token(), process::peer(&stream));
-            let connection = Connection::new(Box::new(stream), registry, token)?;
+            let connection = Connection::new(stream, registry, token)?;
             self.newcomers.insert(token, newcomer(connection, pid));
         }
         while let Some((stream, _)) = unless_blocked(self.tcp.accept())? {
             let token = next_token();
-            let connection = Connection::accepted(stream, registry, token)?;
+            let connection = Connection::over_tcp(stream, registry, token)?;
             self.newcomers.insert(token, newcomer(connection, None));
         }
         Ok(())
@@ -219,13 +222,8 @@ impl Channel {
     }
 
     fn flush_stations(&mut self) {
-        for id in self.conductor.seats.take_flushes() {
-            if let Some(connection) = &mut self.conductor.seats[id].connection
-                && connection.flush(self.poll.registry()).is_err()
-            {
-                self.conductor.detach(id);
-            }
-        }
+        let outlets = self.conductor.seats.take_flushes();
+        self.senders.send(&outlets);
     }
 
     fn read_controller(&mut self, token: Token) {

@@ -49,8 +49,8 @@ impl Controller {
 
     /// Whether it has sent more than a request may hold, or does not read its replies.
     pub fn is_flooding(&mut self) -> bool {
-        let (input, output) = self.connection.buffers();
-        input.len() > MAX_REQUEST || output.len() > 16 * MAX_REQUEST
+        self.connection.buffers().0.len() > MAX_REQUEST
+            || self.connection.backlog() > 16 * MAX_REQUEST
     }
 
     pub fn reply(&mut self, reply: &Reply) {

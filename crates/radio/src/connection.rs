@@ -1,18 +1,18 @@
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
-use mio::event::Source;
 use mio::net::{TcpStream, UnixStream};
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send, sockopt};
 
 use crate::{Address, with_short_path};
 
 /// The least room that a read is given.
 const READ_BYTES: usize = 4096;
-
-/// A non-blocking socket of either kind.
-pub trait Stream: Read + Write + Source + Send {}
-
-impl<T: Read + Write + Source + Send> Stream for T {}
 
 /// What one read brought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,57 +25,79 @@ pub enum Received {
     Part,
 }
 
-/// A non-blocking socket with a buffer each way.
+/// A non-blocking socket of either kind, with a buffer each way.
 pub struct Connection {
-    stream: Box<dyn Stream>,
-    token: Token,
-    watching_writes: bool,
+    outlet: Arc<Outlet>,
     input: Vec<u8>,
     filled: usize,
     /// What the next [`Self::flush`] sends.
     pub output: Vec<u8>,
 }
 
+/// The sending half of a [`Connection`], which any thread may drain.
+pub struct Outlet {
+    socket: OwnedFd,
+    state: Mutex<Sending>,
+}
+
+struct Sending {
+    bytes: Vec<u8>,
+    token: Token,
+    watching: bool,
+}
+
 impl Connection {
-    /// Registers `stream` for reading under `token`.
-    pub fn new(mut stream: Box<dyn Stream>, registry: &Registry, token: Token) -> io::Result<Self> {
-        registry.register(&mut stream, token, Interest::READABLE)?;
-        Ok(Connection {
-            stream,
+    /// Registers a non-blocking stream socket for reading under `token`.
+    pub fn new(socket: impl Into<OwnedFd>, registry: &Registry, token: Token) -> io::Result<Self> {
+        let socket = socket.into();
+        registry.register(
+            &mut SourceFd(&socket.as_raw_fd()),
             token,
-            watching_writes: false,
+            Interest::READABLE,
+        )?;
+        let state = Mutex::new(Sending {
+            bytes: Vec::new(),
+            token,
+            watching: false,
+        });
+        Ok(Connection {
+            outlet: Arc::new(Outlet { socket, state }),
             input: Vec::new(),
             filled: 0,
             output: Vec::new(),
         })
     }
 
-    /// Starts to connect. A failure may show only on a later read or flush.
-    pub fn to(address: &Address, registry: &Registry, token: Token) -> io::Result<Self> {
-        let stream: Box<dyn Stream> = match address {
-            Address::Unix(dir) if dir.is_dir() => {
-                return Self::to(&Address::of_channel(dir), registry, token);
-            }
-            Address::Unix(path) => Box::new(with_short_path(path, |at| UnixStream::connect(at))?),
-            Address::Tcp(address) => {
-                let stream = TcpStream::connect(*address)?;
-                tune_tcp(&stream)?;
-                Box::new(stream)
-            }
-        };
+    /// As [`Self::new`], and has the socket send small messages at once and give up on a machine
+    /// that lost power without closing.
+    pub fn over_tcp(stream: TcpStream, registry: &Registry, token: Token) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        sockopt::set_socket_keepalive(&stream, true)?;
+        sockopt::set_tcp_keepidle(&stream, Duration::from_secs(5))?;
+        sockopt::set_tcp_keepintvl(&stream, Duration::from_secs(2))?;
+        sockopt::set_tcp_user_timeout(&stream, 15_000)?;
         Self::new(stream, registry, token)
     }
 
-    /// Takes over a connection that a listener accepted.
-    pub fn accepted(stream: TcpStream, registry: &Registry, token: Token) -> io::Result<Self> {
-        tune_tcp(&stream)?;
-        Self::new(Box::new(stream), registry, token)
+    /// Starts to connect. A failure may show only on a later read or flush.
+    pub fn to(address: &Address, registry: &Registry, token: Token) -> io::Result<Self> {
+        match address {
+            Address::Unix(dir) if dir.is_dir() => {
+                Self::to(&Address::of_channel(dir), registry, token)
+            }
+            Address::Unix(path) => {
+                let stream = with_short_path(path, |path| UnixStream::connect(path))?;
+                Self::new(stream, registry, token)
+            }
+            Address::Tcp(address) => Self::over_tcp(TcpStream::connect(*address)?, registry, token),
+        }
     }
 
     /// Has the socket raise `token` from now on.
     pub fn rename(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        (self.token, self.watching_writes) = (token, false);
-        registry.reregister(&mut self.stream, token, Interest::READABLE)
+        let mut state = self.outlet.lock();
+        state.token = token;
+        self.outlet.watch(&state, registry)
     }
 
     /// Reads once. The other end's closing is an error.
@@ -83,20 +105,21 @@ impl Connection {
         if self.input.len() < self.filled + READ_BYTES {
             self.input.resize(2 * self.filled + READ_BYTES, 0);
         }
-        match self.stream.read(&mut self.input[self.filled..]) {
-            Ok(0) => Err(io::Error::new(
+        let room = &mut self.input[self.filled..];
+        match recv(&self.outlet.socket, &mut *room, RecvFlags::empty()) {
+            Ok((0, _)) => Err(io::Error::new(
                 ErrorKind::UnexpectedEof,
                 "the connection was closed",
             )),
-            Ok(count) => {
+            Ok((count, _)) => {
                 self.filled += count;
-                Ok(match self.filled < self.input.len() {
+                Ok(match count < room.len() {
                     true => Received::All,
                     false => Received::Part,
                 })
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(Received::Nothing),
-            Err(error) => Err(error),
+            Err(Errno::AGAIN) => Ok(Received::Nothing),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -113,35 +136,57 @@ impl Connection {
 
     /// Sends as much output as the socket takes. The token becomes ready when it would take more.
     pub fn flush(&mut self, registry: &Registry) -> io::Result<()> {
-        while !self.output.is_empty() {
-            match self.stream.write(&self.output) {
-                Ok(count) => drop(self.output.drain(..count)),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
-            }
+        self.stage().drain(registry)
+    }
+
+    /// Moves the output to the outlet, for the caller to drain.
+    pub fn stage(&mut self) -> &Arc<Outlet> {
+        let staged = &mut self.outlet.lock().bytes;
+        match staged.is_empty() {
+            true => std::mem::swap(staged, &mut self.output),
+            false => staged.append(&mut self.output),
         }
-        // Watching for room all the time would wake this end whenever the other one reads.
-        if self.watching_writes == self.output.is_empty() {
-            self.watching_writes = !self.watching_writes;
-            let interest = match self.watching_writes {
-                true => Interest::READABLE | Interest::WRITABLE,
-                false => Interest::READABLE,
-            };
-            registry.reregister(&mut self.stream, self.token, interest)?;
-        }
-        Ok(())
+        &self.outlet
+    }
+
+    /// How many bytes the socket has not taken yet.
+    pub fn backlog(&self) -> usize {
+        self.output.len() + self.outlet.lock().bytes.len()
     }
 }
 
-/// Sends small messages at once, and gives up on a machine that lost power without closing.
-fn tune_tcp(stream: &TcpStream) -> io::Result<()> {
-    use rustix::net::sockopt;
-    use std::time::Duration;
+impl Outlet {
+    /// Sends what was staged, as [`Connection::flush`] does.
+    pub fn drain(&self, registry: &Registry) -> io::Result<()> {
+        let mut state = self.lock();
+        while !state.bytes.is_empty() {
+            match send(&self.socket, &state.bytes, SendFlags::NOSIGNAL) {
+                Ok(count) => drop(state.bytes.drain(..count)),
+                Err(Errno::AGAIN) => break,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        // Watching for room all the time would wake this end whenever the other one reads.
+        if state.watching == state.bytes.is_empty() {
+            state.watching = !state.watching;
+            self.watch(&state, registry)?;
+        }
+        Ok(())
+    }
 
-    stream.set_nodelay(true)?;
-    sockopt::set_socket_keepalive(stream, true)?;
-    sockopt::set_tcp_keepidle(stream, Duration::from_secs(5))?;
-    sockopt::set_tcp_keepintvl(stream, Duration::from_secs(2))?;
-    sockopt::set_tcp_user_timeout(stream, 15_000)?;
-    Ok(())
+    fn watch(&self, state: &Sending, registry: &Registry) -> io::Result<()> {
+        let interest = match state.watching {
+            true => Interest::READABLE | Interest::WRITABLE,
+            false => Interest::READABLE,
+        };
+        registry.reregister(
+            &mut SourceFd(&self.socket.as_raw_fd()),
+            state.token,
+            interest,
+        )
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Sending> {
+        self.state.lock().expect("nothing panics under this lock")
+    }
 }

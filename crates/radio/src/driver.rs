@@ -86,18 +86,21 @@ impl ChannelRadio {
         self.wake = None;
         for _ in 0..READS_PER_TURN {
             let received = connection.receive().map_err(|error| down(&error))?;
+            let mut answered;
             loop {
                 let (input, output) = connection.buffers();
-                let used = self.session.answer(input, output, host)?;
+                let (used, rest) = (self.session.answer(input, output, host)?, input.len());
+                answered = !output.is_empty();
                 connection.consume(used);
                 connection
                     .flush(&self.registry)
                     .map_err(|error| down(&error))?;
-                if used == 0 {
+                if used == 0 || used == rest {
                     break;
                 }
             }
-            if received == Received::Nothing {
+            // Had the channel closed behind its last bytes, the answer would bring that out.
+            if received == Received::Nothing || received == Received::All && answered {
                 return Ok(());
             }
         }

@@ -14,7 +14,7 @@ mod interface;
 pub mod wire;
 
 pub use address::{Address, with_short_path};
-pub use connection::{Connection, Received, Stream};
+pub use connection::{Connection, Outlet, Received};
 pub use driver::ChannelRadio;
 pub use interface::{Host, LinkState, Radio};
 pub use wire::Fleet;
