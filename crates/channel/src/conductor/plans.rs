@@ -14,6 +14,10 @@ use crate::seats::{Owed, Presence};
 /// along with one for a frame.
 const VIRTUAL_AHEAD: u64 = 3;
 
+/// How many plans the virtual clock asks a station for at a time. A station wakes with cold caches,
+/// so the first plan costs several times as much as the next.
+const VIRTUAL_BATCH: u64 = 16;
+
 /// The most blocks ahead that the real clock asks for, however short they are.
 const MAX_AHEAD: u64 = 4096;
 
@@ -47,13 +51,27 @@ impl Conductor {
         if !self.seats[id].is_on_air() {
             return;
         }
+        let next = self.next_serial(calendar);
+        let first = self.seats[id].unasked.max(next);
+        if first >= self.horizon {
+            return;
+        }
+        let end = match self.clock {
+            Clock::Real => self.horizon,
+            Clock::Virtual => {
+                // Staggered, so that the fleet does not do all its planning at once.
+                let shift = u64::from(id);
+                let end = (self.horizon + shift).next_multiple_of(VIRTUAL_BATCH) - shift;
+                end.min(calendar.serial(calendar.deadline(self.time)))
+            }
+        };
         let place = self.medium.place(id);
-        for serial in self.seats[id].unasked.max(self.next_serial(calendar))..self.horizon {
+        for serial in first..end {
             let (run, block) = calendar.locate(serial);
             let question = ToStation::AskPlan { run, block, place };
             self.seats.ask(id, &question, Owed::Plan(Some(serial)));
         }
-        self.seats[id].unasked = self.horizon;
+        self.seats[id].unasked = end;
         if self.clock == Clock::Real || self.chased {
             self.seats.flush_soon(id);
         }
