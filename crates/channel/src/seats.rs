@@ -3,8 +3,8 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Instant;
 
-use quiet_mesh_core::{Plan, StationId, Time};
-use quiet_mesh_radio::wire::{self, ToStation};
+use quiet_mesh_core::{StationId, Time};
+use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Fleet, Outlet};
 
 use crate::calendar::Serial;
@@ -61,7 +61,7 @@ pub(crate) struct Seat {
     /// When it last joined, and the first block that it could play from then on.
     pub joined: Option<(Instant, Serial)>,
     /// Its plans for the coming blocks, from the next on.
-    pub plans: VecDeque<Option<Plan>>,
+    pub plans: VecDeque<Option<PackedPlan>>,
     /// The first block whose plan has not been asked for.
     pub unasked: Serial,
     queued: bool,

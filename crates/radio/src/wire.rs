@@ -90,34 +90,37 @@ pub enum FromStation<'a> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PackedPlan {
     #[serde(with = "serde_bytes")]
-    masks: Vec<u8>,
+    transmit: Vec<u8>,
+    /// `None` for a radio that listens whenever it does not transmit.
+    #[serde(with = "serde_bytes")]
+    listen: Option<Vec<u8>>,
     speak: Vec<u32>,
 }
 
 impl From<Plan> for PackedPlan {
     fn from(plan: Plan) -> Self {
-        let words = plan.transmit.iter().chain(&plan.listen);
-        let masks: Vec<[u8; 8]> = words.map(|word| word.to_le_bytes()).collect();
+        let bytes = |mask: &[u64]| {
+            let words: Vec<[u8; 8]> = mask.iter().map(|word| word.to_le_bytes()).collect();
+            words.into_flattened()
+        };
+        let sleeps = !(plan.transmit.iter().map(|word| !word)).eq(plan.listen.iter().copied());
         PackedPlan {
-            masks: masks.into_flattened(),
+            transmit: bytes(&plan.transmit),
+            listen: sleeps.then(|| bytes(&plan.listen)),
             speak: plan.speak,
         }
     }
 }
 
 impl PackedPlan {
-    /// The plan, if a radio can play it in a block of `block_slots`.
-    pub fn unpack(self, block_slots: Slot) -> Result<Plan, WireError> {
-        if self.masks.len() as u64 != block_slots / 4 {
+    /// Checks that a radio can play it in a block of `block_slots`.
+    pub fn check(&self, block_slots: Slot) -> Result<(), WireError> {
+        let fits = |mask: &Vec<u8>| mask.len() as u64 == block_slots / 8;
+        if !fits(&self.transmit) || !self.listen.as_ref().is_none_or(fits) {
             return Err(WireError::Invalid("a plan that is not one block long"));
         }
-        let words = |mask: &[u8]| -> Vec<u64> {
-            let (words, _) = mask.as_chunks();
-            words.iter().copied().map(u64::from_le_bytes).collect()
-        };
-        let (transmit, listen) = self.masks.split_at(self.masks.len() / 2);
         let on_air = |&offset: &u32| {
-            let byte = transmit.get(offset as usize / 8);
+            let byte = self.transmit.get(offset as usize / 8);
             byte.is_some_and(|byte| byte >> (offset % 8) & 1 == 1)
         };
         if !self.speak.is_sorted_by(|a, b| a < b) || !self.speak.iter().all(on_air) {
@@ -125,11 +128,22 @@ impl PackedPlan {
                 "a plan that speaks out of order or with its transmitter off",
             ));
         }
-        Ok(Plan {
-            transmit: words(transmit),
-            listen: words(listen),
-            speak: self.speak,
-        })
+        Ok(())
+    }
+
+    /// Replaces `plan` with this one.
+    pub fn unpack(&self, plan: &mut Plan) {
+        let unpack = |bytes: &[u8], flip: u64, mask: &mut Vec<u64>| {
+            let (words, _) = bytes.as_chunks();
+            mask.clear();
+            mask.extend(words.iter().map(|&word| u64::from_le_bytes(word) ^ flip));
+        };
+        unpack(&self.transmit, 0, &mut plan.transmit);
+        match &self.listen {
+            Some(listen) => unpack(listen, 0, &mut plan.listen),
+            None => unpack(&self.transmit, !0, &mut plan.listen),
+        }
+        plan.speak.clone_from(&self.speak);
     }
 }
 

@@ -33,6 +33,13 @@ fn plan(speak: &[u32]) -> Plan {
     }
 }
 
+fn unpacked(packed: &PackedPlan, block_slots: Slot) -> Result<Plan, WireError> {
+    let mut plan = plan(&[60]);
+    packed.check(block_slots)?;
+    packed.unpack(&mut plan);
+    Ok(plan)
+}
+
 fn bytes(message: &impl serde::Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
     wire::encode(message, &mut bytes);
@@ -56,7 +63,12 @@ fn an_oversized_message_is_refused_from_its_length_alone() {
 
 #[test]
 fn only_playable_plans_unpack() {
-    let unpack = |speak, slots| PackedPlan::from(plan(speak)).unpack(slots);
+    let sleepy = Plan {
+        listen: vec![1],
+        ..plan(&[3])
+    };
+    assert_eq!(unpacked(&sleepy.clone().into(), 64), Ok(sleepy));
+    let unpack = |speak, slots| unpacked(&plan(speak).into(), slots);
     assert_eq!(unpack(&[1, 3], 64), Ok(plan(&[1, 3])));
     assert!(unpack(&[1, 3], 128).is_err());
     for speak in [&[3, 1][..], &[1, 1], &[2], &[65]] {
@@ -94,7 +106,7 @@ fn mutated_messages_parse_or_fail_cleanly() {
         errors +=
             usize::from(wire::decode::<ToStation>(&input, toy_fleet().max_message()).is_err());
         if let Ok(Some((FromStation::Plan(Some(packed)), used))) = wire::decode(&input, 100)
-            && let Ok(plan) = packed.unpack(64)
+            && let Ok(plan) = unpacked(&packed, 64)
         {
             assert!(used <= input.len());
             assert!(

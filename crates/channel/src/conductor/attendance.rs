@@ -143,8 +143,9 @@ impl Conductor {
         match (answer, seat.owed.front().map(|&(owed, _)| owed)) {
             (FromStation::Done, Some(Owed::Done)) => seat.unconfirmed -= 1,
             (FromStation::Plan(plan), Some(Owed::Plan(serial))) => {
-                let plan = plan.map(|plan| plan.unpack(calendar.0.block_slots));
-                let plan = plan.transpose()?;
+                if let Some(plan) = &plan {
+                    plan.check(calendar.0.block_slots)?;
+                }
                 if serial == Some(wanted_plan) {
                     seat.plans.push_back(plan);
                 }

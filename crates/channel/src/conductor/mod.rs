@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use quiet_mesh_air::Medium;
-use quiet_mesh_core::{Place, StationId, Time};
+use quiet_mesh_core::{Place, Plan, StationId, Time};
 use quiet_mesh_radio::Fleet;
 use quiet_mesh_radio::control::Clock;
 
@@ -45,6 +45,8 @@ pub(crate) struct Conductor {
     pub medium: Medium,
     pub recorder: Recorder,
     pub refusals: Refusals,
+    /// Room to unpack a block's plans in.
+    plans: Vec<Plan>,
     folder: Folder,
     phase: Phase,
     pace: Pace,
@@ -76,6 +78,7 @@ impl Conductor {
             medium: Medium::new(config.mesh.clone(), config.seed),
             recorder: Recorder::new(config),
             refusals: Refusals::default(),
+            plans: vec![Plan::default(); stations],
             folder,
             phase: Phase::Reached,
             pace: Pace::Standing(None),

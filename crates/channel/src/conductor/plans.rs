@@ -2,7 +2,7 @@
 
 use quiet_mesh_core::{Plan, StationId};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_radio::wire::ToStation;
+use quiet_mesh_radio::wire::{PackedPlan, ToStation};
 
 use super::{Conductor, Phase};
 use crate::block::Block;
@@ -109,15 +109,17 @@ impl Conductor {
     /// Plays each plan that is in, whole. A radio without one is silent for the whole block.
     pub(super) fn play_block(&mut self, calendar: &Calendar) {
         let serial = self.next_serial(calendar);
-        let plans: Vec<Option<Plan>> = self.seats.ids().map(|id| self.take_plan(id)).collect();
+        let packed: Vec<_> = self.seats.ids().map(|id| self.take_plan(id)).collect();
         let counts = &mut self.flow.counts;
-        let ones = |mask: &[u64]| mask.iter().map(|w| u64::from(w.count_ones())).sum::<u64>();
-        for plan in plans.iter().flatten() {
-            counts.planned_slots += calendar.0.block_slots;
-            counts.transmit_slots += ones(&plan.transmit);
-            counts.listen_slots += ones(&plan.listen);
-        }
-        let plans: Vec<Option<&Plan>> = plans.iter().map(Option::as_ref).collect();
+        let plans: Vec<Option<&Plan>> = (packed.into_iter().zip(&mut self.plans))
+            .map(|(packed, plan)| {
+                packed?.unpack(plan);
+                counts.planned_slots += calendar.0.block_slots;
+                counts.transmit_slots += ones(&plan.transmit);
+                counts.listen_slots += ones(&plan.listen);
+                Some(&*plan)
+            })
+            .collect();
         let (run, block) = calendar.locate(serial);
         let first_slot = block * calendar.0.block_slots;
         let receptions = self.medium.resolve(run, first_slot, &plans).clone();
@@ -126,7 +128,7 @@ impl Conductor {
         (self.planned, self.chased) = (0, false);
     }
 
-    fn take_plan(&mut self, id: StationId) -> Option<Plan> {
+    fn take_plan(&mut self, id: StationId) -> Option<PackedPlan> {
         let joined = self.seats[id].joined;
         let had_time = joined.is_some_and(|(at, _)| self.seats.now - at > PLAN_LEAD);
         if self.owes_plan(id) && had_time {
@@ -139,4 +141,9 @@ impl Conductor {
         self.flow.counts.missed_plans += u64::from(self.seats[id].presence == Presence::Away);
         self.seats[id].plans.pop_front().flatten()
     }
+}
+
+#[multiversion::multiversion(targets("x86_64+popcnt"))]
+fn ones(mask: &[u64]) -> u64 {
+    mask.iter().map(|word| u64::from(word.count_ones())).sum()
 }
