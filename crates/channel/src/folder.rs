@@ -1,6 +1,6 @@
 use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::FileTypeExt;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,6 +10,7 @@ use quiet_mesh_radio::with_short_path;
 use serde::{Deserialize, Serialize};
 
 const MARK: &str = "clock.json";
+const MARK_BYTES: usize = 128;
 const MARK_VERSION: u32 = 1;
 
 /// The last run that a channel plays, which keeps block numbers far from overflow.
@@ -28,6 +29,7 @@ pub(crate) struct Folder {
     path: PathBuf,
     handle: File,
     mark: Time,
+    mark_file: Option<File>,
 }
 
 impl Folder {
@@ -49,7 +51,12 @@ impl Folder {
             )
         })?;
         let path = path.into();
-        Ok(Folder { path, handle, mark })
+        Ok(Folder {
+            path,
+            handle,
+            mark,
+            mark_file: None,
+        })
     }
 
     pub fn mark(&self) -> Time {
@@ -59,16 +66,29 @@ impl Folder {
     /// Returns once the new mark would survive a power cut.
     pub fn set_mark(&mut self, resume_at: Time) -> Result<()> {
         if resume_at != self.mark {
-            let (file, draft) = (self.path.join(MARK), self.path.join("clock.json.new"));
             let version = MARK_VERSION;
-            let text = serde_json::to_vec(&Mark { version, resume_at })?;
-            File::create(&draft)
-                .and_then(|mut new| new.write_all(&text).and_then(|()| new.sync_data()))
-                .and_then(|()| fs::rename(&draft, &file))
-                .and_then(|()| self.handle.sync_all())
-                .with_context(|| format!("cannot save {}", file.display()))?;
+            let text = serde_json::to_string(&Mark { version, resume_at })?;
+            self.save(format!("{text:MARK_BYTES$}").as_bytes())
+                .with_context(|| format!("cannot save {}", self.path.join(MARK).display()))?;
             self.mark = resume_at;
         }
+        Ok(())
+    }
+
+    /// The file is replaced once, and then overwritten within one sector, which a disk writes whole.
+    /// A rename each time would wait for the file system's journal, and so for every station's disk.
+    fn save(&mut self, text: &[u8]) -> io::Result<()> {
+        if let Some(file) = &self.mark_file {
+            file.write_all_at(text, 0)?;
+            return file.sync_data();
+        }
+        let draft = self.path.join("clock.json.new");
+        let file = File::create(&draft)?;
+        file.write_all_at(text, 0)?;
+        file.sync_data()?;
+        fs::rename(&draft, self.path.join(MARK))?;
+        self.handle.sync_all()?;
+        self.mark_file = Some(file);
         Ok(())
     }
 
