@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Client;
 use quiet_mesh_core::StationId;
+use rayon::prelude::*;
 
 /// The operator's record of an epoch, beside the stations' folders.
 pub(crate) const ROSTER_FILE: &str = "roster.json";
@@ -150,4 +151,19 @@ pub(crate) fn create_private_file(path: &Path, content: &[u8]) -> io::Result<Fil
 /// Makes a file's bytes or a folder's entries survive a power cut.
 pub(crate) fn sync(path: &Path) -> io::Result<()> {
     File::open(Path::new(".").join(path))?.sync_all()
+}
+
+/// Syncs everything in a new folder. Syncs that wait together share the disk's flushes, while one
+/// sync of the whole file system would wait for every other program's writes too.
+pub(crate) fn sync_tree(root: &Path) -> Result<()> {
+    fn below(path: &Path) -> io::Result<()> {
+        if path.is_dir() {
+            let entries: Vec<_> = fs::read_dir(path)?.collect();
+            (entries.into_par_iter()).try_for_each(|entry| below(&entry?.path()))?;
+        }
+        sync(path)
+    }
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(32).build()?;
+    pool.install(|| below(root))?;
+    Ok(sync(&root.join(".."))?)
 }

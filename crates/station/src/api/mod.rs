@@ -2,6 +2,8 @@
 
 mod call;
 mod connection;
+#[cfg(test)]
+mod fuzz;
 mod http;
 mod journal;
 mod listener;

@@ -1,4 +1,3 @@
-use std::fs::File;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -10,6 +9,7 @@ use serde_json::json;
 use zeroize::Zeroizing;
 
 use super::{print, print_json};
+use crate::folder::{ROSTER_FILE, sync_tree};
 use crate::{Folder, Roster, install_epoch, provision};
 
 #[derive(Debug, clap::Args)]
@@ -68,7 +68,7 @@ impl Provision {
         let fleet = roster.fleet(catalog)?;
         let placement = scenario.placement(&*random_secret()?);
         provision(&self.out, &roster, placement.as_ref(), &*random_secret()?)?;
-        rustix::fs::syncfs(File::open(&self.out)?).context("cannot sync the new folders")?;
+        sync_tree(&self.out).context("cannot sync the new folders")?;
 
         let Roster {
             epoch, first_run, ..
@@ -102,7 +102,7 @@ impl Provision {
 impl Rekey {
     pub(super) fn run(self, catalog: &Catalog) -> Result<ExitCode> {
         let folder = Folder::new(self.folder);
-        let from = match self.from.join(crate::folder::ROSTER_FILE).exists() {
+        let from = match self.from.join(ROSTER_FILE).exists() {
             true => {
                 let id = crate::fleet::epochs::current(&folder, catalog)?.id();
                 let is_retired = Roster::load(&self.from)?.retired.contains(&id);

@@ -64,7 +64,8 @@ impl Tuned<'_> {
             }
             radio.serve(self);
             let state = self.shared.lock();
-            if !Arc::ptr_eq(&state.identity, &current) {
+            let is_next = (state.next.as_ref()).is_some_and(|next| Arc::ptr_eq(next, &self.epoch));
+            if !Arc::ptr_eq(&state.identity, &current) || !(self.is_current(&state) || is_next) {
                 return Ok(state.identity.clone());
             }
             let is_refused = matches!(radio.state(), LinkState::Refused(_));

@@ -1,0 +1,149 @@
+use std::io::{Read, Write};
+use std::time::Duration;
+
+use quiet_mesh_client::{Problem, RunStatus, Submission};
+
+use crate::fixture::*;
+
+#[test]
+fn a_bad_request_is_told_its_fault_and_changes_nothing() {
+    let site = Site::start(&rovers(3));
+    let long_key = format!(r#"{{"add":1,"key":"{}"}}"#, "k".repeat(257));
+    let submit = "POST /v1/inputs";
+    for (line, body, code, words) in [
+        (submit, "", 400, "must be JSON"),
+        (submit, "[null, 5]", 400, "must be JSON"),
+        (submit, "{}", 400, "`add` or `set`"),
+        (submit, r#"{"add":1,"set":1}"#, 400, "`add` or `set`"),
+        (submit, r#"{"add":1,"add":2}"#, 400, "duplicate field `add`"),
+        (submit, r#"{"add":1} {"add":2}"#, 400, "trailing"),
+        (submit, r#"{"add":-1}"#, 400, "`add`"),
+        (submit, r#"{"add":1.5}"#, 400, "`add`"),
+        (submit, r#"{"add":4294967296}"#, 400, "`add`"),
+        (submit, r#"{"add":1,"kye":"a"}"#, 400, "`kye`"),
+        (submit, &long_key, 400, "`key`"),
+        (
+            submit,
+            r#"{"add":1,"field":"term"}"#,
+            422,
+            "`tally`, `priority`",
+        ),
+        (submit, r#"{"set":1}"#, 422, "takes `add`"),
+        (
+            submit,
+            r#"{"set":128,"field":"priority"}"#,
+            422,
+            "at most 127",
+        ),
+        (submit, &" ".repeat(1 << 20), 413, "2048 bytes"),
+        ("GET /v1/inputs", "", 405, "takes POST"),
+        ("GET /v2/status", "", 404, "/openapi.json"),
+        ("GET /v1/runs/-1", "", 400, "`run`"),
+        ("GET /v1/runs/1?wait=nan", "", 400, "`wait`"),
+        ("GET /v1/runs/1?wait=86401", "", 400, "`wait`"),
+        ("GET /v1/runs/1?wiat=1", "", 400, "`wiat`"),
+        ("GET /v1/fate", "", 400, "`first_run`"),
+    ] {
+        let (got, answer) = site.http(0, line, body);
+        let problem: Problem = serde_json::from_str(&answer).unwrap();
+        assert!(
+            got == code && problem.message.contains(words),
+            "{line}: {got} {answer}"
+        );
+        assert!(!problem.retry);
+    }
+    let input = site.client(0).status().unwrap().input;
+    assert!(input.iter().all(|field| field.value == 0));
+}
+
+#[test]
+fn a_request_may_come_in_pieces_with_its_key_in_a_header() {
+    let site = Site::start(&rovers(3));
+    let mut stream = site.connect(0);
+    let head = "POST /v1/inputs HTTP/1.1\r\nidempotency-key: a\r\nExpect: 100-continue\r\n\
+                content-length: 12\r\n\r\n";
+    head.bytes()
+        .for_each(|byte| stream.write_all(&[byte]).unwrap());
+    let mut interim = [0; 25];
+    stream.read_exact(&mut interim).unwrap();
+    assert!(interim.starts_with(b"HTTP/1.1 100"));
+    stream.write_all("\u{feff}{\"add\":5}".as_bytes()).unwrap();
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(response(stream).0, 200);
+    assert!(
+        site.client(0)
+            .submit(&Submission::add(5).key("a"))
+            .unwrap()
+            .repeat
+    );
+}
+
+#[test]
+fn endless_and_idle_requests_are_cut_off_while_runs_go_on() {
+    let mut site = Site::start(&rovers(3));
+    let mut idle = site.connect(0);
+    idle.write_all(b"GET /v1/sta").unwrap();
+    for (start, code) in [
+        ("GET /", 431),
+        ("GET / HTTP/1.1\r\nCookie: ", 431),
+        (
+            "POST /v1/inputs HTTP/1.1\r\nContent-Length: 99999999999999999999\r\n\r\n",
+            413,
+        ),
+        (
+            "POST /v1/inputs HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
+            411,
+        ),
+    ] {
+        let mut stream = site.connect(0);
+        stream.write_all(start.as_bytes()).unwrap();
+        let taken = (0..).take_while(|_| stream.write_all(&[b'a'; 4096]).is_ok());
+        assert!(taken.take(1000).count() < 1000);
+        assert_eq!(response(stream).0, code);
+    }
+    site.play_through(0);
+    assert_eq!(site.census(0, 0), (3, 0));
+    assert_eq!(response(idle).0, 408);
+}
+
+#[test]
+fn waiting_clients_cannot_lock_the_others_out() {
+    let mut site = Site::start(&rovers(3));
+    let client = site.client(0);
+    let brief = Duration::from_millis(1);
+    assert_eq!(
+        client.wait_for_run(0, brief).unwrap().status,
+        RunStatus::Pending
+    );
+    let mut waiting: Vec<_> = (0..384)
+        .map(|_| client.begin_run(0, LONG).unwrap())
+        .collect();
+    assert_eq!(problem(client.wait_for_run(0, brief)), "busy");
+    assert_eq!(site.add(0, 5, "a"), 0);
+    // Those who hang up free their places.
+    waiting.truncate(10);
+    eventually(|| client.wait_for_run(0, brief).ok());
+    site.play_through(0);
+    for pending in waiting {
+        assert_eq!(pending.finish().unwrap().result.unwrap()["sum"], 5);
+    }
+}
+
+#[test]
+fn many_clients_at_once_are_each_counted_once_while_runs_go_on() {
+    let mut site = Site::start(&rovers(3));
+    site.control().release().unwrap();
+    let client = site.client(0);
+    let mut last_run = 0;
+    for round in 0..10 {
+        let offer = |it: u32| Submission::add(it / 2).key(format!("{round} {}", it / 2));
+        let offers: Vec<_> = (0..40)
+            .map(|it| client.begin_submit(&offer(it)).unwrap())
+            .collect();
+        let acks: Vec<_> = offers.into_iter().map(|it| it.finish().unwrap()).collect();
+        assert_eq!(acks.iter().filter(|ack| ack.repeat).count(), 20);
+        last_run = acks.iter().map(|ack| ack.first_run).max().unwrap();
+    }
+    site.client(1).wait_for_run(last_run, LONG).unwrap();
+    assert_eq!(site.census(1, last_run), (3, 10 * 190));
+}

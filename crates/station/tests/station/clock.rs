@@ -1,0 +1,103 @@
+//! A station on a scripted radio, whose clock does what no sound channel's would.
+
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+
+use quiet_mesh_client::{RunStatus, Submission};
+use quiet_mesh_core::{MAX_RUN_JUMP, Place, Run, Time};
+use quiet_mesh_radio::Address;
+use quiet_mesh_radio::wire::{self, FromStation, ToStation};
+
+use crate::fixture::*;
+
+struct Script(UnixListener);
+
+impl Script {
+    fn of(site: &Site) -> Self {
+        std::fs::create_dir(site.path("air")).unwrap();
+        Script(UnixListener::bind(site.path("air").join(Address::SOCKET)).unwrap())
+    }
+
+    /// Takes the station's next attachment, tells it that `run` starts, and asks for a plan.
+    /// Returns the attachment if the station would go on the air.
+    fn start_run(&self, run: Run) -> Option<UnixStream> {
+        // An attachment of a station that has since stopped takes no bytes.
+        let (mut stream, _) = loop {
+            let (mut stream, address) = self.0.accept().unwrap();
+            let mut script = Vec::new();
+            wire::encode(&ToStation::Time(Time::At { run, slot: 0 }), &mut script);
+            let (block, place) = (0, Place::default());
+            wire::encode(&ToStation::AskPlan { run, block, place }, &mut script);
+            if stream.write_all(&script).is_ok() {
+                break (stream, address);
+            }
+        };
+        stream.set_read_timeout(Some(LONG)).unwrap();
+        let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
+        loop {
+            match wire::decode(&input, usize::MAX).unwrap() {
+                Some((FromStation::Plan(plan), _)) => return plan.map(|_| stream),
+                Some((_, used)) => drop(input.drain(..used)),
+                None => {
+                    let count = stream.read(&mut chunk).ok().filter(|&count| count > 0)?;
+                    input.extend(&chunk[..count]);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_steps_back_means_silence_even_after_a_wipe() {
+    let mut site = Site::provision(&rovers(3));
+    let script = Script::of(&site);
+    site.start_stations([0]);
+    let attached = script.start_run(5).unwrap();
+    assert_eq!(site.add(0, 1, "a"), 6);
+    drop(attached);
+    assert!(script.start_run(4).is_none());
+
+    site.stop(0);
+    site.folder(0).wipe().unwrap();
+    site.start_stations([0]);
+    assert!(script.start_run(4).is_none());
+    assert_eq!(
+        problem(site.client(0).submit(&Submission::add(1))),
+        "no-time-lock"
+    );
+    let _attached = script.start_run(6).unwrap();
+    assert_eq!(site.add(0, 1, "b"), 7);
+}
+
+#[test]
+fn a_clock_that_steps_forward_is_followed_unless_it_is_absurd() {
+    let mut site = Site::provision(&rovers(3));
+    let script = Script::of(&site);
+    site.start_stations([0]);
+    script.start_run(0).unwrap();
+    script.start_run(1000).unwrap();
+    let status = |site: &Site, run| site.client(0).wait_for_run(run, LONG).unwrap().status;
+    assert_eq!(status(&site, 0), RunStatus::Aborted);
+    assert_eq!(status(&site, 999), RunStatus::Aborted);
+
+    assert!(script.start_run(1001 + MAX_RUN_JUMP).is_none());
+    assert_eq!(site.report(0, 1000).status, RunStatus::Pending);
+    site.start_stations([0]);
+    assert!(script.start_run(1001).is_some());
+}
+
+#[test]
+fn runs_past_32_bits_are_kept_apart() {
+    let mut roster = rovers(3);
+    roster.first_run = u32::MAX.into();
+    let mut site = Site::provision(&roster);
+    let script = Script::of(&site);
+    site.start_stations([0]);
+    assert!(script.start_run(roster.first_run - 1).is_none());
+    script.start_run(roster.first_run).unwrap();
+    let _attached = script.start_run(roster.first_run + 2).unwrap();
+    assert_eq!(site.add(0, 1, "a"), roster.first_run + 3);
+    let runs = site.client(0).runs(0).unwrap();
+    let runs: Vec<Run> = runs.iter().map(|report| report.run).collect();
+    assert_eq!(runs, [roster.first_run, roster.first_run + 1]);
+}

@@ -1,0 +1,155 @@
+//! Full and stalled disks under a running station.
+
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, RwLock};
+
+use quiet_mesh_client::{RunStatus, Submission};
+use quiet_mesh_radio::control::Clock;
+use quiet_mesh_station::redb::{BackendError, StorageBackend};
+use quiet_mesh_station::{FileVolume, Volume};
+
+use crate::fixture::*;
+
+#[derive(Debug, Default)]
+struct Faults {
+    is_full: AtomicBool,
+    /// A test holds this to stall every read and sync.
+    gate: RwLock<()>,
+    arrivals: AtomicUsize,
+}
+
+#[derive(Debug)]
+struct Faulty<T>(T, Arc<Faults>);
+
+impl Faults {
+    fn room(&self) -> io::Result<()> {
+        match self.is_full.load(Ordering::SeqCst) {
+            true => Err(ErrorKind::StorageFull.into()),
+            false => Ok(()),
+        }
+    }
+
+    fn pass_gate(&self) {
+        self.arrivals.fetch_add(1, Ordering::SeqCst);
+        drop(self.gate.read());
+    }
+
+    fn await_arrival<T>(&self, cause: impl FnOnce() -> T) -> T {
+        let before = self.arrivals.load(Ordering::SeqCst);
+        let result = cause();
+        eventually(|| (self.arrivals.load(Ordering::SeqCst) > before).then_some(()));
+        result
+    }
+}
+
+impl Volume for Faulty<FileVolume> {
+    fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
+        let wrap = |backend| Arc::new(Faulty(backend, self.1.clone())) as _;
+        Ok(self.0.open()?.map(wrap))
+    }
+
+    fn create(&self, image: &[u8]) -> io::Result<()> {
+        self.1.room().and_then(|()| self.0.create(image))
+    }
+}
+
+impl StorageBackend for Faulty<Arc<dyn StorageBackend>> {
+    fn len(&self) -> Result<u64, BackendError> {
+        self.0.len()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.1.pass_gate();
+        self.0.read(offset, out)
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.1.room()?;
+        self.0.set_len(len)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.1.pass_gate();
+        self.0.sync_data()
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.1.room()?;
+        self.0.write(offset, data)
+    }
+}
+
+fn restart_on(site: &mut Site, faults: &Arc<Faults>) {
+    site.start_on(
+        0,
+        Faulty(FileVolume(site.folder(0).store()), faults.clone()),
+    );
+}
+
+fn site_with_faulty_disk(clock: Clock) -> (Site, Arc<Faults>) {
+    let (mut site, faults) = (Site::provision(&rovers(4)), Arc::default());
+    site.start_air(clock);
+    restart_on(&mut site, &faults);
+    site.start_stations(1..4);
+    (site, faults)
+}
+
+fn slots_heard(site: &Site, run: u64) -> Vec<u64> {
+    site.tap(run).into_iter().map(|(slot, _)| slot).collect()
+}
+
+#[test]
+fn a_full_disk_refuses_input_keeps_the_schedule_and_recovers() {
+    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    let offer = |site: &Site, amount, key| site.client(0).submit(&Submission::add(amount).key(key));
+    let fill = |is_full| faults.is_full.store(is_full, Ordering::SeqCst);
+    fill(true);
+    assert_eq!(problem(offer(&site, 5, "a")), "not-saved");
+    fill(false);
+    assert!(!offer(&site, 5, "a").unwrap().repeat);
+    site.play_through(0);
+
+    fill(true);
+    assert_eq!(problem(offer(&site, 7, "b")), "not-saved");
+    await_alarm(&site.client(0), "cannot save");
+    site.play_through(1);
+    assert_eq!(site.report(1, 1).excluded, Some(vec![0]));
+    assert_eq!(site.report(0, 1).status, RunStatus::Pending);
+    assert_eq!(site.census(0, 0), (4, 5));
+    restart_on(&mut site, &faults);
+    assert_eq!(site.census(0, 0), (4, 5));
+    site.play_through(2);
+
+    fill(false);
+    assert_eq!(offer(&site, 7, "b").unwrap().first_run, 3);
+    site.play_through(4);
+    assert_eq!(site.census(0, 4), (4, 12));
+    assert!(!site.client(0).status().unwrap().disk_failing);
+
+    let mut sound = Site::start(&rovers(4));
+    sound.play_through(2);
+    for run in 0..3 {
+        assert_eq!(slots_heard(&site, run), slots_heard(&sound, run));
+    }
+    // The comparison would show a station that fell silent.
+    sound.stop(0);
+    sound.play_through(3);
+    assert_ne!(slots_heard(&site, 3), slots_heard(&sound, 3));
+}
+
+#[test]
+fn on_the_real_clock_a_stalled_write_stops_neither_the_radio_nor_the_api() {
+    let (mut site, faults) = site_with_faulty_disk(Clock::Real);
+    let client = site.client(0);
+    site.add(0, 5, "a");
+    let stall = faults.gate.write().unwrap();
+    let offer = faults.await_arrival(|| client.begin_submit(&Submission::add(7)).unwrap());
+    site.play_through(1);
+    eventually(|| (client.status().unwrap().last_run == Some(1)).then_some(()));
+    assert_eq!(client.status().unwrap().input[0].value, 5);
+    assert_eq!(client.run(1).unwrap().status, RunStatus::Pending);
+    drop(stall);
+    assert_eq!(offer.finish().unwrap().first_run, 0);
+    assert!(client.wait_for_run(1, LONG).unwrap().outcome().is_some());
+}

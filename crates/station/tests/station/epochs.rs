@@ -1,0 +1,133 @@
+use std::path::PathBuf;
+
+use quiet_mesh_client::{NextEpoch, RunStatus};
+use quiet_mesh_core::{Catalog, Run, StationId, insecure_secret};
+use quiet_mesh_radio::control::Clock;
+use quiet_mesh_station::{Folder, Roster, install_epoch, provision};
+
+use crate::fixture::*;
+use crate::identity::holds_keys_of;
+
+/// Provisions the epoch after the site's, and makes it the site's.
+fn provision_next(
+    site: &mut Site,
+    stations: usize,
+    first_run: Run,
+    retire: &[StationId],
+) -> PathBuf {
+    let mut next = rovers(stations);
+    next.first_run = first_run;
+    site.roster = next.after(&site.roster, retire, &[]).unwrap();
+    let out = site.path(&format!("epoch-{}", site.roster.epoch));
+    provision(&out, &site.roster, None, &insecure_secret(100 + first_run)).unwrap();
+    out
+}
+
+fn install(site: &Site, id: StationId, from: Folder) -> anyhow::Result<NextEpoch> {
+    let next = install_epoch(&site.folder(id), &from, &Catalog::default())?;
+    if site.stations.contains_key(&id) {
+        site.client(id).reload()?;
+    }
+    Ok(next)
+}
+
+fn await_epoch(site: &mut Site, epoch: u32) {
+    for &id in site.stations.keys() {
+        eventually(|| (site.client(id).status().unwrap().epoch == epoch).then_some(()));
+    }
+    site.await_time();
+}
+
+#[test]
+fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
+    let mut site = Site::start(&rovers(5));
+    (0..5).for_each(|id| assert_eq!(site.add(id, 1 << id, "a"), 0));
+    site.play_through(0);
+    let out = provision_next(&mut site, 5, 2, &[4]);
+    for id in 0..4 {
+        let next = install(&site, id, Folder::of(&out, id)).unwrap();
+        assert_eq!(site.client(id).status().unwrap().next_epoch, Some(next));
+    }
+    // Station 3 sleeps through the changeover, and station 4 is captured.
+    site.stop(3);
+    site.play_to(1, site.timing().guard_slot);
+    site.add(0, 100, "across");
+    site.play_through(1);
+    let captured = site.stations.remove(&4);
+    await_epoch(&mut site, 1);
+    assert_eq!(site.census(0, 1), (4, 23));
+    assert_eq!(holds_keys_of(&site.folder(0), 1), [false; 2]);
+    assert!(!site.folder(0).path().join("identity/epoch-0").exists());
+
+    site.play_through(2);
+    site.start_stations([3]);
+    await_epoch(&mut site, 1);
+    site.play_through(4);
+    for id in 0..4 {
+        assert_eq!(site.census(id, 0), (5, 31));
+        assert_eq!(site.census(id, 4), (4, 115));
+    }
+    assert_eq!(site.report(0, 4).excluded, Some(vec![]));
+    assert_eq!(site.report(4, 4).status, RunStatus::Pending);
+    drop(captured);
+}
+
+#[test]
+fn a_fleet_with_most_rovers_gone_goes_on_with_new_ones_and_every_tally() {
+    let mut site = Site::start(&rovers(7));
+    (0..7).for_each(|id| assert_eq!(site.add(id, 1 << id, "a"), 0));
+    site.play_through(0);
+    (3..7).for_each(|id| site.stop(id));
+    site.add(0, 1000, "stranded");
+    site.play_through(1);
+    assert_eq!(site.report(0, 1).status, RunStatus::Aborted);
+
+    // Station 3 gets new hardware under its old id, and station 7 is new.
+    let out = provision_next(&mut site, 8, 2, &[4, 5, 6]);
+    site.air = None;
+    std::fs::remove_dir_all(site.folder(3).path()).unwrap();
+    for id in [3, 7] {
+        copy_folder(Folder::of(&out, id).path(), site.folder(id).path());
+    }
+    for id in 0..3 {
+        install(&site, id, Folder::of(&out, id)).unwrap();
+    }
+    site.start_air(Clock::Virtual);
+    site.start_stations([3, 7]);
+    await_epoch(&mut site, 1);
+    assert_eq!(site.add(7, 2000, "new"), 2);
+    site.play_through(3);
+
+    assert_eq!(site.census(0, 0), (7, 127));
+    assert_eq!(site.census(0, 2), (0, 0));
+    for id in [0, 1, 2, 3, 7] {
+        assert_eq!(site.census(id, 3), (5, 1 + 2 + 4 + 8 + 1000 + 2000));
+    }
+}
+
+#[test]
+fn an_epoch_that_does_not_follow_is_refused() {
+    let mut site = Site::provision(&rovers(3));
+    provision(&site.path("other"), &rovers(3), None, &insecure_secret(2)).unwrap();
+    let first = site.roster.clone();
+    let out = provision_next(&mut site, 3, 5, &[]);
+    let refusal = |site: &Site, from| install(site, 0, from).unwrap_err().to_string();
+    assert!(refusal(&site, Folder::of(&site.path("other"), 0)).contains("another fleet"));
+    assert!(refusal(&site, Folder::of(&out, 1)).contains("is for station 1"));
+    let installed = install(&site, 0, Folder::of(&out, 0)).unwrap();
+    assert_eq!(install(&site, 0, Folder::of(&out, 0)).unwrap(), installed);
+    provision(&site.path("twin"), &site.roster, None, &insecure_secret(3)).unwrap();
+    assert!(refusal(&site, Folder::of(&site.path("twin"), 0)).contains("does not come after"));
+
+    let named = |names: [&str; 3], first_run| {
+        let mut roster = rovers(3);
+        roster.names = names.map(|name| Some(name.to_owned())).into();
+        roster.first_run = first_run;
+        roster
+    };
+    let refusal = |new: Roster, old: &Roster| new.after(old, &[], &[]).unwrap_err().to_string();
+    assert!(refusal(rovers(2), &first).contains("keep every row"));
+    assert!(refusal(rovers(3), &first).contains("must come after run 0"));
+    let reordered = refusal(named(["b", "a", "c"], 9), &named(["a", "b", "c"], 0));
+    assert!(reordered.contains("\"a\" was station 0"), "{reordered}");
+}

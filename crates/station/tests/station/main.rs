@@ -1,0 +1,11 @@
+//! Real daemons on threads, with real folders, sockets and a real channel.
+
+mod api;
+mod clock;
+mod disk;
+mod epochs;
+mod fixture;
+mod identity;
+mod openapi;
+mod runs;
+mod store;

@@ -1,0 +1,111 @@
+//! Real answers, checked against the description that the station serves.
+
+use quiet_mesh_core::Role;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+struct Description(Value);
+
+impl Description {
+    fn check(&self, pointer: &str, value: &Value) -> Result<(), String> {
+        let (mut schemas, mut compiler) = (boon::Schemas::new(), boon::Compiler::new());
+        compiler.add_resource("urn:api", self.0.clone()).unwrap();
+        let location = format!("urn:api#{pointer}")
+            .replace('{', "%7B")
+            .replace('}', "%7D");
+        let schema = compiler.compile(&location, &mut schemas).unwrap();
+        schemas
+            .validate(value, schema)
+            .map_err(|error| format!("{error:#}"))
+    }
+
+    /// Makes a request whose response must have `code` and fit the description.
+    fn ask(&self, site: &Site, id: u16, line: &str, body: &str, code: u16) -> Value {
+        let (got, answer) = site.http(id, line, body);
+        assert_eq!(got, code, "{line}: {answer}");
+        let answer = serde_json::from_str(&answer).unwrap();
+        let (method, target) = line.split_once(' ').unwrap();
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let path = if path.starts_with("/v1/runs/") {
+            "/v1/runs/{run}"
+        } else {
+            path
+        };
+        let operation = format!(
+            "/paths/{}/{}",
+            path.replace('/', "~1"),
+            method.to_lowercase()
+        );
+        let json = "content/application~1json/schema";
+        for (name, _) in form_urlencoded::parse(query.as_bytes()) {
+            let parameters = self.0.pointer(&format!("{operation}/parameters")).unwrap();
+            assert!(
+                parameters
+                    .as_array()
+                    .unwrap()
+                    .iter()
+                    .any(|it| it["name"] == *name)
+            );
+        }
+        if !body.is_empty() {
+            let body = serde_json::from_str(body).unwrap();
+            let fits = self.check(&format!("{operation}/requestBody/{json}"), &body);
+            assert_eq!(fits.is_ok(), code != 400, "{body}");
+        }
+        let response = match code {
+            400 => "/components/responses/Problem".to_owned(),
+            _ => format!("{operation}/responses/{code}"),
+        };
+        self.check(&format!("{response}/{json}"), &answer).unwrap();
+        answer
+    }
+}
+
+#[test]
+fn every_kind_of_answer_fits_the_description() {
+    let mut roles = [Role::Rover; 5];
+    roles[4] = Role::Decoy;
+    let mut site = Site::start(&roster(&roles));
+    let api = Description(serde_json::from_str(&site.http(0, "GET /openapi.json", "").1).unwrap());
+    let submit = "POST /v1/inputs";
+    api.ask(&site, 0, submit, r#"{"add":5,"key":"a"}"#, 200);
+    api.ask(&site, 0, submit, r#"{"field":"priority","set":9}"#, 200);
+    api.ask(&site, 0, submit, r#"{"add":6,"key":"a"}"#, 409);
+    api.ask(&site, 4, submit, r#"{"add":6}"#, 409);
+    api.ask(&site, 0, submit, r#"{"add":4294967295}"#, 422);
+    api.ask(&site, 0, submit, r#"{"add":1,"set":1}"#, 400);
+    api.ask(&site, 0, "GET /v1/runs/latest", "", 404);
+    api.ask(&site, 0, "GET /v1/runs/next?wait=0.001", "", 200);
+    api.ask(
+        &site,
+        0,
+        "GET /v1/fate?first_run=0&key=a&known_exclusions=0&wait=0",
+        "",
+        200,
+    );
+    api.ask(&site, 0, "POST /v1/reload", "", 200);
+
+    site.stop(1);
+    site.play_through(0);
+    site.start_stations([1]);
+    site.play_through(2);
+    let page = api.ask(&site, 1, "GET /v1/runs?from=0", "", 200);
+    assert!(page["runs"][0]["learned"].is_object() && page["runs"][1]["recovery"].is_object());
+    api.ask(&site, 0, "GET /v1/runs/latest", "", 200);
+    api.ask(&site, 0, "GET /v1/fate?first_run=0", "", 200);
+    api.ask(&site, 4, "GET /v1/status", "", 200);
+    site.air = None;
+    await_alarm(&site.client(0), "the radio is down");
+    api.ask(&site, 0, submit, r#"{"add":1}"#, 503);
+    let mut status = api.ask(&site, 0, "GET /v1/status", "", 200);
+
+    status["neighbours"] = json!([1]);
+    assert!(api.check("/components/schemas/Status", &status).is_err());
+    let metrics = site.client(0).metrics().unwrap();
+    assert!(
+        metrics.contains("quiet_mesh_runs_committed_total{station=\"0\"} 3\n"),
+        "{metrics}"
+    );
+    assert!(metrics.contains("quiet_mesh_radio_attached{station=\"0\"} 0\n"));
+}

@@ -1,0 +1,204 @@
+use std::collections::HashSet;
+
+use quiet_mesh_client::{Fate, RadioState, RunStatus, Submission};
+use quiet_mesh_core::Role;
+use quiet_mesh_station::Folder;
+
+use crate::fixture::*;
+
+#[test]
+fn an_outcome_shows_at_the_deadline_and_not_before() {
+    let mut roles = [Role::Rover; 5];
+    roles[4] = Role::Decoy;
+    let mut site = Site::start(&roster(&roles));
+    assert_eq!(site.add(0, 5, "a"), 0);
+    assert_eq!(site.add(3, u32::MAX, "a"), 0);
+    assert_eq!(
+        problem(site.client(4).submit(&Submission::add(1))),
+        "not-a-rover"
+    );
+    assert_eq!(problem(site.client(0).latest_run()), "no-run-yet");
+    let waiting = site.client(1).begin_run(0, LONG).unwrap();
+
+    // The outcome is on the disk from the guard slot on.
+    site.play_to(0, site.timing().guard_slot);
+    assert_eq!(site.add(1, 7, "late"), 1);
+    assert_eq!(site.report(0, 0).status, RunStatus::Pending);
+    assert_eq!(site.client(0).runs(0).unwrap(), []);
+    let not_yet = Fate::Waiting {
+        excluded_from: vec![],
+    };
+    assert_eq!(site.client(0).fate(0, Some("a")).unwrap(), not_yet);
+    site.start_stations([2]);
+    assert_eq!(site.report(2, 0).status, RunStatus::Pending);
+
+    site.play_through(0);
+    for id in 0..4 {
+        assert_eq!(site.census(id, 0), (4, 5 + u64::from(u32::MAX)));
+    }
+    assert_eq!(
+        waiting.finish().unwrap(),
+        site.client(1).latest_run().unwrap()
+    );
+    assert_eq!(
+        site.report(1, 0).end_slot,
+        Some(site.timing().slots_per_run)
+    );
+    assert_eq!(
+        site.client(0).fate(0, Some("a")).unwrap(),
+        Fate::Counted { run: 0 }
+    );
+    assert_eq!(site.report(4, 0).status, RunStatus::NoRecord);
+    assert!(!site.folder(4).store().exists());
+}
+
+#[test]
+fn a_restart_keeps_outcomes_and_keys_even_with_no_clock() {
+    let mut site = Site::start(&rovers(3));
+    site.add(0, 5, "a");
+    site.play_through(1);
+    let before = site.client(0).runs(0).unwrap();
+    assert_eq!(before.len(), 2);
+    site.start_stations([0]);
+    let again = site.client(0).submit(&Submission::add(5).key("a")).unwrap();
+    assert_eq!((again.first_run, again.repeat), (0, true));
+    assert_eq!(
+        problem(site.client(0).submit(&Submission::add(6).key("a"))),
+        "key-reused"
+    );
+
+    site.air = None;
+    site.start_stations([0]);
+    assert_eq!(site.client(0).runs(0).unwrap(), before);
+    assert_eq!(site.report(0, 2).status, RunStatus::Pending);
+    assert_eq!(
+        problem(site.client(0).submit(&Submission::add(1))),
+        "no-time-lock"
+    );
+    assert_eq!(site.client(0).status().unwrap().input[0].value, 5);
+}
+
+#[test]
+fn a_waiting_client_is_told_of_exclusion_and_then_of_the_count() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    site.start_stations([0]);
+    assert_eq!(site.add(0, 5, "a"), 1);
+    let client = site.client(0);
+    let told = std::thread::spawn(move || client.wait_for_fate(1, Some("a"), 0, LONG).unwrap());
+    site.play_through(1);
+    assert_eq!(
+        told.join().unwrap(),
+        Fate::Waiting {
+            excluded_from: vec![1]
+        }
+    );
+
+    let client = site.client(0);
+    let told = std::thread::spawn(move || client.wait_for_fate(1, Some("a"), 1, LONG).unwrap());
+    site.play_through(2);
+    assert_eq!(told.join().unwrap(), Fate::Counted { run: 2 });
+    assert_eq!(site.census(3, 2), (4, 5));
+}
+
+#[test]
+fn a_lost_disk_loses_nothing_counted_and_says_what_it_did_lose() {
+    for keeps_a_backup in [false, true] {
+        let mut site = Site::start(&rovers(4));
+        site.add(0, 10, "first");
+        site.play_through(0);
+        site.folder(0).back_up(&site.path("backup")).unwrap();
+        site.add(0, 5, "counted");
+        site.play_through(1);
+        assert_eq!(site.add(0, 100, "doomed"), 2);
+        site.stop(0);
+        match keeps_a_backup {
+            true => site.folder(0).roll_back(&site.path("backup")).unwrap(),
+            false => site.folder(0).wipe().unwrap(),
+        }
+        site.start_stations([0]);
+        assert!(site.client(0).status().unwrap().recovering);
+        assert_eq!(site.report(0, 1).status, RunStatus::NoRecord);
+        site.add(0, 3, "after");
+        site.play_through(3);
+
+        assert!(site.report(0, 2).recovery.unwrap().disk_was_old);
+        assert_eq!(site.census(1, 3), (4, 18));
+        let fate = |first_run, key| site.client(0).fate(first_run, Some(key)).unwrap();
+        assert_eq!(fate(2, "doomed"), Fate::Lost { run: 3 });
+        assert_eq!(fate(2, "after"), Fate::Counted { run: 3 });
+        assert_eq!(fate(1, "counted"), Fate::Counted { run: 3 });
+    }
+}
+
+#[test]
+fn only_the_first_start_trusts_an_empty_store() {
+    let mut site = Site::start(&rovers(3));
+    assert!(!site.client(0).status().unwrap().recovering);
+    site.add(0, 5, "a");
+    site.stop(0);
+    site.folder(0).wipe().unwrap();
+    site.start_stations([0]);
+    assert!(site.client(0).status().unwrap().recovering);
+    site.play_through(0);
+    assert_eq!(site.report(1, 0).excluded, Some(vec![0]));
+}
+
+#[test]
+fn a_missed_result_is_learned_and_never_passed_off_as_a_commit() {
+    let mut site = Site::start(&rovers(5));
+    site.add(1, 5, "a");
+    site.control().set_cuts(&[vec![0]]).unwrap();
+    site.play_through(0);
+    assert_eq!(site.report(0, 0).learned, None);
+    site.control().set_cuts(&[]).unwrap();
+    site.play_through(2);
+
+    let report = site.report(0, 0);
+    assert_eq!((report.status, &report.result), (RunStatus::Aborted, &None));
+    assert_eq!(
+        report.learned,
+        site.report(1, 0).outcome().unwrap().decision
+    );
+    assert_eq!(site.client(0).runs(0).unwrap()[0], report);
+}
+
+#[test]
+fn a_copied_folder_is_reported_and_counted_once() {
+    let mut site = Site::start(&rovers(3));
+    site.add(0, 5, "a");
+    let copy = Folder::new(site.path("copy"));
+    copy_folder(site.folder(0).path(), copy.path());
+    let _clone = Running::start(site.open(&copy).unwrap());
+    await_alarm(&copy.client(), "clone");
+    assert_eq!(copy.client().status().unwrap().radio, RadioState::Refused);
+    assert_eq!(
+        problem(copy.client().submit(&Submission::add(1))),
+        "no-time-lock"
+    );
+    site.play_through(0);
+    assert_eq!(site.census(1, 0), (3, 5));
+}
+
+#[test]
+fn no_frame_repeats_after_a_whole_folder_is_put_back_mid_run() {
+    let mut site = Site::provision(&rovers(3));
+    copy_folder(site.folder(0).path(), &site.path("image"));
+    site.start_air(quiet_mesh_radio::control::Clock::Virtual);
+    site.start_stations(0..3);
+    site.add(0, 5, "a");
+    site.play_to(1, site.timing().vote_slot);
+    site.stop(0);
+    std::fs::remove_dir_all(site.folder(0).path()).unwrap();
+    copy_folder(&site.path("image"), site.folder(0).path());
+    site.start_stations([0]);
+    site.play_through(3);
+
+    let frames: Vec<String> = (0..4)
+        .flat_map(|run| site.tap(run))
+        .map(|it| it.1)
+        .collect();
+    assert!(frames.len() > 100);
+    assert_eq!(frames.iter().collect::<HashSet<_>>().len(), frames.len());
+    assert_eq!(site.census(0, 3), (3, 5));
+}

@@ -1,0 +1,98 @@
+use std::fs;
+use std::path::Path;
+
+use quiet_mesh_core::{Record, Store, StoreError};
+use quiet_mesh_station::{FileVolume, RedbStore};
+use rand::prelude::*;
+use tempfile::TempDir;
+
+use crate::fixture::*;
+
+const RUNS: u64 = 40;
+
+fn open(file: &Path) -> Result<RedbStore, StoreError> {
+    RedbStore::open(FileVolume(file.into()), "fleet")
+}
+
+fn value(run: u64) -> Vec<u8> {
+    vec![run as u8; 300]
+}
+
+/// A store's bytes as a kill leaves them, and as a clean stop does.
+fn images(file: &Path) -> [Vec<u8>; 2] {
+    let mut store = open(file).unwrap();
+    for run in 0..RUNS {
+        store
+            .put(&vec![(Record::Outcome(run), value(run))])
+            .unwrap();
+    }
+    let killed = fs::read(file).unwrap();
+    drop(store);
+    [killed, fs::read(file).unwrap()]
+}
+
+#[test]
+fn a_damaged_store_is_whole_or_reported_and_is_never_changed() {
+    let dir = TempDir::new().unwrap();
+    let file = dir.path().join("store.redb");
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut reported = 0;
+    for image in images(&file) {
+        let in_use: Vec<usize> = (0..image.len()).filter(|&at| image[at] != 0).collect();
+        for case in 0..600 {
+            let mut damaged = image.clone();
+            let at = *in_use.choose(&mut rng).unwrap();
+            match case {
+                0..320 => damaged[case] ^= 1 << rng.random_range(0..8),
+                320 => damaged.clear(),
+                321..360 => damaged.truncate(at),
+                360..400 => damaged[at / 4096 * 4096..][..4096].fill(0),
+                _ => damaged[at] ^= 1 << rng.random_range(0..8),
+            }
+            fs::write(&file, &damaged).unwrap();
+            match open(&file) {
+                Ok(store) => (0..RUNS).for_each(|run| {
+                    let found = store.get(Record::Outcome(run)).unwrap();
+                    assert!(found == Some(value(run)), "case {case} lost run {run}");
+                }),
+                Err(_) => reported += 1,
+            }
+            assert!(fs::read(&file).unwrap() == damaged, "case {case}");
+        }
+    }
+    assert!(reported > 300, "{reported}");
+}
+
+#[test]
+fn a_station_names_its_damaged_store_and_starts_once_that_is_moved() {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 5, "a");
+    site.play_through(0);
+    site.stop(0);
+    let store = site.folder(0).store();
+    for damaged in [&b""[..], b"not a database"] {
+        fs::write(&store, damaged).unwrap();
+        let refusal = site.refusal(0);
+        assert!(
+            refusal.contains("store.redb") && refusal.contains("move it away"),
+            "{refusal}"
+        );
+        assert_eq!(fs::read(&store).unwrap(), damaged);
+    }
+    fs::rename(&store, site.path("damaged")).unwrap();
+    site.start_stations([0]);
+    site.play_through(2);
+    assert_eq!(site.census(0, 2), (4, 5));
+}
+
+#[test]
+fn a_store_of_another_station_or_fleet_is_refused() {
+    let mut site = Site::start(&rovers(3));
+    site.add(1, 5, "a");
+    site.stop(0);
+    site.folder(0).roll_back(&site.folder(1).store()).unwrap();
+    assert!(site.refusal(0).contains("belongs to station 1"));
+    images(&site.path("other.redb"));
+    site.folder(0).roll_back(&site.path("other.redb")).unwrap();
+    assert!(site.refusal(0).contains("belongs to another fleet"));
+}
