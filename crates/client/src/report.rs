@@ -99,6 +99,7 @@ impl RunReport {
                 result: self.result.clone().unwrap_or_default(),
             }),
             counted: self.counted.clone(),
+            recovering: false,
             recovery: self.recovery.clone(),
         })
     }

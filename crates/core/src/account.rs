@@ -215,6 +215,7 @@ impl Account {
             end_slot: self.fleet.timing().slots_per_run,
             decision: None,
             counted: None,
+            recovering: self.is_recovering(),
             recovery: None,
         }
     }

@@ -146,8 +146,12 @@ impl Durable {
     /// old to be kept.
     pub fn holds(&self, key: &str, first_run: Run) -> Option<bool> {
         let key = hash_key(key);
-        let mut receipts = self.receipts.iter();
-        let found = receipts.any(|it| (it.key, it.first_run) == (key, first_run));
+        let receipt = self.receipts.iter().find(|it| it.key == key);
+        // An old disk can hold an earlier attempt, which was refused and landed all the same.
+        if receipt.is_some_and(|it| it.first_run < first_run) {
+            return None;
+        }
+        let found = receipt.is_some_and(|it| it.first_run == first_run);
         let oldest = self.receipts.front().filter(|oldest| oldest.number > 0);
         (found || oldest.is_none_or(|oldest| oldest.first_run < first_run)).then_some(found)
     }

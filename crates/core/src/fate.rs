@@ -43,19 +43,22 @@ pub(crate) fn trace(
             run,
             decision,
             counted,
+            recovering,
             recovery,
             ..
         } = outcome?;
         if let Some(recovery) = recovery.filter(|it| after(it.since_run) >= first_run) {
+            let disk_is_whole = on_disk == Some(true) && !recovery.disk_was_old;
             if recovery.restored_through < Some(first_run) {
                 held = on_disk;
-            } else if hides_a_recovery(&recovery, first_run) {
+            } else if hides_a_recovery(&recovery, first_run) && !disk_is_whole {
                 held = None;
             } else if recovery.restored_through == Some(first_run) {
                 held = Some(true);
             }
         }
-        if counted.is_some() {
+        // An entry from before a restart may follow a loss that only the next recovery will show.
+        if counted.is_some() && (!recovering || run == first_run) {
             return Ok(match held {
                 Some(true) => Fate::Counted { run },
                 Some(false) => Fate::Lost { run },

@@ -14,6 +14,9 @@ pub struct Outcome {
     pub decision: Option<Decision>,
     /// This station's input as the run counted it, if it committed as a member.
     pub counted: Option<Vec<u32>>,
+    /// Whether the station was recovering. It can be a member even so, by the entry that it made
+    /// before it restarted.
+    pub recovering: bool,
     /// Set on the run that ended the station's recovery.
     pub recovery: Option<Recovery>,
 }
