@@ -49,7 +49,7 @@ impl Account {
         store: &(impl Store + ?Sized),
     ) -> Result<Self, StoreError> {
         let durable = Durable::load(&fleet, id, store)?;
-        let is_new = boot == Boot::First && durable.head.saved_at.is_none();
+        let is_new = matches!(boot, Boot::First { .. }) && durable.head.saved_at.is_none();
         Ok(Account {
             past: Past::load(&fleet, durable.head.saved_at.and_then(Time::run), store)?,
             standing: match is_new {
@@ -154,6 +154,8 @@ impl Account {
                 self.saver.save_archive(None);
             }
             match (own, self.standing) {
+                // Which copy's inputs the run counted is not known.
+                _ if round.has_foreign_own_entry() => {}
                 (Some(Entry::Sound(values)), _) if outcome.decision.is_some() => {
                     outcome.counted = Some(shown(self.fleet.fields(), values).collect());
                 }

@@ -49,11 +49,14 @@ pub(crate) fn trace(
         } = outcome?;
         if let Some(recovery) = recovery.filter(|it| after(it.since_run) >= first_run) {
             let disk_is_whole = on_disk == Some(true) && !recovery.disk_was_old;
+            // Only a copy of the station can have made another entry for the same run.
+            let met_a_copy =
+                recovery.disk_was_old && recovery.restored_through == recovery.disk_through;
             if recovery.restored_through < Some(first_run) {
                 held = on_disk;
-            } else if hides_a_recovery(&recovery, first_run) && !disk_is_whole {
+            } else if met_a_copy || hides_a_recovery(&recovery, first_run) && !disk_is_whole {
                 held = None;
-            } else if recovery.restored_through == Some(first_run) {
+            } else if held.is_some() && recovery.restored_through == Some(first_run) {
                 held = Some(true);
             }
         }

@@ -22,7 +22,11 @@ use crate::{
 pub enum Boot {
     /// The station has never run. Only a mark kept with its identity can say so: an empty store
     /// may be a lost one.
-    First,
+    First {
+        /// Fresh randomness, so that a copy of the folder sends other frames. A stand-in that must
+        /// repeat itself passes 0.
+        salt: u64,
+    },
     /// Any other start.
     Restart {
         /// Fresh randomness. It pads this start's frames, so that none repeats an earlier one.
@@ -117,15 +121,13 @@ impl Node {
         boot: Boot,
         store: &(impl Store + ?Sized),
     ) -> Result<Self, StoreError> {
+        let (Boot::First { salt } | Boot::Restart { salt }) = boot;
         Ok(Node {
             account: Account::load(fleet.clone(), id, boot, store)?,
             fleet,
             id,
             keys,
-            salt: match boot {
-                Boot::First => 0,
-                Boot::Restart { salt } => salt,
-            },
+            salt,
             now: None,
             in_step: false,
             round: None,

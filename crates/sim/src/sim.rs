@@ -76,7 +76,7 @@ impl<S: Store> Sim<S> {
         };
         for id in 0..sim.hosts.len() as StationId {
             if sim.fleet.roles()[usize::from(id)] != Role::Retired {
-                sim.boot(id, Boot::First)?;
+                sim.boot(id, Boot::First { salt: 0 })?;
             }
         }
         Ok(sim)

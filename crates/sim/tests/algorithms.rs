@@ -271,7 +271,14 @@ fn a_station_with_another_algorithm_or_class_is_excluded_and_learns_nothing() {
         let fleet = Fleet::new(class.clone(), 0, roles, algorithm).unwrap();
         assert_eq!(fleet.fingerprint() == ours.fleet.fingerprint(), is_ours);
         let keys = Keys::new(&insecure_secret(ours.seed), 0);
-        let mut node = Node::boot(fleet, 0, keys, Boot::First, &MemoryStore::default()).unwrap();
+        let mut node = Node::boot(
+            fleet,
+            0,
+            keys,
+            Boot::First { salt: 0 },
+            &MemoryStore::default(),
+        )
+        .unwrap();
         node.advance(Time::BeforeFirstRun);
         let (mut sim, mut stranger) = (Sim::new(&ours), Stranger(node));
         sim.play_run(&mut stranger);
@@ -292,6 +299,6 @@ fn a_store_is_refused_by_an_algorithm_with_other_fields() {
     sim.play_run(&mut ());
     let other = setup(STATIONS.into(), Arc::new(Census));
     let keys = Keys::new(&insecure_secret(other.seed), 0);
-    let booted = Node::boot(other.fleet, 0, keys, Boot::First, sim.store(0));
+    let booted = Node::boot(other.fleet, 0, keys, Boot::First { salt: 0 }, sim.store(0));
     assert!(matches!(booted, Err(StoreError::Foreign(what)) if what.contains("reading")));
 }

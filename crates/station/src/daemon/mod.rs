@@ -142,7 +142,7 @@ fn take_first_start(folder: &Folder, identity: &Identity) -> Result<Boot> {
         .and_then(|()| fs::remove_file(&mark))
         .and_then(|()| sync(&folder.identity()))
         .with_context(|| format!("cannot remove {}", mark.display()))?;
-    Ok(Boot::First)
+    Ok(Boot::First { salt: 0 })
 }
 
 fn restart() -> Result<Boot> {
