@@ -8,7 +8,7 @@ use crate::{Functions, MIN_PROGRESS};
 /// This crate's subcommands of `quiet-mesh`.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Checks a recorded history against promises 1 to 3, and for progress; exits 1 on a breach
+    /// Check a recorded history against promises 1 to 3; exit 1 on a breach
     Check {
         /// A folder that `cluster` or `simulate` wrote
         dir: PathBuf,

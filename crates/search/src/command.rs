@@ -6,12 +6,12 @@ use clap::value_parser;
 use indicatif::ProgressBar;
 use quiet_mesh_core::{MAX_STATIONS, MemoryStore};
 
-use crate::{Drive, Sweep, Trial};
+use crate::{Drive, Redb, Sweep, Trial};
 
 /// This crate's subcommands of `quiet-mesh`.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Plays seeded histories of faults on the real core, and checks each; exits 1 on a breach
+    /// Play seeded faults on the real core and store; exit 1 on a breach
     Search(Search),
 }
 
@@ -33,16 +33,30 @@ pub struct Search {
     /// The runs with faults in each history, before the calm ones
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=1000))]
     runs: u64,
+    /// The stations' stores
+    #[arg(long, value_enum, default_value_t = StoreKind::Memory)]
+    store: StoreKind,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum StoreKind {
+    /// Whole records in memory, whose writes can be slow or fail
+    Memory,
+    /// The daemon's own, on a disk that also tears writes; slower
+    Redb,
 }
 
 impl Command {
     /// Runs the subcommand.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Command::Search(search) = self;
-        let passed = search.run::<MemoryStore>()?;
+        let passed = match search.store {
+            StoreKind::Memory => search.run::<MemoryStore>()?,
+            StoreKind::Redb => search.run::<Redb>()?,
+        };
         Ok(ExitCode::from(u8::from(!passed)))
     }
 }
@@ -84,7 +98,8 @@ impl Search {
     fn replay_command(&self, seed: u64) -> String {
         let stations = self.stations.map(|count| format!(" --stations {count}"));
         let (runs, stations) = (self.runs, stations.unwrap_or_default());
-        format!("quiet-mesh search --replay {seed} --runs {runs}{stations}")
+        let store = ["", " --store redb"][usize::from(self.store == StoreKind::Redb)];
+        format!("quiet-mesh search --replay {seed} --runs {runs}{stations}{store}")
     }
 }
 

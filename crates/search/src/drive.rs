@@ -15,6 +15,9 @@ pub trait Drive: Store + Sized {
 
     /// Makes the disk fail part-way through one of its next writes, or with None mends it.
     fn break_down(&mut self, seed: Option<u64>);
+
+    /// Whether the disk holds part of a write that it has not synced.
+    fn is_torn(&self) -> bool;
 }
 
 impl Drive for MemoryStore {
@@ -30,4 +33,8 @@ impl Drive for MemoryStore {
 
     /// Its writes are whole, and the simulator fails them from outside.
     fn break_down(&mut self, _seed: Option<u64>) {}
+
+    fn is_torn(&self) -> bool {
+        false
+    }
 }

@@ -21,7 +21,7 @@ enum Kind {
     Rollback,
     Disk,
     Cut,
-    /// A quorum is cut off from the rest, and later the voters restart on the other side.
+    /// A quorum is cut off from the rest, and later some of it restarts on the other side.
     Defect,
     /// Only a few learn how the vote went.
     Hush,
@@ -110,8 +110,15 @@ impl Nemesis {
 
     fn act_due(&mut self, world: &mut World<impl Drive>) {
         for action in self.later.remove(&self.block).unwrap_or_default() {
-            world.act(action);
+            match action {
+                Action::Wipe(station) if !self.may_lose_disk(station, world) => {}
+                action => world.act(action),
+            }
         }
+    }
+
+    fn may_lose_disk(&self, station: StationId, world: &World<impl Drive>) -> bool {
+        self.is_reckless || world.can_spare_disk(station)
     }
 
     /// How often to do now what is done `per_run` times a run. Half goes to the edges of phases.
@@ -204,7 +211,7 @@ impl Nemesis {
     }
 
     fn fell(&mut self, kind: Kind, station: StationId, end: u64, world: &mut World<impl Drive>) {
-        let may_lose_disk = self.is_reckless || world.can_spare_disk(station);
+        let may_lose_disk = self.may_lose_disk(station, world);
         world.act(match kind {
             Kind::Pause => Action::Pause(station),
             Kind::Wipe if may_lose_disk => Action::Wipe(station),
@@ -228,24 +235,39 @@ impl Nemesis {
         world.act(Action::Disk(station, disk));
         if disk.fault.is_none() && self.rng.random_ratio(2, 3) {
             world.act(Action::Tear(station));
+            // An input is a write for the disk to tear.
+            for amount in 1..self.rng.random_range(1..4) {
+                world.act(Action::Offer(station, Change::Add(amount)));
+            }
+            if self.rng.random() {
+                let cut = self.end(world);
+                self.at(cut, Action::Crash(station));
+                self.at(cut, Action::Start(station));
+            }
         }
     }
 
-    /// The history that a second vote needs: two quorums, one after the other, within one run.
+    /// Two quorums, one after the other, that share as few rovers as can be. Those restart in
+    /// between: within a run, which invites a second vote, or after it with no disk.
     fn defect(&mut self, world: &mut World<impl Drive>) {
         let timing = *world.sim().fleet().timing();
         let rovers = self.some(usize::MAX, world);
         let spare = rovers.len() - world.sim().fleet().quorum();
         let (first, second) = (&rovers[..spare], &rovers[rovers.len() - spare..]);
         let start = self.next_start(world);
-        let turn = start + timing.vote_slot / timing.block_slots + self.rng.random_range(1..4);
+        let run = timing.blocks_per_run();
+        let after_vote = timing.vote_slot / timing.block_slots + self.rng.random_range(1..4);
+        let (turn, end, fall): (_, _, fn(_) -> _) = match self.rng.random() {
+            true => (after_vote, run, Action::Crash),
+            false => (run, 2 * run, Action::Wipe),
+        };
         self.at(start, Action::Cut(vec![first.to_vec()]));
-        self.at(turn, Action::Cut(vec![second.to_vec()]));
+        self.at(start + turn, Action::Cut(vec![second.to_vec()]));
         for &station in &rovers[spare..rovers.len() - spare] {
-            self.at(turn, Action::Crash(station));
-            self.at(turn, Action::Start(station));
+            self.at(start + turn, fall(station));
+            self.at(start + turn, Action::Start(station));
         }
-        self.at(start + timing.blocks_per_run(), Action::Cut(Vec::new()));
+        self.at(start + end, Action::Cut(Vec::new()));
     }
 
     fn hush(&mut self, world: &mut World<impl Drive>) {

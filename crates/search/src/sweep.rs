@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::panic::catch_unwind;
 
-use quiet_mesh_check::{MIN_PROGRESS, Share};
+use quiet_mesh_check::{MIN_PROGRESS, Progress, Share};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -22,6 +22,15 @@ pub struct Failure {
     pub what: String,
 }
 
+/// What one design got done in the calm runs.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Calm {
+    /// Commits.
+    pub commits: Share,
+    /// Memberships of rovers that were not recovering.
+    pub members: Share,
+}
+
 /// What a range of seeds came to.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Sweep {
@@ -31,10 +40,8 @@ pub struct Sweep {
     pub failed: u64,
     /// Their failures, by wording less the numbers.
     pub failures: BTreeMap<String, Failure>,
-    /// Commits in the calm runs after the faults.
-    pub commits: Share,
-    /// Memberships in those runs, of rovers that were not recovering.
-    pub members: Share,
+    /// The calm runs after the faults, by design.
+    pub progress: BTreeMap<String, Calm>,
     /// What the seeds reached.
     pub coverage: Coverage,
 }
@@ -53,7 +60,11 @@ impl Sweep {
 
     /// Whether no seed failed, and the calm runs made progress.
     pub fn passed(&self) -> bool {
-        self.failed == 0 && self.commits.reaches(MIN_PROGRESS) && self.members.reaches(MIN_PROGRESS)
+        let mut shares = self
+            .progress
+            .values()
+            .flat_map(|it| [it.commits, it.members]);
+        self.failed == 0 && shares.all(|share| share.reaches(MIN_PROGRESS))
     }
 
     fn of_one<D: Drive>(trial: Trial) -> Self {
@@ -64,8 +75,12 @@ impl Sweep {
         let wrongs = match catch_unwind(|| trial.play::<D>()) {
             Ok(verdict) => {
                 let failures = verdict.failures();
-                sweep.commits = verdict.report.progress.commits;
-                sweep.members = verdict.report.progress.members;
+                let Progress {
+                    commits, members, ..
+                } = verdict.report.progress;
+                sweep
+                    .progress
+                    .insert(verdict.design, Calm { commits, members });
                 sweep.coverage = verdict.coverage;
                 failures
             }
@@ -92,8 +107,11 @@ impl Sweep {
             let earlier = self.failures.entry(kind).and_modify(|it| it.seeds += seeds);
             earlier.or_insert(failure);
         }
-        self.commits += later.commits;
-        self.members += later.members;
+        for (design, calm) in later.progress {
+            let total = self.progress.entry(design).or_default();
+            total.commits += calm.commits;
+            total.members += calm.members;
+        }
         self.coverage.merge(&later.coverage);
         self
     }
@@ -104,8 +122,12 @@ impl fmt::Display for Sweep {
         for (what, times) in &self.coverage.0 {
             writeln!(f, "{times:>13}  {what}")?;
         }
-        let (commits, members) = (self.commits, self.members);
-        writeln!(f, "after the faults: commits {commits}, members {members}")?;
+        for (design, Calm { commits, members }) in &self.progress {
+            writeln!(
+                f,
+                "after the faults, {design}: commits {commits}, members {members}"
+            )?;
+        }
         for failure in self.failures.values() {
             let Failure {
                 seeds,

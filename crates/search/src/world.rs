@@ -19,6 +19,8 @@ use crate::{Coverage, Drive};
 /// What a history came to.
 #[derive(Debug)]
 pub struct Verdict {
+    /// The designs that the fleet's class chose, in words.
+    pub design: String,
     /// The judge's report on what the clients were told.
     pub report: Report,
     /// What else was wrong: on the air, at a store, or with the timing of an answer.
@@ -203,7 +205,9 @@ impl<D: Drive> World<D> {
         coverage.add("runs committed", report.committed_runs);
         coverage.add("inputs acknowledged", report.acks);
         coverage.add("inputs lost with a disk", report.lost_with_disks);
+        let class = self.sim.fleet().class();
         Verdict {
+            design: format!("{:?} on {:?}", class.agreement, class.schedule).to_lowercase(),
             report,
             faults,
             coverage,

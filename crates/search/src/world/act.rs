@@ -133,6 +133,9 @@ impl<D: Drive> World<D> {
 
     fn crash(&mut self, station: StationId) {
         self.ail(station, FaultKind::Crash, "crashes");
+        let is_torn = self.sim.store(station).is_torn();
+        self.coverage
+            .count_if("power cuts in a torn write", is_torn);
         let image = self.sim.store(station).image(self.rng.random());
         self.power_off(station, image);
         let all_down = (self.rovers.iter()).all(|&id| self.sim.power(id) == Power::Down);

@@ -1,0 +1,212 @@
+//! Histories that broke simpler rules for recovery, each under both agreement designs.
+
+use quiet_mesh_core::{Agreement, Change, Fate, Outcome, Run, Slot, StationId, Time};
+use quiet_mesh_search::Action::*;
+use quiet_mesh_search::{World, huddle};
+use quiet_mesh_sim::Disk;
+
+/// Six rovers have a quorum of four and one spare disk. Only X has a tally.
+const ROVERS: [StationId; 6] = [0, 1, 2, 3, 4, 5];
+const X: StationId = 2;
+const Y: StationId = 4;
+
+/// The offer after X's first.
+const SECOND_OFFER: usize = 1;
+
+/// Plays `history` on a fleet that has counted X at 10 and backed up its disk, then judges it.
+fn from_ten(agreements: &[Agreement], history: impl Fn(&mut World)) {
+    for &agreement in agreements {
+        let mut world = World::new(&huddle(ROVERS.len(), agreement));
+        add(&mut world, 10);
+        assert_eq!(counted_in_next_run(&mut world), Some(10));
+        world.act(Backup(X));
+        history(&mut world);
+        assert_eq!(world.finish().failures(), [""; 0], "{agreement:?}");
+    }
+}
+
+const BOTH: [Agreement; 2] = [Agreement::Phased, Agreement::Wave];
+
+fn add(world: &mut World, amount: u32) {
+    world.act(Offer(X, Change::Add(amount)));
+}
+
+fn come_back_from_backup(world: &mut World) {
+    world.act(Rollback(X, 0));
+    world.act(Start(X));
+}
+
+fn outcome(world: &World, station: StationId, run: Run) -> Outcome {
+    world.sim().outcome(station, run).unwrap().unwrap()
+}
+
+/// X's tally in the next run, which X must commit, or None if that excludes it.
+fn counted_in_next_run(world: &mut World) -> Option<u64> {
+    let run = world.play_run();
+    let decision = outcome(world, X, run).decision.unwrap();
+    let sum = decision.result["sum"].as_u64().unwrap();
+    (!decision.excluded.contains(&X)).then_some(sum)
+}
+
+fn play_to(world: &mut World, slot: Slot) {
+    world.step();
+    while !matches!(world.sim().time(), Time::At { slot: now, .. } if now == slot) {
+        world.step();
+    }
+}
+
+fn fate(world: &mut World, offer: usize) -> Fate {
+    world.act(AskFates);
+    world.fates().remove(offer).unwrap()
+}
+
+#[test]
+fn committing_the_run_under_way_does_not_end_a_recovery() {
+    from_ten(&BOTH, |world| {
+        play_to(world, world.sim().fleet().timing().entry_slot);
+        add(world, 5);
+        come_back_from_backup(world);
+        assert_eq!(counted_in_next_run(world), Some(10));
+        assert!(world.sim().node(X).unwrap().status().recovering);
+        assert_eq!(counted_in_next_run(world), None);
+        assert_eq!(counted_in_next_run(world), Some(10));
+        assert!(matches!(fate(world, SECOND_OFFER), Fate::Lost { .. }));
+    });
+}
+
+#[test]
+fn an_input_taken_on_an_old_disk_is_laid_on_the_meshs_tally() {
+    from_ten(&BOTH, |world| {
+        add(world, 5);
+        assert_eq!(counted_in_next_run(world), Some(15));
+        come_back_from_backup(world);
+        add(world, 3);
+        assert_eq!(counted_in_next_run(world), None);
+        assert_eq!(counted_in_next_run(world), Some(18));
+    });
+}
+
+#[test]
+fn a_tally_that_one_station_committed_outlives_that_stations_absence() {
+    // Votes that are all cast at one slot are the ones that a single station can be left to hear.
+    from_ten(&[Agreement::Phased], |world| {
+        add(world, 5);
+        play_to(world, world.sim().fleet().timing().vote_slot);
+        world.act(Deafen(ROVERS.into_iter().filter(|&id| id != Y).collect()));
+        let run = world.play_run();
+        let committed = |&id: &StationId| outcome(world, id, run).decision.is_some();
+        assert_eq!(
+            ROVERS.into_iter().filter(committed).collect::<Vec<_>>(),
+            [Y]
+        );
+        world.act(Deafen(Vec::new()));
+        world.act(Crash(Y));
+        come_back_from_backup(world);
+        assert_eq!(counted_in_next_run(world), None);
+        assert_eq!(counted_in_next_run(world), Some(15));
+    });
+}
+
+/// Y alone saves X at 15, and stays away while X recovers at 10.
+fn recover_without_a_minority(world: &mut World) {
+    add(world, 5);
+    world.act(Cut(vec![vec![X, Y]]));
+    world.play_run();
+    world.act(Cut(vec![vec![Y]]));
+    come_back_from_backup(world);
+    assert_eq!(counted_in_next_run(world), None);
+    add(world, 3);
+}
+
+fn restart_and_meet_the_minority(world: &mut World) {
+    world.act(Cut(Vec::new()));
+    world.act(Crash(X));
+    world.act(Start(X));
+    assert_eq!(counted_in_next_run(world), None);
+}
+
+#[test]
+fn a_minoritys_uncounted_tally_does_not_displace_a_later_one() {
+    from_ten(&BOTH, |world| {
+        recover_without_a_minority(world);
+        assert_eq!(counted_in_next_run(world), Some(13));
+        assert!(matches!(fate(world, SECOND_OFFER), Fate::Lost { .. }));
+        restart_and_meet_the_minority(world);
+        assert_eq!(counted_in_next_run(world), Some(13));
+    });
+}
+
+#[test]
+fn a_minoritys_tally_may_bring_back_an_input_that_was_not_yet_called_lost() {
+    from_ten(&BOTH, |world| {
+        recover_without_a_minority(world);
+        assert!(matches!(fate(world, SECOND_OFFER), Fate::Waiting { .. }));
+        restart_and_meet_the_minority(world);
+        assert_eq!(counted_in_next_run(world), Some(18));
+        assert!(matches!(fate(world, SECOND_OFFER), Fate::Counted { .. }));
+    });
+}
+
+#[test]
+fn a_fleet_that_restarts_all_at_once_recovers_in_one_run() {
+    from_ten(&BOTH, |world| {
+        add(world, 5);
+        for action in ROVERS.map(Crash).into_iter().chain(ROVERS.map(Start)) {
+            world.act(action);
+        }
+        let run = world.play_run();
+        let decision = outcome(world, X, run).decision.unwrap();
+        assert_eq!(decision.excluded, ROVERS);
+        assert!(decision.result["coordinator"].is_null());
+        assert!(world.play_calm_run());
+        assert_eq!(counted_in_next_run(world), Some(15));
+    });
+}
+
+#[test]
+fn a_wiped_station_has_no_record_of_earlier_runs() {
+    from_ten(&BOTH, |world| {
+        world.act(Wipe(X));
+        world.act(Start(X));
+        assert_eq!(counted_in_next_run(world), None);
+        assert_eq!(world.sim().outcome(X, 0).unwrap(), None);
+        assert_eq!(counted_in_next_run(world), Some(10));
+    });
+}
+
+#[test]
+fn a_second_wipe_does_not_turn_a_lost_input_into_a_counted_one() {
+    from_ten(&BOTH, |world| {
+        add(world, 5);
+        world.act(Wipe(X));
+        world.act(Start(X));
+        assert_eq!(counted_in_next_run(world), None);
+        play_to(world, world.sim().fleet().timing().entry_slot);
+        world.act(Wipe(X));
+        world.act(Start(X));
+        assert_eq!(counted_in_next_run(world), Some(10));
+        assert!(matches!(fate(world, SECOND_OFFER), Fate::Waiting { .. }));
+    });
+}
+
+#[test]
+fn a_station_enters_nothing_until_its_recovery_is_on_the_disk() {
+    from_ten(&BOTH, |world| {
+        add(world, 5);
+        come_back_from_backup(world);
+        let timing = *world.sim().fleet().timing();
+        play_to(world, timing.guard_slot);
+        let delay_blocks = 2 * timing.blocks_per_run() as u32;
+        let fault = None;
+        world.act(Disk(
+            X,
+            Disk {
+                delay_blocks,
+                fault,
+            },
+        ));
+        world.play_run();
+        let run = world.play_run();
+        assert_eq!(outcome(world, Y, run).decision.unwrap().excluded, [X]);
+    });
+}

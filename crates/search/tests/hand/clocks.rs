@@ -1,0 +1,55 @@
+//! A clock that steps, with and without the disk that remembers where it was.
+
+use quiet_mesh_core::{Agreement, MAX_RUN_JUMP, MemoryStore, Time};
+use quiet_mesh_search::huddle;
+use quiet_mesh_sim::Setup;
+
+use crate::{Station, play_run};
+
+fn at(run: u64, slot: u64) -> Time {
+    Time::At { run, slot }
+}
+
+/// A lone rover at the deadline of run 1.
+fn after_two_runs() -> (Setup, Station) {
+    let setup = huddle(1, Agreement::default());
+    let mut stations = [Station::new(&setup, 0, 1, 10)];
+    play_run(&setup, &mut stations, 0);
+    play_run(&setup, &mut stations, 1);
+    let [station] = stations;
+    (setup, station)
+}
+
+#[test]
+fn a_step_back_means_silence_until_the_clock_has_caught_up() {
+    let (setup, station) = after_two_runs();
+    for mut station in [station.restarted(&setup, 2), station] {
+        for earlier in [Time::BeforeFirstRun, at(0, 0), at(1, 0)] {
+            assert!(!station.advance(earlier));
+        }
+        assert!(station.advance(at(2, 0)));
+    }
+}
+
+#[test]
+fn the_runs_that_a_step_forward_skipped_are_never_played() {
+    let (setup, mut station) = after_two_runs();
+    assert!(!station.advance(at(2 + MAX_RUN_JUMP, 0)));
+    assert!(station.advance(at(9, 0)));
+    assert!(!station.advance(at(2, 0)));
+    station.store = MemoryStore::default();
+    assert!(!station.restarted(&setup, 2).advance(at(2, 0)));
+}
+
+#[test]
+fn an_old_disk_under_an_old_clock_repeats_no_frame() {
+    let (setup, mut station) = after_two_runs();
+    station.store = MemoryStore::default();
+    let frame = |salt| {
+        let mut station = station.restarted(&setup, salt);
+        assert!(!station.advance(at(0, 0)), "the keys of run 0 are gone");
+        assert!(station.advance(at(1, 0)));
+        station.frame(&setup, 0)
+    };
+    assert_ne!(frame(2), frame(3));
+}

@@ -1,0 +1,188 @@
+//! Every history of a few real nodes within stated bounds, checked with stateright.
+//!
+//! The quick cases run with the other tests. For the deep ones, which take minutes each:
+//! `cargo test --release -p quiet-mesh-search --test model -- --ignored --nocapture`
+
+mod bounds;
+mod fleet;
+mod history;
+
+use quiet_mesh_core::Agreement;
+
+use bounds::{Bounds, Budget, Talks, UNLIMITED};
+use history::Sight::*;
+
+const NO_FAULTS: Budget = Budget {
+    talks: UNLIMITED,
+    adds: 0,
+    restarts: 0,
+    disk_losses: 0,
+    stalls: 0,
+};
+
+/// One run of four rovers: the fewest that have two different quorums.
+const ONE_RUN: Bounds = Bounds {
+    rovers: 4,
+    agreement: Agreement::Phased,
+    runs: 1,
+    talks: Talks::Pairs,
+    frail: 4,
+    budget: NO_FAULTS,
+    sights: &[Commit, Abort, CommitBesideAbort],
+};
+
+/// X takes an input and loses its disk.
+const RECOVERY: Bounds = Bounds {
+    runs: 2,
+    talks: Talks::Few,
+    frail: 1,
+    budget: Budget {
+        talks: 2,
+        adds: 1,
+        disk_losses: 1,
+        ..NO_FAULTS
+    },
+    sights: &[
+        Commit,
+        Abort,
+        CommitBesideAbort,
+        RecoveryFromTheMesh,
+        InputLostWithADisk,
+    ],
+    ..ONE_RUN
+};
+
+fn check_both_agreements(bounds: Bounds) {
+    for agreement in [Agreement::Phased, Agreement::Wave] {
+        Bounds {
+            agreement,
+            ..bounds
+        }
+        .check();
+    }
+}
+
+#[test]
+fn three_rovers_in_every_order_of_messages() {
+    check_both_agreements(Bounds {
+        rovers: 3,
+        frail: 0,
+        ..ONE_RUN
+    });
+}
+
+#[test]
+fn four_rovers_with_a_restart() {
+    let budget = Budget {
+        talks: 2,
+        restarts: 1,
+        ..NO_FAULTS
+    };
+    check_both_agreements(Bounds {
+        talks: Talks::Groups,
+        frail: 1,
+        budget,
+        ..ONE_RUN
+    });
+}
+
+#[test]
+fn a_recovery_within_one_run() {
+    let sights = &[Commit, Abort, RecoveryFromTheMesh];
+    check_both_agreements(Bounds {
+        runs: 1,
+        sights,
+        ..RECOVERY
+    });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_four_rovers_in_every_order_of_messages() {
+    check_both_agreements(ONE_RUN);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_three_rovers_in_every_order_with_a_wipe_and_a_stalled_disk() {
+    let budget = Budget {
+        disk_losses: 1,
+        stalls: 1,
+        ..NO_FAULTS
+    };
+    check_both_agreements(Bounds {
+        rovers: 3,
+        frail: 2,
+        budget,
+        ..ONE_RUN
+    });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_four_rovers_with_three_restarts() {
+    let budget = Budget {
+        talks: 3,
+        restarts: 3,
+        ..NO_FAULTS
+    };
+    check_both_agreements(Bounds {
+        talks: Talks::Few,
+        budget,
+        ..ONE_RUN
+    });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_five_rovers_in_any_groups() {
+    let budget = Budget {
+        talks: 4,
+        ..NO_FAULTS
+    };
+    check_both_agreements(Bounds {
+        rovers: 5,
+        talks: Talks::Groups,
+        budget,
+        ..ONE_RUN
+    });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_recovery_with_two_inputs() {
+    let budget = Budget {
+        adds: 2,
+        ..RECOVERY.budget
+    };
+    check_both_agreements(Bounds { budget, ..RECOVERY });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_recovery_with_a_restart() {
+    let budget = Budget {
+        restarts: 1,
+        ..RECOVERY.budget
+    };
+    check_both_agreements(Bounds { budget, ..RECOVERY });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_recovery_with_a_stalled_disk() {
+    let budget = Budget {
+        stalls: 1,
+        ..RECOVERY.budget
+    };
+    check_both_agreements(Bounds { budget, ..RECOVERY });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_recovery_over_three_runs() {
+    check_both_agreements(Bounds {
+        runs: 3,
+        ..RECOVERY
+    });
+}
