@@ -8,16 +8,19 @@ use clap::Command;
 use clap_complete::Shell;
 
 /// The commands in the order in which a new user needs them. Any other follows.
-const MAIN_COMMANDS: [&str; 13] = [
+const MAIN_COMMANDS: [&str; 16] = [
     "demo",
     "generate",
     "plan",
     "simulate",
     "cluster",
+    "fault",
     "check",
     "audit",
     "provision",
+    "rekey",
     "channel",
+    "steer",
     "station",
     "submit",
     "result",
