@@ -107,7 +107,7 @@ impl Staging {
             "--pace is for the virtual clock: the real one has the radio's"
         );
         self.load.map(|_| Load::field(show)).transpose()?;
-        Ok(())
+        quiet_mesh_channel::raise_descriptor_limit(show.timing().stations)
     }
 
     /// Plays `show`, which is saved in `scenario`, and leaves nothing running.

@@ -123,14 +123,3 @@ pub(super) fn wait_for(mut done: impl FnMut() -> bool) {
         sleep(Duration::from_millis(1));
     }
 }
-
-/// Lets the launcher's clients have a connection to every station. The channel, which needs as
-/// many, says so if the hard limit is too low.
-pub(super) fn raise_descriptor_limit() -> Result<()> {
-    let mut limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    limit.current = limit.maximum;
-    Ok(rustix::process::setrlimit(
-        rustix::process::Resource::Nofile,
-        limit,
-    )?)
-}

@@ -73,7 +73,6 @@ impl Processes {
         staging: &Staging,
         stop: &AtomicBool,
     ) -> Result<Self> {
-        child::raise_descriptor_limit()?;
         let program = std::env::current_exe().context("finding this program")?;
         let (setup, out) = (&show.setup, &path::absolute(out)?);
         let (roster, secret) = (Roster::of(&show.scenario), insecure_secret(setup.seed));

@@ -1,0 +1,146 @@
+//! The launcher's care of its children, and a cluster that is kept running.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::{Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::common::{assert_refused, json, printed};
+use crate::running::{Running, children, eventually};
+use crate::workbench::{STATIONS, Workbench};
+
+const KEPT: &str = "cluster mesh --out out --keep-running --pace 0.2";
+
+fn signal(bench: &Workbench, argument: &str, signal: Signal) {
+    let mut children = children(bench).into_iter();
+    let child =
+        children.find(|(_, arguments)| arguments[1..3].iter().any(|it| it.ends_with(argument)));
+    kill_process(child.unwrap().0, signal).unwrap();
+}
+
+fn pass_deadlines(bench: &Workbench, count: usize) {
+    let before = bench.lines("out", "joined").len();
+    eventually(|| bench.lines("out", "joined").len() >= before + count);
+}
+
+#[test]
+fn a_killed_launcher_takes_even_its_stopped_children_with_it() {
+    let bench = Workbench::new(1);
+    let launcher = Running::start(&bench, KEPT);
+    printed(bench.path(), "fault out pause 0-9");
+    assert_eq!(children(&bench).len(), STATIONS + 1);
+    launcher.end(Signal::KILL);
+    eventually(|| children(&bench).is_empty());
+}
+
+#[test]
+fn injected_faults_strike_and_are_recorded() {
+    let bench = Workbench::new(1);
+    let (folder, launcher) = (bench.path(), Running::start(&bench, KEPT));
+    assert_refused(folder, "fault out crash 3 4000", "there is no station 4000");
+    for fault in [
+        "crash 1,2",
+        "pause 3",
+        "cut 4",
+        "wipe 5 --for 0.5",
+        "rollback 6 --for 0.1",
+    ] {
+        printed(folder, &format!("fault out {fault}"));
+    }
+    pass_deadlines(&bench, 5);
+    let excluded = || json(folder, "result out/fleet/station-0")["excluded"].clone();
+    assert_eq!(excluded(), json!([1, 2, 3, 4]));
+    printed(folder, "fault out channel");
+    assert_eq!(printed(folder, "fault out heal"), "healed 3 faults\n");
+    pass_deadlines(&bench, 4);
+    assert_eq!(excluded(), json!([]));
+
+    assert!(launcher.end(Signal::INT).success());
+    assert_eq!(children(&bench), []);
+    bench.check("out");
+    let kinds = |event| {
+        Value::from_iter(
+            bench
+                .lines("out", event)
+                .iter()
+                .map(|it| it["kind"].clone()),
+        )
+    };
+    assert_eq!(
+        kinds("fault"),
+        json!(["crash", "pause", "cut", "wipe", "rollback"])
+    );
+    assert_eq!(kinds("healed").as_array().unwrap().len(), 5);
+}
+
+#[test]
+fn an_unplanned_exit_is_reported() {
+    let bench = Workbench::new(1);
+    let launcher = Running::start(&bench, KEPT);
+    signal(&bench, "station-7", Signal::ABORT);
+    pass_deadlines(&bench, 2);
+    assert_eq!(launcher.end(Signal::TERM).code(), Some(2));
+    assert!(bench.read("said").contains("station 7 ended unplanned"));
+    let summary: Value = bench.read("out/summary.json").parse().unwrap();
+    assert_eq!(summary["unplanned_exits"][0]["station"], 7);
+    bench.check("out");
+}
+
+#[test]
+fn a_dead_channel_ends_the_cluster() {
+    let bench = Workbench::new(1);
+    let _launcher = Running::start(&bench, KEPT);
+    signal(&bench, "channel", Signal::KILL);
+    eventually(|| {
+        bench
+            .read("said")
+            .contains("error: the channel ended unplanned")
+    });
+    assert_eq!(children(&bench), []);
+}
+
+#[test]
+fn it_works_from_a_long_path_with_a_low_descriptor_limit() {
+    let bench = Workbench::new(1);
+    let out = vec!["a folder with a long name"; 12].join("/");
+    let output = Command::new("sh")
+        .args([
+            "-c",
+            r#"ulimit -Sn 24 && exec "$0" cluster mesh --out "$1" --json"#,
+        ])
+        .args([env!("CARGO_BIN_EXE_quiet-mesh"), &out])
+        .current_dir(bench.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(summary["per_run"][0]["committed"], STATIONS);
+    assert!(summary["peak_station_kib"].as_u64() > Some(0));
+}
+
+#[test]
+fn the_demo_leaves_nothing_behind_whether_it_ends_or_is_interrupted() {
+    let bench = Workbench::new(1);
+    let entries = || fs::read_dir(bench.path()).unwrap().count();
+    let output = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"))
+        .args(["demo", "--stations", "60"])
+        .env("TMPDIR", bench.path())
+        .current_dir(bench.path())
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.success() && text.ends_with("PASS\n"),
+        "{output:?}"
+    );
+    for word in ["coordinator ", "count ", "sum ", "excluded: "] {
+        assert_eq!(text.matches(word).count(), 3, "{text}");
+    }
+    assert_eq!((entries(), children(&bench)), (1, vec![]));
+
+    let launcher = Running::start(&bench, "demo --stations 20 --pace 1000");
+    assert_eq!((entries(), children(&bench).len()), (3, 21));
+    assert_eq!(launcher.end(Signal::INT).code(), Some(2));
+    assert_eq!((entries(), children(&bench)), (2, vec![]));
+}

@@ -1,0 +1,10 @@
+//! `simulate`, `cluster`, `fault` and `demo`, as a user runs them.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod faults;
+mod launcher;
+mod options;
+mod parity;
+mod running;
+mod workbench;

@@ -1,0 +1,71 @@
+//! The two stages agree, and the posts' slots depend on the seed alone.
+
+use serde_json::json;
+
+use crate::workbench::{STATIONS, Workbench, per_run};
+
+#[test]
+fn without_faults_both_stages_write_the_same_history_and_tap() {
+    let meshes = [
+        ("ladder --stations 30", "one-speaker"),
+        ("basin --stations 30", "aloha"),
+    ];
+    for (mesh, schedule) in meshes {
+        let bench = Workbench::generate(&format!("{mesh} --runs 2"));
+        let [simulated, real] = ["simulate", "cluster"]
+            .map(|it| bench.play(&format!("{it} --tap csv --schedule {schedule}"), it));
+        assert_eq!(simulated["committed_runs"], 2);
+        for key in ["slots_per_run", "air_seconds", "transmit_share", "schedule"] {
+            assert_eq!(simulated[key], real[key], "{key}");
+        }
+        for file in [
+            "history.jsonl",
+            "events.jsonl",
+            "tap/run-0.csv",
+            "tap/run-1.csv",
+        ] {
+            let [a, b] = ["simulate", "cluster"].map(|it| bench.read(&format!("{it}/{file}")));
+            assert!(a.lines().count() > 30 && a == b, "{mesh}: {file}");
+        }
+    }
+}
+
+#[test]
+fn inputs_and_an_abort_change_no_slot_that_a_post_hears() {
+    let bench = Workbench::new(1);
+    let heard = |command: &str, out: &str| {
+        let summary = bench.play(&format!("{command} --tap csv --snaplen 0"), out);
+        (summary, bench.read(&format!("{out}/tap/run-0.csv")))
+    };
+    let everyone = |ids: std::ops::Range<usize>| Vec::from_iter(ids.map(|id| id.to_string()));
+    let (usual, slots) = heard("cluster", "usual");
+
+    let inputs = everyone(0..STATIONS).join(",4000000000\n0,");
+    bench.write(
+        "mesh/inputs.csv",
+        &format!("run,station,add\n0,{inputs},4000000000\n"),
+    );
+    let (rich, rich_slots) = heard("cluster", "rich");
+    assert_eq!(
+        rich["per_run"][0]["result"]["sum"],
+        4_000_000_000 * STATIONS
+    );
+    assert_ne!(per_run(&rich, "result"), per_run(&usual, "result"));
+    assert!(rich_slots == slots);
+
+    let half = everyone(0..STATIONS / 2).join(" ");
+    bench.write(
+        "mesh/faults.csv",
+        &format!("at,until,kind,stations\n0,,cut,{half}\n"),
+    );
+    let (split, split_slots) = heard("cluster", "split");
+    assert_eq!(per_run(&split, "aborted"), json!([STATIONS]));
+    assert!(split_slots == slots);
+
+    // The control: stations that die do change the slots, though not their distribution.
+    bench.write(
+        "mesh/faults.csv",
+        &format!("at,until,kind,stations\n0,,crash,{half}\n"),
+    );
+    assert!(heard("simulate", "dead").1 != slots);
+}

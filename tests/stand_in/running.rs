@@ -1,0 +1,64 @@
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::workbench::Workbench;
+
+/// A launcher in the background, which writes its stderr to the file `said`.
+pub struct Running(Child);
+
+impl Running {
+    pub fn start(bench: &Workbench, line: &str) -> Self {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
+        command.args(line.split(' ')).current_dir(bench.path());
+        command.env("TMPDIR", bench.path()).stdout(Stdio::null());
+        command.stderr(File::create(bench.path().join("said")).unwrap());
+        let running = Running(command.spawn().unwrap());
+        eventually(|| bench.read("said").contains("the stations are up"));
+        running
+    }
+
+    pub fn end(mut self, signal: Signal) -> ExitStatus {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        self.0.wait().unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// The living processes that were given a path in the workbench, with their arguments.
+pub fn children(bench: &Workbench) -> Vec<(Pid, Vec<PathBuf>)> {
+    let folder = bench.path().canonicalize().unwrap().display().to_string();
+    let child = |entry: fs::DirEntry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        let arguments = line.split('\0').map(PathBuf::from).collect();
+        line.contains(&folder).then_some((pid, arguments))
+    };
+    fs::read_dir("/proc")
+        .unwrap()
+        .flatten()
+        .filter_map(child)
+        .collect()
+}
+
+#[track_caller]
+pub fn eventually(mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(
+            started.elapsed() < Duration::from_secs(120),
+            "it never came about"
+        );
+        sleep(Duration::from_millis(20));
+    }
+}
