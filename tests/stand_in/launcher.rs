@@ -103,7 +103,7 @@ fn a_dead_channel_ends_the_cluster() {
 #[test]
 fn it_works_from_a_long_path_with_a_low_descriptor_limit() {
     let bench = Workbench::new(1);
-    let out = vec!["a folder with a long name"; 12].join("/");
+    let out = ["a folder with a long name"; 12].join("/");
     let output = Command::new("sh")
         .args([
             "-c",
