@@ -13,20 +13,53 @@ const LANES: usize = 128;
 const FIRST_TOSSES: usize = 8;
 const LATER_TOSSES: usize = 4;
 
-/// A bias for each slot of a block. Draw `PLANES * group + i` holds bit `i` for a group of slots.
-#[derive(Clone, Default)]
-pub(super) struct Biases(Vec<Bits>);
+/// The bits of a bias that are drawn for every slot. One group in thirty needs more.
+const EAGER_PLANES: usize = FIRST_TOSSES + LATER_TOSSES;
+
+/// A bias for each slot of a block.
+#[derive(Clone)]
+pub(super) enum Biases {
+    /// The same in every slot: one draw for each of its bits.
+    Constant(Box<[Bits; PLANES]>),
+    /// Uniform in [0, 1). Draw `PLANES * group + i` of the stream holds bit `i` for a group of slots.
+    Uniform(Stream, Vec<[Bits; EAGER_PLANES]>),
+}
 
 impl Biases {
     /// The same bias, `share / 2^32`, in every slot.
-    pub(super) fn constant(share: u32, slots: usize) -> Self {
-        let plane = |index| [0xff * (share >> (PLANES - 1 - index % PLANES) & 1) as u8; 16];
-        Biases((0..PLANES * slots.div_ceil(LANES)).map(plane).collect())
+    pub(super) fn constant(share: u32) -> Self {
+        let plane = |index| [0xff * (share >> (PLANES - 1 - index) & 1) as u8; 16];
+        Biases::Constant(Box::new(std::array::from_fn(plane)))
     }
 
-    /// Draws each slot's bias, uniform in [0, 1).
-    pub(super) fn draw(&mut self, draws: &Draws, stream: Stream, slots: usize) {
-        draws.fill(stream, PLANES * slots.div_ceil(LANES), &mut self.0);
+    /// Draws each slot's bias.
+    pub(super) fn uniform(draws: &Draws, stream: Stream, slots: usize) -> Self {
+        let counters = |group| std::array::from_fn(|plane| stream.counter(PLANES * group + plane));
+        let mut groups: Vec<_> = (0..slots.div_ceil(LANES)).map(counters).collect();
+        draws.resolve(groups.as_flattened_mut());
+        Biases::Uniform(stream, groups)
+    }
+
+    /// Bits `first..first + COUNT` of a group's biases.
+    #[inline]
+    fn planes<const COUNT: usize>(
+        &self,
+        draws: &Draws,
+        group: usize,
+        first: usize,
+    ) -> [Bits; COUNT] {
+        match self {
+            Biases::Constant(planes) => std::array::from_fn(|plane| planes[first + plane]),
+            Biases::Uniform(_, groups) if first + COUNT <= EAGER_PLANES => {
+                std::array::from_fn(|plane| groups[group][first + plane])
+            }
+            Biases::Uniform(stream, _) => {
+                let counter = |plane| stream.counter(PLANES * group + first + plane);
+                let mut planes = std::array::from_fn(counter);
+                draws.resolve(&mut planes);
+                planes
+            }
+        }
     }
 }
 
@@ -82,9 +115,9 @@ impl Coins {
         let mut still_open = 0;
         for (index, row) in self.tosses.as_chunks::<TOSSES>().0.iter().enumerate() {
             let (group, mut open) = self.open[index];
-            let bias = &biases.0[PLANES * group + plane..][..TOSSES];
+            let bias = biases.planes::<TOSSES>(draws, group, plane);
             let mut shown = 0;
-            for (&toss, &bit) in row.iter().zip(bias) {
+            for (&toss, bit) in row.iter().zip(bias) {
                 let settled = open & u128::from_le_bytes(toss);
                 shown |= settled & u128::from_le_bytes(bit);
                 open ^= settled;

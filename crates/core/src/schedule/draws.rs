@@ -14,10 +14,10 @@ pub(super) type Bits = [u8; 16];
 /// What a draw is for. No two purposes share a counter.
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
-    Speaker,
+    SpeakerHead,
+    SpeakerTail,
     Level,
     Coin,
-    Layer,
 }
 
 /// The draws of one purpose, station and block, numbered from 0.
@@ -57,33 +57,6 @@ impl Draws {
         out.extend((0..count).map(|index| stream.counter(index)));
         self.resolve(out);
     }
-
-    /// Replaces `out` with `count` numbers, each exactly uniform below `bound`.
-    pub(super) fn below(&self, stream: Stream, bound: u32, count: usize, out: &mut Vec<u32>) {
-        // Lemire's method: a product whose low half is under this would bias the result.
-        let biased = bound.wrapping_neg() % bound;
-        let mut next = 0;
-        out.clear();
-        while out.len() < count {
-            let mut batch: [Bits; 64] = std::array::from_fn(|index| stream.counter(next + index));
-            next += batch.len();
-            self.resolve(&mut batch);
-            let products = words(&batch).map(|word| u64::from(word) * u64::from(bound));
-            if products
-                .clone()
-                .fold(true, |all, product| all & (product as u32 >= biased))
-            {
-                out.extend(products.map(|product| (product >> 32) as u32));
-            }
-        }
-        out.truncate(count);
-    }
-}
-
-/// Draws as 32-bit numbers.
-pub(super) fn words(draws: &[Bits]) -> impl Iterator<Item = u32> + Clone {
-    let (words, _) = draws.as_flattened().as_chunks();
-    words.iter().map(|&word| u32::from_le_bytes(word))
 }
 
 /// An endless row of numbers in [0, 1) that depends on `secret` and `purpose` alone.

@@ -11,13 +11,17 @@ mod links;
 mod placement;
 mod planned;
 mod ranking;
+mod speakers;
 mod windows;
+
+use std::ops::Range;
 
 use coins::{Biases, Coins};
 use draws::{Draws, Purpose, Stream};
 pub use placement::Placement;
 use planned::Planned;
 pub use ranking::{Layer, Ranking};
+use speakers::{Speakers, Speech};
 
 use crate::{Class, Place, Plan, ScheduleKind, StationId, Timing};
 
@@ -39,7 +43,7 @@ impl Planner {
     pub fn new(class: &Class, id: StationId, placement: Option<&Placement>) -> Self {
         Planner {
             id,
-            schedule: Schedule::new(class, placement),
+            schedule: Schedule::new(class, placement, id.into()..usize::from(id) + 1),
         }
     }
 
@@ -69,7 +73,7 @@ impl FleetPlanner {
     /// The planner of a whole fleet in a valid class.
     pub fn new(class: &Class, placement: Option<&Placement>) -> Self {
         FleetPlanner {
-            schedule: Schedule::new(class, placement),
+            schedule: Schedule::new(class, placement, 0..class.stations),
         }
     }
 
@@ -102,25 +106,27 @@ struct Schedule {
     draws: Option<Draws>,
     biases: Biases,
     coins: Coins,
-    speakers: Vec<u32>,
+    speakers: Speakers,
     planned: Option<Planned>,
 }
 
 impl Schedule {
-    fn new(class: &Class, placement: Option<&Placement>) -> Self {
+    fn new(class: &Class, placement: Option<&Placement>, ids: Range<usize>) -> Self {
         let slots = Timing::of(class).block_slots as usize;
         let placement = placement.filter(|_| class.schedule == ScheduleKind::OneSpeaker);
         let places = placement.map_or(class.stations, |it| it.places.len());
         assert_eq!(places, class.stations, "one place a station");
+        let mut speakers = Speakers::new(class.stations, slots);
+        ids.for_each(|id| speakers.choose(id));
         Schedule {
             kind: class.schedule,
             stations: class.stations,
             slots,
             draws: None,
-            biases: Biases::constant(aloha_share(class), slots),
+            biases: Biases::constant(aloha_share(class)),
             coins: Coins::default(),
-            speakers: Vec::new(),
-            planned: placement.map(Planned::new),
+            speakers,
+            planned: placement.map(|placement| Planned::new(placement, slots)),
         }
     }
 
@@ -134,17 +140,19 @@ impl Schedule {
     ) {
         let draws = self.draws.as_ref().expect("a run has started");
         if self.kind == ScheduleKind::OneSpeaker {
-            let stream = Stream::new(Purpose::Speaker, block, 0);
-            draws.below(stream, self.stations as u32, self.slots, &mut self.speakers);
             if let Some(planned) = &mut self.planned {
-                planned.draw(draws, block, &self.speakers);
+                let ids = || (first..).take(plans.len());
+                ids().for_each(|id| planned.locate(id, position(id), &mut self.speakers));
+                self.speakers.draw(draws, block);
+                planned.deal(&self.speakers);
                 for (id, plan) in (first..).zip(plans) {
-                    planned.plan(draws, block, id, position(id), plan);
+                    planned.plan(draws, block, id, plan);
                 }
                 return;
             }
             let levels = Stream::new(Purpose::Level, block, 0);
-            self.biases.draw(draws, levels, self.slots);
+            self.biases = Biases::uniform(draws, levels, self.slots);
+            self.speakers.draw(draws, block);
         }
         for (id, plan) in (first..).zip(&mut *plans) {
             let stream = Stream::new(Purpose::Coin, block, id);
@@ -155,10 +163,10 @@ impl Schedule {
         }
         match self.kind {
             ScheduleKind::OneSpeaker => {
-                for (slot, &speaker) in self.speakers.iter().enumerate() {
-                    if let Some(plan) = plans.get_mut(speaker.wrapping_sub(first.into()) as usize) {
-                        plan.speak.push(slot as u32);
-                        plan.transmit[slot / 64] |= 1 << (slot % 64);
+                for Speech { slot, speaker, .. } in self.speakers.speeches() {
+                    if let Some(plan) = plans.get_mut(speaker.wrapping_sub(first.into())) {
+                        plan.speak.push(slot);
+                        plan.transmit[slot as usize / 64] |= 1 << (slot % 64);
                     }
                 }
             }

@@ -1,8 +1,9 @@
 //! The one-speaker schedule of a fleet with planned places.
 
-use super::draws::{Bits, Draws, Purpose, Stream, WORD_VALUES, words};
+use super::draws::{Bits, Draws, Purpose, Stream, WORD_VALUES};
 use super::duties::{Duties, Rota};
 use super::placement::Placement;
+use super::speakers::Speakers;
 use crate::{Place, Plan, StationId};
 
 /// What one slot drew.
@@ -35,21 +36,21 @@ enum Act {
 #[derive(Clone)]
 pub(super) struct Planned {
     rota: Rota,
-    /// Each station's duties, and the position that they are for.
+    slots: usize,
+    /// Each station's duties, and the position that they are for. Without them it is off the air.
     duties: Vec<Option<(Place, Duties)>>,
     /// The tickets of each layer and all before it.
     ticket_ends: Vec<u32>,
-    /// The block's slots by speaker: those of `s` are from `starts[s]` to `starts[s + 1]`.
+    /// The block's drawn slots by speaker: those of `s` are from `starts[s]` to `starts[s + 1]`.
     turns: Vec<Turn>,
-    starts: Vec<usize>,
+    starts: Vec<u32>,
     own_ranks: Vec<u16>,
     tosses: Vec<Toss>,
-    tickets: Vec<u32>,
     drawn: Vec<Bits>,
 }
 
 impl Planned {
-    pub(super) fn new(placement: &Placement) -> Self {
+    pub(super) fn new(placement: &Placement, slots: usize) -> Self {
         let rota = Rota::new(placement);
         let ends = rota.ranking.layers.iter().scan(0, |sum, layer| {
             *sum += layer.tickets;
@@ -59,74 +60,81 @@ impl Planned {
             duties: vec![None; placement.places.len()],
             ticket_ends: ends.collect(),
             rota,
+            slots,
             turns: Vec::new(),
             starts: Vec::new(),
             own_ranks: Vec::new(),
             tosses: Vec::new(),
-            tickets: Vec::new(),
             drawn: Vec::new(),
         }
     }
 
-    /// Draws what all stations share in a block with these speakers.
-    pub(super) fn draw(&mut self, draws: &Draws, block: u64, speakers: &[u32]) {
-        let (slots, ranking) = (speakers.len(), &self.rota.ranking);
-        let stream = |purpose| Stream::new(purpose, block, 0);
-        draws.below(
-            stream(Purpose::Layer),
-            ranking.tickets(),
-            slots,
-            &mut self.tickets,
-        );
-        draws.fill(stream(Purpose::Level), slots / 4, &mut self.drawn);
-        // A counting sort, which leaves each speaker's start one place before where it was counted.
-        self.starts.clear();
-        self.starts.resize(self.duties.len() + 2, 0);
-        for &speaker in speakers {
-            self.starts[speaker as usize + 2] += 1;
+    /// Takes a station's fix for the next block, and chooses the speakers that matter to it. With no
+    /// fix, or too far from its place, the others' covers may not reach its listeners, so it stays
+    /// off the air.
+    pub(super) fn locate(
+        &mut self,
+        station: StationId,
+        fix: Option<Place>,
+        speakers: &mut Speakers,
+    ) {
+        let known = &mut self.duties[usize::from(station)];
+        if known.as_ref().map(|it| it.0) == fix {
+            return;
         }
-        for speaker in 1..self.starts.len() {
-            self.starts[speaker] += self.starts[speaker - 1];
-        }
-        self.turns.resize(slots, Turn::default());
-        for (slot, level) in words(&self.drawn).enumerate() {
-            let speaker = speakers[slot] as usize;
-            let layer = self
-                .ticket_ends
-                .partition_point(|&end| end <= self.tickets[slot]);
-            self.turns[self.starts[speaker + 1]] = Turn {
-                slot: slot as u32,
-                level,
-                layer: layer as u16,
-                speaker_rank: ranking.layers[layer].ranks[speaker],
-            };
-            self.starts[speaker + 1] += 1;
+        let allowed = fix.filter(|&it| self.rota.placement.allows(station, it));
+        *known = allowed.map(|position| (position, self.rota.duties(station.into(), position)));
+        if let Some((_, duties)) = known {
+            let idle = duties.idle_covers.iter().chain(&duties.idle_listens);
+            let all = duties.near.iter().map(|it| it.0).chain(idle.map(|it| it.0));
+            all.for_each(|speaker| speakers.choose(speaker));
         }
     }
 
-    /// Plans the drawn block for one station. With no fix, or too far from its place, the others'
-    /// covers may not reach its listeners, so it stays off the air.
-    pub(super) fn plan(
-        &mut self,
-        draws: &Draws,
-        block: u64,
-        station: StationId,
-        position: Option<Place>,
-        plan: &mut Plan,
-    ) {
+    /// Deals a block's speeches out to their speakers.
+    pub(super) fn deal(&mut self, speakers: &Speakers) {
+        let ranking = &self.rota.ranking;
+        // A counting sort, which leaves each speaker's start one place before where it was counted.
+        self.starts.clear();
+        self.starts.resize(self.duties.len() + 2, 0);
+        for speech in speakers.speeches() {
+            self.starts[speech.speaker + 2] += 1;
+        }
+        let mut speeches = 0;
+        for start in &mut self.starts {
+            speeches += *start;
+            *start = speeches;
+        }
+        self.turns.resize(speeches as usize, Turn::default());
+        let tickets = u128::from(ranking.tickets());
+        for speech in speakers.speeches() {
+            let ticket = (((speech.spare >> 32) * tickets) >> 48) as u32;
+            let layer = self.ticket_ends.partition_point(|&end| end <= ticket);
+            let next = &mut self.starts[speech.speaker + 1];
+            self.turns[*next as usize] = Turn {
+                slot: speech.slot,
+                level: speech.spare as u32,
+                layer: layer as u16,
+                speaker_rank: ranking.layers[layer].ranks[speech.speaker],
+            };
+            *next += 1;
+        }
+    }
+
+    /// Plans the dealt block for one located station.
+    pub(super) fn plan(&mut self, draws: &Draws, block: u64, station: StationId, plan: &mut Plan) {
         plan.speak.clear();
         for mask in [&mut plan.transmit, &mut plan.listen] {
             mask.clear();
-            mask.resize(self.turns.len() / 64, 0);
+            mask.resize(self.slots / 64, 0);
         }
-        let Some(position) = position.filter(|&it| self.rota.placement.allows(station, it)) else {
+        let id = usize::from(station);
+        let Some((_, duties)) = &self.duties[id] else {
             return;
         };
-        let id = usize::from(station);
-        self.duties[id].take_if(|(known, _)| *known != position);
-        let (_, duties) =
-            self.duties[id].get_or_insert_with(|| (position, self.rota.duties(id, position)));
-        let turns_of = |speaker: usize| &self.turns[self.starts[speaker]..self.starts[speaker + 1]];
+        let turns_of = |speaker: usize| {
+            &self.turns[self.starts[speaker] as usize..self.starts[speaker + 1] as usize]
+        };
         self.own_ranks.clear();
         self.own_ranks
             .extend(self.rota.ranking.layers.iter().map(|layer| layer.ranks[id]));
