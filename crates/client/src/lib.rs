@@ -22,8 +22,8 @@ mod transport;
 
 pub use client::Client;
 pub use error::{Error, Problem};
-pub use quiet_mesh_core::{Ack, Decision, Fate, Recovery, Run, StationId};
-pub use report::{RunPage, RunReport, RunStatus};
+pub use quiet_mesh_core::{Ack, Decision, Fate, Run, StationId};
+pub use report::{Recovery, RunPage, RunReport, RunStatus, Values};
 pub use status::{Clock, FieldValue, NextEpoch, Progress, RadioState, Status};
 pub use submission::Submission;
 pub use transport::Pending;

@@ -1,6 +1,7 @@
+use std::collections::BTreeMap;
 use std::fmt;
 
-use quiet_mesh_core::{Decision, Outcome, Recovery, Run, Slot, StationId};
+use quiet_mesh_core::{Decision, Field, FieldKind, Outcome, Run, Slot, StationId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -36,15 +37,27 @@ pub struct RunReport {
     /// The algorithm's result, if it committed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub result: Option<Value>,
-    /// This station's input as the run counted it, in the order of the fields.
+    /// This station's input as the run counted it, if it was a member.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub counted: Option<Vec<u32>>,
+    pub counted: Option<Values>,
     /// Set on the run that ended the station's recovery.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub recovery: Option<Recovery>,
     /// What the others decided in a run that this station did not commit, if it has heard since.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub learned: Option<Decision>,
+}
+
+/// A station's input by field. A reading that has never been set has no value.
+pub type Values = BTreeMap<String, Option<u32>>;
+
+/// What a restarted station came back with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// Whether the mesh held inputs that the disk did not.
+    pub disk_was_old: bool,
+    /// The station's input after recovery.
+    pub input: Values,
 }
 
 /// Consecutive records of one station.
@@ -72,24 +85,33 @@ impl RunReport {
         }
     }
 
-    /// The report of an outcome.
-    pub fn of(station: StationId, outcome: Outcome) -> Self {
+    /// The report of an outcome, in a fleet whose algorithm has `fields`.
+    pub fn of(station: StationId, outcome: Outcome, fields: &[Field]) -> Self {
         let status = match outcome.decision {
             Some(_) => RunStatus::Committed,
             None => RunStatus::Aborted,
+        };
+        let named = |values: Vec<u32>| -> Values {
+            (fields.iter().zip(values))
+                .filter(|(field, _)| field.kind != FieldKind::Memo)
+                .map(|(field, value)| (field.name.clone(), field.reading(value)))
+                .collect()
         };
         let (excluded, result) = outcome.decision.map(|it| (it.excluded, it.result)).unzip();
         RunReport {
             end_slot: Some(outcome.end_slot),
             excluded,
             result,
-            counted: outcome.counted,
-            recovery: outcome.recovery,
+            counted: outcome.counted.map(named),
+            recovery: outcome.recovery.map(|recovery| Recovery {
+                disk_was_old: recovery.disk_was_old,
+                input: named(recovery.input),
+            }),
             ..Self::without_outcome(station, outcome.run, status)
         }
     }
 
-    /// The station's own outcome, if it committed or aborted.
+    /// The station's commit or abort, if it has one, less what concerns its own input.
     pub fn outcome(&self) -> Option<Outcome> {
         Some(Outcome {
             run: self.run,
@@ -98,9 +120,9 @@ impl RunReport {
                 excluded,
                 result: self.result.clone().unwrap_or_default(),
             }),
-            counted: self.counted.clone(),
+            counted: None,
+            recovery: None,
             recovering: false,
-            recovery: self.recovery.clone(),
         })
     }
 }

@@ -77,8 +77,8 @@ pub struct FieldValue {
     pub field: String,
     /// Whether clients add to it or set it.
     pub kind: FieldKind,
-    /// Its value.
-    pub value: u64,
+    /// Its value, unless it is a reading that has never been set.
+    pub value: Option<u32>,
     /// The largest value that it holds.
     pub max: u32,
 }

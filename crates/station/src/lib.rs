@@ -15,7 +15,7 @@ mod store;
 
 pub use command::Command;
 pub use daemon::{Daemon, Stopper};
-pub use fleet::{Roster, install_epoch, provision};
+pub use fleet::{Roster, Secret, install_epoch, provision};
 pub use folder::Folder;
 pub use redb;
 pub use store::{FileVolume, RedbStore, Volume};

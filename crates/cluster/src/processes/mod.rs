@@ -17,9 +17,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_air::TapOptions;
 use quiet_mesh_client::{Client, Error, RunReport, RunStatus};
-use quiet_mesh_core::{Fate, Input, Place, Role, Run, StationId, Time, Timing, insecure_secret};
+use quiet_mesh_core::{Fate, Input, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
-use quiet_mesh_station::{Roster, provision};
+use quiet_mesh_station::{Roster, Secret, provision};
 use serde_json::{Map, Value, json};
 
 use crate::cluster::Staging;
@@ -75,8 +75,11 @@ impl Processes {
     ) -> Result<Self> {
         let program = std::env::current_exe().context("finding this program")?;
         let (setup, out) = (&show.setup, &path::absolute(out)?);
-        let (roster, secret) = (Roster::of(&show.scenario), insecure_secret(setup.seed));
-        provision(&out.join(FLEET), &roster, setup.placement.as_ref(), &secret)?;
+        let (roster, secret) = (
+            Roster::of(&show.scenario),
+            Secret::Insecure { seed: setup.seed },
+        );
+        provision(&out.join(FLEET), &roster, setup.placement.as_ref(), secret)?;
         fs::create_dir(out.join(LOGS))?;
         let mut stage = Processes {
             stations: Stations::new(&program, out, show.timing().stations),

@@ -1,7 +1,9 @@
 //! Answers from the store.
 
+use std::sync::Arc;
+
 use quiet_mesh_client::{RunPage, RunReport, RunStatus};
-use quiet_mesh_core::{Fate, Record, Run, StationId, StoreError};
+use quiet_mesh_core::{Fate, Fleet, Record, Run, StationId, StoreError};
 
 use crate::RedbStore;
 use crate::daemon::{Shared, State};
@@ -14,14 +16,17 @@ pub(super) struct Records<'a> {
     shared: &'a Shared,
     store: &'a RedbStore,
     station: StationId,
+    fleet: Arc<Fleet>,
 }
 
 impl<'a> Records<'a> {
     pub fn of(shared: &'a Shared) -> Self {
+        let identity = shared.lock().identity.clone();
         Records {
             shared,
             store: &shared.store,
-            station: shared.lock().identity.id(),
+            station: identity.id(),
+            fleet: identity.fleet.clone(),
         }
     }
 
@@ -31,7 +36,7 @@ impl<'a> Records<'a> {
             return Ok(without(RunStatus::Pending));
         }
         let mut report = match self.shared.lock().node.outcome(run, self.store)? {
-            Some(outcome) => RunReport::of(self.station, outcome),
+            Some(outcome) => RunReport::of(self.station, outcome, self.fleet.fields()),
             None => without(RunStatus::NoRecord),
         };
         if report.status != RunStatus::Committed {

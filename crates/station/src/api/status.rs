@@ -36,7 +36,7 @@ pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
         input: (filled.map(|(field, value)| FieldValue {
             field: field.name.clone(),
             kind: field.kind,
-            value,
+            value: field.reading(value as u32),
             max: field.max(),
         }))
         .collect(),

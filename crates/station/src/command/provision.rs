@@ -6,11 +6,11 @@ use quiet_mesh_client::Error;
 use quiet_mesh_core::{Catalog, Run, StationId};
 use quiet_mesh_scenario::Survey;
 use serde_json::json;
-use zeroize::Zeroizing;
 
 use super::{print, print_json};
+use crate::fleet::{epochs, random_secret};
 use crate::folder::{ROSTER_FILE, sync_tree};
-use crate::{Folder, Roster, install_epoch, provision};
+use crate::{Folder, Roster, Secret, install_epoch, provision};
 
 #[derive(Debug, clap::Args)]
 pub struct Provision {
@@ -67,7 +67,7 @@ impl Provision {
         }
         let fleet = roster.fleet(catalog)?;
         let placement = scenario.placement(&*random_secret()?);
-        provision(&self.out, &roster, placement.as_ref(), &*random_secret()?)?;
+        provision(&self.out, &roster, placement.as_ref(), Secret::Random)?;
         sync_tree(&self.out).context("cannot sync the new folders")?;
 
         let Roster {
@@ -104,7 +104,7 @@ impl Rekey {
         let folder = Folder::new(self.folder);
         let from = match self.from.join(ROSTER_FILE).exists() {
             true => {
-                let id = crate::fleet::epochs::current(&folder, catalog)?.id();
+                let id = epochs::current(&folder, catalog)?.id();
                 let is_retired = Roster::load(&self.from)?.retired.contains(&id);
                 anyhow::ensure!(!is_retired, "station {id} is retired in that epoch");
                 Folder::of(&self.from, id)
@@ -129,10 +129,4 @@ impl Rekey {
         }
         Ok(ExitCode::SUCCESS)
     }
-}
-
-fn random_secret() -> Result<Zeroizing<[u8; 32]>> {
-    let mut secret = Zeroizing::new([0; 32]);
-    getrandom::fill(&mut *secret).context("the system gives no randomness")?;
-    Ok(secret)
 }

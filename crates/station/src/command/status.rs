@@ -71,7 +71,10 @@ fn lines(status: &Status) -> Vec<(&'static str, String)> {
         ("clock", clock(status)),
     ];
     if status.role == Role::Rover {
-        let values = (status.input.iter()).map(|it| format!("{} {}", it.field, it.value));
+        let values = (status.input.iter()).map(|it| match it.value {
+            Some(value) => format!("{} {value}", it.field),
+            None => format!("{} not set", it.field),
+        });
         lines.push(("input", values.collect::<Vec<_>>().join(", ")));
     }
     let progress = status.progress;

@@ -10,6 +10,7 @@ mod shared;
 mod state;
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::thread;
 
@@ -19,7 +20,7 @@ use quiet_mesh_core::{Boot, Catalog, Node};
 use quiet_mesh_radio::Address;
 
 use crate::api::Server;
-use crate::fleet::{Identity, KeyFile, epochs};
+use crate::fleet::{Identity, KeyFile, SEEDED, epochs};
 use crate::folder::sync;
 use crate::{FileVolume, Folder, RedbStore, Volume};
 use disk::Disk;
@@ -135,19 +136,24 @@ impl Stopper {
 /// must not take itself for new.
 fn take_first_start(folder: &Folder, identity: &Identity) -> Result<Boot> {
     let mark = folder.never_started();
-    if !mark.try_exists()? {
-        return restart();
-    }
+    let salt = match fs::read(&mark) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return restart(),
+        Ok(text) if text == SEEDED.as_bytes() => 0,
+        _ => random_salt()?,
+    };
     (identity.sync())
         .and_then(|()| fs::remove_file(&mark))
         .and_then(|()| sync(&folder.identity()))
         .with_context(|| format!("cannot remove {}", mark.display()))?;
-    Ok(Boot::First { salt: 0 })
+    Ok(Boot::First { salt })
 }
 
 fn restart() -> Result<Boot> {
-    let salt = getrandom::u64().context("the system gives no randomness")?;
-    Ok(Boot::Restart { salt })
+    random_salt().map(|salt| Boot::Restart { salt })
+}
+
+fn random_salt() -> Result<u64> {
+    getrandom::u64().context("the system gives no randomness")
 }
 
 fn boot_node(

@@ -9,5 +9,6 @@ mod roster;
 pub use epochs::install_epoch;
 pub(crate) use identity::Identity;
 pub(crate) use key_file::KeyFile;
-pub use provision::provision;
+pub(crate) use provision::{SEEDED, random_secret};
+pub use provision::{Secret, provision};
 pub use roster::Roster;

@@ -1,15 +1,9 @@
-//! Two views of one backend, so that it outlives the databases that are opened on it.
-
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use redb::{BackendError, StorageBackend};
 
 type Result<T> = std::result::Result<T, BackendError>;
-
-/// Passes everything on, except that it never closes the backend.
-#[derive(Debug)]
-pub(super) struct Shared(pub Arc<dyn StorageBackend>);
 
 /// Reads the backend, and keeps its own writes in memory.
 #[derive(Debug)]
@@ -24,28 +18,6 @@ struct Changes {
     /// The base's bytes from here on have been cut off.
     base_len: u64,
     writes: Vec<(u64, Vec<u8>)>,
-}
-
-impl StorageBackend for Shared {
-    fn len(&self) -> Result<u64> {
-        self.0.len()
-    }
-
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<()> {
-        self.0.read(offset, out)
-    }
-
-    fn set_len(&self, len: u64) -> Result<()> {
-        self.0.set_len(len)
-    }
-
-    fn sync_data(&self) -> Result<()> {
-        self.0.sync_data()
-    }
-
-    fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
-        self.0.write(offset, data)
-    }
 }
 
 impl Draft {

@@ -1,6 +1,7 @@
 //! The core's records in a redb database.
 
 mod draft;
+mod guard;
 mod volume;
 
 use std::sync::{Arc, RwLock, RwLockReadGuard};
@@ -12,7 +13,8 @@ use redb::{
     Database, ReadOnlyTable, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
 };
 
-use draft::{Draft, Shared};
+use draft::Draft;
+use guard::Guarded;
 pub use volume::{FileVolume, Volume};
 
 type Key = (u8, u64);
@@ -129,7 +131,7 @@ impl RedbStore {
         if is_absent {
             self.volume.create(&empty_image(&self.fleet_id)?)?;
         }
-        self.reopen(|found| Ok(Access::Writing(database(Shared(found))?)))
+        self.reopen(|found| Ok(Access::Writing(database(found)?)))
     }
 
     fn fall_back_to_reading(&self) {
@@ -158,17 +160,17 @@ impl Store for RedbStore {
     }
 }
 
-fn database(backend: impl StorageBackend) -> Result<Database> {
+fn database(backend: Arc<dyn StorageBackend>) -> Result<Database> {
     // redb would make a new database of an empty file, but a store is never created empty.
     ensure!(backend.len()? > 0, "it is empty");
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES);
     builder.set_check_integrity_on_open(true);
-    Ok(builder.create_with_backend(backend)?)
+    Ok(builder.create_with_backend(Guarded(backend))?)
 }
 
 fn read_only(backend: Arc<dyn StorageBackend>) -> Result<Database> {
-    database(Draft::over(backend)?)
+    database(Arc::new(Draft::over(backend)?))
 }
 
 fn commit<'a>(database: &Database, records: impl Iterator<Item = (Key, &'a [u8])>) -> Result<()> {
@@ -186,7 +188,7 @@ fn commit<'a>(database: &Database, records: impl Iterator<Item = (Key, &'a [u8])
 /// The bytes of a store with no record.
 fn empty_image(fleet_id: &str) -> Result<Vec<u8>> {
     let memory = Arc::new(InMemoryBackend::new());
-    let database = Database::builder().create_with_backend(Shared(memory.clone()))?;
+    let database = Database::builder().create_with_backend(Guarded(memory.clone()))?;
     commit(&database, [(OWNER, fleet_id.as_bytes())].into_iter())?;
     database.close()?;
     let mut image = vec![0; memory.len()? as usize];

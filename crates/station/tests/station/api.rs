@@ -53,7 +53,7 @@ fn a_bad_request_is_told_its_fault_and_changes_nothing() {
         assert!(!problem.retry);
     }
     let input = site.client(0).status().unwrap().input;
-    assert!(input.iter().all(|field| field.value == 0));
+    assert!(input.iter().all(|field| field.value == Some(0)));
 }
 
 #[test]

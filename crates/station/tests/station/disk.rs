@@ -147,7 +147,7 @@ fn on_the_real_clock_a_stalled_write_stops_neither_the_radio_nor_the_api() {
     let offer = faults.await_arrival(|| client.begin_submit(&Submission::add(7)).unwrap());
     site.play_through(1);
     eventually(|| (client.status().unwrap().last_run == Some(1)).then_some(()));
-    assert_eq!(client.status().unwrap().input[0].value, 5);
+    assert_eq!(client.status().unwrap().input[0].value, Some(5));
     assert_eq!(client.run(1).unwrap().status, RunStatus::Pending);
     drop(stall);
     assert_eq!(offer.finish().unwrap().first_run, 0);

@@ -1,9 +1,9 @@
 use std::path::PathBuf;
 
 use quiet_mesh_client::{NextEpoch, RunStatus};
-use quiet_mesh_core::{Catalog, Run, StationId, insecure_secret};
+use quiet_mesh_core::{Catalog, Run, StationId};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Folder, Roster, install_epoch, provision};
+use quiet_mesh_station::{Folder, Roster, Secret, install_epoch, provision};
 
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
@@ -19,7 +19,15 @@ fn provision_next(
     next.first_run = first_run;
     site.roster = next.after(&site.roster, retire, &[]).unwrap();
     let out = site.path(&format!("epoch-{}", site.roster.epoch));
-    provision(&out, &site.roster, None, &insecure_secret(100 + first_run)).unwrap();
+    provision(
+        &out,
+        &site.roster,
+        None,
+        Secret::Insecure {
+            seed: 100 + first_run,
+        },
+    )
+    .unwrap();
     out
 }
 
@@ -108,7 +116,13 @@ fn a_fleet_with_most_rovers_gone_goes_on_with_new_ones_and_every_tally() {
 #[test]
 fn an_epoch_that_does_not_follow_is_refused() {
     let mut site = Site::provision(&rovers(3));
-    provision(&site.path("other"), &rovers(3), None, &insecure_secret(2)).unwrap();
+    provision(
+        &site.path("other"),
+        &rovers(3),
+        None,
+        Secret::Insecure { seed: 2 },
+    )
+    .unwrap();
     let first = site.roster.clone();
     let out = provision_next(&mut site, 3, 5, &[]);
     let refusal = |site: &Site, from| install(site, 0, from).unwrap_err().to_string();
@@ -116,7 +130,13 @@ fn an_epoch_that_does_not_follow_is_refused() {
     assert!(refusal(&site, Folder::of(&out, 1)).contains("is for station 1"));
     let installed = install(&site, 0, Folder::of(&out, 0)).unwrap();
     assert_eq!(install(&site, 0, Folder::of(&out, 0)).unwrap(), installed);
-    provision(&site.path("twin"), &site.roster, None, &insecure_secret(3)).unwrap();
+    provision(
+        &site.path("twin"),
+        &site.roster,
+        None,
+        Secret::Insecure { seed: 3 },
+    )
+    .unwrap();
     assert!(refusal(&site, Folder::of(&site.path("twin"), 0)).contains("does not come after"));
 
     let named = |names: [&str; 3], first_run| {

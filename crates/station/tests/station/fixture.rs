@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use quiet_mesh_air::{Mesh, TapFormat};
 use quiet_mesh_channel::{Channel, Config};
 use quiet_mesh_client::{Client, Error, RunReport, RunStatus, Submission};
-use quiet_mesh_core::{Catalog, Class, Place, Role, Run, StationId, Time, Timing, insecure_secret};
+use quiet_mesh_core::{Catalog, Class, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
 use quiet_mesh_radio::{Address, with_short_path};
-use quiet_mesh_station::{Daemon, Folder, Roster, Stopper, Volume, provision};
+use quiet_mesh_station::{Daemon, Folder, Roster, Secret, Stopper, Volume, provision};
 use tempfile::TempDir;
 
 /// Longer than anything takes on a loaded machine.
@@ -102,7 +102,7 @@ impl Site {
     pub fn provision(roster: &Roster) -> Self {
         let dir = TempDir::new().unwrap();
         let out = dir.path().join("fleet");
-        provision(&out, roster, None, &insecure_secret(1)).unwrap();
+        provision(&out, roster, None, Secret::Insecure { seed: 1 }).unwrap();
         Site {
             stations: BTreeMap::new(),
             air: None,

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use quiet_mesh_client::RadioState;
 use quiet_mesh_core::{Keys, insecure_secret};
-use quiet_mesh_station::{Folder, provision};
+use quiet_mesh_station::{Folder, Secret, provision};
 
 use crate::fixture::*;
 
@@ -123,7 +123,12 @@ fn everything_is_private_even_in_a_careless_copy_at_a_long_path() {
 fn a_second_start_and_a_second_provisioning_change_nothing() {
     let site = Site::start(&rovers(3));
     assert!(site.refusal(0).contains("already running"));
-    let again = provision(&site.path("fleet"), &site.roster, None, &insecure_secret(2));
+    let again = provision(
+        &site.path("fleet"),
+        &site.roster,
+        None,
+        Secret::Insecure { seed: 2 },
+    );
     assert!(again.unwrap_err().to_string().contains("not empty"));
     assert_eq!(holds_keys_of(&site.folder(0), 0), [true; 2]);
     assert_eq!(site.add(0, 1, "a"), 0);
@@ -133,7 +138,13 @@ fn a_second_start_and_a_second_provisioning_change_nothing() {
 fn a_station_with_other_keys_stays_off_the_air() {
     let mut site = Site::start(&rovers(3));
     site.stop(0);
-    provision(&site.path("other"), &rovers(3), None, &insecure_secret(2)).unwrap();
+    provision(
+        &site.path("other"),
+        &rovers(3),
+        None,
+        Secret::Insecure { seed: 2 },
+    )
+    .unwrap();
     let stranger = Folder::of(&site.path("other"), 0);
     let _running = Running::start(site.open(&stranger).unwrap());
     await_alarm(&stranger.client(), "provisioned for another");

@@ -75,7 +75,7 @@ fn a_restart_keeps_outcomes_and_keys_even_with_no_clock() {
         problem(site.client(0).submit(&Submission::add(1))),
         "no-time-lock"
     );
-    assert_eq!(site.client(0).status().unwrap().input[0].value, 5);
+    assert_eq!(site.client(0).status().unwrap().input[0].value, Some(5));
 }
 
 #[test]

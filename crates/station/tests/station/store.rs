@@ -39,14 +39,16 @@ fn a_damaged_store_is_whole_or_reported_and_is_never_changed() {
     let mut reported = 0;
     for image in images(&file) {
         let in_use: Vec<usize> = (0..image.len()).filter(|&at| image[at] != 0).collect();
-        for case in 0..600 {
+        for case in 0..1400 {
             let mut damaged = image.clone();
             let at = *in_use.choose(&mut rng).unwrap();
             match case {
-                0..320 => damaged[case] ^= 1 << rng.random_range(0..8),
-                320 => damaged.clear(),
-                321..360 => damaged.truncate(at),
-                360..400 => damaged[at / 4096 * 4096..][..4096].fill(0),
+                // Every bit before the two commit slots, and one of each byte in them.
+                0..512 => damaged[case / 8] ^= 1 << (case % 8),
+                512..768 => damaged[case - 448] ^= 1 << rng.random_range(0..8),
+                768 => damaged.clear(),
+                769..800 => damaged.truncate(at),
+                800..850 => damaged[at / 4096 * 4096..][..4096].fill(0),
                 _ => damaged[at] ^= 1 << rng.random_range(0..8),
             }
             fs::write(&file, &damaged).unwrap();

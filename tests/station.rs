@@ -1,0 +1,216 @@
+//! A fleet set up and run by hand, as real processes.
+
+mod common;
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use common::{assert_refused, json, printed, run};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const STATIONS: usize = 4;
+
+/// Killed with SIGKILL when it is dropped.
+struct Process(Child);
+
+impl Process {
+    fn start(dir: &Path, line: &str, log: &str) -> Self {
+        let log = File::create(dir.join(log)).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
+        command.args(line.split(' ')).current_dir(dir);
+        Process(
+            command
+                .stdout(log.try_clone().unwrap())
+                .stderr(log)
+                .spawn()
+                .unwrap(),
+        )
+    }
+
+    fn station(dir: &Path, id: usize) -> Self {
+        let line = format!("station fleet/station-{id} --channel air");
+        let process = Process::start(dir, &line, &format!("{id}.log"));
+        let status = format!("status fleet/station-{id}");
+        eventually(|| String::from_utf8_lossy(&run(dir, &status).stdout).contains("attached"));
+        process
+    }
+
+    /// A line of /proc's status, in KiB.
+    fn memory(&self, name: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.0.id())).unwrap();
+        let line = status.lines().find(|line| line.starts_with(name)).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn eventually(mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed().as_secs() < 120, "it never happened");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn await_log(dir: &Path, log: &str, words: &str) {
+    eventually(|| fs::read_to_string(dir.join(log)).unwrap().contains(words));
+}
+
+/// Provisions a fleet, and starts its stations on a held channel, which comes last.
+fn start_fleet(dir: &Path) -> Vec<Process> {
+    fs::create_dir(dir.join("mesh")).unwrap();
+    let settings = "range_m = 100\nruns = 1\nalgorithms = [\"census\", \"min\"]\n\
+                    [class]\nstations = 4\nmax_diameter = 1\nmin_degree = 3\nmax_degree = 3\n";
+    fs::write(dir.join("mesh/scenario.toml"), settings).unwrap();
+    let roster = "id,x_m,y_m,name\n0,0,0,Ada\n1,1,0,Bo\n2,2,0,Cy\n3,3,0,Di\n";
+    fs::write(dir.join("mesh/stations.csv"), roster).unwrap();
+    assert_eq!(json(dir, "provision mesh --out fleet")["rovers"], STATIONS);
+    let channel = Process::start(
+        dir,
+        "channel mesh --dir air --hold --clock virtual",
+        "air.log",
+    );
+    let stations = (0..STATIONS).map(|id| Process::station(dir, id));
+    stations.chain([channel]).collect()
+}
+
+fn play_through(dir: &Path, run: u64) -> Value {
+    printed(dir, &format!("steer air hold {run} --wait"));
+    json(dir, &format!("result fleet/station-1 --run {run} --wait"))
+}
+
+#[test]
+fn an_operator_provisions_runs_kills_exports_and_rekeys() {
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    let mut processes = start_fleet(dir);
+    assert_refused(
+        dir,
+        "station fleet/station-0 --channel air",
+        "already running",
+    );
+    assert_refused(dir, "status fleet", "holds a whole fleet");
+    assert_refused(
+        dir,
+        "submit fleet/station-0 --set 1 --field tally",
+        "takes `add`",
+    );
+    let status = printed(dir, "status fleet/station-0");
+    assert!(
+        status.contains("\"Ada\"") && status.contains("not set"),
+        "{status}"
+    );
+    assert_eq!(
+        run(dir, "result fleet/station-0 --run 0").status.code(),
+        Some(1)
+    );
+    assert_eq!(json(dir, "submit fleet/station-0 --add 5")["first_run"], 0);
+    assert_eq!(play_through(dir, 0)["result"]["sum"], 5);
+
+    // A client that waits outlives its station's death, and is told of the exclusion.
+    let mut waiting = Process::start(dir, "submit fleet/station-0 --add 70001 --wait", "wait.log");
+    await_log(dir, "wait.log", "run 1 is the first");
+    drop(processes.remove(0));
+    assert!(dir.join("fleet/station-0/api.sock").exists());
+    assert_refused(dir, "status fleet/station-0", "no station is running");
+    processes.insert(0, Process::station(dir, 0));
+    play_through(dir, 1);
+    await_log(dir, "wait.log", "run 1 excluded the station");
+    play_through(dir, 2);
+    assert!(waiting.0.wait().unwrap().success());
+    await_log(dir, "wait.log", "run 2 counted it");
+    await_log(dir, "0.log", "run 2 committed");
+    assert!(
+        !fs::read_to_string(dir.join("0.log"))
+            .unwrap()
+            .contains("7000")
+    );
+
+    let table = printed(dir, "result fleet/station-0 --all --csv");
+    let mut rows = table.lines().map(|row| row.split(',').collect::<Vec<_>>());
+    let sum = rows
+        .next()
+        .unwrap()
+        .iter()
+        .position(|&it| it == "sum")
+        .unwrap();
+    let rows: Vec<_> = rows.map(|row| (row[1], row[5], row[sum])).collect();
+    assert_eq!(rows, [("0", "", "5"), ("1", "0", "0"), ("2", "", "70006")]);
+    assert_eq!(
+        json(dir, "result fleet/station-0 --all")[2]["counted"]["tally"],
+        70006
+    );
+
+    kill_process(Pid::from_child(&processes[3].0), Signal::TERM).unwrap();
+    assert!(processes[3].0.wait().unwrap().success());
+    assert!(!dir.join("fleet/station-3/api.sock").exists());
+    printed(
+        dir,
+        "provision mesh --out next --after fleet --first-run 3 --retire Di",
+    );
+    assert_refused(dir, "rekey fleet/station-3 --from next", "retired");
+    for id in 0..3 {
+        printed(dir, &format!("rekey fleet/station-{id} --from next"));
+    }
+    for id in 0..3 {
+        let status = || json(dir, &format!("status fleet/station-{id}"));
+        eventually(|| status()["epoch"] == 1 && !status()["clock"].is_null());
+    }
+    let report = play_through(dir, 4);
+    assert_eq!(report["excluded"], json!([]));
+    assert_eq!(report["result"]["count"], 3);
+    assert_eq!(report["result"]["sum"], 70006);
+}
+
+#[test]
+fn no_two_provisionings_share_keys() {
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    printed(dir, "generate basin --stations 12 --out mesh");
+    let keys = |out: &str| {
+        printed(dir, &format!("provision mesh --out {out}"));
+        let file = fs::read(dir.join(out).join("station-0/identity/epoch-0/keys"));
+        file.unwrap()[..66].to_vec()
+    };
+    assert_ne!(keys("a"), keys("b"));
+    assert_refused(dir, "provision mesh --out a", "not empty");
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn over_5000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes() {
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    let processes = start_fleet(dir);
+    let store = dir.join("fleet/station-0/state/store.redb");
+    let mut marks = Vec::new();
+    // Two keyed inputs a run fill the ring of receipts before the first mark that is judged.
+    for run in 0..5000 {
+        printed(dir, "submit fleet/station-0 --add 1");
+        printed(dir, "submit fleet/station-0 --add 2");
+        assert_eq!(play_through(dir, run)["result"]["sum"], 3 * (run + 1));
+        if (run + 1) % 500 == 0 {
+            let (private, peak) = (processes[0].memory("RssAnon"), processes[0].memory("VmHWM"));
+            let disk = fs::metadata(&store).unwrap().len() / 1024;
+            println!(
+                "{} runs: {private} KiB private, {peak} KiB at most, a store of {disk} KiB",
+                run + 1
+            );
+            marks.push((private, peak, disk));
+        }
+    }
+    let (half, end) = (marks[4], marks[9]);
+    assert!(end.0 <= half.0 + 256 && end.1 <= 16 << 10);
+    // An outcome takes about 200 bytes, and redb doubles its file when it is full.
+    assert!(end.2 <= 2 * (half.2 + 2500 * 200 / 1024));
+}
