@@ -123,6 +123,7 @@ impl RunReport {
             counted: None,
             recovery: None,
             recovering: false,
+            clone_heard: false,
         })
     }
 }

@@ -136,6 +136,7 @@ impl Account {
         let own = round.table().get(self.id);
         if round.has_foreign_own_entry() {
             self.doubt(Some(run));
+            outcome.clone_heard = true;
             alarm = Some(Event::CloneHeard(run));
         }
         // Evaluated on an abort too, so that an algorithm slow enough to delay the radio's next
@@ -218,6 +219,7 @@ impl Account {
             decision: None,
             counted: None,
             recovering: self.is_recovering(),
+            clone_heard: false,
             recovery: None,
         }
     }

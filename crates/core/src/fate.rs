@@ -21,7 +21,7 @@ pub enum Fate {
         /// The run that settled the station's input without it.
         run: Run,
     },
-    /// The station's records of it went with a disk. Compare [`Outcome::counted`] with your own.
+    /// The station's records of it went with a disk, or a copy of the station is running. Compare [`Outcome::counted`] with your own.
     Unknown {
         /// The first run that counted the station since.
         run: Run,
@@ -44,22 +44,22 @@ pub(crate) fn trace(
             decision,
             counted,
             recovering,
+            clone_heard,
             recovery,
             ..
         } = outcome?;
         if let Some(recovery) = recovery.filter(|it| after(it.since_run) >= first_run) {
             let disk_is_whole = on_disk == Some(true) && !recovery.disk_was_old;
-            // Only a copy of the station can have made another entry for the same run.
-            let met_a_copy =
-                recovery.disk_was_old && recovery.restored_through == recovery.disk_through;
             if recovery.restored_through < Some(first_run) {
                 held = on_disk;
-            } else if met_a_copy || hides_a_recovery(&recovery, first_run) && !disk_is_whole {
+            } else if hides_a_recovery(&recovery, first_run) && !disk_is_whole {
                 held = None;
             } else if held.is_some() && recovery.restored_through == Some(first_run) {
                 held = Some(true);
             }
         }
+        // The copies' inputs differ, and the mesh keeps those of only one.
+        held = held.filter(|_| !clone_heard);
         // An entry from before a restart may follow a loss that only the next recovery will show.
         if counted.is_some() && (!recovering || run == first_run) {
             return Ok(match held {

@@ -10,7 +10,7 @@ use crate::history::{Sight, X};
 pub const UNLIMITED: u8 = u8::MAX;
 
 /// How many of each move a history may still have.
-#[derive(Clone, Copy, Debug, Default, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct Budget {
     /// In each run, or [`UNLIMITED`].
     pub talks: u8,
@@ -43,22 +43,11 @@ pub struct Bounds {
     pub sights: &'static [Sight],
 }
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Point {
     state: State,
     left: Budget,
     lost_disk: Option<StationId>,
-}
-
-impl PartialEq for Point {
-    fn eq(&self, other: &Self) -> bool {
-        fingerprint(self) == fingerprint(other)
-    }
-}
-
-fn fingerprint(point: &impl std::hash::Hash) -> u64 {
-    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(point)
 }
 
 impl Bounds {
@@ -148,7 +137,7 @@ impl Model for Bounds {
         point.state.play(step);
         let left = &mut point.left;
         match step {
-            Move::Talk(..) if fingerprint(&point.state) == fingerprint(&before.state) => {
+            Move::Talk(..) if point.state == before.state => {
                 return None;
             }
             Move::Talk(..) if left.talks != UNLIMITED => left.talks -= 1,

@@ -1,7 +1,7 @@
 //! A few real nodes, and everything that an adversary can do to them next.
 
 use std::fmt;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use quiet_mesh_core::{
@@ -70,6 +70,14 @@ impl Hash for State {
         if let Some(backup) = &self.backup {
             hash_store(backup, self.run, state);
         }
+    }
+}
+
+/// Nodes can be compared only by their hashes.
+impl PartialEq for State {
+    fn eq(&self, other: &Self) -> bool {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        hasher.hash_one(self) == hasher.hash_one(other)
     }
 }
 

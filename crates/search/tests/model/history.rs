@@ -25,11 +25,14 @@ struct Input {
     counted: Option<bool>,
 }
 
+/// An abort, or the excluded and the sum.
+type Answer = Option<(Vec<StationId>, u64)>;
+
 #[derive(Clone, Debug, Default, Hash)]
 pub struct History {
     inputs: Vec<Input>,
-    /// What each station told of the latest run: an abort, or the excluded and the sum.
-    told: [Option<Option<(Vec<StationId>, u64)>>; 5],
+    /// What each station told of the latest run.
+    told: [Option<Answer>; 5],
     pub broken: Option<&'static str>,
 }
 
