@@ -91,11 +91,11 @@ fn radio_parser() -> impl TypedValueParser<Value = &'static RadioProfile> {
 }
 
 fn rectangle(text: &str) -> Result<[f64; 4], &'static str> {
-    let number = |it: &str| it.trim().parse().ok().filter(|it: &f64| it.is_finite());
+    let number = |it: &str| it.trim().parse().ok().filter(|it: &f64| it.abs() <= 1e8);
     let numbers: Option<Vec<f64>> = text.split(',').map(number).collect();
     numbers
         .and_then(|it| it.try_into().ok())
-        .ok_or("expected four numbers with commas between them")
+        .ok_or("expected four coordinates with commas between them")
 }
 
 impl Command {
