@@ -32,7 +32,8 @@ once the ladder stays whole in 36% of draws and holds a quorum in only 82%. A cl
 and no protocol mends a lost rung.
 
 My first list of weak spots named places on the ladder, where every rung is the same. They were the largest of
-400 Poisson counts. A spot must now stand five deviations over the mean.
+400 Poisson counts. A spot must now stand five deviations over the mean. On the default canyon the two
+that remain are within 60 m of two of its three true chokepoints.
 
 ## The class to publish
 

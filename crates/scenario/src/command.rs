@@ -1,12 +1,12 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ValueEnum, value_parser};
 use quiet_mesh_core::{Catalog, MAX_STATIONS, Run, ScheduleKind};
 
-use crate::generate::{self, Joint, PostLayout};
+use crate::generate::{self, Joint, PostPattern};
 use crate::{Measures, Scenario};
 
 /// The most rows that one generated file may need, which keeps it small enough to read back.
@@ -41,7 +41,7 @@ pub struct Generate {
     posts: u16,
     /// How the posts are laid out
     #[arg(long, value_name = "LAYOUT", default_value = "spaced")]
-    post_layout: Layout,
+    post_layout: PostPattern,
     /// The distance within a pair, along a chain, or from a cluster's centre [default: 100, 300, 200]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     post_gap: Option<f64>,
@@ -78,20 +78,6 @@ enum Shape {
     Basin,
     /// A chain of cliques
     Cliques,
-}
-
-#[derive(Clone, Copy, Debug, ValueEnum)]
-enum Layout {
-    /// Over two ranges apart, so that none share a station
-    Spaced,
-    /// Anywhere among the stations
-    Random,
-    /// In close pairs
-    Pairs,
-    /// In groups of five
-    Clusters,
-    /// In an even row whose ranges overlap
-    Chain,
 }
 
 /// Parses a share from 0 to 1.
@@ -149,10 +135,14 @@ impl Generate {
             rows <= MAX_ROWS,
             "--stations times --runs is {rows}, and the limit is {MAX_ROWS}"
         );
+        let layout = self
+            .post_layout
+            .layout(self.post_gap)
+            .context("--post-gap")?;
         let (mut scenario, chokepoints_m) = self.mesh()?;
         let seed = self.seed;
         scenario.runs = self.runs;
-        scenario.posts = generate::posts(&scenario, self.post_layout()?, self.posts.into(), seed);
+        scenario.posts = generate::posts(&scenario, layout, self.posts.into(), seed);
         scenario.inputs = generate::inputs(&scenario, seed);
         scenario.faults = generate::faults(&scenario, self.faults, 1..self.runs, seed);
         scenario.moves = generate::moves(&scenario, self.moves, self.move_reach, seed);
@@ -196,25 +186,5 @@ impl Generate {
             }
         };
         Ok((scenario, Vec::new()))
-    }
-
-    fn post_layout(&self) -> Result<PostLayout> {
-        Ok(match (self.post_layout, self.post_gap) {
-            (Layout::Spaced, None) => PostLayout::Spaced,
-            (Layout::Random, None) => PostLayout::Random,
-            (Layout::Spaced | Layout::Random, Some(_)) => {
-                anyhow::bail!("--post-gap goes with --post-layout pairs, clusters or chain")
-            }
-            (Layout::Pairs, gap) => PostLayout::Pairs {
-                gap_m: gap.unwrap_or(100.0),
-            },
-            (Layout::Clusters, gap) => PostLayout::Clusters {
-                size: 5,
-                radius_m: gap.unwrap_or(200.0),
-            },
-            (Layout::Chain, gap) => PostLayout::Chain {
-                spacing_m: gap.unwrap_or(300.0),
-            },
-        })
     }
 }

@@ -27,7 +27,7 @@ use rand::seq::SliceRandom;
 
 pub use canyon::{Canyon, canyon};
 pub use events::{faults, inputs, moves, places};
-pub use posts::{PostLayout, posts};
+pub use posts::{PostLayout, PostPattern, posts};
 pub use shapes::{Joint, basin, cliques, ladder};
 
 use crate::Scenario;
