@@ -182,7 +182,7 @@ fn every_station_covers_and_listens_alike() {
     };
     let (surprise, transmit_share) = surprise_and_share(&canyon(800), DRIFT_M);
     assert!(surprise < 1.0);
-    assert!(transmit_share < 0.07, "{transmit_share}");
+    assert!(transmit_share < 0.06, "{transmit_share}");
     // With so wide an allowance no speaker is distant, which leaves nothing to pad with.
     assert!(surprise_and_share(&canyon(200), 1e6).0 > 2.0);
 }

@@ -6,14 +6,14 @@ use super::draws::secret_numbers;
 use super::links::Links;
 use super::placement::Placement;
 
-/// A backbone station's spacing along a line, in ranges: about that of a mesh of degree 7.
-const SPACING: f64 = 0.25;
+/// A backbone station's spacing along a line, in ranges: about that of a mesh of degree 6.
+const SPACING: f64 = 0.28;
 /// How far away a station still adds to another's crowding, in ranges.
-const CROWD_REACH: f64 = 1.0;
+const CROWD_REACH: f64 = 0.8;
 /// The span of a secret term in each station's crowding, so that the choice is not predictable.
-const QUIRK: f64 = 0.5;
+const QUIRK: f64 = 0.55;
 /// The links to the backbone below which no station is thinned.
-const LEAST_LINKS: usize = 5;
+const LEAST_LINKS: usize = 6;
 
 /// Whether each station is in the backbone.
 ///

@@ -11,20 +11,23 @@ use super::placement::{Placement, apart};
 use super::ranking::Layer;
 
 /// How far from every host a wall stands, in ranges.
-const CLEARANCE: f64 = 1.2;
+const CLEARANCE: f64 = 1.16;
 /// The least stretch of walls between two windows, in ranges.
 const WALL_LENGTH: f64 = 0.8;
 /// Backbone stations closer than this to a host, in ranges, rank last. That evens out the covering.
-const REST_RADIUS: f64 = 0.7;
+const REST_RADIUS: f64 = 0.5;
+/// With more stations than this within two ranges, a station has so many to cover that it ranks
+/// last whenever it is no wall.
+const BUSY: usize = 32;
 /// The windows in which a station outside the backbone speaks.
-const HOSTS: usize = 2;
+const HOSTS: usize = 3;
 /// The share of slots that sweep along the mesh.
-const SWEEP_SHARE: f64 = 0.3;
+const SWEEP_SHARE: f64 = 0.42;
 /// How far behind its place a station outside the backbone ranks in a sweep, in ranges. It is then
 /// heard only across a hole in the backbone that is wider than this.
 const SWEEP_LAG: f64 = 0.6;
 /// How far a layer's share may stray from even, so that no step in a recording has a known size.
-const SHARE_SPREAD: f64 = 0.6;
+const SHARE_SPREAD: f64 = 0.7;
 const TICKETS: f64 = 1_000_000.0;
 
 /// A station's standing in a window layer, first to last.
@@ -52,10 +55,27 @@ pub(super) fn layers(
     let hosts = hosts(placement, links, backbone);
     let turns = turns(placement, backbone, depths);
     let mut numbers = secret_numbers(&placement.secret, "windows");
+    let is_busy = |&place| placement.around(place, 2.0 * placement.range_m).count() > BUSY;
+    let rest_radii: Vec<f64> = (placement.places.iter())
+        .map(|place| {
+            if is_busy(place) {
+                CLEARANCE
+            } else {
+                REST_RADIUS
+            }
+        })
+        .collect();
     let mut orders = Vec::new();
     for turn in &turns {
         let ranks = (0..backbone.len()).zip(&mut numbers).map(|(id, number)| {
-            let tier = tier(placement, id, backbone[id], &hosts[id], turn);
+            let tier = tier(
+                placement,
+                id,
+                backbone[id],
+                rest_radii[id],
+                &hosts[id],
+                turn,
+            );
             let within = if tier == Tier::Window { 0.0 } else { number };
             tier as u16 * TIER_RANKS + (within * f64::from(TIER_RANKS)) as u16
         });
@@ -67,11 +87,13 @@ pub(super) fn layers(
             sweep(placement, backbone, depths, direction),
         ));
     }
+    // Successive layers stray in opposite ways, so that no station's run of turns as a wall is heavy.
+    let strays = numbers.flat_map(|number| [2.0 * number - 1.0, 1.0 - 2.0 * number]);
     let layers = orders
         .into_iter()
-        .zip(numbers)
-        .map(|((share, ranks), number)| Layer {
-            tickets: (TICKETS * share * (1.0 + SHARE_SPREAD * (2.0 * number - 1.0))) as u32,
+        .zip(strays)
+        .map(|((share, ranks), stray)| Layer {
+            tickets: (TICKETS * share * (1.0 + SHARE_SPREAD * stray)) as u32,
             ranks,
         });
     layers.collect()
@@ -115,6 +137,7 @@ fn tier(
     placement: &Placement,
     id: usize,
     is_backbone: bool,
+    rest_radius: f64,
     hosts: &[usize],
     turn: &[usize],
 ) -> Tier {
@@ -128,7 +151,7 @@ fn tier(
         Tier::Window
     } else if !is_backbone {
         Tier::Hidden
-    } else if is_within(REST_RADIUS) {
+    } else if is_within(rest_radius) {
         Tier::Resting
     } else if is_within(CLEARANCE) {
         Tier::Guard
