@@ -30,7 +30,7 @@ pub enum Fate {
 
 /// The fate of an input, from `outcomes` in order since its first run. `on_disk` is whether the
 /// disk holds the input's receipt, if that can be told.
-pub(crate) fn trace(
+pub fn trace_fate(
     station: StationId,
     first_run: Run,
     on_disk: Option<bool>,

@@ -41,7 +41,7 @@ pub use class::{
     Agreement, Class, ClassError, MAX_STATIONS, Place, Radio, Role, ScheduleKind, StationId,
 };
 pub use durable::RECEIPTS;
-pub use fate::Fate;
+pub use fate::{Fate, trace_fate};
 pub use fleet::{Fleet, FleetError};
 pub use input::{Ack, Change, Input, Refusal};
 pub use keys::{Keys, MAX_RUN_JUMP, insecure_secret};

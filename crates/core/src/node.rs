@@ -7,14 +7,12 @@ use serde::Serialize;
 use crate::account::Account;
 use crate::algorithms::shown;
 use crate::durable::Request;
-use crate::fate;
 use crate::round::Round;
 use crate::saver::MAX_UNSAVED_OUTCOMES;
 use crate::seal::fill;
-use crate::store::load;
 use crate::{
-    Ack, Decision, Fate, Fleet, Input, Keys, Outcome, Record, Refusal, Run, Slot, StationId, Store,
-    StoreError, Time, Write,
+    Ack, Decision, Fate, Fleet, Input, Keys, Outcome, Refusal, Run, Slot, StationId, Store,
+    StoreError, Time, Write, trace_fate,
 };
 
 /// How a station came to be running.
@@ -273,7 +271,7 @@ impl Node {
         if !self.is_over(run) || self.is_saving(run) {
             return Ok(None);
         }
-        load(store, Record::Outcome(run))
+        Outcome::load(run, store)
     }
 
     /// The decision of a run that the station did not commit, if a neighbour has passed it on.
@@ -282,7 +280,7 @@ impl Node {
         run: Run,
         store: &(impl Store + ?Sized),
     ) -> Result<Option<Decision>, StoreError> {
-        load(store, Record::Learned(run))
+        Decision::learned(run, store)
     }
 
     /// What has become of the input that was acknowledged with `first_run` and had `key`.
@@ -292,11 +290,21 @@ impl Node {
         key: Option<&str>,
         store: &(impl Store + ?Sized),
     ) -> Result<Fate, StoreError> {
-        let on_disk = key.and_then(|key| self.account.durable.holds(key, first_run));
+        let on_disk = key.and_then(|key| self.holds(key, first_run));
         let runs =
             (first_run..=Run::MAX).take_while(|&run| self.is_over(run) && !self.is_saving(run));
         let outcomes = runs.filter_map(|run| self.outcome(run, store).transpose());
-        fate::trace(self.id, first_run, on_disk, outcomes)
+        trace_fate(self.id, first_run, on_disk, outcomes)
+    }
+
+    /// Whether the input with this key and first run is on the disk, if that can be told.
+    pub fn holds(&self, key: &str, first_run: Run) -> Option<bool> {
+        self.account.durable.holds(key, first_run)
+    }
+
+    /// The clock at the last write.
+    pub fn saved_at(&self) -> Option<Time> {
+        self.account.saved_at()
     }
 
     /// The station's state.

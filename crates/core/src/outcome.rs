@@ -1,7 +1,8 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{Run, Slot, StationId};
+use crate::store::load;
+use crate::{Record, Run, Slot, StationId, Store, StoreError};
 
 /// How one run ended at one station. It is written once and never changes.
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -54,4 +55,19 @@ pub struct Recovery {
     pub disk_was_old: bool,
     /// The station's input after recovery.
     pub input: Vec<u32>,
+}
+
+impl Outcome {
+    /// What `store` holds for `run`, which is there before the deadline. It is for a driver that
+    /// reads away from its node, and keeps to the rule of [`Node::outcome`](crate::Node::outcome).
+    pub fn load(run: Run, store: &(impl Store + ?Sized)) -> Result<Option<Self>, StoreError> {
+        load(store, Record::Outcome(run))
+    }
+}
+
+impl Decision {
+    /// The decision of `run`, if `store` holds it as learned.
+    pub fn learned(run: Run, store: &(impl Store + ?Sized)) -> Result<Option<Self>, StoreError> {
+        load(store, Record::Learned(run))
+    }
 }

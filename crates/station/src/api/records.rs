@@ -1,9 +1,11 @@
-//! Answers from the store.
+//! Answers from the store. The state is only asked what may be shown, and is never held for a read.
 
 use std::sync::Arc;
 
 use quiet_mesh_client::{RunPage, RunReport, RunStatus};
-use quiet_mesh_core::{Fate, Fleet, Record, Run, StationId, StoreError};
+use quiet_mesh_core::{
+    Decision, Fate, Fleet, Outcome, Record, Run, StationId, StoreError, trace_fate,
+};
 
 use crate::RedbStore;
 use crate::daemon::{Shared, State};
@@ -32,15 +34,15 @@ impl<'a> Records<'a> {
 
     pub fn report(&self, run: Run) -> Result<RunReport, StoreError> {
         let without = |status| RunReport::without_outcome(self.station, run, status);
-        if !is_settled(&self.shared.lock(), run) || !self.shared.lock().node.is_over(run) {
+        if !is_settled(&self.shared.lock(), run) {
             return Ok(without(RunStatus::Pending));
         }
-        let mut report = match self.shared.lock().node.outcome(run, self.store)? {
+        let mut report = match Outcome::load(run, self.store)? {
             Some(outcome) => RunReport::of(self.station, outcome, self.fleet.fields()),
             None => without(RunStatus::NoRecord),
         };
         if report.status != RunStatus::Committed {
-            report.learned = self.shared.lock().node.learned(run, self.store)?;
+            report.learned = Decision::learned(run, self.store)?;
         }
         Ok(report)
     }
@@ -67,7 +69,18 @@ impl<'a> Records<'a> {
     }
 
     pub fn fate(&self, first_run: Run, key: Option<&str>) -> Result<Fate, StoreError> {
-        self.shared.lock().node.fate(first_run, key, self.store)
+        let on_disk = key.and_then(|key| self.shared.lock().node.holds(key, first_run));
+        let mut from = first_run;
+        let mut next = || {
+            let run = self.store.first_run(Record::Outcome, from)?;
+            let Some(run) = run.filter(|&run| is_settled(&self.shared.lock(), run)) else {
+                return Ok(None);
+            };
+            from = run + 1;
+            Outcome::load(run, self.store)
+        };
+        let outcomes = std::iter::from_fn(|| next().transpose());
+        trace_fate(self.station, first_run, on_disk, outcomes)
     }
 }
 

@@ -102,7 +102,7 @@ impl State {
         let by_keys = (Some(run) > self.identity.begins().run() && run > 0)
             .then_some(Time::At { run, slot: 0 });
         let by_note = self.last_run.map(|run| self.identity.deadline(run));
-        let latest = by_keys.max(by_note);
+        let latest = self.node.saved_at().max(by_keys).max(by_note);
         latest.unwrap_or(Time::BeforeFirstRun)
     }
 

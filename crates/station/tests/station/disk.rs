@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
 
 use quiet_mesh_client::{RunStatus, Submission};
+use quiet_mesh_core::{LEARNABLE_RUNS, Record};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_station::redb::{BackendError, StorageBackend};
-use quiet_mesh_station::{FileVolume, Volume};
+use quiet_mesh_station::{FileVolume, RedbStore, Volume};
 
 use crate::fixture::*;
 
@@ -152,4 +153,27 @@ fn on_the_real_clock_a_stalled_write_stops_neither_the_radio_nor_the_api() {
     drop(stall);
     assert_eq!(offer.finish().unwrap().first_run, 0);
     assert!(client.wait_for_run(1, LONG).unwrap().outcome().is_some());
+}
+
+#[test]
+fn a_stalled_read_does_not_stop_the_radio_and_a_damaged_record_is_reported() {
+    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    // A station reads its latest outcomes when it starts.
+    let run = LEARNABLE_RUNS + 2;
+    site.play_through(run - 1);
+    site.stop(0);
+    let fleet_id = site.roster.fleet_id.as_ref().unwrap();
+    let store = RedbStore::open(FileVolume(site.folder(0).store()), fleet_id);
+    // Too large for the cache, so it must come from the disk.
+    let garbage = vec![(Record::Outcome(0), vec![1; 1 << 20])];
+    store.unwrap().save(&garbage).unwrap();
+    restart_on(&mut site, &faults);
+    site.play_to(run, 0);
+
+    let stall = faults.gate.write().unwrap();
+    let client = site.client(0);
+    let asked = faults.await_arrival(|| client.begin_run(0, LONG).unwrap());
+    site.play_to(run, site.timing().block_slots);
+    drop(stall);
+    assert_eq!(problem(asked.finish()), "store-damaged");
 }

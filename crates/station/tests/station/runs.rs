@@ -67,9 +67,18 @@ fn a_restart_keeps_outcomes_and_keys_even_with_no_clock() {
         "key-reused"
     );
 
+    // Station 1 has written nothing since the guard slot.
+    let last_run = site.folder(1).path().join("state/last-run");
+    eventually(|| {
+        std::fs::read(&last_run)
+            .unwrap()
+            .starts_with(&[1])
+            .then_some(())
+    });
     site.air = None;
-    site.start_stations([0]);
+    site.start_stations([0, 1]);
     assert_eq!(site.client(0).runs(0).unwrap(), before);
+    assert_eq!(site.census(1, 1), (3, 5));
     assert_eq!(site.report(0, 2).status, RunStatus::Pending);
     assert_eq!(
         problem(site.client(0).submit(&Submission::add(1))),
