@@ -6,6 +6,7 @@ use quiet_mesh_core::Catalog;
 use serde::Serialize;
 
 use crate::crossing::Cost;
+use crate::spacing::separations;
 use crate::{Conditions, Defence, Findings, Layout, Trial, attack};
 
 /// The most that a rival's best guess may be right.
@@ -19,6 +20,8 @@ pub enum Command {
     Chokepoints(Chokepoints),
     /// Measure what each defence against such posts costs a generated canyon
     Defences(Defences),
+    /// Tell two generated canyons apart with a chain of posts, at each spacing
+    Spacing(Spacing),
 }
 
 /// The options of `audit chokepoints`.
@@ -76,6 +79,26 @@ pub struct Defences {
     json: bool,
 }
 
+/// The options of `audit spacing`.
+#[derive(Debug, clap::Args)]
+pub struct Spacing {
+    /// The defences to attack
+    #[arg(long, value_delimiter = ',', default_value = "plain,windows")]
+    defence: Vec<Defence>,
+    /// The distances between neighbouring posts; the range is 250 m
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "500,450,400,350,300,250,200,150,100,50"
+    )]
+    spacing_m: Vec<u32>,
+    #[command(flatten)]
+    conditions: Conditions,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
 fn between(least: u64, most: u64) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(least..=most)
 }
@@ -94,6 +117,7 @@ impl Command {
         match self {
             Command::Chokepoints(options) => options.run(),
             Command::Defences(options) => options.run(),
+            Command::Spacing(options) => options.run(),
         }
     }
 }
@@ -156,6 +180,31 @@ impl Defences {
                 cost.round_trip_laps,
                 100.0 * cost.split,
                 100.0 * cost.left_out,
+            );
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Spacing {
+    fn run(&self) -> anyhow::Result<ExitCode> {
+        let mut rows = Vec::new();
+        for &defence in &self.defence {
+            eprintln!("attacking {}", name(defence));
+            rows.extend(separations(defence, &self.spacing_m, &self.conditions)?);
+        }
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&rows)?);
+            return Ok(ExitCode::SUCCESS);
+        }
+        println!("defence       spacing  same secret  unheard secret");
+        for row in rows {
+            println!(
+                "{:<13} {:>5} m {:>11.1}% {:>14.1}%",
+                name(row.defence),
+                row.spacing_m,
+                100.0 * row.same_secret.accuracy,
+                100.0 * row.unheard_secret.accuracy,
             );
         }
         Ok(ExitCode::SUCCESS)

@@ -15,8 +15,6 @@ use crate::{Conditions, Defence, Mixture};
 /// A rover that takes longer than this to reach the middle, or to hear from it, is left out.
 const PATIENCE_LAPS: f64 = 1_000.0;
 const RUNS: usize = 10;
-/// The runs between two that are tried, in which most rovers move.
-const RUNS_APART: usize = 10;
 
 /// Directed links with their lengths.
 type Graph = DiGraphMap<usize, f64>;
@@ -37,9 +35,8 @@ impl Cost {
     pub(crate) fn of(defence: Defence, canyons: usize, conditions: &Conditions) -> Self {
         let runs = conditions.for_canyons(defence, canyons, |canyon, mixture, rng| {
             let mesh = &canyon.scenario;
-            let mut ground = Ground::new(mesh);
             [(); RUNS].map(|()| {
-                (0..RUNS_APART).for_each(|_| ground.advance(mesh, conditions, rng));
+                let ground = Ground::settled(mesh, conditions, rng);
                 round_trip(mesh, mixture, &ground, rng)
             })
         });

@@ -38,6 +38,17 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// The orders of a fleet that is provisioned where it stands, under a new secret.
+    pub(crate) fn mixture(&self, defence: Defence, mesh: &Scenario, rng: &mut StdRng) -> Mixture {
+        let placement = Placement::new(
+            mesh.positions(),
+            mesh.range_m,
+            self.move_m.into(),
+            &rng.random(),
+        );
+        defence.mixture(&placement, rng)
+    }
+
     /// What `study` makes of each of `count` canyons, each with its own secret.
     pub(crate) fn for_canyons<T: Send>(
         &self,
@@ -52,14 +63,7 @@ impl Conditions {
         let one = |seed| {
             let rng = &mut StdRng::seed_from_u64(seed);
             let canyon = generate::canyon(self.stations.into(), seed);
-            let mesh = &canyon.scenario;
-            let placement = Placement::new(
-                mesh.positions(),
-                mesh.range_m,
-                self.move_m.into(),
-                &rng.random(),
-            );
-            study(&canyon, &defence.mixture(&placement, rng), rng)
+            study(&canyon, &self.mixture(defence, &canyon.scenario, rng), rng)
         };
         seeds.into_par_iter().map(one).collect()
     }
@@ -79,6 +83,13 @@ impl Ground {
             hosts_up: vec![true; mesh.stations.len()],
             radios_up: vec![true; mesh.stations.len()],
         }
+    }
+
+    /// The fleet after so many runs that most rovers have moved.
+    pub(crate) fn settled(mesh: &Scenario, conditions: &Conditions, rng: &mut StdRng) -> Self {
+        let mut ground = Ground::new(mesh);
+        (0..20).for_each(|_| ground.advance(mesh, conditions, rng));
+        ground
     }
 
     /// Goes on to the next run.

@@ -15,6 +15,7 @@ mod features;
 mod fleet;
 mod mixture;
 mod recording;
+mod spacing;
 
 pub use attack::{Findings, Layout, Trial, attack};
 pub use command::Command;
