@@ -4,11 +4,12 @@ use std::fmt;
 
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, Place};
-use quiet_mesh_scenario::{Scenario, generate};
+use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::generate::{self, PostLayout, PostPattern};
 use serde::Serialize;
 
 use crate::judge::{Report, Verdict};
-use crate::posts::{Pattern, PostChoice};
+use crate::posts::lay_out;
 use crate::side::{Side, by_distance};
 
 /// A set of audits.
@@ -34,7 +35,7 @@ pub struct Meshes {
 impl Meshes {
     pub fn generate(stations: usize, seed: u64) -> Self {
         let canyon = generate::canyon(stations, seed).scenario;
-        let posts = PostChoice::in_proportion(Pattern::Spaced, stations).lay_out(&canyon, seed);
+        let posts = lay_out(&canyon, PostLayout::Spaced, None, seed);
         let with_posts = |scenario| Scenario {
             posts: posts.clone(),
             ..scenario
@@ -236,14 +237,8 @@ impl Builder<'_> {
 
     fn limits(&mut self) -> Result<()> {
         let Meshes { canyon, other, .. } = self.meshes;
-        let relaid = |pattern| {
-            let count = canyon.posts.len();
-            let posts = PostChoice {
-                pattern,
-                count,
-                gap_m: None,
-            }
-            .lay_out(canyon, self.seed);
+        let relaid = |layout| {
+            let posts = lay_out(canyon, layout, Some(canyon.posts.len()), self.seed);
             [canyon, other].map(|mesh| Scenario {
                 posts: posts.clone(),
                 ..mesh.clone()
@@ -251,8 +246,8 @@ impl Builder<'_> {
         };
         let usual = || [canyon.clone(), other.clone()];
         let listeners = [
-            ("random-posts", "", relaid(Pattern::Random)),
-            ("clusters", "", relaid(Pattern::Clusters)),
+            ("random-posts", "", relaid(PostLayout::Random)),
+            ("clusters", "", relaid(PostPattern::Clusters.layout(None)?)),
             ("empty-posts", "", [shortened(canyon), other.clone()]),
             ("energy", "receiver=energy", usual()),
             ("capture", "receiver=capture", usual()),

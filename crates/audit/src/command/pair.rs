@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use quiet_mesh_core::Catalog;
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_core::{Catalog, ScheduleKind};
+use quiet_mesh_scenario::generate::PostPattern;
+use quiet_mesh_scenario::{Scenario, metres, schedule_parser};
 
 use super::{Common, Playing, Runs};
 use crate::judge::{Verdict, common_runs, judge};
 use crate::output::Output;
-use crate::posts::{Pattern, PostChoice};
+use crate::posts::lay_out;
 use crate::recording::Recording;
 use crate::side::{Side, ensure_comparable};
 use crate::store::Order;
@@ -29,16 +30,16 @@ pub struct Args {
     #[arg(long, value_name = "KEY=VALUE")]
     with_b: Vec<String>,
     /// Who transmits when [default: the scenarios' own]
-    #[arg(long, value_parser = ["one-speaker", "aloha"])]
-    schedule: Option<String>,
+    #[arg(long, value_parser = schedule_parser())]
+    schedule: Option<ScheduleKind>,
     /// Replace both meshes' posts with this layout over mesh A
     #[arg(long, value_name = "LAYOUT")]
-    posts: Option<Pattern>,
+    posts: Option<PostPattern>,
     /// The posts in that layout [default: one for 16 stations, and at most 50]
     #[arg(long, value_name = "N", requires = "posts", value_parser = clap::value_parser!(u8).range(1..))]
     post_count: Option<u8>,
     /// The distance within a pair, along a chain, or from a cluster's centre
-    #[arg(long, value_name = "METRES", requires = "posts", value_parser = quiet_mesh_scenario::metres)]
+    #[arg(long, value_name = "METRES", requires = "posts", value_parser = metres)]
     post_gap: Option<f64>,
     /// Also write every run's features to features.csv
     #[arg(long)]
@@ -58,16 +59,16 @@ impl Args {
             Scenario::open(&self.scenario_b, catalog)?.0,
         ];
         if let Some(pattern) = self.posts {
-            let mut choice = PostChoice::in_proportion(pattern, scenarios[0].class.stations);
-            choice.count = self.post_count.map_or(choice.count, usize::from);
-            choice.gap_m = self.post_gap;
-            let posts = choice.lay_out(&scenarios[0], playing.seed);
+            let (layout, count) = (
+                pattern.layout(self.post_gap)?,
+                self.post_count.map(usize::from),
+            );
+            let posts = lay_out(&scenarios[0], layout, count, playing.seed);
             scenarios
                 .iter_mut()
                 .for_each(|scenario| scenario.posts = posts.clone());
         }
-        if let Some(name) = self.schedule {
-            let schedule = serde_json::from_value(name.into())?;
+        if let Some(schedule) = self.schedule {
             scenarios
                 .iter_mut()
                 .for_each(|scenario| scenario.class.schedule = schedule);

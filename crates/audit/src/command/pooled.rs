@@ -1,12 +1,13 @@
 use anyhow::{Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use quiet_mesh_core::{Catalog, MAX_STATIONS};
+use quiet_mesh_scenario::generate::PostPattern;
 
 use super::{Common, Playing};
 use crate::judge::Verdict;
 use crate::output::Output;
 use crate::pooled::{self, LEAST_WORLDS, Recipe};
-use crate::posts::{Pattern, PostChoice};
+
 use crate::side::Side;
 use crate::store::Order;
 
@@ -23,7 +24,7 @@ pub struct Args {
     pools: Vec<usize>,
     /// How the posts are laid out
     #[arg(long, value_name = "LAYOUT", default_value = "spaced")]
-    posts: Pattern,
+    posts: PostPattern,
     #[command(flatten)]
     playing: Playing,
     #[command(flatten)]
@@ -43,7 +44,7 @@ impl Args {
         );
         let recipe = Recipe {
             stations: self.stations,
-            posts: &PostChoice::in_proportion(self.posts, self.stations),
+            posts: self.posts.layout(None)?,
             settings: &self.playing.with,
             seed: self.playing.seed,
             catalog,

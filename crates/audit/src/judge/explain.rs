@@ -57,7 +57,9 @@ pub fn clues(mesh: &Recording, runs: &Labelled, risk: f64) -> Vec<Clue> {
         })
     };
     let mut clues: Vec<Clue> = Family::all().filter_map(clue).collect();
-    clues.sort_by(|a, b| b.z.total_cmp(&a.z));
+    // Of two clues that are about as strong, the one that names posts explains more.
+    let worth = |clue: &Clue| clue.z * if clue.posts.is_empty() { 0.9 } else { 1.0 };
+    clues.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
     clues
 }
 

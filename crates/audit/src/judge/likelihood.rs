@@ -1,8 +1,8 @@
 //! The attacker that knows both meshes.
 //!
 //! The design's own law gives both meshes the same likelihood, so an attacker that trusted it could
-//! catch no flaw. This one assumes only that a feature depends on its posts' earshots in one way
-//! along the whole mesh, and learns that way from every post at once.
+//! catch no flaw. This one expects a feature to depend on its posts' earshots in one way along the
+//! whole mesh, and learns that way from every post at once.
 
 use anyhow::Result;
 use quiet_mesh_core::StationId;
@@ -32,16 +32,10 @@ pub fn odds(meshes: [&Recording; 2], training: &Labelled, unseen: &Samples) -> R
                 a.iter().zip(b).map(|(a, b)| b - a).collect()
             })
             .collect();
-        let measured = moments.iter().map(|moments| moments.shift).collect();
-        let (shifts, freedom) = smooth(measured, &Samples::from_rows(&changes))?;
-        let chi_square: f64 = (shifts.iter().zip(&moments))
-            .map(|(shift, moments)| shift * shift * runs / 2.0 / moments.variance)
-            .sum();
-        // James-Stein shrinkage, so that families of noise do not drown one that leaks.
-        let trust = (1.0 - freedom as f64 / chi_square).max(LEAST_TRUST);
+        let shifts = estimate_shifts(&moments, &Samples::from_rows(&changes), runs)?;
         for ((column, shift), moments) in columns.zip(shifts).zip(moments) {
             for (odds, value) in odds.iter_mut().zip(unseen.column(column)) {
-                *odds += trust * shift * (value - moments.middle) / moments.variance;
+                *odds += shift * (value - moments.middle) / moments.variance;
             }
         }
     }
@@ -94,14 +88,28 @@ fn causes(earshots: &[Vec<StationId>], posts: &[usize]) -> Vec<f64> {
     }
 }
 
-/// The shifts that the changes of earshot explain, and how many numbers were fitted. With too few
-/// features for a fit, the measured shifts stand.
-fn smooth(measured: Vec<f64>, changes: &Samples) -> Result<(Vec<f64>, usize)> {
-    let freedom = changes.width() + 1;
-    if changes.width() == 0 || measured.len() <= freedom {
-        let freedom = measured.len();
-        return Ok((measured, freedom));
+/// The true shifts of one family: the part that the changes of earshot explain, plus the rest, each
+/// shrunk by how much of it looks like noise (James-Stein). Otherwise families that leak nothing
+/// would drown one that does.
+fn estimate_shifts(moments: &[Moments], changes: &Samples, runs: f64) -> Result<Vec<f64>> {
+    let shrink = |shifts: Vec<f64>, freedom: usize| {
+        let chi_square: f64 = (shifts.iter().zip(moments))
+            .map(|(shift, moments)| shift * shift * runs / 2.0 / moments.variance)
+            .sum();
+        let trust = (1.0 - freedom as f64 / chi_square).max(LEAST_TRUST);
+        shifts.into_iter().map(move |shift| trust * shift)
+    };
+    let measured: Vec<f64> = moments.iter().map(|moments| moments.shift).collect();
+    let fitted = changes.width() + 1;
+    if changes.width() == 0 || measured.len() <= fitted {
+        return Ok(shrink(measured, moments.len()).collect());
     }
-    let law = Linear::regress(changes, &measured, 1e-3)?;
-    Ok((law.predict(changes), freedom))
+    let explained = Linear::regress(changes, &measured, 1e-3)?.predict(changes);
+    let rest = measured
+        .iter()
+        .zip(&explained)
+        .map(|(all, part)| all - part)
+        .collect();
+    let parts = shrink(explained, fitted).zip(shrink(rest, moments.len() - fitted));
+    Ok(parts.map(|(explained, rest)| explained + rest).collect())
 }

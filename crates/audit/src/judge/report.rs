@@ -146,7 +146,7 @@ impl Clue {
 impl Report {
     /// The verdict in a sentence or two.
     pub fn conclusion(&self) -> String {
-        let score = format!(
+        let mut score = format!(
             "The best classifier is right on {:.1}% of {} unseen runs, and at most {:.1}% with 95% \
              confidence. The limit is {:.0}%.",
             100.0 * self.best.accuracy,
@@ -154,6 +154,10 @@ impl Report {
             100.0 * self.best.upper,
             100.0 * self.limit,
         );
+        let uncovered = |mesh: &MeshSummary| mesh.sharing_pairs > 0 || mesh.earshots.contains(&0);
+        if self.verdict == Verdict::Leak && self.meshes.iter().any(uncovered) {
+            score += " Some posts share stations or have nobody in range, which the promise does not cover.";
+        }
         match self.verdict {
             Verdict::Pass => format!("The meshes were not told apart. {score}"),
             Verdict::Leak if self.best.lower > self.limit => {

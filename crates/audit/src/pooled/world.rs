@@ -1,12 +1,13 @@
 //! A generated mesh with secrets for the rival to find.
 
 use anyhow::Result;
-use quiet_mesh_core::{Catalog, Place};
-use quiet_mesh_scenario::{Fault, FaultKind, Measures, generate};
+use quiet_mesh_core::{Catalog, StationId};
+use quiet_mesh_scenario::generate::{self, PostLayout};
+use quiet_mesh_scenario::{Fault, FaultKind, Measures};
 use rand::prelude::*;
 
 use crate::features::WINDOWS;
-use crate::posts::PostChoice;
+use crate::posts::lay_out;
 use crate::side::{Side, by_distance};
 
 /// A place along the mesh, and a window of the run.
@@ -33,7 +34,7 @@ pub struct World {
 /// What the worlds have in common.
 pub struct Recipe<'a> {
     pub stations: usize,
-    pub posts: &'a PostChoice,
+    pub posts: PostLayout,
     pub settings: &'a [String],
     pub seed: u64,
     pub catalog: &'a Catalog,
@@ -52,7 +53,7 @@ impl World {
             let canyon = generate::canyon(recipe.stations, rng.random());
             (canyon.scenario, canyon.chokepoints_m)
         };
-        scenario.posts = recipe.posts.lay_out(&ground, recipe.seed);
+        scenario.posts = lay_out(&ground, recipe.posts, None, recipe.seed);
         let earshots = scenario.mesh().earshots();
 
         // Each secret is put right beside a post, which favours the rival.
@@ -68,10 +69,7 @@ impl World {
         let nearest = |post: usize| by_distance(&scenario, scenario.posts[post].place);
         let top_rover = nearest(top_post)[0];
         let crashed = nearest(crash_post)[..earshots[crash_post].len().div_ceil(3)].to_vec();
-        let west = |&id: &u16| {
-            let Place { x_m, .. } = scenario.stations[usize::from(id)].place;
-            x_m < partition.x_m
-        };
+        let west = |&id: &StationId| scenario.stations[usize::from(id)].place.x_m < partition.x_m;
         let cut_off = scenario.rovers().into_iter().filter(west).collect();
         scenario.faults = vec![
             crash.fault(FaultKind::Crash, crashed),
@@ -99,7 +97,7 @@ impl World {
 }
 
 impl Event {
-    fn fault(self, kind: FaultKind, stations: Vec<u16>) -> Fault {
+    fn fault(self, kind: FaultKind, stations: Vec<StationId>) -> Fault {
         let time = |window: usize| window as f64 / WINDOWS as f64;
         Fault {
             at: time(self.window),
