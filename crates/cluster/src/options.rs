@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quiet_mesh_air::TapOptions;
 use quiet_mesh_core::{Catalog, Run, ScheduleKind};
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::{Scenario, schedule_parser};
 
 use crate::show::Show;
 
@@ -25,18 +24,13 @@ pub struct PlayOptions {
     #[arg(long, value_name = "N")]
     pub(crate) seed: Option<u64>,
     /// Who transmits when. `aloha` is fast, and shows the mesh's shape [default: the scenario's]
-    #[arg(long, value_parser = schedule())]
+    #[arg(long, value_parser = schedule_parser())]
     pub(crate) schedule: Option<ScheduleKind>,
     #[command(flatten)]
     pub(crate) tap: TapOptions,
     /// Print the summary as JSON, and all else on stderr
     #[arg(long)]
     pub(crate) json: bool,
-}
-
-fn schedule() -> impl TypedValueParser<Value = ScheduleKind> {
-    PossibleValuesParser::new(["one-speaker", "aloha"])
-        .try_map(|name| serde_json::from_value(name.into()))
 }
 
 impl PlayOptions {

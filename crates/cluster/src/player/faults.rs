@@ -14,8 +14,6 @@ pub(super) struct Condition {
     /// The faults in force that keep it dead, and that keep it stopped.
     deaths: u32,
     pauses: u32,
-    /// Whether it has been up since before this run's first slot.
-    pub steady: bool,
     pub lost_disk: bool,
 }
 
@@ -26,17 +24,12 @@ impl Condition {
             power: if retired { Power::Down } else { Power::Up },
             deaths: retired.into(),
             pauses: 0,
-            steady: !retired,
             lost_disk: false,
         }
     }
 
     pub fn is_up(&self) -> bool {
         self.power == Power::Up
-    }
-
-    pub fn start_run(&mut self) {
-        self.steady = self.is_up();
     }
 
     /// A dead station stays dead until every fault on it has ended.
@@ -63,13 +56,12 @@ impl<S: Stage> Player<'_, S> {
         self.log.fault(fault.kind, &fault.stations, false)?;
         if fault.kind == FaultKind::Cut {
             self.cuts.push(index);
-            self.cuts_of_run.push(index);
+            self.note_moment();
             return self.apply_cuts();
         }
         for &station in &fault.stations {
             let loses_disk = matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback);
             let condition = &mut self.conditions[usize::from(station)];
-            condition.steady = false;
             condition.lost_disk |= loses_disk;
             match fault.kind {
                 FaultKind::Pause => condition.pauses += 1,
@@ -81,6 +73,7 @@ impl<S: Stage> Player<'_, S> {
                 self.stage.restore(station, backup)?;
             }
         }
+        self.note_moment();
         Ok(())
     }
 
@@ -111,23 +104,24 @@ impl<S: Stage> Player<'_, S> {
     /// Records a death that nobody planned. The station stays down.
     pub(super) fn mourn(&mut self, station: StationId, how: &str) -> Result<()> {
         self.console.warn(format!("station {station} {how}"));
-        let condition = &mut self.conditions[usize::from(station)];
-        condition.steady = false;
-        condition.deaths += 1;
+        self.conditions[usize::from(station)].deaths += 1;
         self.log.fault(FaultKind::Crash, &[station], false)?;
-        self.switch(station)
+        self.switch(station)?;
+        self.note_moment();
+        Ok(())
     }
 
     fn apply_cuts(&mut self) -> Result<()> {
-        let sides = self.sides(&self.cuts);
+        let sides = self.sides();
         self.stage.set_cuts(&sides)?;
         self.board.lock().cuts = sides;
         Ok(())
     }
 
-    pub(super) fn sides(&self, cuts: &[usize]) -> Vec<Vec<StationId>> {
+    /// The stations that each cut in force parts from the rest.
+    pub(super) fn sides(&self) -> Vec<Vec<StationId>> {
         let side = |&cut: &usize| self.script.faults[cut].stations.clone();
-        cuts.iter().map(side).collect()
+        self.cuts.iter().map(side).collect()
     }
 
     fn switch(&mut self, station: StationId) -> Result<()> {

@@ -9,33 +9,50 @@ use crate::stage::Stage;
 /// A link that loses more than this is not counted on.
 const MAX_LOSS: f64 = 0.5;
 
+/// The faults in force at one moment of a run.
+pub(super) struct Moment {
+    up: Vec<StationId>,
+    cuts: Vec<Vec<StationId>>,
+}
+
 impl<S: Stage> Player<'_, S> {
-    /// The rovers that were on the air for all of `run`, and joined to a quorum of such rovers.
+    /// Call it when a run starts, and whenever things get worse.
+    pub(super) fn note_moment(&mut self) {
+        let (up, mut cuts) = (self.rovers_up(), self.sides());
+        cuts.iter_mut().for_each(|side| side.sort_unstable());
+        self.moments.push(Moment { up, cuts });
+    }
+
+    /// The rovers that were on the air for all of `run`, and at every moment had a path to a quorum
+    /// of such rovers. The path may lead through any rover that was up at that moment.
     pub(super) fn joined(&self, run: Run) -> Vec<StationId> {
-        if self.air_lost {
-            return Vec::new();
-        }
-        let scenario = &self.show.scenario;
-        let mut mesh = scenario.mesh_at(run);
+        let (fleet, placement) = (&self.show.setup.fleet, &self.show.setup.placement);
+        let mut mesh = self.show.scenario.mesh_at(run);
         if let Some(links) = &mut mesh.links {
             links.retain(|link| link.loss <= MAX_LOSS);
         }
-        let near_its_place = |index: usize| {
-            let places = scenario.places.as_ref();
-            places.is_none_or(|it| it[index].distance(mesh.stations[index]) <= scenario.drift_m)
-        };
-        let mut steady = scenario.rovers();
-        steady.retain(|&id| self.conditions[usize::from(id)].steady && near_its_place(id.into()));
-
-        let hearers = mesh.hearers();
-        let mut cuts = self.sides(&self.cuts_of_run);
-        cuts.iter_mut().for_each(|side| side.sort_unstable());
         let has = |ids: &[StationId], id| ids.binary_search(&id).is_ok();
-        let links = (0..)
+        let on_plan = |id: StationId| {
+            let place = mesh.stations[usize::from(id)];
+            placement.as_ref().is_none_or(|it| it.allows(id, place))
+        };
+        let hearers = mesh.hearers();
+        let links: Vec<_> = (0..)
             .zip(&hearers)
             .flat_map(|(a, hearers)| hearers.iter().map(move |&b| (a, b)))
             .filter(|&(a, b)| a < b && has(&hearers[usize::from(b)], a))
-            .filter(|&(a, b)| cuts.iter().all(|side| has(side, a) == has(side, b)));
-        joined_to_quorum(self.show.setup.fleet.rovers(), &steady, links)
+            .filter(|&(a, b)| on_plan(a) && on_plan(b))
+            .collect();
+
+        let mut joined = self.show.scenario.rovers();
+        for Moment { up, cuts } in &self.moments {
+            let uncut = |&(a, b): &_| cuts.iter().all(|side| has(side, a) == has(side, b));
+            let part = joined_to_quorum(fleet.rovers(), up, links.iter().copied().filter(uncut));
+            joined.retain(|&id| has(&part, id) && on_plan(id));
+        }
+        if self.air_lost || joined.len() < fleet.quorum() {
+            joined.clear();
+        }
+        joined
     }
 }

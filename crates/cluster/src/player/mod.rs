@@ -24,6 +24,7 @@ use crate::show::Show;
 use crate::stage::Stage;
 use faults::Condition;
 use inputs::Queue;
+use joined::Moment;
 
 pub(crate) struct Player<'a, S: Stage> {
     /// Adds faults of its own to each run.
@@ -41,9 +42,10 @@ pub(crate) struct Player<'a, S: Stage> {
     queues: Vec<Queue>,
     /// By fault and station.
     backups: HashMap<(usize, StationId), S::Backup>,
-    /// The faults that are cuts and in force, and those that have been in this run.
+    /// The faults that are cuts and in force.
     cuts: Vec<usize>,
-    cuts_of_run: Vec<usize>,
+    /// The worst moments of this run.
+    moments: Vec<Moment>,
     /// The faults from the desk that have not been called off.
     injected: Vec<usize>,
     /// Whether the air itself has failed in this run.
@@ -67,7 +69,7 @@ impl<'a, S: Stage> Player<'a, S> {
             queues: stations.iter().map(|_| Queue::default()).collect(),
             backups: HashMap::new(),
             cuts: Vec::new(),
-            cuts_of_run: Vec::new(),
+            moments: Vec::new(),
             run_started: Instant::now(),
             runs: Vec::new(),
             show,
@@ -125,8 +127,8 @@ impl<'a, S: Stage> Player<'a, S> {
         self.script.add_run(run);
         self.add_chaos(run);
         (self.run_started, self.air_lost) = (Instant::now(), false);
-        self.cuts_of_run.clone_from(&self.cuts);
-        self.conditions.iter_mut().for_each(Condition::start_run);
+        self.moments.clear();
+        self.note_moment();
         let moves = of_run(&self.show.scenario.moves, run, |step| step.run);
         if !moves.is_empty() {
             let moves: Vec<_> = moves.iter().map(|it| (it.station, it.place)).collect();
