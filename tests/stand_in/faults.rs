@@ -92,6 +92,23 @@ fn overlapping_faults_end_with_the_last_of_them() {
 }
 
 #[test]
+fn a_commit_is_owed_unless_the_mesh_is_split_at_some_moment() {
+    // Two rings of 20, which only stations 0 and 1 join.
+    let ring = |first: usize| (0..20).map(move |at| (first + at, first + (at + 1) % 20));
+    let links = ring(0).chain(ring(20)).chain([(0, 20), (1, 21), (19, 2)]);
+    let links = String::from_iter(links.map(|(a, b)| format!("{a},{b}\n")));
+    let faults = "0.1,0.2,pause,0\n0.3,0.4,pause,1\n1.1,1.4,pause,0\n1.3,1.5,pause,1";
+    let bench = bench(2, "0,1,1", faults);
+    bench.write("mesh/links.csv", &format!("a,b\n{links}"));
+    bench.play("simulate", "out");
+    let joined = bench.lines("out", "joined");
+    let owed = joined
+        .iter()
+        .map(|it| it["stations"].as_array().unwrap().len());
+    assert_eq!(Vec::from_iter(owed), [STATIONS - 2, 0]);
+}
+
+#[test]
 fn the_promises_hold_under_load_with_kills_stops_and_a_lost_channel() {
     let bench = bench(8, "0,1,1", "2.5,2.6,wipe,0\n4.5,4.6,rollback,1");
     let summary = bench.play("cluster --load 500 --chaos 0.1 --kill-channel 4", "out");

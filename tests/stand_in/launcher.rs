@@ -52,7 +52,7 @@ fn injected_faults_strike_and_are_recorded() {
     let excluded = || json(folder, "result out/fleet/station-0")["excluded"].clone();
     assert_eq!(excluded(), json!([1, 2, 3, 4]));
     printed(folder, "fault out channel");
-    assert_eq!(printed(folder, "fault out heal"), "healed 3 faults\n");
+    assert_eq!(printed(folder, "fault out heal"), "faults healed: 3\n");
     pass_deadlines(&bench, 4);
     assert_eq!(excluded(), json!([]));
 
@@ -85,6 +85,18 @@ fn an_unplanned_exit_is_reported() {
     let summary: Value = bench.read("out/summary.json").parse().unwrap();
     assert_eq!(summary["unplanned_exits"][0]["station"], 7);
     bench.check("out");
+}
+
+#[test]
+fn a_station_that_someone_else_stops_is_passed_over() {
+    let bench = Workbench::new(1);
+    let _launcher = Running::start(&bench, KEPT);
+    pass_deadlines(&bench, 1);
+    signal(&bench, "station-7", Signal::STOP);
+    pass_deadlines(&bench, 3);
+    assert!(bench.read("said").contains("station 7, asked for run"));
+    let latest = json(bench.path(), "result out/fleet/station-0");
+    assert_eq!(latest["excluded"], json!([7]));
 }
 
 #[test]

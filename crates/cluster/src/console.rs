@@ -76,8 +76,10 @@ impl Console {
         self.bar.set_position(slot);
         self.bar.set_message(format!("run {run}"));
         if self.bar.is_hidden() && self.last_word.get().elapsed() > HEARTBEAT {
-            let percent = 100 * slot / self.slots_per_run;
-            self.note(format!("run {run} is at {percent}%"));
+            self.note(match 100 * slot / self.slots_per_run {
+                100 => format!("waiting for run {} to start", run + 1),
+                percent => format!("run {run} is at {percent}%"),
+            });
         }
     }
 

@@ -21,7 +21,7 @@ const legend = (text) => page.locator("#legend").getByText(text, { exact: true }
 await page.goto(url);
 await page.getByRole("cell", { name: "count 60," }).first().waitFor();
 assert.equal(await page.locator("circle.station").count(), 60);
-assert.match(await station(0, "has a quorum").textContent(), /<img src=x>/, "a name stays text");
+assert.match(await station(0, "voted").textContent(), /<img src=x>/, "a name stays text");
 assert.equal(await page.locator("img").count(), 0);
 
 fault("crash", "1");

@@ -2,8 +2,7 @@ const REFRESH_MS = 500;
 const EXCLUDED_SHOWN = 12;
 const COLOURS = {
   gathering: "#a9cce3",
-  voted: "#0072b2",
-  "has a quorum": "#009e73",
+  voted: "#004c78",
   recovering: "#cc79a7",
   committed: "#009e73",
   "committed, excluded": "#cc79a7",
@@ -29,7 +28,6 @@ function duringRun(state, id) {
   if (power !== "up") return power;
   if (!progress) return "no answer";
   if (recovering) return "recovering";
-  if (progress.votes >= state.fleet.quorum) return "has a quorum";
   return progress.voted ? "voted" : "gathering";
 }
 

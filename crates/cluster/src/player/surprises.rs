@@ -81,7 +81,7 @@ impl<S: Stage> Player<'_, S> {
         let kind = format!("{kind:?}").to_lowercase();
         let end = runs.map_or("healed".to_owned(), |runs| format!("{:.2}", at + runs));
         Ok(Ok(format!(
-            "{kind} of {count} stations from run {at:.2} until {end}"
+            "{kind} from run {at:.2} until {end}; stations struck: {count}"
         )))
     }
 
@@ -93,6 +93,6 @@ impl<S: Stage> Player<'_, S> {
                 healed += 1;
             }
         }
-        Ok(Ok(format!("healed {healed} faults")))
+        Ok(Ok(format!("faults healed: {healed}")))
     }
 }

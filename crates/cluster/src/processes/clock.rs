@@ -34,6 +34,9 @@ impl Processes {
                 reached = left <= TICK;
             }
         }
+        self.frozen = status.unresponsive;
+        self.frozen
+            .retain(|&id| self.stations.is_up(id) && self.stations.is_still(id));
         self.standing = reached && until == hold;
         Ok((status.time, reached))
     }

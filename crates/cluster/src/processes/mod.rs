@@ -53,6 +53,8 @@ pub(crate) struct Processes {
     standing: bool,
     /// Started or woken, and not yet known to be on the air.
     starting: BTreeSet<StationId>,
+    /// Stopped by someone else, and so not worth waiting for.
+    frozen: Vec<StationId>,
     exits: Vec<(StationId, Exit)>,
     /// How many of them the player has been told.
     exits_told: usize,
@@ -90,6 +92,7 @@ impl Processes {
             run_started: None,
             standing: true,
             starting: BTreeSet::new(),
+            frozen: Vec::new(),
             exits: Vec::new(),
             exits_told: 0,
             load: None,
@@ -120,7 +123,11 @@ impl Processes {
     }
 
     fn client(&self, id: StationId) -> Client {
-        self.stations.folder(id).client()
+        let client = self.stations.folder(id).client();
+        match self.frozen.contains(&id) {
+            true => client.with_timeout(Duration::ZERO),
+            false => client,
+        }
     }
 
     fn note_exits(&mut self, suspects: &[StationId]) {

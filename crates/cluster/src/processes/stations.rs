@@ -49,9 +49,12 @@ impl Stations {
 
     /// The stations that have been started, and neither killed nor stopped.
     pub fn up(&self) -> Vec<StationId> {
-        let ids = (0..).zip(self.children.iter().zip(&self.paused));
-        let up = ids.filter(|(_, (child, paused))| child.is_some() && !**paused);
-        up.map(|(id, _)| id).collect()
+        let ids = (0..).take(self.children.len());
+        ids.filter(|&id| self.is_up(id)).collect()
+    }
+
+    pub fn is_up(&self, id: StationId) -> bool {
+        self.children[usize::from(id)].is_some() && !self.paused[usize::from(id)]
     }
 
     pub fn start(&mut self, id: StationId) -> Result<()> {
@@ -77,6 +80,12 @@ impl Stations {
         child.map_or(Ok(()), |child| child.signal(signal))
     }
 
+    /// Whether the station is stopped or dead.
+    pub fn is_still(&self, id: StationId) -> bool {
+        let child = self.children[usize::from(id)].as_ref();
+        child.is_none_or(Child::is_still)
+    }
+
     /// How the station ended, if it has though nobody killed it.
     pub fn exit(&mut self, id: StationId) -> Option<Exit> {
         let exit = self.children[usize::from(id)].as_mut()?.exit()?;
@@ -89,8 +98,7 @@ impl Stations {
         let backup = Backup(TempDir::with_prefix_in("backup-", self.out.join(FLEET))?);
         let was_paused = self.paused[usize::from(id)];
         self.set_paused(id, true)?;
-        let child = self.children[usize::from(id)].as_ref();
-        wait_for(|| child.is_none_or(Child::is_still));
+        wait_for(|| self.is_still(id));
         let copied = self.folder(id).back_up(&backup.file());
         copied.with_context(|| format!("copying the store of station {id}"))?;
         self.set_paused(id, was_paused)?;
