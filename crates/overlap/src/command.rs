@@ -37,11 +37,15 @@ pub struct Chokepoints {
         default_value = "random,pairs,clusters,chain"
     )]
     layout: Vec<Layout>,
-    /// The distance within a close pair
-    #[arg(long, default_value_t = 100)]
-    gap_m: u32,
+    /// The distance between neighbouring posts, or a cluster's radius [default: 100 for pairs and
+    /// triples, 150 for clusters, 300 for a chain]
+    #[arg(long)]
+    gap_m: Option<u32>,
+    /// Move every post this far to one side of the canyon's axis
+    #[arg(long, default_value_t = 0)]
+    aside_m: u32,
     /// The rival's posts
-    #[arg(long, default_value_t = 50, value_parser = between(2, 500))]
+    #[arg(long, default_value_t = 50, value_parser = between(3, 128))]
     posts: usize,
     /// The runs that the rival pools
     #[arg(long, default_value_t = 300, value_parser = between(1, 100_000))]
@@ -131,6 +135,7 @@ impl Chokepoints {
                     defence,
                     layout,
                     gap_m: self.gap_m,
+                    aside_m: self.aside_m,
                     posts: self.posts,
                     runs: self.runs,
                     train: self.train,

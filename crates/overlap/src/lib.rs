@@ -13,12 +13,16 @@ mod crossing;
 mod defence;
 mod features;
 mod fleet;
+mod layout;
 mod mixture;
+mod patterns;
 mod recording;
 mod spacing;
 
-pub use attack::{Findings, Layout, Trial, attack};
+pub use attack::{Findings, Trial, attack};
 pub use command::Command;
 pub use defence::Defence;
 pub use fleet::Conditions;
+pub use layout::Layout;
 pub use mixture::Mixture;
+pub use patterns::{Pattern, Patterns};

@@ -15,7 +15,8 @@ fn findings(defence: Defence) -> Findings {
     let trial = Trial {
         defence,
         layout: Layout::Pairs,
-        gap_m: 100,
+        gap_m: None,
+        aside_m: 0,
         posts: 18,
         runs: 100,
         train: 240,
