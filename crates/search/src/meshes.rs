@@ -22,6 +22,7 @@ pub(crate) fn draw(stations: Option<usize>, rng: &mut impl Rng) -> Setup {
     let small = *SMALL_SIZES.choose(rng).expect("not empty");
     let stations = stations.unwrap_or(small);
     let mut roles = vec![Role::Rover; stations];
+    let mut placement = None;
     let (mesh, mut class) = if stations < GENERATED_FROM {
         let mut mesh = small_mesh(stations, rng);
         if rng.random_ratio(1, 10) {
@@ -35,17 +36,24 @@ pub(crate) fn draw(stations: Option<usize>, rng: &mut impl Rng) -> Setup {
         }
         (mesh, class)
     } else {
-        let scenario = match rng.random_range(0..4) {
+        let mut scenario = match rng.random_range(0..4) {
             0 => generate::ladder(stations, rng.random()),
             1 => generate::basin(stations, rng.random()),
             _ => generate::canyon(stations, rng.random()).scenario,
         };
+        if rng.random_ratio(1, 4) {
+            scenario.set_places(Some(scenario.positions()));
+            placement = scenario.placement(&rng.random());
+        }
         (scenario.mesh(), scenario.class)
     };
     class.agreement = *[Agreement::Phased, Agreement::Wave]
         .choose(rng)
         .expect("not empty");
-    setup(class, roles, mesh, rng.random())
+    Setup {
+        placement,
+        ..setup(class, roles, mesh, rng.random())
+    }
 }
 
 fn setup(class: Class, roles: Vec<Role>, mesh: Mesh, seed: u64) -> Setup {

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 
 use quiet_mesh_air::Mesh;
 use quiet_mesh_check::{self as check, Report};
-use quiet_mesh_core::{Event, Fate, Keys, MemoryStore, Outcome, Run, StationId, Time};
+use quiet_mesh_core::{
+    Class, Event, Fate, Keys, MemoryStore, Outcome, Run, ScheduleKind, StationId, Time,
+};
 use quiet_mesh_sim::{Power, Setup, Sim};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -38,6 +40,15 @@ impl Verdict {
         let breaches = breaches.map(|it| format!("promise {} ({:?}), {it}", it.promise, it.rule));
         breaches.chain(self.faults.iter().cloned()).collect()
     }
+}
+
+fn design(class: &Class) -> String {
+    let schedule = match (class.schedule, class.planned) {
+        (ScheduleKind::Aloha, _) => "aloha",
+        (ScheduleKind::OneSpeaker, false) => "one-speaker",
+        (ScheduleKind::OneSpeaker, true) => "one-speaker with a plan",
+    };
+    format!("{:?}, {schedule}", class.agreement).to_lowercase()
 }
 
 /// What the world knows of one station.
@@ -207,7 +218,7 @@ impl<D: Drive> World<D> {
         coverage.add("inputs lost with a disk", report.lost_with_disks);
         let class = self.sim.fleet().class();
         Verdict {
-            design: format!("{:?} on {:?}", class.agreement, class.schedule).to_lowercase(),
+            design: design(class),
             report,
             faults,
             coverage,
