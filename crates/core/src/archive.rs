@@ -49,9 +49,12 @@ impl Archive {
     /// Whether no flagged entry of `table` is behind this archive. Only then may the station vote
     /// for it: that is how a quorum vouches for a recovering station's input.
     pub fn approves(&self, table: &Table) -> bool {
-        table
-            .flagged()
-            .all(|(id, entry)| self.update(id, entry) == entry)
+        let is_current = |id| {
+            table
+                .get(id)
+                .is_some_and(|entry| self.update(id, entry) == entry)
+        };
+        table.flagged().iter().all(is_current)
     }
 
     pub fn absorb(&mut self, run: Run, table: &Table) {

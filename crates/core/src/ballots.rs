@@ -1,7 +1,8 @@
-use crate::frame::Proposal;
+use crate::Slot;
+use crate::frame::{Layout, PARTS, Proposal};
+use crate::mix::mix;
 use crate::set::StationSet;
 use crate::table::Digest;
-use crate::{Slot, StationId};
 
 /// The most tables whose votes a station follows. Only one can win, and it soon leads.
 const MAX_BALLOTS: usize = 4;
@@ -14,9 +15,39 @@ pub(crate) struct Ballot {
     pub voters: StationSet,
     pub votes: usize,
     pub decided: bool,
-    /// The stations that have an entry in the table, once a holder has said.
-    pub shape: Option<StationSet>,
+    /// The voters as they were at the start of this block and of the one before.
+    earlier: [StationSet; 2],
+    /// The stations that a holder has shown to have no entry in the table.
+    pub absent: StationSet,
     pub changed_at: Slot,
+}
+
+impl Ballot {
+    /// The parts of the voters, those with the most news first. When a frame has no room for all,
+    /// a part that has fallen behind then catches up at full speed.
+    pub fn parts_by_news(&self, layout: &Layout, seed: u64) -> impl Iterator<Item = usize> {
+        let mut parts: [_; PARTS] = std::array::from_fn(|part| {
+            let news = |(index, _): (usize, u32)| {
+                let since = self.earlier.iter().map(|earlier| earlier.words[index]);
+                since
+                    .map(|earlier| (self.voters.words[index] & !earlier).count_ones())
+                    .sum::<u32>()
+            };
+            let news: u32 = layout.words_of(part).map(news).sum();
+            // Neighbours with the same news should not all leave out the same parts.
+            (
+                u64::from(news + 1) * (256 + mix(seed, part as u64) % 256),
+                part,
+            )
+        });
+        parts.sort_unstable();
+        let count = layout.parts();
+        parts
+            .into_iter()
+            .rev()
+            .map(|(_, part)| part)
+            .filter(move |&part| part < count)
+    }
 }
 
 /// The votes that a station knows of in one run.
@@ -46,21 +77,17 @@ impl Ballots {
         self.ballots.iter().find(|ballot| ballot.digest == digest)
     }
 
-    pub fn add_vote(&mut self, proposal: Proposal, voter: StationId, slot: Slot) {
-        self.update(proposal, slot, |ballot| ballot.voters.insert(voter));
+    pub fn start_block(&mut self) {
+        for ballot in &mut self.ballots {
+            ballot.earlier.swap(0, 1);
+            ballot.earlier[0]
+                .words
+                .copy_from_slice(&ballot.voters.words);
+        }
     }
 
-    pub fn add_votes(&mut self, proposal: Proposal, voters: &StationSet, slot: Slot) {
-        self.update(proposal, slot, |ballot| {
-            ballot.voters.merge(voters, |known, heard| known | heard);
-        });
-    }
-
-    pub fn add_shape(&mut self, proposal: Proposal, shape: StationSet, slot: Slot) {
-        self.update(proposal, slot, |ballot| ballot.shape = Some(shape));
-    }
-
-    fn update(&mut self, proposal: Proposal, slot: Slot, change: impl FnOnce(&mut Ballot)) {
+    /// Takes a proposal, and lets `change` add what is known of its voters or its shape.
+    pub fn update(&mut self, proposal: Proposal, slot: Slot, change: impl FnOnce(&mut Ballot)) {
         let known = self
             .ballots
             .iter()
@@ -72,12 +99,16 @@ impl Ballots {
                 voters: StationSet::new(self.stations),
                 votes: 0,
                 decided: false,
-                shape: None,
+                earlier: [(); 2].map(|()| StationSet::new(self.stations)),
+                absent: StationSet::new(self.stations),
                 changed_at: slot,
             });
             self.ballots.len() - 1
         });
         let ballot = &mut self.ballots[index];
+        if ballot.decided {
+            return change(ballot);
+        }
         change(ballot);
         let before = (ballot.votes, ballot.decided);
         ballot.votes = ballot.voters.len();

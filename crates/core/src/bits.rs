@@ -51,6 +51,13 @@ impl<'a> BitWriter<'a> {
         self.position += bits as usize;
     }
 
+    /// Writes `value` zeros and a one.
+    #[inline]
+    pub fn put_unary(&mut self, value: u64) {
+        self.position += value as usize;
+        self.put_narrow(1, 1);
+    }
+
     /// Writes a number of at most `bits` bits in [`number_len`] bits: small ones are short.
     #[inline]
     pub fn put_number(&mut self, value: u64, bits: u32) {
@@ -110,6 +117,20 @@ impl<'a> BitReader<'a> {
         let value = word >> (self.position % 8) & mask(bits);
         self.position += bits as usize;
         value
+    }
+
+    #[inline]
+    pub fn take_unary(&mut self) -> u64 {
+        let start = self.position;
+        loop {
+            let zeros = self.take_narrow(WIDEST).trailing_zeros();
+            if zeros < WIDEST {
+                self.position -= (WIDEST - zeros) as usize - 1;
+            }
+            if zeros < WIDEST || self.is_past_end() {
+                return (self.position - start - 1) as u64;
+            }
+        }
     }
 
     #[inline]

@@ -50,11 +50,22 @@ pub enum ScheduleKind {
 #[serde(rename_all = "kebab-case")]
 pub enum Agreement {
     /// All at one public slot, once the entries have crossed the slowest mesh.
-    #[default]
     Phased,
     /// Each as soon as its table is complete or has stopped growing, so that the votes cross the
     /// mesh just behind the entries.
+    #[default]
     Wave,
+}
+
+/// How frames carry entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Carrier {
+    /// Each with its id, chosen by what the neighbours were last known to lack.
+    Plain,
+    /// News plain, and the rest as parities that fill any neighbour's gaps.
+    #[default]
+    Coded,
 }
 
 /// A radio's timing.
@@ -87,6 +98,9 @@ pub struct Class {
     pub max_degree: usize,
     /// The fewest links whose loss splits the mesh.
     pub min_cut: usize,
+    /// A run's length in laps, for an operator who has measured what the mesh needs. Without it a
+    /// run is long enough for the slowest meshes within the other bounds.
+    pub laps: Option<u64>,
     /// The time from one run's start to the next.
     pub period_s: u64,
     /// The radio's timing.
@@ -95,6 +109,8 @@ pub struct Class {
     pub schedule: ScheduleKind,
     /// When stations vote.
     pub agreement: Agreement,
+    /// How frames carry entries.
+    pub carrier: Carrier,
     /// Whether the fleet is provisioned with planned places.
     pub planned: bool,
     /// The width of one station's input: [`Algorithm::input_bits`](crate::Algorithm).
@@ -122,10 +138,12 @@ impl Class {
             min_degree,
             max_degree,
             min_cut: min_degree.clamp(1, 4),
+            laps: None,
             period_s: 600,
             radio: Radio::REFERENCE,
             schedule: ScheduleKind::default(),
             agreement: Agreement::default(),
+            carrier: Carrier::default(),
             planned: false,
             input_bits: crate::Census.input_bits(),
         }
@@ -145,6 +163,7 @@ impl Class {
                 self.max_degree as u64,
             ),
             ("min_cut", self.min_cut as u64, 1, self.max_degree as u64),
+            ("laps", self.laps.unwrap_or(64), 64, 1_000_000),
             ("period_s", self.period_s, 1, 31 * 86_400),
             ("bits_per_s", self.radio.bits_per_s, 100, 10_000_000_000),
             ("overhead_us", self.radio.overhead_us, 0, 1_000_000),

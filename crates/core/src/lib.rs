@@ -20,11 +20,14 @@ mod gossip;
 mod input;
 mod keys;
 mod ledger;
+mod mix;
 mod node;
 mod outcome;
+mod parity;
 mod past;
 mod plan;
 mod round;
+mod sample;
 mod saver;
 mod schedule;
 mod seal;
@@ -33,12 +36,14 @@ mod store;
 mod table;
 mod time;
 mod timing;
+mod widths;
 
 pub use algorithms::{
     Algorithm, Catalog, CatalogError, Census, Field, FieldKind, MAX_FIELDS, Member,
 };
 pub use class::{
-    Agreement, Class, ClassError, MAX_STATIONS, Place, Radio, Role, ScheduleKind, StationId,
+    Agreement, Carrier, Class, ClassError, MAX_STATIONS, Place, Radio, Role, ScheduleKind,
+    StationId,
 };
 pub use durable::RECEIPTS;
 pub use fate::{Fate, trace_fate};

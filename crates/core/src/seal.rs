@@ -1,4 +1,4 @@
-use aes_gcm_siv::aead::{AeadInOut, KeyInit};
+use aes_gcm_siv::aead::{AeadInPlace, KeyInit};
 use aes_gcm_siv::{Aes128GcmSiv, Nonce, Tag};
 
 use crate::keys::Key;
@@ -31,7 +31,7 @@ impl Seal {
         let (body, tag) = frame.split_at_mut(frame.len() - TAG_LEN);
         let sealed = self
             .cipher
-            .encrypt_inout_detached(&nonce(slot), &[], body.into());
+            .encrypt_in_place_detached(&nonce(slot), &[], body);
         tag.copy_from_slice(&sealed.expect("a frame is far below the cipher's limit"));
     }
 
@@ -39,7 +39,7 @@ impl Seal {
     pub fn open<'a>(&self, slot: Slot, frame: &'a mut [u8]) -> Option<&'a [u8]> {
         let (body, tag) = frame.split_last_chunk_mut::<TAG_LEN>()?;
         self.cipher
-            .decrypt_inout_detached(&nonce(slot), &[], (&mut *body).into(), &Tag::from(*tag))
+            .decrypt_in_place_detached(&nonce(slot), &[], body, &Tag::from(*tag))
             .ok()?;
         Some(body)
     }

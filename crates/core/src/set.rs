@@ -13,6 +13,25 @@ impl StationSet {
         }
     }
 
+    /// An empty set for the same roster.
+    pub fn emptied(&self) -> Self {
+        Self::new(64 * self.words.len())
+    }
+
+    #[inline]
+    pub fn byte(&self, place: usize) -> u8 {
+        (self.words[place / 8] >> (8 * (place % 8))) as u8
+    }
+
+    #[inline]
+    pub fn add_byte(&mut self, place: usize, byte: u8) {
+        self.words[place / 8] |= u64::from(byte) << (8 * (place % 8));
+    }
+
+    pub fn in_byte(&self, place: usize) -> impl Iterator<Item = StationId> + use<> {
+        ids_in(place / 8, u64::from(self.byte(place)) << (8 * (place % 8)))
+    }
+
     pub fn contains(&self, id: StationId) -> bool {
         self.words[usize::from(id / 64)] >> (id % 64) & 1 == 1
     }

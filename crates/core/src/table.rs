@@ -1,10 +1,9 @@
-use std::collections::BTreeMap;
-
 use crate::algorithms::{contain, shown};
-use crate::entry::{Entry, Stamped, Values};
+use crate::bits::width_of;
+use crate::entry::{Entry, Row};
 use crate::keys::Key;
 use crate::set::StationSet;
-use crate::{Decision, Fleet, MAX_FIELDS, Member, Run, StationId};
+use crate::{Decision, Fleet, Member, Run, StationId};
 
 /// Names a table: the sum of a keyed hash of each entry. Two tables of one run share a digest
 /// with probability 2^-64, and nobody without the key can do better.
@@ -14,24 +13,29 @@ pub(crate) type Digest = u64;
 #[derive(Clone)]
 pub(crate) struct Table {
     key: Key,
-    width: usize,
+    run: Run,
+    stations: usize,
     present: StationSet,
     len: usize,
-    values: Vec<u32>,
-    flagged: BTreeMap<StationId, Option<Run>>,
+    rows: Vec<u32>,
+    hashes: Vec<Digest>,
+    /// For each column and each bit of it, the stations whose row has that bit set.
+    planes: Vec<Vec<StationSet>>,
     digest: Digest,
 }
 
 impl Table {
-    pub fn new(fleet: &Fleet, key: Key) -> Self {
-        let (stations, width) = (fleet.class().stations, fleet.fields().len());
+    pub fn new(fleet: &Fleet, run: Run, key: Key) -> Self {
+        let (stations, columns) = (fleet.class().stations, 1 + fleet.fields().len());
         Table {
             key,
-            width,
+            run,
+            stations,
             present: StationSet::new(stations),
             len: 0,
-            values: vec![0; stations * width],
-            flagged: BTreeMap::new(),
+            rows: vec![0; stations * columns],
+            hashes: vec![0; stations],
+            planes: vec![Vec::new(); columns],
             digest: 0,
         }
     }
@@ -48,57 +52,82 @@ impl Table {
         &self.present
     }
 
+    pub fn planes(&self) -> &[Vec<StationSet>] {
+        &self.planes
+    }
+
+    /// The row of a station that is present.
+    #[inline]
+    pub fn row(&self, id: StationId) -> &[u32] {
+        let columns = self.planes.len();
+        &self.rows[usize::from(id) * columns..][..columns]
+    }
+
+    /// What a station that is present adds to the digest.
+    #[inline]
+    pub fn share(&self, id: StationId) -> Digest {
+        self.hashes[usize::from(id)]
+    }
+
+    #[inline]
+    pub fn holds(&self, id: StationId, row: &Row) -> bool {
+        self.present.contains(id) && self.row(id).iter().zip(row).all(|(a, b)| a == b)
+    }
+
     pub fn get(&self, id: StationId) -> Option<Entry> {
-        if !self.present.contains(id) {
-            return None;
-        }
-        let mut values = Values::default();
-        values[..self.width].copy_from_slice(self.values_of(id));
-        Some(match self.flagged.get(&id) {
-            Some(&run) => Entry::Flagged(Stamped { run, values }),
-            None => Entry::Sound(values),
-        })
+        let row = self.present.contains(id).then(|| self.row(id))?;
+        Entry::from_row(row, self.run)
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (StationId, Entry)> {
-        let ids = self.present.iter();
-        ids.filter_map(|id| Some((id, self.get(id)?)))
+        self.present
+            .iter()
+            .filter_map(|id| Some((id, self.get(id)?)))
     }
 
-    pub fn flagged(&self) -> impl Iterator<Item = (StationId, Entry)> + Clone {
-        self.flagged
-            .keys()
-            .filter_map(|&id| Some((id, self.get(id)?)))
-    }
-
-    /// Every flagged station once, from `start` round.
-    pub fn flagged_from(&self, start: StationId) -> impl Iterator<Item = StationId> {
-        let round = self
-            .flagged
-            .range(start..)
-            .chain(self.flagged.range(..start));
-        round.map(|(&id, _)| id)
+    pub fn flagged(&self) -> StationSet {
+        let mut flagged = StationSet::new(self.stations);
+        for plane in &self.planes[0] {
+            flagged.merge(plane, |flagged, marked| flagged | marked);
+        }
+        flagged
     }
 
     pub fn put(&mut self, id: StationId, entry: Entry) {
         self.remove(id);
+        let (row, columns) = (entry.to_row(self.run), self.planes.len());
+        self.rows[usize::from(id) * columns..][..columns].copy_from_slice(&row[..columns]);
+        for (planes, &value) in self.planes.iter_mut().zip(&row) {
+            let width = width_of(value.into()) as usize;
+            planes.resize_with(width.max(planes.len()), || StationSet::new(self.stations));
+            for (bit, plane) in planes[..width].iter_mut().enumerate() {
+                plane.words[usize::from(id / 64)] |= u64::from(value >> bit & 1) << (id % 64);
+            }
+        }
         self.present.insert(id);
         self.len += 1;
-        self.values[usize::from(id) * self.width..][..self.width]
-            .copy_from_slice(&entry.values()[..self.width]);
-        if let Entry::Flagged(stamped) = entry {
-            self.flagged.insert(id, stamped.run);
-        }
-        self.digest = self.digest.wrapping_add(self.hash(id, entry));
+        self.hashes[usize::from(id)] = self.hash(id, &row);
+        self.digest = self.digest.wrapping_add(self.share(id));
     }
 
     pub fn remove(&mut self, id: StationId) {
-        if let Some(entry) = self.get(id) {
-            self.digest = self.digest.wrapping_sub(self.hash(id, entry));
+        if self.present.contains(id) {
+            self.digest = self.digest.wrapping_sub(self.share(id));
             self.present.remove(id);
             self.len -= 1;
-            self.flagged.remove(&id);
+            self.planes
+                .iter_mut()
+                .flatten()
+                .for_each(|plane| plane.remove(id));
         }
+    }
+
+    /// What `row` would add to the digest.
+    pub fn hash(&self, id: StationId, row: &Row) -> Digest {
+        let mut words = [id.into(); 1 + size_of::<Row>() / 4];
+        words[1..].copy_from_slice(row);
+        let hash = blake3::keyed_hash(&self.key.0, words.map(u32::to_le_bytes).as_flattened());
+        Digest::from_le_bytes(hash.as_bytes().as_chunks().0[0])
     }
 
     /// Runs the fleet's algorithm over the sound entries. None if it fails.
@@ -106,30 +135,13 @@ impl Table {
         let rovers = (0..fleet.class().stations as StationId).filter(|&id| fleet.is_rover(id));
         let (members, excluded): (Vec<_>, Vec<_>) =
             rovers.partition(|&id| matches!(self.get(id), Some(Entry::Sound(_))));
-        let input = |&id| shown(fleet.fields(), self.values_of(id).iter().copied());
+        let input = |&id| shown(fleet.fields(), self.row(id)[1..].iter().copied());
         let inputs: Vec<u32> = members.iter().flat_map(input).collect();
-        let members = members.into_iter().zip(inputs.chunks(self.width));
+        let members = members.into_iter().zip(inputs.chunks(fleet.fields().len()));
         let members: Vec<_> = members
             .map(|(station, input)| Member { station, input })
             .collect();
         let result = contain(|| fleet.algorithm().evaluate(&members))?;
         Some(Decision { excluded, result }).filter(Decision::is_storable)
-    }
-
-    fn values_of(&self, id: StationId) -> &[u32] {
-        &self.values[usize::from(id) * self.width..][..self.width]
-    }
-
-    fn hash(&self, id: StationId, entry: Entry) -> Digest {
-        let (kind, run) = match entry {
-            Entry::Sound(_) => (0, 0),
-            Entry::Flagged(Stamped { run: None, .. }) => (1, 0),
-            Entry::Flagged(Stamped { run: Some(run), .. }) => (2, run),
-        };
-        let mut words = [0; 4 + MAX_FIELDS];
-        words[..4].copy_from_slice(&[id.into(), kind, run as u32, (run >> 32) as u32]);
-        words[4..].copy_from_slice(entry.values());
-        let hash = blake3::keyed_hash(&self.key.0, words.map(u32::to_le_bytes).as_flattened());
-        Digest::from_le_bytes(hash.as_bytes().as_chunks().0[0])
     }
 }

@@ -1,10 +1,9 @@
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Layout;
 use crate::{Agreement, Class, ScheduleKind, Slot, TAG_LEN};
 
 /// Room for a report and the widest entry that an algorithm can have.
-const MIN_FRAME_LEN: usize = 96;
+const MIN_BODY_LEN: usize = 68;
 
 const BLOCK_LAPS: u64 = 8;
 
@@ -21,7 +20,7 @@ pub struct Timing {
     pub block_slots: Slot,
     /// The last slot at which a station may bring in its own entry.
     pub entry_slot: Slot,
-    /// How long a table that lacks nothing must stay the same before a station votes early.
+    /// The least time for which a table that lacks entries must stay the same to be proposed.
     pub quiet_laps: u64,
     /// Where every station that has not voted yet does so: the start of a block.
     pub vote_slot: Slot,
@@ -38,21 +37,20 @@ pub struct Timing {
 impl Timing {
     /// The timing of a valid class.
     pub fn of(class: &Class) -> Self {
-        let frame_len = (Layout::new(class.stations).votes_len() + TAG_LEN).max(MIN_FRAME_LEN);
+        let frame_len = body_len(class) + TAG_LEN;
         let lap_slots = match class.schedule {
             ScheduleKind::OneSpeaker => class.stations as u64,
             ScheduleKind::Aloha => (class.min_degree + class.max_degree + 2).div_ceil(2) as u64,
         };
         let block_slots = (BLOCK_LAPS * lap_slots).next_multiple_of(64);
         let slots = |laps: u64| (laps * lap_slots).next_multiple_of(block_slots);
-        let crossing = crossing_laps(class);
-        let quiet_laps = 6 * class.max_degree.div_ceil(class.min_cut) as u64 + 10;
-        let (vote_laps, guard_laps) = match class.agreement {
-            Agreement::Phased => (crossing, crossing * 8 / 5 + 30),
-            Agreement::Wave => (crossing, crossing * 11 / 10 + 2 * quiet_laps),
+        let laps = class.laps.unwrap_or_else(|| run_laps(class));
+        let slots_per_run = slots(laps).max(6 * block_slots);
+        let guard_slot = slots_per_run - block_slots;
+        let vote_laps = match class.agreement {
+            Agreement::Phased => laps * 5 / 8,
+            Agreement::Wave => laps * 7 / 8,
         };
-        let guard_slot = slots(guard_laps).max(slots(vote_laps) + 2 * block_slots);
-        let slots_per_run = guard_slot + block_slots;
         let slot_ns = class.radio.overhead_us * 1_000
             + (frame_len as u64 * 8 * 1_000_000_000).div_ceil(class.radio.bits_per_s);
         Timing {
@@ -61,19 +59,13 @@ impl Timing {
             lap_slots,
             block_slots,
             entry_slot: 2 * block_slots,
-            quiet_laps,
-            vote_slot: slots(vote_laps),
+            quiet_laps: quiet_laps(class),
+            vote_slot: slots(vote_laps).min(guard_slot - 2 * block_slots),
             guard_slot,
             slots_per_run,
             slot_ns,
             period_ns: (slots_per_run * slot_ns).next_multiple_of(class.period_s * 1_000_000_000),
         }
-    }
-
-    /// How long a table that lacks `missing` entries must stay the same to count as complete. The
-    /// missing stations could be a thin tail whose entries are still on their way.
-    pub(crate) fn quiet_slots(&self, missing: usize) -> Slot {
-        (self.quiet_laps + missing as u64) * self.lap_slots
     }
 
     /// The blocks in a run.
@@ -87,10 +79,44 @@ impl Timing {
     }
 }
 
-/// The laps in which every entry reaches every station of the class's slowest mesh.
-fn crossing_laps(class: &Class) -> u64 {
-    let hops = class.max_diameter.min(class.stations) as u64;
-    let by_depth = (9 * hops).min(class.stations as u64 * 7 / 4);
-    let by_cut = (class.stations * class.max_degree / class.min_cut) as u64 / 8;
-    by_depth.max(by_cut) + 100
+/// Small frames make more laps of the same air time, which is what a deep mesh needs. They grow
+/// with the input, to hold about as many entries, and with the roster, to hold part of a set.
+fn body_len(class: &Class) -> usize {
+    let entries = (40 + class.stations / 100) * (class.input_bits + 11) / 50;
+    (24 + entries).max(MIN_BODY_LEN + class.stations / 200)
+}
+
+/// The laps that the slowest meshes of the class need. The factors are fitted to the meshes of
+/// the `laps` benchmark.
+fn run_laps(class: &Class) -> u64 {
+    let stations = class.stations as u64;
+    let degree = class.max_degree.min(class.stations) as u64;
+    let cut = class.min_cut.min(4) as u64;
+    // A chain takes about the same time for each station whatever it is made of, so depth matters
+    // only while it keeps the chain short.
+    let chain = (stations * 185 / 100).min(degree * class.max_diameter as u64 * 11 / 10);
+    let chain = chain * (5 * cut + 12) / (8 * cut);
+    let bridge = stations * degree / cut / 16;
+    // The last of a crowd to be heard, or the luck of a long chain.
+    let stragglers = (14 * degree).max(20 * stations.isqrt());
+    let mut laps = chain.max(bridge + chain / 2) + stragglers + 64;
+    if class.agreement == Agreement::Phased {
+        laps = laps * 27 / 20;
+    }
+    match class.schedule {
+        // Stations out of each other's range speak at once, so news moves further in a lap.
+        ScheduleKind::Aloha => laps * 2 / 7 + 64,
+        ScheduleKind::OneSpeaker if class.planned => laps * 5 / 4 + 500,
+        ScheduleKind::OneSpeaker => laps,
+    }
+}
+
+fn quiet_laps(class: &Class) -> u64 {
+    let laps = 6 * class.stations.isqrt() as u64;
+    match class.schedule {
+        ScheduleKind::Aloha => laps / 4,
+        // A rover that the ranking hides is seldom heard.
+        ScheduleKind::OneSpeaker if class.planned => laps + 250,
+        ScheduleKind::OneSpeaker => laps,
+    }
 }

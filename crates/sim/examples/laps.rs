@@ -6,11 +6,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::Parser;
+use fixedbitset::FixedBitSet;
+use quiet_mesh_air::Delivery;
+use quiet_mesh_check::joined_to_quorum;
 use quiet_mesh_core::{
-    Agreement, Census, Change, Event, Fleet, Input, Node, Plan, ScheduleKind, Status, Time,
+    Agreement, Carrier, Census, Change, Event, Fleet, Input, Node, Plan, Run, ScheduleKind, Slot,
+    Status, Time, insecure_secret,
 };
 use quiet_mesh_scenario::generate::{self, Joint};
-use quiet_mesh_scenario::{FaultKind, Scenario};
+use quiet_mesh_scenario::{Fault, FaultKind, Scenario};
 use quiet_mesh_sim::{Block, Probe, Setup, Sim};
 use rayon::prelude::*;
 
@@ -33,14 +37,28 @@ struct Options {
     /// The share of stations that crash or pause in each run.
     #[arg(long, default_value_t = 0.0)]
     faults: f64,
-    /// Give every station the widest input, in place of heavy-tailed tallies.
+    /// Give every station a priority, and a tally of this many bits. By default most are under 30.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=32))]
+    bits: Option<u32>,
+    /// Play the faults of this run of the scenario's folder instead.
     #[arg(long)]
-    wide: bool,
+    faults_of_run: Option<f64>,
+    /// The run's length, in place of the class's.
+    #[arg(long)]
+    laps: Option<u64>,
+    /// Provision planned places.
+    #[arg(long)]
+    planned: bool,
+    /// The share of stations that are down throughout.
+    #[arg(long, default_value_t = 0.0)]
+    dead: f64,
     /// Restart the whole fleet first, so that every entry is flagged.
     #[arg(long)]
     cold: bool,
     #[arg(long)]
     phased: bool,
+    #[arg(long)]
+    plain: bool,
     #[arg(long)]
     aloha: bool,
     /// Print each run's progress.
@@ -48,21 +66,54 @@ struct Options {
     trace: bool,
 }
 
-/// One run, over the stations that no fault touched.
+/// One run, over the stations that no fault touched and that are joined to a quorum of such.
 struct Sample {
     /// The lap by which 99% of them knew of a quorum and held its table.
     decided_lap: Option<u64>,
+    floor_laps: f64,
     committed: f64,
     members: f64,
 }
 
-/// Skips the rest of a run once everybody has decided.
-struct Silence(bool);
+/// Floods one bit from every station over the frames that are heard, which no protocol can beat.
+/// It also skips the rest of a run once everybody has decided.
+struct Floor {
+    reached_by: Vec<FixedBitSet>,
+    last_news: Slot,
+    finished: bool,
+}
 
-impl Probe for Silence {
+impl Floor {
+    fn new(stations: usize) -> Self {
+        let own = |id| {
+            let mut bits = FixedBitSet::with_capacity(stations);
+            bits.insert(id);
+            bits
+        };
+        Floor {
+            reached_by: (0..stations).map(own).collect(),
+            last_news: 0,
+            finished: false,
+        }
+    }
+}
+
+impl Probe for Floor {
     fn plans(&mut self, block: Block<'_>) {
-        if self.0 {
+        if self.finished {
             block.plans.fill(Plan::default());
+        }
+    }
+
+    fn frame(&mut self, _: Run, delivery: Delivery<'_>, _: &mut [u8]) {
+        for &listener in delivery.listeners {
+            let pair = [delivery.speaker, listener].map(usize::from);
+            if let Ok([speaker, listener]) = self.reached_by.get_disjoint_mut(pair)
+                && !speaker.is_subset(listener)
+            {
+                listener.union_with(speaker);
+                self.last_news = delivery.slot;
+            }
         }
     }
 }
@@ -70,15 +121,19 @@ impl Probe for Silence {
 fn main() -> Result<()> {
     let options = Options::parse();
     println!(
-        "mesh        air s   laps | decided by lap: median  p90   p99  worst | runs at 99%  commits  members"
+        "mesh        air s   laps  floor | decided: median  p90   p99  worst | runs at 99%  commits  members"
     );
     for name in &options.meshes {
         let timing = *fleet(&scenario(&options, name, 0)?)?.timing();
         let play = |seed| play(&options, &scenario(&options, name, seed)?, seed);
         let mut samples = (0..options.runs)
             .into_par_iter()
-            .map(play)
+            .filter_map(|seed| play(seed).transpose())
             .collect::<Result<Vec<_>>>()?;
+        if samples.is_empty() {
+            println!("{name}: no run left a quorum joined");
+            continue;
+        }
         samples.sort_by_key(|sample| sample.decided_lap.unwrap_or(u64::MAX));
         let lap = |share: f64| {
             let sample = &samples[((samples.len() - 1) as f64 * share).round() as usize];
@@ -90,10 +145,11 @@ fn main() -> Result<()> {
             100.0 * samples.iter().map(of).sum::<f64>() / samples.len() as f64
         };
         println!(
-            "{:<11} {:>5.0} {:>6} | {:>22} {:>4} {:>5} {:>6} | {:>10.1}% {:>7.2}% {:>7.2}%",
+            "{:<11} {:>5.0} {:>6} {:>6.0} | {:>15} {:>4} {:>5} {:>6} | {:>10.1}% {:>7.2}% {:>7.2}%",
             name.rsplit('/').next().unwrap_or(name),
             timing.air_seconds(),
             timing.slots_per_run / timing.lap_slots,
+            mean(|sample| sample.floor_laps) / 100.0,
             lap(0.5),
             lap(0.9),
             lap(0.99),
@@ -131,17 +187,38 @@ fn scenario(options: &Options, name: &str, seed: u64) -> Result<Scenario> {
     let class = &mut scenario.class;
     class.max_diameter = options.hops.unwrap_or(class.max_diameter);
     class.min_cut = options.min_cut;
+    class.laps = options.laps;
     class.agreement = if options.phased {
         Agreement::Phased
     } else {
         Agreement::Wave
     };
+    if options.plain {
+        class.carrier = Carrier::Plain;
+    }
     if options.aloha {
         class.schedule = ScheduleKind::Aloha;
     }
+    if options.planned {
+        scenario.set_places(Some(generate::places(&scenario, 20.0, seed)));
+    }
     scenario.runs = 1;
     scenario.inputs = generate::inputs(&scenario, seed);
-    scenario.faults = generate::faults(&scenario, options.faults, 0..1, seed);
+    scenario.faults = match options.faults_of_run {
+        None => generate::faults(&scenario, options.faults, 0..1, seed),
+        Some(run) => (scenario.faults.into_iter())
+            .filter(|fault| fault.at.floor() == run)
+            .map(|fault| Fault {
+                at: fault.at - run,
+                until: fault.until.map(|until| until - run),
+                ..fault
+            })
+            .collect(),
+    };
+    for mut fault in generate::faults(&scenario, options.dead, 0..1, !seed) {
+        (fault.at, fault.until) = (0.0, None);
+        scenario.faults.push(fault);
+    }
     Ok(scenario)
 }
 
@@ -154,13 +231,13 @@ fn fleet(scenario: &Scenario) -> Result<Arc<Fleet>> {
     )?)
 }
 
-fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Sample> {
+fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Option<Sample>> {
     let fleet = fleet(scenario)?;
     let timing = *fleet.timing();
     let mut sim = Sim::new(&Setup {
         fleet,
         mesh: scenario.mesh(),
-        placement: None,
+        placement: scenario.placement(&insecure_secret(seed)),
         seed,
     });
     let mut sound = scenario.rovers();
@@ -168,8 +245,8 @@ fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Sample> {
         if options.cold {
             sim.restart(id)?;
         }
-        if options.wide {
-            sim.submit(id, 0, &Input::add(1 << 31));
+        if let Some(bits) = options.bits {
+            sim.submit(id, 0, &Input::add(1 << (bits - 1)));
             let priority = Input {
                 field: "priority".to_owned(),
                 change: Change::Set(100),
@@ -189,8 +266,14 @@ fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Sample> {
             .iter()
             .all(|fault| !fault.stations.contains(id))
     });
+    let hearers = (0..).zip(scenario.mesh().hearers());
+    let links = hearers.flat_map(|(a, row)| row.into_iter().map(move |b| (a, b)));
+    let sound = joined_to_quorum(scenario.rovers().len(), &sound, links);
+    if sound.is_empty() {
+        return Ok(None);
+    }
     let mut decided_lap = None;
-    let mut finished = Silence(false);
+    let mut floor = Floor::new(timing.stations);
     for block in 0..timing.blocks_per_run() {
         let is_now = |time: f64| (time * timing.blocks_per_run() as f64) as u64 == block;
         for fault in &scenario.faults {
@@ -208,14 +291,14 @@ fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Sample> {
                 }
             }
         }
-        sim.step(&mut finished);
+        sim.step(&mut floor);
         let statuses = sound
             .iter()
             .filter_map(|&id| sim.node(id).map(Node::status));
         let statuses: Vec<Status> = statuses.collect();
         let decided = statuses.iter().filter(|status| status.decided).count();
-        finished.0 |= decided == sound.len();
-        if options.trace && block % 8 == 0 && !finished.0 {
+        floor.finished |= decided == sound.len();
+        if options.trace && block % 8 == 0 && !floor.finished {
             let mut entries: Vec<usize> = statuses.iter().map(|status| status.entries).collect();
             entries.sort_unstable();
             println!(
@@ -252,9 +335,10 @@ fn play(options: &Options, scenario: &Scenario, seed: u64) -> Result<Sample> {
                 .filter(|id| decision.excluded.contains(id))
                 .count()
         });
-    Ok(Sample {
+    Ok(Some(Sample {
         decided_lap,
+        floor_laps: floor.last_news as f64 / timing.lap_slots as f64,
         committed: decisions.len() as f64 / sound.len() as f64,
         members: 1.0 - excluded as f64 / sound.len() as f64,
-    })
+    }))
 }

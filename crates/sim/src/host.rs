@@ -1,4 +1,4 @@
-use quiet_mesh_core::{Event, Keys, Node, StationId, Store, Write};
+use quiet_mesh_core::{Event, Keys, Node, Slot, StationId, Store, Write};
 
 /// Whether a station's process runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +40,8 @@ pub(crate) struct Host<S> {
     pub disk: Disk,
     /// The write in flight, and the blocks that it has waited.
     pub writing: Option<(Write, u32)>,
+    /// What the radio has received: each frame's slot, and its start among the block's frames.
+    pub inbox: Vec<(Slot, usize)>,
 }
 
 impl<S: Store> Host<S> {
@@ -53,6 +55,13 @@ impl<S: Store> Host<S> {
 
     pub fn running(&mut self) -> Option<&mut Node> {
         self.node.as_mut().filter(|_| !self.paused)
+    }
+
+    pub fn catch_up(&mut self, frames: &[u8], frame_len: usize) {
+        let received = self.inbox.drain(..);
+        if let Some(node) = self.node.as_mut().filter(|_| !self.paused) {
+            received.for_each(|(slot, start)| node.hear(slot, &frames[start..][..frame_len]));
+        }
     }
 
     /// Does the disk work that is due, and collects the node's events.

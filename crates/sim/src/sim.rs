@@ -30,6 +30,8 @@ pub struct Sim<S = MemoryStore> {
     keys: Keys,
     hosts: Vec<Host<S>>,
     plans: Vec<Plan>,
+    /// The frames of the block being played, end to end.
+    frames: Vec<u8>,
     time: Time,
     events: Vec<(StationId, Event)>,
     restarts: u64,
@@ -62,6 +64,7 @@ impl<S: Store> Sim<S> {
             },
             disk: Disk::default(),
             writing: None,
+            inbox: Vec::new(),
         };
         let mut sim = Sim {
             medium: Medium::new(setup.mesh.clone(), setup.seed),
@@ -69,6 +72,7 @@ impl<S: Store> Sim<S> {
             hosts: (0..).zip(fleet.roles()).map(host).collect(),
             keys,
             plans: vec![Plan::default(); fleet.class().stations],
+            frames: Vec::new(),
             time: Time::BeforeFirstRun,
             events: Vec::new(),
             restarts: 0,
@@ -274,18 +278,27 @@ impl<S: Store> Sim<S> {
             .iter()
             .map(|plan| Some(plan).filter(|it| !it.transmit.is_empty()));
         let plans: Vec<Option<&Plan>> = plans.collect();
-        let mut frame = vec![0; timing.frame_len];
+        // As in the channel process, a station gets what it has heard just before it speaks. That
+        // brings each station into the cache once for several frames.
+        self.frames.clear();
         for delivery in self.medium.resolve(run, first_slot, &plans).iter() {
-            let Some(speaker) = &self.hosts[usize::from(delivery.speaker)].node else {
+            let speaker = &mut self.hosts[usize::from(delivery.speaker)];
+            speaker.catch_up(&self.frames, timing.frame_len);
+            let Some(node) = &speaker.node else {
                 continue;
             };
-            speaker.frame(delivery.slot, &mut frame);
-            probe.frame(run, delivery, &mut frame);
+            let start = self.frames.len();
+            self.frames.resize(start + timing.frame_len, 0);
+            node.frame(delivery.slot, &mut self.frames[start..]);
+            probe.frame(run, delivery, &mut self.frames[start..]);
             for &listener in delivery.listeners {
-                if let Some(node) = self.hosts[usize::from(listener)].running() {
-                    node.hear(delivery.slot, &frame);
-                }
+                self.hosts[usize::from(listener)]
+                    .inbox
+                    .push((delivery.slot, start));
             }
+        }
+        for host in &mut self.hosts {
+            host.catch_up(&self.frames, timing.frame_len);
         }
     }
 }

@@ -128,11 +128,11 @@ mod tests {
                 decided: true,
                 held: true,
             });
-            let (mut body, layout) = (vec![0; frame_len - TAG_LEN], Layout::new(stations));
-            let mut writer = FrameWriter::new(&mut body, layout, &[], 0);
+            let (mut body, layout) = (vec![0; frame_len - TAG_LEN], Layout::new(stations, &[]));
+            let mut writer = FrameWriter::new(&mut body, layout);
             writer.header(0, header);
             message.write(&mut writer.bits);
-            let mut reader = FrameReader::new(&body, layout, &[], 0);
+            let mut reader = FrameReader::new(&body, layout);
             assert_eq!(reader.header(), Some((0, header)));
             let read = Message::read(&mut reader.bits, piece_len(frame_len));
             assert_eq!(read, Some(message));

@@ -1,14 +1,38 @@
 use super::{Round, Vote};
-use crate::Slot;
 use crate::archive::Archive;
-use crate::entry::Entry;
-use crate::frame::{FrameReader, Header, Proposal, Report, hint};
+use crate::entry::{Entry, Row};
+use crate::frame::{FrameReader, Header, Proposal, hint};
 use crate::past::Past;
 use crate::set::ids_in;
+use crate::table::Digest;
+use crate::{Slot, StationId};
+
+/// Once a station and all that it hears have decided, it opens one frame in this many. That is
+/// enough to notice a neighbour that restarts or asks about an earlier run.
+const RESTING_STRIDE: u64 = 4;
+
+/// Where a frame of entries came from, and how this station stood when it did.
+#[derive(Clone, Copy)]
+struct Source {
+    neighbour: usize,
+    slot: Slot,
+    target: Option<Digest>,
+    /// Whether the table may still change.
+    is_open: bool,
+    /// Whether the sender holds the target table, so that its entries are the right ones.
+    from_holder: bool,
+}
 
 impl Round {
     pub fn hear(&mut self, slot: Slot, frame: &[u8], archive: &Archive, past: &mut Past) {
         if frame.len() != self.fleet.timing().frame_len || slot >= self.fleet.timing().guard_slot {
+            return;
+        }
+        if slot >= self.rests_from
+            && !self
+                .frame_seed(slot, self.id)
+                .is_multiple_of(RESTING_STRIDE)
+        {
             return;
         }
         let mut scratch = std::mem::take(&mut self.scratch);
@@ -20,24 +44,54 @@ impl Round {
     }
 
     fn read(&mut self, slot: Slot, body: &[u8], archive: &Archive, past: &mut Past) {
-        let fleet = self.fleet.clone();
-        let mut reader = FrameReader::new(body, self.layout, fleet.fields(), self.run);
+        let mut reader = FrameReader::new(body, self.layout);
         let Some((sender, header)) = reader.header() else {
             return;
         };
         self.heard_at = Some(slot);
+        let is_idle_talk =
+            matches!(header, Header::Shape(it) if it.decided && it.digest == self.table.digest());
+        if is_idle_talk && slot >= self.rests_from {
+            return;
+        }
+        if !is_idle_talk || self.rests_from == Slot::MAX {
+            self.rests_from = match self.is_decided() {
+                true => slot + self.gossip.memory(),
+                false => Slot::MAX,
+            };
+        }
         let neighbour = self.gossip.heard(sender, slot);
         match header {
             Header::Entries(report) => {
-                self.read_entries(&mut reader, neighbour, report, slot, archive)
+                self.largest = self.largest.max(report.largest);
+                self.densest = self.densest.max(report.densest);
+                if report.hint != hint(self.table.digest()) {
+                    let target = self.target();
+                    let source = Source {
+                        neighbour,
+                        slot,
+                        target,
+                        is_open: target != Some(self.table.digest()),
+                        from_holder: report.settled && target.map(hint) == Some(report.hint),
+                    };
+                    self.read_entries(&mut reader, source, self.frame_seed(slot, sender), archive);
+                }
+                self.note_table(neighbour, (report.len, report.hint), slot);
             }
             Header::Votes(proposal) => {
-                self.ballots.add_votes(proposal, &reader.set(), slot);
-                self.note_proposal(neighbour, proposal);
+                self.ballots.update(proposal, slot, |ballot| {
+                    reader.set(|index, word| ballot.voters.words[index] |= word);
+                });
+                self.note_proposal(neighbour, proposal, slot);
             }
             Header::Shape(proposal) => {
-                self.ballots.add_shape(proposal, reader.set(), slot);
-                self.note_proposal(neighbour, proposal);
+                let is_news = proposal.digest != self.table.digest();
+                self.ballots.update(proposal, slot, |ballot| {
+                    if is_news {
+                        reader.set(|index, word| ballot.absent.words[index] = !word);
+                    }
+                });
+                self.note_proposal(neighbour, proposal, slot);
             }
             Header::Past(proposal) => {
                 self.note_aside(neighbour, proposal, slot);
@@ -46,16 +100,23 @@ impl Round {
         }
     }
 
-    fn note_proposal(&mut self, neighbour: usize, proposal: Proposal) {
-        let theirs = proposal
-            .held
-            .then_some((proposal.len, hint(proposal.digest)));
+    pub(super) fn note_table(&mut self, neighbour: usize, theirs: (usize, u32), slot: Slot) {
+        if theirs.1 != hint(self.table.digest()) {
+            self.differed_at = Some(slot);
+        }
         self.gossip.note_table(neighbour, theirs, &self.table);
+    }
+
+    fn note_proposal(&mut self, neighbour: usize, proposal: Proposal, slot: Slot) {
+        self.largest = self.largest.max(proposal.len);
+        if proposal.held {
+            self.note_table(neighbour, (proposal.len, hint(proposal.digest)), slot);
+        }
         if !self.is_settled() {
             let ballot = self.target().and_then(|target| self.ballots.get(target));
-            let shape = ballot.and_then(|ballot| ballot.shape.clone());
-            for (index, word) in shape.into_iter().flat_map(|shape| shape.words).enumerate() {
-                self.trim(index, word);
+            let absent = ballot.map(|ballot| ballot.absent.words.clone());
+            for (index, word) in absent.into_iter().flatten().enumerate() {
+                self.trim(index, !word);
             }
         }
     }
@@ -70,55 +131,82 @@ impl Round {
     fn read_entries(
         &mut self,
         reader: &mut FrameReader<'_>,
-        neighbour: usize,
-        report: Report,
-        slot: Slot,
+        source: Source,
+        seed: u64,
         archive: &Archive,
     ) {
-        let target = self.target();
-        let is_open = target != Some(self.table.digest());
-        let from_holder = report.settled && target.map(hint) == Some(report.hint);
-        self.largest = self.largest.max(report.largest);
-        for index in self.layout.slice(report.slice) {
-            let word = reader.word(index);
-            self.gossip.note_word(neighbour, index, word);
-            if word & !self.table.present().words[index] != 0 {
-                self.stirred_at = slot;
-            }
-            if is_open && from_holder {
-                self.trim(index, word);
+        reader.entries(|id, row| self.take(id, row, source, archive));
+        let Some(sample) = reader.sample(seed) else {
+            return;
+        };
+        let known = self.table.present().words.iter();
+        let lacks_some = sample
+            .held
+            .words
+            .iter()
+            .zip(known)
+            .any(|(held, known)| held & !known != 0);
+        if lacks_some && source.is_open {
+            self.stirred_at = source.slot;
+            let solved = reader
+                .parities()
+                .and_then(|it| it.solve(&self.table, &sample.held, seed));
+            for (id, row) in solved.into_iter().flatten() {
+                self.take(id, &row, source, archive);
             }
         }
-        while report.hint != hint(self.table.digest())
-            && let Some((id, entry)) = reader.entry()
-        {
-            self.gossip.note_entry(neighbour, id);
-            let held = self.table.get(id);
-            if held == Some(entry) || !self.fleet.is_rover(id) {
-                continue;
-            }
-            if id == self.id {
-                self.foreign_own_entry |= self.is_foreign(entry);
-            }
-            let wanted = match target {
-                _ if !is_open => None,
-                Some(_) if from_holder => Some(entry),
-                Some(target) => {
-                    let shape = self.ballots.get(target).and_then(|it| it.shape.as_ref());
-                    let belongs = shape.is_none_or(|shape| shape.contains(id));
-                    Some(entry).filter(|_| held.is_none() && belongs)
-                }
-                None => Some(archive.update(id, entry)).filter(|&new| Some(new) > held),
-            };
-            if held.is_some() || wanted.is_some_and(|wanted| wanted != entry) {
-                self.gossip.dispute(id);
-            }
-            if let Some(wanted) = wanted {
-                self.put(id, wanted, slot);
+        if source.is_open && source.from_holder {
+            for (index, (held, asked)) in sample
+                .held
+                .words
+                .iter()
+                .zip(&sample.asked.words)
+                .enumerate()
+            {
+                self.trim(index, held | !asked);
             }
         }
         self.gossip
-            .note_table(neighbour, Some((report.len, report.hint)), &self.table);
+            .note_sample(source.neighbour, &sample, &self.table);
+    }
+
+    #[inline]
+    fn take(&mut self, id: StationId, row: &Row, source: Source, archive: &Archive) {
+        if self.fleet.is_rover(id) {
+            self.gossip.note_entry(source.neighbour, id);
+            if !self.table.holds(id, row)
+                && let Some(entry) = Entry::from_row(row, self.run)
+            {
+                self.merge(id, entry, source, archive);
+            }
+        }
+    }
+
+    /// Takes an entry that differs from the table's, if it is the better one.
+    fn merge(&mut self, id: StationId, entry: Entry, source: Source, archive: &Archive) {
+        let held = self.table.get(id);
+        if id == self.id {
+            self.foreign_own_entry |= self.is_foreign(entry);
+        }
+        let wanted = match source.target {
+            _ if !source.is_open => None,
+            Some(_) if source.from_holder => Some(entry),
+            Some(target) => {
+                let belongs = self
+                    .ballots
+                    .get(target)
+                    .is_none_or(|it| !it.absent.contains(id));
+                Some(entry).filter(|_| held.is_none() && belongs)
+            }
+            None => Some(archive.update(id, entry)).filter(|&new| Some(new) > held),
+        };
+        if held.is_some() || wanted.is_some_and(|wanted| wanted != entry) {
+            self.gossip.dispute(id);
+        }
+        if let Some(wanted) = wanted {
+            self.put(id, wanted, source.slot);
+            self.gossip.note_source(source.neighbour, id);
+        }
     }
 
     /// Whether an entry under this station's id cannot have come from it.

@@ -12,8 +12,13 @@ use crate::ballots::{Ballot, Ballots};
 use crate::entry::Entry;
 use crate::frame::{Layout, Proposal};
 use crate::gossip::Gossip;
+use crate::mix::mix;
 use crate::table::{Digest, Table};
 use crate::{Agreement, Fleet, Keys, Run, Seal, Slot, StationId};
+
+/// How long a complete table rests before its vote, so that the votes do not crowd out the last
+/// entries just ahead of them.
+const SETTLING_LAPS: Slot = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Vote {
@@ -47,6 +52,12 @@ pub(crate) struct Round {
     heard_at: Option<Slot>,
     /// The largest table heard of.
     largest: usize,
+    /// The highest degree heard of, in sixteenths of the class's.
+    densest: u8,
+    /// When a neighbour last showed another table than this station's.
+    differed_at: Option<Slot>,
+    /// When the station may rest, unless it hears of anything but the decision before.
+    rests_from: Slot,
     scratch: Vec<u8>,
 }
 
@@ -56,11 +67,11 @@ impl Round {
         let seal = Seal::new(&fleet, keys)?;
         let stations = fleet.class().stations;
         Some(Round {
-            layout: Layout::new(stations),
+            layout: Layout::new(stations, fleet.fields()),
             id,
             run: keys.run(),
             slot: None,
-            table: Table::new(&fleet, seal.digest_key.clone()),
+            table: Table::new(&fleet, keys.run(), seal.digest_key.clone()),
             seal,
             gossip: Gossip::new(&fleet),
             ballots: Ballots::new(stations, fleet.quorum()),
@@ -71,6 +82,9 @@ impl Round {
             stirred_at: 0,
             heard_at: None,
             largest: 0,
+            densest: 0,
+            differed_at: None,
+            rests_from: Slot::MAX,
             scratch: Vec::new(),
             fleet,
         })
@@ -108,6 +122,7 @@ impl Round {
         let timing = *self.fleet.timing();
         let expected = self.slot.map_or(0, |before| before + timing.block_slots);
         self.slot = Some(slot);
+        self.ballots.start_block();
         if slot <= expected {
             return;
         }
@@ -157,31 +172,35 @@ impl Round {
     pub fn cast_vote(&mut self) {
         if let Vote::Saving(proposal) = self.vote {
             self.vote = Vote::Cast(proposal);
+            let (id, slot) = (self.id, self.slot.unwrap_or(0));
             self.ballots
-                .add_vote(proposal, self.id, self.slot.unwrap_or(0));
+                .update(proposal, slot, |ballot| ballot.voters.insert(id));
         }
     }
 
+    /// Whether to propose the table, when nobody has proposed one that is worth following.
     fn is_gathered(&self) -> bool {
         let (timing, slot) = (self.fleet.timing(), self.slot.unwrap_or(0));
-        if slot >= timing.vote_slot {
-            return true;
-        }
-        if self.fleet.class().agreement == Agreement::Phased
-            || self.table.len() < self.fleet.quorum()
-        {
-            return false;
+        if slot >= timing.vote_slot || self.fleet.class().agreement == Agreement::Phased {
+            return slot >= timing.vote_slot;
         }
         let missing = self.fleet.rovers() - self.table.len();
-        if missing == 0 && self.table.flagged().next().is_none() {
-            return true;
+        if missing == 0 {
+            return slot >= self.table_changed_at + SETTLING_LAPS * timing.lap_slots;
         }
-        let mut quiet = timing.quiet_slots(missing);
+        // Entries come in waves with gaps between them. A gap is longer where a thin tail of
+        // stations is still missing, and where a crowded station waits to be heard at all.
+        let degree = (usize::from(self.densest()) + 1) * self.fleet.class().max_degree / 16;
+        let mut quiet = (timing.quiet_laps + (missing + 5 * degree) as u64) * timing.lap_slots;
         if self.largest > self.table.len() {
-            quiet *= 3;
+            quiet *= 2;
         }
-        self.heard_at
-            .is_some_and(|heard_at| heard_at >= self.stirred_at + quiet)
+        self.table.len() >= self.fleet.quorum() && self.heard_at >= Some(self.stirred_at + quiet)
+    }
+
+    fn densest(&self) -> u8 {
+        let own = (16 * self.gossip.degree()).saturating_sub(1) / self.fleet.class().max_degree;
+        self.densest.max(own.min(15) as u8)
     }
 
     fn chosen(&self) -> Option<Digest> {
@@ -204,11 +223,16 @@ impl Round {
     }
 
     /// A proposal that lacks a few late entries is better than a split vote. One that lacks many
-    /// comes from a station that was cut off, and is left to lose unless nothing else can win.
+    /// comes from a station that was cut off, and is left to lose unless many have voted for it.
     fn is_worth_following(&self, ballot: &Ballot) -> bool {
         let rovers = self.fleet.rovers();
         ballot.len + rovers / 200 >= self.table.len().max(self.largest)
-            || ballot.votes > rovers - self.fleet.quorum()
+            || ballot.votes > rovers / 10
+    }
+
+    /// Seeds the choices inside the frame that `sender` sends in `slot`.
+    fn frame_seed(&self, slot: Slot, sender: StationId) -> u64 {
+        mix(mix(self.run, slot), sender.into())
     }
 
     fn is_settled(&self) -> bool {

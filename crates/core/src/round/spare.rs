@@ -3,8 +3,8 @@
 use super::Round;
 use crate::Slot;
 use crate::frame::{FrameWriter, Header, Proposal, hint};
+use crate::mix::mix;
 use crate::past::{Past, Spare};
-use crate::set::StationSet;
 
 impl Round {
     /// Writes a frame about earlier runs and returns true, if `slot` is given to them.
@@ -13,9 +13,10 @@ impl Round {
         writer: &mut FrameWriter<'_>,
         past: &Past,
         slot: Slot,
-        [_, draws @ ..]: [u64; 4],
+        seed: u64,
     ) -> bool {
         let spare = (!past.is_idle()).then(|| self.spare(slot)).flatten();
+        let draws = [0, 1, 2].map(|index| mix(seed, index));
         let Some(message) = spare.and_then(|spare| past.message(slot, spare, draws)) else {
             return false;
         };
@@ -34,25 +35,21 @@ impl Round {
     /// Takes what the header of such a frame says about this run.
     pub(super) fn note_aside(&mut self, neighbour: usize, theirs: Proposal, slot: Slot) {
         if theirs.decided {
-            let nobody = StationSet::new(self.fleet.class().stations);
-            self.ballots.add_votes(theirs, &nobody, slot);
+            self.ballots.update(theirs, slot, |_| {});
         }
-        let table = Some((theirs.len, hint(theirs.digest)));
-        self.gossip.note_table(neighbour, table, &self.table);
+        self.note_table(neighbour, (theirs.len, hint(theirs.digest)), slot);
     }
 
     fn spare(&self, slot: Slot) -> Option<Spare> {
         if !self.is_decided() {
             // With so few entries this late, the station is most likely cut off.
-            let is_hopeless =
-                slot >= self.fleet.timing().vote_slot && self.table.len() < self.fleet.quorum();
+            let is_hopeless = 2 * slot >= self.fleet.timing().guard_slot
+                && self.table.len() < self.fleet.quorum();
             return is_hopeless.then_some(Spare::Few);
         }
-        let own = Some((self.table.len(), hint(self.table.digest())));
-        let mut neighbours = self.gossip.live(slot);
-        match neighbours.any(|it| it.heard_at > self.table_changed_at && it.table != own) {
-            true => Some(Spare::Few),
-            false => Some(Spare::Most),
+        match self.differing_neighbours(slot) {
+            (false, false) => Some(Spare::Most),
+            _ => Some(Spare::Few),
         }
     }
 }

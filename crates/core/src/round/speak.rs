@@ -1,6 +1,7 @@
 use super::Round;
 use crate::ballots::Ballot;
 use crate::frame::{FrameWriter, Header, Proposal, Report, hint};
+use crate::gossip::Neighbour;
 use crate::past::Past;
 use crate::{Slot, TAG_LEN};
 
@@ -16,37 +17,36 @@ enum Topic<'a> {
 
 impl Round {
     pub fn frame(&self, slot: Slot, salt: u64, past: &Past, frame: &mut [u8]) {
-        let draws = self.draws(slot);
+        let seed = self.frame_seed(slot, self.id);
         let body_len = frame.len() - TAG_LEN;
-        let fields = self.fleet.fields();
-        let mut writer = FrameWriter::new(&mut frame[..body_len], self.layout, fields, self.run);
-        let words = 0..self.table.present().words.len();
-        match self.topic(slot, draws[0]) {
-            _ if self.speak_of_past(&mut writer, past, slot, draws) => {}
+        let mut writer = FrameWriter::new(&mut frame[..body_len], self.layout);
+        match self.topic(slot, seed) {
+            _ if self.speak_of_past(&mut writer, past, slot, seed) => {}
             Topic::Entries => {
                 let report = Report {
                     settled: self.is_settled(),
                     len: self.table.len(),
                     hint: hint(self.table.digest()),
                     largest: self.largest.max(self.table.len()),
-                    slice: (draws[0] >> 32) as usize % self.layout.slices(),
+                    densest: self.densest(),
                 };
                 writer.header(self.id, Header::Entries(report));
-                writer.set(self.table.present(), self.layout.slice(report.slice));
-                let [_, draws @ ..] = draws;
-                self.gossip
-                    .fill(&mut writer, &self.table, report, slot, draws);
+                self.gossip.fill(&mut writer, &self.table, slot, seed);
             }
             Topic::Votes(ballot) => {
                 writer.header(self.id, Header::Votes(self.proposal(ballot)));
-                writer.set(&ballot.voters, words);
+                writer.set(&ballot.voters, ballot.parts_by_news(&self.layout, seed));
             }
             Topic::Shape(ballot) => {
                 writer.header(self.id, Header::Shape(self.proposal(ballot)));
-                writer.set(self.table.present(), words);
+                let (parts, first) = (self.layout.parts(), (seed >> 32) as usize);
+                writer.set(
+                    self.table.present(),
+                    (0..parts).map(|step| (first + step) % parts),
+                );
             }
         }
-        writer.finish(salt);
+        writer.bits.put(salt, u64::BITS);
         self.seal.seal(slot, frame);
     }
 
@@ -54,44 +54,59 @@ impl Round {
         let Some(leader) = self.ballots.leader() else {
             return Topic::Entries;
         };
-        let eighth = draw % 8;
         let own = self.chosen().and_then(|digest| self.ballots.get(digest));
         let ballot = own
             .filter(|_| !leader.decided && draw & 8 == 0)
             .unwrap_or(leader);
-        let is_fresh = ballot.changed_at + FRESH_VOTE_LAPS * self.fleet.timing().lap_slots > slot;
-        if ballot.digest != self.table.digest() {
-            let share = if is_fresh && self.target().is_some() {
-                4
-            } else {
-                2
-            };
-            return if eighth < share {
-                Topic::Votes(ballot)
-            } else {
-                Topic::Entries
-            };
-        }
-        let plain = if ballot.decided {
-            Topic::Shape(ballot)
+        let lap = self.fleet.timing().lap_slots;
+        let is_fresh = ballot.changed_at + FRESH_VOTE_LAPS * lap > slot;
+        let is_held = ballot.digest == self.table.digest();
+        let (lacking, surplus) = if is_held {
+            self.differing_neighbours(slot)
         } else {
-            Topic::Votes(ballot)
+            (false, false)
         };
-        let own_table = Some((self.table.len(), hint(self.table.digest())));
-        let mut differing = self
-            .gossip
-            .live(slot)
-            .filter(|it| it.heard_at > self.table_changed_at && it.table != own_table)
-            .peekable();
-        if differing.peek().is_none() || eighth < if is_fresh { 5 } else { 2 } {
-            return plain;
+        // Every neighbour has had its chance to hear the last entries after about a lap for each.
+        let is_passing_on =
+            self.table_changed_at + (10 + self.gossip.degree() as Slot) * lap > slot;
+        // The frames in eight that go to the ballot. Entries come first, since votes wait for them.
+        let eighths = match (lacking || surplus, is_fresh) {
+            _ if !is_held => 1 + u64::from(is_fresh && self.target().is_some()),
+            (true, _) if is_passing_on => 1,
+            (false, _) if is_passing_on => 2,
+            (true, false) => 2,
+            (true, true) => 6,
+            (false, _) => 8,
+        };
+        match draw % 8 < eighths {
+            true if is_held && ballot.decided => Topic::Shape(ballot),
+            true => Topic::Votes(ballot),
+            false if surplus && draw & 16 == 0 => Topic::Shape(ballot),
+            false => Topic::Entries,
         }
-        let has_extra = differing.any(|it| it.table.is_none_or(|(len, _)| len >= self.table.len()));
-        if has_extra && eighth % 2 == 1 {
-            Topic::Shape(ballot)
-        } else {
-            Topic::Entries
+    }
+
+    /// Whether a neighbour heard since the table last changed may lack some of its entries, and
+    /// whether one may have entries that it does not.
+    pub(super) fn differing_neighbours(&self, slot: Slot) -> (bool, bool) {
+        let own = (self.table.len(), hint(self.table.digest()));
+        let (mut lacking, mut surplus) = (false, false);
+        if self
+            .differed_at
+            .is_some_and(|at| at + self.gossip.memory() > slot)
+        {
+            let is_current = |it: &&Neighbour| it.heard_at > self.table_changed_at;
+            for neighbour in self
+                .gossip
+                .live(slot)
+                .filter(is_current)
+                .filter(|it| it.table != own)
+            {
+                lacking |= neighbour.table.0 <= own.0;
+                surplus |= neighbour.table.0 >= own.0;
+            }
         }
+        (lacking, surplus)
     }
 
     fn proposal(&self, ballot: &Ballot) -> Proposal {
@@ -101,13 +116,5 @@ impl Round {
             decided: ballot.decided,
             held: ballot.digest == self.table.digest(),
         }
-    }
-
-    /// The choices inside one frame. Nothing outside the seal depends on them.
-    fn draws(&self, slot: Slot) -> [u64; 4] {
-        let position = [slot, self.id.into()].map(u64::to_le_bytes);
-        let hash = blake3::keyed_hash(&self.seal.digest_key.0, position.as_flattened());
-        let (words, _) = hash.as_bytes().as_chunks();
-        std::array::from_fn(|index| u64::from_le_bytes(words[index]))
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Error, Result, anyhow};
-use quiet_mesh_core::{Agreement, Algorithm, Catalog, Class, Radio, Run, ScheduleKind};
+use quiet_mesh_core::{Agreement, Algorithm, Carrier, Catalog, Class, Radio, Run, ScheduleKind};
 use serde::{Deserialize, Serialize};
 use toml::de::DeTable;
 
@@ -41,6 +41,8 @@ struct ClassKeys {
     period_s: Option<u64>,
     schedule: Option<ScheduleKind>,
     agreement: Option<Agreement>,
+    carrier: Option<Carrier>,
+    laps: Option<u64>,
     radio: Option<RadioKeys>,
 }
 
@@ -138,6 +140,8 @@ impl Settings {
         class.period_s = keys.period_s.unwrap_or(class.period_s);
         class.schedule = keys.schedule.unwrap_or(class.schedule);
         class.agreement = keys.agreement.unwrap_or(class.agreement);
+        class.carrier = keys.carrier.unwrap_or(class.carrier);
+        class.laps = keys.laps;
         class.radio = match keys.radio {
             None => class.radio,
             Some(RadioKeys::Timing {
@@ -211,6 +215,8 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
             period_s: Some(class.period_s),
             schedule: Some(class.schedule),
             agreement: Some(class.agreement).filter(|&it| it != Agreement::default()),
+            carrier: Some(class.carrier).filter(|&it| it != Carrier::default()),
+            laps: class.laps,
             radio: Some(radio),
         },
     })?)

@@ -1,0 +1,148 @@
+//! Coded entries: parities from which any neighbour can solve the entries that it lacks.
+//!
+//! A sender seldom knows which entries a neighbour lacks, but can estimate how many. Each parity
+//! is the XOR of a random half of the sampled rows, so a neighbour that lacks a few fewer rows than
+//! there are parities gets them all, whichever they are.
+
+use crate::StationId;
+use crate::entry::{COLUMNS, Row};
+use crate::mix::mix;
+use crate::set::StationSet;
+use crate::table::{Digest, Table};
+use crate::widths::Widths;
+
+/// The most parities in a frame: each bit plane's are one word.
+pub(crate) const MAX_PARITIES: u32 = 63;
+
+/// A neighbour that holds another entry for some station than the sender does would solve for
+/// garbage. This many bits of the sampled rows' digest catch that.
+pub(crate) const CHECK_BITS: u32 = 40;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Parities {
+    pub count: u32,
+    pub widths: Widths,
+    pub check: u64,
+    /// For each coded bit of each column, that bit of every parity.
+    pub planes: Vec<u64>,
+}
+
+/// Which parities each of the `sampled` rows is part of. The first rows have one each, so that a
+/// sample with no more rows than parities is always solved.
+fn memberships(
+    sampled: &StationSet,
+    count: u32,
+    seed: u64,
+) -> impl Iterator<Item = (StationId, u64)> {
+    sampled
+        .iter()
+        .zip(0..)
+        .map(move |(id, place)| match place < count {
+            true => (id, 1 << place),
+            false => (id, mix(seed, id.into()) >> (64 - count)),
+        })
+}
+
+impl Parities {
+    /// Codes the rows of `sampled`, which `table` holds.
+    pub fn of(table: &Table, sampled: &StationSet, count: u32, widths: Widths, seed: u64) -> Self {
+        let mut parities = Parities {
+            count,
+            widths,
+            check: 0,
+            planes: vec![0; widths.iter().sum::<u32>() as usize],
+        };
+        parities.toggle(table, sampled, seed, |_, _| {}, Digest::wrapping_add);
+        parities.check &= (1 << CHECK_BITS) - 1;
+        parities
+    }
+
+    /// The rows of `sampled` that `table` lacks, if these parities determine them.
+    pub fn solve(
+        mut self,
+        table: &Table,
+        sampled: &StationSet,
+        seed: u64,
+    ) -> Option<Vec<(StationId, Row)>> {
+        let mut rows = Vec::new();
+        let mut basis = Basis::default();
+        let mut is_determined = true;
+        let unknown = |id, membership| {
+            is_determined = is_determined && basis.add(membership, rows.len());
+            rows.push((id, Row::default()));
+        };
+        self.toggle(table, sampled, seed, unknown, Digest::wrapping_sub);
+        if !is_determined {
+            return None;
+        }
+        let bits =
+            (0..COLUMNS).flat_map(|column| (0..self.widths[column]).map(move |bit| (column, bit)));
+        for ((column, bit), &plane) in bits.zip(&self.planes) {
+            let (rest, solution) = basis.reduce(plane);
+            if rest != 0 {
+                return None;
+            }
+            for (place, (_, row)) in rows.iter_mut().enumerate() {
+                row[column] |= ((solution >> place & 1) as u32) << bit;
+            }
+        }
+        let solved = rows.iter().map(|(id, row)| table.hash(*id, row));
+        let rest = solved.fold(self.check, Digest::wrapping_sub);
+        (rest.trailing_zeros() >= CHECK_BITS).then_some(rows)
+    }
+
+    /// XORs in the sampled rows that `table` holds, and passes the others to `unknown`.
+    fn toggle(
+        &mut self,
+        table: &Table,
+        sampled: &StationSet,
+        seed: u64,
+        mut unknown: impl FnMut(StationId, u64),
+        combine: impl Fn(Digest, Digest) -> Digest,
+    ) {
+        let mut by_id = vec![0; 64 * sampled.words.len()];
+        for (id, membership) in memberships(sampled, self.count, seed) {
+            if table.present().contains(id) {
+                by_id[usize::from(id)] = membership;
+                self.check = combine(self.check, table.share(id));
+            } else {
+                unknown(id, membership);
+            }
+        }
+        let mut coded = self.planes.as_mut_slice();
+        for (planes, &width) in table.planes().iter().zip(&self.widths) {
+            let column = coded.split_off_mut(..width as usize).unwrap_or_default();
+            for (parity, plane) in column.iter_mut().zip(planes) {
+                for (index, (&set, &sampled)) in plane.words.iter().zip(&sampled.words).enumerate()
+                {
+                    for id in crate::set::ids_in(index, set & sampled) {
+                        *parity ^= by_id[usize::from(id)];
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Gaussian elimination over GF(2): each vector, with the unknowns that sum to it.
+#[derive(Default)]
+struct Basis(Vec<(u64, u64)>);
+
+impl Basis {
+    /// What is left of `vector`, and the unknowns that were taken from it.
+    fn reduce(&self, vector: u64) -> (u64, u64) {
+        self.0
+            .iter()
+            .fold((vector, 0), |(rest, taken), &(base, unknowns)| {
+                let hit = u64::from(rest & base & base.wrapping_neg() != 0).wrapping_neg();
+                (rest ^ base & hit, taken ^ unknowns & hit)
+            })
+    }
+
+    /// Returns false if `vector` depends on the earlier ones.
+    fn add(&mut self, vector: u64, unknown: usize) -> bool {
+        let (rest, taken) = self.reduce(vector);
+        self.0.push((rest, taken | 1 << unknown));
+        rest != 0
+    }
+}
