@@ -104,7 +104,7 @@ fn a_bias_of_one_percent_is_caught_and_its_absence_passes() {
     let files = [
         (
             "scenario.toml",
-            format!("range_m = 250\nruns = 1\n[class]\n{class}\n"),
+            format!("range_m = 250\nruns = 1\n[class]\n{class}\nlaps = 256\n"),
         ),
         (
             "stations.csv",

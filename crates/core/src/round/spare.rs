@@ -43,7 +43,7 @@ impl Round {
     fn spare(&self, slot: Slot) -> Option<Spare> {
         if !self.is_decided() {
             // With so few entries this late, the station is most likely cut off.
-            let is_hopeless = 2 * slot >= self.fleet.timing().guard_slot
+            let is_hopeless = slot >= self.fleet.timing().guard_slot / 2
                 && self.table.len() < self.fleet.quorum();
             return is_hopeless.then_some(Spare::Few);
         }
