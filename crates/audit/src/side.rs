@@ -27,16 +27,6 @@ pub struct Side {
     identity: [u8; 32],
 }
 
-/// One run to play.
-pub struct Trial {
-    /// A scenario of one run, whose faults are timed from 0.
-    pub scenario: Scenario,
-    /// The seed of the fleet's keys.
-    pub seed: u64,
-    /// For the probes' own draws.
-    pub rng: StdRng,
-}
-
 impl Side {
     pub fn new(
         name: &str,
@@ -104,9 +94,9 @@ impl Side {
         }
     }
 
-    /// The run numbered `index`. It replays one of the scenario's runs, taken in turn, and adds
-    /// fresh inputs, faults and moves.
-    pub fn trial(&self, index: usize) -> Trial {
+    /// The run numbered `index` as a scenario of its own, and the source of its other draws. It
+    /// replays one of this scenario's runs, taken in turn, with fresh inputs, faults and moves.
+    pub fn trial(&self, index: usize) -> (Scenario, StdRng) {
         let key = blake3::keyed_hash(&self.identity, &(index as u64).to_le_bytes());
         let mut rng = StdRng::from_seed(key.into());
         let scripted = index as Run % self.scenario.runs.max(1);
@@ -127,11 +117,7 @@ impl Side {
                 scenario.stations[rover].place = moved[rover];
             }
         }
-        Trial {
-            scenario,
-            seed: rng.random(),
-            rng,
-        }
+        (scenario, rng)
     }
 
     /// What the script has entered by its run `scripted`, and a fresh draw on top.

@@ -2,15 +2,15 @@
 
 mod controls;
 mod receivers;
-mod script;
 
 use anyhow::{Context, Result};
 use quiet_mesh_air::Delivery;
-use quiet_mesh_core::Run;
-use quiet_mesh_sim::{Block, Probe};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use quiet_mesh_cluster::rehearse;
+use quiet_mesh_core::{Run, insecure_secret};
+use quiet_mesh_sim::{Block, Probe, Setup};
+use rand::prelude::*;
 
+use crate::conditions::Secret;
 use crate::recording::{Heard, Recorder};
 use crate::side::Side;
 pub use controls::Control;
@@ -20,21 +20,36 @@ pub use receivers::Receiver;
 
 /// Plays the run of `side` that is numbered `index`.
 pub fn play(side: &Side, index: usize) -> Result<Heard> {
-    let mut trial = side.trial(index);
-    let mut rng = || StdRng::from_rng(&mut trial.rng);
-    let scenario = &trial.scenario;
+    let (scenario, mut rng) = side.trial(index);
+    let conditions = &side.conditions;
+    let mut setup = Setup {
+        mesh: scenario.mesh(),
+        seed: rng.random(),
+        ..side.setup.clone()
+    };
+    if conditions.secret == Secret::Fresh {
+        setup.placement = scenario.placement(&insecure_secret(rng.random()));
+    }
+    let mut fork = || StdRng::from_rng(&mut rng);
     let mut rival = Rival {
-        planted: (side.conditions.control)
-            .map(|control| Planted::new(control, side, scenario, rng())),
+        planted: (conditions.control).map(|control| Planted::new(control, side, &scenario, fork())),
         posts: Posts::new(
-            side.conditions.receiver,
+            conditions.receiver,
             scenario.mesh(),
-            Recorder::new(scenario),
-            rng(),
+            Recorder::new(&scenario),
+            fork(),
         ),
     };
-    let committed = script::play(side, &trial, &mut rival)
+    let rovers = scenario.rovers();
+    let sim = rehearse(scenario, setup, &mut rival)
         .with_context(|| format!("playing run {index} of {}", side.name))?;
+    let mut committed = false;
+    for rover in rovers {
+        committed = committed
+            || sim
+                .outcome(rover, 0)?
+                .is_some_and(|it| it.decision.is_some());
+    }
     Ok(rival.posts.recorder.finish(Some(committed)))
 }
 
