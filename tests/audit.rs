@@ -100,11 +100,11 @@ fn a_bias_of_one_percent_is_caught_and_its_absence_passes() {
     let folder = tempdir().unwrap();
     let folder = folder.path();
     fs::create_dir(folder.join("far")).unwrap();
-    let class = "stations = 2\nmax_diameter = 1\nmin_degree = 1\nmax_degree = 2000\nmin_cut = 1";
+    let class = "stations = 2\nmax_diameter = 1\nmin_degree = 1\nmax_degree = 1\nmin_cut = 1";
     let files = [
         (
             "scenario.toml",
-            format!("range_m = 250\nruns = 1\n[class]\n{class}\nlaps = 256\n"),
+            format!("range_m = 250\nruns = 1\n[class]\n{class}\nlaps = 1000\n"),
         ),
         (
             "stations.csv",

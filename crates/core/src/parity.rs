@@ -15,14 +15,14 @@ use crate::widths::Widths;
 pub(crate) const MAX_PARITIES: u32 = 63;
 
 /// A neighbour that holds another entry for some station than the sender does would solve for
-/// garbage. This many bits of the sampled rows' digest catch that.
-pub(crate) const CHECK_BITS: u32 = 40;
+/// garbage. The digest of the sampled rows catches that.
+pub(crate) const CHECK_BITS: u32 = Digest::BITS;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Parities {
     pub count: u32,
     pub widths: Widths,
-    pub check: u64,
+    pub check: Digest,
     /// For each coded bit of each column, that bit of every parity.
     pub planes: Vec<u64>,
 }
@@ -53,7 +53,6 @@ impl Parities {
             planes: vec![0; widths.iter().sum::<u32>() as usize],
         };
         parities.toggle(table, sampled, seed, |_, _| {}, Digest::wrapping_add);
-        parities.check &= (1 << CHECK_BITS) - 1;
         parities
     }
 
@@ -88,7 +87,7 @@ impl Parities {
         }
         let solved = rows.iter().map(|(id, row)| table.hash(*id, row));
         let rest = solved.fold(self.check, Digest::wrapping_sub);
-        (rest.trailing_zeros() >= CHECK_BITS).then_some(rows)
+        (rest == 0).then_some(rows)
     }
 
     /// XORs in the sampled rows that `table` holds, and passes the others to `unknown`.
