@@ -9,6 +9,10 @@ fn without_faults_both_stages_write_the_same_history_and_tap() {
     let meshes = [
         ("ladder --stations 30", "one-speaker"),
         ("basin --stations 30", "aloha"),
+        (
+            "canyon --stations 40 --planned 20 --moves 0.2",
+            "one-speaker",
+        ),
     ];
     for (mesh, schedule) in meshes {
         let bench = Workbench::generate(&format!("{mesh} --runs 2"));
