@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use quiet_mesh_air::{Link, Mesh};
-use quiet_mesh_core::{Agreement, Census, Class, Fleet, Place, Role, ScheduleKind, StationId};
+use quiet_mesh_core::{
+    Agreement, Carrier, Census, Class, Fleet, Place, Role, ScheduleKind, StationId,
+};
 use quiet_mesh_scenario::{Measures, generate};
 use quiet_mesh_sim::Setup;
 use rand::Rng;
@@ -50,6 +52,7 @@ pub(crate) fn draw(stations: Option<usize>, rng: &mut impl Rng) -> Setup {
     class.agreement = *[Agreement::Phased, Agreement::Wave]
         .choose(rng)
         .expect("not empty");
+    class.carrier = [Carrier::Plain, Carrier::Coded, Carrier::Coded][rng.random_range(0..3)];
     Setup {
         placement,
         ..setup(class, roles, mesh, rng.random())

@@ -48,7 +48,7 @@ fn design(class: &Class) -> String {
         (ScheduleKind::OneSpeaker, false) => "one-speaker",
         (ScheduleKind::OneSpeaker, true) => "one-speaker with a plan",
     };
-    format!("{:?}, {schedule}", class.agreement).to_lowercase()
+    format!("{:?}, {:?}, {schedule}", class.agreement, class.carrier).to_lowercase()
 }
 
 /// What the world knows of one station.
