@@ -147,3 +147,42 @@ impl<'a> BitReader<'a> {
         (1 << rest | self.take(rest)) & (u64::MAX >> (64 - bits))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mix::mix;
+
+    #[test]
+    fn what_is_written_is_read_back_at_every_offset() {
+        for draw in 0..5_000 {
+            let (lead, bits) = ((draw % 17) as u32, 1 + (draw % 64) as u32);
+            let value = mix(1, draw) >> (64 - bits) >> (mix(2, draw) % u64::from(bits));
+            let len = lead + bits + number_len(value, bits) + draw as u32 % 130 + 1;
+            let mut bytes = vec![0xFF; len.div_ceil(8) as usize];
+            let mut writer = BitWriter::new(&mut bytes);
+            writer.put(u64::MAX, lead);
+            writer.put(value, bits);
+            writer.put_number(value, bits);
+            writer.put_unary(draw % 130);
+            assert_eq!(writer.position, len as usize);
+
+            let mut reader = BitReader::new(&bytes);
+            reader.take(lead);
+            let read = [
+                reader.take(bits),
+                reader.take_number(bits),
+                reader.take_unary(),
+            ];
+            assert_eq!(read, [value, value, draw % 130]);
+            assert!(!reader.is_past_end());
+        }
+    }
+
+    #[test]
+    fn a_unary_number_with_no_end_stops_past_the_frame() {
+        let mut reader = BitReader::new(&[0; 20]);
+        reader.take_unary();
+        assert!(reader.is_past_end());
+    }
+}

@@ -145,3 +145,80 @@ impl Basis {
         rest != 0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::entry::Entry;
+    use crate::keys::Key;
+    use crate::widths::choose_widths;
+    use crate::{Census, Class, Fleet, Role};
+
+    const STATIONS: StationId = 200;
+
+    fn entry(id: StationId, seed: u64) -> Entry {
+        let draw = mix(seed, id.into());
+        Entry::Sound([draw as u32 >> 12, (draw >> 57) as u32, 0, 0, 0, 0, 0, 0])
+    }
+
+    /// A full table, its parities, and a copy that lacks every `stride`-th entry.
+    fn coded(count: u32, stride: usize, seed: u64) -> (Table, Parities, Table) {
+        let class = Class::new(STATIONS.into(), 100, 5, 40);
+        let fleet = Fleet::new(
+            class,
+            0,
+            vec![Role::Rover; STATIONS.into()],
+            Arc::new(Census),
+        );
+        let mut full = Table::new(&fleet.unwrap(), 7, Key([1; 32]));
+        (0..STATIONS).for_each(|id| full.put(id, entry(id, seed)));
+        let (widths, _) = choose_widths(&full, 0);
+        let parities = Parities::of(&full, full.present(), count, widths, seed);
+        let mut partial = full.clone();
+        (0..STATIONS)
+            .step_by(stride)
+            .for_each(|id| partial.remove(id));
+        (full, parities, partial)
+    }
+
+    #[test]
+    fn a_few_spare_parities_nearly_always_give_the_exact_rows() {
+        let solved = (0..200).filter(|&seed| {
+            let (full, parities, partial) = coded(24, 10, seed);
+            let rows = parities.solve(&partial, full.present(), seed);
+            rows.inspect(|rows| {
+                assert_eq!(rows.len(), 20);
+                assert!(rows.iter().all(|(id, row)| full.holds(*id, row)));
+            })
+            .is_some()
+        });
+        assert!(solved.count() >= 180);
+    }
+
+    #[test]
+    fn too_few_parities_give_nothing() {
+        let (full, parities, partial) = coded(19, 10, 1);
+        assert_eq!(parities.solve(&partial, full.present(), 1), None);
+    }
+
+    #[test]
+    fn a_disputed_entry_never_yields_a_row_even_with_no_parity_to_spare() {
+        let mut solvable = 0;
+        for seed in 0..200 {
+            let (full, parities, mut partial) = coded(20, 10, seed);
+            solvable += parities
+                .clone()
+                .solve(&partial, full.present(), seed)
+                .iter()
+                .count();
+            partial.put(STATIONS - 1, entry(STATIONS - 1, !seed));
+            assert_eq!(parities.solve(&partial, full.present(), seed), None);
+        }
+        assert!(
+            solvable > 20,
+            "the control: undisputed, many of these are solved"
+        );
+    }
+}

@@ -60,7 +60,7 @@ impl Timing {
             block_slots,
             entry_slot: 2 * block_slots,
             quiet_laps: quiet_laps(class),
-            vote_slot: slots(vote_laps).min(guard_slot - 2 * block_slots),
+            vote_slot: slots(vote_laps).clamp(3 * block_slots, guard_slot - 2 * block_slots),
             guard_slot,
             slots_per_run,
             slot_ns,
@@ -80,9 +80,12 @@ impl Timing {
 }
 
 /// Small frames make more laps of the same air time, which is what a deep mesh needs. They grow
-/// with the input, to hold about as many entries, and with the roster, to hold part of a set.
+/// with the input, to hold about as many entries, with the roster, to hold part of a set, and as
+/// the cut narrows, since a bridge then limits the run more than depth does.
 fn body_len(class: &Class) -> usize {
     let entries = (40 + class.stations / 100) * (class.input_bits + 11) / 50;
+    let cut = class.min_cut.min(4);
+    let entries = entries * (3 * cut + 4) / (4 * cut);
     (24 + entries).max(MIN_BODY_LEN + class.stations / 200)
 }
 
@@ -95,7 +98,8 @@ fn run_laps(class: &Class) -> u64 {
     // A chain takes about the same time for each station whatever it is made of, so depth matters
     // only while it keeps the chain short.
     let chain = (stations * 185 / 100).min(degree * class.max_diameter as u64 * 11 / 10);
-    let chain = chain * (5 * cut + 12) / (8 * cut);
+    // Each link fewer in the cut is felt more where a listener is shared by more neighbours.
+    let chain = chain + chain * (4 - cut) * (45 + 2 * degree) / (250 * cut);
     let bridge = stations * degree / cut / 16;
     // The last of a crowd to be heard, or the luck of a long chain.
     let stragglers = (14 * degree).max(20 * stations.isqrt());
@@ -112,9 +116,10 @@ fn run_laps(class: &Class) -> u64 {
 }
 
 fn quiet_laps(class: &Class) -> u64 {
-    let laps = 6 * class.stations.isqrt() as u64;
+    let cut = class.min_cut.min(4) as u64;
+    let laps = 6 * class.stations.isqrt() as u64 * (cut + 4) / (2 * cut);
     match class.schedule {
-        ScheduleKind::Aloha => laps / 4,
+        ScheduleKind::Aloha => laps / 2,
         // A rover that the ranking hides is seldom heard.
         ScheduleKind::OneSpeaker if class.planned => laps + 250,
         ScheduleKind::OneSpeaker => laps,

@@ -14,7 +14,7 @@ use crate::frame::{Layout, Proposal};
 use crate::gossip::Gossip;
 use crate::mix::mix;
 use crate::table::{Digest, Table};
-use crate::{Agreement, Fleet, Keys, Run, Seal, Slot, StationId};
+use crate::{Agreement, Fleet, Keys, Run, ScheduleKind, Seal, Slot, StationId};
 
 /// How long a complete table rests before its vote, so that the votes do not crowd out the last
 /// entries just ahead of them.
@@ -191,7 +191,11 @@ impl Round {
         // Entries come in waves with gaps between them. A gap is longer where a thin tail of
         // stations is still missing, and where a crowded station waits to be heard at all.
         let degree = (usize::from(self.densest()) + 1) * self.fleet.class().max_degree / 16;
-        let mut quiet = (timing.quiet_laps + (missing + 5 * degree) as u64) * timing.lap_slots;
+        let crowd = match self.fleet.class().schedule {
+            ScheduleKind::OneSpeaker => 5 * degree,
+            ScheduleKind::Aloha => degree,
+        };
+        let mut quiet = (timing.quiet_laps + (missing + crowd) as u64) * timing.lap_slots;
         if self.largest > self.table.len() {
             quiet *= 2;
         }

@@ -1,0 +1,236 @@
+//! Whole runs of the census, under every design and at the limits of a frame.
+
+use std::sync::Arc;
+
+use quiet_mesh_air::Delivery;
+use quiet_mesh_core::{
+    Agreement, Algorithm, Carrier, Census, Change, Class, Decision, Field, FieldKind, Fleet, Input,
+    MAX_FIELDS, MAX_STATIONS, Member, Place, Run, ScheduleKind, Slot, StationId, Timing,
+};
+use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::generate::{self, Joint, PostLayout};
+use quiet_mesh_sim::{Probe, Setup, Sim};
+use serde_json::{Value, json};
+
+fn start(scenario: &Scenario, algorithm: Arc<dyn Algorithm>) -> Sim {
+    let mut class = scenario.class.clone();
+    class.input_bits = algorithm.input_bits();
+    Sim::new(&Setup {
+        fleet: Fleet::new(class, 0, scenario.roles(), algorithm).unwrap(),
+        mesh: scenario.mesh(),
+        placement: None,
+        seed: 1,
+    })
+}
+
+/// Gives every station a tally, a few of them huge, and returns their sum.
+fn add_uneven(sim: &mut Sim) -> u64 {
+    let tally = |id: StationId| {
+        u32::MAX
+            >> if id.is_multiple_of(13) {
+                0
+            } else {
+                20 + id % 12
+            }
+    };
+    let ids = 0..sim.fleet().class().stations as StationId;
+    ids.inspect(|&id| assert!(sim.submit(id, 0, &Input::add(tally(id)))))
+        .map(|id| u64::from(tally(id)))
+        .sum()
+}
+
+/// The decision of `run`, which every station but those of `except` must have committed.
+fn unanimous(sim: &Sim, run: Run, except: &[StationId]) -> Decision {
+    let ids = (0..sim.fleet().class().stations as StationId).filter(|id| !except.contains(id));
+    let mut decisions: Vec<_> = ids
+        .map(|id| sim.outcome(id, run).unwrap().unwrap().decision)
+        .collect();
+    decisions.dedup();
+    assert_eq!(decisions.len(), 1, "{decisions:?}");
+    decisions.remove(0).expect("the run commits")
+}
+
+#[test]
+fn every_design_sums_exactly_on_every_shape() {
+    let shapes = [
+        generate::canyon(70, 1).scenario,
+        generate::ladder(70, 1),
+        generate::cliques(70, 14, Joint::Links(1), 1),
+    ];
+    for mut scenario in shapes {
+        for (agreement, carrier, schedule) in [
+            (Agreement::Wave, Carrier::Coded, ScheduleKind::OneSpeaker),
+            (Agreement::Wave, Carrier::Plain, ScheduleKind::Aloha),
+            (Agreement::Phased, Carrier::Plain, ScheduleKind::OneSpeaker),
+            (Agreement::Phased, Carrier::Coded, ScheduleKind::Aloha),
+        ] {
+            scenario.class = Class {
+                agreement,
+                carrier,
+                schedule,
+                ..scenario.class
+            };
+            let mut sim = start(&scenario, Arc::new(Census));
+            let sum = add_uneven(&mut sim);
+            let run = sim.play_run(&mut ());
+            let expected = json!({ "coordinator": 0, "count": 70, "sum": sum });
+            assert_eq!(unanimous(&sim, run, &[]).result, expected);
+        }
+    }
+}
+
+#[test]
+fn the_smallest_fleets_commit() {
+    for stations in 1..=4 {
+        let places = (0..stations).map(|id| Place {
+            x_m: id as f64,
+            y_m: 0.0,
+        });
+        let class = Class::new(stations, 1, stations - 1, 3);
+        let mut sim = start(&Scenario::new(class, 250.0, places), Arc::new(Census));
+        let sum = add_uneven(&mut sim);
+        let run = sim.play_run(&mut ());
+        assert_eq!(unanimous(&sim, run, &[]).result["sum"], sum);
+    }
+}
+
+#[test]
+fn a_station_that_restarts_mid_run_gets_the_whole_table_back() {
+    let mut sim = start(&generate::basin(130, 1), Arc::new(Census));
+    let sum = add_uneven(&mut sim);
+    for _ in 0..sim.fleet().timing().blocks_per_run() / 2 {
+        sim.step(&mut ());
+    }
+    sim.restart(5).unwrap();
+    let run = sim.play_run(&mut ());
+    assert_eq!(unanimous(&sim, run, &[]).result["sum"], sum);
+}
+
+#[test]
+fn an_entry_that_comes_after_the_vote_is_excluded_and_its_station_still_commits() {
+    let mut sim = start(&generate::ladder(60, 1), Arc::new(Census));
+    sim.medium().set_cuts(&[vec![7]]);
+    while !sim.node(0).unwrap().status().decided {
+        sim.step(&mut ());
+    }
+    sim.medium().set_cuts(&[]);
+    let run = sim.play_run(&mut ());
+    assert_eq!(unanimous(&sim, run, &[]).excluded, [7]);
+}
+
+/// One narrow reading, and memos that fill every other field.
+struct Widest;
+
+impl Algorithm for Widest {
+    fn name(&self) -> String {
+        "widest".to_owned()
+    }
+
+    fn fields(&self) -> Vec<Field> {
+        let memo = |index| Field::new(&format!("memo{index}"), FieldKind::Memo, 32);
+        let reading = Field::new("reading", FieldKind::Reading, 1);
+        [reading]
+            .into_iter()
+            .chain((1..MAX_FIELDS).map(memo))
+            .collect()
+    }
+
+    fn evaluate(&self, members: &[Member<'_>]) -> Value {
+        let inputs = members.iter().flat_map(|member| member.input);
+        json!(inputs.map(|&value| u64::from(value)).sum::<u64>())
+    }
+
+    fn memo(&self, _: &str, station: StationId, _: Run, _: &Value) -> u32 {
+        if station == 3 { u32::MAX - 1 } else { 0 }
+    }
+}
+
+#[test]
+fn the_widest_entry_fits_the_smallest_frame() {
+    let mut sim = start(&generate::ladder(20, 1), Arc::new(Widest));
+    let reading = Input {
+        field: "reading".to_owned(),
+        change: Change::Set(1),
+        key: None,
+    };
+    sim.submit(3, 0, &reading);
+    sim.play_run(&mut ());
+    let run = sim.play_run(&mut ());
+    let expected = 1 + (MAX_FIELDS as u64 - 1) * u64::from(u32::MAX - 1);
+    assert_eq!(unanimous(&sim, run, &[]).result, expected);
+}
+
+#[derive(Default, PartialEq)]
+struct Heard(Vec<(Slot, Vec<u16>, usize)>);
+
+impl Probe for Heard {
+    fn frame(&mut self, _: Run, delivery: Delivery<'_>, frame: &mut [u8]) {
+        if !delivery.posts.is_empty() {
+            self.0
+                .push((delivery.slot, delivery.posts.to_vec(), frame.len()));
+        }
+    }
+}
+
+#[test]
+fn neither_inputs_nor_an_abort_change_what_the_posts_hear() {
+    let mut scenario = generate::ladder(60, 1);
+    scenario.posts = generate::posts(&scenario, PostLayout::Random, 6, 1);
+    let hear = |change: fn(&mut Sim)| {
+        let (mut sim, mut heard) = (start(&scenario, Arc::new(Census)), Heard::default());
+        change(&mut sim);
+        let run = sim.play_run(&mut heard);
+        (
+            heard,
+            sim.outcome(59, run).unwrap().unwrap().decision.is_some(),
+        )
+    };
+    let (plain, committed) = hear(|_| {});
+    assert!(committed && !plain.0.is_empty());
+    assert!(hear(|sim| _ = add_uneven(sim)).0 == plain);
+    let (cut, committed) = hear(|sim| sim.medium().set_cuts(&[(0..30).collect()]));
+    assert!(!committed && cut == plain);
+    let (thinned, _) = hear(|sim| (0..30).for_each(|id| sim.crash(id)));
+    assert!(
+        thinned != plain,
+        "the control: other transmitters make another recording"
+    );
+}
+
+#[test]
+fn the_timing_of_any_class_is_in_order() {
+    for stations in [1, 2, 63, 64, 65, 800, MAX_STATIONS] {
+        for (hops, degree, laps) in [
+            (1, 1, None),
+            (stations, MAX_STATIONS, None),
+            (9, 40, Some(64)),
+        ] {
+            for schedule in [ScheduleKind::OneSpeaker, ScheduleKind::Aloha] {
+                let timing = Timing::of(&Class {
+                    laps,
+                    schedule,
+                    ..Class::new(stations, hops, 1, degree)
+                });
+                let slots = [
+                    timing.entry_slot,
+                    timing.vote_slot,
+                    timing.guard_slot,
+                    timing.slots_per_run,
+                ];
+                assert!(slots.is_sorted_by(|a, b| a < b), "{timing:?}");
+                assert!(
+                    slots
+                        .iter()
+                        .all(|slot| slot.is_multiple_of(timing.block_slots))
+                );
+                assert!(timing.slots_per_run * timing.slot_ns <= timing.period_ns);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_customers_class_takes_at_most_300_seconds_of_air() {
+    assert!(Timing::of(&Class::new(800, 400, 5, 40)).air_seconds() <= 300.0);
+    assert!(Timing::of(&Class::new(1000, 400, 5, 40)).air_seconds() <= 600.0);
+}
