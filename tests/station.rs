@@ -173,17 +173,31 @@ fn an_operator_provisions_runs_kills_exports_and_rekeys() {
 }
 
 #[test]
-fn no_two_provisionings_share_keys() {
+fn each_provisioning_has_new_keys_but_a_fleet_keeps_its_ranking() {
     let dir = TempDir::new().unwrap();
     let dir = dir.path();
-    printed(dir, "generate basin --stations 12 --out mesh");
-    let keys = |out: &str| {
-        printed(dir, &format!("provision mesh --out {out}"));
-        let file = fs::read(dir.join(out).join("station-0/identity/epoch-0/keys"));
-        file.unwrap()[..66].to_vec()
+    printed(dir, "generate basin --stations 12 --planned --out mesh");
+    printed(dir, "provision mesh --out a");
+    printed(dir, "provision mesh --out b");
+    printed(
+        dir,
+        "provision mesh --out a1 --after a/roster.json --first-run 1",
+    );
+    let read = |out: &str, file: &str| {
+        fs::read(dir.join(out).join("station-0/identity").join(file)).unwrap()
     };
-    assert_ne!(keys("a"), keys("b"));
+    let keys = |out, file| read(out, file)[..66].to_vec();
+    assert_ne!(keys("a", "epoch-0/keys"), keys("b", "epoch-0/keys"));
+    assert_ne!(keys("a", "epoch-0/keys"), keys("a1", "epoch-1/keys"));
+    assert_ne!(read("a", "epoch-0/places"), read("b", "epoch-0/places"));
+    assert_eq!(read("a", "epoch-0/places"), read("a1", "epoch-1/places"));
     assert_refused(dir, "provision mesh --out a", "not empty");
+    fs::remove_file(dir.join("b/places-secret")).unwrap();
+    assert_refused(
+        dir,
+        "provision mesh --out b1 --after b --first-run 1",
+        "b/places-secret",
+    );
 }
 
 #[test]
@@ -194,7 +208,7 @@ fn over_5000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes() {
     let processes = start_fleet(dir);
     let store = dir.join("fleet/station-0/state/store.redb");
     let mut marks = Vec::new();
-    // Two keyed inputs a run fill the ring of receipts before the first mark that is judged.
+    // The keys that a station remembers stop growing at 4,096, before the mark that is judged.
     for run in 0..5000 {
         printed(dir, "submit fleet/station-0 --add 1");
         printed(dir, "submit fleet/station-0 --add 2");

@@ -82,3 +82,38 @@ fn as_text(text: &str) -> String {
         false => text.to_owned(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quiet_mesh_client::{Decision, RunStatus};
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_table_has_every_value_marks_what_is_learned_and_holds_no_formula() {
+        let report = |run, status| RunReport::without_outcome(3, run, status);
+        let committed = RunReport {
+            end_slot: Some(9),
+            excluded: Some(vec![7, 9]),
+            result: Some(
+                json!({"run": -1, "mean": {"depth": 2.5}, "=note": "=1+1", "top": [1, 2]}),
+            ),
+            ..report(0, RunStatus::Committed)
+        };
+        let learned = Some(Decision {
+            excluded: vec![3],
+            result: json!({"run": 4, "min": null}),
+        });
+        let missed = RunReport {
+            learned,
+            ..report(1, RunStatus::NoRecord)
+        };
+        assert_eq!(
+            csv(&[committed, missed]).unwrap(),
+            "station,run,status,learned,end_slot,excluded,'=note,mean.depth,result.run,top,min\n\
+             3,0,committed,false,9,7 9,'=1+1,2.5,-1,\"[1,2]\",\n\
+             3,1,no-record,true,,3,,,4,,\n"
+        );
+    }
+}

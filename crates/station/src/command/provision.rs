@@ -1,4 +1,5 @@
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -6,11 +7,15 @@ use quiet_mesh_client::Error;
 use quiet_mesh_core::{Catalog, Run, StationId};
 use quiet_mesh_scenario::Survey;
 use serde_json::json;
+use zeroize::Zeroizing;
 
 use super::{print, print_json};
 use crate::fleet::{epochs, random_secret};
-use crate::folder::{ROSTER_FILE, sync_tree};
+use crate::folder::{ROSTER_FILE, create_private_file, sync_tree};
 use crate::{Folder, Roster, Secret, install_epoch, provision};
+
+/// Beside a planned fleet's roster: what its ranking of the places is drawn from. It opens no frame.
+const PLACES_SECRET: &str = "places-secret";
 
 #[derive(Debug, clap::Args)]
 pub struct Provision {
@@ -58,16 +63,26 @@ impl Provision {
         }
         let mut roster = Roster::of(&scenario);
         roster.first_run = self.first_run.unwrap_or(0);
+        let mut places_secret = random_secret()?;
         if let Some(path) = &self.after {
             let ids = |given: &[String]| -> Result<Vec<StationId>> {
                 given.iter().map(|station| roster.find(station)).collect()
             };
             let (retire, reinstate) = (ids(&self.retire)?, ids(&self.reinstate)?);
-            roster = roster.after(&Roster::load(path)?, &retire, &reinstate)?;
+            let last = Roster::load(path)?;
+            roster = roster.after(&last, &retire, &reinstate)?;
+            if last.class.planned && roster.class.planned {
+                places_secret = kept_places_secret(path)?;
+            }
         }
         let fleet = roster.fleet(catalog)?;
-        let placement = scenario.placement(&*random_secret()?);
+        let placement = scenario.placement(&places_secret);
         provision(&self.out, &roster, placement.as_ref(), Secret::Random)?;
+        if placement.is_some() {
+            let file = self.out.join(PLACES_SECRET);
+            create_private_file(&file, &*places_secret)
+                .with_context(|| format!("cannot write {}", file.display()))?;
+        }
         sync_tree(&self.out).context("cannot sync the new folders")?;
 
         let Roster {
@@ -92,8 +107,10 @@ impl Provision {
                 "Before run {first_run}, on each station: quiet-mesh rekey FOLDER --from {out}/station-ID\nA new station starts from that folder as it is."
             ),
         })?;
+        let secret = placement.map(|_| format!(" and {out}/{PLACES_SECRET}"));
+        let secret = secret.unwrap_or_default();
         print(format!(
-            "Keep {out}/roster.json for the next epoch, and no copy of a station's folder: it would open every run of this one."
+            "Keep {out}/{ROSTER_FILE}{secret} for the next epoch, and no copy of a station's folder: it would open every run of this one."
         ))?;
         Ok(ExitCode::SUCCESS)
     }
@@ -113,6 +130,15 @@ impl Rekey {
         };
         let next = install_epoch(&folder, &from, catalog)?;
         match folder.client().reload() {
+            Ok(status)
+                if status.clock.and_then(|it| it.run).max(status.last_run)
+                    >= Some(next.first_run) =>
+            {
+                eprintln!(
+                    "warning: run {} has started already, so the station changes over now",
+                    next.first_run
+                );
+            }
             // A station that is down finds the epoch when it starts.
             Ok(_) | Err(Error::Unreachable { .. }) => {}
             Err(error) => Err(error)
@@ -129,4 +155,21 @@ impl Rekey {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// A new secret in each epoch would let the posts average the rankings away.
+fn kept_places_secret(roster: &Path) -> Result<Zeroizing<[u8; 32]>> {
+    let file = Roster::file(roster).with_file_name(PLACES_SECRET);
+    let read = || -> Result<_> {
+        let bytes = Zeroizing::new(fs::read(&file)?);
+        Ok(Zeroizing::new(
+            bytes[..].try_into().context("it is not 32 bytes long")?,
+        ))
+    };
+    read().with_context(|| {
+        format!(
+            "cannot read {}, which a planned fleet keeps from epoch to epoch",
+            file.display()
+        )
+    })
 }

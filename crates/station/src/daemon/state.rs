@@ -114,7 +114,10 @@ impl State {
             self.pass_deadline(over);
         }
         if !self.end_epoch_if_due() {
-            self.in_step = now >= self.identity.begins() && self.node.advance(now);
+            // The deadline of an epoch with longer runs is the same moment under a higher slot.
+            let saved_at = self.node.saved_at().filter(|saved| saved.run() == over);
+            let reading = saved_at.map_or(now, |saved| saved.max(now));
+            self.in_step = now >= self.identity.begins() && self.node.advance(reading);
             // A reading that the node refuses may be wrong, and must bring no outcome forward.
             if self.in_step {
                 self.pass_deadline(over);

@@ -1,5 +1,5 @@
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -64,12 +64,16 @@ impl Roster {
 
     /// Reads the `roster.json` that provisioning wrote, at `path` or in the folder `path`.
     pub fn load(path: &Path) -> Result<Self> {
-        let file = match path.is_dir() {
-            true => path.join(ROSTER_FILE),
-            false => path.into(),
-        };
+        let file = Self::file(path);
         let read = || parse_versioned(&fs::read(&file)?);
         read().with_context(|| format!("cannot read the roster {}", file.display()))
+    }
+
+    pub(crate) fn file(path: &Path) -> PathBuf {
+        match path.is_dir() {
+            true => path.join(ROSTER_FILE),
+            false => path.into(),
+        }
     }
 
     /// Makes this roster the epoch after `last`. Ids keep their meaning, since tallies are kept by
@@ -96,7 +100,9 @@ impl Roster {
             last.algorithms
         );
         for id in last.ids() {
-            let Some(name) = last.name(id) else { continue };
+            let Some(name) = last.name(id).filter(|&name| self.name(id) != Some(name)) else {
+                continue;
+            };
             let moved = self
                 .ids()
                 .find(|&new| new != id && self.name(new) == Some(name));

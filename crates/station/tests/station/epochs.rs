@@ -151,3 +151,38 @@ fn an_epoch_that_does_not_follow_is_refused() {
     let reordered = refusal(named(["b", "a", "c"], 9), &named(["a", "b", "c"], 0));
     assert!(reordered.contains("\"a\" was station 0"), "{reordered}");
 }
+
+#[test]
+fn shorter_runs_and_a_reinstated_rover_cost_one_run_and_no_tally() {
+    let mut slow = rovers(4);
+    slow.class.max_degree = 400;
+    let mut site = Site::start(&slow);
+    site.add(3, 8, "a");
+    site.play_through(0);
+    site.add(0, 1, "at the old deadline");
+    let old_deadline = site.timing().slots_per_run;
+    let out = provision_next(&mut site, 4, 1, &[3]);
+    assert!(site.timing().slots_per_run < old_deadline);
+    site.stop(3);
+    for id in 0..3 {
+        install(&site, id, Folder::of(&out, id)).unwrap();
+    }
+    await_epoch(&mut site, 1);
+    site.play_through(2);
+    assert_eq!(site.census(0, 2), (3, 1));
+
+    let mut next = rovers(4);
+    next.first_run = 3;
+    let next = next.after(&site.roster, &[], &[3]).unwrap();
+    let out = site.path("epoch-2");
+    provision(&out, &next, None, Secret::Insecure { seed: 2 }).unwrap();
+    site.folder(3).wipe().unwrap();
+    for id in 0..4 {
+        install(&site, id, Folder::of(&out, id)).unwrap();
+    }
+    await_epoch(&mut site, 2);
+    site.start_stations([3]);
+    await_epoch(&mut site, 2);
+    site.play_through(4);
+    assert_eq!(site.census(3, 4), (4, 9));
+}

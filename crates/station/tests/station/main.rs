@@ -5,6 +5,7 @@ mod clock;
 mod disk;
 mod epochs;
 mod fixture;
+mod golden;
 mod identity;
 mod openapi;
 mod runs;
