@@ -1,5 +1,6 @@
 //! `quiet-mesh cluster`.
 
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
@@ -45,6 +46,9 @@ pub(crate) struct Staging {
     /// Stretch each run of the virtual clock to this long [default: 10 with --keep-running]
     #[arg(long, value_name = "SECONDS", value_parser = positive)]
     pub pace: Option<f64>,
+    /// Keep the processes on this many cores [default: 6 on the virtual clock, else all]
+    #[arg(long, value_name = "N")]
+    pub cores: Option<NonZeroUsize>,
     /// Serve a live page on this loopback port, or on any free one
     #[arg(long, value_name = "PORT", num_args = 0..=1, require_equals = true, default_missing_value = "0")]
     pub live: Option<u16>,

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Result, anyhow, bail};
@@ -14,6 +13,7 @@ use quiet_mesh_radio::control::{Clock, Control, ControlError, Counts};
 use serde_json::{Value, json};
 
 use super::child::{Child, wait_for};
+use super::program::Program;
 use super::{PATIENCE, TICK};
 use crate::out::{CHANNEL, LOGS, TAP};
 use crate::usage::Usage;
@@ -29,7 +29,7 @@ pub(super) struct Air {
 }
 
 struct Launch {
-    program: PathBuf,
+    program: Program,
     arguments: Vec<OsString>,
     out: PathBuf,
 }
@@ -37,7 +37,7 @@ struct Launch {
 impl Launch {
     fn start(&self) -> Result<(Child, Control)> {
         let log = self.out.join(LOGS).join("channel.log");
-        let mut child = Child::spawn(Command::new(&self.program).args(&self.arguments), log)?;
+        let mut child = Child::spawn(self.program.command().args(&self.arguments), log)?;
         let started = Instant::now();
         loop {
             match (
@@ -55,7 +55,7 @@ impl Launch {
 
 impl Air {
     pub fn start(
-        program: &Path,
+        program: &Program,
         scenario: &Path,
         out: &Path,
         clock: Clock,
@@ -79,7 +79,7 @@ impl Air {
         );
         arguments.extend(["--".into(), scenario.into()]);
         let launch = Launch {
-            program: program.to_owned(),
+            program: program.clone(),
             arguments,
             out: out.to_owned(),
         };

@@ -5,6 +5,7 @@ mod child;
 mod clock;
 mod exchanges;
 mod load;
+mod program;
 mod stations;
 mod waiters;
 
@@ -14,7 +15,7 @@ use std::path::{self, Path};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use quiet_mesh_air::TapOptions;
 use quiet_mesh_client::{Client, Error, RunReport, RunStatus};
 use quiet_mesh_core::{Fate, Input, Place, Role, Run, StationId, Time, Timing};
@@ -31,6 +32,7 @@ use air::Air;
 use child::Exit;
 pub(crate) use exchanges::ask_all;
 pub(crate) use load::Load;
+use program::Program;
 use stations::{Backup, Stations};
 use waiters::{Waiters, spread};
 
@@ -75,7 +77,7 @@ impl Processes {
         staging: &Staging,
         stop: &AtomicBool,
     ) -> Result<Self> {
-        let program = std::env::current_exe().context("finding this program")?;
+        let program = Program::new(staging)?;
         let (setup, out) = (&show.setup, &path::absolute(out)?);
         let (roster, secret) = (
             Roster::of(&show.scenario),

@@ -1,7 +1,6 @@
 //! The station processes and their folders.
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::StationId;
@@ -10,11 +9,12 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use super::child::{Child, Exit, wait_for};
+use super::program::Program;
 use crate::out::{CHANNEL, FLEET, LOGS};
 use crate::usage::Usage;
 
 pub(super) struct Stations {
-    program: PathBuf,
+    program: Program,
     out: PathBuf,
     /// By id. A dead station has none.
     children: Vec<Option<Child>>,
@@ -33,9 +33,9 @@ impl Backup {
 }
 
 impl Stations {
-    pub fn new(program: &Path, out: &Path, roster: usize) -> Self {
+    pub fn new(program: &Program, out: &Path, roster: usize) -> Self {
         Stations {
-            program: program.to_owned(),
+            program: program.clone(),
             out: out.to_owned(),
             children: (0..roster).map(|_| None).collect(),
             paused: vec![false; roster],
@@ -58,7 +58,7 @@ impl Stations {
     }
 
     pub fn start(&mut self, id: StationId) -> Result<()> {
-        let mut command = Command::new(&self.program);
+        let mut command = self.program.command();
         command.arg("station").arg(self.folder(id).path());
         command.arg("--channel").arg(self.out.join(CHANNEL));
         let log = self.out.join(LOGS).join(format!("station-{id}.log"));

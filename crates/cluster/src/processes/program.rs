@@ -1,0 +1,62 @@
+//! This executable, and where its copies run.
+
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use quiet_mesh_radio::control::Clock;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+use crate::cluster::Staging;
+
+/// About as many cores as one channel can keep busy. A station works for microseconds at a time,
+/// and waking an idle core for that costs more than the work.
+const VIRTUAL_CORES: usize = 6;
+
+#[derive(Clone)]
+pub(super) struct Program {
+    path: PathBuf,
+    cores: CpuSet,
+    /// Whether a process that wakes should wait its turn, which suits throughput and not deadlines.
+    batch: bool,
+}
+
+impl Program {
+    pub fn new(staging: &Staging) -> Result<Self> {
+        let batch = staging.clock == Clock::Virtual;
+        let count = match staging.cores {
+            Some(count) => count.get(),
+            None if batch => VIRTUAL_CORES,
+            None => usize::MAX,
+        };
+        // From this process's own core on, so that two clusters are unlikely to pick the same ones.
+        let (allowed, here) = (sched_getaffinity(None)?, sched_getcpu());
+        let mut cores = CpuSet::new();
+        let candidates = (here..CpuSet::MAX_CPU).chain(0..here);
+        for core in candidates.filter(|&core| allowed.is_set(core)).take(count) {
+            cores.set(core);
+        }
+        let path = env::current_exe().context("finding this program")?;
+        Ok(Program { path, cores, batch })
+    }
+
+    #[allow(unsafe_code)]
+    pub fn command(&self) -> Command {
+        let (cores, batch) = (self.cores, self.batch);
+        let place = move || {
+            // Both only save time, so a system that refuses them changes nothing else.
+            let _ = sched_setaffinity(None, &cores);
+            if batch {
+                // SAFETY: all zeros is a valid `sched_param`, and it outlives the call.
+                unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+            }
+            Ok(())
+        };
+        let mut command = Command::new(&self.path);
+        // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
+        unsafe { command.pre_exec(place) };
+        command
+    }
+}
