@@ -155,7 +155,7 @@ fn an_epoch_that_does_not_follow_is_refused() {
 #[test]
 fn shorter_runs_and_a_reinstated_rover_cost_one_run_and_no_tally() {
     let mut slow = rovers(4);
-    slow.class.max_degree = 400;
+    slow.class.laps = Some(600);
     let mut site = Site::start(&slow);
     site.add(3, 8, "a");
     site.play_through(0);
