@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Agreement, Class, ScheduleKind, Slot, TAG_LEN};
 
 /// Room for a report and the widest entry that an algorithm can have.
-const MIN_BODY_LEN: usize = 68;
+const MIN_BODY_LEN: usize = 66;
 
 const BLOCK_LAPS: u64 = 8;
 
@@ -83,10 +83,10 @@ impl Timing {
 /// with the input, to hold about as many entries, with the roster, to hold part of a set, and as
 /// the cut narrows, since a bridge then limits the run more than depth does.
 fn body_len(class: &Class) -> usize {
-    let entries = (40 + class.stations / 100) * (class.input_bits + 11) / 50;
+    let entries = (36 + class.stations / 100) * (class.input_bits + 11) / 50;
     let cut = class.min_cut.min(4);
     let entries = entries * (3 * cut + 4) / (4 * cut);
-    (24 + entries).max(MIN_BODY_LEN + class.stations / 200)
+    (24 + entries).max(MIN_BODY_LEN + class.stations / 300)
 }
 
 /// The laps that the slowest meshes of the class need. The factors are fitted to the meshes of
@@ -97,29 +97,38 @@ fn run_laps(class: &Class) -> u64 {
     let cut = class.min_cut.min(4) as u64;
     // A chain takes about the same time for each station whatever it is made of, so depth matters
     // only while it keeps the chain short.
-    let chain = (stations * 185 / 100).min(degree * class.max_diameter as u64 * 11 / 10);
+    let chain = (stations * 194 / 100).min(degree * class.max_diameter as u64 * 11 / 10);
     // Each link fewer in the cut is felt more where a listener is shared by more neighbours.
     let chain = chain + chain * (4 - cut) * (45 + 2 * degree) / (250 * cut);
     let bridge = stations * degree / cut / 16;
     // The last of a crowd to be heard, or the luck of a long chain.
     let stragglers = (14 * degree).max(20 * stations.isqrt());
     let mut laps = chain.max(bridge + chain / 2) + stragglers + 64;
+    // Few links or few stations average out little luck.
+    if cut < 4 || stations < 100 {
+        laps += 120;
+    }
     if class.agreement == Agreement::Phased {
         laps = laps * 27 / 20;
     }
     match class.schedule {
-        // Stations out of each other's range speak at once, so news moves further in a lap.
-        ScheduleKind::Aloha => laps * 2 / 7 + 64,
+        ScheduleKind::Aloha => aloha_laps(class, laps) + 64,
         ScheduleKind::OneSpeaker if class.planned => laps * 5 / 4 + 500,
         ScheduleKind::OneSpeaker => laps,
     }
+}
+
+/// What `laps` of one speaker come to under `aloha`, where a listener hears more frames in a lap
+/// the more neighbours it has.
+fn aloha_laps(class: &Class, laps: u64) -> u64 {
+    laps * 8 / (4 + class.max_degree.min(24) as u64)
 }
 
 fn quiet_laps(class: &Class) -> u64 {
     let cut = class.min_cut.min(4) as u64;
     let laps = 6 * class.stations.isqrt() as u64 * (cut + 4) / (2 * cut);
     match class.schedule {
-        ScheduleKind::Aloha => laps / 2,
+        ScheduleKind::Aloha => aloha_laps(class, 2 * laps),
         // A rover that the ranking hides is seldom heard.
         ScheduleKind::OneSpeaker if class.planned => laps + 250,
         ScheduleKind::OneSpeaker => laps,

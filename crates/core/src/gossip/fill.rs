@@ -12,6 +12,9 @@ const FAR_BEHIND: usize = 8;
 /// From this backlog on, the sender knows too little of what is missing, and parities do better.
 const CODED_BEHIND: usize = 24;
 
+/// With fewer neighbours than this, each is heard often, and its backlog must be three times that.
+const CROWD: usize = 16;
+
 /// An entry goes in every frame for this many laps, for a station that hears but is not heard.
 const BLIND_LAPS: Slot = 2;
 
@@ -47,18 +50,19 @@ impl Gossip {
             packer.pack_any(&self.disputed, sample_bits);
             packer.pack_any(&table.flagged(), room / 2);
         }
+        let coded_behind = CODED_BEHIND * if self.degree() < CROWD { 3 } else { 1 };
         // The cube favours the one neighbour across a bridge over the many that are level.
         let target = pick(&live, |it| it.behind.pow(3), mix(seed, TARGET_DRAW));
         if let Some(target) =
-            target.filter(|it| it.behind >= CODED_BEHIND && self.carrier == Carrier::Coded)
+            target.filter(|it| it.behind >= coded_behind && self.carrier == Carrier::Coded)
         {
             packer.pack_any(&unechoed, room * 2 / 5);
             packer.pack_any(&news, room * 7 / 10);
             let lacking = target.behind + packer.left_out(&news) / 2;
             return packer.finish_coded(writer, lacking, self.stations);
         }
-        packer.pack_any(&unechoed, sample_bits);
-        packer.pack_any(&news, sample_bits);
+        packer.pack_any(&unechoed, 0);
+        packer.pack_any(&news, 0);
         if let Some(target) =
             target.or_else(|| pick(&live, |it| it.overdue.len(), mix(seed, TARGET_DRAW)))
         {

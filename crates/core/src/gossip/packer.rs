@@ -121,7 +121,7 @@ impl<'a> Packer<'a> {
             return self.finish(writer, usize::MAX);
         }
         let count = (room - bits - self.layout.ids_len(plain)) / parity_bits.max(1);
-        let count = MAX_PARITIES.min(rows).min(count as u32);
+        let count = (count as u32).clamp(fewest, MAX_PARITIES.min(rows));
         wide.merge(&sample.held, |wide, held| wide & held);
         self.chosen.merge(&wide, |chosen, wide| chosen | wide);
         let parities = Parities::of(self.table, &sample.held, count, widths, self.seed);
