@@ -6,8 +6,8 @@ use super::draws::secret_numbers;
 use super::links::Links;
 use super::placement::Placement;
 
-/// A backbone station's spacing along a line, in ranges: about that of a mesh of degree 6.
-const SPACING: f64 = 0.28;
+/// A backbone station's spacing along a line, in ranges: about that of a chokepoint.
+const SPACING: f64 = 0.3;
 /// How far away a station still adds to another's crowding, in ranges.
 const CROWD_REACH: f64 = 0.8;
 /// The span of a secret term in each station's crowding, so that the choice is not predictable.

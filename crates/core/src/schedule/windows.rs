@@ -11,23 +11,21 @@ use super::placement::{Placement, apart};
 use super::ranking::Layer;
 
 /// How far from every host a wall stands, in ranges.
-const CLEARANCE: f64 = 1.16;
+const CLEARANCE: f64 = 1.17;
 /// The least stretch of walls between two windows, in ranges.
 const WALL_LENGTH: f64 = 0.8;
-/// Backbone stations closer than this to a host, in ranges, rank last. That evens out the covering.
-const REST_RADIUS: f64 = 0.5;
 /// With more stations than this within two ranges, a station has so many to cover that it ranks
 /// last whenever it is no wall.
 const BUSY: usize = 32;
 /// The windows in which a station outside the backbone speaks.
-const HOSTS: usize = 3;
+const HOSTS: usize = 2;
 /// The share of slots that sweep along the mesh.
-const SWEEP_SHARE: f64 = 0.42;
+const SWEEP_SHARE: f64 = 0.48;
 /// How far behind its place a station outside the backbone ranks in a sweep, in ranges. It is then
 /// heard only across a hole in the backbone that is wider than this.
-const SWEEP_LAG: f64 = 0.6;
+const SWEEP_LAG: f64 = 0.65;
 /// How far a layer's share may stray from even, so that no step in a recording has a known size.
-const SHARE_SPREAD: f64 = 0.7;
+const SHARE_SPREAD: f64 = 0.8;
 const TICKETS: f64 = 1_000_000.0;
 
 /// A station's standing in a window layer, first to last.
@@ -39,6 +37,7 @@ enum Tier {
     /// Backbone that takes over from a fallen wall.
     Guard,
     Hidden,
+    /// Backbone that is too busy to be a guard.
     Resting,
 }
 
@@ -56,26 +55,16 @@ pub(super) fn layers(
     let turns = turns(placement, backbone, depths);
     let mut numbers = secret_numbers(&placement.secret, "windows");
     let is_busy = |&place| placement.around(place, 2.0 * placement.range_m).count() > BUSY;
-    let rest_radii: Vec<f64> = (placement.places.iter())
-        .map(|place| {
-            if is_busy(place) {
-                CLEARANCE
-            } else {
-                REST_RADIUS
-            }
-        })
-        .collect();
+    let standby = |(place, &member): (_, &bool)| match (member, is_busy(place)) {
+        (false, _) => Tier::Hidden,
+        (true, false) => Tier::Guard,
+        (true, true) => Tier::Resting,
+    };
+    let standbys: Vec<Tier> = placement.places.iter().zip(backbone).map(standby).collect();
     let mut orders = Vec::new();
     for turn in &turns {
         let ranks = (0..backbone.len()).zip(&mut numbers).map(|(id, number)| {
-            let tier = tier(
-                placement,
-                id,
-                backbone[id],
-                rest_radii[id],
-                &hosts[id],
-                turn,
-            );
+            let tier = tier(placement, id, standbys[id], &hosts[id], turn);
             let within = if tier == Tier::Window { 0.0 } else { number };
             tier as u16 * TIER_RANKS + (within * f64::from(TIER_RANKS)) as u16
         });
@@ -133,30 +122,16 @@ fn turns(placement: &Placement, backbone: &[bool], depths: &[Option<f64>]) -> Ve
     turns
 }
 
-fn tier(
-    placement: &Placement,
-    id: usize,
-    is_backbone: bool,
-    rest_radius: f64,
-    hosts: &[usize],
-    turn: &[usize],
-) -> Tier {
+/// A station's tier in one turn: `standby` unless it is in a window or a wall.
+fn tier(placement: &Placement, id: usize, standby: Tier, hosts: &[usize], turn: &[usize]) -> Tier {
     let places = &placement.places;
-    let is_within = |ranges: f64| {
-        let reach_m = ranges * placement.range_m;
-        turn.iter()
-            .any(|&host| apart(places[id], places[host]) <= reach_m)
-    };
+    let is_clear = |&host: &usize| apart(places[id], places[host]) > CLEARANCE * placement.range_m;
     if hosts.iter().any(|host| turn.contains(host)) {
         Tier::Window
-    } else if !is_backbone {
-        Tier::Hidden
-    } else if is_within(rest_radius) {
-        Tier::Resting
-    } else if is_within(CLEARANCE) {
-        Tier::Guard
-    } else {
+    } else if standby != Tier::Hidden && turn.iter().all(is_clear) {
         Tier::Wall
+    } else {
+        standby
     }
 }
 
