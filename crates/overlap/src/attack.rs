@@ -51,8 +51,8 @@ pub struct Trial {
     pub layout: Layout,
     /// The distance between neighbouring posts or a cluster's radius, if not the layout's own.
     pub gap_m: Option<u32>,
-    /// How far the whole layout is moved to one side of the canyon's axis.
-    pub aside_m: u32,
+    /// How far the posts stand to one side of the canyon's axis, if not the layout's own.
+    pub aside_m: Option<u32>,
     /// The rival's posts.
     pub posts: usize,
     /// The runs that it pools.
@@ -139,8 +139,8 @@ pub fn attack(trial: &Trial) -> Result<Findings> {
     let best = |odds: &[f64]| (0..each).max_by(|&a, &b| odds[a].total_cmp(&odds[b]));
     let guesses: Vec<usize> = odds.chunks(each).filter_map(best).collect();
     let is_right = |case: &Case, guess: usize| case.spots[guess].is_chokepoint;
-    let blind = |&guess: &usize| Score::of(train.iter().map(|case| is_right(case, guess))).accuracy;
-    let blind: Vec<f64> = (0..each).map(|guess| blind(&guess)).collect();
+    let blind = |guess| Score::of(train.iter().map(|case| is_right(case, guess))).accuracy;
+    let blind: Vec<f64> = (0..each).map(blind).collect();
     let watched = unseen.column(1).iter().map(|&it| it <= generate::RANGE_M);
     let (estimated, actual): (Vec<f64>, Vec<f64>) = watched
         .zip(densities.iter().zip(spots(&test)))
@@ -170,11 +170,12 @@ impl Case {
     ) -> Vec<Self> {
         let (mesh, conditions) = (&canyon.scenario, &trial.conditions);
         let gap_m = trial.gap_m.unwrap_or(trial.layout.usual_gap_m()).into();
+        let aside_m = trial.aside_m.unwrap_or(trial.layout.usual_aside_m());
         let deployments = (0..deployments).map(|number| {
             let east_m = f64::from(number > 0) * rng.random_range(-SHIFT_M..SHIFT_M);
             let shifted = |post: Place| Place {
                 x_m: post.x_m + east_m,
-                y_m: post.y_m + f64::from(trial.aside_m),
+                y_m: post.y_m + f64::from(aside_m),
             };
             let posts = trial.layout.posts(mesh, trial.posts, gap_m, rng.random());
             posts.into_iter().map(shifted).collect()

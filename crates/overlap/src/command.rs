@@ -34,16 +34,16 @@ pub struct Chokepoints {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "random,pairs,clusters,chain"
+        default_value = "random,pairs,clusters,chain,beside"
     )]
     layout: Vec<Layout>,
-    /// The distance between neighbouring posts, or a cluster's radius [default: 100 for pairs and
-    /// triples, 150 for clusters, 300 for a chain]
+    /// The distance between neighbouring posts, or a cluster's radius [default: 35 in pairs and
+    /// triples, 150 for clusters, 100 in a chain]
     #[arg(long)]
     gap_m: Option<u32>,
-    /// Move every post this far to one side of the canyon's axis
-    #[arg(long, default_value_t = 0)]
-    aside_m: u32,
+    /// Move every post this far to one side of the canyon's axis [default: 180 for `beside`, else 0]
+    #[arg(long)]
+    aside_m: Option<u32>,
     /// The rival's posts
     #[arg(long, default_value_t = 50, value_parser = between(3, 128))]
     posts: usize,

@@ -16,6 +16,8 @@ const STEPS: [f64; 11] = [1.5, 2.2, 3.0, 4.0, 5.5, 7.5, 10.0, 14.0, 20.0, 28.0, 
 const QUANTILES: [f64; 9] = [0.0, 0.02, 0.1, 0.25, 0.5, 0.75, 0.9, 0.98, 1.0];
 /// The largest earshot of a pair that is looked for.
 const MOST_STATIONS: usize = 64;
+/// The posts to its east that a post is paired with. More add little, and take a lot of memory.
+const PARTNERS: usize = 4;
 /// The width of the band of runs that count as one level, in standard deviations.
 const LEVEL_WIDTH: f64 = 4.5;
 
@@ -25,7 +27,7 @@ pub(crate) struct Reading {
     pub(crate) features: Vec<f32>,
 }
 
-/// The readings of every post, and those of every pair within two ranges.
+/// The readings of every post, and those of neighbouring pairs within two ranges.
 pub(crate) fn of(recording: &Recording, range_m: f64, laps: f64) -> [Vec<Reading>; 2] {
     let posts = &recording.posts;
     let reading = |x_m, row: Vec<f64>| Reading {
@@ -42,7 +44,7 @@ pub(crate) fn of(recording: &Recording, range_m: f64, laps: f64) -> [Vec<Reading
         row.extend(sum_over(&faint, |it| it >> a & 1 == 1));
         row.extend(sum_over(&faint, |it| it == 1 << a));
         singles.push(reading(post.x_m, row));
-        for (b, &other) in posts.iter().enumerate().skip(a + 1) {
+        for (b, &other) in posts.iter().enumerate().skip(a + 1).take(PARTNERS) {
             let (both, gap_m): (Pattern, _) = (1 << a | 1 << b, post.distance(other));
             if gap_m >= 2.0 * range_m {
                 continue;

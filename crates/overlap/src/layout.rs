@@ -21,20 +21,27 @@ pub enum Layout {
     Chain,
     /// Evenly and over two ranges apart, so that no two share a station
     Spaced,
+    /// In close pairs beside the canyon, where they hear only its nearer rovers
+    Beside,
 }
 
 impl Layout {
-    /// The gap of [`Layout::posts`], unless the rival picks another.
+    /// The gap of [`Layout::posts`] that told the rival most about a fleet with planned places.
     pub(crate) fn usual_gap_m(self) -> u32 {
         match self {
-            Layout::Pairs | Layout::Triples => 100,
+            Layout::Pairs | Layout::Triples | Layout::Beside => 35,
             Layout::Clusters => 150,
-            Layout::Chain => 300,
+            Layout::Chain => 100,
             Layout::Random | Layout::Spaced => 0,
         }
     }
 
-    /// Up to `count` posts. `gap_m` is the distance between neighbours in a row, or a cluster's
+    /// How far from the canyon's axis the layout stands, unless the rival moves it.
+    pub(crate) fn usual_aside_m(self) -> u32 {
+        if self == Layout::Beside { 180 } else { 0 }
+    }
+
+    /// Up to `count` posts along the axis. `gap_m` is the distance between neighbours in a row, or a cluster's
     /// radius.
     pub(crate) fn posts(self, mesh: &Scenario, count: usize, gap_m: f64, seed: u64) -> Vec<Place> {
         let generated = |layout, count| {
@@ -43,7 +50,7 @@ impl Layout {
         };
         let layout = match self {
             Layout::Random => PostLayout::Random,
-            Layout::Pairs => PostLayout::Pairs { gap_m },
+            Layout::Pairs | Layout::Beside => PostLayout::Pairs { gap_m },
             Layout::Triples => {
                 let row = |middle: Place| {
                     [-gap_m, 0.0, gap_m].map(|east_m| Place {

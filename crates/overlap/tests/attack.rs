@@ -1,8 +1,9 @@
 //! A small attack, with the undefended schedule as its control.
 
+use quiet_mesh_learn::chance_interval;
 use quiet_mesh_overlap::{Conditions, Defence, Findings, Layout, Trial, attack};
 
-fn findings(defence: Defence) -> Findings {
+fn findings(defence: Defence, layout: Layout, aside_m: u32) -> Findings {
     let conditions = Conditions {
         stations: 300,
         down: 0.05,
@@ -14,9 +15,9 @@ fn findings(defence: Defence) -> Findings {
     };
     let trial = Trial {
         defence,
-        layout: Layout::Pairs,
-        gap_m: None,
-        aside_m: 0,
+        layout,
+        gap_m: Some(100),
+        aside_m: Some(aside_m),
         posts: 18,
         runs: 100,
         train: 240,
@@ -28,8 +29,17 @@ fn findings(defence: Defence) -> Findings {
 
 #[test]
 fn close_pairs_find_the_chokepoint_unless_there_are_windows() {
-    let (plain, windows) = (findings(Defence::Plain), findings(Defence::Windows));
+    let [plain, windows] =
+        [Defence::Plain, Defence::Windows].map(|it| findings(it, Layout::Pairs, 0));
     assert!(plain.chokepoint.lower > 0.6, "{plain:?}");
     assert!(windows.chokepoint.upper < 0.3, "{windows:?}");
     assert!(plain.density > 0.8 && windows.density < 0.5);
+}
+
+#[test]
+fn spaced_posts_do_no_better_than_chance_unless_they_fall_silent() {
+    let [floor, rim] = [0, 240].map(|aside_m| findings(Defence::Windows, Layout::Spaced, aside_m));
+    let [_, most] = chance_interval(floor.chance, floor.chokepoint.trials);
+    assert!(floor.chokepoint.accuracy <= most, "{floor:?}");
+    assert!(rim.chokepoint.lower > 2.0 * rim.chance, "{rim:?}");
 }
