@@ -1,0 +1,1 @@
+"""Fault tests of a real fleet on any set of machines. See docs/fault-tests.md."""

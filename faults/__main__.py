@@ -1,0 +1,107 @@
+"""The commands. Each exits 1 on a breach."""
+
+import asyncio
+import json
+import os
+import sys
+from argparse import ArgumentDefaultsHelpFormatter, ArgumentParser, Namespace
+from pathlib import Path
+
+from . import air, host, log
+from .controls import run_controls
+from .merge import KINDS, merge
+from .record import Record
+from .station import stations_in
+from .verify import verify
+
+
+def arguments() -> Namespace:
+    program = ArgumentParser(add_help=False)
+    program.add_argument("--program", default="quiet-mesh", help="the executable under test")
+    live = ArgumentParser(add_help=False, parents=[program])
+    live.add_argument("--record", type=Path, required=True, help="on a disk that no fault hits")
+    live.add_argument("--seconds", type=float, default=400, help="how long load and faults last")
+    live.add_argument("--calm", type=float, default=0, help="seconds before the first own fault")
+    live.add_argument("--seed", type=int, default=1, help="of the inputs and faults")
+
+    parser = ArgumentParser(prog="python3 -m faults")
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    def command(name: str, summary: str, *parents: ArgumentParser) -> ArgumentParser:
+        style = ArgumentDefaultsHelpFormatter
+        return commands.add_parser(name, help=summary, parents=parents, formatter_class=style)
+
+    it = command("air", "run the channel, log its clock, cut the mesh and kill the channel", live)
+    it.add_argument("scenario", type=Path)
+    it.add_argument("--dir", type=Path, required=True, help="the channel's folder")
+    it.add_argument("--listen", required=True, metavar="IP:PORT")
+    it.add_argument("--clock", choices=("virtual", "real"), required=True)
+    it.add_argument("--pace", type=float, default=0, help="the fewest seconds for a run")
+
+    it = command("host", "run a machine's stations and clients; again after a power cut", live)
+    it.add_argument("fleet", type=Path, help="a folder with this machine's station folders")
+    it.add_argument("--name", required=True, help="this machine's name in the record")
+    it.add_argument("--channel", required=True, metavar="HOST:PORT")
+    it.add_argument("--load", type=float, default=2, help="inputs a second at the mean station")
+    it.add_argument("--strikes", type=float, default=0.3, help="faults a minute at each station")
+
+    it = command("note", "log a fault from outside, before it starts and after it ends")
+    it.add_argument("record", type=Path)
+    it.add_argument("edge", choices=("fault", "healed"))
+    it.add_argument("kind", choices=sorted(KINDS.keys() - {"power"}))
+    it.add_argument("hosts", nargs="+")
+
+    it = command("merge", "join the machines' records into a history")
+    it.add_argument("records", type=Path, help="a folder with every machine's record under it")
+    it.add_argument("--scenario", type=Path, required=True)
+    it.add_argument("--out", type=Path, required=True)
+    it.add_argument("--skew", type=float, default=0.1, help="seconds that the clocks may differ")
+
+    for it in (
+        command("collect", "restart the stations that `cluster` left, for their reports", program),
+        command("verify", "judge a history"),
+        command("controls", "falsify a sound history, and see that `verify` fails"),
+    ):
+        it.add_argument("history", type=Path)
+    return parser.parse_args()
+
+
+async def collect(history: Path, program: str) -> None:
+    no_channel = str(history / "channel")
+    stations = stations_in(history / "fleet", program, no_channel, Path(os.devnull))
+    reports: list[log.Line] = []
+    for first in range(0, len(stations), 16):
+        some = (it.reports_after_restart() for it in stations[first : first + 16])
+        reports += (report for told in await asyncio.gather(*some) for report in told)
+    log.write(history / "reports.jsonl", reports)
+
+
+def print_verdict(history: Path) -> bool:
+    verdict = verify(Record.read(history))
+    print(json.dumps(verdict.figures))
+    for rule, breaches in verdict.breaches.items():
+        print(f"BREACH of {rule}, {len(breaches)} times", *breaches[:5], sep="\n  ")
+    print("FAILED" if verdict.breaches else "passed")
+    return not verdict.breaches
+
+
+def main(args: Namespace) -> bool:
+    match args.command:
+        case "air":
+            air.play(args)
+        case "host":
+            asyncio.run(host.play(args))
+        case "note":
+            log.Log(args.record / "notes.jsonl").add(args.edge, kind=args.kind, hosts=args.hosts)
+        case "merge":
+            print(json.dumps(merge(args.records, args.scenario, args.out, args.skew)))
+        case "collect":
+            asyncio.run(collect(args.history, args.program))
+        case "verify":
+            return print_verdict(args.history)
+        case "controls":
+            return run_controls(Record.read(args.history))
+    return True
+
+
+sys.exit(0 if main(arguments()) else 1)

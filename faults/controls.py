@@ -1,0 +1,73 @@
+"""Falsifies a sound record in one way at a time, to show that `verify` can fail."""
+
+from collections.abc import Callable, Iterator
+
+from .log import Line
+from .record import Record, rovers_of
+from .verify import verify
+
+
+def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
+    """What was falsified, the rule that must break, and the false record."""
+    rovers = rovers_of(record)
+    commit = next(
+        it
+        for it in reversed(record.history)
+        if it.get("counted", {}).get("tally") and not rovers[it["station"]].losses
+    )
+    station, run, result = commit["station"], commit["run"], commit["result"]
+    ack = next(it for it in record.history if it["type"] == "ack" and it["station"] == station)
+    about = {"station": station, "run": run, "after": len(record.history)}
+    later = about | {"at": {"run": record.summary["runs"] + 1, "slot": 0}}
+
+    def with_line(line: Line) -> Record:
+        return Record(record.summary, [*record.history, line], record.events)
+
+    def with_event(event: Line) -> Record:
+        return Record(record.summary, record.history, [*record.events, event])
+
+    def changed(change: Callable[[Line], Line]) -> Record:
+        history, events = map(change, record.history), map(change, record.events)
+        return Record(record.summary, list(history), list(events))
+
+    def with_result(**wrong: int) -> Record:
+        return changed(
+            lambda it: it | {"result": result | wrong} if it.get("result") == result else it
+        )
+
+    def with_input(more: int) -> Record:
+        wrong = {"change": {"add": ack["add"] + more}}
+        return changed(lambda it: it | wrong if it.get("offer") == ack["offer"] else it)
+
+    def aborted(line: Line) -> Line:
+        kept = {key: line[key] for key in ("type", "station", "run", "end_slot")}
+        return kept | {"status": "aborted"}
+
+    yield "an early end", "on-time", with_line(commit | {"end_slot": commit["end_slot"] - 1})
+    early = {"type": "seen", "at": {"run": run, "slot": commit["end_slot"] - 1}}
+    yield "an outcome told a slot early", "on-time", with_event(about | early)
+    never = {"type": "pending", "run": record.summary["runs"]}
+    yield "a run that never ends", "ends", with_event(later | never)
+    yield "an abort with a result", "well-formed", with_line(commit | {"status": "aborted"})
+    yield "a commit that turns into an abort", "write-once", with_line(aborted(commit))
+    yield "a forgotten commit", "kept", with_event(later | {"type": "no-record"})
+    other = commit | {"excluded": [*commit["excluded"], station]}
+    yield "another member set at one rover", "agreement", with_line(other)
+    yield "a count too high everywhere", "exact", with_result(count=result["count"] + 1)
+    yield "a sum too high by 1 everywhere", "exact", with_result(sum=result["sum"] + 1)
+    yield "a unit of input dropped", "counted", with_input(1)
+    yield "an input counted twice", "counted", with_input(-ack["add"])
+    lost = {"type": "fate", "offer": ack["offer"], "fate": "lost"}
+    yield "an input lost from a sound disk", "reported", with_event(later | lost)
+    failing = changed(lambda it: aborted(it) if "status" in it and it["station"] % 10 == 0 else it)
+    yield "one rover in ten always aborts", "progress", failing
+
+
+def run_controls(record: Record) -> bool:
+    if verify(record).breaches:
+        raise SystemExit("the controls need a record with no breach")
+    caught = []
+    for what, rule, false_record in falsifications(record):
+        caught.append(rule in verify(false_record).breaches)
+        print(f"{'caught' if caught[-1] else 'MISSED'}: {what} ({rule})")
+    return all(caught)

@@ -1,0 +1,102 @@
+"""A recorded history, read into the shapes that `verify` judges."""
+
+import json
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from . import log
+from .log import Line
+
+
+@dataclass
+class Record:
+    summary: Line
+    history: list[Line]
+    events: list[Line]
+
+    @staticmethod
+    def read(folder: Path) -> "Record":
+        """`collect`'s reports, if there are any, come last in the history."""
+        reports = [it | {"type": "outcome"} for it in log.read(folder / "reports.jsonl")]
+        told = [it for it in reports if it["status"] in ("committed", "aborted")]
+        return Record(
+            json.loads((folder / "summary.json").read_text()),
+            log.read(folder / "history.jsonl") + told,
+            log.read(folder / "events.jsonl"),
+        )
+
+
+@dataclass
+class Input:
+    add: int
+    offered_in: int
+    offered_at_slot: int
+    first_run: int | None = None
+    acked_at: float = math.inf
+    fates: list[Line] = field(default_factory=list)
+
+
+@dataclass
+class Loss:
+    """A wipe or a rollback, with the run that it struck in and its end's place in the history."""
+
+    run: int
+    healed_at: float = math.inf
+
+
+@dataclass
+class Rover:
+    inputs: list[Input] = field(default_factory=list)
+    losses: list[Loss] = field(default_factory=list)
+    outcomes: dict[int, str] = field(default_factory=dict)
+    counted: dict[int, int] = field(default_factory=dict)
+    troubled_in: set[int] = field(default_factory=set)
+    restarted_in: set[int] = field(default_factory=set)
+    struck_in: dict[str, int] = field(default_factory=dict)
+
+
+def rovers_of(record: Record) -> dict[int, Rover]:
+    rovers: dict[int, Rover] = defaultdict(Rover)
+    offers: dict[int, Input] = {}
+    for event in record.events:
+        match event["type"]:
+            case "offer" if event["field"] == "tally":
+                at = event["at"]
+                offers[event["offer"]] = Input(event["change"]["add"], at["run"], at["slot"])
+                rovers[event["station"]].inputs.append(offers[event["offer"]])
+            case "refused":
+                offers[event["offer"]].add = 0
+            case "fate" if event["offer"] in offers:
+                offers[event["offer"]].fates.append(event)
+            case "fault" | "healed" if event["kind"] != "cut":
+                for station in event["stations"]:
+                    note_fault(rovers[station], event)
+    for place, line in enumerate(record.history):
+        if line["type"] == "ack":
+            offers[line["offer"]].first_run = line["first_run"]
+            offers[line["offer"]].acked_at = place
+            continue
+        rover = rovers[line["station"]]
+        rover.outcomes.setdefault(line["run"], line["status"])
+        if "counted" in line:
+            rover.counted[line["run"]] = line["counted"]["tally"]
+    for rover in rovers.values():
+        for since in rover.struck_in.values():
+            rover.troubled_in.update(range(since, record.summary["runs"]))
+    ids = set(range(record.summary["stations"])) - set(record.summary.get("decoys", []))
+    return {it: rovers[it] for it in sorted(ids)}
+
+
+def note_fault(rover: Rover, event: Line) -> None:
+    run, kind = event["at"]["run"], event["kind"]
+    is_healed = event["type"] == "healed"
+    since = rover.struck_in.pop(kind, run) if is_healed else rover.struck_in.setdefault(kind, run)
+    if kind in ("crash", "wipe", "rollback") or (kind == "pause" and run - since >= 2):
+        rover.restarted_in.add(run)
+    rover.troubled_in.update(range(since, run + 1))
+    if kind in ("wipe", "rollback") and is_healed:
+        next(it for it in rover.losses if it.healed_at == math.inf).healed_at = event["after"]
+    elif kind in ("wipe", "rollback"):
+        rover.losses.append(Loss(run))

@@ -1,0 +1,83 @@
+"""One station process, and its HTTP API."""
+
+import asyncio
+import json
+import subprocess
+from pathlib import Path
+
+from .log import Line
+
+PATIENCE_S = 25
+
+
+class NoAnswerError(Exception):
+    """The request may or may not have reached the station."""
+
+
+class Station:
+    def __init__(self, program: str, folder: Path, channel: str, stderr: Path) -> None:
+        self.id = int(folder.name.removeprefix("station-"))
+        self.folder = folder
+        self.command = [program, "station", str(folder), "--channel", channel]
+        self.stderr = stderr
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        with self.stderr.open("ab") as stderr:
+            self.process = subprocess.Popen(self.command, stderr=stderr)
+
+    def signal(self, number: int) -> None:
+        if self.process:
+            self.process.send_signal(number)
+
+    async def kill(self) -> None:
+        process, self.process = self.process, None
+        if process:
+            process.kill()
+            await asyncio.to_thread(process.wait)
+
+    async def call(self, target: str, body: object = None) -> Line:
+        """The answer's JSON, which has the key `error` if the station refused."""
+        content = "" if body is None else json.dumps(body)
+        method = "GET" if body is None else "POST"
+        head = f"{method} {target} HTTP/1.1\r\nHost: station\r\nContent-Length: {len(content)}"
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                reader, writer = await asyncio.open_unix_connection(self.folder / "api.sock")
+                try:
+                    writer.write(f"{head}\r\n\r\n{content}".encode())
+                    response = await reader.read()
+                finally:
+                    writer.close()
+            answer: Line = json.loads(response.partition(b"\r\n\r\n")[2])
+        except (OSError, ValueError) as error:
+            raise NoAnswerError from error
+        return answer
+
+    async def insist(self, target: str) -> Line:
+        """Asks until the station, which may be starting, answers."""
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                try:
+                    return await self.call(target)
+                except NoAnswerError:
+                    await asyncio.sleep(0.05)
+
+    async def reports_after_restart(self) -> list[Line]:
+        """Every run's report, as a new process tells it."""
+        await self.kill()
+        self.start()
+        reports: list[Line] = []
+        try:
+            first: int | None = 0
+            while first is not None:
+                page = await self.insist(f"/v1/runs?from={first}")
+                reports += page["runs"]
+                first = page["next"]
+        finally:
+            await self.kill()
+        return reports
+
+
+def stations_in(fleet: Path, program: str, channel: str, stderr: Path) -> list[Station]:
+    return [Station(program, it, channel, stderr) for it in sorted(fleet.glob("station-*"))]

@@ -1,0 +1,220 @@
+"""Judges a census's history by docs/promises.md. It shares no code with `quiet-mesh check`.
+
+`check` works from the fleet's sums. This works from each rover's tally as each run counted it, so
+two errors cannot cancel, and uses the sums for the rovers that told none.
+"""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from .log import Line
+from .record import Input, Record, Rover, rovers_of
+
+
+@dataclass
+class Verdict:
+    figures: Counter[str] = field(default_factory=Counter)
+    breaches: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
+
+    def require(self, holds: bool, rule: str, station: int | None, run: int, what: str) -> None:
+        if not holds:
+            self.breaches[rule].append(f"run {run}, station {station}: {what}")
+
+
+@dataclass
+class Decision:
+    excluded: frozenset[int]
+    result: Line
+
+
+@dataclass
+class Tally:
+    """A tally that is `sure` plus any subset of `doubts`."""
+
+    sure: int = 0
+    doubts: tuple[int, ...] = ()
+
+    def can_be(self, value: int) -> bool:
+        sums = 1
+        for doubt in self.doubts:
+            sums |= sums << doubt
+        return value >= self.sure and bool(sums >> (value - self.sure) & 1)
+
+
+def verify(record: Record) -> Verdict:
+    verdict, rovers = Verdict(), rovers_of(record)
+    decisions = judge_outcomes(record, rovers, verdict)
+    judge_timing(record, rovers, verdict)
+    totals = {run: Tally() for run in decisions}
+    for station, rover in rovers.items():
+        judge_first_runs(station, rover, record.summary["slots_per_run"], verdict)
+        memberships = sorted(run for run, it in decisions.items() if station not in it.excluded)
+        for run, tally in judge_tallies(station, rover, memberships, verdict).items():
+            totals[run].sure += tally.sure
+            totals[run].doubts += tally.doubts
+    for run, decision in decisions.items():
+        members, result = rovers.keys() - decision.excluded, decision.result
+        is_led = result["coordinator"] in members if members else result["coordinator"] is None
+        verdict.require(is_led, "exact", None, run, "the coordinator is no member")
+        verdict.require(result["count"] == len(members), "exact", None, run, "wrong count")
+        wrong_sum = f"the sum is {result['sum']}, and the inputs give {totals[run]}"
+        verdict.require(totals[run].can_be(result["sum"]), "exact", None, run, wrong_sum)
+        verdict.figures["committed runs"] += 1
+        verdict.figures["sums with no input in doubt"] += not totals[run].doubts
+    judge_progress(record, rovers, decisions, verdict)
+    verdict.figures["runs"] = record.summary["runs"]
+    return verdict
+
+
+def judge_outcomes(
+    record: Record, rovers: dict[int, Rover], verdict: Verdict
+) -> dict[int, Decision]:
+    decisions: dict[int, Decision] = {}
+    outcomes = [it for it in record.history if it["type"] == "outcome"]
+    verdict.figures["outcomes"] = len(outcomes)
+    for line in outcomes + [it for it in record.events if it["type"] == "learned"]:
+        station, run = line["station"], line["run"]
+        if line["type"] == "outcome":
+            is_on_time = line["end_slot"] == record.summary["slots_per_run"]
+            verdict.require(is_on_time, "on-time", station, run, "wrong end_slot")
+            is_same = line["status"] == rovers[station].outcomes[run]
+            verdict.require(is_same, "write-once", station, run, "changed its outcome")
+            has_result = "result" in line and "excluded" in line
+            is_whole = has_result == (line["status"] == "committed")
+            verdict.require(is_whole, "well-formed", station, run, "status and result disagree")
+        if "result" in line and "excluded" in line:
+            told = Decision(frozenset(line["excluded"]), line["result"])
+            is_agreed = decisions.setdefault(run, told) == told
+            verdict.require(is_agreed, "agreement", station, run, "told another decision")
+    return decisions
+
+
+def judge_timing(record: Record, rovers: dict[int, Rover], verdict: Verdict) -> None:
+    committed_at: dict[tuple[int, int], int] = {}
+    for place, line in enumerate(record.history):
+        if line.get("status") == "committed":
+            committed_at.setdefault((line["station"], line["run"]), place)
+    for event in record.events:
+        if event["type"] not in ("seen", "learned", "pending", "no-record"):
+            continue
+        station, run, at = event["station"], event["run"], event["at"]
+        rover = rovers[station]
+        if event["type"] == "pending":
+            is_excused = at["run"] <= run or any(it >= run for it in rover.troubled_in)
+            verdict.require(is_excused, "ends", station, run, f"pending in run {at['run']}")
+        elif event["type"] == "no-record":
+            had_committed = committed_at.get((station, run), event["after"]) < event["after"]
+            is_excused = not had_committed or any(it.run >= run for it in rover.losses)
+            verdict.require(is_excused, "kept", station, run, "forgot a commit")
+        else:
+            is_over = (at["run"], at["slot"]) >= (run, record.summary["slots_per_run"])
+            verdict.require(is_over, "on-time", station, run, f"told its outcome at {at}")
+
+
+def judge_first_runs(station: int, rover: Rover, slots: int, verdict: Verdict) -> None:
+    """An acknowledgement names the next run to start, unless the station has yet to hear of it."""
+    for it in rover.inputs:
+        if it.first_run is not None and it.first_run <= it.offered_in:
+            verdict.figures["inputs that name a run under way"] += 1
+            has_just_begun = it.first_run == it.offered_in and it.offered_at_slot < slots // 10
+            is_excused = has_just_begun or it.offered_in in rover.troubled_in
+            verdict.require(is_excused, "counted", station, it.first_run, "named a run under way")
+
+
+def judge_tallies(
+    station: int, rover: Rover, memberships: list[int], verdict: Verdict
+) -> dict[int, Tally]:
+    """The rover's tally in each committed run that has it as a member."""
+    due = sorted(
+        (it.offered_in if it.first_run is None else it.first_run, number)
+        for number, it in enumerate(rover.inputs)
+    )[::-1]
+    tallies: dict[int, Tally] = {}
+    tally, in_flight_until = Tally(), -1
+    for run in memberships:
+        while due and due[-1][0] <= run:
+            entered = rover.inputs[due.pop()[1]]
+            counts = judge_input(station, rover, entered, run, verdict)
+            if counts is None:
+                tally = Tally(tally.sure, (*tally.doubts, entered.add))
+            elif counts:
+                tally = Tally(tally.sure + entered.add, tally.doubts)
+            if entered.first_run is None:
+                # It can still arrive for as long as the client goes on sending it.
+                ends = (it.run + 1 for it in rover.losses if it.run >= entered.offered_in)
+                in_flight_until = max(in_flight_until, next(ends, memberships[-1]))
+        tallies[run] = tally
+        if (told := rover.counted.get(run)) is not None:
+            wrong = f"counted as {told}, and its inputs give {tally}"
+            verdict.require(tally.can_be(told), "counted", station, run, wrong)
+            verdict.figures["tallies compared"] += 1
+            tallies[run] = Tally(told)
+            if run > in_flight_until:
+                tally = tallies[run]
+    for _, number in due:
+        judge_input(station, rover, rover.inputs[number], None, verdict)
+    return tallies
+
+
+def judge_input(
+    station: int, rover: Rover, entered: Input, member_in: int | None, verdict: Verdict
+) -> bool | None:
+    """Whether the rover's next membership must count the input, or None if either is allowed."""
+    if entered.first_run is None:
+        verdict.figures["inputs never answered"] += 1
+        return None
+    verdict.figures["inputs acknowledged"] += 1
+    run = entered.first_run
+    loss = next((it for it in rover.losses if entered.acked_at < it.healed_at), None)
+    is_at_risk = loss is not None and (member_in is None or member_in > loss.run)
+    fates = {it["fate"] for it in entered.fates}
+    verdict.figures["fates asked"] += len(entered.fates)
+    verdict.figures["inputs reported lost"] += "lost" in fates
+    is_early = any(
+        it["fate"] == "counted" and (member_in is None or it["at"]["run"] < member_in)
+        for it in entered.fates
+    )
+    for holds, what in (
+        (not is_early, "called an input counted that no run had counted"),
+        (not {"lost", "counted"} <= fates, "called an input both lost and counted"),
+        ("lost" not in fates or is_at_risk, "lost an input that a disk or a run held"),
+        ("unknown" not in fates or loss is not None, "kept its disk and cannot tell a fate"),
+    ):
+        verdict.require(holds, "reported", station, run, what)
+    if not is_at_risk or "counted" in fates:
+        return True
+    verdict.figures["inputs at risk with no known fate"] += "lost" not in fates
+    return False if "lost" in fates else None
+
+
+def judge_progress(
+    record: Record, rovers: dict[int, Rover], decisions: dict[int, Decision], verdict: Verdict
+) -> None:
+    figures = verdict.figures
+    last_commit: dict[int, int] = {}
+    for event in sorted((it for it in record.events if it["type"] == "joined"), key=run_of):
+        run = event["run"]
+        for station in event["stations"]:
+            rover = rovers[station]
+            status = rover.outcomes.get(run)
+            if status is None:
+                is_excused = bool({run, run + 1} & rover.troubled_in)
+                verdict.require(is_excused, "ends", station, run, "told no outcome")
+                continue
+            figures["commits owed"] += 1
+            figures["commits made"] += status == "committed"
+            restart = max((it for it in rover.restarted_in if it <= run), default=None)
+            if restart is None or last_commit.get(station, restart) > restart:
+                figures["memberships owed"] += 1
+                is_member = run in decisions and station not in decisions[run].excluded
+                figures["memberships made"] += is_member
+            if status == "committed":
+                last_commit[station] = run
+    for what in ("commits", "memberships"):
+        made, owed = figures[f"{what} made"], figures[f"{what} owed"]
+        if made < 0.99 * owed or not decisions:
+            verdict.breaches["progress"].append(f"{made} of {owed} {what}")
+
+
+def run_of(event: Line) -> int:
+    return int(event["run"])
