@@ -84,11 +84,13 @@ impl Server {
             }
             for event in &events {
                 match event.token() {
-                    WAKE => self.take_notices(),
+                    WAKE => {}
                     LISTENER => self.accept_at = Some(Instant::now()),
                     SIGNALS => self.shared.stop(),
                     Token(ticket) => self.attend(ticket as u64, event.is_write_closed()),
                 }
+                // After every client, so that a batch of exports cannot hold up an outcome.
+                self.take_notices();
             }
             self.accept();
             self.expire();
