@@ -45,6 +45,10 @@ impl Probe for Posts<'_> {
         self.probe.plans(block);
     }
 
+    fn needs(&self, delivery: Delivery<'_>) -> bool {
+        self.probe.needs(delivery) || (self.tap.is_some() && !delivery.posts.is_empty())
+    }
+
     fn frame(&mut self, run: Run, delivery: Delivery<'_>, frame: &mut [u8]) {
         self.probe.frame(run, delivery, frame);
         if let Some(tap) = &mut self.tap

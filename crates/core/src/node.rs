@@ -180,6 +180,12 @@ impl Node {
         }
     }
 
+    /// Whether [`hear`](Self::hear) would look at a frame in `slot`, as things stand.
+    #[inline]
+    pub fn opens(&self, slot: Slot) -> bool {
+        self.in_step && self.round.as_ref().is_some_and(|round| round.opens(slot))
+    }
+
     /// Writes to `frame`, which is [`Timing::frame_len`](crate::Timing) long, what the station
     /// says in `slot` of the current run. It changes nothing, so a driver may skip the frames that
     /// nobody hears.

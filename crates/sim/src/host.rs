@@ -64,6 +64,15 @@ impl<S: Store> Host<S> {
         }
     }
 
+    /// Whether the station may open a frame in `slot`. What it has yet to hear may wake it.
+    pub fn opens(&mut self, slot: Slot, frames: &[u8], frame_len: usize) -> bool {
+        let opens = |host: &Self| host.node.as_ref().is_some_and(|node| node.opens(slot));
+        opens(self) || {
+            self.catch_up(frames, frame_len);
+            opens(self)
+        }
+    }
+
     /// Does the disk work that is due, and collects the node's events.
     pub fn serve(&mut self, events: &mut Vec<(StationId, Event)>) {
         let Some(node) = self.node.as_mut().filter(|_| !self.paused) else {

@@ -22,10 +22,21 @@ pub trait Probe {
         let _ = block;
     }
 
+    /// Whether the probe must see this frame. One that it need not see, and that no station would
+    /// open, is never built.
+    fn needs(&self, delivery: Delivery<'_>) -> bool {
+        let _ = delivery;
+        true
+    }
+
     /// Sees each frame that a station or a post is about to receive.
     fn frame(&mut self, run: Run, delivery: Delivery<'_>, frame: &mut [u8]) {
         let _ = (run, delivery, frame);
     }
 }
 
-impl Probe for () {}
+impl Probe for () {
+    fn needs(&self, _: Delivery<'_>) -> bool {
+        false
+    }
+}

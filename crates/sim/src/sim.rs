@@ -282,6 +282,13 @@ impl<S: Store> Sim<S> {
         // brings each station into the cache once for several frames.
         self.frames.clear();
         for delivery in self.medium.resolve(run, first_slot, &plans).iter() {
+            let mut listeners = delivery.listeners.iter().map(|&id| usize::from(id));
+            if !probe.needs(delivery)
+                && !listeners
+                    .any(|id| self.hosts[id].opens(delivery.slot, &self.frames, timing.frame_len))
+            {
+                continue;
+            }
             let speaker = &mut self.hosts[usize::from(delivery.speaker)];
             speaker.catch_up(&self.frames, timing.frame_len);
             let Some(node) = &speaker.node else {

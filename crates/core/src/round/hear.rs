@@ -24,15 +24,14 @@ struct Source {
 }
 
 impl Round {
+    #[inline]
+    pub fn opens(&self, slot: Slot) -> bool {
+        slot < self.rests_from || slot.is_multiple_of(RESTING_STRIDE)
+    }
+
     pub fn hear(&mut self, slot: Slot, frame: &[u8], archive: &Archive, past: &mut Past) {
-        if frame.len() != self.fleet.timing().frame_len || slot >= self.fleet.timing().guard_slot {
-            return;
-        }
-        if slot >= self.rests_from
-            && !self
-                .frame_seed(slot, self.id)
-                .is_multiple_of(RESTING_STRIDE)
-        {
+        let timing = self.fleet.timing();
+        if !self.opens(slot) || frame.len() != timing.frame_len || slot >= timing.guard_slot {
             return;
         }
         let mut scratch = std::mem::take(&mut self.scratch);
