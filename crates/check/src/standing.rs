@@ -1,7 +1,7 @@
 //! Which runs must count an input, and which may: the exact reading of promise 3.
 
 use crate::facts::{Answer, Facts, Input};
-use crate::{Fate, Report, Rule, Run};
+use crate::{Clock, Fate, Report, Rule, Run};
 
 /// What the committed runs that have an input's station as a member do with the input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +26,10 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     let (first_run, position) = match input.answer {
         Answer::Refused => return Standing::Void,
         Answer::Unanswered => {
-            return Standing::Unanswered(input.offered_at.run.saturating_add(1).max(0) as Run);
+            // A station that wakes from a pause may not yet know that a run has started.
+            let Clock { run, slot } = input.offered_at;
+            let is_over = slot >= facts.summary.slots_per_run;
+            return Standing::Unanswered(run.saturating_add(is_over.into()).max(0) as Run);
         }
         Answer::Acknowledged {
             first_run,

@@ -46,12 +46,17 @@ impl Ether {
         }
     }
 
-    fn check_keys(&mut self, block: &Block<'_>) {
+    fn check_runs(&mut self, block: &Block<'_>) {
         let run = block.run;
         let mut on_air = block.nodes.iter().flatten();
         if on_air.clone().any(|node| node.keys().run() != run) {
             self.faults
                 .push(format!("a station used another run's keys in run {run}"));
+        }
+        if on_air.clone().any(|node| node.is_over(run)) {
+            self.faults.push(format!(
+                "a station took run {run} to be over while it was on"
+            ));
         }
         let key = on_air.next().and_then(|node| node.keys().schedule_key(run));
         if let Some(key) = key.filter(|_| block.first_slot == 0) {
@@ -86,7 +91,7 @@ impl Ether {
 
 impl Probe for Ether {
     fn plans(&mut self, block: Block<'_>) {
-        self.check_keys(&block);
+        self.check_runs(&block);
         self.check_nonces(&block);
         for &station in &self.deaf {
             block.plans[usize::from(station)].listen.fill(0);

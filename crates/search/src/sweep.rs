@@ -11,6 +11,8 @@ use serde::Serialize;
 
 use crate::{Coverage, Drive, Trial};
 
+const MAX_SHORT_SEEDS: usize = 5;
+
 /// The seeds that broke one thing.
 #[derive(Clone, Debug, Serialize)]
 pub struct Failure {
@@ -23,12 +25,14 @@ pub struct Failure {
 }
 
 /// What one design got done in the calm runs.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Calm {
     /// Commits.
     pub commits: Share,
     /// Memberships of rovers that were not recovering.
     pub members: Share,
+    /// The first few seeds in which either fell short.
+    pub short_seeds: Vec<u64>,
 }
 
 /// What a range of seeds came to.
@@ -78,9 +82,14 @@ impl Sweep {
                 let Progress {
                     commits, members, ..
                 } = verdict.report.progress;
-                sweep
-                    .progress
-                    .insert(verdict.design, Calm { commits, members });
+                let is_short = !commits.reaches(MIN_PROGRESS) || !members.reaches(MIN_PROGRESS);
+                let short_seeds = Vec::from_iter(is_short.then_some(trial.seed));
+                let calm = Calm {
+                    commits,
+                    members,
+                    short_seeds,
+                };
+                sweep.progress.insert(verdict.design, calm);
                 sweep.coverage = verdict.coverage;
                 failures
             }
@@ -111,6 +120,8 @@ impl Sweep {
             let total = self.progress.entry(design).or_default();
             total.commits += calm.commits;
             total.members += calm.members;
+            total.short_seeds.extend(calm.short_seeds);
+            total.short_seeds.truncate(MAX_SHORT_SEEDS);
         }
         self.coverage.merge(&later.coverage);
         self
@@ -122,11 +133,19 @@ impl fmt::Display for Sweep {
         for (what, times) in &self.coverage.0 {
             writeln!(f, "{times:>13}  {what}")?;
         }
-        for (design, Calm { commits, members }) in &self.progress {
+        for (design, calm) in &self.progress {
+            let Calm {
+                commits,
+                members,
+                short_seeds,
+            } = calm;
             writeln!(
                 f,
                 "after the faults, {design}: commits {commits}, members {members}"
             )?;
+            if !short_seeds.is_empty() {
+                writeln!(f, "  the first seeds that fell short: {short_seeds:?}")?;
+            }
         }
         for failure in self.failures.values() {
             let Failure {

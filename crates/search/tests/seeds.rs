@@ -1,0 +1,71 @@
+//! A quick share of the search.
+
+use quiet_mesh_core::MemoryStore;
+use quiet_mesh_search::{Redb, Sweep, Trial};
+
+const SMALL: Trial = Trial {
+    seed: 0,
+    stations: None,
+    runs: 10,
+    trace: false,
+};
+
+#[test]
+fn small_meshes_keep_every_promise_through_every_kind_of_fault() {
+    let sweep = Sweep::of::<MemoryStore>(SMALL, 0..300, || ());
+    assert!(sweep.passed(), "{sweep}");
+    let reached = [
+        "crashes",
+        "pauses",
+        "wipes",
+        "rollbacks",
+        "cuts",
+        "moves",
+        "changes to lossy and one-way links",
+        "slow disks",
+        "failing disks",
+        "clock steps back",
+        "whole fleet down",
+        "faults after a vote",
+        "faults between runs",
+        "faults during recovery",
+        "inputs offered mid-run",
+        "inputs lost with a disk",
+        "recoveries from the mesh",
+        "results learned later",
+        "runs that some committed and some aborted",
+    ];
+    for what in reached {
+        assert!(
+            sweep.coverage.0.contains_key(what),
+            "no seed reached: {what}"
+        );
+    }
+}
+
+#[test]
+fn the_daemons_store_keeps_them_through_torn_writes() {
+    let four = Trial {
+        stations: Some(4),
+        ..SMALL
+    };
+    let sweep = Sweep::of::<Redb>(four, 0..30, || ());
+    assert_eq!(sweep.failed, 0, "{sweep}");
+    assert!(sweep.coverage.0.contains_key("power cuts in a torn write"));
+}
+
+#[test]
+fn a_seed_replays_step_for_step() {
+    let trace = |seed| {
+        let trace = true;
+        Trial {
+            seed,
+            trace,
+            ..SMALL
+        }
+        .play::<MemoryStore>()
+        .trace
+    };
+    assert_eq!(trace(1), trace(1));
+    assert_ne!(trace(1), trace(2));
+}
