@@ -33,7 +33,7 @@ serve both sides of a bridge.
 
 We expected this to be the large gain, and alone it was a loss. The bitmap costs as much as ids do when rows are
 short, and an estimate that is too low wastes the whole frame. It pays only across a bridge with a real backlog,
-so that is where it is used. Halving the bits of a plain entry, from 23 to 14, did far more.
+so that is where it is used. Halving the bits of a plain entry, from about 23 to 14, did far more.
 
 A neighbour that holds another version of a sampled entry solves for garbage. The check began at 40 bits. A review
 put that at one wrong row in 2,000 fleet-years, and it is now 64.

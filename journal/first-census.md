@@ -24,7 +24,3 @@ The times are from a 32-core AMD EPYC with other work on it (load 22 to 45).
   ladder, and with a second 32-bit field none did.
 - A class of 1,000 stations took 788 s, so it did not fit the period.
 - One run in four on a chain of 40-cliques left stations undecided.
-
-We had expected the first whole run to need days of debugging. It committed on five kinds of mesh at the
-first try. What made that possible was settling recovery on paper first, and keeping the core free of IO
-so that a run at full size took seconds.

@@ -39,7 +39,7 @@ the record of that recovery was still in flight, and crash. The loss that the re
 reported. It now enters nothing until that write is synced.
 
 **An empty store means a new station.** It may as well be a wiped one, and a wipe before the first run
-dropped an acknowledged input while the station stayed a member. The mark of a station that has never run
+would drop an acknowledged input while the station stayed a member. The mark of a station that has never run
 lives with its identity.
 
 **f = ⌊R/20⌋.** Under 20 rovers that tolerates no lost disk. It is rounded up.
