@@ -65,3 +65,22 @@ last readings of the clock implies, so a channel that is late counts against the
 It first coloured a station that had counted a quorum of votes. That looked right at 60 stations. At 800
 only 29 ever did, since the rest learn the decision without counting. A station's status does not say
 whether it holds a decision, so the page shows who has voted, and who committed once the run is over.
+
+## What it showed
+
+`cluster --seed 1` on four meshes that were not made by this project's generators: four runs each, with
+5% of the rovers killed or stopped in the last three. `check` passed each.
+
+| Mesh | Runs committed | Commits of those owed | Members of those owed | Largest station |
+|---|---|---|---|---|
+| Canyon of 800 | 4 | 3,080 of 3,080 | 3,033 of 3,033 | 12.4 MiB |
+| Basin of 800 | 4 | 3,080 of 3,080 | 3,037 of 3,037 | 12.4 MiB |
+| Ladder of 800 | 3 | 2,003 of 2,003 | 1,957 of 1,957 | 12.3 MiB |
+| Canyon of 1,000 | 4 | 3,850 of 3,850 | 3,801 of 3,801 | 12.5 MiB |
+
+The canyon of 1,000 also played two runs on the real clock with `--load 100`, on a 32-core AMD EPYC host
+that other work kept at a load of 20 to 110. The deadlines were 599.9 s apart as the launcher saw them.
+Waiting clients had their outcomes within 61 ms at the 99th percentile in the first run, which misses
+the aim of 50 ms, and within 20 ms in the second, in which 5% failed. The channel counted 49 late
+frames in all. It counts those of stopped stations too, so I cannot say that no sound station missed
+one; a run without faults or load had none in 338,958.

@@ -77,7 +77,7 @@ impl Console {
         self.bar.set_message(format!("run {run}"));
         if self.bar.is_hidden() && self.last_word.get().elapsed() > HEARTBEAT {
             self.note(match 100 * slot / self.slots_per_run {
-                100 => format!("waiting for run {} to start", run + 1),
+                100 => format!("run {run} is over"),
                 percent => format!("run {run} is at {percent}%"),
             });
         }
