@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quiet_mesh_core::{StationId, Time};
-use quiet_mesh_radio::Connection;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{self, FromStation, Hello, ToStation, WireError};
+use quiet_mesh_radio::{Connection, Fleet};
 
 use super::{Conductor, Phase};
 use crate::calendar::Calendar;
@@ -31,18 +31,7 @@ impl Conductor {
         let (id, calendar) = (hello.station, Calendar(hello.fleet.timing));
         self.detach(id);
         if self.fleet != Some(hello.fleet) {
-            for other in self.seats.ids() {
-                self.detach(other);
-                self.seats[other].boot = None;
-            }
-            self.finish_blocks()?;
-            // A new epoch starts with a new run.
-            let resume_at = match self.fleet.replace(hello.fleet) {
-                Some(_) => calendar.deadline(self.time),
-                None => calendar.round_up(self.time),
-            };
-            self.skip_to(resume_at)?;
-            self.mustering |= self.hold.is_none();
+            self.adopt(hello.fleet)?;
         }
         if hello.latest > self.time {
             // This channel's folder is old or empty, so any slot of that run may have been played.
@@ -55,6 +44,28 @@ impl Conductor {
         self.last_attach = self.seats.now;
         self.seats.send(id, &ToStation::Welcome(self.clock));
         self.join(id);
+        Ok(())
+    }
+
+    /// Starts to play `fleet`, in place of any other.
+    fn adopt(&mut self, fleet: Fleet) -> Result<()> {
+        for id in self.seats.ids() {
+            self.detach(id);
+            self.seats[id].boot = None;
+        }
+        self.finish_blocks()?;
+        let (calendar, pace) = (Calendar(fleet.timing), self.pace);
+        let Some(previous) = self.fleet.replace(fleet) else {
+            self.mustering |= self.hold.is_none();
+            return self.skip_to(calendar.round_up(self.time));
+        };
+        self.skip_to(calendar.deadline(self.time))?;
+        if pace.air().is_some() && previous.timing.period_ns == fleet.timing.period_ns {
+            // An early run would show the changeover to the posts.
+            self.pace = pace;
+        } else {
+            self.mustering = true;
+        }
         Ok(())
     }
 

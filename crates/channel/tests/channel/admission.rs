@@ -2,9 +2,11 @@ use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use quiet_mesh_channel::Channel;
 use quiet_mesh_core::Time;
+use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{self, FromStation, Hello};
 use quiet_mesh_radio::{Address, Fleet, control};
 use rand::rngs::StdRng;
@@ -162,4 +164,59 @@ fn bad_bytes_cost_only_their_own_connection() {
     let now = channel.control.status().unwrap().time;
     assert!(stations.iter().all(|s| s.toy().times.last() == Some(&now)));
     channel.stop();
+}
+
+/// Replaces every station but the last with one of a new epoch, while the clock is free to go.
+fn change_epoch(clock: Clock, then: impl FnOnce(&mut Running, Instant)) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = config(dir.path());
+    config.clock = clock;
+    let (mut channel, old) = Running::with_stations(&config);
+    let started = Instant::now();
+    let hold = if clock == Clock::Real {
+        at(1, 1)
+    } else {
+        at(0, 1)
+    };
+    channel.control.hold_at(hold).unwrap();
+    assert!(channel.control.wait_until(at(0, 1), LONG).unwrap());
+    drop(old);
+    eventually(|| (channel.control.status().unwrap().attached == 0).then_some(()));
+    if clock == Clock::Virtual {
+        channel.control.release().unwrap();
+    }
+    let fleet = Fleet {
+        fingerprint: [2; 32],
+        ..toy_fleet()
+    };
+    let start = |id| {
+        Station::start(
+            Address::of_channel(dir.path()),
+            id,
+            fleet,
+            Time::BeforeFirstRun,
+        )
+    };
+    let _new: Vec<Station> = (0..STATIONS - 1).map(start).collect();
+    channel.await_stations(&everyone()[..usize::from(STATIONS) - 1]);
+    then(&mut channel, started);
+    channel.stop();
+}
+
+#[test]
+fn a_new_epoch_keeps_the_real_clocks_period() {
+    change_epoch(Clock::Real, |channel, started| {
+        channel.play_to(at(1, 1));
+        assert!(started.elapsed().as_nanos() >= toy_fleet().timing.period_ns.into());
+    });
+}
+
+#[test]
+fn the_virtual_clock_waits_for_a_new_epochs_roster() {
+    change_epoch(Clock::Virtual, |channel, _| {
+        let next_run = channel
+            .control
+            .wait_until(at(1, 0), Duration::from_millis(200));
+        assert!(!next_run.unwrap());
+    });
 }
