@@ -4,6 +4,8 @@
 //! The first 16 bits are drawn for every slot, and the rest only where the speaker could be one
 //! that the caller cares about. That is a small share of the slots for one station.
 
+use std::ops::Range;
+
 use super::draws::{Bits, Draws, Purpose, Stream};
 
 /// How many leading bits of a draw decide whether it is finished.
@@ -24,6 +26,8 @@ pub(super) struct Speakers {
     stations: usize,
     /// For each value of a draw's leading bits, whether a chosen station can follow from it.
     sieve: Box<[bool; 1 << SIEVE_BITS]>,
+    /// The sieve passes nothing outside this.
+    span: Range<u16>,
     heads: Vec<Bits>,
     /// The slots that passed the sieve come first, as many as there are `tails`.
     slots: Vec<u32>,
@@ -36,6 +40,10 @@ impl Speakers {
         Speakers {
             stations,
             sieve: Box::new([false; _]),
+            span: Range {
+                start: u16::MAX,
+                end: 0,
+            },
             heads: Vec::new(),
             slots: vec![0; slots],
             tails: Vec::new(),
@@ -47,16 +55,24 @@ impl Speakers {
         let first = (station << SIEVE_BITS) / self.stations;
         let end = ((station + 1) << SIEVE_BITS).div_ceil(self.stations);
         self.sieve[first..end].fill(true);
+        self.span = self.span.start.min(first as u16)..self.span.end.max(end as u16);
     }
 
     pub(super) fn draw(&mut self, draws: &Draws, block: u64) {
         let stream = Stream::new(Purpose::SpeakerHead, block, 0);
         draws.fill(stream, self.slots.len() / 8, &mut self.heads);
         let mut passed = 0;
-        for (slot, &head) in (0..).zip(self.heads.as_flattened().as_chunks().0) {
-            self.slots[passed] = slot;
-            let lead = u16::from_le_bytes(head) >> (u16::BITS - SIEVE_BITS);
-            passed += usize::from(self.sieve[usize::from(lead)]);
+        let (heads, _) = self.heads.as_flattened().as_chunks();
+        let lead = |&head: &[u8; 2]| u16::from_le_bytes(head) >> (u16::BITS - SIEVE_BITS);
+        for (first, heads) in (0..).step_by(32).zip(heads.as_chunks::<32>().0) {
+            // Unlike the sieve, this runs on many slots at once.
+            let in_span = |any, lead| any | (self.span.start <= lead) & (lead < self.span.end);
+            if heads.iter().map(lead).fold(false, in_span) {
+                for (slot, lead) in (first..).zip(heads.iter().map(lead)) {
+                    self.slots[passed] = slot;
+                    passed += usize::from(self.sieve[usize::from(lead)]);
+                }
+            }
         }
         let stream = Stream::new(Purpose::SpeakerTail, block, 0);
         let counters = self.slots[..passed].iter();
@@ -87,7 +103,7 @@ mod tests {
 
     const SLOTS: usize = 1 << 19;
 
-    fn speeches(stations: usize, chosen: std::ops::Range<usize>) -> Vec<(u32, usize)> {
+    fn speeches(stations: usize, chosen: Range<usize>) -> Vec<(u32, usize)> {
         let mut speakers = Speakers::new(stations, SLOTS);
         chosen.for_each(|station| speakers.choose(station));
         speakers.draw(&Draws::new(&[5; 32]), 9);
