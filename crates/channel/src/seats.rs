@@ -27,7 +27,7 @@ pub(crate) enum Owed {
     Done,
 }
 
-/// How a station takes part. One that is late or away is back once it has answered all it owes.
+/// How a station takes part. One that is late, away or frozen is back once it has answered all it owes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Presence {
     /// Not connected.
@@ -35,6 +35,8 @@ pub(crate) enum Presence {
     Absent,
     /// Silent and deaf, and asked nothing, because it did not answer.
     Away,
+    /// As away, because its process was seen to be stopped.
+    Frozen,
     /// As away, until a controller says otherwise.
     Stopped,
     /// Its plans are played, with filler in place of its frames.
@@ -51,6 +53,8 @@ pub(crate) struct Seat {
     pub boot: Option<u64>,
     /// Its id, if it runs on this machine.
     pub pid: Option<i32>,
+    /// When that process was last looked at.
+    pub looked_at: Option<Instant>,
     /// The other fleet for which this station was last refused, and when.
     pub wish: Option<(Fleet, Instant)>,
     /// In the order of the questions, each with when it was asked.

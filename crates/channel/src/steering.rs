@@ -149,7 +149,7 @@ fn status(conductor: &Conductor, tcp: SocketAddr) -> Status {
         tcp,
         attached: seats.ids().len() - absent.len(),
         absent,
-        unresponsive: those(|seat| matches!(seat.presence, Presence::Away | Presence::Stopped)),
+        unresponsive: those(|seat| seat.presence != Presence::Absent && !seat.is_on_air()),
         refusals: conductor.refusals.0.clone(),
         counts: conductor.flow.counts,
     }

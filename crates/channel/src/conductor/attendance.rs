@@ -17,6 +17,9 @@ use crate::seats::{Owed, Presence};
 /// How often the stations' debts are looked at.
 const ROLL_CALL: Duration = Duration::from_millis(25);
 
+/// How often one slow station's process is looked at, since a whole fleet may be slow at once.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
 /// A station that is visibly working, or is one of many that are slow, gets this many patiences.
 const BUSY_PATIENCES: u32 = 12;
 
@@ -136,7 +139,7 @@ impl Conductor {
         seat.connection = Some(connection);
         match seat.presence {
             Presence::Late if seat.owed.is_empty() => seat.presence = Presence::Present,
-            Presence::Away if seat.owed.is_empty() => self.join(id),
+            Presence::Away | Presence::Frozen if seat.owed.is_empty() => self.join(id),
             _ => {}
         }
         Ok(())
@@ -201,7 +204,7 @@ impl Conductor {
             let Some(&(_, asked)) = seat.owed.front().filter(|_| seat.is_on_air()) else {
                 continue;
             };
-            let (waited, pid) = (now - asked, seat.pid);
+            let waited = now - asked;
             let overdue = |&(owed, asked): &(Owed, _)| {
                 matches!(owed, Owed::Frame(Some(_))) && now - asked > frame_grace(calendar)
             };
@@ -209,24 +212,31 @@ impl Conductor {
                 self.seats[id].presence = Presence::Late;
                 self.flow.cover_for(id, &mut self.seats);
             }
-            if waited.min(stalled) > 2 * ROLL_CALL || waited > self.patience {
-                let unsent = self.seats[id].connection.as_ref();
-                if unsent.is_some_and(|connection| !connection.output.is_empty()) {
-                    self.seats.flush_soon(id);
-                }
-                if self.gives_up(pid, waited, stalled) {
-                    self.withdraw(id, Presence::Away);
-                }
+            // On the virtual clock a question may lie unsent for as long as others are answered.
+            let holds_up = match self.clock {
+                Clock::Virtual => waited.min(stalled) > 2 * ROLL_CALL || waited > self.patience,
+                Clock::Real => waited > 2 * ROLL_CALL,
+            };
+            if holds_up
+                && self.seats[id]
+                    .looked_at
+                    .is_none_or(|at| now - at >= LOOK_EVERY)
+            {
+                self.look_at(id, waited, stalled);
             }
         }
     }
 
-    fn gives_up(&self, pid: Option<i32>, waited: Duration, stalled: Duration) -> bool {
-        match process::activity(pid) {
-            Activity::Stopped => true,
-            Activity::Unknown if waited.min(stalled) > self.patience => true,
-            _ => waited > BUSY_PATIENCES * self.patience,
-        }
+    fn look_at(&mut self, id: StationId, waited: Duration, stalled: Duration) {
+        self.seats[id].looked_at = Some(self.seats.now);
+        self.seats.flush_soon(id);
+        let presence = match process::activity(self.seats[id].pid) {
+            Activity::Stopped => Presence::Frozen,
+            Activity::Unknown if waited.min(stalled) > self.patience => Presence::Away,
+            _ if waited > BUSY_PATIENCES * self.patience => Presence::Away,
+            _ => return,
+        };
+        self.withdraw(id, presence);
     }
 }
 

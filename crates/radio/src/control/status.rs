@@ -59,11 +59,11 @@ pub struct Refusal {
 pub struct Counts {
     /// Frames that a station or a post received, filler included.
     pub frames: u64,
-    /// Frames that a connected station did not hand over in time, so that filler went out.
+    /// Frames that a running station did not hand over in time, so that filler went out.
     pub late_frames: u64,
     /// Frames of a station that died or was stopped after handing over its plan.
     pub orphaned_frames: u64,
-    /// Blocks in which a connected station was silent because its plan came too late.
+    /// Blocks in which a running station was silent because its plan came too late.
     pub missed_plans: u64,
     /// Times that the real clock stood still because the channel itself had fallen behind.
     pub clock_slips: u64,
