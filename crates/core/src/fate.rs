@@ -6,10 +6,13 @@ use crate::{Outcome, Recovery, Run, StationId, StoreError};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case", tag = "fate")]
 pub enum Fate {
-    /// The station has not yet committed a run as a member.
+    /// The station has no record of a committed run since then that had it as a member.
     Waiting {
         /// The runs since the input that the station committed while excluded.
         excluded_from: Vec<Run>,
+        /// Whether the station has yet to catch up. If it lost its disk, the input may be counted
+        /// already, or lost.
+        recovering: bool,
     },
     /// A committed run counts it, and so will every later one that has the station as a member.
     Counted {
@@ -21,7 +24,8 @@ pub enum Fate {
         /// The run that settled the station's input without it.
         run: Run,
     },
-    /// The station's records of it went with a disk, or a copy of the station is running. Compare [`Outcome::counted`] with your own.
+    /// The station's records of it went with a disk, it never took that key, or a copy of it is
+    /// running. Compare [`Outcome::counted`] with your own.
     Unknown {
         /// The first run that counted the station since.
         run: Run,
@@ -34,9 +38,12 @@ pub fn trace_fate(
     station: StationId,
     first_run: Run,
     on_disk: Option<bool>,
+    is_recovering: bool,
     outcomes: impl Iterator<Item = Result<Outcome, StoreError>>,
 ) -> Result<Fate, StoreError> {
     let mut held = Some(true);
+    // A key that neither this disk nor a lost one can have held was never acknowledged here.
+    let mut is_plausible = on_disk != Some(false);
     let mut excluded_from = Vec::new();
     for outcome in outcomes {
         let Outcome {
@@ -49,6 +56,7 @@ pub fn trace_fate(
             ..
         } = outcome?;
         if let Some(recovery) = recovery.filter(|it| after(it.since_run) >= first_run) {
+            is_plausible |= recovery.disk_was_old;
             let disk_is_whole = on_disk == Some(true) && !recovery.disk_was_old;
             if recovery.restored_through < Some(first_run) {
                 held = on_disk;
@@ -61,18 +69,18 @@ pub fn trace_fate(
         // The copies' inputs differ, and the mesh keeps those of only one.
         held = held.filter(|_| !clone_heard);
         // An entry from before a restart may follow a loss that only the next recovery will show.
-        if counted.is_some() && (!recovering || run == first_run) {
+        if counted.is_some() && (!recovering || run == first_run && is_plausible) {
             return Ok(match held {
-                Some(true) => Fate::Counted { run },
+                Some(true) if is_plausible => Fate::Counted { run },
                 Some(false) => Fate::Lost { run },
-                None => Fate::Unknown { run },
+                _ => Fate::Unknown { run },
             });
         }
         if decision.is_some_and(|decision| decision.excluded.contains(&station)) {
             excluded_from.push(run);
         }
     }
-    Ok(Fate::Waiting { excluded_from })
+    Ok(Fate::Waiting { excluded_from, recovering: is_recovering })
 }
 
 /// Whether the mesh's entry is late enough to come from a start that the disk knows nothing of,

@@ -175,6 +175,16 @@ fn a_wiped_station_has_no_record_of_earlier_runs() {
 }
 
 #[test]
+fn a_key_that_was_never_sent_is_not_called_counted() {
+    from_ten(&BOTH, |world| {
+        let (node, store) = (world.sim().node(X).unwrap(), world.sim().store(X));
+        let fate = |key| node.fate(0, Some(key), store).unwrap();
+        assert_eq!(fate("0"), Fate::Counted { run: 0 });
+        assert_eq!(fate("a typo"), Fate::Unknown { run: 0 });
+    });
+}
+
+#[test]
 fn a_second_wipe_does_not_turn_a_lost_input_into_a_counted_one() {
     from_ten(&BOTH, |world| {
         add(world, 5);

@@ -69,7 +69,10 @@ impl<'a> Records<'a> {
     }
 
     pub fn fate(&self, first_run: Run, key: Option<&str>) -> Result<Fate, StoreError> {
-        let on_disk = key.and_then(|key| self.shared.lock().node.holds(key, first_run));
+        let state = self.shared.lock();
+        let on_disk = key.and_then(|key| state.node.holds(key, first_run));
+        let recovering = state.node.status().recovering;
+        drop(state);
         let mut from = first_run;
         let mut next = || {
             let run = self.store.first_run(Record::Outcome, from)?;
@@ -80,7 +83,7 @@ impl<'a> Records<'a> {
             Outcome::load(run, self.store)
         };
         let outcomes = std::iter::from_fn(|| next().transpose());
-        trace_fate(self.station, first_run, on_disk, outcomes)
+        trace_fate(self.station, first_run, on_disk, recovering, outcomes)
     }
 }
 

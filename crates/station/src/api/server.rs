@@ -294,7 +294,7 @@ fn look(shared: &Shared, watch: &Watch, is_last_look: bool) -> Result<Option<Res
         Watch::Fate(query) => {
             let fate = records.fate(query.first_run, query.key.as_deref())?;
             let has_news = match &fate {
-                Fate::Waiting { excluded_from } => excluded_from.len() > query.known_exclusions,
+                Fate::Waiting { excluded_from, .. } => excluded_from.len() > query.known_exclusions,
                 _ => true,
             };
             (has_news || is_last_look).then(|| Response::json(&fate))

@@ -103,11 +103,11 @@ fn follow(client: &Client, ack: Ack, key: &str, limit: Limit) -> Result<Fate> {
     loop {
         let ask = || client.wait_for_fate(ack.first_run, Some(key), known, limit.left());
         let fate = limit.persist(ask)?;
-        let Fate::Waiting { excluded_from } = &fate else {
+        let Fate::Waiting { excluded_from, .. } = &fate else {
             return Ok(fate);
         };
         for run in excluded_from.iter().skip(known) {
-            eprintln!("run {run} excluded the station; the input is kept for a later run");
+            eprintln!("run {run} excluded the station; waiting for a later run");
         }
         known = excluded_from.len();
         if limit.left().is_zero() {

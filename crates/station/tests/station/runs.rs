@@ -27,6 +27,7 @@ fn an_outcome_shows_at_the_deadline_and_not_before() {
     assert_eq!(site.client(0).runs(0).unwrap(), []);
     let not_yet = Fate::Waiting {
         excluded_from: vec![],
+        recovering: false,
     };
     assert_eq!(site.client(0).fate(0, Some("a")).unwrap(), not_yet);
     site.start_stations([2]);
@@ -99,7 +100,8 @@ fn a_waiting_client_is_told_of_exclusion_and_then_of_the_count() {
     assert_eq!(
         told.join().unwrap(),
         Fate::Waiting {
-            excluded_from: vec![1]
+            excluded_from: vec![1],
+            recovering: false,
         }
     );
 
