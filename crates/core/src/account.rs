@@ -94,6 +94,9 @@ impl Account {
         let entry = match self.standing {
             Standing::Sound => {
                 let mut values = ledger.fold(run);
+                // Nothing waits for this. It spares a restarted station an entry that is behind
+                // those of the stations that had voted, which would have to cross the mesh twice.
+                self.saver.save_ledger();
                 for (index, field) in self.fleet.fields().iter().enumerate() {
                     if field.kind == FieldKind::Memo {
                         values[index] = self.memos[index];

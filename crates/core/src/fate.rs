@@ -80,7 +80,10 @@ pub fn trace_fate(
             excluded_from.push(run);
         }
     }
-    Ok(Fate::Waiting { excluded_from, recovering: is_recovering })
+    Ok(Fate::Waiting {
+        excluded_from,
+        recovering: is_recovering,
+    })
 }
 
 /// Whether the mesh's entry is late enough to come from a start that the disk knows nothing of,

@@ -300,7 +300,13 @@ impl Node {
         let runs =
             (first_run..=Run::MAX).take_while(|&run| self.is_over(run) && !self.is_saving(run));
         let outcomes = runs.filter_map(|run| self.outcome(run, store).transpose());
-        trace_fate(self.id, first_run, on_disk, self.account.is_recovering(), outcomes)
+        trace_fate(
+            self.id,
+            first_run,
+            on_disk,
+            self.account.is_recovering(),
+            outcomes,
+        )
     }
 
     /// Whether the input with this key and first run is on the disk, if that can be told.

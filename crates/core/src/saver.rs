@@ -26,6 +26,7 @@ pub(crate) struct Saver {
 /// What a write carries besides inputs. Unlike them, it is tried again after a failure.
 #[derive(Clone, Default, Hash)]
 pub(crate) struct Cargo {
+    ledger: bool,
     archive: bool,
     /// The run whose vote waits for the archive.
     pub vote: Option<Run>,
@@ -45,6 +46,11 @@ impl Saver {
         }
         self.requests.push(request);
         Ok(())
+    }
+
+    /// Asks for a write, since every write holds the ledger.
+    pub fn save_ledger(&mut self) {
+        self.waiting.ledger = true;
     }
 
     pub fn save_archive(&mut self, vote: Option<Run>) {
@@ -110,6 +116,7 @@ impl Saver {
 
     pub fn start(&mut self, durable: &mut Durable, now: Time) -> Option<Write> {
         let Cargo {
+            ledger,
             archive,
             outcomes,
             learned,
@@ -118,7 +125,7 @@ impl Saver {
         let due = if self.failed {
             self.retry
         } else {
-            *archive || !outcomes.is_empty() || !learned.is_empty()
+            *ledger || *archive || !outcomes.is_empty() || !learned.is_empty()
         };
         if self.in_flight.is_some() || (!due && self.requests.is_empty()) {
             return None;

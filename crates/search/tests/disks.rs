@@ -185,6 +185,19 @@ fn a_key_that_was_never_sent_is_not_called_counted() {
 }
 
 #[test]
+fn a_crash_before_the_vote_leaves_the_mesh_nothing_to_correct() {
+    from_ten(&BOTH, |world| {
+        world.step();
+        world.act(Crash(X));
+        let entered = world.play_run();
+        world.act(Start(X));
+        let run = world.play_run();
+        let recovery = outcome(world, X, run).recovery.unwrap();
+        assert_eq!(recovery.disk_through, Some(entered));
+    });
+}
+
+#[test]
 fn a_second_wipe_does_not_turn_a_lost_input_into_a_counted_one() {
     from_ten(&BOTH, |world| {
         add(world, 5);
