@@ -40,6 +40,7 @@ regresses the measured differences on simple functions of them. It went wrong tw
   now shares. With that, and a less similar second canyon, it scored 97.8% and screening 97.7%.
 - On the fading receiver it scored 70%, above. That leak follows distances, not earshot sizes, and the
   regression threw it away. It now adds the unexplained rest, shrunk by its own James-Stein factor.
+  In the next full pass it scored 93.7% where the best scored 94.6%, and was the best on the 1% bias.
 
 ## Controls that were not controls
 
@@ -52,6 +53,14 @@ regresses the measured differences on simple functions of them. It went wrong tw
   now take the least similar of eight.
 
 All three would have gone unseen had the suite not stated the verdict that it expects of each case.
+
+## An attack that was too weak to keep
+
+`audit pooled` first took `--posts random` and `--posts clusters`. At 200 stations it found a chokepoint
+30% and 20% of the time, against 22% for chance, and printed a pass. The same posts tell two canyons
+apart every time, and the attack built for them finds chokepoints. Eight training fleets and a sum of
+coincidences for each post are simply too little. A pass from a rival known to be weak misleads, so the
+option went.
 
 ## Where the controls live
 

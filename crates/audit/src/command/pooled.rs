@@ -1,7 +1,6 @@
 use anyhow::{Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use quiet_mesh_core::{Catalog, MAX_STATIONS};
-use quiet_mesh_scenario::generate::PostPattern;
 
 use super::{Common, Playing};
 use crate::judge::Verdict;
@@ -22,9 +21,7 @@ pub struct Args {
     /// How many runs are pooled. Each size is a multiple of the first
     #[arg(long, value_name = "RUNS", default_value = "300,3000", value_delimiter = ',', value_parser = within(1, 100_000))]
     pools: Vec<usize>,
-    /// How the posts are laid out
-    #[arg(long, value_name = "LAYOUT", default_value = "spaced")]
-    posts: PostPattern,
+
     #[command(flatten)]
     playing: Playing,
     #[command(flatten)]
@@ -44,7 +41,7 @@ impl Args {
         );
         let recipe = Recipe {
             stations: self.stations,
-            posts: self.posts.layout(None)?,
+
             settings: &self.playing.with,
             seed: self.playing.seed,
             catalog,

@@ -66,6 +66,10 @@ impl Probe for Rival {
         self.posts.overhear(&block);
     }
 
+    fn needs(&self, delivery: Delivery<'_>) -> bool {
+        !delivery.posts.is_empty()
+    }
+
     fn frame(&mut self, _run: Run, delivery: Delivery<'_>, frame: &mut [u8]) {
         if delivery.posts.is_empty() {
             return;

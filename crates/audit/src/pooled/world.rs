@@ -34,7 +34,7 @@ pub struct World {
 /// What the worlds have in common.
 pub struct Recipe<'a> {
     pub stations: usize,
-    pub posts: PostLayout,
+
     pub settings: &'a [String],
     pub seed: u64,
     pub catalog: &'a Catalog,
@@ -53,7 +53,7 @@ impl World {
             let canyon = generate::canyon(recipe.stations, rng.random());
             (canyon.scenario, canyon.chokepoints_m)
         };
-        scenario.posts = lay_out(&ground, recipe.posts, None, recipe.seed);
+        scenario.posts = lay_out(&ground, PostLayout::Spaced, None, recipe.seed);
         let earshots = scenario.mesh().earshots();
 
         // Each secret is put right beside a post, which favours the rival.
