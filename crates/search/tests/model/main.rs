@@ -98,8 +98,12 @@ fn a_recovery_within_one_run() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn deep_four_rovers_in_every_order_of_messages() {
-    check_both_agreements(ONE_RUN);
+fn deep_four_rovers_in_every_order_of_seven_messages() {
+    let budget = Budget {
+        talks: 7,
+        ..NO_FAULTS
+    };
+    check_both_agreements(Bounds { budget, ..ONE_RUN });
 }
 
 #[test]
@@ -135,17 +139,16 @@ fn deep_four_rovers_with_three_restarts() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn deep_five_rovers_in_any_groups() {
-    let budget = Budget {
-        talks: 4,
-        ..NO_FAULTS
-    };
-    check_both_agreements(Bounds {
-        rovers: 5,
-        talks: Talks::Groups,
-        budget,
-        ..ONE_RUN
-    });
+fn deep_four_or_five_rovers_in_any_groups() {
+    for (rovers, talks) in [(4, 5), (5, 4)] {
+        let budget = Budget { talks, ..NO_FAULTS };
+        check_both_agreements(Bounds {
+            rovers,
+            talks: Talks::Groups,
+            budget,
+            ..ONE_RUN
+        });
+    }
 }
 
 #[test]
