@@ -41,6 +41,21 @@ put that at one wrong row in 2,000 fleet-years, and it is now 64.
 We did not build partial sums. They serve the census and no other algorithm, and leave no entry to restore to a
 station that has lost its disk.
 
+## What did not help the crowded chains
+
+With the final 84-byte frames, the 40-cliques decide at lap 1,832 and a chain of 20-cliques that share a station
+at 2,888, twice and three times their floors. The bridges are far from full. The sender just does not know which
+few entries the far side lacks. Eight runs each:
+
+| Change | 40-cliques | 20-cliques |
+|---|---|---|
+| No coding, and the last 50 laps' entries first | 2,120 | 3,584 |
+| The same, learning which neighbours' entries the far side already has | 1,976 | Half the runs unfinished at 3,600 |
+| That learning, with coding | 1,888 | 2,744 |
+| Twelve settings of the threshold, shares, margins and estimates | 1,832 to 1,936 | 2,688 to 3,208 |
+
+None is clearly outside the noise on both, so none was kept.
+
 ## Smaller frames
 
 The set of voters made a frame 127 bytes. We had ruled out sending it in parts, reasoning that each part would
