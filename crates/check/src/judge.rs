@@ -18,6 +18,7 @@ pub struct Judge {
     facts: Facts,
     report: Report,
     position: u64,
+    lines: u64,
     input_of_offer: HashMap<u64, usize>,
     /// The latest first run named since the clock was last read, and who named it.
     latest_first_run: Option<(Run, StationId)>,
@@ -40,6 +41,7 @@ impl Judge {
             facts,
             report: Report::default(),
             position: 0,
+            lines: 0,
             input_of_offer: HashMap::new(),
             latest_first_run: None,
             clock: Clock::BEFORE_FIRST_RUN,
@@ -49,6 +51,7 @@ impl Judge {
     /// Takes a line of `history.jsonl`.
     pub fn line(&mut self, line: Line) {
         self.position += 1;
+        self.lines += 1;
         match line {
             Line::Ack(ack) => self.ack(ack),
             Line::Outcome(outcome) => self.outcome(outcome),
@@ -115,7 +118,15 @@ impl Judge {
         let mut report = self.report;
         report.runs = self.facts.summary.runs;
         report.committed_runs = self.facts.decisions.len() as u64;
-        report.passed = report.breaches.is_empty() && report.progress.held;
+        let written = self.facts.summary.history_lines.unwrap_or(0);
+        let is_whole = self.lines >= written;
+        if !is_whole {
+            report.notes.push(format!(
+                "the history has {} of the {written} lines that were written, so it cannot pass",
+                self.lines
+            ));
+        }
+        report.passed = is_whole && report.breaches.is_empty() && report.progress.held;
         report
     }
 

@@ -18,6 +18,9 @@ pub struct Summary {
     /// [`FORMAT_VERSION`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<u32>,
+    /// The lines written to `history.jsonl`, so that a record which has lost some cannot pass.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_lines: Option<u64>,
     /// The seed of the keys.
     pub seed: u64,
     /// How many runs were played, from run 0.

@@ -49,10 +49,11 @@ impl Recorder {
         self.events.flush()
     }
 
-    /// Ends the logs and writes `summary.json`, with its version filled in.
+    /// Ends the logs and writes `summary.json`, with its version and length filled in.
     pub fn finish(mut self, mut summary: Summary) -> io::Result<()> {
         self.flush()?;
         summary.version = Some(FORMAT_VERSION);
+        summary.history_lines = Some(self.lines);
         let mut file = File::create_new(self.folder.join(SUMMARY_FILE))?;
         writeln!(file, "{}", serde_json::to_string_pretty(&summary)?)
     }

@@ -347,6 +347,18 @@ fn a_folder_needs_only_the_summary_and_the_history() {
 }
 
 #[test]
+fn a_history_that_has_lost_lines_cannot_pass() {
+    for (written, whole) in [(3, true), (4, false)] {
+        let history_lines = Some(written);
+        let story = Story::of(Summary {
+            history_lines,
+            ..summary()
+        });
+        assert_eq!(story.run(&[], 0).report().passed(), whole);
+    }
+}
+
+#[test]
 fn a_recorder_keeps_the_order_of_its_two_logs() {
     for (wipe_after_ack, sound) in [(true, true), (false, false)] {
         let folder = tempfile::tempdir().unwrap();

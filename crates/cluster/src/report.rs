@@ -112,6 +112,7 @@ impl Report {
         let others = others.filter(|(_, station)| station.role != Role::Rover);
         let summary = Summary {
             version: Some(quiet_mesh_check::FORMAT_VERSION),
+            history_lines: None,
             seed: show.setup.seed,
             runs: runs.len() as u64,
             slots_per_run: timing.slots_per_run,
