@@ -48,6 +48,11 @@ the highest degree heard of.
 and so slowed the very entries that its neighbours needed in order to vote. The wave fell to a third of its
 speed.
 
+**That a station which lacks entries will be heard asking.** With planned places some rovers hear one set of
+neighbours and are heard by another. Once everyone around had decided, nobody sent entries, and 3 to 8 rovers of
+a basin aborted every run. The long gather of `phased` had hidden this. Decided stations now air entries in one
+frame in eight.
+
 **That a cleverer timer would do.** We spent most of the effort on estimating a station's place in the mesh from
 its own arrival times. A station at a front that sees a long gap looks just like one in the middle.
 

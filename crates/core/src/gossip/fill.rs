@@ -85,6 +85,17 @@ impl Gossip {
             },
         );
     }
+
+    /// Fills the rest of a frame for an unknown listener: by turns one that lacks a few entries,
+    /// and one that lacks many.
+    pub fn air(&self, writer: &mut FrameWriter<'_>, table: &Table, seed: u64) {
+        let mut packer = Packer::new(writer, table, seed);
+        if self.carrier == Carrier::Coded && mix(seed, AIRING_DRAW) & 1 == 0 {
+            return packer.finish_coded(writer, FAR_BEHIND, self.stations);
+        }
+        packer.pack_any(table.present(), 0);
+        packer.finish(writer, usize::MAX);
+    }
 }
 
 impl Neighbour {

@@ -48,8 +48,11 @@ impl Round {
             return;
         };
         self.heard_at = Some(slot);
-        let is_idle_talk =
-            matches!(header, Header::Shape(it) if it.decided && it.digest == self.table.digest());
+        let is_idle_talk = match header {
+            Header::Shape(it) => it.decided && it.digest == self.table.digest(),
+            Header::Entries(it) => it.settled && it.hint == hint(self.table.digest()),
+            Header::Votes(_) | Header::Past(_) => false,
+        };
         if is_idle_talk && slot >= self.rests_from {
             return;
         }

@@ -11,6 +11,8 @@ const FRESH_VOTE_LAPS: Slot = 6;
 /// What one frame says.
 enum Topic<'a> {
     Entries,
+    /// Entries that nobody is known to lack, for a station that hears this one but is not heard.
+    Airing,
     Votes(&'a Ballot),
     Shape(&'a Ballot),
 }
@@ -22,7 +24,7 @@ impl Round {
         let mut writer = FrameWriter::new(&mut frame[..body_len], self.layout);
         match self.topic(slot, seed) {
             _ if self.speak_of_past(&mut writer, past, slot, seed) => {}
-            Topic::Entries => {
+            topic @ (Topic::Entries | Topic::Airing) => {
                 let report = Report {
                     settled: self.is_settled(),
                     len: self.table.len(),
@@ -31,7 +33,10 @@ impl Round {
                     densest: self.densest(),
                 };
                 writer.header(self.id, Header::Entries(report));
-                self.gossip.fill(&mut writer, &self.table, slot, seed);
+                match topic {
+                    Topic::Airing => self.gossip.air(&mut writer, &self.table, seed),
+                    _ => self.gossip.fill(&mut writer, &self.table, slot, seed),
+                }
             }
             Topic::Votes(ballot) => {
                 writer.header(self.id, Header::Votes(self.proposal(ballot)));
@@ -76,6 +81,7 @@ impl Round {
             (false, _) if is_passing_on => 2,
             (true, false) => 2,
             (true, true) => 6,
+            (false, _) if ballot.decided && draw >> 61 == 0 => return Topic::Airing,
             (false, _) => 8,
         };
         match draw % 8 < eighths {
