@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 
 from .log import Line
 from .record import Record, rovers_of
-from .verify import verify
+from .verify import run_of, verify
 
 
 def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
@@ -15,7 +15,9 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
         for it in reversed(record.history)
         if it.get("counted", {}).get("tally") and not rovers[it["station"]].losses
     )
-    station, run, result = commit["station"], commit["run"], commit["result"]
+    station, run = commit["station"], commit["run"]
+    # The last sums allow for inputs that the record's end left unanswered, so take the first.
+    result = min((it for it in record.history if "result" in it), key=run_of)["result"]
     ack = next(it for it in record.history if it["type"] == "ack" and it["station"] == station)
     about = {"station": station, "run": run, "after": len(record.history)}
     later = about | {"at": {"run": record.summary["runs"] + 1, "slot": 0}}
