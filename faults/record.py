@@ -4,6 +4,7 @@ import json
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 
 from . import log
@@ -54,7 +55,7 @@ class Rover:
     counted: dict[int, int] = field(default_factory=dict)
     troubled_in: set[int] = field(default_factory=set)
     restarted_in: set[int] = field(default_factory=set)
-    struck_in: dict[str, int] = field(default_factory=dict)
+    open_faults: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
 
 
 def rovers_of(record: Record) -> dict[int, Rover]:
@@ -83,7 +84,7 @@ def rovers_of(record: Record) -> dict[int, Rover]:
         if "counted" in line:
             rover.counted[line["run"]] = line["counted"]["tally"]
     for rover in rovers.values():
-        for since in rover.struck_in.values():
+        for since in chain(*rover.open_faults.values()):
             rover.troubled_in.update(range(since, record.summary["runs"]))
     ids = set(range(record.summary["stations"])) - set(record.summary.get("decoys", []))
     return {it: rovers[it] for it in sorted(ids)}
@@ -92,7 +93,10 @@ def rovers_of(record: Record) -> dict[int, Rover]:
 def note_fault(rover: Rover, event: Line) -> None:
     run, kind = event["at"]["run"], event["kind"]
     is_healed = event["type"] == "healed"
-    since = rover.struck_in.pop(kind, run) if is_healed else rover.struck_in.setdefault(kind, run)
+    # Faults of one kind can overlap, as a pause does with a partition.
+    since = rover.open_faults[kind].pop() if is_healed else run
+    if not is_healed:
+        rover.open_faults[kind].append(run)
     if kind in ("crash", "wipe", "rollback") or (kind == "pause" and run - since >= 2):
         rover.restarted_in.add(run)
     rover.troubled_in.update(range(since, run + 1))
