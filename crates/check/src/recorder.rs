@@ -50,12 +50,12 @@ impl Recorder {
     }
 
     /// Ends the logs and writes `summary.json`, with its version and length filled in.
-    pub fn finish(mut self, mut summary: Summary) -> io::Result<()> {
+    pub fn finish(mut self, summary: &mut Summary) -> io::Result<()> {
         self.flush()?;
         summary.version = Some(FORMAT_VERSION);
         summary.history_lines = Some(self.lines);
         let mut file = File::create_new(self.folder.join(SUMMARY_FILE))?;
-        writeln!(file, "{}", serde_json::to_string_pretty(&summary)?)
+        writeln!(file, "{}", serde_json::to_string_pretty(summary)?)
     }
 }
 

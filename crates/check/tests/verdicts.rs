@@ -387,7 +387,7 @@ fn a_recorder_keeps_the_order_of_its_two_logs() {
         }
         let outcome = commit(0, 0, &[], census(0, 3, 0));
         recorder.line(&Line::Outcome(outcome)).unwrap();
-        recorder.finish(summary()).unwrap();
+        recorder.finish(&mut summary()).unwrap();
         assert_eq!(check_folder(folder.path(), None).unwrap().passed(), sound);
     }
 }

@@ -174,7 +174,7 @@ impl Log {
     }
 
     /// Ends the record.
-    pub fn finish(&self, summary: Summary) -> Result<()> {
+    pub fn finish(&self, summary: &mut Summary) -> Result<()> {
         let recorder = self.lock().recorder.take();
         let finished = recorder.map_or(Ok(()), |recorder| recorder.finish(summary));
         finished.context(WRITING)

@@ -100,8 +100,8 @@ impl<'a, S: Stage> Player<'a, S> {
         self.ask_again()?;
         let totals = self.stage.finish()?;
         let unsent = self.queues.iter().map(Queue::len).sum();
-        let report = Report::new(self.show, self.runs, totals, self.log.acks(), unsent);
-        self.log.finish(report.summary.clone())?;
+        let mut report = Report::new(self.show, self.runs, totals, self.log.acks(), unsent);
+        self.log.finish(&mut report.summary)?;
         Ok(report)
     }
 
