@@ -263,7 +263,7 @@ impl Report {
                     ),
                 };
                 format!(
-                    "{posts}. They see an even backbone of about {rovers} rovers, camps faintly, and more as rovers stray from their places. {sparse}."
+                    "{posts}. They see an even backbone of about {rovers} rovers, camps faintly, and more as rovers stray from their places. Posts that stand well to one side of the mesh, or hear farther than a rover, see much more. {sparse}."
                 )
             }
         }
