@@ -19,6 +19,9 @@ const WALL_LENGTH: f64 = 0.8;
 const BUSY: usize = 32;
 /// The windows in which a station outside the backbone speaks.
 const HOSTS: usize = 2;
+/// The nearest hosts among which a busy station may choose. Others take the nearest, which show least.
+const BUSY_CHOICES: usize = 3;
+const BALANCING_PASSES: usize = 3;
 /// The share of slots that sweep along the mesh.
 const SWEEP_SHARE: f64 = 0.48;
 /// How far behind its place a station outside the backbone ranks in a sweep, in ranges. It is then
@@ -51,16 +54,22 @@ pub(super) fn layers(
     backbone: &[bool],
     depths: &[Option<f64>],
 ) -> Vec<Layer> {
-    let hosts = hosts(placement, links, backbone);
     let turns = turns(placement, backbone, depths);
-    let mut numbers = secret_numbers(&placement.secret, "windows");
+    let shares = shares(placement, turns.len());
     let is_busy = |&place| placement.around(place, 2.0 * placement.range_m).count() > BUSY;
-    let standby = |(place, &member): (_, &bool)| match (member, is_busy(place)) {
+    let busy: Vec<bool> = placement.places.iter().map(is_busy).collect();
+    let mut air = vec![0.0; backbone.len()];
+    for (turn, &share) in turns.iter().zip(&shares) {
+        turn.iter().for_each(|&host| air[host] = share);
+    }
+    let hosts = hosts(placement, links, &air, &busy);
+    let mut numbers = secret_numbers(&placement.secret, "windows");
+    let standby = |(&member, &busy): (&bool, &bool)| match (member, busy) {
         (false, _) => Tier::Hidden,
         (true, false) => Tier::Guard,
         (true, true) => Tier::Resting,
     };
-    let standbys: Vec<Tier> = placement.places.iter().zip(backbone).map(standby).collect();
+    let standbys: Vec<Tier> = backbone.iter().zip(&busy).map(standby).collect();
     let mut orders = Vec::new();
     for turn in &turns {
         let ranks = (0..backbone.len()).zip(&mut numbers).map(|(id, number)| {
@@ -68,40 +77,56 @@ pub(super) fn layers(
             let within = if tier == Tier::Window { 0.0 } else { number };
             tier as u16 * TIER_RANKS + (within * f64::from(TIER_RANKS)) as u16
         });
-        orders.push(((1.0 - SWEEP_SHARE) / turns.len() as f64, ranks.collect()));
+        orders.push(ranks.collect());
     }
-    for direction in [1.0, -1.0] {
-        orders.push((
-            SWEEP_SHARE / 2.0,
-            sweep(placement, backbone, depths, direction),
-        ));
-    }
-    // Successive layers stray in opposite ways, so that no station's run of turns as a wall is heavy.
-    let strays = numbers.flat_map(|number| [2.0 * number - 1.0, 1.0 - 2.0 * number]);
-    let layers = orders
-        .into_iter()
-        .zip(strays)
-        .map(|((share, ranks), stray)| Layer {
-            tickets: (TICKETS * share * (1.0 + SHARE_SPREAD * stray)) as u32,
-            ranks,
-        });
-    layers.collect()
+    orders.extend([1.0, -1.0].map(|direction| sweep(placement, backbone, depths, direction)));
+    let layer = |(ranks, share): (_, f64)| Layer {
+        tickets: (TICKETS * share) as u32,
+        ranks,
+    };
+    orders.into_iter().zip(shares).map(layer).collect()
 }
 
-/// For each station, the backbone stations in whose windows it speaks.
-fn hosts(placement: &Placement, links: &Links, backbone: &[bool]) -> Vec<Vec<usize>> {
-    let hosts_of = |id: usize| {
-        if backbone[id] {
+/// The share of slots for each turn, and then for the two sweeps. Layers stray in opposite ways
+/// two by two, so that no station's run of turns as a wall is heavy.
+fn shares(placement: &Placement, turns: usize) -> Vec<f64> {
+    let even = std::iter::repeat_n((1.0 - SWEEP_SHARE) / turns as f64, turns);
+    let strays = secret_numbers(&placement.secret, "shares")
+        .flat_map(|number| [2.0 * number - 1.0, 1.0 - 2.0 * number]);
+    (even.chain([SWEEP_SHARE / 2.0; 2]).zip(strays))
+        .map(|(share, stray)| share * (1.0 + SHARE_SPREAD * stray))
+        .collect()
+}
+
+/// For each station, the backbone stations in whose windows it speaks. `air` is the share of slots
+/// in which each station is a host, which only the backbone has.
+fn hosts(placement: &Placement, links: &Links, air: &[f64], busy: &[bool]) -> Vec<Vec<usize>> {
+    let choices_of = |id: usize| {
+        if air[id] > 0.0 {
             return vec![id];
         }
-        let mut hosts = links.neighbours[id].clone();
-        hosts.retain(|&other| backbone[other] && links.relays[id]);
+        let mut choices = links.neighbours[id].clone();
+        choices.retain(|&other| air[other] > 0.0 && links.relays[id]);
         let metres = |other: usize| apart(placement.places[id], placement.places[other]);
-        hosts.sort_by(|&a, &b| metres(a).total_cmp(&metres(b)));
-        hosts.truncate(HOSTS);
-        hosts
+        choices.sort_by(|&a, &b| metres(a).total_cmp(&metres(b)));
+        choices.truncate(if busy[id] { BUSY_CHOICES } else { HOSTS });
+        choices
     };
-    (0..backbone.len()).map(hosts_of).collect()
+    let choices: Vec<Vec<usize>> = (0..air.len()).map(choices_of).collect();
+    // A window's air is split among its speakers, so each in turn moves to where it gets most.
+    let mut hosts = vec![Vec::new(); air.len()];
+    let mut speakers = vec![0.0; air.len()];
+    for id in (0..air.len()).cycle().take(BALANCING_PASSES * air.len()) {
+        hosts[id]
+            .iter()
+            .for_each(|&host: &usize| speakers[host] -= 1.0);
+        let gain = |host: usize| air[host] / (speakers[host] + 1.0);
+        hosts[id].clone_from(&choices[id]);
+        hosts[id].sort_by(|&a, &b| gain(b).total_cmp(&gain(a)));
+        hosts[id].truncate(HOSTS);
+        hosts[id].iter().for_each(|&host| speakers[host] += 1.0);
+    }
+    hosts
 }
 
 /// Sorts the backbone into sets whose stations are far enough apart to be hosts at once.
