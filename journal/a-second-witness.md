@@ -1,0 +1,56 @@
+# A second witness
+
+## The problem
+
+`cluster` writes the record and `check` judges it, and both were written beside the protocol. If they share
+a misreading, both pass. Neither had met a real power cut, a full disk or a second machine. So the load
+generator and checker in `faults/` were written from the docs and the OpenAPI description, in another
+language. `check`'s source was read too, for its record format and its reading of an input at risk: the two
+share no code, but they do share that reading. The figures are in docs/fault-tests.md.
+
+## Choices
+
+**Sums or tallies.** A sum over 1,000 rovers, with a few hundred inputs that may or may not count, allows
+nearly any value: only 232 of 380 sums had one allowed value. Each report also has the station's own tally as
+the run counted it, which `cluster` does not record. Restarting every station after the test and asking for
+its reports took about a second for 100, gave 217,343 tallies to compare one by one, and tests "kept after a
+restart" on the way.
+
+**One controller or none.** A controller would need a way to run commands on every machine, and a partition
+would cut it off too. Each machine logs to its own file with the time of day, and the channel's machine logs
+the radio's clock every 20 ms. The price is skew: the earliest outcome seemed to come 21 ms before its
+deadline, so the check allows 0.1 s. On one machine `cluster` checks this by the radio's clock itself.
+
+**The client loses power too.** It runs on the station's machine, so it logs each offer before sending, and
+after a restart sends the open one again under its key. 13 acknowledgements came back as repeats.
+
+## What it found
+
+No wrong result, and no loss that the promises forbid.
+
+| Finding | What came of it |
+|---|---|
+| A station that wakes from a pause names a first run that has already begun: 5 of 1,891 inputs in the first rehearsal. One that is cut off from its channel does so for up to 15 s | Counting stays exact, and a station cannot know of a start that it has not heard. The promise's reading now says "by the station's clock". `check` had assumed otherwise for unanswered inputs |
+| The fate of a key that was never sent was `counted` | It is now `unknown` |
+| Just after a rollback, an input that had been `counted` was `waiting`, with no hint why | The answer now says that the station is recovering |
+| `check` broke promise 1 on both eight-machine records, 57 times each. Every one was a `pending` from a station whose disk was full at that moment, which the promise allows | A false alarm: `check` knew when faults began and ended, but not that one was still on. No earlier test had a disk fault that lasted several runs |
+
+## Where the tests were wrong
+
+Each was judged again on the same record, not played again.
+
+- The first rule for `first_run` demanded a run after the channel's current one. It now excuses a station
+  under a fault, or in a run's first tenth, and no other.
+- A pause inside a partition ended both in the checker's books: 14 false alarms at one station.
+- The control "a sum too high by 1" was missed on a 1,000-station record. It falsified the last run, where
+  an unanswered input of 1 made that sum legal. It now takes the first. That miss is the case for comparing
+  tallies.
+- The first power-cut control turned `fsync` off altogether. The stores came back without their headers and
+  the stations refused to start, which showed that the cut was real but gave the checkers nothing to catch.
+  With `fsync` on for the first 3 s, the stores came back old, and both checkers failed them.
+
+## A wrong guess
+
+A full disk was expected to refuse every input. It flaps: the store reuses its own pages, so many writes
+succeed, and the log alternates between "cannot save" and "works again" within a second. That is a harder
+test than a steady failure, and no acknowledged input was lost in it.
