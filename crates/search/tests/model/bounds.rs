@@ -176,10 +176,8 @@ impl Model for Bounds {
         let promises = Property::always("promises 1 to 3", |_, it: &Point| {
             it.state.history.broken.is_none()
         });
-        self.sights
-            .iter()
-            .map(reachable)
-            .chain([promises])
-            .collect()
+        // A breach ends the search early, so it must be the first thing reported.
+        let sights = self.sights.iter().map(reachable);
+        [promises].into_iter().chain(sights).collect()
     }
 }
