@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 use std::fmt::Display;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use quiet_mesh_core::{Slot, Time};
+use quiet_mesh_scenario::print;
 use serde::Serialize;
 
 use crate::show::Show;
@@ -95,10 +96,7 @@ impl Console {
     /// Prints to stdout. A reader that has gone does not end the play.
     fn print(&self, text: impl Display) -> Result<()> {
         self.last_word.set(Instant::now());
-        match self.bar.suspend(|| writeln!(io::stdout(), "{text}")) {
-            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(()),
-        }
+        Ok(self.bar.suspend(|| print(text))?)
     }
 
     pub fn note(&self, text: impl Display) {

@@ -87,7 +87,7 @@ impl FaultOptions {
         stream.write_all((serde_json::to_string(&self.what.order())? + "\n").as_bytes())?;
         let answer: Answer =
             serde_json::from_reader(BufReader::new(stream)).context("the cluster has ended")?;
-        writeln!(std::io::stdout(), "{}", answer.map_err(|why| anyhow!(why))?)?;
+        quiet_mesh_scenario::print(answer.map_err(|why| anyhow!(why))?)?;
         Ok(())
     }
 }

@@ -1,4 +1,3 @@
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -7,7 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use quiet_mesh_core::{Catalog, Place, ScheduleKind};
 use quiet_mesh_scenario::{
-    Frame, Measures, RadioProfile, Scenario, Survey, metres, schedule_parser, share,
+    Frame, Measures, RadioProfile, Scenario, Survey, metres, print, schedule_parser, share,
 };
 
 use crate::decoys::Cover;
@@ -153,7 +152,7 @@ impl Plan {
         } else {
             format!("{report}\n\n{}", self.map_note())
         };
-        Ok(writeln!(io::stdout(), "{text}")?)
+        Ok(print(text)?)
     }
 
     fn survey(&self, catalog: &Catalog) -> Result<Survey> {

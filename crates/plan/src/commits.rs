@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use indicatif::ProgressBar;
 use quiet_mesh_core::{Fleet, StationId, Timing, insecure_secret};
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::{Scenario, counted};
 use quiet_mesh_sim::{Setup, Sim};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -48,7 +48,11 @@ impl Commits {
         runs: u64,
         seed: u64,
     ) -> Result<Self> {
-        eprintln!("Playing {runs} runs with {down} rovers down (--runs sets how many)");
+        eprintln!(
+            "Playing {} with {} down (--runs sets how many)",
+            counted(runs, "run"),
+            counted(down, "rover")
+        );
         let progress = ProgressBar::new(runs * fleet.timing().blocks_per_run());
         let mut rng = StdRng::seed_from_u64(seed);
         let seeds: Vec<u64> = (0..runs).map(|_| rng.random()).collect();

@@ -7,7 +7,7 @@ use clap::{ValueEnum, value_parser};
 use quiet_mesh_core::{Catalog, MAX_STATIONS, Run, ScheduleKind};
 
 use crate::generate::{self, Joint, PostPattern};
-use crate::{Measures, Scenario};
+use crate::{Measures, Scenario, counted, print};
 
 /// The most rows that one generated file may need, which keeps it small enough to read back.
 const MAX_ROWS: u64 = 8_000_000;
@@ -112,16 +112,17 @@ impl Command {
         if options.json {
             let report =
                 serde_json::json!({ "mesh": mesh, "posts": posts, "chokepoints_m": chokepoints_m });
-            println!("{report:#}");
+            print(format!("{report:#}"))?;
             return Ok(ExitCode::SUCCESS);
         }
-        println!("Wrote {}: {mesh}; {posts} posts", options.out.display());
+        let (out, posts) = (options.out.display(), counted(posts, "post"));
+        print(format!("Wrote {out}: {mesh}; {posts}"))?;
         if !chokepoints_m.is_empty() {
             let places: Vec<String> = chokepoints_m
                 .iter()
                 .map(|x_m| format!("{x_m:.0}"))
                 .collect();
-            println!("Chokepoints at x = {} m", places.join(", "));
+            print(format!("Chokepoints at x = {} m", places.join(", ")))?;
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -15,6 +15,7 @@ mod map;
 mod measures;
 mod radios;
 mod scenario;
+mod terminal;
 
 pub use command::{Command, metres, schedule_parser, share};
 pub use files::{Frame, Survey};
@@ -22,3 +23,4 @@ pub use map::{Map, Pin};
 pub use measures::Measures;
 pub use radios::{Power, RadioProfile};
 pub use scenario::{Change, Fault, FaultKind, Input, Move, Post, Scenario, Station};
+pub use terminal::{counted, print};

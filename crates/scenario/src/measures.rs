@@ -4,8 +4,8 @@ use quiet_mesh_air::Mesh;
 use quiet_mesh_core::{Class, Role, Run, StationId};
 use serde::Serialize;
 
-use crate::Scenario;
 use crate::graph::Graph;
+use crate::{Move, Scenario, counted};
 
 /// How many of the runs with moves are compared with the class, spread evenly.
 const MOVES_CHECKED: usize = 8;
@@ -155,8 +155,8 @@ impl Measures {
         }
         if let Some(first) = self.stranded.first() {
             let how = format!(
-                "the mesh is split into {parts} parts, with {} rovers such as station {first} cut off from the largest",
-                self.stranded.len()
+                "the mesh is split into {parts} parts, with {} such as station {first} cut off from the largest",
+                counted(self.stranded.len(), "rover")
             );
             report("min_cut", class.min_cut, how);
         } else if let Some((a, b)) = self.cut.first().filter(|_| min_cut < class.min_cut) {
@@ -247,5 +247,12 @@ impl Scenario {
             .filter(|((_, station), place)| station.place.distance(**place) > self.drift_m)
             .map(|((id, _), _)| id)
             .collect()
+    }
+
+    /// The first move that takes a station farther from its planned place than `drift_m` allows.
+    pub(crate) fn first_stray_move(&self) -> Option<&Move> {
+        let places = self.places.as_ref()?;
+        (self.moves.iter())
+            .find(|step| step.place.distance(places[usize::from(step.station)]) > self.drift_m)
     }
 }

@@ -94,12 +94,19 @@ impl Survey {
                      from their planned places, and stay silent there"
                 ));
             }
+            if let Some(step) = scenario.first_stray_move() {
+                let (station, run, drift_m) = (step.station, step.run, scenario.drift_m);
+                reader.warn(&path, &format!(
+                    "in run {run}, station {station} moves over `drift_m` = {drift_m} m from its \
+                     planned place, and stays silent there"
+                ));
+            }
         }
         Ok(reader.finish(scenario, roster.frame))
     }
 
     /// Reads a file of positions, and perhaps one of links. The class is the tightest that holds
-    /// the mesh. Ids that do not run from 0 are kept as names.
+    /// the mesh. An id of N or more takes a free number, and is kept as a name.
     pub fn of_positions(path: &Path, links: Option<&Path>, range_m: f64) -> Result<Self> {
         ensure!(
             settings::RANGE_M.contains(&range_m),

@@ -1,6 +1,6 @@
 //! The tables of positions: stations, planned places, posts and an area's corners.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Result, bail};
@@ -34,7 +34,7 @@ const MAX_CORNERS: usize = 10_000;
 pub(super) enum Ids {
     /// 0 to N-1, since results name stations by them.
     FromZero,
-    /// Any. Unless they are 0 to N-1, the stations are numbered as listed.
+    /// Any. Those under N are kept, and the others take the numbers left over, as listed.
     Any,
 }
 
@@ -56,7 +56,7 @@ impl Roster {
         }
         let frame = Frame::of(&table)?;
         frame.require(&table)?;
-        let numbers = numbering(&table, ids)?;
+        let numbers = numbering(reader, path, &table, ids)?;
         let mut stations = Vec::new();
         for (row, &id) in table.rows().zip(&numbers) {
             let role = row.optional(ROLE, |it| row.keyword(it, ROLES))?;
@@ -186,7 +186,7 @@ fn numeric_ids(table: &Table, column: Column) -> Result<Option<Vec<u32>>> {
 }
 
 /// Each row's place on the roster.
-fn numbering(table: &Table, ids: Ids) -> Result<Vec<StationId>> {
+fn numbering(reader: &Reader, path: &Path, table: &Table, ids: Ids) -> Result<Vec<StationId>> {
     let count = table.len();
     let as_listed = (0..).take(count).collect();
     let numbers = match numeric_ids(table, ID)? {
@@ -202,7 +202,23 @@ fn numbering(table: &Table, ids: Ids) -> Result<Vec<StationId>> {
         .find(|&(_, &id)| id as usize >= count)
     {
         None => Ok(numbers.into_iter().map(|id| id as StationId).collect()),
-        Some(_) if ids == Ids::Any => Ok(as_listed),
+        Some((row, id)) if ids == Ids::Any => {
+            let line = row.line;
+            let fitted = fit_from_zero(&numbers);
+            let first = numbers
+                .iter()
+                .position(|it| it == id)
+                .map_or(0, |at| fitted[at]);
+            reader.warn(
+                path,
+                &format!(
+                    "stations are numbered 0 to {}, so higher ids take the free numbers: \
+                 {id} on line {line} is station {first}",
+                    count - 1
+                ),
+            );
+            Ok(fitted)
+        }
         Some((row, id)) => Err(row.error(
             ID,
             format!(
@@ -212,6 +228,19 @@ fn numbering(table: &Table, ids: Ids) -> Result<Vec<StationId>> {
             ),
         )),
     }
+}
+
+/// Renumbers as few stations as it can, so that no user's id comes to mean another station.
+fn fit_from_zero(ids: &[u32]) -> Vec<StationId> {
+    let (count, taken) = (ids.len() as u32, ids.iter().collect::<HashSet<_>>());
+    let mut free = (0..count).filter(|id| !taken.contains(id));
+    let fit = |&id: &u32| match id < count {
+        true => id,
+        false => free
+            .next()
+            .expect("ids are unique, so each high one leaves a number free"),
+    };
+    ids.iter().map(fit).map(|id| id as StationId).collect()
 }
 
 /// What each station may be called: its id, then its name.

@@ -179,19 +179,40 @@ fn degrees_become_true_metres() {
 }
 
 #[test]
-fn bare_positions_keep_their_own_numbers_as_names() {
+fn bare_positions_keep_their_ids_where_they_fit() {
     let folder = folder(&[
         ("fleet.csv", b"id,x,y,role\n1,0,0\n2,900,0\n3,50,0,decoy"),
         ("edges.txt", b"1 2"),
     ]);
     let path = |name| folder.path().join(name);
-    let scenario = Survey::of_positions(&path("fleet.csv"), Some(&path("edges.txt")), 100.0)
-        .unwrap()
-        .scenario;
-    assert_eq!(scenario.roles(), [Role::Rover, Role::Rover, Role::Decoy]);
-    assert_eq!(scenario.stations[0].name.as_deref(), Some("1"));
-    assert_eq!(scenario.mesh().hearers(), [vec![1], vec![0], vec![]]);
+    let Survey {
+        scenario, warnings, ..
+    } = Survey::of_positions(&path("fleet.csv"), Some(&path("edges.txt")), 100.0).unwrap();
+    assert!(matches!(&warnings[..], [one] if one.ends_with("3 on line 4 is station 0")));
+    assert_eq!(scenario.roles(), [Role::Decoy, Role::Rover, Role::Rover]);
+    let names: Vec<_> = scenario
+        .stations
+        .iter()
+        .map(|it| it.name.as_deref())
+        .collect();
+    assert_eq!(names, [Some("3"), None, None]);
+    assert_eq!(scenario.mesh().hearers(), [vec![], vec![2], vec![1]]);
     assert_eq!(scenario.class_warnings(), [""; 0]);
+
+    scenario.save(path("saved")).unwrap();
+    let saved = Survey::of_folder(&path("saved"), None).unwrap();
+    assert_eq!(saved.warnings, [""; 0]);
+}
+
+#[test]
+fn a_move_past_the_drift_is_reported() {
+    let warnings = |moves: &[u8]| {
+        let files = [("places.csv", STATIONS.as_bytes()), ("moves.csv", moves)];
+        survey(&files).unwrap().warnings
+    };
+    assert_eq!(warnings(b"run,station,x_m,y_m\n1,2,400,99"), [""; 0]);
+    let far = warnings(b"run,station,x_m,y_m\n1,2,400,101");
+    assert!(matches!(&far[..], [one] if one.contains("in run 1, station 2 moves over")));
 }
 
 #[test]

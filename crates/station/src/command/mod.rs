@@ -6,7 +6,7 @@ mod result;
 mod status;
 mod submit;
 
-use std::io::{self, ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -15,6 +15,7 @@ use anyhow::{Result, anyhow};
 use quiet_mesh_client::{Client, Error};
 use quiet_mesh_core::Catalog;
 use quiet_mesh_radio::Address;
+use quiet_mesh_scenario::print;
 
 use crate::{Daemon, Folder};
 
@@ -123,16 +124,8 @@ impl Limit {
     }
 }
 
-/// Prints a line. A reader that has gone, as `head` does, is no error.
-fn print(text: impl std::fmt::Display) -> Result<()> {
-    match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-        printed => Ok(printed?),
-    }
-}
-
 fn print_json(value: &impl serde::Serialize) -> Result<()> {
-    print(serde_json::to_string(value)?)
+    Ok(print(serde_json::to_string(value)?)?)
 }
 
 fn verdict(is_good: bool) -> ExitCode {
