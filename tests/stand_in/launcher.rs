@@ -6,7 +6,7 @@ use std::process::Command;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::common::{assert_refused, json, printed};
+use crate::common::{assert_refused, json, printed, run};
 use crate::running::{Running, children, eventually};
 use crate::workbench::{STATIONS, Workbench};
 
@@ -32,6 +32,18 @@ fn a_killed_launcher_takes_even_its_stopped_children_with_it() {
     assert_eq!(children(&bench).len(), STATIONS + 1);
     launcher.end(Signal::KILL);
     eventually(|| children(&bench).is_empty());
+}
+
+#[test]
+fn check_says_that_other_clients_may_explain_a_wrong_sum() {
+    let bench = Workbench::new(1);
+    let (folder, launcher) = (bench.path(), Running::start(&bench, KEPT));
+    printed(folder, "submit out/fleet/station-3 --add 5 --wait");
+    pass_deadlines(&bench, 1);
+    assert!(launcher.end(Signal::INT).success());
+    let verdict = run(folder, "check out");
+    assert_eq!(verdict.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&verdict.stdout).contains("lacks other clients' inputs"));
 }
 
 #[test]

@@ -10,9 +10,9 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
         of_joined_stations(facts, min_percent, report)
     };
     if !facts.summary.outside_class.is_empty() {
-        report.progress.held = true;
-        let bounds = &facts.summary.outside_class;
-        let note = format!("progress is not owed outside the class: {bounds:?}");
+        (report.progress.held, report.progress.waived) = (true, true);
+        let bounds = facts.summary.outside_class.join("; ");
+        let note = format!("progress is not owed outside the class: {bounds}");
         report.notes.push(note);
     }
     let lost = facts
@@ -24,6 +24,11 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
         report.notes.push(format!(
             "{lost} stations lost a disk; the promises allow for {tolerated} at a time"
         ));
+    }
+    if facts.summary.open_to_clients && !report.breaches.is_empty() {
+        let note = "the fleet was kept running, and the history lacks other clients' inputs: \
+                    if there were any, the results cannot match it";
+        report.notes.push(note.to_owned());
     }
 }
 

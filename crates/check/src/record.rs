@@ -43,6 +43,9 @@ pub struct Summary {
     /// The class bounds that the mesh breaks. With any, progress is reported but not owed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outside_class: Vec<String>,
+    /// Whether the fleet was kept running for clients whose inputs are not in the history.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub open_to_clients: bool,
     /// Whatever else the writer reports.
     #[serde(flatten)]
     pub extra: Map<String, Value>,

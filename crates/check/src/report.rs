@@ -104,6 +104,8 @@ impl fmt::Display for Share {
 pub struct Progress {
     /// Whether the shares are high enough, or are not owed.
     pub held: bool,
+    /// Whether they are not owed, because the mesh is outside its class.
+    pub waived: bool,
     /// Commits by the stations that stayed up and joined to a quorum.
     pub commits: Share,
     /// Memberships of those of them that were not recovering.
@@ -195,11 +197,16 @@ impl fmt::Display for Report {
         }
         let Progress {
             held,
+            waived,
             commits,
             members,
             short_runs,
         } = &self.progress;
-        let verdict = if *held { "held" } else { "TOO LOW" };
+        let verdict = match (waived, held) {
+            (true, _) => "not owed",
+            (_, true) => "held",
+            _ => "TOO LOW",
+        };
         writeln!(
             f,
             "progress: {verdict}; commits {commits}, members {members}"

@@ -122,6 +122,7 @@ impl Report {
             decoys: others.map(|(id, _)| id).collect(),
             algorithms: scenario.algorithms.clone(),
             outside_class: show.outside_class.clone(),
+            open_to_clients: scenario.runs == Run::MAX,
             extra,
         };
         Report {
