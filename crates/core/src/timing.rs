@@ -130,7 +130,7 @@ fn quiet_laps(class: &Class) -> u64 {
     match class.schedule {
         ScheduleKind::Aloha => aloha_laps(class, 2 * laps),
         // A rover that the ranking hides is seldom heard.
-        ScheduleKind::OneSpeaker if class.planned => laps + 250,
+        ScheduleKind::OneSpeaker if class.planned => laps + 650,
         ScheduleKind::OneSpeaker => laps,
     }
 }

@@ -74,6 +74,7 @@ impl Round {
         // Every neighbour has had its chance to hear the last entries after about a lap for each.
         let is_passing_on =
             self.table_changed_at + (10 + self.gossip.degree() as Slot) * lap > slot;
+        let is_old_news = ballot.decided && ballot.changed_at + self.gossip.memory() < slot;
         // The frames in eight that go to the ballot. Entries come first, since votes wait for them.
         let eighths = match (lacking || surplus, is_fresh) {
             _ if !is_held => 1 + u64::from(is_fresh && self.target().is_some()),
@@ -81,7 +82,7 @@ impl Round {
             (false, _) if is_passing_on => 2,
             (true, false) => 2,
             (true, true) => 6,
-            (false, _) if ballot.decided && draw >> 61 == 0 => return Topic::Airing,
+            (false, _) if is_old_news && draw >> 61 == 0 => return Topic::Airing,
             (false, _) => 8,
         };
         match draw % 8 < eighths {
