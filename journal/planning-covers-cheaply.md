@@ -43,7 +43,7 @@ backbone. There is a floor. A post may have only two live stations in range, so 
 that can share a post, one covers the other in every slot. A station in a camp has about 73 others
 within reach, and half of 73 slots in 800 is 4.6%. Getting from 5.4% to that would mean demoting the
 backbone in camps, which shows the camps. Hiding is worth more, so the share stays over 5% at the
-default drift and under it at 50 m.
+default drift, and is under it only for rovers that keep very close to their places.
 
 Sleeping has a price that I did not see until the attack was strengthened: it assumes that a post
 hears no farther than a rover does. Without planned places the 1/N rate holds at any range.

@@ -87,6 +87,28 @@ crashes. It does remove that part. But a dead wall that still sends filler keeps
 covered, so it is a hole that nothing bridges, and splits tripled. Radios stay silent when their
 host is down.
 
+## Late rovers split the vote
+
+The one-bit model passed a tuning that real runs did not: 4 of 216 planned canyon runs aborted
+everywhere, with moves of only 25 m. Traces showed entries still arriving after 1,000 laps. The
+layers' shares are uneven on purpose, and a rover in a camp could have two light hosts. One end of the
+canyon then proposed a table of 799 just as the other reached 800.
+
+Making a complete table wait before it is proposed mended those four runs, and broke another that had
+no fault at all. It only moved the race, so the fix went to the cause: a rover in a camp picks, among
+its nearest hosts, those that give it the most air.
+
+| Hosts to pick two from | Slowest rover's mean wait, laps | Rovers unheard at lap 800, a run | Pairs 35 m apart (small attack) |
+|---|---|---|---|
+| 2 | 268 | 0.67 | 17% |
+| 3 | 154 | 0.11 | 17% |
+| 4 | 121 | 0.05 | 19% |
+
+With three, none of 144 such runs fell short. The full attack found a price that the small one missed:
+pairs 35 m apart rose from 19% to 21%, and pairs 100 m apart from 15% to 19%, as the camps show more.
+That is just over the aim of 20%, and I kept it, since the other tuning lost about one run in 50.
+Before this change, 3,000 pooled runs gave 23% for random posts and 40% for pairs.
+
 ## What I got wrong
 
 - I tuned against posts on the canyon floor. A post 180 m to one side has a shorter reach along the
