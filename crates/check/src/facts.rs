@@ -62,6 +62,8 @@ pub(crate) struct StationFacts {
     pub restarts: BTreeSet<i64>,
     /// The runs in or after which any fault of the station began or ended.
     pub troubles: BTreeSet<i64>,
+    /// How many of its faults have begun and not ended.
+    pub open_faults: usize,
 }
 
 impl StationFacts {

@@ -263,8 +263,8 @@ impl Judge {
     }
 
     fn untroubled_since(&mut self, station: StationId, run: Run) -> bool {
-        let troubles = &self.facts.station(station).troubles;
-        troubles.range(run as i64..).next().is_none()
+        let facts = self.facts.station(station);
+        facts.open_faults == 0 && facts.troubles.range(run as i64..).next().is_none()
     }
 
     fn fault(&mut self, at: Clock, kind: FaultKind, stations: &[StationId], healed: bool) {
@@ -281,6 +281,8 @@ impl Judge {
             let slept_long =
                 kind == FaultKind::Pause && healed && at.run.abs_diff(last_trouble) >= 2;
             facts.troubles.insert(at.run);
+            facts.open_faults =
+                (facts.open_faults).saturating_add_signed(if healed { -1 } else { 1 });
             if loses_disk || slept_long || kind == FaultKind::Crash {
                 facts.restarts.insert(at.run);
             }

@@ -187,6 +187,26 @@ fn outcomes_come_exactly_at_the_deadline() {
 }
 
 #[test]
+fn a_late_outcome_is_excused_only_while_a_fault_lasts() {
+    let (kind, stations) = (FaultKind::Disk, || vec![0]);
+    let strike = || Event::Fault {
+        kind,
+        stations: stations(),
+    };
+    let heal = || Event::Healed {
+        kind,
+        stations: stations(),
+    };
+    let late = |story: Story| {
+        let story = story.run(&[], 0).run(&[], 0).run(&[], 0);
+        story.event(Event::Pending { station: 0, run: 1 })
+    };
+    late(Story::new().event(strike())).breaks(&[]);
+    late(Story::new().event(strike()).event(strike()).event(heal())).breaks(&[]);
+    late(Story::new().event(strike()).event(heal())).breaks(&[Rule::Ends]);
+}
+
+#[test]
 fn stations_agree_and_keep_their_word() {
     let played = || Story::new().run(&[1], 0);
     let other_result = commit(2, 0, &[1], census(0, 2, 1));
