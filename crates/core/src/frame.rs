@@ -6,7 +6,7 @@ use crate::parity::{CHECK_BITS, MAX_PARITIES, Parities};
 use crate::sample::Sample;
 use crate::set::StationSet;
 use crate::table::{Digest, Table};
-use crate::widths::Widths;
+use crate::widths::{Widths, is_wide};
 use crate::{Field, StationId};
 
 const KIND_BITS: u32 = 2;
@@ -200,8 +200,8 @@ impl<'a> FrameWriter<'a> {
         }
     }
 
-    /// The plain entries of `ids`. The rows of `wide` do not fit `widths`.
-    pub fn entries(&mut self, table: &Table, ids: &StationSet, widths: &Widths, wide: &StationSet) {
+    /// The plain entries of `ids`.
+    pub fn entries(&mut self, table: &Table, ids: &StationSet, widths: &Widths) {
         let count = ids.len();
         let gap_bits = self.layout.gap_bits(count);
         self.bits.put(count as u64, self.layout.id_bits);
@@ -210,16 +210,16 @@ impl<'a> FrameWriter<'a> {
         for id in ids.iter() {
             let gap = u64::from(id - next);
             next = id + 1;
+            let wide = is_wide(table.row(id), widths);
             self.bits.put_unary(gap >> gap_bits);
-            self.bits
-                .put(gap << 1 | u64::from(wide.contains(id)), gap_bits + 1);
+            self.bits.put(gap << 1 | u64::from(wide), gap_bits + 1);
             let columns = table
                 .row(id)
                 .iter()
                 .zip(widths)
                 .zip(self.layout.column_bits());
             for ((&value, &width), &bits) in columns {
-                if wide.contains(id) {
+                if wide {
                     self.bits.put_number(value.into(), bits);
                 } else if width > 0 {
                     self.bits.put(value.into(), width);

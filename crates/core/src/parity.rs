@@ -174,7 +174,7 @@ mod tests {
         );
         let mut full = Table::new(&fleet.unwrap(), 7, Key([1; 32]));
         (0..STATIONS).for_each(|id| full.put(id, entry(id, seed)));
-        let (widths, _) = choose_widths(&full, 0);
+        let widths = choose_widths(&full, 0);
         let parities = Parities::of(&full, full.present(), count, widths, seed);
         let mut partial = full.clone();
         (0..STATIONS)

@@ -21,6 +21,8 @@ pub(crate) struct Table {
     hashes: Vec<Digest>,
     /// For each column and each bit of it, the stations whose row has that bit set.
     planes: Vec<Vec<StationSet>>,
+    /// For each column, how many rows have each width in it.
+    widths: Vec<[u16; 33]>,
     digest: Digest,
 }
 
@@ -36,6 +38,7 @@ impl Table {
             rows: vec![0; stations * columns],
             hashes: vec![0; stations],
             planes: vec![Vec::new(); columns],
+            widths: vec![[0; 33]; columns],
             digest: 0,
         }
     }
@@ -54,6 +57,10 @@ impl Table {
 
     pub fn planes(&self) -> &[Vec<StationSet>] {
         &self.planes
+    }
+
+    pub fn widths(&self) -> &[[u16; 33]] {
+        &self.widths
     }
 
     /// The row of a station that is present.
@@ -97,8 +104,9 @@ impl Table {
         self.remove(id);
         let (row, columns) = (entry.to_row(self.run), self.planes.len());
         self.rows[usize::from(id) * columns..][..columns].copy_from_slice(&row[..columns]);
-        for (planes, &value) in self.planes.iter_mut().zip(&row) {
+        for ((planes, widths), &value) in self.planes.iter_mut().zip(&mut self.widths).zip(&row) {
             let width = width_of(value.into()) as usize;
+            widths[width] += 1;
             planes.resize_with(width.max(planes.len()), || StationSet::new(self.stations));
             for (bit, plane) in planes[..width].iter_mut().enumerate() {
                 plane.words[usize::from(id / 64)] |= u64::from(value >> bit & 1) << (id % 64);
@@ -115,6 +123,10 @@ impl Table {
             self.digest = self.digest.wrapping_sub(self.share(id));
             self.present.remove(id);
             self.len -= 1;
+            for column in 0..self.widths.len() {
+                let width = width_of(self.row(id)[column].into());
+                self.widths[column][width as usize] -= 1;
+            }
             self.planes
                 .iter_mut()
                 .flatten()

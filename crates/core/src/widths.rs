@@ -7,26 +7,37 @@ use crate::table::Table;
 pub(crate) type Widths = [u32; COLUMNS];
 
 /// The widths that make frames shortest if a bit more in every row costs as much as `rows_per_bit`
-/// wide rows, and the rows that are wide then.
-pub(crate) fn choose_widths(table: &Table, rows_per_bit: usize) -> (Widths, StationSet) {
+/// wide rows.
+pub(crate) fn choose_widths(table: &Table, rows_per_bit: usize) -> Widths {
     let mut widths = Widths::default();
+    for ((width, counts), planes) in widths.iter_mut().zip(table.widths()).zip(table.planes()) {
+        let mut wider = 0;
+        let costs = (0..=planes.len()).rev().map(|bits| {
+            let cost = rows_per_bit * bits + wider;
+            wider += usize::from(counts[bits]);
+            (cost, bits as u32)
+        });
+        *width = costs.min().map_or(0, |(_, bits)| bits);
+    }
+    widths
+}
+
+#[inline]
+pub(crate) fn is_wide(row: &[u32], widths: &Widths) -> bool {
+    let excess = row
+        .iter()
+        .zip(widths)
+        .map(|(&value, &width)| u64::from(value) >> width);
+    excess.sum::<u64>() != 0
+}
+
+/// Every row of `table` that [`is_wide`].
+pub(crate) fn wide_rows(table: &Table, widths: &Widths) -> StationSet {
     let mut wide = table.present().emptied();
-    let mut wider = table.present().emptied();
-    for (width, planes) in widths.iter_mut().zip(table.planes()) {
-        let mut best = (rows_per_bit * planes.len(), planes.len());
-        wider.words.fill(0);
-        for (bit, plane) in planes.iter().enumerate().rev() {
-            wider.merge(plane, |wider, set| wider | set);
-            let rows = wider.len();
-            if rows >= best.0 {
-                break;
-            }
-            best = best.min((rows_per_bit * bit + rows, bit));
-        }
-        *width = best.1 as u32;
-        for plane in &planes[best.1..] {
+    for (planes, &width) in table.planes().iter().zip(widths) {
+        for plane in &planes[width as usize..] {
             wide.merge(plane, |wide, set| wide | set);
         }
     }
-    (widths, wide)
+    wide
 }

@@ -5,7 +5,7 @@ use crate::parity::{CHECK_BITS, MAX_PARITIES, Parities};
 use crate::sample::Sample;
 use crate::set::StationSet;
 use crate::table::Table;
-use crate::widths::{Widths, choose_widths};
+use crate::widths::{Widths, choose_widths, is_wide, wide_rows};
 
 /// A wide row costs about this many bits more than a usual one.
 const WIDE_ROW_BITS: usize = 10;
@@ -23,7 +23,6 @@ pub(super) struct Packer<'a> {
     seed: u64,
     widths: Widths,
     usual_row_bits: usize,
-    wide: StationSet,
     chosen: StationSet,
     count: usize,
     /// The bits left, but for the list of ids.
@@ -32,7 +31,7 @@ pub(super) struct Packer<'a> {
 
 impl<'a> Packer<'a> {
     pub fn new(writer: &FrameWriter<'_>, table: &'a Table, seed: u64) -> Self {
-        let (widths, wide) = choose_widths(table, table.len().div_ceil(WIDE_ROW_BITS));
+        let widths = choose_widths(table, table.len().div_ceil(WIDE_ROW_BITS));
         let layout = writer.layout;
         Packer {
             layout,
@@ -40,8 +39,7 @@ impl<'a> Packer<'a> {
             seed,
             widths,
             usual_row_bits: widths.iter().sum::<u32>() as usize,
-            chosen: wide.emptied(),
-            wide,
+            chosen: table.present().emptied(),
             count: 0,
             room: writer.bits.room() - layout.widths_len(&widths) - layout.sample_overhead(),
         }
@@ -82,7 +80,7 @@ impl<'a> Packer<'a> {
 
     /// Writes the plain entries, and a sample of at most `bytes`.
     pub fn finish(self, writer: &mut FrameWriter<'_>, bytes: usize) {
-        writer.entries(self.table, &self.chosen, &self.widths, &self.wide);
+        writer.entries(self.table, &self.chosen, &self.widths);
         let room = writer.bits.room() - self.layout.sample_overhead();
         writer.sample(self.table.present(), bytes.min(room / 8), self.seed, None);
     }
@@ -90,7 +88,8 @@ impl<'a> Packer<'a> {
     /// Writes the plain entries, and the largest sample whose parities should serve a neighbour
     /// that lacks `lacking` entries of the table.
     pub fn finish_coded(mut self, writer: &mut FrameWriter<'_>, lacking: usize, stations: usize) {
-        let (widths, mut wide) = choose_widths(self.table, WIDE_ROWS_PER_PARITY_BIT);
+        let widths = choose_widths(self.table, WIDE_ROWS_PER_PARITY_BIT);
+        let mut wide = wide_rows(self.table, &widths);
         wide.merge(&self.chosen, |wide, chosen| wide & !chosen);
         let parity_bits = widths.iter().sum::<u32>() as usize;
         let overhead = self.layout.widths_len(&widths) + CHECK_BITS as usize;
@@ -125,7 +124,7 @@ impl<'a> Packer<'a> {
         wide.merge(&sample.held, |wide, held| wide & held);
         self.chosen.merge(&wide, |chosen, wide| chosen | wide);
         let parities = Parities::of(self.table, &sample.held, count, widths, self.seed);
-        writer.entries(self.table, &self.chosen, &self.widths, &self.wide);
+        writer.entries(self.table, &self.chosen, &self.widths);
         writer.sample(
             self.table.present(),
             sample.bytes,
@@ -136,7 +135,7 @@ impl<'a> Packer<'a> {
 
     #[inline]
     fn row_len(&self, id: StationId) -> usize {
-        1 + match self.wide.contains(id) {
+        1 + match is_wide(self.table.row(id), &self.widths) {
             true => self.layout.wide_row_len(self.table.row(id)),
             false => self.usual_row_bits,
         }
