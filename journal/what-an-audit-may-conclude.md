@@ -46,3 +46,14 @@ cry leak too often. One split, 8 fleets to train and 16 to score, makes the shuf
 The risk there is 1 in 100, not 1 in 1,000. With 4 ladders among 16 fleets, the `aloha` control
 estimated depth to 4 hops against 20 for chance, and still got only p = 0.0003, over its share of the
 smaller risk. A test that a perfect attack cannot pass shows nothing.
+
+## How it behaved
+
+The full table has 64 audits in which nothing should leak: 60 simulated and 4 on real processes. All
+passed, with best scores from 49.3% to 52.5% and no feature flagged. So the normal approximation behind
+the feature tests raised no false alarm on some 1,000 to 4,400 features at a time. The simulated
+figures without planned places, and the one at 800 stations with them, are from commit dd1be92, and the
+rest from 2dfd215.
+
+The inconclusive audit of real taps above was not topped up until it passed. It was recorded afresh on
+later code, at a size fixed beforehand (1,519 runs of each mesh), and scored 51.6%.
