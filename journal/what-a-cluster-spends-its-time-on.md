@@ -77,6 +77,14 @@ also held up its neighbours for the full second of grace. The channel now looks 
 owed an answer for 50 ms. With 5% failing on an idle machine both counts are then 0, and the slowest
 frame took 102 ms.
 
+## Across machines
+
+I had estimated three or four dependent round trips a lap, and so 160 s or more for a run with 20 ms
+between stations and channel. It took 73 to 76 s on 1, 4 and 16 machines alike: 1.3 round trips a lap,
+against 360,000 if frames were asked for one at a time. Without the delay, 16 machines were no faster
+than one, and 4 were fastest. I did not find out whether that was their processors or the channel's
+tunnels.
+
 ## What is left
 
 Packed, a run's CPU is about a fifth wake-ups, a fifth other kernel work, an eighth planning, and the

@@ -1,9 +1,11 @@
+use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use quiet_mesh_core::{Place, Run, Slot, StationId, Time};
 use quiet_mesh_radio::control::{Control, Status};
+use quiet_mesh_scenario::print;
 
 /// How many station ids a line of the status names.
 const NAMED: usize = 20;
@@ -64,10 +66,8 @@ impl Steer {
     pub(crate) fn run(self) -> Result<()> {
         let mut control = Control::connect(&self.dir, Duration::ZERO)?;
         match self.action {
-            Action::Status { json: true } => {
-                println!("{}", serde_json::to_string(&control.status()?)?);
-            }
-            Action::Status { json: false } => print(&control.status()?),
+            Action::Status { json: true } => print(serde_json::to_string(&control.status()?)?)?,
+            Action::Status { json: false } => show(&control.status()?)?,
             Action::Hold { run, slot, wait } => {
                 let slot = slot.unwrap_or(Slot::MAX);
                 let time = run.map_or(Time::BeforeFirstRun, |run| Time::At { run, slot });
@@ -89,7 +89,7 @@ impl Steer {
     }
 }
 
-fn print(status: &Status) {
+fn show(status: &Status) -> io::Result<()> {
     let time = match (status.time, status.timing) {
         (Time::BeforeFirstRun, _) => "before the first run".into(),
         (Time::At { run, slot }, Some(timing)) if slot == timing.slots_per_run => {
@@ -98,21 +98,22 @@ fn print(status: &Status) {
         (Time::At { run, slot }, _) => format!("run {run}, slot {slot}"),
     };
     let (held, counts) = (if status.held { ", held" } else { "" }, &status.counts);
-    println!("clock         {time}{held}");
-    println!("tcp           {}", status.tcp);
-    println!("attached      {}", status.attached);
-    println!("absent        {}", list(&status.absent));
-    println!("unresponsive  {}", list(&status.unresponsive));
-    println!(
+    print(format_args!("clock         {time}{held}"))?;
+    print(format_args!("tcp           {}", status.tcp))?;
+    print(format_args!("attached      {}", status.attached))?;
+    print(format_args!("absent        {}", list(&status.absent)))?;
+    print(format_args!("unresponsive  {}", list(&status.unresponsive)))?;
+    print(format_args!(
         "frames        {} heard, {} late, {} from stations that were gone",
         counts.frames, counts.late_frames, counts.orphaned_frames
-    );
-    println!("missed plans  {}", counts.missed_plans);
+    ))?;
+    print(format_args!("missed plans  {}", counts.missed_plans))?;
     for refusal in &status.refusals {
         let who = (refusal.station).map_or("a connection".into(), |id| format!("station {id}"));
         let (times, reason) = (refusal.times, &refusal.reason);
-        println!("refused       {who} ({times}x): {reason}");
+        print(format_args!("refused       {who} ({times}x): {reason}"))?;
     }
+    Ok(())
 }
 
 fn list(ids: &[StationId]) -> String {
