@@ -113,7 +113,8 @@ fn run_laps(class: &Class) -> u64 {
     }
     match class.schedule {
         ScheduleKind::Aloha => aloha_laps(class, laps) + 64,
-        ScheduleKind::OneSpeaker if class.planned => laps * 5 / 4 + 500,
+        // However few they are, hidden rovers must be heard twice, with a long quiet between.
+        ScheduleKind::OneSpeaker if class.planned => (laps * 5 / 4 + 500).max(3_200),
         ScheduleKind::OneSpeaker => laps,
     }
 }
