@@ -181,7 +181,6 @@ impl Account {
     /// Lays the ledger's changes on the entry that a quorum has vouched for.
     fn recover(&mut self, since: Option<Run>, vouched: Stamped) -> Option<Recovery> {
         let fields = self.fleet.fields();
-        let on_disk = self.durable.head.ledger.totals();
         let mut ledger = self.durable.head.ledger.clone();
         ledger.rebase(vouched);
         let totals = ledger.totals();
@@ -192,9 +191,12 @@ impl Account {
         }
         let restored_through = ledger.anchor().run;
         let disk_through = self.durable.head.ledger.anchor().run;
+        // Compared where the two meet, since a later reading would hide the difference.
+        let [on_disk, restored] = [&self.durable.head.ledger, &ledger]
+            .map(|ledger| ledger.totals_through(restored_through.unwrap_or(0)));
         self.durable.head.ledger = ledger;
         self.standing = Standing::Sound;
-        let mut compared = fields.iter().zip(on_disk.iter().zip(&totals));
+        let mut compared = fields.iter().zip(on_disk.iter().zip(&restored));
         Some(Recovery {
             since_run: since,
             restored_through,

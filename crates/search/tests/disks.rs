@@ -198,6 +198,23 @@ fn a_crash_before_the_vote_leaves_the_mesh_nothing_to_correct() {
 }
 
 #[test]
+fn a_later_reading_does_not_hide_that_an_old_disks_reading_was_lost() {
+    from_ten(&BOTH, |world| {
+        world.act(Offer(X, Change::Set(39)));
+        world.act(Backup(X));
+        world.act(Wipe(X));
+        world.act(Start(X));
+        world.play_run();
+        world.play_run();
+        assert!(matches!(fate(world, SECOND_OFFER), Fate::Lost { .. }));
+        come_back_from_backup(world);
+        world.act(Offer(X, Change::Set(56)));
+        assert_eq!(counted_in_next_run(world), None);
+        assert_eq!(counted_in_next_run(world), Some(10));
+    });
+}
+
+#[test]
 fn a_second_wipe_does_not_turn_a_lost_input_into_a_counted_one() {
     from_ten(&BOTH, |world| {
         add(world, 5);
