@@ -35,4 +35,6 @@ core-seconds and 340 MB, on a loaded machine. I did not try a hand-written parse
   wiped, take an input, and then get back a disk from before the wipe. Each input is its own doubt.
 - I held that a station which has been a member since its loss must know what it lost. It can be a
   member of a run that it aborted itself, so the rule now needs its own commit.
+- I excused a late outcome by the runs in which a fault began or ended. A disk that stayed full for many
+  runs then raised false alarms on real machines; the simulated clients never recorded that answer.
 - I rounded the 5% of spare disks down, which gives a fleet under 20 none. The core rounds up.
