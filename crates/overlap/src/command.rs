@@ -3,6 +3,7 @@ use std::process::ExitCode;
 use clap::ValueEnum;
 use clap::builder::RangedU64ValueParser;
 use quiet_mesh_core::Catalog;
+use quiet_mesh_scenario::print;
 use serde::Serialize;
 
 use crate::crossing::Cost;
@@ -155,9 +156,9 @@ impl Chokepoints {
             }
         }
         if self.json {
-            println!("{}", serde_json::to_string_pretty(&rows)?);
+            print(serde_json::to_string_pretty(&rows)?)?;
         } else {
-            print_table(&rows);
+            print_table(&rows)?;
         }
         let found = rows
             .iter()
@@ -174,18 +175,18 @@ impl Defences {
         };
         let costs: Vec<Cost> = self.defence.iter().map(measure).collect();
         if self.json {
-            println!("{}", serde_json::to_string_pretty(&costs)?);
+            print(serde_json::to_string_pretty(&costs)?)?;
             return Ok(ExitCode::SUCCESS);
         }
-        println!("defence       round trip, laps  runs split  rovers left out");
+        print("defence       round trip, laps  runs split  rovers left out")?;
         for cost in costs {
-            println!(
+            print(format!(
                 "{:<13} {:>16.0} {:>10.1}% {:>15.3}%",
                 name(cost.defence),
                 cost.round_trip_laps,
                 100.0 * cost.split,
                 100.0 * cost.left_out,
-            );
+            ))?;
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -199,18 +200,18 @@ impl Spacing {
             rows.extend(separations(defence, &self.spacing_m, &self.conditions)?);
         }
         if self.json {
-            println!("{}", serde_json::to_string_pretty(&rows)?);
+            print(serde_json::to_string_pretty(&rows)?)?;
             return Ok(ExitCode::SUCCESS);
         }
-        println!("defence       spacing  same secret  unheard secret");
+        print("defence       spacing  same secret  unheard secret")?;
         for row in rows {
-            println!(
+            print(format!(
                 "{:<13} {:>5} m {:>11.1}% {:>14.1}%",
                 name(row.defence),
                 row.spacing_m,
                 100.0 * row.same_secret.accuracy,
                 100.0 * row.unheard_secret.accuracy,
-            );
+            ))?;
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -221,11 +222,11 @@ fn name(value: impl ValueEnum) -> String {
     possible.map_or_else(String::new, |it| it.get_name().to_owned())
 }
 
-fn print_table(rows: &[Row]) {
-    println!("defence       posts     chokepoint named    chance  density r  depth r");
+fn print_table(rows: &[Row]) -> std::io::Result<()> {
+    print("defence       posts     chokepoint named    chance  density r  depth r")?;
     for Row { trial, findings } in rows {
         let score = findings.chokepoint;
-        println!(
+        print(format!(
             "{:<13} {:<9} {:>5.1}% ({:>2.0} to {:>3.0}) {:>7.1}% {:>10.2} {:>8.2}",
             name(trial.defence),
             name(trial.layout),
@@ -235,6 +236,7 @@ fn print_table(rows: &[Row]) {
             100.0 * findings.chance,
             findings.density,
             findings.depth,
-        );
+        ))?;
     }
+    Ok(())
 }
