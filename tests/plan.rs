@@ -124,7 +124,7 @@ fn planned_places_save_battery_and_silence_strays() {
     let folder = folder.path();
     printed(
         folder,
-        "generate canyon --stations 400 --planned 50 --out canyon",
+        "generate canyon --stations 800 --planned 50 --out canyon",
     );
     let plan = json(folder, "plan canyon --runs 0");
     let joules = |nth: usize| plan["schedules"][nth]["cost"]["joules"].as_f64().unwrap();
@@ -135,7 +135,7 @@ fn planned_places_save_battery_and_silence_strays() {
         ),
         (&true.into(), &false.into())
     );
-    assert!(joules(0) < joules(1) / 2.0);
+    assert!(joules(0) < joules(1) / 3.0);
     assert_eq!(plan["exposure"]["defence"]["kind"], "backbone");
     assert!(
         printed(folder, "plan canyon --runs 0 --drift 40")
