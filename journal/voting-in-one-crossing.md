@@ -56,10 +56,16 @@ frame in eight.
 **That a cleverer timer would do.** We spent most of the effort on estimating a station's place in the mesh from
 its own arrival times. A station at a front that sees a long gap looks just like one in the middle.
 
+**That planned places need only a slightly longer wait.** A rover that the ranking hides can go unheard for
+hundreds of laps. With 250 more laps of quiet, 3.8% of a planned 40-rover canyon's runs left a live rover out; with
+450, 1.2%; with 650, 0.3%. That wait then outlasted a small fleet's run, and a test failed with half the stations
+aborting. Planned classes now have at least 3,200 laps, which costs a small fleet more battery than sleeping saves.
+
 ## What it gives up
 
-`phased` has 35% more laps and votes at a time that does not depend on the mesh, so it rides out longer
-partitions. A cut that heals just as one side proposes can split the vote under either. Both are kept, and
+`phased` has 35% more laps and votes at a time that does not depend on the mesh, so a long gap between entries
+cannot split it, and it commits on the crowded chains that `wave` is too short for. A cut that heals just as one
+side proposes can split the vote under either. Both are kept, and
 `wave` is the default.
 
 A second vote after a split would be safe once a station knows that its first table cannot win, but learning
