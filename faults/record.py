@@ -94,9 +94,11 @@ def note_fault(rover: Rover, event: Line) -> None:
     run, kind = event["at"]["run"], event["kind"]
     is_healed = event["type"] == "healed"
     # Faults of one kind can overlap, as a pause does with a partition.
-    since = rover.open_faults[kind].pop() if is_healed else run
+    struck_in = rover.open_faults[kind]
+    # `cluster` heals a crash a second time when a pause has put off the restart.
+    since = struck_in.pop() if is_healed and struck_in else run
     if not is_healed:
-        rover.open_faults[kind].append(run)
+        struck_in.append(run)
     if kind in ("crash", "wipe", "rollback") or (kind == "pause" and run - since >= 2):
         rover.restarted_in.add(run)
     rover.troubled_in.update(range(since, run + 1))
