@@ -54,3 +54,25 @@ Each was judged again on the same record, not played again.
 A full disk was expected to refuse every input. It flaps: the store reuses its own pages, so many writes
 succeed, and the log alternates between "cannot save" and "works again" within a second. That is a harder
 test than a steady failure, and no acknowledged input was lost in it.
+
+## The repeat
+
+The whole check was played again at `4568a40`, with the same seeds, faults and limits. It failed in one fleet
+of 14. Station 0 of a basin took 6,975 inputs, and called 241 of them `unknown` on a disk that it had kept.
+All had come just after a restart, and more than 4,096 keys ago. The load is per second of wall time, and
+these fleets ran for longer, so each took about 1.6 times as many inputs as before: the seed does not fix
+the load. The first guess was that the station could say `counted` when its disk did not prove old. It
+cannot: a disk rolled back to just what the mesh holds looks the same, and only the key tells them apart.
+
+The three changes made to the checkers after a failure were each tried against the code before them.
+
+| Change | Was the test wrong? | Is the new one as strict? |
+|---|---|---|
+| Overlapping faults | Yes. All 14 alarms fall in a run in which the station was cut off | Yes, but it crashed on all 12 records from `cluster`, which heals a crash twice when a pause puts off the restart. It had been tried only on merged records. Now mended; the checker from before it gives the same 12 verdicts |
+| The falsified sum | Yes. The old control is missed on 2 of 3 new records | The new one is caught on all 3, and `verify` is unchanged |
+| Open faults in `check` | Yes. Its 114 alarms all came during a disk fault | No fault stays open in those records, and a late outcome planted after a heal is caught |
+
+Hiding was repeated too, with sizes and seeds fixed beforehand. Real processes on the real clock, 200
+stations and 1,568 runs of each mesh, scored 50.5% (at most 52.3) against another canyon and 49.5% (51.3)
+against a split one. `aloha` was caught both times, at 100% and 69%. Two simulated planned canyons scored
+51.5% (53.0) at 200 stations and 50.6% (52.2) at 800.
