@@ -42,6 +42,10 @@ reported. It now enters nothing until that write is synced.
 would drop an acknowledged input while the station stayed a member. The mark of a station that has never run
 lives with its identity.
 
+**That the last 4,096 keys are enough to tell a fate.** An input taken around a restart is known to have survived
+only by its key. Under load a station forgot such keys, and then called counted inputs unknown. The record of a
+recovery now keeps 8 bytes for each.
+
 **f = ⌊R/20⌋.** Under 20 rovers that tolerates no lost disk. It is rounded up.
 
 ## What it costs

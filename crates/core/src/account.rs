@@ -201,6 +201,7 @@ impl Account {
             since_run: since,
             restored_through,
             disk_through,
+            receipts: self.durable.receipts_between(restored_through, since),
             disk_was_old: compared.any(|(field, (a, b))| field.kind != FieldKind::Memo && a != b),
             input: shown(fields, totals.map(|it| it as u32)).collect(),
         })

@@ -156,6 +156,15 @@ impl Durable {
         (found || oldest.is_none_or(|oldest| oldest.first_run < first_run)).then_some(found)
     }
 
+    /// The [`receipt_id`] of each input on the disk whose first run is after `anchor`, and no later
+    /// than the first run to start after `restart`.
+    pub fn receipts_between(&self, anchor: Option<Run>, restart: Option<Run>) -> Vec<u64> {
+        let last = restart.map_or(0, |run| run + 1);
+        let receipts = self.receipts.iter();
+        let between = receipts.filter(|it| Some(it.first_run) > anchor && it.first_run <= last);
+        between.map(|it| short_id(it.key, it.first_run)).collect()
+    }
+
     /// Answers each request as it will be answered if the next write succeeds.
     pub fn stage(&self, requests: impl IntoIterator<Item = Request>, first_run: Run) -> Staged {
         let mut staged = Staged {
@@ -250,6 +259,15 @@ fn overflow(field: &Field) -> Refusal {
         field: field.name.clone(),
         max: field.max(),
     }
+}
+
+/// Names the input with this key and first run.
+pub(crate) fn receipt_id(key: &str, first_run: Run) -> u64 {
+    short_id(hash_key(key), first_run)
+}
+
+fn short_id(key: KeyHash, first_run: Run) -> u64 {
+    u64::from_le_bytes(key.as_chunks().0[0]) ^ first_run
 }
 
 fn hash_key(key: &str) -> KeyHash {

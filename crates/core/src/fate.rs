@@ -1,5 +1,6 @@
 use serde::{Deserialize, Serialize};
 
+use crate::durable::receipt_id;
 use crate::{Outcome, Recovery, Run, StationId, StoreError};
 
 /// What has become of an acknowledged input.
@@ -37,10 +38,12 @@ pub enum Fate {
 pub fn trace_fate(
     station: StationId,
     first_run: Run,
+    key: Option<&str>,
     on_disk: Option<bool>,
     is_recovering: bool,
     outcomes: impl Iterator<Item = Result<Outcome, StoreError>>,
 ) -> Result<Fate, StoreError> {
+    let id = key.map(|key| receipt_id(key, first_run));
     let mut held = Some(true);
     // A key that neither this disk nor a lost one can have held was never acknowledged here.
     let mut is_plausible = on_disk != Some(false);
@@ -57,6 +60,8 @@ pub fn trace_fate(
         } = outcome?;
         if let Some(recovery) = recovery.filter(|it| after(it.since_run) >= first_run) {
             is_plausible |= recovery.disk_was_old;
+            let was_on_disk = id.is_some_and(|id| recovery.receipts.contains(&id));
+            let on_disk = on_disk.or(was_on_disk.then_some(true));
             let disk_is_whole = on_disk == Some(true) && !recovery.disk_was_old;
             if recovery.restored_through < Some(first_run) {
                 held = on_disk;

@@ -303,6 +303,7 @@ impl Node {
         trace_fate(
             self.id,
             first_run,
+            key,
             on_disk,
             self.account.is_recovering(),
             outcomes,

@@ -53,6 +53,10 @@ pub struct Recovery {
     pub disk_through: Option<Run>,
     /// Whether the mesh held inputs that the disk did not.
     pub disk_was_old: bool,
+    /// Stands for the keys of the inputs from around the restart that only the disk held. Their
+    /// fate rests on that, and must still be told once the keys are forgotten.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub receipts: Vec<u64>,
     /// The station's input after recovery.
     pub input: Vec<u32>,
 }

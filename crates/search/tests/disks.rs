@@ -250,3 +250,18 @@ fn a_station_enters_nothing_until_its_recovery_is_on_the_disk() {
         assert_eq!(outcome(world, Y, run).decision.unwrap().excluded, [X]);
     });
 }
+
+#[test]
+fn an_input_taken_around_a_restart_keeps_its_fate_once_its_key_is_forgotten() {
+    from_ten(&BOTH, |world| {
+        add(world, 5);
+        world.act(Crash(X));
+        world.act(Start(X));
+        assert_eq!(counted_in_next_run(world), None);
+        assert_eq!(counted_in_next_run(world), Some(15));
+        for _ in 0..quiet_mesh_core::RECEIPTS {
+            add(world, 1);
+        }
+        assert_eq!(fate(world, SECOND_OFFER), Fate::Counted { run: 2 });
+    });
+}

@@ -83,7 +83,7 @@ impl<'a> Records<'a> {
             Outcome::load(run, self.store)
         };
         let outcomes = std::iter::from_fn(|| next().transpose());
-        trace_fate(self.station, first_run, on_disk, recovering, outcomes)
+        trace_fate(self.station, first_run, key, on_disk, recovering, outcomes)
     }
 }
 
