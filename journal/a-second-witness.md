@@ -63,6 +63,8 @@ All had come just after a restart, and more than 4,096 keys ago. The load is per
 these fleets ran for longer, so each took about 1.6 times as many inputs as before: the seed does not fix
 the load. The first guess was that the station could say `counted` when its disk did not prove old. It
 cannot: a disk rolled back to just what the mesh holds looks the same, and only the key tells them apart.
+The core changed meanwhile, so everything was played once more at `ad18913`. The same station failed, 70
+times, and the other 13 fleets passed again.
 
 The three changes made to the checkers after a failure were each tried against the code before them.
 
