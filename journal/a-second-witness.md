@@ -66,6 +66,13 @@ cannot: a disk rolled back to just what the mesh holds looks the same, and only 
 The core changed meanwhile, so everything was played once more at `ad18913`. The same station failed, 70
 times, and the other 13 fleets passed again.
 
+A recovery now keeps the keys that its fates rest on, and the check was played a third time, at `adbd08c`. The
+basin passed, but that proved nothing: it ran faster, and the station forgot no key that mattered. On a slower
+machine it took 7,763 inputs, and called all 279 such keys `counted`. This time a canyon missed progress
+instead. Its 183 aborts all lay on one side of a spot where four rovers were down for part of that run.
+The fix changes no frame, so this is probably an older weakness that a different timing found. It was not played
+again, and it is open.
+
 The three changes made to the checkers after a failure were each tried against the code before them.
 
 | Change | Was the test wrong? | Is the new one as strict? |
