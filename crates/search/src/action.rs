@@ -45,4 +45,6 @@ pub enum Action {
     Jam(f64),
     /// Shows a station a clock that is so many blocks behind.
     ClockBack(StationId, u64),
+    /// Between runs, begins an epoch that retires these rovers and reinstates any others.
+    NewEpoch(Vec<StationId>),
 }

@@ -33,6 +33,9 @@ pub struct Search {
     /// The runs with faults in each history, before the calm ones
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=1000))]
     runs: u64,
+    /// Also change the epoch, and retire and reinstate rovers
+    #[arg(long)]
+    epochs: bool,
     /// The stations' stores
     #[arg(long, value_enum, default_value_t = StoreKind::Memory)]
     store: StoreKind,
@@ -67,6 +70,7 @@ impl Search {
             seed: self.replay.unwrap_or(self.first_seed),
             stations: self.stations.map(usize::from),
             runs: self.runs,
+            epochs: self.epochs,
             trace: self.replay.is_some(),
         };
         if trial.trace {
@@ -99,7 +103,8 @@ impl Search {
         let stations = self.stations.map(|count| format!(" --stations {count}"));
         let (runs, stations) = (self.runs, stations.unwrap_or_default());
         let store = ["", " --store redb"][usize::from(self.store == StoreKind::Redb)];
-        format!("quiet-mesh search --replay {seed} --runs {runs}{stations}{store}")
+        let epochs = if self.epochs { " --epochs" } else { "" };
+        format!("quiet-mesh search --replay {seed} --runs {runs}{stations}{store}{epochs}")
     }
 }
 

@@ -108,6 +108,21 @@ impl Nemesis {
         self.act_due(world);
     }
 
+    /// Now and then begins an epoch: with new keys alone, or with rovers retired and reinstated.
+    pub fn rekey(&mut self, world: &mut World<impl Drive>) {
+        if !world.is_between_runs() || !self.rng.random_ratio(1, 3) {
+            return;
+        }
+        let mut retired = world.retired();
+        if self.rng.random_ratio(2, 3) && (self.is_reckless || world.has_no_disk_at_stake()) {
+            retired.retain(|_| self.rng.random());
+            if self.rng.random_ratio(2, 3) {
+                retired.extend(self.group(world));
+            }
+        }
+        world.act(Action::NewEpoch(retired));
+    }
+
     fn act_due(&mut self, world: &mut World<impl Drive>) {
         for action in self.later.remove(&self.block).unwrap_or_default() {
             match action {

@@ -19,6 +19,8 @@ pub struct Trial {
     pub stations: Option<usize>,
     /// The runs with faults.
     pub runs: u64,
+    /// Whether the fleet also changes its epoch, about every third run.
+    pub epochs: bool,
     /// Whether to keep every step in [`Verdict::trace`].
     pub trace: bool,
 }
@@ -35,6 +37,9 @@ impl Trial {
         let nemesis_rng = SmallRng::seed_from_u64(rng.random());
         let mut nemesis = Nemesis::new(&setup.mesh, world.rovers(), nemesis_rng);
         for _ in 0..self.runs * setup.fleet.timing().blocks_per_run() {
+            if self.epochs {
+                nemesis.rekey(&mut world);
+            }
             nemesis.strike(&mut world);
             world.step();
         }

@@ -1,12 +1,15 @@
 //! Passes what clients see to the judge, and to the trace of a replay.
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use quiet_mesh_check::{Clock, Event, Judge, Line, Report, Status, Summary};
-use quiet_mesh_core::{Fleet, Outcome, Role, StationId, Time};
+use quiet_mesh_core::{Decision, Fleet, Outcome, Role, Run, StationId, Time};
 
 pub(crate) struct Witness {
     judge: Judge,
+    /// The rovers that each epoch has retired, by its first run.
+    retired: BTreeMap<Run, Vec<StationId>>,
     pub clock: Clock,
     /// Every step in words, if it is wanted.
     pub trace: Option<Vec<String>>,
@@ -25,6 +28,7 @@ impl Witness {
         };
         Witness {
             judge: Judge::new(summary),
+            retired: BTreeMap::new(),
             clock: Clock::BEFORE_FIRST_RUN,
             trace: None,
             faults: Vec::new(),
@@ -34,6 +38,18 @@ impl Witness {
     pub fn set_time(&mut self, time: Time) {
         if let Time::At { run, slot } = time {
             self.clock = Clock::at(run, slot);
+        }
+    }
+
+    pub fn retire(&mut self, first_run: Run, rovers: Vec<StationId>) {
+        self.retired.insert(first_run, rovers);
+    }
+
+    /// The judge knows one roster, so to it a retired rover is an excluded one.
+    pub fn exclude_retired(&self, run: Run, decision: &mut Decision) {
+        if let Some((_, retired)) = self.retired.range(..=run).next_back() {
+            decision.excluded.extend(retired);
+            decision.excluded.sort_unstable();
         }
     }
 

@@ -1,6 +1,7 @@
 //! A simulated fleet with its clients, and a judge that hears all that they are told.
 
 mod act;
+mod epochs;
 
 use std::collections::BTreeMap;
 
@@ -71,6 +72,8 @@ pub struct World<D: Drive = MemoryStore> {
     first_mesh: Mesh,
     cuts: Vec<Vec<StationId>>,
     rovers: Vec<StationId>,
+    /// The first run of the present roster, if an epoch has changed it.
+    roster_from: Option<i64>,
     dossiers: Vec<Dossier<D>>,
     /// For each run, whether some station committed it and whether some station aborted it.
     endings: BTreeMap<Run, (bool, bool)>,
@@ -100,6 +103,7 @@ impl<D: Drive> World<D> {
             first_mesh: setup.mesh.clone(),
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
+            roster_from: None,
             dossiers: stations.map(dossier).collect(),
             endings: BTreeMap::new(),
             clients: Clients::default(),
@@ -132,13 +136,23 @@ impl<D: Drive> World<D> {
     }
 
     /// Whether the promises' assumption would still hold if `station` lost its disk: no more than
-    /// the spare disks go between a rover's last counted run and now.
+    /// the spare disks go between a rover's last counted run and now, under one roster.
     pub fn can_spare_disk(&self, station: StationId) -> bool {
-        let dossiers = || (self.rovers.iter()).map(|&id| (id, &self.dossiers[usize::from(id)]));
-        let since = dossiers().filter_map(|(_, it)| it.counted_in).min();
-        let since = since.map_or(-1, |run| run as i64);
-        let lost = dossiers().filter(|(id, it)| *id == station || it.lost_disk_in >= Some(since));
-        lost.count() <= check::disks_tolerated(self.rovers.len())
+        let since = Some(self.all_counted_in());
+        let is_lost = |&&id: &&StationId| {
+            id == station || self.dossiers[usize::from(id)].lost_disk_in >= since
+        };
+        self.rovers.contains(&station)
+            && since >= self.roster_from
+            && self.rovers.iter().filter(is_lost).count()
+                <= check::disks_tolerated(self.rovers.len())
+    }
+
+    /// The earliest of the rovers' last counted runs, or -1.
+    fn all_counted_in(&self) -> i64 {
+        let counted_in = |&id: &StationId| self.dossiers[usize::from(id)].counted_in;
+        let earliest = self.rovers.iter().filter_map(counted_in).min();
+        earliest.map_or(-1, |run| run as i64)
     }
 
     /// Plays one block.
@@ -256,7 +270,10 @@ impl<D: Drive> World<D> {
         }
     }
 
-    fn tell(&mut self, station: StationId, outcome: Outcome) {
+    fn tell(&mut self, station: StationId, mut outcome: Outcome) {
+        if let Some(decision) = &mut outcome.decision {
+            self.witness.exclude_retired(outcome.run, decision);
+        }
         let (committed, aborted) = self.endings.entry(outcome.run).or_default();
         match &outcome.decision {
             Some(decision) if !std::mem::replace(committed, true) => {
@@ -304,7 +321,8 @@ impl<D: Drive> World<D> {
     fn ask_learned(&mut self, station: StationId, run: Run) {
         let node = self.sim.node(station);
         let learned = node.and_then(|node| node.learned(run, self.sim.store(station)).ok()?);
-        if let Some(decision) = learned {
+        if let Some(mut decision) = learned {
+            self.witness.exclude_retired(run, &mut decision);
             self.coverage.add("results learned later", 1);
             self.witness.event(check::Event::Learned {
                 station,

@@ -7,6 +7,7 @@ const SMALL: Trial = Trial {
     seed: 0,
     stations: None,
     runs: 10,
+    epochs: false,
     trace: false,
 };
 
@@ -52,6 +53,14 @@ fn the_daemons_store_keeps_them_through_torn_writes() {
     let sweep = Sweep::of::<Redb>(four, 0..30, || ());
     assert_eq!(sweep.failed, 0, "{sweep}");
     assert!(sweep.coverage.0.contains_key("power cuts in a torn write"));
+}
+
+#[test]
+fn they_hold_through_changes_of_epoch() {
+    let epochs = true;
+    let sweep = Sweep::of::<MemoryStore>(Trial { epochs, ..SMALL }, 0..100, || ());
+    assert!(sweep.passed(), "{sweep}");
+    assert!(sweep.coverage.0.contains_key("changes of roster"));
 }
 
 #[test]

@@ -27,6 +27,7 @@ pub struct Sim<S = MemoryStore> {
     fleet: Arc<Fleet>,
     medium: Medium,
     planner: FleetPlanner,
+    seed: u64,
     keys: Keys,
     hosts: Vec<Host<S>>,
     plans: Vec<Plan>,
@@ -58,10 +59,7 @@ impl<S: Store> Sim<S> {
             paused: false,
             on_air: false,
             store: store(id),
-            keys: match role {
-                Role::Rover => keys.clone(),
-                Role::Decoy | Role::Retired => keys.for_decoy(),
-            },
+            keys: keys_for(role, &keys),
             disk: Disk::default(),
             writing: None,
             inbox: Vec::new(),
@@ -70,6 +68,7 @@ impl<S: Store> Sim<S> {
             medium: Medium::new(setup.mesh.clone(), setup.seed),
             planner: FleetPlanner::new(fleet.class(), setup.placement.as_ref()),
             hosts: (0..).zip(fleet.roles()).map(host).collect(),
+            seed: setup.seed,
             keys,
             plans: vec![Plan::default(); fleet.class().stations],
             frames: Vec::new(),
@@ -212,6 +211,19 @@ impl<S: Store> Sim<S> {
         self.boot(id, Boot::Restart { salt })
     }
 
+    /// Kills every station, and gives it the new keys of `fleet`, a later epoch of the same class.
+    /// The clock must be between runs.
+    pub fn begin_epoch(&mut self, fleet: Arc<Fleet>) {
+        assert!(fleet.class() == self.fleet.class());
+        let secret = insecure_secret(self.seed.wrapping_add(fleet.epoch().into()));
+        self.keys = Keys::new(&secret, self.time.run().unwrap_or(0));
+        for (id, &role) in (0..).zip(fleet.roles()) {
+            self.crash(id);
+            *self.keys_mut(id) = keys_for(role, &self.keys);
+        }
+        self.fleet = fleet;
+    }
+
     /// Stops a station.
     pub fn pause(&mut self, id: StationId) {
         self.hosts[usize::from(id)].paused = true;
@@ -307,5 +319,12 @@ impl<S: Store> Sim<S> {
         for host in &mut self.hosts {
             host.catch_up(&self.frames, timing.frame_len);
         }
+    }
+}
+
+fn keys_for(role: Role, keys: &Keys) -> Keys {
+    match role {
+        Role::Rover => keys.clone(),
+        Role::Decoy | Role::Retired => keys.for_decoy(),
     }
 }

@@ -2,7 +2,7 @@
 
 use quiet_mesh_air::Medium;
 use quiet_mesh_check::{Event, FaultKind};
-use quiet_mesh_core::{StationId, Time};
+use quiet_mesh_core::{Role, StationId, Time};
 use quiet_mesh_sim::{Disk, Power};
 use rand::Rng;
 
@@ -78,11 +78,12 @@ impl<D: Drive> World<D> {
             Action::Mute(stations) => self.ether.mute = stations,
             Action::Jam(share) => self.ether.jam = share,
             Action::ClockBack(station, blocks) => self.show_earlier_clock(station, blocks),
+            Action::NewEpoch(retired) => self.change_epoch(&retired),
         }
         self.serve_clients();
     }
 
-    /// Ends every fault, and puts the mesh back as it began.
+    /// Ends every fault, and puts the mesh and the roster back as they began.
     pub fn heal(&mut self) {
         let air = [
             Action::Cut(Vec::new()),
@@ -93,6 +94,9 @@ impl<D: Drive> World<D> {
         ];
         for action in air {
             self.act(action);
+        }
+        if !self.retired().is_empty() {
+            self.act(Action::NewEpoch(Vec::new()));
         }
         for station in self.rovers.clone() {
             if self.dossiers[usize::from(station)].has_bad_disk {
@@ -131,7 +135,7 @@ impl<D: Drive> World<D> {
         }
     }
 
-    fn crash(&mut self, station: StationId) {
+    pub(super) fn crash(&mut self, station: StationId) {
         self.ail(station, FaultKind::Crash, "crashes");
         let is_torn = self.sim.store(station).is_torn();
         self.coverage
@@ -169,7 +173,10 @@ impl<D: Drive> World<D> {
         }
     }
 
-    fn start(&mut self, station: StationId) {
+    pub(super) fn start(&mut self, station: StationId) {
+        if self.sim.fleet().roles()[usize::from(station)] == Role::Retired {
+            return;
+        }
         let ailments = std::mem::take(&mut self.dossiers[usize::from(station)].ailments);
         for kind in ailments {
             let stations = vec![station];

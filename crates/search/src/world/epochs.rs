@@ -1,0 +1,69 @@
+//! A change of epoch: new keys for the whole fleet, and perhaps another roster.
+
+use quiet_mesh_core::{Census, Fleet, Role, StationId};
+use quiet_mesh_sim::Power;
+
+use super::World;
+use crate::Drive;
+
+impl<D: Drive> World<D> {
+    /// The rovers that the present epoch has retired.
+    pub fn retired(&self) -> Vec<StationId> {
+        let roles = (0..).zip(self.sim.fleet().roles());
+        let retired = roles.filter(|(_, role)| **role == Role::Retired);
+        retired.map(|(id, _)| id).collect()
+    }
+
+    /// Whether every rover has been counted since the last disk was lost. Only then is each tally
+    /// safe through a change of roster, whose quorums need not meet the old ones.
+    pub fn has_no_disk_at_stake(&self) -> bool {
+        let since = self.all_counted_in();
+        self.dossiers.iter().all(|it| it.lost_disk_in < Some(since))
+    }
+
+    /// A daemon finishes its writes before it changes over. Here they are cut short, which a crash
+    /// may do to it too.
+    pub(super) fn change_epoch(&mut self, retired: &[StationId]) {
+        let old = self.sim.fleet().clone();
+        let role = |(id, &role): (StationId, &Role)| match role {
+            Role::Decoy => role,
+            _ if retired.contains(&id) => Role::Retired,
+            _ => Role::Rover,
+        };
+        let roles: Vec<Role> = (0..).zip(old.roles()).map(role).collect();
+        let census = std::sync::Arc::new(Census);
+        let new = Fleet::new(old.class().clone(), old.epoch() + 1, roles, census);
+        let (Ok(new), true) = (new, self.is_between_runs()) else {
+            return;
+        };
+        let stations = 0..old.roles().len() as StationId;
+        let is_due = |&id: &StationId| {
+            self.sim.power(id) == Power::Up || old.roles()[usize::from(id)] == Role::Retired
+        };
+        let due: Vec<StationId> = stations.clone().filter(is_due).collect();
+        for station in stations.clone() {
+            if self.sim.power(station) != Power::Down {
+                self.crash(station);
+            }
+        }
+
+        let first_run = self.sim.time().next_run();
+        self.coverage.add("changes of epoch", 1);
+        if new.roles() != old.roles() {
+            self.coverage.add("changes of roster", 1);
+            self.roster_from = Some(first_run as i64);
+        }
+        self.rovers = stations.filter(|&id| new.is_rover(id)).collect();
+        self.sim.begin_epoch(new);
+        self.witness.retire(first_run, self.retired());
+        // With an ended epoch's keys a station would only be off the air.
+        for (id, dossier) in (0..).zip(&mut self.dossiers) {
+            for (_, keys) in &mut dossier.backups {
+                *keys = self.sim.keys_mut(id).clone();
+            }
+        }
+        for station in due {
+            self.start(station);
+        }
+    }
+}
