@@ -5,9 +5,9 @@ mod common;
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Child, Command};
-use std::time::{Duration, Instant};
 
 use common::{assert_refused, json, printed, run};
+use quiet_mesh_testing::wait_until;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -35,7 +35,7 @@ impl Process {
         let line = format!("station fleet/station-{id} --channel air");
         let process = Process::start(dir, &line, &format!("{id}.log"));
         let status = format!("status fleet/station-{id}");
-        eventually(|| String::from_utf8_lossy(&run(dir, &status).stdout).contains("attached"));
+        wait_until(|| String::from_utf8_lossy(&run(dir, &status).stdout).contains("attached"));
         process
     }
 
@@ -54,16 +54,8 @@ impl Drop for Process {
     }
 }
 
-fn eventually(mut holds: impl FnMut() -> bool) {
-    let started = Instant::now();
-    while !holds() {
-        assert!(started.elapsed().as_secs() < 120, "it never happened");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
-
 fn await_log(dir: &Path, log: &str, words: &str) {
-    eventually(|| fs::read_to_string(dir.join(log)).unwrap().contains(words));
+    wait_until(|| fs::read_to_string(dir.join(log)).unwrap().contains(words));
 }
 
 /// Provisions a fleet, and starts its stations on a held channel, which comes last.
@@ -164,7 +156,7 @@ fn an_operator_provisions_runs_kills_exports_and_rekeys() {
     }
     for id in 0..3 {
         let status = || json(dir, &format!("status fleet/station-{id}"));
-        eventually(|| status()["epoch"] == 1 && !status()["clock"].is_null());
+        wait_until(|| status()["epoch"] == 1 && !status()["clock"].is_null());
     }
     let report = play_through(dir, 4);
     assert_eq!(report["excluded"], json!([]));

@@ -7,7 +7,7 @@ use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::common::{assert_refused, json, printed, run};
-use crate::running::{Running, children, eventually};
+use crate::running::{Running, children, wait_until};
 use crate::workbench::{STATIONS, Workbench};
 
 const KEPT: &str = "cluster mesh --out out --keep-running --pace 0.2";
@@ -21,7 +21,7 @@ fn signal(bench: &Workbench, argument: &str, signal: Signal) {
 
 fn pass_deadlines(bench: &Workbench, count: usize) {
     let before = bench.lines("out", "joined").len();
-    eventually(|| bench.lines("out", "joined").len() >= before + count);
+    wait_until(|| bench.lines("out", "joined").len() >= before + count);
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn a_killed_launcher_takes_even_its_stopped_children_with_it() {
     printed(bench.path(), "fault out pause 0-9");
     assert_eq!(children(&bench).len(), STATIONS + 1);
     launcher.end(Signal::KILL);
-    eventually(|| children(&bench).is_empty());
+    wait_until(|| children(&bench).is_empty());
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn a_dead_channel_ends_the_cluster() {
     let bench = Workbench::new(1);
     let _launcher = Running::start(&bench, KEPT);
     signal(&bench, "channel", Signal::KILL);
-    eventually(|| {
+    wait_until(|| {
         bench
             .read("said")
             .contains("error: the channel ended unplanned")

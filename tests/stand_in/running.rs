@@ -1,9 +1,8 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::thread::sleep;
-use std::time::{Duration, Instant};
 
+pub use quiet_mesh_testing::wait_until;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::workbench::Workbench;
@@ -18,7 +17,7 @@ impl Running {
         command.env("TMPDIR", bench.path()).stdout(Stdio::null());
         command.stderr(File::create(bench.path().join("said")).unwrap());
         let running = Running(command.spawn().unwrap());
-        eventually(|| bench.read("said").contains("the stations are up"));
+        wait_until(|| bench.read("said").contains("the stations are up"));
         running
     }
 
@@ -49,16 +48,4 @@ pub fn children(bench: &Workbench) -> Vec<(Pid, Vec<PathBuf>)> {
         .flatten()
         .filter_map(child)
         .collect()
-}
-
-#[track_caller]
-pub fn eventually(mut holds: impl FnMut() -> bool) {
-    let started = Instant::now();
-    while !holds() {
-        assert!(
-            started.elapsed() < Duration::from_secs(120),
-            "it never came about"
-        );
-        sleep(Duration::from_millis(20));
-    }
 }

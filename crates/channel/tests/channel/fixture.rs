@@ -1,17 +1,14 @@
 use std::path::Path;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
 
 use quiet_mesh_air::{Medium, Mesh, Tap, TapFormat};
 use quiet_mesh_channel::{Channel, Config};
 use quiet_mesh_core::{Class, Place, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::Control;
 use quiet_mesh_radio::{Address, Fleet, Host};
+pub use quiet_mesh_testing::{LONG, eventually};
 
 use crate::toy::{Station, Toy};
-
-/// Longer than anything takes on a loaded machine.
-pub const LONG: Duration = Duration::from_secs(120);
 
 pub const STATIONS: StationId = 12;
 
@@ -101,17 +98,6 @@ impl Running {
 pub fn station(config: &Config, id: StationId) -> Station {
     let address = Address::of_channel(&config.dir);
     Station::start(address, id, toy_fleet(), Time::BeforeFirstRun)
-}
-
-pub fn eventually<T>(mut probe: impl FnMut() -> Option<T>) -> T {
-    let started = Instant::now();
-    loop {
-        if let Some(found) = probe() {
-            return found;
-        }
-        assert!(started.elapsed() < LONG, "it never happened");
-        thread::sleep(Duration::from_millis(5));
-    }
 }
 
 /// Plays `runs` in the simulator's order with no sockets, and writes the tap to `tap_dir`.

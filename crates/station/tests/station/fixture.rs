@@ -3,7 +3,6 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
 
 use quiet_mesh_air::{Mesh, TapFormat};
 use quiet_mesh_channel::{Channel, Config};
@@ -12,10 +11,8 @@ use quiet_mesh_core::{Catalog, Class, Place, Role, Run, StationId, Time, Timing}
 use quiet_mesh_radio::control::{Clock, Control};
 use quiet_mesh_radio::{Address, with_short_path};
 use quiet_mesh_station::{Daemon, Folder, Roster, Secret, Stopper, Volume, provision};
+pub use quiet_mesh_testing::{LONG, eventually};
 use tempfile::TempDir;
-
-/// Longer than anything takes on a loaded machine.
-pub const LONG: Duration = Duration::from_secs(120);
 
 /// A roster of stations that all hear each other.
 pub fn roster(roles: &[Role]) -> Roster {
@@ -267,17 +264,6 @@ pub fn problem<T: std::fmt::Debug>(answer: Result<T, Error>) -> String {
     match answer {
         Err(Error::Refused(problem)) => problem.error,
         other => panic!("not refused: {other:?}"),
-    }
-}
-
-pub fn eventually<T>(mut probe: impl FnMut() -> Option<T>) -> T {
-    let started = Instant::now();
-    loop {
-        if let Some(found) = probe() {
-            return found;
-        }
-        assert!(started.elapsed() < LONG, "it never happened");
-        thread::sleep(Duration::from_millis(5));
     }
 }
 
