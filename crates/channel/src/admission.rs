@@ -14,13 +14,24 @@ const WISH_LASTS: Duration = Duration::from_secs(3);
 /// How many different refusals are remembered.
 const KEPT: usize = 100;
 
+/// How long a station that has just left the channel's fleet may wait for others to follow it.
+pub(crate) const CHANGEOVER: Duration = Duration::from_secs(2);
+
+/// When a station that is not refused may attach.
+pub(crate) enum Admission {
+    Now,
+    /// Once enough others have changed to its epoch.
+    Later,
+}
+
 /// Says why a station may not attach to a channel that plays `fleet`.
 pub(crate) fn check(
     version: u32,
     hello: &Hello,
     fleet: Option<Fleet>,
     seats: &mut Seats,
-) -> Result<(), String> {
+    may_wait: bool,
+) -> Result<Admission, String> {
     let (id, roster, stations) = (
         hello.station,
         hello.fleet.timing.stations,
@@ -45,6 +56,9 @@ pub(crate) fn check(
         seats[id].wish = Some((hello.fleet, now));
     }
     if is_other && !outnumbers(hello.fleet, fleet, seats) {
+        if may_wait && seats[id].boot.is_some() {
+            return Ok(Admission::Later);
+        }
         return Err(
             "this station was provisioned for another class, algorithm or epoch than the stations \
              on this channel"
@@ -53,8 +67,8 @@ pub(crate) fn check(
     }
     let seat = &seats[id];
     match seat.boot {
-        _ if is_other => Ok(()),
-        Some(boot) if boot == hello.boot => Ok(()),
+        _ if is_other => Ok(Admission::Now),
+        Some(boot) if boot == hello.boot => Ok(Admission::Now),
         Some(_) if seat.connection.is_some() => Err(format!(
             "station {id} is attached already, so this is a clone: is its folder a copy?"
         )),
@@ -62,7 +76,7 @@ pub(crate) fn check(
         Some(_) if hello.returning => Err(format!(
             "a clone attached as station {id} while this process was away: stop one and restart the other"
         )),
-        _ => Ok(()),
+        _ => Ok(Admission::Now),
     }
 }
 

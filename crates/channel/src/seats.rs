@@ -55,7 +55,7 @@ pub(crate) struct Seat {
     pub pid: Option<i32>,
     /// When that process was last looked at.
     pub looked_at: Option<Instant>,
-    /// The other fleet for which this station was last refused, and when.
+    /// The other fleet for which this station last asked in vain, and when.
     pub wish: Option<(Fleet, Instant)>,
     /// In the order of the questions, each with when it was asked.
     pub owed: VecDeque<(Owed, Instant)>,

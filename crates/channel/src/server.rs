@@ -11,13 +11,14 @@ use quiet_mesh_air::TapFormat;
 use quiet_mesh_core::{MAX_STATIONS, StationId, Time};
 use quiet_mesh_radio::control::{self, Reply};
 use quiet_mesh_radio::wire::{self, FromStation, ToStation, WireError};
-use quiet_mesh_radio::{Address, Connection, Received};
+use quiet_mesh_radio::{Address, Connection, Fleet, Received};
 
+use crate::admission::{self, Admission, CHANGEOVER};
 use crate::conductor::Conductor;
 use crate::folder::Folder;
 use crate::senders::Senders;
 use crate::steering::Controller;
-use crate::{Config, admission, process};
+use crate::{Config, process};
 
 /// A station's token is its id. The listeners share the next, and other connections follow.
 const LISTENERS: Token = Token(MAX_STATIONS);
@@ -28,11 +29,13 @@ const HEARTBEAT: Duration = Duration::from_millis(25);
 /// How long a new connection may take to say which station it is.
 const HELLO_WITHIN: Duration = Duration::from_secs(30);
 
-/// A connection that has not said which station it is.
+/// A connection that has no seat yet.
 struct Newcomer {
     connection: Connection,
     pid: Option<i32>,
     since: Instant,
+    /// The fleet that was playing when it was left to wait.
+    waits_behind: Option<Fleet>,
 }
 
 /// A channel that is listening.
@@ -120,6 +123,7 @@ impl Channel {
                 // Out of descriptors, the listeners are tried again on the next turn.
                 self.may_accept = self.accept().is_err();
             }
+            self.greet_waiting()?;
             self.newcomers
                 .retain(|_, newcomer| newcomer.since.elapsed() < HELLO_WITHIN);
             sleep = self.conductor.step()?.min(HEARTBEAT);
@@ -144,6 +148,7 @@ impl Channel {
             connection,
             pid,
             since: Instant::now(),
+            waits_behind: None,
         };
         while let Some((stream, _)) = unless_blocked(self.control.accept())? {
             let token = next_token();
@@ -163,6 +168,17 @@ impl Channel {
         Ok(())
     }
 
+    fn greet_waiting(&mut self) -> Result<()> {
+        let is_due = |newcomer: &Newcomer| {
+            newcomer.waits_behind.is_some()
+                && (newcomer.waits_behind != self.conductor.fleet
+                    || newcomer.since.elapsed() >= CHANGEOVER)
+        };
+        let due = self.newcomers.iter().filter(|(_, it)| is_due(it));
+        let due: Vec<Token> = due.map(|(&token, _)| token).collect();
+        due.into_iter().try_for_each(|token| self.greet(token))
+    }
+
     /// Seats or refuses a newcomer, once its first message is in.
     fn greet(&mut self, token: Token) -> Result<()> {
         let Some(mut newcomer) = self.newcomers.remove(&token) else {
@@ -173,28 +189,37 @@ impl Channel {
             return Ok(());
         }
         let stranger = |error| (None, format!("not a station: it sent {error}"));
-        let verdict = match wire::decode(newcomer.connection.buffers().0, wire::MAX_SMALL_MESSAGE) {
+        let input = newcomer.connection.buffers().0;
+        let verdict = match wire::decode(input, wire::MAX_SMALL_MESSAGE) {
             Ok(None) => {
                 self.newcomers.insert(token, newcomer);
                 return Ok(());
             }
             Ok(Some((FromStation::Hello(version, hello), length))) => {
-                admission::check(version, &hello, conductor.fleet, &mut conductor.seats)
-                    .map(|()| (hello, length))
+                // Nothing is read from one that waits, so it may not go on sending.
+                let may_wait = newcomer.since.elapsed() < CHANGEOVER && input.len() == length;
+                let (fleet, seats) = (conductor.fleet, &mut conductor.seats);
+                admission::check(version, &hello, fleet, seats, may_wait)
+                    .map(|admission| (admission, hello, length))
                     .map_err(|reason| (Some(hello.station), reason))
             }
             Ok(Some(_)) => Err(stranger(WireError::Invalid("no hello"))),
             Err(error) => Err(stranger(error)),
         };
-        let mut connection = newcomer.connection;
         match verdict {
-            Ok((hello, length)) => {
+            Ok((Admission::Later, ..)) => {
+                newcomer.waits_behind = conductor.fleet;
+                self.newcomers.insert(token, newcomer);
+            }
+            Ok((Admission::Now, hello, length)) => {
+                let mut connection = newcomer.connection;
                 connection.consume(length);
                 connection.rename(registry, Token(hello.station.into()))?;
                 conductor.attach(&hello, connection, newcomer.pid)?;
                 conductor.read_answers(hello.station);
             }
             Err((station, reason)) => {
+                let mut connection = newcomer.connection;
                 conductor.refusals.note(station, &reason);
                 wire::encode(&ToStation::Refused(&reason), &mut connection.output);
                 // It is closed whether or not the reason gets through.

@@ -62,7 +62,7 @@ impl ChannelRadio {
                     returning: false,
                     latest,
                 },
-                state: LinkState::Down("not connected yet".into()),
+                state: LinkState::Connecting,
                 told: None,
                 next_frame: 0,
             },
@@ -188,6 +188,11 @@ impl Session {
     fn tell(&mut self, now: Time, host: &mut dyn Host) -> Result<(), WireError> {
         if now < self.hello.latest {
             return Err(WireError::Invalid("a time that has passed"));
+        }
+        if host.is_absurd(now) {
+            return Err(WireError::Invalid(
+                "a time that is too far ahead to be right",
+            ));
         }
         if let Time::At { slot, .. } = now {
             let timing = &self.hello.fleet.timing;

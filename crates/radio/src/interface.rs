@@ -11,6 +11,12 @@ pub trait Host {
     /// A virtual clock takes the return to mean that the station has done all that `now` calls for.
     fn advance(&mut self, now: Time);
 
+    /// Whether a reading of `now` is too far ahead to be right. The radio must then forget it, or
+    /// every right reading after it would be a step back.
+    fn is_absurd(&self, _now: Time) -> bool {
+        false
+    }
+
     /// Says, before the first reading of each attachment, whether the clock `waits` for
     /// [`Self::advance`] to return. On one that does not, no call may block.
     fn clock(&mut self, _waits: bool) {}
@@ -49,6 +55,8 @@ pub trait Radio {
 /// Whether a radio is on the air. A radio that is not keeps trying.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LinkState {
+    /// The radio's first try has had no answer yet.
+    Connecting,
     /// The air is out of reach, for this reason.
     Down(String),
     /// The channel turned this station away, for this reason.
@@ -60,6 +68,7 @@ pub enum LinkState {
 impl fmt::Display for LinkState {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            LinkState::Connecting => f.write_str("connecting"),
             LinkState::Down(reason) => write!(f, "down: {reason}"),
             LinkState::Refused(reason) => write!(f, "refused: {reason}"),
             LinkState::Attached => f.write_str("attached"),

@@ -124,6 +124,30 @@ fn a_new_epoch_takes_over_from_fewer_stations_at_the_next_run() {
 }
 
 #[test]
+fn the_first_to_change_epoch_wait_for_the_rest_and_one_left_alone_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut channel, mut stations) = Running::with_stations(&config(dir.path()));
+    let mut change = |id: u16, fingerprint| {
+        let fleet = Fleet {
+            fingerprint,
+            ..toy_fleet()
+        };
+        drop(stations.remove(id.into()));
+        let address = Address::of_channel(dir.path());
+        let station = Station::start(address, id, fleet, Time::BeforeFirstRun);
+        stations.insert(id.into(), station);
+    };
+    let started = Instant::now();
+    change(0, [2; 32]);
+    let refusal = eventually(|| channel.control.status().unwrap().refusals.pop());
+    assert_eq!(refusal.station, Some(0));
+    assert!(started.elapsed() >= Duration::from_secs(2));
+    everyone().into_iter().for_each(|id| change(id, [3; 32]));
+    channel.await_stations(&everyone());
+    channel.stop();
+}
+
+#[test]
 fn bad_bytes_cost_only_their_own_connection() {
     let dir = tempfile::tempdir().unwrap();
     let config = config(dir.path());

@@ -26,7 +26,7 @@ pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
         slots_per_run: fleet.timing().slots_per_run,
         radio: match state.link {
             LinkState::Attached => RadioState::Attached,
-            LinkState::Down(_) => RadioState::Down,
+            LinkState::Connecting | LinkState::Down(_) => RadioState::Down,
             LinkState::Refused(_) => RadioState::Refused,
         },
         clock: node.time.map(Into::into),
@@ -50,7 +50,8 @@ pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
 }
 
 fn alarms(state: &State) -> impl Iterator<Item = String> {
-    let radio = (state.link != LinkState::Attached).then(|| format!("the radio is {}", state.link));
+    let has_failed = matches!(state.link, LinkState::Down(_) | LinkState::Refused(_));
+    let radio = has_failed.then(|| format!("the radio is {}", state.link));
     let write = state.write_error.as_ref();
     let write =
         write.map(|error| format!("the station cannot save, so it takes no input: {error}"));
@@ -72,8 +73,6 @@ fn out_of_step(state: &State) -> Option<String> {
         let (epoch, run) = (identity.fleet.epoch(), identity.first_run());
         format!("the station is silent until epoch {epoch} begins, with run {run}")
     } else {
-        format!(
-            "the station is silent: the clock is behind its keys, which are at run {keys}, or too far ahead of them"
-        )
+        format!("the station is silent: the clock is behind its keys, which are at run {keys}")
     })
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use mio::{Events, Poll, Token};
-use quiet_mesh_core::{Place, Plan, Planner, Run, Slot, Time};
+use quiet_mesh_core::{MAX_RUN_JUMP, Place, Plan, Planner, Run, Slot, Time};
 use quiet_mesh_radio::{Address, ChannelRadio, Host, LinkState, Radio};
 
 use super::{Notice, Shared, State};
@@ -73,7 +73,11 @@ impl Tuned<'_> {
                 true => state.next.clone().filter(|_| is_refused),
                 false => Some(current.clone()).filter(|_| is_refused),
             };
-            let has_changed = state.link != *radio.state();
+            // A refusal stands while the other epoch is tried, or each try would log it anew.
+            let has_changed = match (&state.link, radio.state()) {
+                (LinkState::Refused(_), LinkState::Connecting) => false,
+                (shown, now) => shown != now,
+            };
             drop(state);
             if has_changed {
                 self.shared.update(|state| {
@@ -119,6 +123,13 @@ impl Host for Tuned<'_> {
         if self.clock_waits {
             self.shared.wait_for_writes();
         }
+    }
+
+    fn is_absurd(&self, now: Time) -> bool {
+        let state = self.shared.lock();
+        let next = state.next.as_ref().map_or(0, |next| next.first_run() - 1);
+        let keys = state.node.keys().run().max(next);
+        now.run() > Some(keys.saturating_add(MAX_RUN_JUMP))
     }
 
     fn lose_time(&mut self) {

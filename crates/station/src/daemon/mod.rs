@@ -68,6 +68,14 @@ impl Daemon {
         let store = RedbStore::open(volume, identity.fleet_id());
         let store = store.with_context(|| unusable_store(folder))?;
         let (node, keys) = boot_node(folder, &identity, boot, &store)?;
+        let is_restart = matches!(boot, Boot::Restart { .. });
+        if is_restart && node.saved_at().is_none() && identity.fleet.is_rover(identity.id()) {
+            let store = folder.store();
+            log::warn!(
+                "found no store at {}, so the station will recover its input from the mesh",
+                store.display()
+            );
+        }
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
 
         let (air_poll, api_poll) = (Poll::new()?, Poll::new()?);

@@ -82,7 +82,7 @@ impl State {
             reading: None,
             in_step: false,
             last_run,
-            link: LinkState::Down("not connected yet".into()),
+            link: LinkState::Connecting,
             write_error: None,
             keys_error: None,
             counts: Counts::default(),

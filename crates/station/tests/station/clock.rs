@@ -7,7 +7,9 @@ use quiet_mesh_client::{RunStatus, Submission};
 use quiet_mesh_core::{MAX_RUN_JUMP, Place, Run, Time};
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::wire::{self, FromStation, ToStation};
+use quiet_mesh_station::Folder;
 
+use crate::epochs::{install, provision_next};
 use crate::fixture::*;
 
 struct Script(UnixListener);
@@ -82,8 +84,21 @@ fn a_clock_that_steps_forward_is_followed_unless_it_is_absurd() {
 
     assert!(script.start_run(1001 + MAX_RUN_JUMP).is_none());
     assert_eq!(site.report(0, 1000).status, RunStatus::Pending);
-    site.start_stations([0]);
     assert!(script.start_run(1001).is_some());
+    site.start_stations([0]);
+    assert!(script.start_run(1002).is_some());
+}
+
+#[test]
+fn an_absurd_clock_does_not_end_an_epoch() {
+    let mut site = Site::provision(&rovers(3));
+    let out = provision_next(&mut site, 3, 10, &[]);
+    install(&site, 0, Folder::of(&out, 0)).unwrap();
+    let script = Script::of(&site);
+    site.start_stations([0]);
+    assert!(script.start_run(2 * MAX_RUN_JUMP).is_none());
+    assert!(script.start_run(1).is_some());
+    assert_eq!(site.client(0).status().unwrap().epoch, 0);
 }
 
 #[test]

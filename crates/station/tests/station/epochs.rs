@@ -1,3 +1,4 @@
+use std::fs;
 use std::path::PathBuf;
 
 use quiet_mesh_client::{NextEpoch, RunStatus};
@@ -9,7 +10,7 @@ use crate::fixture::*;
 use crate::identity::holds_keys_of;
 
 /// Provisions the epoch after the site's, and makes it the site's.
-fn provision_next(
+pub fn provision_next(
     site: &mut Site,
     stations: usize,
     first_run: Run,
@@ -31,7 +32,7 @@ fn provision_next(
     out
 }
 
-fn install(site: &Site, id: StationId, from: Folder) -> anyhow::Result<NextEpoch> {
+pub fn install(site: &Site, id: StationId, from: Folder) -> anyhow::Result<NextEpoch> {
     let next = install_epoch(&site.folder(id), &from, &Catalog::default())?;
     if site.stations.contains_key(&id) {
         site.client(id).reload()?;
@@ -93,7 +94,7 @@ fn a_fleet_with_most_rovers_gone_goes_on_with_new_ones_and_every_tally() {
     // Station 3 gets new hardware under its old id, and station 7 is new.
     let out = provision_next(&mut site, 8, 2, &[4, 5, 6]);
     site.air = None;
-    std::fs::remove_dir_all(site.folder(3).path()).unwrap();
+    fs::remove_dir_all(site.folder(3).path()).unwrap();
     for id in [3, 7] {
         copy_folder(Folder::of(&out, id).path(), site.folder(id).path());
     }
@@ -110,6 +111,44 @@ fn a_fleet_with_most_rovers_gone_goes_on_with_new_ones_and_every_tally() {
     assert_eq!(site.census(0, 2), (0, 0));
     for id in [0, 1, 2, 3, 7] {
         assert_eq!(site.census(id, 3), (5, 1 + 2 + 4 + 8 + 1000 + 2000));
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_changeover_costs_no_tally_and_leaves_no_old_key() {
+    let mut site = Site::start(&rovers(5));
+    (0..5).for_each(|id| assert_eq!(site.add(id, 1 << id, "a"), 0));
+    site.play_through(0);
+    let out = provision_next(&mut site, 5, 2, &[]);
+    let identity = |site: &Site, id, name| site.folder(id).path().join("identity").join(name);
+    // Station 0 was cut off while the epoch was being installed.
+    fs::create_dir(identity(&site, 0, "incoming")).unwrap();
+    fs::write(identity(&site, 0, "incoming/keys"), "torn").unwrap();
+    for id in 0..5 {
+        install(&site, id, Folder::of(&out, id)).unwrap();
+    }
+    // The others go down before the deadline, and at each step of erasing the old epoch.
+    site.play_to(1, site.timing().guard_slot);
+    (1..5).for_each(|id| site.stop(id));
+    for id in 2..5 {
+        fs::rename(
+            identity(&site, id, "epoch-0"),
+            identity(&site, id, "outgoing"),
+        )
+        .unwrap();
+    }
+    fs::write(identity(&site, 3, "outgoing/keys"), [0; 4096]).unwrap();
+    fs::remove_file(identity(&site, 4, "outgoing/keys")).unwrap();
+    site.play_through(1);
+    site.start_stations(1..5);
+    await_epoch(&mut site, 1);
+
+    site.play_through(3);
+    for id in 0..5 {
+        assert_eq!([1, 3].map(|run| site.census(id, run)), [(5, 31); 2]);
+        let left = fs::read_dir(identity(&site, id, "")).unwrap();
+        let left: Vec<_> = left.map(|it| it.unwrap().file_name()).collect();
+        assert_eq!(left, ["epoch-1"]);
     }
 }
 
