@@ -8,6 +8,7 @@ use quiet_mesh_core::{MAX_RUN_JUMP, Place, Run, Time};
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::wire::{self, FromStation, ToStation};
 use quiet_mesh_station::Folder;
+use quiet_mesh_testing::wait_until;
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
@@ -20,15 +21,19 @@ impl Script {
         Script(UnixListener::bind(site.path("air").join(Address::SOCKET)).unwrap())
     }
 
-    /// Takes the station's next attachment, tells it that `run` starts, and asks for a plan.
-    /// Returns the attachment if the station would go on the air.
     fn start_run(&self, run: Run) -> Option<UnixStream> {
+        self.start_block(run, 0, 0)
+    }
+
+    /// Takes the station's next attachment, tells it that a block starts, and asks for its plan.
+    /// Returns the attachment if the station would go on the air.
+    fn start_block(&self, run: Run, block: u64, block_slots: u64) -> Option<UnixStream> {
+        let (slot, place) = (block * block_slots, Place::default());
         // An attachment of a station that has since stopped takes no bytes.
         let (mut stream, _) = loop {
             let (mut stream, address) = self.0.accept().unwrap();
             let mut script = Vec::new();
-            wire::encode(&ToStation::Time(Time::At { run, slot: 0 }), &mut script);
-            let (block, place) = (0, Place::default());
+            wire::encode(&ToStation::Time(Time::At { run, slot }), &mut script);
             wire::encode(&ToStation::AskPlan { run, block, place }, &mut script);
             if stream.write_all(&script).is_ok() {
                 break (stream, address);
@@ -69,6 +74,19 @@ fn a_clock_that_steps_back_means_silence_even_after_a_wipe() {
     );
     let _attached = script.start_run(6).unwrap();
     assert_eq!(site.add(0, 1, "b"), 7);
+}
+
+#[test]
+fn a_restart_does_not_end_the_silence_after_a_step_back_within_a_run() {
+    let mut site = Site::provision(&rovers(3));
+    let (script, block_slots) = (Script::of(&site), site.timing().block_slots);
+    site.start_stations([0]);
+    script.start_block(5, 8, block_slots).unwrap();
+    assert!(script.start_block(5, 6, block_slots).is_none());
+    wait_until(|| site.folder(0).store().exists());
+    site.start_stations([0]);
+    assert!(script.start_block(5, 7, block_slots).is_none());
+    assert!(script.start_block(5, 9, block_slots).is_some());
 }
 
 #[test]
