@@ -56,10 +56,12 @@ def main(folder: str, amount: int) -> None:
     print(f"saved; run {ack['first_run']} is the first that can count it")
 
     query = {"first_run": ack["first_run"], "key": key, "known_exclusions": 0, "wait": 60}
+    told: list[int] = []
     while (fate := call(folder, "GET", f"/v1/fate?{urlencode(query)}"))["fate"] == "waiting":
-        for run in fate["excluded_from"][query["known_exclusions"] :]:
+        for run in sorted(set(fate["excluded_from"]) - set(told)):
             print(f"run {run} excluded the station")
-        query["known_exclusions"] = len(fate["excluded_from"])
+        told = fate["excluded_from"]
+        query["known_exclusions"] = len(told)
     if fate["fate"] != "counted":
         sys.exit(f"the station lost its disk, and the input's fate is: {fate['fate']}")
 

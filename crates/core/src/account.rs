@@ -75,6 +75,7 @@ impl Account {
     /// Takes the first reading of the clock. Once runs have started, even a folder that has never
     /// run may be the copy of one that has.
     pub fn lock_time(&mut self, time: Time) {
+        self.durable.seams.resume(time.next_run());
         if time.run().is_some() {
             self.doubt(time.run());
         }
@@ -201,7 +202,7 @@ impl Account {
             since_run: since,
             restored_through,
             disk_through,
-            receipts: self.durable.receipts_between(restored_through, since),
+            receipts: Vec::new(),
             disk_was_old: compared.any(|(field, (a, b))| field.kind != FieldKind::Memo && a != b),
             input: shown(fields, totals.map(|it| it as u32)).collect(),
         })

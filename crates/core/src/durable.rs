@@ -1,17 +1,22 @@
 use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
 use crate::ledger::{Ledger, changed};
-use crate::store::{encode, load};
+use crate::seams::{InputId, Seams};
+use crate::store::{encode, format, load, require};
 use crate::{
-    Ack, Change, Field, FieldKind, Fleet, Input, Record, Refusal, Run, StationId, Store,
+    Ack, Change, Field, FieldKind, Fleet, Input, Outcome, Record, Refusal, Run, StationId, Store,
     StoreError, Time, Write,
 };
 
 /// How many idempotency keys a station remembers.
 pub const RECEIPTS: usize = 4096;
+
+/// Starts the key that a station issues for an input that came with none.
+const ISSUED: &str = "issued-";
 
 /// The value of [`Record::Ledger`], which is part of every write.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -43,7 +48,9 @@ pub(crate) struct Request {
     pub ticket: u64,
     field: usize,
     change: Change,
-    key: Option<KeyHash>,
+    key: KeyHash,
+    /// An issued key gets no receipt, so that it pushes out none that a client relies on.
+    is_issued: bool,
 }
 
 /// The inputs of one write. They reach the ledger in memory only once they are on the disk.
@@ -53,18 +60,34 @@ pub(crate) struct Staged {
     pub answers: Vec<(u64, Result<Ack, Refusal>)>,
     pub changes: Vec<(usize, Change)>,
     receipts: Vec<Receipt>,
+    ids: Vec<InputId>,
 }
 
 /// What a station keeps on its disk, outcomes aside.
-#[derive(Clone, Hash)]
+#[derive(Clone)]
 pub(crate) struct Durable {
     pub head: Head,
     pub archive: Archive,
+    pub seams: Seams,
+    seams_once_written: Option<Seams>,
     receipts: VecDeque<Receipt>,
 }
 
+/// Seams bear on no entry, vote or outcome.
+impl Hash for Durable {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.head, &self.archive, &self.receipts).hash(state);
+    }
+}
+
+impl Receipt {
+    fn id(&self) -> InputId {
+        InputId::new(short(self.key), self.first_run)
+    }
+}
+
 impl Request {
-    pub fn new(fleet: &Fleet, ticket: u64, input: &Input) -> Result<Self, Refusal> {
+    pub fn new(fleet: &Fleet, salt: u64, ticket: u64, input: &Input) -> Result<Self, Refusal> {
         let filled = || {
             let fields = fleet.fields().iter().enumerate();
             fields.filter(|(_, field)| field.kind != FieldKind::Memo)
@@ -89,11 +112,16 @@ impl Request {
             }
             add => add,
         };
+        let key = match &input.key {
+            Some(key) => hash_key(key),
+            None => hash_key(&issued_key(salt, ticket)),
+        };
         Ok(Request {
             ticket,
             field: index,
             change,
-            key: input.key.as_deref().map(hash_key),
+            key,
+            is_issued: input.key.is_none(),
         })
     }
 }
@@ -130,39 +158,39 @@ impl Durable {
         let mut receipts = VecDeque::new();
         for number in head.receipts.saturating_sub(RECEIPTS as u64)..head.receipts {
             let record = Record::Receipt(number % RECEIPTS as u64);
-            let receipt: Receipt = load(store, record)?.ok_or(StoreError::Damaged(record))?;
+            let receipt: Receipt = require(store, record)?;
             if receipt.number == number {
                 receipts.push_back(receipt);
             }
         }
+        let seams = match format(store)? {
+            None | Some(1) => Seams::starting_with(
+                receipts.iter().map(Receipt::id).collect(),
+                receipts_complete_from(&receipts),
+                head.saved_at.map_or(0, Time::next_run),
+            ),
+            Some(_) => require(store, Record::Seams)?,
+        };
         Ok(Durable {
             head,
             archive,
+            seams,
+            seams_once_written: None,
             receipts,
         })
     }
 
-    /// Whether the input with this key and first run is on the disk. None if its receipt is too
-    /// old to be kept.
-    pub fn holds(&self, key: &str, first_run: Run) -> Option<bool> {
-        let key = hash_key(key);
-        let receipt = self.receipts.iter().find(|it| it.key == key);
-        // An old disk can hold an earlier attempt, which was refused and landed all the same.
-        if receipt.is_some_and(|it| it.first_run < first_run) {
-            return None;
+    /// Whether the input with this key and first run is on the disk, if the receipts can tell.
+    /// Unlike the seams, they also know a key that was never sent.
+    pub fn has_receipt(&self, key: &str, first_run: Run) -> Option<bool> {
+        let hash = hash_key(key);
+        match self.receipts.iter().find(|it| it.key == hash) {
+            // It may be an earlier attempt at the same input.
+            Some(receipt) if receipt.first_run < first_run => None,
+            Some(receipt) if receipt.first_run == first_run => Some(true),
+            _ if key.starts_with(ISSUED) => None,
+            _ => (first_run >= receipts_complete_from(&self.receipts)).then_some(false),
         }
-        let found = receipt.is_some_and(|it| it.first_run == first_run);
-        let oldest = self.receipts.front().filter(|oldest| oldest.number > 0);
-        (found || oldest.is_none_or(|oldest| oldest.first_run < first_run)).then_some(found)
-    }
-
-    /// The [`receipt_id`] of each input on the disk whose first run is after `anchor`, and no later
-    /// than the first run to start after `restart`.
-    pub fn receipts_between(&self, anchor: Option<Run>, restart: Option<Run>) -> Vec<u64> {
-        let last = restart.map_or(0, |run| run + 1);
-        let receipts = self.receipts.iter();
-        let between = receipts.filter(|it| Some(it.first_run) > anchor && it.first_run <= last);
-        between.map(|it| short_id(it.key, it.first_run)).collect()
     }
 
     /// Answers each request as it will be answered if the next write succeeds.
@@ -182,13 +210,17 @@ impl Durable {
     fn stage_one(
         &self,
         Request {
-            field, change, key, ..
+            field,
+            change,
+            key,
+            is_issued,
+            ..
         }: Request,
         total: &mut u64,
         staged: &mut Staged,
     ) -> Result<Ack, Refusal> {
         let mut receipts = self.receipts.iter().chain(&staged.receipts);
-        if let Some(first) = key.and_then(|key| receipts.find(|receipt| receipt.key == key)) {
+        if !is_issued && let Some(first) = receipts.find(|receipt| receipt.key == key) {
             return if (usize::from(first.field), first.change) == (field, change) {
                 Ok(Ack {
                     first_run: first.first_run,
@@ -204,7 +236,8 @@ impl Durable {
         }
         *total = changed(*total, Some(change));
         staged.changes.push((field, change));
-        if let Some(key) = key {
+        staged.ids.push(InputId::new(short(key), staged.first_run));
+        if !is_issued {
             staged.receipts.push(Receipt {
                 number: self.head.receipts + staged.receipts.len() as u64,
                 key,
@@ -219,13 +252,22 @@ impl Durable {
         })
     }
 
-    /// The write that saves the ledger with `staged` on top.
-    pub fn write(&mut self, now: Time, staged: &Staged, with_archive: bool) -> Write {
+    /// The write that saves the ledger with `staged` on top, and `outcomes`.
+    pub fn write(
+        &mut self,
+        now: Time,
+        staged: &Staged,
+        outcomes: &VecDeque<Outcome>,
+        with_archive: bool,
+    ) -> Write {
         self.head.saved_at = Some(now);
         self.head.has_archive |= with_archive;
         let mut head = self.head.clone();
         head.apply(staged);
-        let mut write = vec![encode(Record::Ledger, &head)];
+        self.seams.drop_needless(staged.first_run);
+        let seams = self.seams_once_written.insert(self.seams.clone());
+        let mut write = seams.add(staged.first_run, &staged.ids, outcomes);
+        write.extend([encode(Record::Ledger, &head), encode(Record::Seams, seams)]);
         if with_archive {
             write.push(encode(Record::Archive, &self.archive));
         }
@@ -239,6 +281,10 @@ impl Durable {
     /// Takes in `staged`, now that it is on the disk.
     pub fn confirm(&mut self, staged: &Staged) {
         self.head.apply(staged);
+        self.seams = self
+            .seams_once_written
+            .take()
+            .expect("a write is in flight");
         self.receipts.extend(&staged.receipts);
         self.receipts
             .drain(..self.receipts.len().saturating_sub(RECEIPTS));
@@ -261,13 +307,24 @@ fn overflow(field: &Field) -> Refusal {
     }
 }
 
-/// Names the input with this key and first run.
-pub(crate) fn receipt_id(key: &str, first_run: Run) -> u64 {
-    short_id(hash_key(key), first_run)
+/// The earliest first run from which every keyed input still has its receipt.
+fn receipts_complete_from(receipts: &VecDeque<Receipt>) -> Run {
+    let oldest = receipts.front().filter(|oldest| oldest.number > 0);
+    oldest.map_or(0, |oldest| oldest.first_run + 1)
 }
 
-fn short_id(key: KeyHash, first_run: Run) -> u64 {
-    u64::from_le_bytes(key.as_chunks().0[0]) ^ first_run
+pub(crate) fn issued_key(salt: u64, ticket: u64) -> String {
+    let hash = blake3::hash([salt, ticket].map(u64::to_le_bytes).as_flattened());
+    format!("{ISSUED}{}", &hash.to_hex()[..16])
+}
+
+/// The hash of a key that an [`InputId`] is made of.
+pub(crate) fn short_hash(key: &str) -> u64 {
+    short(hash_key(key))
+}
+
+fn short(key: KeyHash) -> u64 {
+    u64::from_le_bytes(key.as_chunks().0[0])
 }
 
 fn hash_key(key: &str) -> KeyHash {

@@ -1,7 +1,9 @@
 use serde::{Deserialize, Serialize};
 
-use crate::durable::receipt_id;
-use crate::{Outcome, Recovery, Run, StationId, StoreError};
+use crate::account::Account;
+use crate::durable::short_hash;
+use crate::seams::Seams;
+use crate::{Decision, Outcome, Recovery, Run, StationId, Store, StoreError};
 
 /// What has become of an acknowledged input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -9,7 +11,8 @@ use crate::{Outcome, Recovery, Run, StationId, StoreError};
 pub enum Fate {
     /// The station has no record of a committed run since then that had it as a member.
     Waiting {
-        /// The runs since the input that the station committed while excluded.
+        /// The runs since the input that committed without the station, as far as it has seen or
+        /// learned.
         excluded_from: Vec<Run>,
         /// Whether the station has yet to catch up. If it lost its disk, the input may be counted
         /// already, or lost.
@@ -25,70 +28,127 @@ pub enum Fate {
         /// The run that settled the station's input without it.
         run: Run,
     },
-    /// The station's records of it went with a disk, it never took that key, or a copy of it is
-    /// running. Compare [`Outcome::counted`] with your own.
+    /// The station's records of it went with a disk, it never took that key, the question lacks
+    /// the key of an input from around a restart, or a copy of the station is running. Compare
+    /// [`Outcome::counted`] with your own.
     Unknown {
         /// The first run that counted the station since.
         run: Run,
     },
 }
 
-/// The fate of an input, from `outcomes` in order since its first run. `on_disk` is whether the
-/// disk holds the input's receipt, if that can be told.
-pub fn trace_fate(
+/// A question about one input, with what the station's memory says of it. The rest is in the
+/// store, which a driver may read away from its node.
+pub struct Inquiry {
     station: StationId,
     first_run: Run,
-    key: Option<&str>,
-    on_disk: Option<bool>,
+    key_hash: Option<u64>,
+    has_receipt: Option<bool>,
+    seams: Seams,
     is_recovering: bool,
-    outcomes: impl Iterator<Item = Result<Outcome, StoreError>>,
-) -> Result<Fate, StoreError> {
-    let id = key.map(|key| receipt_id(key, first_run));
-    let mut held = Some(true);
-    // A key that neither this disk nor a lost one can have held was never acknowledged here.
-    let mut is_plausible = on_disk != Some(false);
-    let mut excluded_from = Vec::new();
-    for outcome in outcomes {
-        let Outcome {
-            run,
-            decision,
-            counted,
-            recovering,
-            clone_heard,
-            recovery,
-            ..
-        } = outcome?;
-        if let Some(recovery) = recovery.filter(|it| after(it.since_run) >= first_run) {
-            is_plausible |= recovery.disk_was_old;
-            let was_on_disk = id.is_some_and(|id| recovery.receipts.contains(&id));
-            let on_disk = on_disk.or(was_on_disk.then_some(true));
-            let disk_is_whole = on_disk == Some(true) && !recovery.disk_was_old;
-            if recovery.restored_through < Some(first_run) {
-                held = on_disk;
-            } else if hides_a_recovery(&recovery, first_run) && !disk_is_whole {
-                held = None;
-            } else if held.is_some() && recovery.restored_through == Some(first_run) {
-                held = Some(true);
-            }
-        }
-        // The copies' inputs differ, and the mesh keeps those of only one.
-        held = held.filter(|_| !clone_heard);
-        // An entry from before a restart may follow a loss that only the next recovery will show.
-        if counted.is_some() && (!recovering || run == first_run && is_plausible) {
-            return Ok(match held {
-                Some(true) if is_plausible => Fate::Counted { run },
-                Some(false) => Fate::Lost { run },
-                _ => Fate::Unknown { run },
-            });
-        }
-        if decision.is_some_and(|decision| decision.excluded.contains(&station)) {
-            excluded_from.push(run);
+}
+
+impl Inquiry {
+    pub(crate) fn new(
+        station: StationId,
+        account: &Account,
+        first_run: Run,
+        key: Option<&str>,
+    ) -> Self {
+        Inquiry {
+            station,
+            first_run,
+            key_hash: key.map(short_hash),
+            has_receipt: key.and_then(|key| account.durable.has_receipt(key, first_run)),
+            seams: account.durable.seams.clone(),
+            is_recovering: account.is_recovering(),
         }
     }
-    Ok(Fate::Waiting {
-        excluded_from,
-        recovering: is_recovering,
-    })
+
+    /// The input's fate, from `runs`: in order since its first run, those that are over and
+    /// whose outcome is not on its way to the disk. Runs with no record may be left out.
+    pub fn fate(
+        &self,
+        store: &(impl Store + ?Sized),
+        runs: impl Iterator<Item = Result<Run, StoreError>>,
+    ) -> Result<Fate, StoreError> {
+        // Any outcome would be newer than the question, and so might be a seam around the input.
+        if !self.seams.is_past(self.first_run) {
+            return Ok(self.waiting(Vec::new()));
+        }
+        let on_disk = match self.has_receipt {
+            None => self.seams.holds(self.first_run, self.key_hash, store)?,
+            known => known,
+        };
+        self.trace(on_disk, store, runs)
+    }
+
+    fn waiting(&self, excluded_from: Vec<Run>) -> Fate {
+        Fate::Waiting {
+            excluded_from,
+            recovering: self.is_recovering,
+        }
+    }
+
+    /// `on_disk` is whether the disk holds the input, if that can be told.
+    fn trace(
+        &self,
+        on_disk: Option<bool>,
+        store: &(impl Store + ?Sized),
+        runs: impl Iterator<Item = Result<Run, StoreError>>,
+    ) -> Result<Fate, StoreError> {
+        let first_run = self.first_run;
+        let id = self.key_hash.map(|hash| hash ^ first_run);
+        let mut held = Some(true);
+        // A key that neither this disk nor a lost one can have held was never acknowledged here.
+        let mut is_plausible = on_disk != Some(false);
+        let mut excluded_from = Vec::new();
+        for run in runs {
+            let run = run?;
+            let outcome = Outcome::load(run, store)?;
+            let decision = match outcome.as_ref().and_then(|it| it.decision.clone()) {
+                None => Decision::learned(run, store)?,
+                own => own,
+            };
+            if decision.is_some_and(|decision| decision.excluded.contains(&self.station)) {
+                excluded_from.push(run);
+            }
+            let Some(Outcome {
+                counted,
+                recovering,
+                clone_heard,
+                recovery,
+                ..
+            }) = outcome
+            else {
+                continue;
+            };
+            if let Some(recovery) = recovery.filter(|it| after(it.since_run) >= first_run) {
+                is_plausible |= recovery.disk_was_old;
+                let was_on_disk = id.is_some_and(|id| recovery.receipts.contains(&id));
+                let on_disk = on_disk.or(was_on_disk.then_some(true));
+                let disk_is_whole = on_disk == Some(true) && !recovery.disk_was_old;
+                if recovery.restored_through < Some(first_run) {
+                    held = on_disk;
+                } else if hides_a_recovery(&recovery, first_run) && !disk_is_whole {
+                    held = None;
+                } else if held.is_some() && recovery.restored_through == Some(first_run) {
+                    held = Some(true);
+                }
+            }
+            // The copies' inputs differ, and the mesh keeps those of only one.
+            held = held.filter(|_| !clone_heard);
+            // An entry from before a restart may follow a loss that only the next recovery will show.
+            if counted.is_some() && (!recovering || run == first_run && is_plausible) {
+                return Ok(match held {
+                    Some(true) if is_plausible => Fate::Counted { run },
+                    Some(false) => Fate::Lost { run },
+                    _ => Fate::Unknown { run },
+                });
+            }
+        }
+        Ok(self.waiting(excluded_from))
+    }
 }
 
 /// Whether the mesh's entry is late enough to come from a start that the disk knows nothing of,

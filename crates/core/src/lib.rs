@@ -31,6 +31,7 @@ mod sample;
 mod saver;
 mod schedule;
 mod seal;
+mod seams;
 mod set;
 mod store;
 mod table;
@@ -46,7 +47,7 @@ pub use class::{
     StationId,
 };
 pub use durable::RECEIPTS;
-pub use fate::{Fate, trace_fate};
+pub use fate::{Fate, Inquiry};
 pub use fleet::{Fleet, FleetError};
 pub use input::{Ack, Change, Input, Refusal};
 pub use keys::{Keys, MAX_RUN_JUMP, insecure_secret};

@@ -6,13 +6,13 @@ use serde::Serialize;
 
 use crate::account::Account;
 use crate::algorithms::shown;
-use crate::durable::Request;
+use crate::durable::{Request, issued_key};
 use crate::round::Round;
 use crate::saver::MAX_UNSAVED_OUTCOMES;
 use crate::seal::fill;
 use crate::{
-    Ack, Decision, Fate, Fleet, Input, Keys, Outcome, Refusal, Run, Slot, StationId, Store,
-    StoreError, Time, Write, trace_fate,
+    Ack, Decision, Fate, Fleet, Input, Inquiry, Keys, Outcome, Refusal, Run, Slot, StationId,
+    Store, StoreError, Time, Write,
 };
 
 /// How a station came to be running.
@@ -207,9 +207,11 @@ impl Node {
     /// Offers an input. An [`Event::Answer`] with the same `ticket` follows.
     pub fn submit(&mut self, ticket: u64, input: &Input) {
         let queued = if self.fleet.is_rover(self.id) {
-            Request::new(&self.fleet, ticket, input).and_then(|request| match self.in_step {
-                true => self.account.saver.request(request),
-                false => Err(Refusal::NoTimeLock),
+            Request::new(&self.fleet, self.salt, ticket, input).and_then(|request| {
+                match self.in_step {
+                    true => self.account.saver.request(request),
+                    false => Err(Refusal::NoTimeLock),
+                }
             })
         } else {
             Err(Refusal::NotARover)
@@ -218,6 +220,12 @@ impl Node {
             let answer = Err(refusal);
             self.events.push_back(Event::Answer { ticket, answer });
         }
+    }
+
+    /// The key to ask for a [fate](Self::fate) with, if the input of `ticket` had none. It is as
+    /// unique as the ticket and the start's salt.
+    pub fn issued_key(&self, ticket: u64) -> String {
+        issued_key(self.salt, ticket)
     }
 
     /// The next write for [`Store::put`]. No other follows until [`written`](Self::written).
@@ -300,23 +308,14 @@ impl Node {
         key: Option<&str>,
         store: &(impl Store + ?Sized),
     ) -> Result<Fate, StoreError> {
-        let on_disk = key.and_then(|key| self.holds(key, first_run));
         let runs =
             (first_run..=Run::MAX).take_while(|&run| self.is_over(run) && !self.is_saving(run));
-        let outcomes = runs.filter_map(|run| self.outcome(run, store).transpose());
-        trace_fate(
-            self.id,
-            first_run,
-            key,
-            on_disk,
-            self.account.is_recovering(),
-            outcomes,
-        )
+        self.inquire(first_run, key).fate(store, runs.map(Ok))
     }
 
-    /// Whether the input with this key and first run is on the disk, if that can be told.
-    pub fn holds(&self, key: &str, first_run: Run) -> Option<bool> {
-        self.account.durable.holds(key, first_run)
+    /// The part of [`fate`](Self::fate) that reads no store.
+    pub fn inquire(&self, first_run: Run, key: Option<&str>) -> Inquiry {
+        Inquiry::new(self.id, &self.account, first_run, key)
     }
 
     /// The clock at the last write.

@@ -53,8 +53,7 @@ pub struct Recovery {
     pub disk_through: Option<Run>,
     /// Whether the mesh held inputs that the disk did not.
     pub disk_was_old: bool,
-    /// Stands for the keys of the inputs from around the restart that only the disk held. Their
-    /// fate rests on that, and must still be told once the keys are forgotten.
+    /// In a record of format 1, stands for the keys of the inputs that only the disk held.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub receipts: Vec<u64>,
     /// The station's input after recovery.

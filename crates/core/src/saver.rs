@@ -132,12 +132,7 @@ impl Saver {
         }
         self.retry = false;
         let staged = durable.stage(self.requests.drain(..), now.next_run());
-        let mut write = durable.write(now, &staged, *archive);
-        write.extend(
-            outcomes
-                .iter()
-                .map(|it| encode(Record::Outcome(it.run), it)),
-        );
+        let mut write = durable.write(now, &staged, outcomes, *archive);
         write.extend(
             learned
                 .iter()

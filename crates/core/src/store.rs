@@ -5,8 +5,8 @@ use serde::de::DeserializeOwned;
 
 use crate::Run;
 
-/// The version of every record's layout.
-pub const FORMAT_VERSION: u8 = 1;
+/// The version that records are written with. Format 1 has the same layouts, but no seams.
+pub const FORMAT_VERSION: u8 = 2;
 
 const CHECKSUM_LEN: usize = 8;
 
@@ -23,6 +23,10 @@ pub enum Record {
     Outcome(Run),
     /// The decision of a run that this station did not commit, as a neighbour told it.
     Learned(Run),
+    /// The latest inputs, and the way to those that the disk took around each restart.
+    Seams,
+    /// Inputs for which that record, or an outcome, has no room.
+    Page(u64),
 }
 
 impl Record {
@@ -34,6 +38,8 @@ impl Record {
             Record::Receipt(place) => (2, place),
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
+            Record::Seams => (5, 0),
+            Record::Page(number) => (6, number),
         }
     }
 }
@@ -51,7 +57,7 @@ pub enum StoreError {
     #[error("the store is damaged at record {0:?}")]
     Damaged(Record),
     /// A later version of the program wrote the store.
-    #[error("the store has format {0}, but this program reads format {FORMAT_VERSION}")]
+    #[error("the store has format {0}, but this program reads 1 to {FORMAT_VERSION}")]
     Format(u8),
     /// The store is not this station's.
     #[error("the store belongs to {0}")]
@@ -104,7 +110,7 @@ pub(crate) fn load<T: DeserializeOwned>(
     };
     let value = match bytes.split_last_chunk() {
         Some((content @ [version, value @ ..], &sum)) if checksum(record, content) == sum => {
-            if *version != FORMAT_VERSION {
+            if !(1..=FORMAT_VERSION).contains(version) {
                 return Err(StoreError::Format(*version));
             } else if is_json(record) {
                 serde_json::from_slice(value).ok()
@@ -115,6 +121,20 @@ pub(crate) fn load<T: DeserializeOwned>(
         _ => None,
     };
     value.map(Some).ok_or(StoreError::Damaged(record))
+}
+
+/// Loads a record that another one says is there.
+pub(crate) fn require<T: DeserializeOwned>(
+    store: &(impl Store + ?Sized),
+    record: Record,
+) -> Result<T, StoreError> {
+    load(store, record)?.ok_or(StoreError::Damaged(record))
+}
+
+/// The format that the store was last written in, if it ever was.
+pub(crate) fn format(store: &(impl Store + ?Sized)) -> Result<Option<u8>, StoreError> {
+    let ledger = store.get(Record::Ledger)?;
+    Ok(ledger.and_then(|bytes| bytes.first().copied()))
 }
 
 fn is_json(record: Record) -> bool {

@@ -24,7 +24,10 @@ pub(super) enum Phase {
         continued: bool,
     },
     /// For the disk's thread, which answers under the connection's ticket.
-    Saving,
+    Saving {
+        /// For an input that came with no key.
+        issued_key: Option<String>,
+    },
     Watching(Watch),
     Writing(Vec<u8>),
     Closed,

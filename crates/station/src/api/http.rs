@@ -29,6 +29,7 @@ pub(super) enum Parsed<'a> {
 pub(super) struct Response {
     code: Code,
     content_type: &'static str,
+    issued_key: Option<String>,
     body: Vec<u8>,
 }
 
@@ -133,6 +134,7 @@ impl Response {
         Response {
             code: Code::OK,
             content_type,
+            issued_key: None,
             body: body.into(),
         }
     }
@@ -143,13 +145,19 @@ impl Response {
         Response::text("application/json", body)
     }
 
+    pub fn with_issued_key(self, issued_key: Option<String>) -> Self {
+        Response { issued_key, ..self }
+    }
+
     pub fn into_bytes(self) -> Vec<u8> {
         let Code(code, reason) = self.code;
+        let key = self.issued_key.map(|key| format!("Fate-Key: {key}\r\n"));
         let head = format!(
             "HTTP/1.1 {code} {reason}\r\nContent-Type: {}\r\nContent-Length: {}\r\n\
-             Connection: close\r\n\r\n",
+             {}Connection: close\r\n\r\n",
             self.content_type,
-            self.body.len()
+            self.body.len(),
+            key.unwrap_or_default()
         );
         [head.as_bytes(), &self.body].concat()
     }

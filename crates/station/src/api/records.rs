@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use quiet_mesh_client::{RunPage, RunReport, RunStatus};
-use quiet_mesh_core::{
-    Decision, Fate, Fleet, Outcome, Record, Run, StationId, StoreError, trace_fate,
-};
+use quiet_mesh_core::{Decision, Fate, Fleet, Outcome, Record, Run, StationId, StoreError};
 
 use crate::RedbStore;
 use crate::daemon::{Shared, State};
@@ -50,9 +48,7 @@ impl<'a> Records<'a> {
     pub fn page(&self, mut from: Run) -> Result<RunPage, StoreError> {
         let (mut runs, mut bytes) = (Vec::new(), 0);
         let next = loop {
-            let own = self.store.first_run(Record::Outcome, from)?;
-            let learned = self.store.first_run(Record::Learned, from)?;
-            let Some(run) = own.into_iter().chain(learned).min() else {
+            let Some(run) = self.first_recorded(from)? else {
                 break None;
             };
             let report = self.report(run)?;
@@ -69,21 +65,21 @@ impl<'a> Records<'a> {
     }
 
     pub fn fate(&self, first_run: Run, key: Option<&str>) -> Result<Fate, StoreError> {
-        let state = self.shared.lock();
-        let on_disk = key.and_then(|key| state.node.holds(key, first_run));
-        let recovering = state.node.status().recovering;
-        drop(state);
+        let inquiry = self.shared.lock().node.inquire(first_run, key);
         let mut from = first_run;
         let mut next = || {
-            let run = self.store.first_run(Record::Outcome, from)?;
-            let Some(run) = run.filter(|&run| is_settled(&self.shared.lock(), run)) else {
-                return Ok(None);
-            };
-            from = run + 1;
-            Outcome::load(run, self.store)
+            let run = self.first_recorded(from)?;
+            let run = run.filter(|&run| is_settled(&self.shared.lock(), run));
+            Ok(run.inspect(|run| from = run + 1))
         };
-        let outcomes = std::iter::from_fn(|| next().transpose());
-        trace_fate(self.station, first_run, key, on_disk, recovering, outcomes)
+        inquiry.fate(self.store, std::iter::from_fn(|| next().transpose()))
+    }
+
+    /// The first run from `from` on that has an outcome or a learned decision.
+    fn first_recorded(&self, from: Run) -> Result<Option<Run>, StoreError> {
+        let own = self.store.first_run(Record::Outcome, from)?;
+        let learned = self.store.first_run(Record::Learned, from)?;
+        Ok(own.into_iter().chain(learned).min())
     }
 }
 

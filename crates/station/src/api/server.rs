@@ -147,12 +147,15 @@ impl Server {
     fn start(&self, call: Call, ticket: u64, connection: &mut Connection) {
         let response = match call {
             Call::Submit(input) => {
-                (self.shared).update(|state| state.node.submit(ticket, &input));
-                return connection.enter(Phase::Saving, SAVE_PATIENCE);
+                let issued_key = self.shared.update(|state| {
+                    state.node.submit(ticket, &input);
+                    input.key.is_none().then(|| state.node.issued_key(ticket))
+                });
+                return connection.enter(Phase::Saving { issued_key }, SAVE_PATIENCE);
             }
             Call::Reload => {
                 self.shared.update(|state| state.reload(ticket));
-                return connection.enter(Phase::Saving, SAVE_PATIENCE);
+                return connection.enter(Phase::Saving { issued_key: None }, SAVE_PATIENCE);
             }
             Call::Run(which, wait) => match self.number(which) {
                 Ok(run) => return self.watch(Watch::Run(run), wait, connection),
@@ -220,7 +223,9 @@ impl Server {
                     self.answer(*ticket, answer.map_err(refuse));
                     has_changed = true;
                 }
-                Notice::Deadline | Notice::Event(Event::Outcome(_)) => has_records = true,
+                Notice::Deadline | Notice::Event(Event::Outcome(_) | Event::Learned(_)) => {
+                    has_records = true
+                }
                 Notice::Event(_) | Notice::Changed => has_changed = true,
             }
         }
@@ -241,7 +246,10 @@ impl Server {
 
     fn answer(&mut self, ticket: u64, response: Result<Response, Failure>) {
         let connection = self.connections.get_mut(&ticket);
-        if let Some(connection) = connection.filter(|it| matches!(it.phase, Phase::Saving)) {
+        if let Some(connection) = connection
+            && let Phase::Saving { issued_key } = &mut connection.phase
+        {
+            let response = response.map(|it| it.with_issued_key(issued_key.take()));
             connection.respond(response);
         }
     }
@@ -258,7 +266,7 @@ impl Server {
                     let message = format!("the request took over {PATIENCE:?} to arrive");
                     connection.respond(Err(Code::TIMEOUT.because("timeout", message)));
                 }
-                Phase::Saving => {
+                Phase::Saving { .. } => {
                     let message =
                         "the disk is slow, and may yet save this: send it again with its key";
                     connection.respond(Err(Code::UNAVAILABLE.because("not-saved", message)));

@@ -99,17 +99,18 @@ impl Submit {
 }
 
 fn follow(client: &Client, ack: Ack, key: &str, limit: Limit) -> Result<Fate> {
-    let mut known = 0;
+    let mut known = Vec::new();
     loop {
-        let ask = || client.wait_for_fate(ack.first_run, Some(key), known, limit.left());
+        let ask = || client.wait_for_fate(ack.first_run, Some(key), known.len(), limit.left());
         let fate = limit.persist(ask)?;
         let Fate::Waiting { excluded_from, .. } = &fate else {
             return Ok(fate);
         };
-        for run in excluded_from.iter().skip(known) {
+        // A run that the station learns of late goes into the middle of the list.
+        for run in excluded_from.iter().filter(|run| !known.contains(*run)) {
             eprintln!("run {run} excluded the station; waiting for a later run");
         }
-        known = excluded_from.len();
+        known.clone_from(excluded_from);
         if limit.left().is_zero() {
             return Ok(fate);
         }

@@ -1,24 +1,29 @@
-//! A station's folder as format 1 wrote it. A change that cannot read it needs a new format.
+//! A station's folder as each format wrote it. A change that cannot read one needs a new format.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use quiet_mesh_client::{Fate, RunStatus, Submission};
+use quiet_mesh_core::{FORMAT_VERSION, RECEIPTS};
 use quiet_mesh_radio::control::Clock;
 
 use crate::fixture::*;
 
-fn golden() -> &'static Path {
-    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1"))
+fn golden(format: u8) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format-{format}"))
 }
 
-const ADVICE: &str = "format 1 has changed. If no release has written it, write it again with \
-                      `cargo test -p quiet-mesh-station -- --ignored write_format_1`";
+const ADVICE: &str = "a format has changed. If no release has written it, write it again with \
+                      `cargo test -p quiet-mesh-station -- --ignored write_the_latest_format`";
 
 #[test]
-fn a_folder_of_format_1_still_runs() {
+fn a_folder_of_each_format_still_runs() {
+    (1..=FORMAT_VERSION).for_each(run_a_folder);
+}
+
+fn run_a_folder(format: u8) {
     let mut site = Site::provision(&rovers(4));
     std::fs::remove_dir_all(site.folder(0).path()).unwrap();
-    copy_folder(golden(), site.folder(0).path());
+    copy_folder(&golden(format), site.folder(0).path());
     let daemon = site.open(&site.folder(0)).expect(ADVICE);
     site.stations.insert(0, Running::start(daemon));
     let runs = site.client(0).runs(0).expect(ADVICE);
@@ -43,13 +48,32 @@ fn a_folder_of_format_1_still_runs() {
             .unwrap()
             .repeat
     );
+    forget_every_key(&site);
     site.play_through(5);
     assert_eq!(site.census(1, 5), (4, 32));
+
+    site.start_stations([0]);
+    let fate = |first_run, key| site.client(0).fate(first_run, Some(key)).unwrap();
+    assert_eq!(fate(0, "a"), Fate::Counted { run: 0 });
+    assert_eq!(fate(4, "b"), Fate::Counted { run: 5 });
+}
+
+/// Sends many inputs at a time, since those share a sync.
+fn forget_every_key(site: &Site) {
+    const AT_A_TIME: usize = 128;
+    for batch in 0..RECEIPTS / AT_A_TIME {
+        let send = |number| {
+            let submission = Submission::add(0).key(format!("{batch} {number}"));
+            site.client(0).begin_submit(&submission).unwrap()
+        };
+        let pending: Vec<_> = (0..AT_A_TIME).map(send).collect();
+        pending.into_iter().for_each(|it| _ = it.finish().unwrap());
+    }
 }
 
 #[test]
 #[ignore = "rewrites the golden folder"]
-fn write_format_1() {
+fn write_the_latest_format() {
     let mut site = Site::start(&rovers(4));
     site.add(0, 5, "a");
     site.add(1, 20, "a");
@@ -60,5 +84,5 @@ fn write_format_1() {
     site.play_through(3);
     site.add(0, 7, "b");
     site.stop(0);
-    copy_folder(site.folder(0).path(), golden());
+    copy_folder(site.folder(0).path(), &golden(FORMAT_VERSION));
 }
