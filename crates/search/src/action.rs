@@ -11,6 +11,8 @@ pub enum Action {
     Offer(StationId, Change),
     /// A client repeats the station's latest acknowledged input, with its key.
     Repeat(StationId),
+    /// Clients send so many keyed inputs that a station forgets every earlier key.
+    Flood(StationId),
     /// Every client asks after its inputs.
     AskFates,
     /// Cuts the power. A write in flight is lost.

@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 
 use quiet_mesh_check::{self as check, Event, Line};
-use quiet_mesh_core::{Ack, Change, Fate, Input, Refusal, Run, StationId, Store};
+use quiet_mesh_core::{Ack, Change, Fate, Input, RECEIPTS, Refusal, Run, StationId, Store};
 use quiet_mesh_sim::{Power, Sim};
 
 use crate::witness::Witness;
+
+/// The ticket of a flood's inputs. They add nothing, so the judge need not hear of them.
+pub(crate) const FLOOD: u64 = u64::MAX;
 
 struct Offer {
     station: StationId,
@@ -26,6 +29,7 @@ pub(crate) struct Clients {
     sent: BTreeSet<usize>,
     /// Each station's latest acknowledged offer, while it keeps the disk that holds the key.
     repeatable: std::collections::HashMap<StationId, usize>,
+    floods: u64,
 }
 
 impl Clients {
@@ -67,6 +71,28 @@ impl Clients {
     pub fn repeat(&mut self, station: StationId) {
         let latest = self.repeatable.get(&station);
         self.due.extend(latest.filter(|it| !self.sent.contains(it)));
+    }
+
+    /// Returns whether it did flood. A client that must offer an input again needs its key kept.
+    pub fn flood(&mut self, station: StationId, sim: &mut Sim<impl Store>) -> bool {
+        let mut open = self.due.iter().chain(&self.sent);
+        if sim.power(station) != Power::Up || open.any(|&it| self.offers[it].station == station) {
+            return false;
+        }
+        self.repeatable.remove(&station);
+        self.floods += 1;
+        for number in 0..=RECEIPTS {
+            let key = Some(format!("flood {} {number}", self.floods));
+            sim.submit(
+                station,
+                FLOOD,
+                &Input {
+                    key,
+                    ..Input::add(0)
+                },
+            );
+        }
+        true
     }
 
     pub fn send(&mut self, sim: &mut Sim<impl Store>) {

@@ -11,6 +11,7 @@ mod command;
 mod coverage;
 mod drive;
 mod ether;
+mod floods;
 mod meshes;
 mod nemesis;
 mod platter;

@@ -4,6 +4,7 @@ use quiet_mesh_check::Rule;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::floods::Floods;
 use crate::nemesis::Nemesis;
 use crate::{Action, Drive, Verdict, World, meshes};
 
@@ -36,11 +37,13 @@ impl Trial {
         }
         let nemesis_rng = SmallRng::seed_from_u64(rng.random());
         let mut nemesis = Nemesis::new(&setup.mesh, world.rovers(), nemesis_rng);
+        let mut floods = Floods::new(SmallRng::seed_from_u64(rng.random()));
         for _ in 0..self.runs * setup.fleet.timing().blocks_per_run() {
             if self.epochs {
                 nemesis.rekey(&mut world);
             }
             nemesis.strike(&mut world);
+            floods.strike(&mut world);
             world.step();
         }
         world.heal();

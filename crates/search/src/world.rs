@@ -14,7 +14,7 @@ use quiet_mesh_sim::{Power, Setup, Sim};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::clients::Clients;
+use crate::clients::{Clients, FLOOD};
 use crate::ether::Ether;
 use crate::witness::Witness;
 use crate::{Coverage, Drive};
@@ -248,6 +248,9 @@ impl<D: Drive> World<D> {
 
     fn take_events(&mut self) {
         for (station, event) in self.sim.take_events() {
+            if matches!(event, Event::Answer { ticket: FLOOD, .. }) {
+                continue;
+            }
             self.witness
                 .note(format_args!("station {station}: {event:?}"));
             match event {

@@ -21,6 +21,7 @@ fn small_meshes_keep_every_promise_through_every_kind_of_fault() {
         "wipes",
         "rollbacks",
         "cuts",
+        "floods during recovery",
         "moves",
         "changes to lossy and one-way links",
         "slow disks",

@@ -22,6 +22,14 @@ impl<D: Drive> World<D> {
                 self.clients.offer(station, change, &mut self.witness);
             }
             Action::Repeat(station) => self.clients.repeat(station),
+            Action::Flood(station) => {
+                let flooded = self.clients.flood(station, &mut self.sim);
+                let is_recovering =
+                    (self.sim.node(station)).is_some_and(|it| it.status().recovering);
+                self.coverage.count_if("floods", flooded);
+                self.coverage
+                    .count_if("floods during recovery", flooded && is_recovering);
+            }
             Action::AskFates => self.clients.ask_fates(&self.sim, false, &mut self.witness),
             Action::Crash(station) => self.crash(station),
             Action::CrashAfterWrite(station) => {
