@@ -160,3 +160,43 @@ fn hides_a_recovery(recovery: &Recovery, first_run: Run) -> bool {
 fn after(run: Option<Run>) -> Run {
     run.map_or(0, |run| run + 1)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::encode;
+    use crate::{MemoryStore, Record};
+
+    #[test]
+    fn a_recovery_of_format_1_still_vouches_for_the_keys_that_it_kept() {
+        let recovery = serde_json::json!({
+            "since_run": 3, "restored_through": 3, "disk_through": 3, "disk_was_old": false,
+            "receipts": [short_hash("kept") ^ 4], "input": [5],
+        });
+        let outcome = |run, counted: Option<[u32; 1]>, recovery: Option<_>| {
+            let outcome = serde_json::json!({
+                "run": run, "end_slot": 0, "counted": counted, "recovering": counted.is_none(),
+                "clone_heard": false, "recovery": recovery,
+            });
+            encode(Record::Outcome(run), &outcome)
+        };
+        let outcomes = [
+            outcome(4, None, Some(recovery)),
+            outcome(5, Some([5]), None),
+        ];
+        let store = MemoryStore(outcomes.into());
+        let fate = |key| {
+            let inquiry = Inquiry {
+                station: 0,
+                first_run: 4,
+                key_hash: Some(short_hash(key)),
+                has_receipt: None,
+                seams: Seams::starting_with(Vec::new(), 9, 9),
+                is_recovering: false,
+            };
+            inquiry.fate(&store, (4..=5).map(Ok)).unwrap()
+        };
+        assert_eq!(fate("kept"), Fate::Counted { run: 5 });
+        assert_eq!(fate("another"), Fate::Unknown { run: 5 });
+    }
+}
