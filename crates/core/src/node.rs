@@ -96,6 +96,8 @@ pub struct Node {
     in_step: bool,
     account: Account,
     round: Option<Round>,
+    /// Whether the station slept through the run before this round's.
+    missed_a_run: bool,
     /// Saved, and waiting for their deadline.
     unpublished: VecDeque<Outcome>,
     events: VecDeque<Event>,
@@ -105,7 +107,7 @@ pub struct Node {
 /// so that a model checker can tell when two histories have met.
 impl Hash for Node {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.id, self.now, self.in_step).hash(state);
+        (self.id, self.now, self.in_step, self.missed_a_run).hash(state);
         (&self.account, &self.round, &self.unpublished).hash(state);
     }
 }
@@ -129,6 +131,7 @@ impl Node {
             now: None,
             in_step: false,
             round: None,
+            missed_a_run: false,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
         })
@@ -360,6 +363,7 @@ impl Node {
             {
                 self.account.abort(run);
             }
+            self.missed_a_run = missed.end - missed.start == 1;
             // Two runs are enough for a copy of this station to recover and be counted.
             if missed.end - missed.start >= 2 {
                 self.account.doubt(Some(run - 1));
@@ -386,6 +390,11 @@ impl Node {
     fn close(&mut self) {
         if let Some(round) = self.round.take() {
             self.events.extend(self.account.close(&round));
+            // A copy may have recovered in the missed run, and only the decision would show that
+            // this one counted it.
+            if self.missed_a_run && !round.is_decided() {
+                self.account.doubt(Some(round.run()));
+            }
         }
     }
 

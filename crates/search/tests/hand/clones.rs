@@ -1,6 +1,6 @@
 //! Two stations started from one copied folder.
 
-use quiet_mesh_core::{Agreement, Event, Fate, Time};
+use quiet_mesh_core::{Agreement, Event, Fate, Input, Time};
 use quiet_mesh_search::huddle;
 use quiet_mesh_sim::Setup;
 
@@ -60,6 +60,30 @@ fn a_copy_of_a_running_station_is_reported_and_counted_once() {
     stations.push(copy);
     play(&setup, &mut stations, 2..6, &[10]);
     assert!(is_reported(&stations));
+}
+
+#[test]
+fn a_station_that_wakes_after_its_copy_was_counted_keeps_the_copys_tally() {
+    let blocks = fleet(0).0.fleet.timing().blocks_per_run();
+    for wakes_in in [1, blocks / 2, blocks] {
+        let (setup, mut stations) = fleet(10);
+        let timing = setup.fleet.timing();
+        play(&setup, &mut stations, 0..1, &[10]);
+        let mut copy = stations[0].restarted(&setup, 2);
+        let slot = timing.slots_per_run;
+        copy.advance(Time::At { run: 0, slot });
+        copy.node.submit(1, &Input::add(5));
+        copy.advance(Time::At { run: 0, slot });
+        let mut sleeper = std::mem::replace(&mut stations[0], copy);
+        play(&setup, &mut stations, 1..3, &[15]);
+
+        for slot in [wakes_in * timing.block_slots, slot] {
+            sleeper.advance(Time::At { run: 2, slot });
+        }
+        stations[0] = sleeper;
+        play(&setup, &mut stations, 3..5, &[15]);
+        assert!(!stations[0].node.status().recovering);
+    }
 }
 
 #[test]
