@@ -129,9 +129,13 @@ fn mirror(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 pub(crate) fn remove_if_present(file: &Path) -> io::Result<()> {
-    match fs::remove_file(file) {
+    absent_is_fine(fs::remove_file(file))
+}
+
+pub(crate) fn absent_is_fine(result: io::Result<()>) -> io::Result<()> {
+    match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed,
+        result => result,
     }
 }
 

@@ -16,6 +16,8 @@ pub(super) struct Disk {
     pub catalog: Catalog,
     pub keys: KeyFile,
     pub last_run: LastRun,
+    /// The epochs that have ended and are not erased yet.
+    pub ended: Vec<Arc<Identity>>,
 }
 
 impl Disk {
@@ -27,7 +29,9 @@ impl Disk {
                     let error = shared.store.save(&write).err().map(|it| it.to_string());
                     shared.update(|state| state.written(error));
                 }
-                Chore::SaveKeys(keys) => report_erasure(shared, self.keys.save(&keys)),
+                Chore::SaveKeys(keys) => {
+                    report_erasure(shared, self.keys.save(&keys).and(self.erase_ended()));
+                }
                 // Without the note, a restarted station only waits for the clock.
                 Chore::NoteLastRun(run) => drop(self.last_run.write(run)),
                 Chore::Reload(ticket) => {
@@ -52,14 +56,22 @@ impl Disk {
 
     /// To the protocol this is a restart, so the station recovers in the epoch's first run.
     fn change_epoch(&mut self, shared: &Shared, next: Arc<Identity>) -> Result<()> {
-        let ended = shared.lock().identity.clone();
+        self.ended.push(shared.lock().identity.clone());
         let (node, keys) = boot_node(&self.folder, &next, restart()?, &shared.store)?;
         self.keys = keys;
-        let erased = epochs::retire(&self.folder, &ended);
+        let erased = self.erase_ended();
         shared.update(|state| state.begin_epoch(node, next));
         shared.wake_air();
         report_erasure(shared, erased);
         self.find_next_epoch(shared)
+    }
+
+    fn erase_ended(&mut self) -> std::io::Result<()> {
+        while let Some(earliest) = self.ended.first() {
+            epochs::retire(&self.folder, earliest)?;
+            self.ended.remove(0);
+        }
+        Ok(())
     }
 }
 

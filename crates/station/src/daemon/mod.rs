@@ -92,6 +92,7 @@ impl Daemon {
                 catalog: catalog.clone(),
                 keys,
                 last_run,
+                ended: Vec::new(),
             },
             shared,
             channel,

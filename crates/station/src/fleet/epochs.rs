@@ -1,7 +1,7 @@
 //! The epochs in one station's folder. The earliest is in force, and any later ones wait.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +11,7 @@ use quiet_mesh_core::Catalog;
 use super::identity::KEYS;
 use super::{Identity, KeyFile};
 use crate::Folder;
-use crate::folder::sync;
+use crate::folder::{absent_is_fine, sync};
 
 /// Where an epoch lies while it is being copied in.
 const INCOMING: &str = "incoming";
@@ -66,10 +66,10 @@ pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Resul
     Ok(NextEpoch { epoch, first_run })
 }
 
-/// Erases an epoch that has ended, keys first.
+/// Erases an epoch that has ended, keys first. After a failure it can be called again.
 pub(crate) fn retire(folder: &Folder, ended: &Identity) -> io::Result<()> {
     finish_retiring(folder)?;
-    fs::rename(&ended.path, folder.identity().join(OUTGOING))?;
+    absent_is_fine(fs::rename(&ended.path, folder.identity().join(OUTGOING)))?;
     sync(&folder.identity())?;
     finish_retiring(folder)
 }
@@ -80,10 +80,6 @@ pub(crate) fn finish_retiring(folder: &Folder) -> io::Result<()> {
 }
 
 fn erase(path: &Path) -> io::Result<()> {
-    let absent_is_fine = |result: io::Result<()>| match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result,
-    };
     absent_is_fine(KeyFile::erase(&path.join(KEYS)))?;
     absent_is_fine(fs::remove_dir_all(path))
 }

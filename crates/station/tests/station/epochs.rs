@@ -153,6 +153,33 @@ fn a_power_cut_at_any_step_of_a_changeover_costs_no_tally_and_leaves_no_old_key(
 }
 
 #[test]
+fn old_keys_that_cannot_be_erased_raise_an_alarm_until_they_are() {
+    let mut site = Site::start(&rovers(3));
+    let identity = site.folder(0).path().join("identity");
+    fs::write(identity.join("outgoing"), "in the way").unwrap();
+    let out = provision_next(&mut site, 3, 1, &[]);
+    for id in 0..3 {
+        install(&site, id, Folder::of(&out, id)).unwrap();
+    }
+    site.play_through(0);
+    await_epoch(&mut site, 1);
+    site.play_through(2);
+    await_alarm(&site.client(0), "could not be erased");
+
+    fs::remove_file(identity.join("outgoing")).unwrap();
+    site.play_through(3);
+    eventually(|| {
+        site.client(0)
+            .status()
+            .unwrap()
+            .alarms
+            .is_empty()
+            .then_some(())
+    });
+    assert!(!identity.join("epoch-0").exists());
+}
+
+#[test]
 fn an_epoch_that_does_not_follow_is_refused() {
     let mut site = Site::provision(&rovers(3));
     provision(
