@@ -11,6 +11,7 @@ const X: StationId = 2;
 #[derive(Clone, Debug)]
 enum Step {
     Add,
+    Block,
     Runs(Run),
     Do(Action),
     Restart,
@@ -49,6 +50,7 @@ fn play(world: &mut World, step: &Step, amount: &mut u32) {
             *amount *= 2;
             vec![Offer(X, Change::Add(*amount))]
         }
+        Block => return world.step(),
         Runs(count) => return (0..*count).for_each(|_| _ = world.play_run()),
         Do(action) => vec![action.clone()],
         Restart => vec![Crash(X), Start(X)],
@@ -112,4 +114,17 @@ fn a_refused_write_that_a_rollback_brings_back_is_not_called_lost() {
     let refused = [Do(Action::Disk(X, landing)), Add, Do(Backup(X)), Runs(1)];
     let taken = [Do(Action::Disk(X, Disk::default())), Restore, Do(Flood(X))];
     assert_eq!(fates(&[&refused[..], &taken].concat()), "u");
+}
+
+#[test]
+fn a_flood_that_lands_on_a_failing_disk_erases_no_earlier_input() {
+    // A slow disk gathers enough inputs into one write to fill a page.
+    let landing = Disk {
+        fault: Some(WriteFault::Landed),
+        delay_blocks: 1,
+    };
+    let taken = [Restart, Runs(3), Add, Do(Flood(X))];
+    let refused = [Do(Action::Disk(X, landing)), Block, Do(Flood(X)), Runs(3)];
+    let mended = [Do(Action::Disk(X, Disk::default())), Runs(1), Restart];
+    assert_eq!(fates(&[&taken[..], &refused, &mended].concat()), "c");
 }
