@@ -43,8 +43,8 @@ would drop an acknowledged input while the station stayed a member. The mark of 
 lives with its identity.
 
 **That the last 4,096 keys are enough to tell a fate.** An input taken around a restart is known to have survived
-only by its key. Under load a station forgot such keys, and then called counted inputs unknown. The record of a
-recovery now keeps 8 bytes for each.
+only by its key. Under load a station forgot such keys, and then called counted inputs unknown. Keeping them in
+the record of the recovery was [not enough either](telling-a-fate-after-a-flood.md).
 
 **f = ⌊R/20⌋.** Under 20 rovers that tolerates no lost disk. It is rounded up.
 
