@@ -17,7 +17,6 @@ const MARK_VERSION: u32 = 1;
 pub(crate) const MAX_RUN: u64 = u32::MAX as u64;
 
 #[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 struct Mark {
     version: u32,
     resume_at: Time,
@@ -46,7 +45,8 @@ impl Folder {
         let file = path.join(MARK);
         let mark = read_mark(&file).with_context(|| {
             format!(
-                "{} is damaged; move it away, and the channel will take the time from the stations",
+                "{} is damaged or of another version; move it away, and the channel will take the \
+                 time from the stations",
                 file.display()
             )
         })?;
@@ -108,7 +108,11 @@ fn read_mark(file: &Path) -> Result<Time> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Time::BeforeFirstRun),
         text => serde_json::from_slice(&text?)?,
     };
-    ensure!(mark.version == MARK_VERSION, "version {}", mark.version);
+    ensure!(
+        mark.version == MARK_VERSION,
+        "it has format {}, but this program reads format {MARK_VERSION}",
+        mark.version
+    );
     ensure!(is_playable(mark.resume_at), "its run is out of range");
     Ok(mark.resume_at)
 }
