@@ -163,6 +163,11 @@ impl Stage for Simulated<'_> {
     }
 
     fn ask(&mut self, run: Run, stations: &[StationId]) -> Result<Vec<Told>> {
+        // A real station has acted on the time at which the clock stands. One that had not would
+        // have no outcome yet to tell too early.
+        for &id in stations {
+            self.sim.tell(id, self.sim.time());
+        }
         stations.iter().map(|&id| self.told(id, run)).collect()
     }
 
