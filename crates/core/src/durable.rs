@@ -285,9 +285,13 @@ impl Durable {
             .seams_once_written
             .take()
             .expect("a write is in flight");
-        self.receipts.extend(&staged.receipts);
-        self.receipts
-            .drain(..self.receipts.len().saturating_sub(RECEIPTS));
+        for &receipt in &staged.receipts {
+            // Room is made first, or the ring would double and creep through the new half.
+            if self.receipts.len() == RECEIPTS {
+                self.receipts.pop_front();
+            }
+            self.receipts.push_back(receipt);
+        }
     }
 }
 
