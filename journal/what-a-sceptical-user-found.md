@@ -24,6 +24,7 @@ core. So I took the real binary and combined what the tests keep apart, with thr
 | One failed write while an ended epoch is erased | The old keys stayed, and the next save of the new ones cleared the alarm | The erasure is tried with each save |
 | The planted early outcome, in `simulate` | `check` passed. The early question came just before the stations closed the run | They act on the time first |
 | 5,000 runs | 100 bytes more with each run until the 8,192nd key. The ring took a key before it dropped one, so it doubled and crept through the new half | It drops first |
+| The same 5,000 runs | In run 4,432 a sound rover of four was excluded. I first took the failure for the memory limit. A simulation left one out in 27 of 40,000 runs: the quiet before a vote shrinks with the fleet, but a rover's chance of being heard in a lap does not grow | A least quiet of 48 laps gave none in 40,000, for 0.2% fewer commits in the search's storms |
 
 ## The slots that can still be used twice
 
