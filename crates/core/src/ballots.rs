@@ -1,8 +1,8 @@
-use crate::Slot;
 use crate::frame::{Layout, PARTS, Proposal};
 use crate::mix::mix;
 use crate::set::StationSet;
 use crate::table::Digest;
+use crate::{Fleet, Slot, StationId};
 
 /// The most tables whose votes a station follows. Only one can win, and it soon leads.
 const MAX_BALLOTS: usize = 4;
@@ -14,15 +14,29 @@ pub(crate) struct Ballot {
     pub len: usize,
     pub voters: StationSet,
     pub votes: usize,
+    /// The most votes that anyone is known to have counted. It travels faster than the voters.
+    pub support: usize,
+    /// Whether so many have voted for it that it does not come from a few stray stations.
+    pub backed: bool,
     pub decided: bool,
     /// The voters as they were at the start of this block and of the one before.
     earlier: [StationSet; 2],
-    /// The stations that a holder has shown to have no entry in the table.
+    /// The stations that are known to have no entry in the table.
     pub absent: StationSet,
     pub changed_at: Slot,
+    /// The last news for a station with a larger table: that there is this one, that it is backed
+    /// or decided, or that it lacks an entry.
+    pub shape_news_at: Slot,
 }
 
 impl Ballot {
+    pub fn note_absent(&mut self, id: StationId, slot: Slot) {
+        if !self.absent.contains(id) {
+            self.absent.insert(id);
+            self.shape_news_at = slot;
+        }
+    }
+
     /// The parts of the voters, those with the most news first. When a frame has no room for all,
     /// a part that has fallen behind then catches up at full speed.
     pub fn parts_by_news(&self, layout: &Layout, seed: u64) -> impl Iterator<Item = usize> {
@@ -54,16 +68,18 @@ impl Ballot {
 #[derive(Clone)]
 pub(crate) struct Ballots {
     stations: usize,
+    rovers: usize,
     quorum: usize,
     /// The leader comes first.
     ballots: Vec<Ballot>,
 }
 
 impl Ballots {
-    pub fn new(stations: usize, quorum: usize) -> Self {
+    pub fn new(fleet: &Fleet) -> Self {
         Ballots {
-            stations,
-            quorum,
+            stations: fleet.class().stations,
+            rovers: fleet.rovers(),
+            quorum: fleet.quorum(),
             ballots: Vec::new(),
         }
     }
@@ -98,26 +114,34 @@ impl Ballots {
                 len: proposal.len,
                 voters: StationSet::new(self.stations),
                 votes: 0,
+                support: 0,
+                backed: false,
                 decided: false,
                 earlier: [(); 2].map(|()| StationSet::new(self.stations)),
                 absent: StationSet::new(self.stations),
                 changed_at: slot,
+                shape_news_at: slot,
             });
             self.ballots.len() - 1
         });
         let ballot = &mut self.ballots[index];
-        if ballot.decided {
-            return change(ballot);
-        }
         change(ballot);
-        let before = (ballot.votes, ballot.decided);
+        if ballot.decided {
+            return;
+        }
+        let (votes, was_backed) = (ballot.votes, ballot.backed);
         ballot.votes = ballot.voters.len();
+        ballot.support = ballot.support.max(proposal.support).max(ballot.votes);
+        ballot.backed = ballot.support > self.rovers / 10;
         ballot.decided |= proposal.decided || ballot.votes >= self.quorum;
-        if (ballot.votes, ballot.decided) != before {
+        if ballot.decided || ballot.votes != votes {
             ballot.changed_at = slot;
         }
+        if ballot.decided || ballot.backed != was_backed {
+            ballot.shape_news_at = slot;
+        }
         self.ballots
-            .sort_by_key(|it| std::cmp::Reverse((it.decided, it.votes, it.len, it.digest)));
+            .sort_by_key(|it| std::cmp::Reverse((it.decided, it.support, it.len, it.digest)));
         self.ballots.truncate(MAX_BALLOTS);
     }
 }
@@ -125,7 +149,8 @@ impl Ballots {
 impl std::hash::Hash for Ballots {
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
         for ballot in &self.ballots {
-            (ballot.digest, &ballot.voters, ballot.decided).hash(state);
+            (ballot.digest, &ballot.voters).hash(state);
+            (ballot.support, ballot.decided).hash(state);
         }
     }
 }

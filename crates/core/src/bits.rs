@@ -58,6 +58,13 @@ impl<'a> BitWriter<'a> {
         self.put_narrow(1, 1);
     }
 
+    /// Writes the `low` bits of `value` after the rest in unary, as in Rice's code.
+    #[inline]
+    pub fn put_rice(&mut self, value: u64, low: u32) {
+        self.put_unary(value >> low);
+        self.put_narrow(value, low);
+    }
+
     /// Writes a number of at most `bits` bits in [`number_len`] bits: small ones are short.
     #[inline]
     pub fn put_number(&mut self, value: u64, bits: u32) {
@@ -131,6 +138,11 @@ impl<'a> BitReader<'a> {
                 return (self.position - start - 1) as u64;
             }
         }
+    }
+
+    #[inline]
+    pub fn take_rice(&mut self, low: u32) -> u64 {
+        self.take_unary() << low | self.take_narrow(low)
     }
 
     #[inline]

@@ -2,18 +2,32 @@
 
 use crate::bits::{BitReader, BitWriter, number_len, width_of};
 use crate::entry::{COLUMNS, Row};
+use crate::mix::mix;
 use crate::parity::{CHECK_BITS, MAX_PARITIES, Parities};
+use crate::rows::{RowCode, RowReader};
 use crate::sample::Sample;
 use crate::set::StationSet;
 use crate::table::{Digest, Table};
-use crate::widths::{Widths, is_wide};
+use crate::widths::Widths;
 use crate::{Field, StationId};
 
 const KIND_BITS: u32 = 2;
+const SIGN_BITS: u32 = 24;
 const HINT_BITS: u32 = 24;
 const DENSEST_BITS: u32 = 4;
 const MARK_BITS: u32 = 32;
 const PARITY_COUNT_BITS: u32 = width_of(MAX_PARITIES as u64);
+
+/// Tells one sender's frames from another's. It is new at each start, so that no two starts of a
+/// station send the same frame. It steers the gossip, and no decision rests on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CallSign(pub u32);
+
+impl CallSign {
+    pub fn new(id: StationId, salt: u64) -> Self {
+        CallSign((mix(salt, id.into()) >> (u64::BITS - SIGN_BITS)) as u32)
+    }
+}
 
 /// The low bits of a digest. They steer the gossip, and no decision rests on them.
 pub(crate) fn hint(digest: Digest) -> u32 {
@@ -31,13 +45,17 @@ pub(crate) struct Report {
     pub largest: usize,
     /// The highest degree that it has heard of, in sixteenths of the class's.
     pub densest: u8,
+    /// Whether it has heard of a table that grew again after a long lull.
+    pub interrupted: bool,
 }
 
-/// The start of a frame about one proposed table. A set of stations follows.
+/// The start of a frame about one proposed table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Proposal {
     pub digest: Digest,
     pub len: usize,
+    /// The most votes that anyone is known to have counted. It steers, and decides nothing.
+    pub support: usize,
     pub decided: bool,
     /// Whether the sender holds this table.
     pub held: bool,
@@ -46,9 +64,9 @@ pub(crate) struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Header {
     Entries(Report),
-    /// The set is the stations that voted for the table.
+    /// A set follows: the stations that voted for the table.
     Votes(Proposal),
-    /// The set is the stations that have an entry in the table.
+    /// A list follows: stations that have no entry in the table.
     Shape(Proposal),
     /// A request for an earlier run's decision, or a piece of one. The proposal is the table that
     /// the sender holds.
@@ -103,14 +121,6 @@ impl Layout {
         self.id_bits as usize + count * (1 + gap_bits as usize) + (self.stations >> gap_bits)
     }
 
-    #[inline]
-    pub fn wide_row_len(&self, row: &[u32]) -> usize {
-        let columns = row.iter().zip(self.column_bits());
-        columns
-            .map(|(&value, &bits)| number_len(value.into(), bits) as usize)
-            .sum()
-    }
-
     pub fn widths_len(&self, widths: &Widths) -> usize {
         let columns = widths.iter().zip(self.column_bits());
         columns
@@ -144,17 +154,19 @@ impl Layout {
 pub(crate) struct FrameWriter<'a> {
     pub bits: BitWriter<'a>,
     pub layout: Layout,
+    sender: CallSign,
 }
 
 impl<'a> FrameWriter<'a> {
-    pub fn new(body: &'a mut [u8], layout: Layout) -> Self {
+    pub fn new(body: &'a mut [u8], layout: Layout, sender: CallSign) -> Self {
         FrameWriter {
             bits: BitWriter::new(body),
             layout,
+            sender,
         }
     }
 
-    pub fn header(&mut self, sender: StationId, header: Header) {
+    pub fn header(&mut self, header: Header) {
         let (bits, id_bits) = (&mut self.bits, self.layout.id_bits);
         let kind = match header {
             Header::Entries(_) => 0,
@@ -163,7 +175,7 @@ impl<'a> FrameWriter<'a> {
             Header::Past(_) => 3,
         };
         bits.put(kind, KIND_BITS);
-        bits.put(sender.into(), id_bits);
+        bits.put(self.sender.0.into(), SIGN_BITS);
         match header {
             Header::Entries(report) => {
                 bits.put(report.settled.into(), 1);
@@ -171,10 +183,12 @@ impl<'a> FrameWriter<'a> {
                 bits.put(report.hint.into(), HINT_BITS);
                 bits.put(report.largest as u64, id_bits);
                 bits.put(report.densest.into(), DENSEST_BITS);
+                bits.put(report.interrupted.into(), 1);
             }
             Header::Votes(proposal) | Header::Shape(proposal) | Header::Past(proposal) => {
                 bits.put(proposal.digest, Digest::BITS);
                 bits.put(proposal.len as u64, id_bits);
+                bits.put(proposal.support as u64, id_bits);
                 bits.put(proposal.decided.into(), 1);
                 bits.put(proposal.held.into(), 1);
             }
@@ -200,31 +214,41 @@ impl<'a> FrameWriter<'a> {
         }
     }
 
+    /// As many of `ids` as fit, in order around the roster from a point that `draw` picks.
+    pub fn ids(&mut self, ids: &StationSet, draw: u64) {
+        let Layout {
+            stations, id_bits, ..
+        } = self.layout;
+        let (total, mut rest) = (ids.len(), ids.iter_from(draw).map(usize::from));
+        self.bits.put(total as u64, id_bits);
+        let Some(first) = rest.next() else {
+            return;
+        };
+        let gap_bits = self.layout.gap_bits(total);
+        let mut room = self.bits.room() - 2 * id_bits as usize;
+        let gaps = rest.scan(first, |last, id| {
+            let gap = (id + stations - std::mem::replace(last, id) - 1) % stations;
+            room = room.checked_sub((gap >> gap_bits) + 1 + gap_bits as usize)?;
+            Some(gap as u64)
+        });
+        let gaps: Vec<u64> = gaps.collect();
+        self.bits.put(first as u64, id_bits);
+        self.bits.put(gaps.len() as u64, id_bits);
+        for gap in gaps {
+            self.bits.put_rice(gap, gap_bits);
+        }
+    }
+
     /// The plain entries of `ids`.
-    pub fn entries(&mut self, table: &Table, ids: &StationSet, widths: &Widths) {
-        let count = ids.len();
-        let gap_bits = self.layout.gap_bits(count);
-        self.bits.put(count as u64, self.layout.id_bits);
-        self.widths(widths);
+    pub fn entries(&mut self, table: &Table, ids: &StationSet, code: &RowCode) {
+        let gap_bits = self.layout.gap_bits(code.rows());
+        self.bits.put(code.rows() as u64, self.layout.id_bits);
+        code.write_widths(&mut self.bits);
         let mut next = 0;
         for id in ids.iter() {
-            let gap = u64::from(id - next);
+            self.bits.put_rice((id - next).into(), gap_bits);
             next = id + 1;
-            let wide = is_wide(table.row(id), widths);
-            self.bits.put_unary(gap >> gap_bits);
-            self.bits.put(gap << 1 | u64::from(wide), gap_bits + 1);
-            let columns = table
-                .row(id)
-                .iter()
-                .zip(widths)
-                .zip(self.layout.column_bits());
-            for ((&value, &width), &bits) in columns {
-                if wide {
-                    self.bits.put_number(value.into(), bits);
-                } else if width > 0 {
-                    self.bits.put(value.into(), width);
-                }
-            }
+            code.write(&mut self.bits, table.row(id));
         }
     }
 
@@ -273,13 +297,14 @@ impl<'a> FrameReader<'a> {
         }
     }
 
-    pub fn header(&mut self) -> Option<(StationId, Header)> {
+    pub fn header(&mut self) -> (CallSign, Header) {
         let (bits, id_bits) = (&mut self.bits, self.layout.id_bits);
         let kind = bits.take(KIND_BITS);
-        let sender = bits.take(id_bits) as StationId;
+        let sender = CallSign(bits.take(SIGN_BITS) as u32);
         let proposal = |bits: &mut BitReader<'_>| Proposal {
             digest: bits.take(Digest::BITS),
             len: bits.take(id_bits) as usize,
+            support: bits.take(id_bits) as usize,
             decided: bits.take_flag(),
             held: bits.take_flag(),
         };
@@ -290,12 +315,13 @@ impl<'a> FrameReader<'a> {
                 hint: bits.take(HINT_BITS) as u32,
                 largest: bits.take(id_bits) as usize,
                 densest: bits.take(DENSEST_BITS) as u8,
+                interrupted: bits.take_flag(),
             }),
             1 => Header::Votes(proposal(bits)),
             2 => Header::Shape(proposal(bits)),
             _ => Header::Past(proposal(bits)),
         };
-        (usize::from(sender) < self.layout.stations).then_some((sender, header))
+        (sender, header)
     }
 
     /// Passes each word of a set that the frame has to `take`, with its index.
@@ -309,31 +335,41 @@ impl<'a> FrameReader<'a> {
         }
     }
 
+    /// Passes each station of a list to `take`.
+    pub fn ids(&mut self, mut take: impl FnMut(StationId)) {
+        let (stations, id_bits) = (self.layout.stations as u64, self.layout.id_bits);
+        let total = self.bits.take(id_bits) as usize;
+        if total == 0 {
+            return;
+        }
+        let gap_bits = self.layout.gap_bits(total);
+        let mut id = self.bits.take(id_bits) % stations;
+        take(id as StationId);
+        for _ in 0..self.bits.take(id_bits) {
+            let gap = self.bits.take_rice(gap_bits);
+            if self.bits.is_past_end() {
+                return;
+            }
+            id = (id + gap + 1) % stations;
+            take(id as StationId);
+        }
+    }
+
     /// Passes each plain entry to `take`.
     #[inline]
     pub fn entries(&mut self, mut take: impl FnMut(StationId, &Row)) {
         let count = self.bits.take(self.layout.id_bits) as usize;
-        let (gap_bits, widths) = (self.layout.gap_bits(count), self.widths());
+        let gap_bits = self.layout.gap_bits(count);
+        let rows = RowReader::new(&mut self.bits, self.layout.columns);
         let mut next = 0;
-        let mut row = Row::default();
         for _ in 0..count {
-            let high = self.bits.take_unary();
-            let low = self.bits.take(gap_bits + 1);
-            let id = next + (high << gap_bits | low >> 1);
+            let id = next + self.bits.take_rice(gap_bits);
             next = id + 1;
-            for ((value, &width), &bits) in
-                row.iter_mut().zip(&widths).zip(self.layout.column_bits())
-            {
-                *value = match (low & 1, width) {
-                    (1, _) => self.bits.take_number(bits),
-                    (_, 0) => 0,
-                    _ => self.bits.take(width),
-                } as u32;
+            let row = rows.read(&mut self.bits, self.layout.column_bits());
+            match row.filter(|_| !self.bits.is_past_end() && id < self.layout.stations as u64) {
+                Some(row) => take(id as StationId, &row),
+                None => return,
             }
-            if self.bits.is_past_end() || id >= self.layout.stations as u64 {
-                return;
-            }
-            take(id as StationId, &row);
         }
     }
 

@@ -27,6 +27,7 @@ mod parity;
 mod past;
 mod plan;
 mod round;
+mod rows;
 mod sample;
 mod saver;
 mod schedule;

@@ -7,6 +7,9 @@ use crate::{Fleet, Keys, Slot};
 /// The bytes of a frame that are its tag.
 pub const TAG_LEN: usize = 16;
 
+/// Part of the frames' key, so that a program never reads a frame of another layout as its own.
+const FRAME_LAYOUT: &[u8] = b"frames 2";
+
 /// Seals and opens the frames of one run. The slot is the nonce, so a frame is ciphertext and tag
 /// alone, and opens in no other slot, run or fleet.
 #[derive(Clone)]
@@ -19,7 +22,7 @@ impl Seal {
     /// The seal of the run that `keys` are at. A decoy has none.
     pub fn new(fleet: &Fleet, keys: &Keys) -> Option<Self> {
         let key = keys.seal_key()?.derive(fleet.binding());
-        let frame_key = key.derive(b"frames");
+        let frame_key = key.derive(FRAME_LAYOUT);
         Some(Seal {
             cipher: Aes128GcmSiv::new((&frame_key.0.as_chunks::<16>().0[0]).into()),
             digest_key: key.derive(b"digests"),

@@ -7,6 +7,14 @@ pub(crate) struct StationSet {
 }
 
 impl StationSet {
+    pub fn everyone(stations: usize) -> Self {
+        let mut set = Self::new(stations);
+        for (index, word) in set.words.iter_mut().enumerate() {
+            *word = !0 >> (64 * (index + 1)).saturating_sub(stations);
+        }
+        set
+    }
+
     pub fn new(stations: usize) -> Self {
         StationSet {
             words: vec![0; stations.div_ceil(64)],

@@ -55,6 +55,12 @@ impl Table {
         &self.present
     }
 
+    pub fn absent(&self) -> StationSet {
+        let mut absent = StationSet::everyone(self.stations);
+        absent.merge(&self.present, |everyone, present| everyone & !present);
+        absent
+    }
+
     pub fn planes(&self) -> &[Vec<StationSet>] {
         &self.planes
     }

@@ -2,11 +2,11 @@ use crate::entry::COLUMNS;
 use crate::set::StationSet;
 use crate::table::Table;
 
-/// How many bits of each column a usual row has. Frames spend more on the few wider rows, so that
-/// one large tally does not make every entry long.
+/// How many bits of each column a usual row has. The few wider rows are written apart, so that one
+/// large tally does not make every entry long.
 pub(crate) type Widths = [u32; COLUMNS];
 
-/// The widths that make frames shortest if a bit more in every row costs as much as `rows_per_bit`
+/// The widths that make parities shortest, if a bit more in each costs as much as `rows_per_bit`
 /// wide rows.
 pub(crate) fn choose_widths(table: &Table, rows_per_bit: usize) -> Widths {
     let mut widths = Widths::default();
@@ -22,16 +22,7 @@ pub(crate) fn choose_widths(table: &Table, rows_per_bit: usize) -> Widths {
     widths
 }
 
-#[inline]
-pub(crate) fn is_wide(row: &[u32], widths: &Widths) -> bool {
-    let excess = row
-        .iter()
-        .zip(widths)
-        .map(|(&value, &width)| u64::from(value) >> width);
-    excess.sum::<u64>() != 0
-}
-
-/// Every row of `table` that [`is_wide`].
+/// Every row of `table` with a value that is wider than `widths`.
 pub(crate) fn wide_rows(table: &Table, widths: &Widths) -> StationSet {
     let mut wide = table.present().emptied();
     for (planes, &width) in table.planes().iter().zip(widths) {

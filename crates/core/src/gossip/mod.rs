@@ -3,13 +3,14 @@
 mod fill;
 mod packer;
 
-use crate::frame::hint;
+use crate::frame::{CallSign, hint};
 use crate::sample::Sample;
 use crate::set::StationSet;
 use crate::table::Table;
 use crate::{Carrier, Fleet, Slot, StationId};
 
-/// An entry this many laps old has reached every neighbour that is going to get it unasked.
+/// An entry this many laps old, and half a lap for each neighbour, has reached every neighbour that
+/// is going to get it unasked.
 const SPREAD_LAPS: Slot = 10;
 
 /// What one neighbour is known to hold.
@@ -43,8 +44,8 @@ pub(crate) struct Gossip {
     lap: Slot,
     carrier: Carrier,
     most_neighbours: usize,
-    /// The id of each of `neighbours`, kept apart to be searched quickly.
-    ids: Vec<StationId>,
+    /// The call sign of each of `neighbours`, kept apart to be searched quickly.
+    signs: Vec<CallSign>,
     neighbours: Vec<Neighbour>,
     arrivals: Vec<Arrival>,
     /// The first so many arrivals have had time to spread, and are in `spread`.
@@ -64,7 +65,7 @@ impl Gossip {
             lap: fleet.timing().lap_slots,
             carrier: fleet.class().carrier,
             most_neighbours: 2 * fleet.class().max_degree.clamp(16, 128),
-            ids: Vec::new(),
+            signs: Vec::new(),
             neighbours: Vec::new(),
             arrivals: Vec::new(),
             spread_len: 0,
@@ -76,7 +77,7 @@ impl Gossip {
 
     /// How long a silent neighbour still counts. Each of k is heard about once in k laps.
     pub fn memory(&self) -> Slot {
-        (4 * self.ids.len() as Slot + 8) * self.lap
+        (4 * self.signs.len() as Slot + 8) * self.lap
     }
 
     /// The neighbours that have been heard lately.
@@ -94,22 +95,24 @@ impl Gossip {
         self.neighbours.iter().any(|it| it.has.contains(id))
     }
 
-    /// Notes a frame from `id`, and returns the neighbour's place for the calls below.
-    pub fn heard(&mut self, id: StationId, slot: Slot) -> usize {
+    /// Notes a frame from `sign`, and returns the neighbour's place for the calls below.
+    pub fn heard(&mut self, sign: CallSign, slot: Slot) -> usize {
+        let spread_slots = (SPREAD_LAPS + self.degree() as Slot / 2) * self.lap;
         while let Some(arrival) = self.arrivals.get(self.spread_len)
-            && arrival.slot + SPREAD_LAPS * self.lap < slot
+            && arrival.slot + spread_slots < slot
         {
             self.spread.insert(arrival.id);
             self.spread_len += 1;
         }
-        let known = self.ids.iter().position(|&known| known == id);
+        let known = self.signs.iter().position(|&known| known == sign);
         let index = known.unwrap_or_else(|| {
-            let stalest = (0..self.ids.len()).min_by_key(|&index| self.neighbours[index].heard_at);
-            if let Some(stalest) = stalest.filter(|_| self.ids.len() == self.most_neighbours) {
-                self.ids.swap_remove(stalest);
+            let stalest =
+                (0..self.signs.len()).min_by_key(|&index| self.neighbours[index].heard_at);
+            if let Some(stalest) = stalest.filter(|_| self.signs.len() == self.most_neighbours) {
+                self.signs.swap_remove(stalest);
                 self.neighbours.swap_remove(stalest);
             }
-            self.ids.push(id);
+            self.signs.push(sign);
             self.neighbours.push(Neighbour {
                 heard_at: slot,
                 table: (0, 0),
@@ -129,7 +132,7 @@ impl Gossip {
     /// says all that the neighbour holds.
     pub fn note_table(&mut self, neighbour: usize, theirs: (usize, u32), table: &Table) {
         let neighbour = &mut self.neighbours[neighbour];
-        let (before, _) = std::mem::replace(&mut neighbour.table, theirs);
+        neighbour.table = theirs;
         let (len, their_hint) = theirs;
         let is_ours = theirs == (table.len(), hint(table.digest()));
         if std::mem::replace(&mut neighbour.in_step_at, is_ours.then_some(their_hint))
@@ -164,10 +167,6 @@ impl Gossip {
             {
                 *unechoed &= !has | gave;
             }
-        } else if len < before / 2 {
-            // It has restarted.
-            neighbour.has.words.fill(0);
-            neighbour.overdue.words.copy_from_slice(&self.spread.words);
         }
         let spread = table
             .len()

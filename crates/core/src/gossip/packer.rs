@@ -2,16 +2,14 @@ use crate::StationId;
 use crate::frame::{FrameWriter, Layout};
 use crate::mix::mix;
 use crate::parity::{CHECK_BITS, MAX_PARITIES, Parities};
+use crate::rows::RowCode;
 use crate::sample::Sample;
 use crate::set::StationSet;
 use crate::table::Table;
-use crate::widths::{Widths, choose_widths, is_wide, wide_rows};
-
-/// A wide row costs about this many bits more than a usual one.
-const WIDE_ROW_BITS: usize = 10;
+use crate::widths::{choose_widths, wide_rows};
 
 /// A bit more in every parity costs about as much as this many wide rows, which go plain.
-const WIDE_ROWS_PER_PARITY_BIT: usize = 2;
+const WIDE_ROWS_PER_PARITY_BIT: usize = 4;
 
 /// Random parities are solved nine times in ten when they outnumber the unknowns by this many.
 const SPARE_PARITIES: f32 = 3.0;
@@ -21,33 +19,27 @@ pub(super) struct Packer<'a> {
     layout: Layout,
     table: &'a Table,
     seed: u64,
-    widths: Widths,
-    usual_row_bits: usize,
     chosen: StationSet,
-    count: usize,
-    /// The bits left, but for the list of ids.
+    code: RowCode,
+    /// The bits for the list, the sample's bytes and the parities.
     room: usize,
 }
 
 impl<'a> Packer<'a> {
     pub fn new(writer: &FrameWriter<'_>, table: &'a Table, seed: u64) -> Self {
-        let widths = choose_widths(table, table.len().div_ceil(WIDE_ROW_BITS));
-        let layout = writer.layout;
         Packer {
-            layout,
+            layout: writer.layout,
             table,
             seed,
-            widths,
-            usual_row_bits: widths.iter().sum::<u32>() as usize,
             chosen: table.present().emptied(),
-            count: 0,
-            room: writer.bits.room() - layout.widths_len(&widths) - layout.sample_overhead(),
+            code: RowCode::of(table),
+            room: writer.bits.room() - writer.layout.sample_overhead(),
         }
     }
 
     /// The bits left.
     pub fn room(&self) -> usize {
-        self.room - self.layout.ids_len(self.count)
+        self.room - self.list_len(&self.code)
     }
 
     /// How many of `ids` are not in the frame.
@@ -56,20 +48,22 @@ impl<'a> Packer<'a> {
     }
 
     /// Adds plain entries until one would leave less than `reserve` bits. The frame's first entry
-    /// may use the reserve, so that the widest entry can be sent.
+    /// may use the reserve and a code of its own, so that the widest entry can be sent.
     pub fn pack(&mut self, ids: impl Iterator<Item = StationId>, reserve: usize) {
         for id in ids.filter(|&id| self.table.present().contains(id)) {
             if self.chosen.contains(id) {
                 continue;
             }
-            let len = self.row_len(id);
-            let reserve = if self.count == 0 { 0 } else { reserve };
-            if len + self.layout.ids_len(self.count + 1) + reserve > self.room {
-                return;
+            let row = self.table.row(id);
+            let mut code = self.code.with(row);
+            if self.list_len(&code) + reserve > self.room {
+                if self.code.rows() > 0 {
+                    return;
+                }
+                code = RowCode::of_row(row).with(row);
             }
             self.chosen.insert(id);
-            self.count += 1;
-            self.room -= len;
+            self.code = code;
         }
     }
 
@@ -80,7 +74,7 @@ impl<'a> Packer<'a> {
 
     /// Writes the plain entries, and a sample of at most `bytes`.
     pub fn finish(self, writer: &mut FrameWriter<'_>, bytes: usize) {
-        writer.entries(self.table, &self.chosen, &self.widths);
+        writer.entries(self.table, &self.chosen, &self.code);
         let room = writer.bits.room() - self.layout.sample_overhead();
         writer.sample(self.table.present(), bytes.min(room / 8), self.seed, None);
     }
@@ -96,35 +90,30 @@ impl<'a> Packer<'a> {
         let room = self.room.saturating_sub(overhead);
         let share = lacking as f32 / self.table.len() as f32;
         let mut sample = Sample::new(stations);
-        let (mut rows, mut plain, mut bits, mut fewest) = (0, self.count, 0, 0);
+        let (mut rows, mut fewest) = (0, 0);
         for place in Sample::order(stations, self.seed) {
             let held = self.table.present().byte(place);
-            let more_bits = bits
-                + 8
-                + wide
-                    .in_byte(place)
-                    .map(|id| self.row_len(id))
-                    .sum::<usize>();
-            let more_plain = plain + wide.byte(place).count_ones() as usize;
+            let plain = wide.in_byte(place).map(|id| self.table.row(id));
+            let code = plain.fold(self.code, RowCode::with);
             let more_rows = rows + held.count_ones();
             let expected = share * more_rows as f32;
             let needed = more_rows.min((expected + expected.sqrt() + SPARE_PARITIES) as u32);
-            let len = more_bits + self.layout.ids_len(more_plain) + needed as usize * parity_bits;
+            let len = self.list_len(&code) + 8 * (sample.bytes + 1) + needed as usize * parity_bits;
             if needed > MAX_PARITIES || len > room {
                 break;
             }
             sample.add(place, held);
-            (rows, plain, bits, fewest) = (more_rows, more_plain, more_bits, needed);
+            (rows, self.code, fewest) = (more_rows, code, needed);
         }
         if fewest == 0 {
             return self.finish(writer, usize::MAX);
         }
-        let count = (room - bits - self.layout.ids_len(plain)) / parity_bits.max(1);
+        let count = (room - 8 * sample.bytes - self.list_len(&self.code)) / parity_bits.max(1);
         let count = (count as u32).clamp(fewest, MAX_PARITIES.min(rows));
         wide.merge(&sample.held, |wide, held| wide & held);
         self.chosen.merge(&wide, |chosen, wide| chosen | wide);
         let parities = Parities::of(self.table, &sample.held, count, widths, self.seed);
-        writer.entries(self.table, &self.chosen, &self.widths);
+        writer.entries(self.table, &self.chosen, &self.code);
         writer.sample(
             self.table.present(),
             sample.bytes,
@@ -134,10 +123,7 @@ impl<'a> Packer<'a> {
     }
 
     #[inline]
-    fn row_len(&self, id: StationId) -> usize {
-        1 + match is_wide(self.table.row(id), &self.widths) {
-            true => self.layout.wide_row_len(self.table.row(id)),
-            false => self.usual_row_bits,
-        }
+    fn list_len(&self, code: &RowCode) -> usize {
+        self.layout.ids_len(code.rows()) + code.bits()
     }
 }

@@ -15,8 +15,7 @@ pub(super) const MAX_PIECES: usize = 1 << INDEX_BITS;
 /// The pieces that one [`Gap`] covers.
 pub(super) const GAP_PIECES: u32 = 24;
 
-/// The bytes of a frame's body that are no piece: the header, the rest of the message, and a few
-/// for the salt.
+/// The bytes of a frame's body that are no piece: the header and the rest of the message.
 const OVERHEAD: usize = 28;
 
 pub(super) fn piece_len(frame_len: usize) -> usize {
@@ -98,7 +97,7 @@ impl Message<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frame::{FrameReader, FrameWriter, Header, Layout, Proposal};
+    use crate::frame::{CallSign, FrameReader, FrameWriter, Header, Layout, Proposal};
     use crate::{Class, MAX_STATIONS, Timing};
 
     #[test]
@@ -123,17 +122,18 @@ mod tests {
                 }),
             };
             let header = Header::Past(Proposal {
+                support: 0,
                 digest: 1,
                 len: stations,
                 decided: true,
                 held: true,
             });
             let (mut body, layout) = (vec![0; frame_len - TAG_LEN], Layout::new(stations, &[]));
-            let mut writer = FrameWriter::new(&mut body, layout);
-            writer.header(0, header);
+            let mut writer = FrameWriter::new(&mut body, layout, CallSign(7));
+            writer.header(header);
             message.write(&mut writer.bits);
             let mut reader = FrameReader::new(&body, layout);
-            assert_eq!(reader.header(), Some((0, header)));
+            assert_eq!(reader.header(), (CallSign(7), header));
             let read = Message::read(&mut reader.bits, piece_len(frame_len));
             assert_eq!(read, Some(message));
         }

@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 use self::message::{Ask, Gap, Message, Piece};
 use self::parcel::{Assembly, Parcel};
 use crate::bits::BitReader;
+use crate::frame::CallSign;
 use crate::store::load;
-use crate::{Decision, Fleet, Outcome, Record, Run, Slot, StationId, Store, StoreError};
+use crate::{Decision, Fleet, Outcome, Record, Run, Slot, Store, StoreError};
 
 /// How many runs back a station can learn a decision that it missed.
 pub const LEARNABLE_RUNS: Run = 32;
@@ -30,7 +31,7 @@ pub(crate) enum Spare {
 
 #[derive(Clone)]
 struct Asker {
-    id: StationId,
+    sign: CallSign,
     ask: Ask,
     until: Slot,
 }
@@ -128,17 +129,18 @@ impl Past {
     }
 
     /// Reads the message in a frame from `sender`.
-    pub fn hear(&mut self, sender: StationId, slot: Slot, bits: &mut BitReader<'_>) {
+    pub fn hear(&mut self, sender: CallSign, slot: Slot, bits: &mut BitReader<'_>) {
         let Some(Message { ask, piece }) = Message::read(bits, self.piece_len) else {
             return;
         };
-        self.askers.retain(|it| it.id != sender && it.until > slot);
+        self.askers
+            .retain(|it| it.sign != sender && it.until > slot);
         if ask.ages != 0 {
             if self.askers.len() == MAX_ASKERS {
                 self.askers.remove(0);
             }
             self.askers.push(Asker {
-                id: sender,
+                sign: sender,
                 ask,
                 until: slot + self.patience,
             });

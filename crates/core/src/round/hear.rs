@@ -44,9 +44,7 @@ impl Round {
 
     fn read(&mut self, slot: Slot, body: &[u8], archive: &Archive, past: &mut Past) {
         let mut reader = FrameReader::new(body, self.layout);
-        let Some((sender, header)) = reader.header() else {
-            return;
-        };
+        let (sender, header) = reader.header();
         self.heard_at = Some(slot);
         let is_idle_talk = match header {
             Header::Shape(it) => it.decided && it.digest == self.table.digest(),
@@ -66,6 +64,7 @@ impl Round {
         match header {
             Header::Entries(report) => {
                 self.largest = self.largest.max(report.largest);
+                self.interrupted |= report.interrupted;
                 self.densest = self.densest.max(report.densest);
                 if report.hint != hint(self.table.digest()) {
                     let target = self.target();
@@ -90,7 +89,7 @@ impl Round {
                 let is_news = proposal.digest != self.table.digest();
                 self.ballots.update(proposal, slot, |ballot| {
                     if is_news {
-                        reader.set(|index, word| ballot.absent.words[index] = !word);
+                        reader.ids(|id| ballot.note_absent(id, slot));
                     }
                 });
                 self.note_proposal(neighbour, proposal, slot);

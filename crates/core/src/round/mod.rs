@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::archive::Archive;
 use crate::ballots::{Ballot, Ballots};
 use crate::entry::Entry;
-use crate::frame::{Layout, Proposal};
+use crate::frame::{CallSign, Layout, Proposal};
 use crate::gossip::Gossip;
 use crate::mix::mix;
 use crate::table::{Digest, Table};
@@ -50,10 +50,14 @@ pub(crate) struct Round {
     /// The last sign that more entries are on their way.
     stirred_at: Slot,
     heard_at: Option<Slot>,
-    /// The largest table heard of.
+    /// The largest table held or heard of.
     largest: usize,
     /// The highest degree heard of, in sixteenths of the class's.
     densest: u8,
+    /// The start of the block in which the station last woke from a pause, or booted.
+    woke_at: Slot,
+    /// Whether some table grew again after a lull so long that others may have proposed it.
+    interrupted: bool,
     /// When a neighbour last showed another table than this station's.
     differed_at: Option<Slot>,
     /// When the station may rest, unless it hears of anything but the decision before.
@@ -74,7 +78,7 @@ impl Round {
             table: Table::new(&fleet, keys.run(), seal.digest_key.clone()),
             seal,
             gossip: Gossip::new(&fleet),
-            ballots: Ballots::new(stations, fleet.quorum()),
+            ballots: Ballots::new(&fleet),
             vote: if may_vote { Vote::Open } else { Vote::Barred },
             entered: None,
             foreign_own_entry: false,
@@ -83,6 +87,8 @@ impl Round {
             heard_at: None,
             largest: 0,
             densest: 0,
+            woke_at: 0,
+            interrupted: false,
             differed_at: None,
             rests_from: Slot::MAX,
             scratch: Vec::new(),
@@ -128,7 +134,7 @@ impl Round {
         }
         // The station was paused: the quiet was its own, and an entry that never got out would now
         // spread too late to be in every table.
-        self.stirred_at = slot;
+        (self.woke_at, self.stirred_at) = (slot, slot);
         if slot > timing.entry_slot
             && !self.is_settled()
             && !self.gossip.is_known_elsewhere(self.id)
@@ -161,6 +167,7 @@ impl Round {
             self.vote = Vote::Saving(Proposal {
                 digest: self.table.digest(),
                 len: self.table.len(),
+                support: 0,
                 decided: false,
                 held: true,
             });
@@ -185,21 +192,31 @@ impl Round {
             return slot >= timing.vote_slot;
         }
         let missing = self.fleet.rovers() - self.table.len();
-        if missing == 0 {
+        if missing == 0 && !self.interrupted {
             return slot >= self.table_changed_at + SETTLING_LAPS * timing.lap_slots;
         }
         // Entries come in waves with gaps between them. A gap is longer where a thin tail of
-        // stations is still missing, and where a crowded station waits to be heard at all.
-        let degree = (usize::from(self.densest()) + 1) * self.fleet.class().max_degree / 16;
-        let crowd = match self.fleet.class().schedule {
-            ScheduleKind::OneSpeaker => 5 * degree,
-            ScheduleKind::Aloha => degree,
-        };
-        let mut quiet = (timing.quiet_laps + (missing + crowd) as u64) * timing.lap_slots;
+        // stations is still missing.
+        let mut quiet = (timing.quiet_laps + missing as u64 + self.crowd_laps()) * timing.lap_slots;
+        // A cut has healed. The table from before may have been proposed far away, and must have
+        // time to get here.
+        if self.interrupted {
+            quiet += quiet / 4;
+        }
         if self.largest > self.table.len() {
             quiet *= 2;
         }
         self.table.len() >= self.fleet.quorum() && self.heard_at >= Some(self.stirred_at + quiet)
+    }
+
+    /// How much longer a gap between entries is where a crowded station waits to be heard at all.
+    fn crowd_laps(&self) -> u64 {
+        let class = self.fleet.class();
+        let degree = (u64::from(self.densest()) + 1) * class.max_degree as u64 / 16;
+        match class.schedule {
+            ScheduleKind::OneSpeaker => 5 * degree,
+            ScheduleKind::Aloha => degree,
+        }
     }
 
     fn densest(&self) -> u8 {
@@ -229,14 +246,12 @@ impl Round {
     /// A proposal that lacks a few late entries is better than a split vote. One that lacks many
     /// comes from a station that was cut off, and is left to lose unless many have voted for it.
     fn is_worth_following(&self, ballot: &Ballot) -> bool {
-        let rovers = self.fleet.rovers();
-        ballot.len + rovers / 200 >= self.table.len().max(self.largest)
-            || ballot.votes > rovers / 10
+        ballot.backed || ballot.len + self.fleet.rovers() / 200 >= self.largest
     }
 
     /// Seeds the choices inside the frame that `sender` sends in `slot`.
-    fn frame_seed(&self, slot: Slot, sender: StationId) -> u64 {
-        mix(mix(self.run, slot), sender.into())
+    fn frame_seed(&self, slot: Slot, sender: CallSign) -> u64 {
+        mix(mix(self.run, slot), sender.0.into())
     }
 
     fn is_settled(&self) -> bool {
@@ -245,7 +260,11 @@ impl Round {
 
     fn put(&mut self, id: StationId, entry: Entry, slot: Slot) {
         self.table.put(id, entry);
+        self.largest = self.largest.max(self.table.len());
         self.gossip.arrived(id, slot, &self.table);
+        let timing = self.fleet.timing();
+        let lull = (timing.quiet_laps + self.crowd_laps() / 2) * timing.lap_slots;
+        self.interrupted |= slot > self.table_changed_at.max(self.woke_at) + lull;
         self.table_changed_at = slot;
         self.stirred_at = slot;
     }

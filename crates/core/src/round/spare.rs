@@ -24,10 +24,11 @@ impl Round {
         let own = Proposal {
             digest: self.table.digest(),
             len: self.table.len(),
+            support: 0,
             decided: self.is_decided(),
             held: true,
         };
-        writer.header(self.id, Header::Past(own));
+        writer.header(Header::Past(own));
         message.write(&mut writer.bits);
         true
     }

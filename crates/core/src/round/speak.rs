@@ -1,6 +1,6 @@
 use super::Round;
 use crate::ballots::Ballot;
-use crate::frame::{FrameWriter, Header, Proposal, Report, hint};
+use crate::frame::{CallSign, FrameWriter, Header, Proposal, Report, hint};
 use crate::gossip::Neighbour;
 use crate::past::Past;
 use crate::{Slot, TAG_LEN};
@@ -19,9 +19,10 @@ enum Topic<'a> {
 
 impl Round {
     pub fn frame(&self, slot: Slot, salt: u64, past: &Past, frame: &mut [u8]) {
-        let seed = self.frame_seed(slot, self.id);
+        let sign = CallSign::new(self.id, salt);
+        let seed = self.frame_seed(slot, sign);
         let body_len = frame.len() - TAG_LEN;
-        let mut writer = FrameWriter::new(&mut frame[..body_len], self.layout);
+        let mut writer = FrameWriter::new(&mut frame[..body_len], self.layout, sign);
         match self.topic(slot, seed) {
             _ if self.speak_of_past(&mut writer, past, slot, seed) => {}
             topic @ (Topic::Entries | Topic::Airing) => {
@@ -29,26 +30,26 @@ impl Round {
                     settled: self.is_settled(),
                     len: self.table.len(),
                     hint: hint(self.table.digest()),
-                    largest: self.largest.max(self.table.len()),
+                    largest: self.largest,
                     densest: self.densest(),
+                    interrupted: self.interrupted,
                 };
-                writer.header(self.id, Header::Entries(report));
+                writer.header(Header::Entries(report));
                 match topic {
                     Topic::Airing => self.gossip.air(&mut writer, &self.table, seed),
                     _ => self.gossip.fill(&mut writer, &self.table, slot, seed),
                 }
             }
             Topic::Votes(ballot) => {
-                writer.header(self.id, Header::Votes(self.proposal(ballot)));
+                writer.header(Header::Votes(self.proposal(ballot)));
                 writer.set(&ballot.voters, ballot.parts_by_news(&self.layout, seed));
             }
             Topic::Shape(ballot) => {
-                writer.header(self.id, Header::Shape(self.proposal(ballot)));
-                let (parts, first) = (self.layout.parts(), (seed >> 32) as usize);
-                writer.set(
-                    self.table.present(),
-                    (0..parts).map(|step| (first + step) % parts),
-                );
+                writer.header(Header::Shape(self.proposal(ballot)));
+                match ballot.digest == self.table.digest() {
+                    true => writer.ids(&self.table.absent(), seed >> 32),
+                    false => writer.ids(&ballot.absent, seed >> 32),
+                }
             }
         }
         writer.bits.put(salt, u64::BITS);
@@ -59,6 +60,9 @@ impl Round {
         let Some(leader) = self.ballots.leader() else {
             return Topic::Entries;
         };
+        if (draw >> 8) % 8 < self.shape_eighths(leader, slot) {
+            return Topic::Shape(leader);
+        }
         let own = self.chosen().and_then(|digest| self.ballots.get(digest));
         let ballot = own
             .filter(|_| !leader.decided && draw & 8 == 0)
@@ -71,9 +75,9 @@ impl Round {
         } else {
             (false, false)
         };
-        // Every neighbour has had its chance to hear the last entries after about a lap for each.
-        let is_passing_on =
-            self.table_changed_at + (10 + self.gossip.degree() as Slot) * lap > slot;
+        let is_passing_on = self.is_passing_on(self.table_changed_at, slot);
+        // Planned places leave many links that carry frames one way only.
+        let airing_eighths = if self.fleet.class().planned { 4 } else { 1 };
         let is_old_news = ballot.decided && ballot.changed_at + self.gossip.memory() < slot;
         // The frames in eight that go to the ballot. Entries come first, since votes wait for them.
         let eighths = match (lacking || surplus, is_fresh) {
@@ -82,7 +86,7 @@ impl Round {
             (false, _) if is_passing_on => 2,
             (true, false) => 2,
             (true, true) => 6,
-            (false, _) if is_old_news && draw >> 61 == 0 => return Topic::Airing,
+            (false, _) if is_old_news && draw >> 61 < airing_eighths => return Topic::Airing,
             (false, _) => 8,
         };
         match draw % 8 < eighths {
@@ -91,6 +95,26 @@ impl Round {
             false if surplus && draw & 16 == 0 => Topic::Shape(ballot),
             false => Topic::Entries,
         }
+    }
+
+    /// The frames in eight that say what the leading table lacks, if some stations hold more. They
+    /// pass that on before they hold the table themselves, or a rival would outrun it.
+    fn shape_eighths(&self, leader: &Ballot, slot: Slot) -> u64 {
+        let holds_more = |neighbour: &Neighbour| neighbour.table.0 > leader.len;
+        if leader.len >= self.largest {
+            0
+        } else if self.is_passing_on(leader.shape_news_at, slot) {
+            7
+        } else if self.target() == Some(leader.digest) && self.gossip.live(slot).any(holds_more) {
+            4
+        } else {
+            0
+        }
+    }
+
+    /// Every neighbour has had its chance to hear news after about a lap for each.
+    fn is_passing_on(&self, news_at: Slot, slot: Slot) -> bool {
+        news_at + (10 + self.gossip.degree() as Slot) * self.fleet.timing().lap_slots > slot
     }
 
     /// Whether a neighbour heard since the table last changed may lack some of its entries, and
@@ -120,6 +144,7 @@ impl Round {
         Proposal {
             digest: ballot.digest,
             len: ballot.len,
+            support: ballot.support,
             decided: ballot.decided,
             held: ballot.digest == self.table.digest(),
         }

@@ -1,0 +1,180 @@
+//! How the rows of a list of entries are written.
+//!
+//! Tallies are heavy-tailed, so a value takes its column's usual width and one bit more, and two
+//! bits for each that it is wider. A column that is 0 throughout the list takes none.
+
+use crate::bits::{BitReader, BitWriter, number_len, width_of};
+use crate::entry::{COLUMNS, Row};
+use crate::table::Table;
+use crate::widths::Widths;
+
+/// Holds any width, plus one.
+const WIDTH_BITS: u32 = 6;
+
+/// The code of one list, and the room that its rows take so far.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RowCode {
+    columns: usize,
+    usual: Widths,
+    /// A bit for each column in which some row is not 0.
+    used: u16,
+    rows: usize,
+    /// The bits of a row in which no value is wider than usual.
+    usual_row_bits: usize,
+    bits: usize,
+}
+
+impl RowCode {
+    /// The code that is shortest for all of `table`, with no rows yet.
+    pub fn of(table: &Table) -> Self {
+        let mut usual = Widths::default();
+        for ((usual, counts), planes) in usual.iter_mut().zip(table.widths()).zip(table.planes()) {
+            // One bit more costs each row that fits a bit, and saves one in each that is two wider.
+            let (mut fitting, mut much_wider) = (0, table.len() - usize::from(counts[0]));
+            let is_best = |&width: &usize| {
+                fitting += usize::from(counts[width]);
+                much_wider -= usize::from(counts[width + 1]);
+                fitting >= much_wider
+            };
+            *usual = (0..planes.len()).find(is_best).unwrap_or(0) as u32;
+        }
+        Self::empty(table.planes().len(), usual)
+    }
+
+    /// The code that is shortest for `row`, with no rows yet.
+    pub fn of_row(row: &[u32]) -> Self {
+        let width = |column| {
+            row.get(column)
+                .map_or(0, |&value: &u32| width_of(value.into()))
+        };
+        Self::empty(row.len(), std::array::from_fn(width))
+    }
+
+    fn empty(columns: usize, usual: Widths) -> Self {
+        RowCode {
+            columns,
+            usual,
+            used: 0,
+            rows: 0,
+            usual_row_bits: 0,
+            bits: columns,
+        }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// The bits of the widths and the rows.
+    pub fn bits(&self) -> usize {
+        self.bits
+    }
+
+    /// The code of the list with `row` added.
+    #[inline]
+    pub fn with(mut self, row: &[u32]) -> Self {
+        for (column, (&value, &usual)) in row.iter().zip(&self.usual).enumerate() {
+            if value != 0 && self.used >> column & 1 == 0 {
+                self.used |= 1 << column;
+                let header = number_len(u64::from(usual) + 1, WIDTH_BITS) - 1;
+                self.bits += header as usize + self.rows * (usual as usize + 1);
+                self.usual_row_bits += usual as usize + 1;
+            }
+            self.bits += (2 * excess(value, usual)).saturating_sub(1) as usize;
+        }
+        self.rows += 1;
+        self.bits += self.usual_row_bits;
+        self
+    }
+
+    pub fn write_widths(&self, bits: &mut BitWriter<'_>) {
+        for (column, &usual) in self.usual[..self.columns].iter().enumerate() {
+            let used = u64::from(self.used >> column & 1);
+            bits.put_number(used * (u64::from(usual) + 1), WIDTH_BITS);
+        }
+    }
+
+    #[inline]
+    pub fn write(&self, bits: &mut BitWriter<'_>, row: &[u32]) {
+        for (column, (&value, &usual)) in row.iter().zip(&self.usual).enumerate() {
+            if self.used >> column & 1 == 1 {
+                let excess = excess(value, usual);
+                bits.put_unary(excess.into());
+                // The top bit of a wider value goes without saying.
+                bits.put(value.into(), usual + excess.saturating_sub(1));
+            }
+        }
+    }
+}
+
+/// Reads the rows of one list.
+pub(crate) struct RowReader([Option<u32>; COLUMNS]);
+
+impl RowReader {
+    pub fn new(bits: &mut BitReader<'_>, columns: usize) -> Self {
+        let mut usual = [None; COLUMNS];
+        usual[..columns].fill_with(|| (bits.take_number(WIDTH_BITS) as u32).checked_sub(1));
+        RowReader(usual)
+    }
+
+    /// None if a value is wider than its column's `most` bits.
+    #[inline]
+    pub fn read(&self, bits: &mut BitReader<'_>, most: &[u32]) -> Option<Row> {
+        let mut row = Row::default();
+        for ((value, usual), &most) in row.iter_mut().zip(self.0).zip(most) {
+            if let Some(usual) = usual {
+                let excess = bits.take_unary() as u32;
+                let width = Some(usual + excess).filter(|&width| width <= most)?;
+                *value = match excess {
+                    0 => bits.take(width),
+                    _ => 1 << (width - 1) | bits.take(width - 1),
+                } as u32;
+            }
+        }
+        Some(row)
+    }
+}
+
+fn excess(value: u32, usual: u32) -> u32 {
+    width_of(value.into()).saturating_sub(usual)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::entry::Entry;
+    use crate::keys::Key;
+    use crate::mix::mix;
+    use crate::{Census, Class, Fleet, Role};
+
+    #[test]
+    fn rows_read_back_and_take_exactly_the_bits_that_were_counted() {
+        let class = Class::new(20, 10, 5, 40);
+        let fleet = Fleet::new(class, 0, vec![Role::Rover; 20], Arc::new(Census)).unwrap();
+        for seed in 0..500 {
+            let mut table = Table::new(&fleet, 7, Key([1; 32]));
+            for id in 0..20 {
+                let draw = mix(seed, id.into());
+                let tally = (draw >> 32 >> (seed % 24) >> (draw % 9)) as u32;
+                let rare = u32::from(draw.is_multiple_of(31));
+                table.put(id, Entry::Sound([tally, 100 * rare, 0, 0, 0, 0, 0, 0]));
+            }
+            let rows = || (0..seed as u16 % 21).map(|id| table.row(id));
+            let code = rows().fold(RowCode::of(&table), RowCode::with);
+            let mut bytes = [0; 256];
+            let mut writer = BitWriter::new(&mut bytes);
+            code.write_widths(&mut writer);
+            rows().for_each(|row| code.write(&mut writer, row));
+            assert_eq!(8 * 256 - writer.room(), code.bits());
+
+            let mut bits = BitReader::new(&bytes);
+            let reader = RowReader::new(&mut bits, code.columns);
+            for row in rows() {
+                let read = reader.read(&mut bits, &[32; COLUMNS]).unwrap();
+                assert_eq!(&read[..row.len()], row);
+            }
+        }
+    }
+}
