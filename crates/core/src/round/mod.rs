@@ -20,6 +20,9 @@ use crate::{Agreement, Fleet, Keys, Run, ScheduleKind, Seal, Slot, StationId};
 /// entries just ahead of them.
 const SETTLING_LAPS: Slot = 16;
 
+/// In a fleet too small to need this long a quiet, a sound rover would go unheard by chance.
+const MIN_QUIET_LAPS: u64 = 48;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Vote {
     /// The run was under way at boot, so an earlier start may have voted.
@@ -197,7 +200,7 @@ impl Round {
         }
         // Entries come in waves with gaps between them. A gap is longer where a thin tail of
         // stations is still missing.
-        let mut quiet = (timing.quiet_laps + missing as u64 + self.crowd_laps()) * timing.lap_slots;
+        let mut quiet = (self.quiet_laps() + missing as u64 + self.crowd_laps()) * timing.lap_slots;
         // A cut has healed. The table from before may have been proposed far away, and must have
         // time to get here.
         if self.interrupted {
@@ -207,6 +210,10 @@ impl Round {
             quiet *= 2;
         }
         self.table.len() >= self.fleet.quorum() && self.heard_at >= Some(self.stirred_at + quiet)
+    }
+
+    fn quiet_laps(&self) -> u64 {
+        self.fleet.timing().quiet_laps.max(MIN_QUIET_LAPS)
     }
 
     /// How much longer a gap between entries is where a crowded station waits to be heard at all.
@@ -263,7 +270,7 @@ impl Round {
         self.largest = self.largest.max(self.table.len());
         self.gossip.arrived(id, slot, &self.table);
         let timing = self.fleet.timing();
-        let lull = (timing.quiet_laps + self.crowd_laps() / 2) * timing.lap_slots;
+        let lull = (self.quiet_laps() + self.crowd_laps() / 2) * timing.lap_slots;
         self.interrupted |= slot > self.table_changed_at.max(self.woke_at) + lull;
         self.table_changed_at = slot;
         self.stirred_at = slot;
