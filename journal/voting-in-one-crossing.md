@@ -69,7 +69,8 @@ side proposes can split the vote under either. Both are kept, and
 `wave` is the default.
 
 A second vote after a split would be safe once a station knows that its first table cannot win, but learning
-that takes another crossing.
+that takes another crossing. [A later look](a-cut-that-heals-during-the-vote.md) found a better reason against it, and a
+way to make splits rare.
 
 ## Why 160 hops is not shorter
 
