@@ -44,6 +44,9 @@ def arguments() -> Namespace:
     it.add_argument("--channel", required=True, metavar="HOST:PORT")
     it.add_argument("--load", type=float, default=2, help="inputs a second at the mean station")
     it.add_argument("--strikes", type=float, default=0.3, help="faults a minute at each station")
+    it.add_argument("--flood", type=int, default=0, help="inputs before and after some faults")
+    it.add_argument("--previous", metavar="PROGRAM", help="the executable until the upgrade")
+    it.add_argument("--upgrade-at", type=float, default=0, metavar="SECONDS")
 
     it = command("note", "log a fault from outside, before it starts and after it ends")
     it.add_argument("record", type=Path)

@@ -10,6 +10,7 @@ from .station import NoAnswerError, Station
 
 DISK_LOSSES = ("wipe", "rollback")
 LARGEST_INPUT = 100_000
+FLOOD_BATCH = 16
 
 
 class Client:
@@ -19,8 +20,10 @@ class Client:
         self.random = random.Random(f"{seed} {station.id} {len(log.earlier)}")
         self.offers = 0
         self.first_runs: dict[int, int] = {}
+        self.fate_keys: dict[int, str] = {}
         self.open_offer: Line | None = None
-        self.has_lost_a_disk = False
+        self.disks_lost = 0
+        self.was_flooded = False
         self.next_run = 0
         for line in log.earlier:
             if line.get("station") == station.id:
@@ -33,7 +36,7 @@ class Client:
                 self.offers += 1
                 self.open_offer = line
             case "ack":
-                self.first_runs[line["offer"]] = line["first_run"]
+                self.remember(line["offer"], line)
                 self.open_offer = None
             case "report" if line["status"] != "pending":
                 self.next_run = max(self.next_run, line["run"] + 1)
@@ -42,7 +45,7 @@ class Client:
 
     def lose_disk(self) -> None:
         """The keys went with the disk, so an unanswered input must not be sent again."""
-        self.has_lost_a_disk = True
+        self.disks_lost += 1
         self.open_offer = None
 
     def note(self, kind: str, /, **fields: object) -> None:
@@ -55,21 +58,47 @@ class Client:
                 continue
             await asyncio.sleep(self.random.expovariate(per_second))
             add = min(int(self.random.paretovariate(0.8)), LARGEST_INPUT)
-            self.open_offer = {"offer": self.station.id << 32 | self.offers, "add": add}
-            self.offers += 1
-            self.note("offer", **self.open_offer)
+            self.open_offer = self.offer(add)
 
-    async def send(self, offer: Line) -> None:
+    def offer(self, add: int) -> Line:
+        offer = {"offer": self.station.id << 32 | self.offers, "add": add}
+        self.offers += 1
+        self.note("offer", **offer)
+        return offer
+
+    async def send(self, offer: Line, has_key: bool = True) -> bool:
+        """Whether the station acknowledged the input."""
         number, add = offer["offer"], offer["add"]
+        key = {"key": str(number)} if has_key else {}
         with suppress(NoAnswerError):
-            answer = await self.station.call("/v1/inputs", {"add": add, "key": str(number)})
+            answer = await self.station.call("/v1/inputs", {"add": add} | key)
             if "error" not in answer:
                 self.note("ack", offer=number, add=add, **answer)
-                self.first_runs[number] = answer["first_run"]
-                self.open_offer = None
-                return
+                self.remember(number, answer)
+                if offer is self.open_offer:
+                    self.open_offer = None
+                return True
             self.note("refusal", offer=number, error=answer["error"])
         await asyncio.sleep(0.5)
+        return False
+
+    def remember(self, offer: int, ack: Line) -> None:
+        self.first_runs[offer] = ack["first_run"]
+        if "fate_key" in ack:
+            self.fate_keys[offer] = ack["fate_key"]
+
+    async def flood(self, inputs: int) -> None:
+        """Each batch is settled before the next, so no repeat comes after its key is forgotten."""
+
+        async def insist(offer: Line, has_key: bool) -> None:
+            disk = self.disks_lost
+            while not await self.send(offer, has_key) and has_key and disk == self.disks_lost:
+                pass
+
+        self.was_flooded = True
+        for _ in range(0, inputs, FLOOD_BATCH):
+            # The first of each batch has no key, and is asked after by its `Fate-Key`.
+            await asyncio.gather(*(insist(self.offer(1), it > 0) for it in range(FLOOD_BATCH)))
 
     async def follow_runs(self) -> None:
         """Waits for each outcome, and then asks again about a random earlier run and input."""
@@ -94,13 +123,14 @@ class Client:
         return str(report["status"])
 
     async def ask_fate(self, offer: int) -> None:
-        query = f"first_run={self.first_runs[offer]}&key={offer}"
+        query = f"first_run={self.first_runs[offer]}&key={self.fate_keys.get(offer, offer)}"
+        asked = time.time()
         answer = await self.station.call(f"/v1/fate?{query}")
-        self.note("refusal" if "error" in answer else "fate", offer=offer, **answer)
+        self.note("refusal" if "error" in answer else "fate", offer=offer, asked=asked, **answer)
 
     async def ask_everything_again(self) -> None:
         offers = list(self.first_runs)
-        for offer in offers if self.has_lost_a_disk else offers[:5] + offers[-5:]:
+        for offer in offers if self.disks_lost or self.was_flooded else offers[:5] + offers[-5:]:
             await self.ask_fate(offer)
         for report in await self.station.reports_after_restart():
             self.note("report", asked=time.time(), **report)

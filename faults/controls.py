@@ -1,5 +1,6 @@
 """Falsifies a sound record in one way at a time, to show that `verify` can fail."""
 
+import math
 from collections.abc import Callable, Iterator
 
 from .log import Line
@@ -61,6 +62,24 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "an input counted twice", "counted", with_input(-ack["add"])
     lost = {"type": "fate", "offer": ack["offer"], "fate": "lost"}
     yield "an input lost from a sound disk", "reported", with_event(later | lost)
+    asked = later | {"type": "fate", "offer": ack["offer"], "asked": math.inf}
+    early_fate = {"fate": "counted", "run": ack["first_run"] - 1}
+    yield "a fate that names too early a run", "told", with_event(asked | early_fate)
+    waiting = asked | {"fate": "waiting", "asked": 0}
+    yield "a false exclusion", "told", with_event(waiting | {"excluded_from": [run]})
+    untold = changed(lambda it: it | {"excluded_from": []} if "excluded_from" in it else it)
+    endless = asked | {"fate": "waiting", "excluded_from": []}
+    yield "a wait that never ends", "told", with_event(endless)
+    yield "exclusions that are never told", "told", untold
+    old_disk = {"recovery": {"disk_was_old": True}}
+    yield "a sound disk called old", "told", with_line(commit | old_disk)
+    wipe = about | {"kind": "wipe", "stations": [station], "at": {"run": run + 1, "slot": 0}}
+    recovered = aborted(commit) | {"run": run + 2, "recovery": {"disk_was_old": False}}
+    wiped = [*record.events, wipe | {"type": "fault"}]
+    quiet = Record(record.summary, [*record.history, recovered], wiped)
+    yield "an empty disk called sound", "told", quiet
+    restart = {"type": "healed", "kind": "crash", "at": {"run": run - 1, "slot": 1}}
+    yield "a restart with no recovery", "recovers", with_event(wipe | restart)
     failing = changed(lambda it: aborted(it) if "status" in it and it["station"] % 10 == 0 else it)
     yield "one rover in ten always aborts", "progress", failing
 

@@ -14,13 +14,15 @@ from .station import NoAnswerError, stations_in
 
 # Only every 21st rover loses disks, which keeps within the 5% that the promises allow.
 FRAGILE_EVERY = 21
+FLOODED_EVERY = 7
 LONGEST_FAULT_S = 8
+RECOVERY_S = 10
 
 
 async def play(args: Namespace) -> None:
     log = Log(args.record / f"host-{args.name}.jsonl")
     stderr = args.record / f"host-{args.name}.log"
-    stations = stations_in(args.fleet, args.program, args.channel, stderr)
+    stations = stations_in(args.fleet, args.previous or args.program, args.channel, stderr)
     clients = [Client(station, log, args.seed) for station in stations]
     close_faults_of_last_life(log, clients)
     log.add("host", name=args.name, stations=[it.id for it in stations])
@@ -76,13 +78,37 @@ async def supervise(client: Client, args: Namespace) -> None:
     kinds = ("crash", *DISK_LOSSES) if is_fragile else ("crash", "pause")
     chance = args.strikes / 60 * (4 if is_fragile else 1)
     last_strike = args.seconds - LONGEST_FAULT_S
+    is_flooded = args.flood and station.id % FLOODED_EVERY == FLOODED_EVERY - 1
     while True:
         await asyncio.sleep(draw.uniform(0, 2))
         if station.process and station.process.poll() is not None:
             client.note("exit", code=station.process.returncode)
             await strike(client, "crash", 1)
+        elif station.program != args.program and client.log.age() > args.upgrade_at:
+            station.program = args.program
+            await strike(client, "crash", 2)
+            client.note("upgrade")
+        elif is_flooded and station.program == args.program:
+            if args.calm < client.log.age() < last_strike - 2 * RECOVERY_S:
+                await strike_in_flood(client, draw.choice(kinds), args.flood)
         elif args.calm < client.log.age() < last_strike and draw.random() < chance:
             await strike(client, draw.choice(kinds), draw.uniform(0.5, LONGEST_FAULT_S))
+
+
+async def strike_in_flood(client: Client, kind: str, inputs: int) -> None:
+    """Floods the station before the fault, across it, and while it recovers."""
+    draw, known = client.random, len(client.first_runs)
+    await client.flood(inputs)
+    across = asyncio.create_task(client.flood(inputs // 4))
+    await asyncio.sleep(draw.uniform(0, 0.2))
+    await strike(client, kind, draw.uniform(0.1, LONGEST_FAULT_S))
+    await across
+    await client.flood(inputs)
+    # Without the wait, the next fault strikes a station that has not recovered.
+    if draw.random() < 0.7:
+        await asyncio.sleep(RECOVERY_S)
+        for offer in list(client.first_runs)[known:]:
+            await client.ask_fate(offer)
 
 
 async def strike(client: Client, kind: str, seconds: float) -> None:

@@ -67,8 +67,12 @@ def merge(records: Path, scenario: Path, out: Path, skew: float) -> Line:
             else:
                 history.append(it)
     end = {"type": "joined", "after": len(history), "at": timeline.latest(math.inf)}
+    upgrades = [it for it in lines if it["type"] == "upgrade"]
     for run in sorted(timeline.of_run.keys() - {-1}):
-        events.append(end | {"run": run, "stations": joined(run, timeline, air, faults, links)})
+        # Stations of two releases do not hear each other.
+        new = {it["station"] for it in upgrades if it["t"] < timeline.span(run)[1]}
+        heard = {a: links[a] & new if a in new else links[a] - new for a in links}
+        events.append(end | {"run": run, "stations": joined(run, timeline, air, faults, heard)})
 
     summary = {"seed": 0, "air_seconds": 0, "transmit_share": 0, "stations": len(links)}
     summary |= {"runs": timeline.runs, "slots_per_run": timeline.slots}
@@ -93,6 +97,7 @@ def translate(line: Line, timeline: Timeline) -> Iterator[Line]:
             yield line | after
         case "fault" | "healed":
             fault = {"kind": KINDS.get(line["kind"], line["kind"]), "stations": [line["station"]]}
+            fault["earliest_run"] = before["at"]["run"]
             yield line | fault | (before if kind == "fault" else after)
         case "report":
             about = {"station": line["station"], "run": line["run"]}
@@ -175,6 +180,8 @@ def figures(
         "channel_restarts": sum(it["type"] == "start" for it in air) - 1,
         "refusals": Counter(it["error"] for it in lines if it["type"] == "refusal"),
         "repeats_acknowledged": sum(it["type"] == "ack" and it["repeat"] for it in lines),
+        "inputs_without_a_key": sum("fate_key" in it for it in lines),
+        "upgrades": sum(it["type"] == "upgrade" for it in lines),
         "unplanned_exits": sum(it["type"] == "exit" for it in lines),
         "schedule": schedule,
     }

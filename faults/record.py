@@ -44,6 +44,7 @@ class Loss:
     """A wipe or a rollback, with the run that it struck in and its end's place in the history."""
 
     run: int
+    kind: str
     healed_at: float = math.inf
 
 
@@ -53,6 +54,9 @@ class Rover:
     losses: list[Loss] = field(default_factory=list)
     outcomes: dict[int, str] = field(default_factory=dict)
     counted: dict[int, int] = field(default_factory=dict)
+    commit_told_at: dict[int, float] = field(default_factory=dict)
+    disk_was_old: dict[int, bool] = field(default_factory=dict)
+    started_during: set[int] = field(default_factory=set)
     troubled_in: set[int] = field(default_factory=set)
     restarted_in: set[int] = field(default_factory=set)
     open_faults: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
@@ -81,6 +85,10 @@ def rovers_of(record: Record) -> dict[int, Rover]:
             continue
         rover = rovers[line["station"]]
         rover.outcomes.setdefault(line["run"], line["status"])
+        if line["status"] == "committed":
+            rover.commit_told_at.setdefault(line["run"], line.get("t", math.inf))
+        if "recovery" in line:
+            rover.disk_was_old[line["run"]] = line["recovery"]["disk_was_old"]
         if "counted" in line:
             rover.counted[line["run"]] = line["counted"]["tally"]
     for rover in rovers.values():
@@ -101,8 +109,11 @@ def note_fault(rover: Rover, event: Line) -> None:
         struck_in.append(run)
     if kind in ("crash", "wipe", "rollback") or (kind == "pause" and run - since >= 2):
         rover.restarted_in.add(run)
+    is_in_one_run = event["at"]["slot"] > 0 and event.get("earliest_run", run) == run
+    if kind in ("crash", "wipe", "rollback") and is_healed and is_in_one_run:
+        rover.started_during.add(run)
     rover.troubled_in.update(range(since, run + 1))
     if kind in ("wipe", "rollback") and is_healed:
         next(it for it in rover.losses if it.healed_at == math.inf).healed_at = event["after"]
     elif kind in ("wipe", "rollback"):
-        rover.losses.append(Loss(run))
+        rover.losses.append(Loss(run, kind))

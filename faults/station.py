@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -18,13 +19,14 @@ class Station:
     def __init__(self, program: str, folder: Path, channel: str, stderr: Path) -> None:
         self.id = int(folder.name.removeprefix("station-"))
         self.folder = folder
-        self.command = [program, "station", str(folder), "--channel", channel]
+        self.program = program
+        self.arguments = ["station", str(folder), "--channel", channel]
         self.stderr = stderr
         self.process: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
         with self.stderr.open("ab") as stderr:
-            self.process = subprocess.Popen(self.command, stderr=stderr)
+            self.process = subprocess.Popen([self.program, *self.arguments], stderr=stderr)
 
     def signal(self, number: int) -> None:
         if self.process:
@@ -49,9 +51,12 @@ class Station:
                     response = await reader.read()
                 finally:
                     writer.close()
-            answer: Line = json.loads(response.partition(b"\r\n\r\n")[2])
+            headers, _, text = response.decode().partition("\r\n\r\n")
+            answer: Line = json.loads(text)
         except (OSError, ValueError) as error:
             raise NoAnswerError from error
+        if issued := re.search(r"\nFate-Key: (\S+)", headers):
+            answer["fate_key"] = issued[1]
         return answer
 
     async def insist(self, target: str) -> Line:

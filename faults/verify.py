@@ -4,27 +4,12 @@
 two errors cannot cancel, and uses the sums for the rovers that told none.
 """
 
-from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from .log import Line
+from .notices import judge_fate_details, judge_recoveries
 from .record import Input, Record, Rover, rovers_of
-
-
-@dataclass
-class Verdict:
-    figures: Counter[str] = field(default_factory=Counter)
-    breaches: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
-
-    def require(self, holds: bool, rule: str, station: int | None, run: int, what: str) -> None:
-        if not holds:
-            self.breaches[rule].append(f"run {run}, station {station}: {what}")
-
-
-@dataclass
-class Decision:
-    excluded: frozenset[int]
-    result: Line
+from .verdict import Decision, Verdict
 
 
 @dataclass
@@ -48,6 +33,8 @@ def verify(record: Record) -> Verdict:
     totals = {run: Tally() for run in decisions}
     for station, rover in rovers.items():
         judge_first_runs(station, rover, record.summary["slots_per_run"], verdict)
+        judge_fate_details(station, rover, decisions, verdict)
+        judge_recoveries(station, rover, decisions, verdict)
         memberships = sorted(run for run, it in decisions.items() if station not in it.excluded)
         for run, tally in judge_tallies(station, rover, memberships, verdict).items():
             totals[run].sure += tally.sure

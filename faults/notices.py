@@ -1,0 +1,52 @@
+"""Judges what a station tells of the runs that left it out, and of its recoveries."""
+
+from .record import Rover
+from .verdict import Decision, Verdict
+
+
+def judge_fate_details(
+    station: int, rover: Rover, decisions: dict[int, Decision], verdict: Verdict
+) -> None:
+    """The runs that a fate names. `cluster` does not record them."""
+    excluding = {run for run, it in decisions.items() if station in it.excluded}
+    counting = decisions.keys() - excluding
+    last_loss = max((it.run for it in rover.losses), default=-2)
+    # The run after a loss may have been told just before it, by the clocks' skew.
+    kept = {run: t for run, t in rover.commit_told_at.items() if run > last_loss + 1}
+    for entered in rover.inputs:
+        for fate in (it for it in entered.fates if "asked" in it):
+            first_run = entered.first_run or 0
+            if fate["fate"] != "waiting":
+                is_true = fate["run"] >= first_run and fate["run"] in counting
+                verdict.require(is_true, "told", station, fate["run"], "settled as no member")
+                continue
+            listed = fate["excluded_from"]
+            known = {run for run, t in kept.items() if run >= first_run and t < fate["asked"]}
+            verdict.figures["exclusions told"] += len(listed)
+            for holds, what in (
+                (listed == sorted(set(listed)), "listed exclusions out of order"),
+                (all(it >= first_run and it not in counting for it in listed), "false exclusion"),
+                (known & excluding <= set(listed), "kept quiet about an exclusion"),
+                (known & counting <= rover.troubled_in, "waited though it had been counted"),
+            ):
+                verdict.require(holds, "told", station, first_run, what)
+
+
+def judge_recoveries(
+    station: int, rover: Rover, decisions: dict[int, Decision], verdict: Verdict
+) -> None:
+    for run in sorted(it + 1 for it in rover.started_during if it + 1 in decisions):
+        verdict.figures["restarts sat out"] += 1
+        is_out = station in decisions[run].excluded
+        verdict.require(is_out, "recovers", station, run, "counted before it had recovered")
+    for run, was_old in rover.disk_was_old.items():
+        verdict.figures["recoveries told"] += 1
+        is_true = not was_old or any(it.run <= run for it in rover.losses)
+        verdict.require(is_true, "told", station, run, "called a sound disk old")
+    if rover.losses and (loss := rover.losses[-1]).kind == "wipe":
+        had_a_tally = any(tally for run, tally in rover.counted.items() if run < loss.run)
+        since = [run for run in rover.disk_was_old if run > loss.run]
+        if had_a_tally and since:
+            verdict.figures["wipes that had to be told"] += 1
+            is_told = rover.disk_was_old[min(since)]
+            verdict.require(is_told, "told", station, min(since), "kept quiet about an empty disk")
