@@ -1,6 +1,5 @@
 """Falsifies a sound record in one way at a time, to show that `verify` can fail."""
 
-import math
 from collections.abc import Callable, Iterator
 
 from .log import Line
@@ -62,15 +61,15 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "an input counted twice", "counted", with_input(-ack["add"])
     lost = {"type": "fate", "offer": ack["offer"], "fate": "lost"}
     yield "an input lost from a sound disk", "reported", with_event(later | lost)
-    asked = later | {"type": "fate", "offer": ack["offer"], "asked": math.inf}
+    asked = later | {"type": "fate", "offer": ack["offer"], "asked": 0}
     early_fate = {"fate": "counted", "run": ack["first_run"] - 1}
     yield "a fate that names too early a run", "told", with_event(asked | early_fate)
-    waiting = asked | {"fate": "waiting", "asked": 0}
+    waiting = asked | {"fate": "waiting"}
     yield "a false exclusion", "told", with_event(waiting | {"excluded_from": [run]})
-    untold = changed(lambda it: it | {"excluded_from": []} if "excluded_from" in it else it)
-    endless = asked | {"fate": "waiting", "excluded_from": []}
-    yield "a wait that never ends", "told", with_event(endless)
-    yield "exclusions that are never told", "told", untold
+    for what, excluded in (("a wait that never ends", []), ("an untold exclusion", [station])):
+        told = commit | {"run": record.summary["runs"] + 1, "excluded": excluded, "t": -1}
+        events = [*record.events, waiting | {"excluded_from": []}]
+        yield what, "told", Record(record.summary, [*record.history, told], events)
     old_disk = {"recovery": {"disk_was_old": True}}
     yield "a sound disk called old", "told", with_line(commit | old_disk)
     wipe = about | {"kind": "wipe", "stations": [station], "at": {"run": run + 1, "slot": 0}}

@@ -46,7 +46,10 @@ def judge_recoveries(
     if rover.losses and (loss := rover.losses[-1]).kind == "wipe":
         had_a_tally = any(tally for run, tally in rover.counted.items() if run < loss.run)
         since = [run for run in rover.disk_was_old if run > loss.run]
-        if had_a_tally and since:
+        # A power cut can end the driver before it has removed the store.
+        last_told = rover.commit_last_told.items()
+        kept_its_store = any(run < loss.run and at >= loss.healed_at for run, at in last_told)
+        if had_a_tally and since and not kept_its_store:
             verdict.figures["wipes that had to be told"] += 1
             is_told = rover.disk_was_old[min(since)]
             verdict.require(is_told, "told", station, min(since), "kept quiet about an empty disk")

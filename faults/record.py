@@ -55,6 +55,7 @@ class Rover:
     outcomes: dict[int, str] = field(default_factory=dict)
     counted: dict[int, int] = field(default_factory=dict)
     commit_told_at: dict[int, float] = field(default_factory=dict)
+    commit_last_told: dict[int, int] = field(default_factory=dict)
     disk_was_old: dict[int, bool] = field(default_factory=dict)
     started_during: set[int] = field(default_factory=set)
     troubled_in: set[int] = field(default_factory=set)
@@ -87,6 +88,7 @@ def rovers_of(record: Record) -> dict[int, Rover]:
         rover.outcomes.setdefault(line["run"], line["status"])
         if line["status"] == "committed":
             rover.commit_told_at.setdefault(line["run"], line.get("t", math.inf))
+            rover.commit_last_told[line["run"]] = place
         if "recovery" in line:
             rover.disk_was_old[line["run"]] = line["recovery"]["disk_was_old"]
         if "counted" in line:
