@@ -85,3 +85,38 @@ Hiding was repeated too, with sizes and seeds fixed beforehand. Real processes o
 stations and 1,568 runs of each mesh, scored 50.5% (at most 52.3) against another canyon and 49.5% (51.3)
 against a split one. `aloha` was caught both times, at 100% and 69%. Two simulated planned canyons scored
 51.5% (53.0) at 200 stations and 50.6% (52.2) at 800.
+
+## After seams and the new vote
+
+The same 14 fleets were played at `dae7e0f`, with 22 new ones on new seeds. The 14 were struck just as before and owed
+the same commits on one machine, 107,889 and 44,293. This time they made them all, the canyon that had missed included.
+That canyon had also passed twice before the fix, so its pass says little. The better evidence is four fleets with a
+cut that heals in every run: all 92,546 commits.
+
+**Three promises had no judge.** Both checkers read a fate's first word and nothing else, so a station could have
+listed any runs in `excluded_from`, or none. Nothing read `disk_was_old`, and nothing asked that a restarted station
+sit out a run. `faults/notices.py` judges these now, with seven controls. The stations passed.
+
+**The new fleets found what the old could not.** The old test had no ladder, and only two cuts in 25 runs. Ladders made
+97.8% of their commits, as simulation had foretold, but the mean hides the spread: from 89.2% to 100% a fleet, since one
+bad run costs up to 673 commits. The planned canyon's miss was not foretold. Three of the five misses were tried
+in `simulate`, with the recorded faults written out as a `faults.csv`, and their worst runs failed again. So they are
+the protocol's, and not the machines'. On the same three, 0.1.0 did as badly in the planned canyon (92.8% over the runs
+replayed), worse on one ladder (76.7% against 86.2%) and better on the other (99.8% against 93.3%). With its cuts alone
+the planned canyon commits that run, but leaves out 55 steady rovers.
+
+**A thin test looked like a pass.** The first upgrade by halves passed, with 16 commits in 17 runs, which is too many for
+a fleet that had no quorum for 45 s. A stopped station holds the virtual clock, and with a fault a minute at each of
+96 stations the whole mixed phase fell inside one run. The upgrades and two floods were played again on other seeds
+with a tenth of the faults, and then 11 runs of 46 had no commit. Both sets are in the figures.
+
+**The new check raised one false alarm.** A station seemed to call its disk sound after a wipe. The driver logs a wipe,
+kills the station, waits, and only then removes the store, and its machine had lost power during the wait. The station
+still told 14 commits from before, which no empty store could. The rule now passes over a wipe after which the station
+tells an earlier commit, and the same record was judged again. With every `disk_was_old` in it set to false, the rule
+still catches the four real wipes that it can judge. The counts of wipes and rollbacks on several machines may include
+a few more that never happened.
+
+**Floods.** 2.5 million inputs in five fleets, 155,000 of them without a key, and no `unknown` from a station that
+kept its disk. A flood must settle each batch of 16 before the next: a client that repeats an input after 4,096 others
+is outside the promise, and would be counted twice.
