@@ -103,6 +103,8 @@ fn a_clock_that_steps_forward_is_followed_unless_it_is_absurd() {
     assert!(script.start_run(1001 + MAX_RUN_JUMP).is_none());
     assert_eq!(site.report(0, 1000).status, RunStatus::Pending);
     assert!(script.start_run(1001).is_some());
+
+    assert!(script.start_run(1002 + MAX_RUN_JUMP).is_none());
     site.start_stations([0]);
     assert!(script.start_run(1002).is_some());
 }
