@@ -70,6 +70,8 @@ pub(crate) struct Ballots {
     stations: usize,
     rovers: usize,
     quorum: usize,
+    /// A smaller table is short: it leads only if it is decided, or there is no other.
+    least_len: usize,
     /// The leader comes first.
     ballots: Vec<Ballot>,
 }
@@ -80,6 +82,7 @@ impl Ballots {
             stations: fleet.class().stations,
             rovers: fleet.rovers(),
             quorum: fleet.quorum(),
+            least_len: 0,
             ballots: Vec::new(),
         }
     }
@@ -91,6 +94,14 @@ impl Ballots {
 
     pub fn get(&self, digest: Digest) -> Option<&Ballot> {
         self.ballots.iter().find(|ballot| ballot.digest == digest)
+    }
+
+    pub fn call_short_below(&mut self, len: usize) {
+        self.least_len = len;
+    }
+
+    pub fn is_short(&self, ballot: &Ballot) -> bool {
+        ballot.len < self.least_len
     }
 
     pub fn start_block(&mut self) {
@@ -132,7 +143,7 @@ impl Ballots {
         let (votes, was_backed) = (ballot.votes, ballot.backed);
         ballot.votes = ballot.voters.len();
         ballot.support = ballot.support.max(proposal.support).max(ballot.votes);
-        ballot.backed = ballot.support > self.rovers / 10;
+        ballot.backed = ballot.support > self.rovers / 20;
         ballot.decided |= proposal.decided || ballot.votes >= self.quorum;
         if ballot.decided || ballot.votes != votes {
             ballot.changed_at = slot;
@@ -140,8 +151,15 @@ impl Ballots {
         if ballot.decided || ballot.backed != was_backed {
             ballot.shape_news_at = slot;
         }
-        self.ballots
-            .sort_by_key(|it| std::cmp::Reverse((it.decided, it.support, it.len, it.digest)));
+        self.ballots.sort_by_key(|it| {
+            std::cmp::Reverse((
+                it.decided,
+                it.len >= self.least_len,
+                it.support,
+                it.len,
+                it.digest,
+            ))
+        });
         self.ballots.truncate(MAX_BALLOTS);
     }
 }

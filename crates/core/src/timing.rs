@@ -130,8 +130,14 @@ fn quiet_laps(class: &Class) -> u64 {
     let laps = 6 * class.stations.isqrt() as u64 * (cut + 4) / (2 * cut);
     match class.schedule {
         ScheduleKind::Aloha => aloha_laps(class, 2 * laps),
-        // A rover that the ranking hides is seldom heard.
-        ScheduleKind::OneSpeaker if class.planned => laps + 650,
-        ScheduleKind::OneSpeaker => laps,
+        ScheduleKind::OneSpeaker => laps + hidden_laps(class),
+    }
+}
+
+/// The part of the quiet that allows for a rover which the ranking hides, and so is seldom heard.
+pub(crate) fn hidden_laps(class: &Class) -> u64 {
+    match class.schedule {
+        ScheduleKind::OneSpeaker if class.planned => 650,
+        _ => 0,
     }
 }

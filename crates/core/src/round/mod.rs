@@ -2,6 +2,7 @@
 
 mod hash;
 mod hear;
+mod patience;
 mod spare;
 mod speak;
 
@@ -14,14 +15,7 @@ use crate::frame::{CallSign, Layout, Proposal};
 use crate::gossip::Gossip;
 use crate::mix::mix;
 use crate::table::{Digest, Table};
-use crate::{Agreement, Fleet, Keys, Run, ScheduleKind, Seal, Slot, StationId};
-
-/// How long a complete table rests before its vote, so that the votes do not crowd out the last
-/// entries just ahead of them.
-const SETTLING_LAPS: Slot = 16;
-
-/// In a fleet too small to need this long a quiet, a sound rover would go unheard by chance.
-const MIN_QUIET_LAPS: u64 = 48;
+use crate::{Fleet, Keys, Run, Seal, Slot, StationId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Vote {
@@ -133,7 +127,7 @@ impl Round {
         self.slot = Some(slot);
         self.ballots.start_block();
         if slot <= expected {
-            return;
+            return self.note_rest(slot);
         }
         // The station was paused: the quiet was its own, and an entry that never got out would now
         // spread too late to be in every table.
@@ -188,49 +182,6 @@ impl Round {
         }
     }
 
-    /// Whether to propose the table, when nobody has proposed one that is worth following.
-    fn is_gathered(&self) -> bool {
-        let (timing, slot) = (self.fleet.timing(), self.slot.unwrap_or(0));
-        if slot >= timing.vote_slot || self.fleet.class().agreement == Agreement::Phased {
-            return slot >= timing.vote_slot;
-        }
-        let missing = self.fleet.rovers() - self.table.len();
-        if missing == 0 && !self.interrupted {
-            return slot >= self.table_changed_at + SETTLING_LAPS * timing.lap_slots;
-        }
-        // Entries come in waves with gaps between them. A gap is longer where a thin tail of
-        // stations is still missing.
-        let mut quiet = (self.quiet_laps() + missing as u64 + self.crowd_laps()) * timing.lap_slots;
-        // A cut has healed. The table from before may have been proposed far away, and must have
-        // time to get here.
-        if self.interrupted {
-            quiet += quiet / 4;
-        }
-        if self.largest > self.table.len() {
-            quiet *= 2;
-        }
-        self.table.len() >= self.fleet.quorum() && self.heard_at >= Some(self.stirred_at + quiet)
-    }
-
-    fn quiet_laps(&self) -> u64 {
-        self.fleet.timing().quiet_laps.max(MIN_QUIET_LAPS)
-    }
-
-    /// How much longer a gap between entries is where a crowded station waits to be heard at all.
-    fn crowd_laps(&self) -> u64 {
-        let class = self.fleet.class();
-        let degree = (u64::from(self.densest()) + 1) * class.max_degree as u64 / 16;
-        match class.schedule {
-            ScheduleKind::OneSpeaker => 5 * degree,
-            ScheduleKind::Aloha => degree,
-        }
-    }
-
-    fn densest(&self) -> u8 {
-        let own = (16 * self.gossip.degree()).saturating_sub(1) / self.fleet.class().max_degree;
-        self.densest.max(own.min(15) as u8)
-    }
-
     fn chosen(&self) -> Option<Digest> {
         match self.vote {
             Vote::Saving(proposal) | Vote::Cast(proposal) => Some(proposal.digest),
@@ -250,12 +201,6 @@ impl Round {
             .or(followed.map(digest))
     }
 
-    /// A proposal that lacks a few late entries is better than a split vote. One that lacks many
-    /// comes from a station that was cut off, and is left to lose unless many have voted for it.
-    fn is_worth_following(&self, ballot: &Ballot) -> bool {
-        ballot.backed || ballot.len + self.fleet.rovers() / 200 >= self.largest
-    }
-
     /// Seeds the choices inside the frame that `sender` sends in `slot`.
     fn frame_seed(&self, slot: Slot, sender: CallSign) -> u64 {
         mix(mix(self.run, slot), sender.0.into())
@@ -269,9 +214,7 @@ impl Round {
         self.table.put(id, entry);
         self.largest = self.largest.max(self.table.len());
         self.gossip.arrived(id, slot, &self.table);
-        let timing = self.fleet.timing();
-        let lull = (self.quiet_laps() + self.crowd_laps() / 2) * timing.lap_slots;
-        self.interrupted |= slot > self.table_changed_at.max(self.woke_at) + lull;
+        self.note_growth(slot);
         self.table_changed_at = slot;
         self.stirred_at = slot;
     }
