@@ -22,3 +22,27 @@ fn a_station_that_nobody_hears_still_learns_the_decided_table() {
     assert_eq!(outcome.decision.unwrap().excluded, [UNHEARD]);
     assert_eq!(world.finish().failures(), [""; 0]);
 }
+
+#[test]
+fn a_small_table_from_behind_a_cut_does_not_displace_the_rest() {
+    const DOWN: u16 = 39;
+    let (behind, late) = (0..6, 29..DOWN);
+    let mut world: World = World::new(&huddle(40, Agreement::Wave));
+    let status = |world: &World, id| world.sim().node(id).unwrap().status();
+    world.act(Crash(DOWN));
+    world.act(Mute(late.clone().collect()));
+    while status(&world, 0).entries < late.start.into() {
+        world.step();
+    }
+    world.act(Cut(vec![behind.clone().collect()]));
+    world.act(Mute(Vec::new()));
+    while !behind.clone().all(|id| status(&world, id).voted) {
+        world.step();
+    }
+    assert!((behind.end..DOWN).all(|id| !status(&world, id).voted));
+    world.act(Cut(Vec::new()));
+    let run = world.play_run();
+    let outcome = world.sim().outcome(late.start, run).unwrap().unwrap();
+    assert_eq!(outcome.decision.unwrap().excluded, [DOWN]);
+    assert_eq!(world.finish().failures(), [""; 0]);
+}
