@@ -77,6 +77,9 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     wiped = [*record.events, wipe | {"type": "fault"}]
     quiet = Record(record.summary, [*record.history, recovered], wiped)
     yield "an empty disk called sound", "told", quiet
+    healed = [*wiped, wipe | {"type": "healed"}]
+    excuse = Record(record.summary, [*quiet.history, commit], healed)
+    yield "an empty disk called sound, which tells an old commit", "told", excuse
     restart = {"type": "healed", "kind": "crash", "at": {"run": run - 1, "slot": 1}}
     yield "a restart with no recovery", "recovers", with_event(wipe | restart)
     failing = changed(lambda it: aborted(it) if "status" in it and it["station"] % 10 == 0 else it)

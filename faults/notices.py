@@ -48,7 +48,8 @@ def judge_recoveries(
         since = [run for run in rover.disk_was_old if run > loss.run]
         # A power cut can end the driver before it has removed the store.
         last_told = rover.commit_last_told.items()
-        kept_its_store = any(run < loss.run and at >= loss.healed_at for run, at in last_told)
+        remembers = any(run < loss.run and at >= loss.healed_at for run, at in last_told)
+        kept_its_store = loss.ended_in_a_crash and remembers
         if had_a_tally and since and not kept_its_store:
             verdict.figures["wipes that had to be told"] += 1
             is_told = rover.disk_was_old[min(since)]

@@ -46,6 +46,7 @@ class Loss:
     run: int
     kind: str
     healed_at: float = math.inf
+    ended_in_a_crash: bool = False
 
 
 @dataclass
@@ -116,6 +117,7 @@ def note_fault(rover: Rover, event: Line) -> None:
         rover.started_during.add(run)
     rover.troubled_in.update(range(since, run + 1))
     if kind in ("wipe", "rollback") and is_healed:
-        next(it for it in rover.losses if it.healed_at == math.inf).healed_at = event["after"]
+        loss = next(it for it in rover.losses if it.healed_at == math.inf)
+        loss.healed_at, loss.ended_in_a_crash = event["after"], bool(rover.open_faults["crash"])
     elif kind in ("wipe", "rollback"):
         rover.losses.append(Loss(run, kind))
