@@ -120,3 +120,40 @@ a few more that never happened.
 **Floods.** 2.5 million inputs in five fleets, 155,000 of them without a key, and no `unknown` from a station that
 kept its disk. A flood must settle each batch of 16 before the next: a client that repeats an input after 4,096 others
 is outside the promise, and would be counted twice.
+
+## After the larger side was made to win
+
+All 36 fleets were played once more at `38ad4c2`, with the same seeds. Promises 1 to 3 held. The expectation was
+that ladders would be better but not cured. They were worse.
+
+| Commits made | `dae7e0f` | `38ad4c2` |
+|---|---|---|
+| Planned canyon with a cut in each run | 96.9% (memberships 97.0%) | 100% (all but one) |
+| Ladder 731205 | 100% | 99.9% |
+| Ladder 731305 | 99.9% | 93.6% |
+| Ladder 731206 | 98.6% | 97.9% |
+| Ladder 731306 | 96.6% | 91.7% |
+| Ladder 731207 | 89.2% | 100% |
+| Ladder 731307 | 98.9% | 96.6% |
+| All six ladders | 97.8% (memberships 99.3%) | 96.2% (98.1%) |
+| Ladder runs that fell short, and those in which none committed | 15, 1 | 14, 4 |
+
+One play of a fleet says little, since one run can cost it 3% or more. So the recorded faults of five ladders were
+put to both builds in `simulate`, with seeds 1 to 8. These are no fair sample: each is here because a build missed on it.
+
+| Faults of | `dae7e0f` | `38ad4c2` | Plays of 8 that missed 99% |
+|---|---|---|---|
+| 731207 | 90.0% | 99.6% | 8, then 1 |
+| 731307 | 99.3% | 99.8% | 1, then 0 |
+| 731206 | 97.7% | 97.7% | 6, then 4 |
+| 731305 | 99.0% | 97.3% | 3, then 7 |
+| 731306 | 97.8% | 96.1% | 6, then 8 |
+| All five | 97.4% | 97.9% | 24, then 20 of 40 |
+
+The fix cured the planned canyon and the worst ladder, both of which were known when it was made, and made two other
+ladders worse. On ladders it moved the misses more than it shrank them. This is open.
+
+**The mended wipe rule was a little too kind.** Its alarm had been false: the machine lost power 6 s into that wipe.
+But the rule then excused any wiped station that told an earlier commit, power cut or not, so it took the word of the
+station that it was judging. A planted case passed it, and the rule before it caught that case. It now also needs a crash
+during the wipe, and that case is the 21st control. All 36 records get the same verdicts from both rules.
