@@ -71,7 +71,11 @@ laps to reach a tenth.
 
 Each change had looked like noise or a loss when tried alone in the first round. A fixed limit on missing entries
 hurt the planned canyon, where that term is what lets the larger table go first, so the limit is half the quiet.
-The longer wait costs a chain of 40-cliques about 3 points, from false interruptions.
+The longer wait costs a chain of 40-cliques 2 to 7 points, most likely from false interruptions.
+
+The independent check then passed the planned canyon, and found its six ladders worse: 96.2%, from 97.8%. Those
+figures rest on five runs that nobody committed. On nine simulated ladders of 128 runs each, the second round took
+97.2% to 97.9%, and was the better on six. So we kept it, but on ladders it does little more than move the losses.
 
 ## What failed
 

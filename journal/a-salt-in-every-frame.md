@@ -32,6 +32,10 @@ Any mark does as well, so the mark is now 24 bits of salt and id, for 14 more. I
 so two starts soon differ in state too. A restarted neighbour now looks like a new one, which is right, and
 replaced a rule that guessed at restarts.
 
+The first call sign hashed salt and id in one step, by adding a multiple of a constant. The simulator's salts are
+multiples of the same constant, so two stations often had one sign, and under `aloha` sent one frame. The 300
+seeds of the test suite missed it, and 200,000 found it 344 times. The salt is now mixed first.
+
 We did not build a salt that is sent once and then kept in the nonce, since a listener would need to know the
 speaker before it opens the frame. Nor one inside the parities' check, which guards against a wrong row.
 
