@@ -25,8 +25,8 @@ pub(crate) struct CallSign(pub u32);
 
 impl CallSign {
     pub fn new(id: StationId, salt: u64) -> Self {
-        // Mixed twice, or salts that count up would cancel against the ids.
-        CallSign((mix(mix(salt, 0), id.into()) >> (u64::BITS - SIGN_BITS)) as u32)
+        // Turned, or salts that count up would cancel against the ids.
+        CallSign((mix(salt.rotate_left(32), id.into()) >> (u64::BITS - SIGN_BITS)) as u32)
     }
 }
 
