@@ -1,4 +1,4 @@
-use super::{Round, Vote};
+use super::Round;
 use crate::archive::Archive;
 use crate::entry::{Entry, Row};
 use crate::frame::{FrameReader, Header, Proposal, hint};
@@ -207,15 +207,6 @@ impl Round {
         if let Some(wanted) = wanted {
             self.put(id, wanted, source.slot);
             self.gossip.note_source(source.neighbour, id);
-        }
-    }
-
-    /// Whether an entry under this station's id cannot have come from it.
-    fn is_foreign(&self, entry: Entry) -> bool {
-        match (self.entered, entry) {
-            (Some(Entry::Flagged(_)), Entry::Flagged(_)) => false,
-            (Some(own), _) => entry != own,
-            (None, _) => self.vote != Vote::Barred,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! One station's part in one run: gather the entries, vote for a table, learn the winner.
 
+mod copies;
 mod hash;
 mod hear;
 mod patience;
