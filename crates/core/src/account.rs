@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use crate::algorithms::{contain, shown};
 use crate::durable::Durable;
-use crate::entry::{Entry, Stamped, Values};
+use crate::entry::{Entry, Stamped, Term, Values};
 use crate::past::Past;
 use crate::round::Round;
 use crate::saver::Saver;
@@ -28,11 +28,10 @@ pub(crate) struct Account {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Standing {
-    Sound,
+    /// A restart forgets the term, and the recovery that follows begins a new one.
+    Sound { term: Term },
     /// The ledger may lack inputs that runs up to `since` have counted.
-    Recovering {
-        since: Option<Run>,
-    },
+    Recovering { since: Option<Run> },
 }
 
 impl Hash for Account {
@@ -53,7 +52,7 @@ impl Account {
         Ok(Account {
             past: Past::load(&fleet, durable.head.saved_at.and_then(Time::run), store)?,
             standing: match is_new {
-                true => Standing::Sound,
+                true => Standing::Sound { term: 0 },
                 false => Standing::Recovering { since: None },
             },
             fleet,
@@ -69,7 +68,7 @@ impl Account {
     }
 
     pub fn is_recovering(&self) -> bool {
-        self.fleet.is_rover(self.id) && self.standing != Standing::Sound
+        self.fleet.is_rover(self.id) && matches!(self.standing, Standing::Recovering { .. })
     }
 
     /// Takes the first reading of the clock. Once runs have started, even a folder that has never
@@ -85,6 +84,12 @@ impl Account {
         self.standing = Standing::Recovering { since };
     }
 
+    pub fn start_run(&mut self, run: Run) {
+        self.past.start_run(run);
+        self.durable.archive.start_run(run);
+        self.durable.head.ledger.start_run(run);
+    }
+
     /// Enters the station's input, once the disk has settled what that is.
     pub fn enter(&mut self, round: &mut Round) {
         let run = round.run();
@@ -93,8 +98,8 @@ impl Account {
         }
         let ledger = &mut self.durable.head.ledger;
         let entry = match self.standing {
-            Standing::Sound => {
-                let mut values = ledger.fold(run);
+            Standing::Sound { term } => {
+                let mut values = ledger.fold(term, run);
                 // Nothing waits for this. It spares a restarted station an entry that is behind
                 // those of the stations that had voted, which would have to cross the mesh twice.
                 self.saver.save_ledger();
@@ -103,7 +108,7 @@ impl Account {
                         values[index] = self.memos[index];
                     }
                 }
-                Entry::Sound(values)
+                Entry::of_member(term, run, values)
             }
             Standing::Recovering { since } => {
                 ledger.merge(since, run);
@@ -133,15 +138,19 @@ impl Account {
     }
 
     /// Freezes the round and saves its outcome. Returns anything that the operator must be told.
-    pub fn close(&mut self, round: &Round) -> Option<Event> {
+    pub fn close(&mut self, round: &Round) -> impl Iterator<Item = Event> + use<> {
         let run = round.run();
         let mut outcome = self.aborted(run);
         let mut alarm = None;
         let own = round.table().get(self.id);
-        if round.has_foreign_own_entry() {
+        // A round that the station did not enter cannot tell a copy's entry, but the ledger may.
+        let ledger = &self.durable.head.ledger;
+        let member = own.filter(|own| own.counted().is_some());
+        let is_foreign = round.has_foreign_own_entry()
+            || member.is_some_and(|own| ledger.is_foreign(own.stamped(run)));
+        if is_foreign {
             self.doubt(Some(run));
             outcome.clone_heard = true;
-            alarm = Some(Event::CloneHeard(run));
         }
         // Evaluated on an abort too, so that an algorithm slow enough to delay the radio's next
         // plan does not show the commit.
@@ -152,7 +161,7 @@ impl Account {
             outcome.decision = decision;
             match &outcome.decision {
                 Some(decision) => self.remember(run, decision),
-                None => alarm = alarm.or(Some(Event::AlgorithmFailed(run))),
+                None => alarm = Some(Event::AlgorithmFailed(run)),
             }
             if !round.has_saved_table() {
                 self.durable.archive.absorb(run, round.table());
@@ -160,14 +169,22 @@ impl Account {
             }
             match (own, self.standing) {
                 // Which copy's inputs the run counted is not known.
-                _ if round.has_foreign_own_entry() => {}
-                (Some(Entry::Sound(values)), _) if outcome.decision.is_some() => {
-                    outcome.counted = Some(shown(self.fleet.fields(), values).collect());
+                _ if is_foreign => {}
+                (Some(Entry::Sound(values) | Entry::Lagging(_, values)), _) => {
+                    if let Standing::Sound { term } = &mut self.standing {
+                        *term = run + 1;
+                    }
+                    if outcome.decision.is_some() {
+                        outcome.counted = Some(shown(self.fleet.fields(), values).collect());
+                    }
                 }
                 (Some(Entry::Flagged(vouched)), Standing::Recovering { since })
                     if Some(run) > since =>
                 {
-                    outcome.recovery = self.recover(since, vouched);
+                    // The station itself has been a member of no run after `since`.
+                    outcome.clone_heard =
+                        vouched.run > since || self.durable.head.ledger.is_foreign(vouched);
+                    outcome.recovery = self.recover(since, run, vouched);
                     if outcome.recovery.is_none() {
                         alarm = Some(Event::RecoveryOverflow(run));
                     }
@@ -175,12 +192,13 @@ impl Account {
                 _ => {}
             }
         }
+        let clone = outcome.clone_heard.then_some(Event::CloneHeard(run));
         self.saver.save_outcome(outcome);
-        alarm
+        clone.into_iter().chain(alarm)
     }
 
-    /// Lays the ledger's changes on the entry that a quorum has vouched for.
-    fn recover(&mut self, since: Option<Run>, vouched: Stamped) -> Option<Recovery> {
+    /// Lays the ledger's changes on the entry that a quorum has vouched for in `run`.
+    fn recover(&mut self, since: Option<Run>, run: Run, vouched: Stamped) -> Option<Recovery> {
         let fields = self.fleet.fields();
         let mut ledger = self.durable.head.ledger.clone();
         ledger.rebase(vouched);
@@ -196,7 +214,7 @@ impl Account {
         let [on_disk, restored] = [&self.durable.head.ledger, &ledger]
             .map(|ledger| ledger.totals_through(restored_through.unwrap_or(0)));
         self.durable.head.ledger = ledger;
-        self.standing = Standing::Sound;
+        self.standing = Standing::Sound { term: run + 1 };
         let mut compared = fields.iter().zip(on_disk.iter().zip(&restored));
         Some(Recovery {
             since_run: since,

@@ -1,69 +1,86 @@
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Entry, Stamped, Values};
+use crate::entry::{Entry, Stamped, Term, Values};
 use crate::table::Table;
 use crate::{Run, StationId};
 
-/// The latest entry of every station, over all the tables that this station has saved.
+/// The greatest entry of every station, over all the tables that this station has saved.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Archive {
     width: usize,
-    runs: Vec<Option<Run>>,
+    stamps: Vec<(Term, Option<Run>)>,
     values: Vec<u32>,
+    /// For each station, the least term that those tables leave it as a member. An entry with an
+    /// earlier one comes from another copy than some entry in them did.
+    least_terms: Vec<Term>,
 }
 
 impl Archive {
     pub fn new(width: usize) -> Self {
         Archive {
             width,
-            runs: Vec::new(),
+            stamps: Vec::new(),
             values: Vec::new(),
+            least_terms: Vec::new(),
         }
     }
 
     /// Makes room for a roster, which a new epoch may have lengthened.
     pub fn cover(&mut self, stations: usize) {
-        let stations = stations.max(self.runs.len());
-        self.runs.resize(stations, None);
+        let stations = stations.max(self.stamps.len());
+        self.stamps.resize(stations, (0, None));
         self.values.resize(stations * self.width, 0);
+        self.least_terms.resize(stations, 0);
     }
 
     fn get(&self, id: StationId) -> Stamped {
         let id = usize::from(id);
         let mut values = Values::default();
         values[..self.width].copy_from_slice(&self.values[id * self.width..][..self.width]);
-        Stamped {
-            run: self.runs[id],
-            values,
+        let (term, run) = self.stamps[id];
+        Stamped { term, run, values }
+    }
+
+    pub fn set(&mut self, id: StationId, stamped: Stamped) {
+        let id = usize::from(id);
+        self.stamps[id] = (stamped.term, stamped.run);
+        self.values[id * self.width..][..self.width].copy_from_slice(&stamped.values[..self.width]);
+    }
+
+    pub fn start_run(&mut self, run: Run) {
+        for id in 0..self.stamps.len() as StationId {
+            self.set(id, self.get(id).seen_from(run));
         }
     }
 
-    /// Puts the archived entry in the place of an earlier flagged one.
+    /// Puts the archived entry, flagged, in the place of a lesser flagged one, or of a member's
+    /// that a copy has overtaken.
     pub fn update(&self, id: StationId, entry: Entry) -> Entry {
         match entry {
-            Entry::Sound(_) => entry,
+            Entry::Lagging(term, _) if term < self.least_terms[usize::from(id)] => {
+                Entry::Flagged(self.get(id))
+            }
+            Entry::Lagging(..) | Entry::Sound(_) => entry,
             Entry::Flagged(stamped) => Entry::Flagged(stamped.max(self.get(id))),
         }
     }
 
-    /// Whether no flagged entry of `table` is behind this archive. Only then may the station vote
-    /// for it: that is how a quorum vouches for a recovering station's input.
+    /// Whether no entry of `table` is behind this archive. Only then may the station vote for it:
+    /// that is how a quorum vouches for a recovering station's input, and keeps out a stale copy's.
     pub fn approves(&self, table: &Table) -> bool {
-        let is_current = |id| {
-            table
-                .get(id)
-                .is_some_and(|entry| self.update(id, entry) == entry)
-        };
-        table.flagged().iter().all(is_current)
+        (table.entries()).all(|(id, entry)| self.update(id, entry) == entry)
     }
 
     pub fn absorb(&mut self, run: Run, table: &Table) {
         for (id, entry) in table.entries() {
-            let latest = entry.stamped(run).max(self.get(id));
-            let id = usize::from(id);
-            self.runs[id] = latest.run;
-            self.values[id * self.width..][..self.width]
-                .copy_from_slice(&latest.values[..self.width]);
+            let stamped = entry.stamped(run);
+            self.set(id, stamped.seen_from(run).max(self.get(id)));
+            let least_term = &mut self.least_terms[usize::from(id)];
+            *least_term = (*least_term).max(match entry {
+                // The station is not a member again until it has committed this run or a later one.
+                Entry::Flagged(_) => run + 1,
+                Entry::Lagging(..) | Entry::Sound(_) => stamped.term,
+            });
         }
     }
 }

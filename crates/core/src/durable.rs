@@ -1,3 +1,5 @@
+mod format_2;
+
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 
@@ -6,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::Archive;
 use crate::ledger::{Ledger, changed};
 use crate::seams::{InputId, Seams};
-use crate::store::{encode, format, load, require};
+use crate::store::{encode, format, load_upgraded, require};
 use crate::{
     Ack, Change, Field, FieldKind, Fleet, Input, Outcome, Record, Refusal, Run, StationId, Store,
     StoreError, Time, Write,
@@ -132,7 +134,8 @@ impl Durable {
         station: StationId,
         store: &(impl Store + ?Sized),
     ) -> Result<Self, StoreError> {
-        let head = load(store, Record::Ledger)?.unwrap_or_else(|| Head {
+        let head = load_upgraded::<format_2::Head, _>(store, Record::Ledger)?;
+        let head = head.unwrap_or_else(|| Head {
             station,
             fields: fleet.fields().to_vec(),
             saved_at: None,
@@ -149,7 +152,7 @@ impl Durable {
                 "an algorithm with other fields: {names:?}"
             )));
         }
-        let mut archive = match load(store, Record::Archive)? {
+        let mut archive = match load_upgraded::<format_2::Archive, _>(store, Record::Archive)? {
             Some(archive) => archive,
             None if head.has_archive => return Err(StoreError::Damaged(Record::Archive)),
             None => Archive::new(head.fields.len()),
@@ -163,7 +166,7 @@ impl Durable {
                 receipts.push_back(receipt);
             }
         }
-        let seams = match format(store)? {
+        let seams = match format(store, Record::Ledger)? {
             None | Some(1) => Seams::starting_with(
                 receipts.iter().map(Receipt::id).collect(),
                 receipts_complete_from(&receipts),

@@ -29,7 +29,7 @@ pub enum Fate {
         run: Run,
     },
     /// The station's records of it went with a disk, it never took that key, the question lacks
-    /// the key of an input from around a restart, or a copy of the station is running. Compare
+    /// the key of an input from around a restart, or a copy of the station has run. Compare
     /// [`Outcome::counted`] with your own.
     Unknown {
         /// The first run that counted the station since.
@@ -102,6 +102,7 @@ impl Inquiry {
         let mut held = Some(true);
         // A key that neither this disk nor a lost one can have held was never acknowledged here.
         let mut is_plausible = on_disk != Some(false);
+        let mut has_copy = false;
         let mut excluded_from = Vec::new();
         for run in runs {
             let run = run?;
@@ -128,19 +129,22 @@ impl Inquiry {
                 let was_on_disk = id.is_some_and(|id| recovery.receipts.contains(&id));
                 let on_disk = on_disk.or(was_on_disk.then_some(true));
                 let disk_is_whole = on_disk == Some(true) && !recovery.disk_was_old;
+                // An entry that differs from the disk's may be a copy's, which never had the input.
+                let may_be_a_copys = on_disk != Some(false) && recovery.disk_was_old;
                 if recovery.restored_through < Some(first_run) {
                     held = on_disk;
-                } else if hides_a_recovery(&recovery, first_run) && !disk_is_whole {
+                } else if hides_a_recovery(&recovery, first_run) && !disk_is_whole || may_be_a_copys
+                {
                     held = None;
                 } else if held.is_some() && recovery.restored_through == Some(first_run) {
                     held = Some(true);
                 }
             }
             // The copies' inputs differ, and the mesh keeps those of only one.
-            held = held.filter(|_| !clone_heard);
+            has_copy |= clone_heard;
             // An entry from before a restart may follow a loss that only the next recovery will show.
             if counted.is_some() && (!recovering || run == first_run && is_plausible) {
-                return Ok(match held {
+                return Ok(match held.filter(|_| !has_copy) {
                     Some(true) if is_plausible => Fate::Counted { run },
                     Some(false) => Fate::Lost { run },
                     _ => Fate::Unknown { run },

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Stamped, Values};
+use crate::entry::{Stamped, Term, Values};
 use crate::{Change, MAX_FIELDS, Run};
 
 /// A station's own input: an anchor, and the changes that came after it.
@@ -14,10 +14,12 @@ pub(crate) struct Ledger {
     batches: Vec<Batch>,
 }
 
-/// The net effect of the inputs that share a first run.
+/// The net effect of the inputs that share a first run, or that came in one stretch of recovery.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Batch {
     first_run: Run,
+    /// The station was a member of no run from `first_run` to this one.
+    flagged_through: Option<Run>,
     changes: [Option<Change>; MAX_FIELDS],
 }
 
@@ -50,6 +52,7 @@ impl Ledger {
         if self.batches.last().map(|batch| batch.first_run) != Some(first_run) {
             self.batches.push(Batch {
                 first_run,
+                flagged_through: None,
                 changes: Default::default(),
             });
         }
@@ -60,36 +63,61 @@ impl Ledger {
         });
     }
 
-    /// Anchors the ledger at the start of `run`, and returns the input that the run counts.
-    pub fn fold(&mut self, run: Run) -> Values {
-        let values = self.totals_through(run).map(|total| total as u32);
-        self.rebase(Stamped {
-            run: Some(run),
-            values,
-        });
-        values
-    }
-
-    /// Takes `anchor` if it is the later one, and drops the changes that it already holds.
-    pub fn rebase(&mut self, anchor: Stamped) {
-        if anchor > self.anchor {
-            self.anchor = anchor;
-            self.batches
-                .retain(|batch| Some(batch.first_run) > anchor.run);
+    pub fn push_all(&mut self, first_run: Run, changes: [Option<Change>; MAX_FIELDS]) {
+        for (field, change) in changes.into_iter().enumerate() {
+            if let Some(change) = change {
+                self.push(first_run, field, change);
+            }
         }
     }
 
+    pub fn start_run(&mut self, run: Run) {
+        self.anchor = self.anchor.seen_from(run);
+    }
+
+    /// Anchors the ledger at the start of `run`, and returns the input that the run counts.
+    pub fn fold(&mut self, term: Term, run: Run) -> Values {
+        let values = self.totals_through(run).map(|total| total as u32);
+        let run = Some(run);
+        self.set_anchor(Stamped { term, run, values });
+        values
+    }
+
+    /// Takes `anchor` if it is the greater one.
+    pub fn rebase(&mut self, anchor: Stamped) {
+        if anchor > self.anchor {
+            self.set_anchor(anchor);
+        }
+    }
+
+    /// Drops the changes that `anchor` holds, or that it may hold if a copy made it.
+    fn set_anchor(&mut self, anchor: Stamped) {
+        self.anchor = anchor;
+        self.batches
+            .retain(|batch| Some(batch.first_run) > anchor.run);
+    }
+
+    /// Whether the ledger shows that a copy of the station made `stamped`.
+    pub fn is_foreign(&self, stamped: Stamped) -> bool {
+        let was_flagged_then =
+            |batch: &Batch| (Some(batch.first_run)..=batch.flagged_through).contains(&stamped.run);
+        self.anchor.forks_from(stamped) || self.batches.iter().any(was_flagged_then)
+    }
+
     /// Merges the batches of the runs after `since` and up to `run`, in which the station was
-    /// recovering. No anchor can fall between them, and a long recovery must not grow the ledger.
+    /// recovering. No anchor of its own can fall between them, and a long recovery must not grow
+    /// the ledger. They keep the earliest first run, so that a copy's anchor never doubles one.
     pub fn merge(&mut self, since: Option<Run>, run: Run) {
+        let first = since.map_or(0, |since| since + 1);
         for batch in std::mem::take(&mut self.batches) {
-            let merged = Some(batch.first_run) > since && batch.first_run <= run;
-            let first_run = if merged { run } else { batch.first_run };
-            for (field, change) in batch.changes.into_iter().enumerate() {
-                if let Some(change) = change {
-                    self.push(first_run, field, change);
-                }
-            }
+            let is_merged = (first..=run).contains(&batch.first_run);
+            let (first_run, flagged_through) = match is_merged {
+                true => (first, Some(run)),
+                false => (batch.first_run, batch.flagged_through),
+            };
+            self.push_all(first_run, batch.changes);
+            let pushed = self.batches.last_mut().expect("no batch is empty");
+            pushed.flagged_through = flagged_through;
         }
     }
 }

@@ -48,7 +48,7 @@ pub enum Event {
     Learned(Run),
     /// [`Node::keys`] have moved forward. Replace the saved ones, to erase them.
     KeysAdvanced,
-    /// Another station entered this run under this station's id.
+    /// This run showed that another station runs, or has run, under this station's id.
     CloneHeard(Run),
     /// The mesh's tally and the inputs taken since the restart do not fit the field together. The
     /// station stays excluded rather than count less.
@@ -353,7 +353,7 @@ impl Node {
             return;
         }
         self.close();
-        self.account.past.start_run(run);
+        self.account.start_run(run);
         if let Some(before) = before {
             let missed = before.next_run()..run;
             for run in missed

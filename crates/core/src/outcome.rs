@@ -18,7 +18,7 @@ pub struct Outcome {
     /// Whether the station was recovering. It can be a member even so, by the entry that it made
     /// before it restarted.
     pub recovering: bool,
-    /// Whether another station entered the run under this station's id.
+    /// Whether the run showed that another station runs, or has run, under this station's id.
     pub clone_heard: bool,
     /// Set on the run that ended the station's recovery.
     pub recovery: Option<Recovery>,

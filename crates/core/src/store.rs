@@ -5,8 +5,8 @@ use serde::de::DeserializeOwned;
 
 use crate::Run;
 
-/// The version that records are written with. Format 1 has the same layouts, but no seams.
-pub const FORMAT_VERSION: u8 = 2;
+/// The version that records are written with. Format 2 has no terms, and format 1 no seams either.
+pub const FORMAT_VERSION: u8 = 3;
 
 const CHECKSUM_LEN: usize = 8;
 
@@ -131,10 +131,23 @@ pub(crate) fn require<T: DeserializeOwned>(
     load(store, record)?.ok_or(StoreError::Damaged(record))
 }
 
-/// The format that the store was last written in, if it ever was.
-pub(crate) fn format(store: &(impl Store + ?Sized)) -> Result<Option<u8>, StoreError> {
-    let ledger = store.get(Record::Ledger)?;
-    Ok(ledger.and_then(|bytes| bytes.first().copied()))
+/// Loads a record that was laid out as `Old` in formats 1 and 2.
+pub(crate) fn load_upgraded<Old: DeserializeOwned + Into<T>, T: DeserializeOwned>(
+    store: &(impl Store + ?Sized),
+    record: Record,
+) -> Result<Option<T>, StoreError> {
+    match format(store, record)? {
+        Some(1 | 2) => Ok(load::<Old>(store, record)?.map(Old::into)),
+        _ => load(store, record),
+    }
+}
+
+/// The format that `record` was last written in, if it ever was.
+pub(crate) fn format(
+    store: &(impl Store + ?Sized),
+    record: Record,
+) -> Result<Option<u8>, StoreError> {
+    Ok(store.get(record)?.and_then(|bytes| bytes.first().copied()))
 }
 
 fn is_json(record: Record) -> bool {

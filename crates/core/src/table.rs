@@ -16,6 +16,7 @@ pub(crate) struct Table {
     run: Run,
     stations: usize,
     present: StationSet,
+    flagged: StationSet,
     len: usize,
     rows: Vec<u32>,
     hashes: Vec<Digest>,
@@ -34,6 +35,7 @@ impl Table {
             run,
             stations,
             present: StationSet::new(stations),
+            flagged: StationSet::new(stations),
             len: 0,
             rows: vec![0; stations * columns],
             hashes: vec![0; stations],
@@ -99,11 +101,7 @@ impl Table {
     }
 
     pub fn flagged(&self) -> StationSet {
-        let mut flagged = StationSet::new(self.stations);
-        for plane in &self.planes[0] {
-            flagged.merge(plane, |flagged, marked| flagged | marked);
-        }
-        flagged
+        self.flagged.clone()
     }
 
     pub fn put(&mut self, id: StationId, entry: Entry) {
@@ -119,6 +117,9 @@ impl Table {
             }
         }
         self.present.insert(id);
+        if entry.counted().is_none() {
+            self.flagged.insert(id);
+        }
         self.len += 1;
         self.hashes[usize::from(id)] = self.hash(id, &row);
         self.digest = self.digest.wrapping_add(self.share(id));
@@ -128,6 +129,7 @@ impl Table {
         if self.present.contains(id) {
             self.digest = self.digest.wrapping_sub(self.share(id));
             self.present.remove(id);
+            self.flagged.remove(id);
             self.len -= 1;
             for column in 0..self.widths.len() {
                 let width = width_of(self.row(id)[column].into());
@@ -148,11 +150,11 @@ impl Table {
         Digest::from_le_bytes(hash.as_bytes().as_chunks().0[0])
     }
 
-    /// Runs the fleet's algorithm over the sound entries. None if it fails.
+    /// Runs the fleet's algorithm over the members' entries. None if it fails.
     pub fn decide(&self, fleet: &Fleet) -> Option<Decision> {
         let rovers = (0..fleet.class().stations as StationId).filter(|&id| fleet.is_rover(id));
         let (members, excluded): (Vec<_>, Vec<_>) =
-            rovers.partition(|&id| matches!(self.get(id), Some(Entry::Sound(_))));
+            rovers.partition(|&id| self.get(id).and_then(Entry::counted).is_some());
         let input = |&id| shown(fleet.fields(), self.row(id)[1..].iter().copied());
         let inputs: Vec<u32> = members.iter().flat_map(input).collect();
         let members = members.into_iter().zip(inputs.chunks(fleet.fields().len()));

@@ -4,6 +4,7 @@ use quiet_mesh_core::{Agreement, Event, Fate, Input, Time};
 use quiet_mesh_search::huddle;
 use quiet_mesh_sim::Setup;
 
+use crate::turns::{COPY, Turns, X, Y};
 use crate::{Station, play_run};
 
 const ROVERS: u16 = 5;
@@ -96,4 +97,203 @@ fn copies_in_the_same_state_send_different_frames() {
     };
     assert_eq!(frame(1), frame(1));
     assert_ne!(frame(1), frame(2));
+}
+
+/// X has been counted at 10. While `cut_off` stay away, a copy recovers and is counted at 15.
+fn count_a_copy(turns: &mut Turns, cut_off: &[usize]) {
+    turns.copy(X);
+    turns.add(COPY, 5);
+    assert_eq!(turns.play(cut_off), None);
+    assert_eq!(turns.play(cut_off), Some(15));
+    turns.stop(COPY);
+}
+
+/// X is reported in the first run that hears it, recovers in the second, and counts in the third.
+fn come_back(turns: &mut Turns) -> Option<u64> {
+    assert!(!turns.has_reported(X));
+    assert_eq!(turns.play(&[]), None);
+    assert!(turns.has_reported(X));
+    assert_eq!(turns.play(&[]), None);
+    turns.play(&[])
+}
+
+#[test]
+fn a_station_that_was_cut_off_alone_keeps_its_copys_tally() {
+    let mut turns = Turns::from_ten();
+    count_a_copy(&mut turns, &[X]);
+    assert_eq!(come_back(&mut turns), Some(15));
+}
+
+#[test]
+fn a_minority_that_saved_later_entries_does_not_displace_the_copys_tally() {
+    let mut turns = Turns::from_ten();
+    count_a_copy(&mut turns, &[X, Y]);
+    turns.play(&[X, Y]);
+    turns.play(&[X, Y]);
+    assert_eq!(come_back(&mut turns), Some(15));
+}
+
+#[test]
+fn inputs_taken_during_the_cut_give_way_to_the_copys_and_are_not_called_counted() {
+    let mut turns = Turns::from_ten();
+    let early = turns.add(X, 100);
+    turns.play(&[X]);
+    turns.copy_as_of_ten();
+    turns.add(COPY, 5);
+    turns.play(&[X]);
+    let meanwhile = turns.add(X, 200);
+    assert_eq!(turns.play(&[X]), Some(15));
+    turns.stop(COPY);
+    let late = turns.add(X, 400);
+    assert_eq!(turns.play(&[]), None);
+    assert_eq!(turns.play(&[]), None);
+    // A second recovery finds the mesh's stamp before the late input's first run.
+    turns.restart(X);
+    let afterwards = turns.add(X, 1);
+    assert_eq!(turns.play(&[]), None);
+    assert_eq!(turns.play(&[]), Some(16));
+    for input in [early, meanwhile, late] {
+        assert!(matches!(turns.fate(input), Fate::Unknown { .. }));
+    }
+    assert!(matches!(turns.fate(afterwards), Fate::Counted { .. }));
+}
+
+#[test]
+fn a_station_that_restarts_before_it_returns_reports_its_copy_and_keeps_its_tally() {
+    for cut_off in [&[X][..], &[X, Y]] {
+        let mut turns = Turns::from_ten();
+        count_a_copy(&mut turns, cut_off);
+        let dropped = turns.add(X, 100);
+        turns.play(cut_off);
+        turns.restart(X);
+        assert_eq!(turns.play(&[]), None);
+        assert!(turns.has_reported(X));
+        assert_eq!(turns.play(&[]), Some(15));
+        assert!(matches!(turns.fate(dropped), Fate::Unknown { .. }));
+    }
+}
+
+#[test]
+fn a_station_that_restarts_into_its_copys_run_does_not_call_its_own_input_counted() {
+    let mut turns = Turns::from_ten();
+    turns.copy(X);
+    turns.add(COPY, 5);
+    turns.play(&[X]);
+    let dropped = turns.add(X, 100);
+    turns.restart_after_entering(X);
+    assert_eq!(turns.play(&[]), Some(15));
+    assert!(turns.has_reported(X));
+    assert!(matches!(turns.fate(dropped), Fate::Waiting { .. }));
+}
+
+#[test]
+fn a_station_that_stops_as_its_copy_recovers_does_not_call_its_own_input_counted() {
+    let mut turns = Turns::from_ten();
+    turns.copy(X);
+    turns.add(COPY, 5);
+    turns.play(&[X]);
+    let dropped = turns.add(X, 100);
+    turns.stop(X);
+    assert_eq!(turns.play(&[]), Some(15));
+    turns.stop(COPY);
+    turns.restart(X);
+    assert_eq!(turns.play(&[]), None);
+    assert_eq!(turns.play(&[]), Some(15));
+    assert!(matches!(turns.fate(dropped), Fate::Unknown { .. }));
+}
+
+#[test]
+fn an_input_that_a_recovering_station_shares_with_its_copy_is_counted_once() {
+    for restarts_again in [false, true] {
+        let mut turns = Turns::from_ten();
+        turns.restart(X);
+        turns.add(X, 5);
+        turns.copy(X);
+        turns.play(&[X]);
+        assert_eq!(turns.play(&[X]), Some(15));
+        turns.stop(COPY);
+        turns.play(&[X]);
+        if restarts_again {
+            turns.restart(X);
+        }
+        assert_eq!(turns.play(&[]), None);
+        assert!(turns.has_reported(X));
+        assert_eq!(turns.play(&[]), Some(15));
+    }
+}
+
+#[test]
+fn a_station_that_was_recovering_throughout_reports_its_copy() {
+    let mut turns = Turns::from_ten();
+    turns.restart(X);
+    count_a_copy(&mut turns, &[X]);
+    assert_eq!(turns.play(&[]), None);
+    assert!(turns.has_reported(X));
+    assert_eq!(turns.play(&[]), Some(15));
+}
+
+#[test]
+fn copies_that_alternate_twice_each_build_on_the_others_tally() {
+    let mut turns = Turns::from_ten();
+    turns.copy(X);
+    turns.play(&[X]);
+    let mut tally = 10;
+    for (heard, cut_off) in [(COPY, X), (X, COPY), (COPY, X), (X, COPY)] {
+        turns.play(&[cut_off]);
+        turns.play(&[cut_off]);
+        turns.add(heard, 5);
+        tally += 5;
+        assert_eq!(turns.play(&[cut_off]), Some(tally));
+    }
+    assert!(turns.has_reported(X) && turns.has_reported(COPY));
+}
+
+#[test]
+fn copies_that_recover_in_one_run_are_told_apart_once_one_is_counted_twice() {
+    let mut turns = Turns::from_ten();
+    turns.restart(X);
+    turns.copy(X);
+    turns.add(COPY, 5);
+    assert_eq!(turns.play(&[]), None);
+    assert_eq!(turns.play(&[X]), Some(15));
+    assert_eq!(turns.play(&[X]), Some(15));
+    turns.stop(COPY);
+    assert_eq!(come_back(&mut turns), Some(15));
+}
+
+#[test]
+fn a_station_with_no_copy_is_a_member_of_the_first_run_that_hears_it() {
+    for (cut_off, runs) in [(&[X][..], 1), (&[X], 40), (&[X, Y], 1), (&[X, Y], 40)] {
+        let mut turns = Turns::from_ten();
+        for _ in 0..runs {
+            turns.add(X, 1);
+            assert_eq!(turns.play(cut_off), None);
+        }
+        assert_eq!(turns.play(&[]), Some(10 + runs));
+        assert!(!turns.has_reported(X));
+    }
+}
+
+#[test]
+fn a_fleet_that_has_aborted_more_runs_than_a_flagged_row_can_tell_sees_no_copy() {
+    let mut turns = Turns::from_ten();
+    turns.abort_runs(60_000);
+    turns.add(X, 1);
+    turns.play(&[X, Y]);
+    turns.add(X, 2);
+    assert_eq!(turns.play(&[]), Some(13));
+    assert!(!turns.has_reported(X));
+    turns.restart(X);
+    assert_eq!(turns.play(&[]), None);
+    assert_eq!(turns.play(&[]), Some(13));
+    assert!(!turns.has_reported(X));
+}
+
+#[test]
+fn a_copys_tally_outranks_the_originals_for_thousands_of_runs() {
+    let mut turns = Turns::from_ten();
+    count_a_copy(&mut turns, &[X, Y]);
+    turns.abort_runs(5000);
+    turns.play(&[X, Y]);
+    assert_eq!(come_back(&mut turns), Some(15));
 }

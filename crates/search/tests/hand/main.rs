@@ -3,6 +3,8 @@
 mod clocks;
 mod clones;
 mod frames;
+mod shuffles;
+mod turns;
 
 use quiet_mesh_core::{
     Boot, Event, Input, Keys, MemoryStore, Node, Run, Slot, StationId, Store, Time, insecure_secret,

@@ -51,6 +51,10 @@ fn run_a_folder(format: u8) {
     forget_every_key(&site);
     site.play_through(5);
     assert_eq!(site.census(1, 5), (4, 32));
+    for station in 0..4 {
+        let alarms = site.client(station).status().unwrap().alarms;
+        assert!(!alarms.iter().any(|it| it.contains("clone")), "{alarms:?}");
+    }
 
     site.start_stations([0]);
     let fate = |first_run, key| site.client(0).fate(first_run, Some(key)).unwrap();
