@@ -100,9 +100,6 @@ impl Account {
         let entry = match self.standing {
             Standing::Sound { term } => {
                 let mut values = ledger.fold(term, run);
-                // Nothing waits for this. It spares a restarted station an entry that is behind
-                // those of the stations that had voted, which would have to cross the mesh twice.
-                self.saver.save_ledger();
                 for (index, field) in self.fleet.fields().iter().enumerate() {
                     if field.kind == FieldKind::Memo {
                         values[index] = self.memos[index];
@@ -116,6 +113,9 @@ impl Account {
                 self.durable.archive.update(self.id, own)
             }
         };
+        // Nothing waits for this. It spares a restarted station a batch, or an entry that is behind
+        // those of the stations that had voted, which would have to cross the mesh twice.
+        self.saver.save_ledger();
         round.enter(entry);
     }
 

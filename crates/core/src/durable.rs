@@ -233,6 +233,9 @@ impl Durable {
                 Err(Refusal::KeyReused)
             };
         }
+        if !self.head.ledger.has_room(staged.first_run) {
+            return Err(Refusal::Busy);
+        }
         let limit = &self.head.fields[field];
         if changed(*total, Some(change)) > limit.stored_max().into() {
             return Err(overflow(limit));

@@ -3,6 +3,10 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Stamped, Term, Values};
 use crate::{Change, MAX_FIELDS, Run};
 
+/// A station that is down at the start of a run, and has not recovered, needs one more batch: a
+/// lost disk may have entered that run. Past this many it takes no input until it has recovered.
+const MAX_BATCHES: usize = 256;
+
 /// A station's own input: an anchor, and the changes that came after it.
 ///
 /// The changes stay apart, each with its first run, so that they can be laid on a later anchor
@@ -47,9 +51,17 @@ impl Ledger {
         totals
     }
 
+    pub fn has_room(&self, first_run: Run) -> bool {
+        self.batches.len() < MAX_BATCHES || self.ends_with(first_run)
+    }
+
+    fn ends_with(&self, first_run: Run) -> bool {
+        self.batches.last().map(|batch| batch.first_run) == Some(first_run)
+    }
+
     /// Adds a change that the caller has checked against [`Self::totals`].
     pub fn push(&mut self, first_run: Run, field: usize, change: Change) {
-        if self.batches.last().map(|batch| batch.first_run) != Some(first_run) {
+        if !self.ends_with(first_run) {
             self.batches.push(Batch {
                 first_run,
                 flagged_through: None,
@@ -108,7 +120,11 @@ impl Ledger {
     /// recovering. No anchor of its own can fall between them, and a long recovery must not grow
     /// the ledger. They keep the earliest first run, so that a copy's anchor never doubles one.
     pub fn merge(&mut self, since: Option<Run>, run: Run) {
-        let first = since.map_or(0, |since| since + 1);
+        let next = since.map_or(0, |since| since + 1);
+        // A restart within a run that the station entered flagged does not end the stretch.
+        let goes_on = |batch: &&Batch| batch.flagged_through.is_some_and(|last| last + 1 >= next);
+        let begun = self.batches.iter().find(goes_on);
+        let first = begun.map_or(next, |batch| batch.first_run.min(next));
         for batch in std::mem::take(&mut self.batches) {
             let is_merged = (first..=run).contains(&batch.first_run);
             let (first_run, flagged_through) = match is_merged {
