@@ -84,3 +84,51 @@ impl Archive {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::keys::Key;
+    use crate::{Census, Class, Fleet, Role};
+
+    const VALUES: Values = [7, 0, 0, 0, 0, 0, 0, 0];
+
+    fn table_of(run: Run, entry: Entry) -> Table {
+        let roles = vec![Role::Rover; 2];
+        let fleet = Fleet::new(Class::new(2, 1, 1, 1), 0, roles, Arc::new(Census)).unwrap();
+        let mut table = Table::new(&fleet, run, Key([1; 32]));
+        table.put(0, entry);
+        table
+    }
+
+    fn archive_of(entries: &[(Run, Entry)]) -> Archive {
+        let mut archive = Archive::new(1);
+        archive.cover(2);
+        for &(run, entry) in entries {
+            archive.start_run(run);
+            archive.absorb(run, &table_of(run, entry));
+        }
+        archive
+    }
+
+    #[test]
+    fn no_table_is_approved_whose_member_has_not_committed_since_it_was_flagged() {
+        let archive = archive_of(&[(5, Entry::Flagged(Stamped::default()))]);
+        let approves = |term| archive.approves(&table_of(9, Entry::Lagging(term, VALUES)));
+        assert!(approves(6) && !approves(5));
+    }
+
+    #[test]
+    fn the_latest_entry_of_a_term_too_old_for_a_row_is_still_vouched_for() {
+        for runs in [[5, 6], [60_000, 60_001]] {
+            let mut archive = archive_of(&runs.map(|run| (run, Entry::Lagging(1, VALUES))));
+            archive.start_run(70_000);
+            let entry = archive.update(0, Entry::Flagged(Stamped::default()));
+            let latest = Stamped::without_term(Some(runs[1]), VALUES);
+            assert_eq!(entry, Entry::Flagged(latest));
+            assert!(archive.approves(&table_of(70_000, entry)));
+        }
+    }
+}
