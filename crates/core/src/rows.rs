@@ -2,6 +2,9 @@
 //!
 //! Tallies are heavy-tailed, so a value takes its column's usual width and one bit more, and two
 //! bits for each that it is wider. A column that is 0 throughout the list takes none.
+//!
+//! After an abort most rows have one mark other than 0. The list then gives that *common mark*
+//! once, and each row's mark is XORed with it, so that aborts do not make the next run slower.
 
 use crate::bits::{BitReader, BitWriter, number_len, width_of};
 use crate::entry::{COLUMNS, Row};
@@ -11,10 +14,14 @@ use crate::widths::Widths;
 /// Holds any width, plus one.
 const WIDTH_BITS: u32 = 6;
 
+/// In the place of the first width, says that a common mark comes before the widths.
+const HAS_COMMON_MARK: u64 = (1 << WIDTH_BITS) - 1;
+
 /// The code of one list, and the room that its rows take so far.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RowCode {
     columns: usize,
+    common_mark: u32,
     usual: Widths,
     /// A bit for each column in which some row is not 0.
     used: u16,
@@ -38,7 +45,14 @@ impl RowCode {
             };
             *usual = (0..planes.len()).find(is_best).unwrap_or(0) as u32;
         }
-        Self::empty(table.planes().len(), usual)
+        let mut code = Self::empty(table.planes().len(), usual);
+        code.common_mark = table.common_mark();
+        if code.common_mark != 0 {
+            code.usual[0] = 0;
+            code.bits += (number_len(HAS_COMMON_MARK, WIDTH_BITS)
+                + number_len(code.common_mark.into(), u32::BITS)) as usize;
+        }
+        code
     }
 
     /// The code that is shortest for `row`, with no rows yet.
@@ -53,6 +67,7 @@ impl RowCode {
     fn empty(columns: usize, usual: Widths) -> Self {
         RowCode {
             columns,
+            common_mark: 0,
             usual,
             used: 0,
             rows: 0,
@@ -74,6 +89,7 @@ impl RowCode {
     #[inline]
     pub fn with(mut self, row: &[u32]) -> Self {
         for (column, (&value, &usual)) in row.iter().zip(&self.usual).enumerate() {
+            let value = self.coded(column, value);
             if value != 0 && self.used >> column & 1 == 0 {
                 self.used |= 1 << column;
                 let header = number_len(u64::from(usual) + 1, WIDTH_BITS) - 1;
@@ -88,6 +104,10 @@ impl RowCode {
     }
 
     pub fn write_widths(&self, bits: &mut BitWriter<'_>) {
+        if self.common_mark != 0 {
+            bits.put_number(HAS_COMMON_MARK, WIDTH_BITS);
+            bits.put_number(self.common_mark.into(), u32::BITS);
+        }
         for (column, &usual) in self.usual[..self.columns].iter().enumerate() {
             let used = u64::from(self.used >> column & 1);
             bits.put_number(used * (u64::from(usual) + 1), WIDTH_BITS);
@@ -98,6 +118,7 @@ impl RowCode {
     pub fn write(&self, bits: &mut BitWriter<'_>, row: &[u32]) {
         for (column, (&value, &usual)) in row.iter().zip(&self.usual).enumerate() {
             if self.used >> column & 1 == 1 {
+                let value = self.coded(column, value);
                 let excess = excess(value, usual);
                 bits.put_unary(excess.into());
                 // The top bit of a wider value goes without saying.
@@ -105,23 +126,41 @@ impl RowCode {
             }
         }
     }
+
+    #[inline]
+    fn coded(&self, column: usize, value: u32) -> u32 {
+        match column {
+            0 => value ^ self.common_mark,
+            _ => value,
+        }
+    }
 }
 
 /// Reads the rows of one list.
-pub(crate) struct RowReader([Option<u32>; COLUMNS]);
+pub(crate) struct RowReader {
+    common_mark: u32,
+    usual: [Option<u32>; COLUMNS],
+}
 
 impl RowReader {
     pub fn new(bits: &mut BitReader<'_>, columns: usize) -> Self {
+        let (mut first, mut common_mark) = (bits.take_number(WIDTH_BITS), 0);
+        if first == HAS_COMMON_MARK {
+            common_mark = bits.take_number(u32::BITS) as u32;
+            first = bits.take_number(WIDTH_BITS);
+        }
+        let width = |number: u64| (number as u32).checked_sub(1);
         let mut usual = [None; COLUMNS];
-        usual[..columns].fill_with(|| (bits.take_number(WIDTH_BITS) as u32).checked_sub(1));
-        RowReader(usual)
+        usual[0] = width(first);
+        usual[1..columns].fill_with(|| width(bits.take_number(WIDTH_BITS)));
+        RowReader { common_mark, usual }
     }
 
     /// None if a value is wider than its column's `most` bits.
     #[inline]
     pub fn read(&self, bits: &mut BitReader<'_>, most: &[u32]) -> Option<Row> {
         let mut row = Row::default();
-        for ((value, usual), &most) in row.iter_mut().zip(self.0).zip(most) {
+        for ((value, usual), &most) in row.iter_mut().zip(self.usual).zip(most) {
             if let Some(usual) = usual {
                 let excess = bits.take_unary() as u32;
                 let width = Some(usual + excess).filter(|&width| width <= most)?;
@@ -131,6 +170,7 @@ impl RowReader {
                 } as u32;
             }
         }
+        row[0] ^= self.common_mark;
         Some(row)
     }
 }
@@ -147,27 +187,50 @@ mod tests {
     use crate::entry::Entry;
     use crate::keys::Key;
     use crate::mix::mix;
-    use crate::{Census, Class, Fleet, Role};
+    use crate::{Census, Class, Fleet, Role, Run};
+
+    const RUN: Run = 1 << 30;
+
+    /// Twenty members, whose terms lag by `lag` of a random number.
+    fn table_of(seed: u64, lag: impl Fn(u64) -> Run) -> Table {
+        let class = Class::new(20, 10, 5, 40);
+        let fleet = Fleet::new(class, 0, vec![Role::Rover; 20], Arc::new(Census)).unwrap();
+        let mut table = Table::new(&fleet, RUN, Key([1; 32]));
+        for id in 0..20 {
+            let draw = mix(seed, id.into());
+            let tally = (draw >> 32 >> (seed % 24) >> (draw % 9)) as u32;
+            let rare = u32::from(draw.is_multiple_of(31));
+            let values = [tally, 100 * rare, 0, 0, 0, 0, 0, 0];
+            table.put(id, Entry::of_member(RUN - lag(draw), RUN, values));
+        }
+        table
+    }
+
+    #[test]
+    fn a_mark_that_all_rows_have_is_written_once() {
+        let bits = |lag| {
+            let table = table_of(0, |_| lag);
+            let rows = (0..20).map(|id| table.row(id));
+            rows.fold(RowCode::of(&table), RowCode::with).bits()
+        };
+        assert_eq!([1, 5000].map(|lag| bits(lag) - bits(0)), [16, 28]);
+    }
 
     #[test]
     fn rows_read_back_and_take_exactly_the_bits_that_were_counted() {
-        let class = Class::new(20, 10, 5, 40);
-        let fleet = Fleet::new(class, 0, vec![Role::Rover; 20], Arc::new(Census)).unwrap();
-        for seed in 0..500 {
-            let mut table = Table::new(&fleet, 7, Key([1; 32]));
-            for id in 0..20 {
-                let draw = mix(seed, id.into());
-                let tally = (draw >> 32 >> (seed % 24) >> (draw % 9)) as u32;
-                let rare = u32::from(draw.is_multiple_of(31));
-                table.put(id, Entry::Sound([tally, 100 * rare, 0, 0, 0, 0, 0, 0]));
-            }
+        for seed in 0..2000 {
+            let common = [0, 1, 100, RUN][seed as usize / 500];
+            let table = table_of(seed, |draw| match draw % 10 < seed % 11 {
+                true => common,
+                false => draw >> 34 >> (draw % 31),
+            });
             let rows = || (0..seed as u16 % 21).map(|id| table.row(id));
             let code = rows().fold(RowCode::of(&table), RowCode::with);
-            let mut bytes = [0; 256];
+            let mut bytes = [0; 512];
             let mut writer = BitWriter::new(&mut bytes);
             code.write_widths(&mut writer);
             rows().for_each(|row| code.write(&mut writer, row));
-            assert_eq!(8 * 256 - writer.room(), code.bits());
+            assert_eq!(8 * 512 - writer.room(), code.bits());
 
             let mut bits = BitReader::new(&bytes);
             let reader = RowReader::new(&mut bits, code.columns);

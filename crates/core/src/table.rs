@@ -104,6 +104,23 @@ impl Table {
         self.flagged.clone()
     }
 
+    /// The mark that most rows have, or 0 if there is none.
+    pub fn common_mark(&self) -> u32 {
+        let is_most = |set: &StationSet| 2 * set.len() > self.len;
+        if 2 * usize::from(self.widths[0][0]) >= self.len {
+            return 0;
+        }
+        let (mut mark, mut holders) = (0, self.present.clone());
+        for (bit, plane) in self.planes[0].iter().enumerate() {
+            let is_set = is_most(plane);
+            mark |= u32::from(is_set) << bit;
+            holders.merge(plane, |holders, set| {
+                holders & if is_set { set } else { !set }
+            });
+        }
+        if is_most(&holders) { mark } else { 0 }
+    }
+
     pub fn put(&mut self, id: StationId, entry: Entry) {
         self.remove(id);
         let (row, columns) = (entry.to_row(self.run), self.planes.len());
