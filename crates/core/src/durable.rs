@@ -233,7 +233,8 @@ impl Durable {
                 Err(Refusal::KeyReused)
             };
         }
-        if !self.head.ledger.has_room(staged.first_run) {
+        let can_list = staged.ids.len() < self.seams.room(staged.first_run);
+        if !can_list || !self.head.ledger.has_room(staged.first_run) {
             return Err(Refusal::Busy);
         }
         let limit = &self.head.fields[field];

@@ -50,8 +50,9 @@ pub enum Refusal {
     /// The station cannot name the first run.
     #[error("the station has no time lock yet")]
     NoTimeLock,
-    /// The disk is behind.
-    #[error("too many inputs are waiting for the disk")]
+    /// The disk is behind, the next run has all the inputs that it can take, or the station has
+    /// restarted too often with no recovery.
+    #[error("too many inputs are waiting for the disk, the next run or the station's recovery")]
     Busy,
     /// The write failed. It may yet have reached the disk, so offer the input again with its key.
     #[error("the station could not save the input")]

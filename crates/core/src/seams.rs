@@ -8,6 +8,9 @@
 //! A crash gives no warning, so the next run's inputs are always listed. The list is dropped when
 //! that run starts, unless it has become part of a seam. A finished seam is filed in the record of
 //! the next outcome.
+//!
+//! No list can be shortened, since any of its inputs may be asked about. So a station whose list
+//! is full takes no input until the next run starts.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,6 +22,9 @@ use crate::{Outcome, Record, Run, Store, StoreError, Write};
 
 /// The ids in a [`Record::Page`].
 const PAGE_IDS: usize = 256;
+
+/// The most ids in the open list. They take 10 MB.
+const MAX_IDS: usize = 1 << 20;
 
 /// Names an input: a hash of its key, with its first run mixed in.
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
@@ -87,6 +93,14 @@ impl Seams {
     /// Whether the disk has taken its last input with this first run.
     pub fn is_past(&self, first_run: Run) -> bool {
         first_run < self.open.last
+    }
+
+    /// How many more inputs with this first run can be listed.
+    pub fn room(&self, first_run: Run) -> usize {
+        match self.steps_to(first_run) {
+            true => MAX_IDS,
+            false => MAX_IDS.saturating_sub(self.open.len()),
+        }
     }
 
     /// Makes a seam from the last write to now.
@@ -206,6 +220,10 @@ impl Stretch {
             pages: page..page,
             rest: Vec::new(),
         }
+    }
+
+    fn len(&self) -> usize {
+        (self.pages.end - self.pages.start) as usize * PAGE_IDS + self.rest.len()
     }
 
     fn extend(&mut self, ids: &[InputId], write: &mut Write) {
