@@ -57,7 +57,14 @@ fn alarms(state: &State) -> impl Iterator<Item = String> {
         write.map(|error| format!("the station cannot save, so it takes no input: {error}"));
     let keys = state.keys_error.as_ref();
     let keys = keys.map(|error| format!("old keys could not be erased: {error}"));
-    [radio, out_of_step(state), write, keys]
+    let sits_out = state.reading.and_then(|now| state.used.sits_out(now));
+    let sits_out = sits_out.map(|run| {
+        format!(
+            "the station is silent until run {run} ends: after a reboot, or without its note of \
+             used slots, it cannot tell which of that run's it has used"
+        )
+    });
+    [radio, out_of_step(state), sits_out, write, keys]
         .into_iter()
         .flatten()
 }

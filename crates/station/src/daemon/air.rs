@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -20,6 +21,8 @@ const RETUNE_PAUSE: Duration = Duration::from_millis(200);
 /// One attachment's view of the station.
 struct Tuned<'a> {
     shared: &'a Shared,
+    /// Wakes the thread that notes the used slots.
+    note_bell: &'a SyncSender<()>,
     /// The epoch that the radio names to the channel. It is the next one for a station that slept
     /// through the changeover, which only listens for the time that tells it so.
     epoch: Arc<Identity>,
@@ -28,12 +31,18 @@ struct Tuned<'a> {
     clock_waits: bool,
 }
 
-pub(super) fn serve(shared: &Shared, channel: &Address, poll: &mut Poll) -> Result<()> {
+pub(super) fn serve(
+    shared: &Shared,
+    channel: &Address,
+    poll: &mut Poll,
+    note_bell: SyncSender<()>,
+) -> Result<()> {
     let mut epoch = shared.lock().identity.clone();
     while !shared.is_stopping() {
         let (class, placement) = (epoch.fleet.class(), epoch.placement.as_ref());
         let mut tuned = Tuned {
             shared,
+            note_bell: &note_bell,
             planner: Planner::new(class, epoch.id(), placement),
             planned_run: None,
             clock_waits: true,
@@ -49,7 +58,8 @@ impl Tuned<'_> {
     /// Returns the epoch to tune to next.
     fn serve(&mut self, channel: &Address, poll: &mut Poll) -> Result<Arc<Identity>> {
         let (current, latest) = {
-            let state = self.shared.lock();
+            let mut state = self.shared.lock();
+            state.used.change_radio();
             (state.identity.clone(), state.latest_known())
         };
         let (id, fleet) = (self.epoch.id(), self.epoch.radio_fleet());
@@ -63,6 +73,7 @@ impl Tuned<'_> {
                 polled => polled?,
             }
             radio.serve(self);
+            self.note_used_slots();
             let state = self.shared.lock();
             let is_next = (state.next.as_ref()).is_some_and(|next| Arc::ptr_eq(next, &self.epoch));
             if !Arc::ptr_eq(&state.identity, &current) || !(self.is_current(&state) || is_next) {
@@ -93,6 +104,16 @@ impl Tuned<'_> {
         Ok(current)
     }
 
+    /// Has the note written: here on a clock that waits, and otherwise by its own thread.
+    fn note_used_slots(&self) {
+        if self.clock_waits {
+            self.shared.note_used_slots();
+        } else if self.shared.lock().used.is_unnoted() {
+            // A ring that is not answered yet serves for this one too.
+            let _ = self.note_bell.try_send(());
+        }
+    }
+
     /// A time from an epoch with longer runs may lie past this one's deadline.
     fn in_this_timing(&self, time: Time) -> Time {
         time.run()
@@ -112,7 +133,7 @@ impl Host for Tuned<'_> {
     fn advance(&mut self, now: Time) {
         self.shared.update(|state| {
             if self.is_current(state) {
-                return state.advance(now);
+                return state.advance(now, self.clock_waits);
             }
             let over = self.epoch.last_run_at(now);
             if self.epoch.has_begun(over) {
@@ -138,7 +159,7 @@ impl Host for Tuned<'_> {
 
     fn plan(&mut self, run: Run, block: u64, place: Place) -> Option<Plan> {
         let state = self.shared.lock();
-        if !self.is_current(&state) || !state.plays(run) {
+        if !self.is_current(&state) || !state.plays(run, block) {
             return None;
         }
         let keys = (self.planned_run != Some(run)).then(|| state.node.keys().clone());
@@ -154,9 +175,11 @@ impl Host for Tuned<'_> {
 
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
         let mut frame = vec![0; self.epoch.fleet.timing().frame_len];
-        let state = self.shared.lock();
-        let speaks = state.in_step && self.is_current(&state);
+        let mut state = self.shared.lock();
+        let speaks = state.in_step && self.is_current(&state) && state.used.may_seal(slot);
         speaks.then(|| state.node.frame(slot, &mut frame))?;
+        drop(state);
+        self.note_used_slots();
         Some(frame)
     }
 

@@ -7,6 +7,7 @@ use quiet_mesh_core::Catalog;
 
 use super::last_run::LastRun;
 use super::state::Chore;
+use super::used_slots::UsedSlots;
 use super::{Notice, Shared, boot_node, restart};
 use crate::Folder;
 use crate::fleet::{Identity, KeyFile, epochs};
@@ -59,8 +60,9 @@ impl Disk {
         self.ended.push(shared.lock().identity.clone());
         let (node, keys) = boot_node(&self.folder, &next, restart()?, &shared.store)?;
         self.keys = keys;
+        let used = UsedSlots::open(&next, node.keys().run());
         let erased = self.erase_ended();
-        shared.update(|state| state.begin_epoch(node, next));
+        shared.update(|state| state.begin_epoch(node, used, next));
         shared.wake_air();
         report_erasure(shared, erased);
         self.find_next_epoch(shared)

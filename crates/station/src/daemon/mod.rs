@@ -1,17 +1,19 @@
-//! One running station: three threads around one [`State`].
+//! One running station: four threads around one [`State`].
 //!
-//! The radio's thread does no IO but its socket's, and nobody does IO while holding the state. So
-//! neither the disk, nor a client, nor the log can delay a plan or a frame.
+//! On the real clock the radio's thread does no IO but its socket's, and nobody does IO while holding
+//! the state. So neither the disk, nor a client, nor the log can delay a plan or a frame.
 
 mod air;
 mod disk;
 mod last_run;
 mod shared;
+mod slot_note;
 mod state;
+mod used_slots;
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result, anyhow};
@@ -27,6 +29,7 @@ use disk::Disk;
 use last_run::LastRun;
 pub(crate) use shared::Shared;
 pub(crate) use state::{Counts, Notice, State};
+use used_slots::UsedSlots;
 
 /// What one thread raises to wake another's event loop.
 pub(crate) const WAKE: Token = Token(0);
@@ -77,10 +80,11 @@ impl Daemon {
             );
         }
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
+        let used = UsedSlots::open(&identity, node.keys().run());
 
         let (air_poll, api_poll) = (Poll::new()?, Poll::new()?);
         let shared = Arc::new(Shared::new(
-            State::new(node, identity, next, seen_through),
+            State::new(node, used, identity, next, seen_through),
             store,
             Waker::new(air_poll.registry(), WAKE)?,
             Waker::new(api_poll.registry(), WAKE)?,
@@ -117,9 +121,16 @@ impl Daemon {
         thread::scope(|scope| {
             let named = |name: &str| thread::Builder::new().name(name.into());
             let stop_on_leaving = shared.stop_on_drop();
+            // The note has a thread to itself, or it would fall behind during each slow sync.
+            let (note_bell, rings) = mpsc::sync_channel(1);
+            let note = named("note").spawn_scoped(scope, || {
+                let _stop = shared.stop_on_drop();
+                rings.into_iter().for_each(|()| shared.note_used_slots());
+                Ok(())
+            })?;
             let air = named("radio").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();
-                air::serve(shared, &self.channel, &mut self.air_poll)
+                air::serve(shared, &self.channel, &mut self.air_poll, note_bell)
             })?;
             let disk = named("disk").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();
@@ -128,8 +139,8 @@ impl Daemon {
             let served = self.server.serve();
             drop(stop_on_leaving);
             let panicked = |_| Err(anyhow!("a thread of the station panicked"));
-            let [air, disk] = [air, disk].map(|thread| thread.join().unwrap_or_else(panicked));
-            served.and(air).and(disk)
+            let ended = [air, disk, note].map(|thread| thread.join().unwrap_or_else(panicked));
+            ended.into_iter().fold(served, Result::and)
         })
     }
 }

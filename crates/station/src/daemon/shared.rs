@@ -6,10 +6,12 @@ use mio::Waker;
 use super::State;
 use crate::RedbStore;
 
-/// What the three threads have in common, and how each wakes the others.
+/// What the threads have in common, and how each wakes the others.
 pub(crate) struct Shared {
     pub store: RedbStore,
     state: Mutex<State>,
+    /// Held while the used slots are noted, so that no earlier marks land on later ones.
+    noting: Mutex<()>,
     disk_has_work: Condvar,
     disk_has_worked: Condvar,
     air: Waker,
@@ -28,6 +30,7 @@ impl Shared {
         Shared {
             store,
             state: Mutex::new(state),
+            noting: Mutex::new(()),
             disk_has_work: Condvar::new(),
             disk_has_worked: Condvar::new(),
             air,
@@ -75,6 +78,15 @@ impl Shared {
             state.is_writing() && state.counts.writes < enough && !self.is_stopping()
         };
         drop(self.disk_has_worked.wait_while(state, busy));
+    }
+
+    /// Brings the note of the used slots up to date. It may wait for the disk.
+    pub(super) fn note_used_slots(&self) {
+        let _turn = self.noting.lock().expect(NO_PANIC);
+        let unnoted = self.lock().used.take_unnoted();
+        if let Some((note, marks)) = unnoted {
+            note.write(marks, self.store.volume());
+        }
     }
 
     pub(super) fn wake_air(&self) {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use quiet_mesh_core::{Event, Keys, Node, Run, Time, Write};
 use quiet_mesh_radio::LinkState;
 
+use super::used_slots::UsedSlots;
 use crate::fleet::Identity;
 
 /// The most notices that wait for a blocked API thread.
@@ -14,6 +15,7 @@ const MAX_NOTICES: usize = 2048;
 
 pub(crate) struct State {
     pub node: Node,
+    pub used: UsedSlots,
     pub identity: Arc<Identity>,
     pub next: Option<Arc<Identity>>,
     /// The radio's latest reading, while it has the clock.
@@ -71,12 +73,14 @@ pub(crate) enum Notice {
 impl State {
     pub(super) fn new(
         node: Node,
+        used: UsedSlots,
         identity: Arc<Identity>,
         next: Option<Arc<Identity>>,
         last_run: Option<Run>,
     ) -> Self {
         let mut state = State {
             node,
+            used,
             identity,
             next,
             reading: None,
@@ -103,11 +107,11 @@ impl State {
             .then_some(Time::At { run, slot: 0 });
         let by_note = self.last_run.map(|run| self.identity.deadline(run));
         let latest = self.node.saved_at().max(by_keys).max(by_note);
-        latest.unwrap_or(Time::BeforeFirstRun)
+        latest.unwrap_or(Time::BeforeFirstRun).max(self.used.seen())
     }
 
     /// Follows a reading of the clock, as far as this epoch goes.
-    pub(super) fn advance(&mut self, now: Time) {
+    pub(super) fn advance(&mut self, now: Time, clock_waits: bool) {
         let was = (self.in_step, self.reading.replace(now).is_some());
         let over = self.identity.last_run_at(now);
         if self.next.as_ref().is_some_and(|next| next.has_begun(over)) {
@@ -120,6 +124,7 @@ impl State {
             self.in_step = now >= self.identity.begins() && self.node.advance(reading);
             // A reading that the node refuses may be wrong, and must bring no outcome forward.
             if self.in_step {
+                self.used.follow(now, clock_waits);
                 self.pass_deadline(over);
             }
         }
@@ -152,16 +157,17 @@ impl State {
         true
     }
 
-    pub(super) fn begin_epoch(&mut self, node: Node, identity: Arc<Identity>) {
-        (self.node, self.identity, self.next) = (node, identity, None);
+    pub(super) fn begin_epoch(&mut self, node: Node, used: UsedSlots, identity: Arc<Identity>) {
+        (self.node, self.used, self.identity, self.next) = (node, used, identity, None);
         self.lose_time();
         self.tell(Notice::Changed);
     }
 
-    /// Whether the station may go on the air in `run` of this epoch.
-    pub(super) fn plays(&self, run: Run) -> bool {
+    /// Whether the station may go on the air in this block of `run`, in this epoch.
+    pub(super) fn plays(&self, run: Run, block: u64) -> bool {
         let is_early = self.reading.is_some_and(|now| now < self.identity.begins());
         (self.in_step || is_early)
+            && self.used.may_plan(run, block)
             && run >= self.identity.first_run()
             && self.next.as_ref().is_none_or(|next| run < next.first_run())
     }

@@ -92,6 +92,10 @@ impl RedbStore {
         saved.map_err(backend)
     }
 
+    pub(crate) fn volume(&self) -> &dyn Volume {
+        &*self.volume
+    }
+
     /// The first run from `from` on that has a record of the kind that `kind` makes.
     pub(crate) fn first_run(
         &self,

@@ -1,58 +1,13 @@
 //! A station on a scripted radio, whose clock does what no sound channel's would.
 
-use std::io::{Read, Write};
-use std::os::unix::net::{UnixListener, UnixStream};
-
 use quiet_mesh_client::{RunStatus, Submission};
-use quiet_mesh_core::{MAX_RUN_JUMP, Place, Run, Time};
-use quiet_mesh_radio::Address;
-use quiet_mesh_radio::wire::{self, FromStation, ToStation};
+use quiet_mesh_core::{MAX_RUN_JUMP, Run};
 use quiet_mesh_station::Folder;
 use quiet_mesh_testing::wait_until;
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
-
-struct Script(UnixListener);
-
-impl Script {
-    fn of(site: &Site) -> Self {
-        std::fs::create_dir(site.path("air")).unwrap();
-        Script(UnixListener::bind(site.path("air").join(Address::SOCKET)).unwrap())
-    }
-
-    fn start_run(&self, run: Run) -> Option<UnixStream> {
-        self.start_block(run, 0, 0)
-    }
-
-    /// Takes the station's next attachment, tells it that a block starts, and asks for its plan.
-    /// Returns the attachment if the station would go on the air.
-    fn start_block(&self, run: Run, block: u64, block_slots: u64) -> Option<UnixStream> {
-        let (slot, place) = (block * block_slots, Place::default());
-        // An attachment of a station that has since stopped takes no bytes.
-        let (mut stream, _) = loop {
-            let (mut stream, address) = self.0.accept().unwrap();
-            let mut script = Vec::new();
-            wire::encode(&ToStation::Time(Time::At { run, slot }), &mut script);
-            wire::encode(&ToStation::AskPlan { run, block, place }, &mut script);
-            if stream.write_all(&script).is_ok() {
-                break (stream, address);
-            }
-        };
-        stream.set_read_timeout(Some(LONG)).unwrap();
-        let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
-        loop {
-            match wire::decode(&input, usize::MAX).unwrap() {
-                Some((FromStation::Plan(plan), _)) => return plan.map(|_| stream),
-                Some((_, used)) => drop(input.drain(..used)),
-                None => {
-                    let count = stream.read(&mut chunk).ok().filter(|&count| count > 0)?;
-                    input.extend(&chunk[..count]);
-                }
-            }
-        }
-    }
-}
+use crate::script::Script;
 
 #[test]
 fn a_clock_that_steps_back_means_silence_even_after_a_wipe() {

@@ -10,4 +10,6 @@ mod golden;
 mod identity;
 mod openapi;
 mod runs;
+mod script;
 mod store;
+mod used_slots;

@@ -1,0 +1,69 @@
+//! A radio that says whatever a test has it say.
+
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+
+use quiet_mesh_core::{Place, Run, Time};
+use quiet_mesh_radio::Address;
+use quiet_mesh_radio::wire::{self, FromStation, ToStation};
+
+use crate::fixture::*;
+
+pub struct Script(UnixListener);
+
+impl Script {
+    pub fn of(site: &Site) -> Self {
+        std::fs::create_dir(site.path("air")).unwrap();
+        Script(UnixListener::bind(site.path("air").join(Address::SOCKET)).unwrap())
+    }
+
+    pub fn start_run(&self, run: Run) -> Option<UnixStream> {
+        self.start_block(run, 0, 0)
+    }
+
+    /// Takes the station's next attachment, tells it that a block starts, and asks for its plan.
+    /// Returns the attachment if the station would go on the air.
+    pub fn start_block(&self, run: Run, block: u64, block_slots: u64) -> Option<UnixStream> {
+        let (slot, place) = (block * block_slots, Place::default());
+        let mut stream = self.attach(&[
+            ToStation::Time(Time::At { run, slot }),
+            ToStation::AskPlan { run, block, place },
+        ]);
+        answers(&mut stream, 1)?[0].then_some(stream)
+    }
+
+    /// Takes the station's next attachment, and sends it `messages`.
+    pub fn attach(&self, messages: &[ToStation]) -> UnixStream {
+        let mut script = Vec::new();
+        for message in messages {
+            wire::encode(message, &mut script);
+        }
+        loop {
+            let (mut stream, _) = self.0.accept().unwrap();
+            // An attachment of a station that has since stopped takes no bytes.
+            if stream.write_all(&script).is_ok() {
+                stream.set_read_timeout(Some(LONG)).unwrap();
+                return stream;
+            }
+        }
+    }
+}
+
+/// Whether each of the next `count` answers holds a plan or a frame. `None` if the station hangs up.
+pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
+    let (mut answers, mut input, mut chunk) = (Vec::new(), Vec::new(), [0; 4096]);
+    while answers.len() < count {
+        let Some((message, used)) = wire::decode(&input, usize::MAX).unwrap() else {
+            let count = stream.read(&mut chunk).ok().filter(|&count| count > 0)?;
+            input.extend(&chunk[..count]);
+            continue;
+        };
+        match message {
+            FromStation::Plan(plan) => answers.push(plan.is_some()),
+            FromStation::Frame(frame) => answers.push(frame.is_some()),
+            FromStation::Hello(..) | FromStation::Done => {}
+        }
+        input.drain(..used);
+    }
+    Some(answers)
+}
