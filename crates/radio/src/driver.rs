@@ -174,7 +174,10 @@ impl Session {
                     }
                     wire::encode(&FromStation::Frame(frame.as_deref()), output);
                 }
-                ToStation::AskDone => wire::encode(&FromStation::Done, output),
+                ToStation::AskDone => {
+                    host.settle();
+                    wire::encode(&FromStation::Done, output);
+                }
                 ToStation::Heard(slot, frame) if self.in_current_block(slot) => {
                     host.hear(slot, frame);
                 }

@@ -21,6 +21,9 @@ pub trait Host {
     /// [`Self::advance`] to return. On one that does not, no call may block.
     fn clock(&mut self, _waits: bool) {}
 
+    /// The clock may stand at its last reading, and has asked whether all before that is done.
+    fn settle(&mut self) {}
+
     /// The radio has lost the clock. The next [`Self::advance`] may repeat the last reading.
     fn lose_time(&mut self) {}
 

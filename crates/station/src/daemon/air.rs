@@ -153,6 +153,13 @@ impl Host for Tuned<'_> {
         now.run() > Some(keys.saturating_add(MAX_RUN_JUMP))
     }
 
+    fn settle(&mut self) {
+        if self.clock_waits {
+            self.shared.lock().used.settle();
+            self.shared.note_used_slots();
+        }
+    }
+
     fn lose_time(&mut self) {
         self.shared.update(State::lose_time);
     }

@@ -1,6 +1,6 @@
 //! The file that tells the next start how far this one has played.
 //!
-//! It is overwritten in each block, and never synced. The kernel keeps such a write when a process
+//! It is overwritten as the clock goes, with no sync. The kernel keeps such a write when a process
 //! is killed but not when the power is cut, so the note names the kernel's boot.
 
 use std::fs::{self, File, OpenOptions};
@@ -29,15 +29,15 @@ pub(super) struct Marks {
     pub seen: Time,
     /// Any block before this may have been played, though `seen` is earlier.
     pub silent_until: Time,
-    /// No frame has been sealed for a slot from this one on.
-    pub sealed_until: Time,
+    /// No frame is sealed for a slot from this one on until the note has moved.
+    pub claimed_until: Time,
 }
 
 impl Marks {
     pub const UNUSED: Marks = Marks {
         seen: Time::BeforeFirstRun,
         silent_until: Time::BeforeFirstRun,
-        sealed_until: Time::BeforeFirstRun,
+        claimed_until: Time::BeforeFirstRun,
     };
 }
 

@@ -8,10 +8,16 @@ use quiet_mesh_core::{Run, Slot, Time, Timing};
 use super::slot_note::{Found, Marks, SlotNote};
 use crate::fleet::Identity;
 
+/// How often a clock that waits has the note written in a run. Such a clock plays a run in seconds,
+/// and a write for each block would add a tenth to its cost.
+const CLAIMS_PER_RUN: u64 = 32;
+
 /// How far this epoch's keys have been used, by this process and by those before it.
 pub(crate) struct UsedSlots {
     timing: Timing,
     marks: Marks,
+    /// The part of the claim that may have been used.
+    sealed_until: Time,
     /// Frames before this are filler, since they may have been sealed for an earlier radio.
     filler_until: Time,
     note: Arc<SlotNote>,
@@ -28,7 +34,7 @@ impl UsedSlots {
             Marks {
                 silent_until: deadline,
                 // The next run may have begun while its keys were being synced.
-                sealed_until: end_of_next_block(&timing, deadline),
+                claimed_until: end_of_blocks(&timing, deadline, 1),
                 ..marks
             }
         };
@@ -43,7 +49,8 @@ impl UsedSlots {
         UsedSlots {
             timing,
             marks,
-            filler_until: marks.sealed_until,
+            sealed_until: marks.claimed_until,
+            filler_until: marks.claimed_until,
             note: Arc::new(note),
             is_unnoted: false,
         }
@@ -65,33 +72,42 @@ impl UsedSlots {
         Time::At { run, slot } >= self.marks.silent_until
     }
 
-    /// On a clock that does not wait, a frame cannot wait for the note. So the note claims each
-    /// block while the one before it is played.
     pub(super) fn follow(&mut self, now: Time, clock_waits: bool) {
-        self.is_unnoted |= now > self.marks.seen;
+        let is_later = now > self.marks.seen;
         self.marks.seen = self.marks.seen.max(now);
-        if !clock_waits {
-            let next = end_of_next_block(&self.timing, now);
-            self.claim(match is_between_runs(&self.timing, now) {
-                true => next,
-                false => end_of_next_block(&self.timing, next),
-            });
+        if clock_waits {
+            return self.claim_current_block();
         }
+        // No frame may wait for the note, so each block is claimed during the one before it.
+        let mut until = end_of_blocks(&self.timing, now, 1);
+        if until.run() == now.run() {
+            until = end_of_blocks(&self.timing, until, 1);
+        }
+        self.is_unnoted |= is_later || until > self.marks.claimed_until;
+        self.marks.claimed_until = self.marks.claimed_until.max(until);
     }
 
-    /// Claims the current block for a frame in `slot`, unless that must be filler.
+    /// Whether the frame for `slot` of the current block may be sealed, or must be filler.
     pub(super) fn may_seal(&mut self, slot: Slot) -> bool {
         let seen = self.marks.seen;
         let is_unused = (seen.run()).is_some_and(|run| Time::At { run, slot } >= self.filler_until);
         if is_unused {
-            self.claim(end_of_next_block(&self.timing, seen));
+            self.sealed_until = end_of_blocks(&self.timing, seen, 1);
+            self.claim_current_block();
         }
         is_unused
     }
 
+    /// Gives back what is claimed and not used, so that a restart loses nothing. Only a clock that
+    /// waits lets it be claimed again in time.
+    pub(super) fn settle(&mut self) {
+        self.marks.claimed_until = self.sealed_until;
+        self.is_unnoted = true;
+    }
+
     /// A radio asks for no slot twice, but a new one does not know what the last one asked for.
     pub(super) fn change_radio(&mut self) {
-        self.filler_until = self.marks.sealed_until;
+        self.filler_until = self.sealed_until;
     }
 
     pub(super) fn is_unnoted(&self) -> bool {
@@ -103,22 +119,22 @@ impl UsedSlots {
         take(&mut self.is_unnoted).then(|| (self.note.clone(), self.marks))
     }
 
-    fn claim(&mut self, until: Time) {
-        self.is_unnoted |= until > self.marks.sealed_until;
-        self.marks.sealed_until = self.marks.sealed_until.max(until);
+    fn claim_current_block(&mut self) {
+        let (timing, seen) = (&self.timing, self.marks.seen);
+        if end_of_blocks(timing, seen, 1) > self.marks.claimed_until {
+            let blocks = timing.blocks_per_run().div_ceil(CLAIMS_PER_RUN);
+            self.marks.claimed_until = end_of_blocks(timing, seen, blocks);
+            self.is_unnoted = true;
+        }
     }
 }
 
-fn is_between_runs(timing: &Timing, time: Time) -> bool {
-    !matches!(time, Time::At { slot, .. } if slot < timing.slots_per_run)
-}
-
-/// The end of the first block that starts at or after the reading `time`.
-fn end_of_next_block(timing: &Timing, time: Time) -> Time {
+/// The end of the next `count` blocks from the reading `time`, or their run's deadline if sooner.
+fn end_of_blocks(timing: &Timing, time: Time, count: u64) -> Time {
     let (run, start) = match time {
         Time::At { run, slot } if slot < timing.slots_per_run => (run, slot),
         _ => (time.next_run(), 0),
     };
-    let slot = start + timing.block_slots;
+    let slot = (start + count * timing.block_slots).min(timing.slots_per_run);
     Time::At { run, slot }
 }

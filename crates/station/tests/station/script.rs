@@ -49,7 +49,8 @@ impl Script {
     }
 }
 
-/// Whether each of the next `count` answers holds a plan or a frame. `None` if the station hangs up.
+/// Whether each of the next `count` answers is other than silence or filler. `None` if the station
+/// hangs up.
 pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
     let (mut answers, mut input, mut chunk) = (Vec::new(), Vec::new(), [0; 4096]);
     while answers.len() < count {
@@ -61,7 +62,8 @@ pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
         match message {
             FromStation::Plan(plan) => answers.push(plan.is_some()),
             FromStation::Frame(frame) => answers.push(frame.is_some()),
-            FromStation::Hello(..) | FromStation::Done => {}
+            FromStation::Done => answers.push(true),
+            FromStation::Hello(..) => {}
         }
         input.drain(..used);
     }

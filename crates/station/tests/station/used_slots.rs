@@ -11,7 +11,7 @@ use quiet_mesh_core::{Place, Run, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
 use quiet_mesh_station::redb::StorageBackend;
-use quiet_mesh_station::{FileVolume, Folder, Volume};
+use quiet_mesh_station::{FileVolume, Folder, Roster, Volume};
 use quiet_mesh_testing::wait_until;
 
 use crate::epochs::{install, provision_next};
@@ -39,7 +39,11 @@ struct Bench {
 
 impl Bench {
     fn start(clock: Clock) -> Self {
-        let mut site = Site::provision(&rovers(3));
+        Bench::of(&rovers(3), clock)
+    }
+
+    fn of(roster: &Roster, clock: Clock) -> Self {
+        let mut site = Site::provision(roster);
         let script = Script::of(&site);
         site.start_stations([0]);
         Bench {
@@ -80,6 +84,17 @@ impl Bench {
         fs::write(self.note(), left).unwrap();
         damage(&self.note());
         self.restart();
+    }
+
+    /// Has the clock stand at the start of a block.
+    fn hold(&self, run: Run, block: u64) {
+        let slot = block * self.site.timing().block_slots;
+        let mut stream = self.script.attach(&[
+            ToStation::Welcome(self.clock),
+            ToStation::Time(Time::At { run, slot }),
+            ToStation::AskDone,
+        ]);
+        answers(&mut stream, 1).unwrap();
     }
 
     fn restart(&mut self) {
@@ -197,6 +212,30 @@ fn a_killed_station_is_silent_in_the_blocks_that_it_saw_pass_and_seals_no_slot_t
         assert_eq!(bench.play(5, 9), next);
         assert_eq!(bench.play(5, 10), Frames);
     }
+}
+
+#[test]
+fn the_virtual_clock_claims_a_share_of_a_long_run_and_a_hold_gives_back_what_is_unused() {
+    let mut roster = rovers(3);
+    roster.class.laps = Some(2048);
+    let mut bench = Bench::of(&roster, Clock::Virtual);
+    assert_eq!(bench.site.timing().blocks_per_run(), 3 * 32);
+    bench.play_and_restart(5, 8, |_| {});
+    assert_eq!(bench.play(5, 10), Filler);
+    // The earlier start's claim is not this one's to give back.
+    bench.hold(5, 10);
+    bench.restart();
+    assert_eq!(bench.play(5, 10), Filler);
+
+    assert_eq!(bench.play(5, 11), Frames);
+    bench.hold(5, 12);
+    bench.restart();
+    assert_eq!(bench.play(5, 11), Silence);
+    assert_eq!(bench.play(5, 12), Frames);
+
+    bench.hold(5, 20);
+    bench.play_and_restart(5, 20, |_| {});
+    assert_eq!(bench.play(5, 20), Filler);
 }
 
 #[test]
