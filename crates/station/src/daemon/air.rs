@@ -73,7 +73,6 @@ impl Tuned<'_> {
                 polled => polled?,
             }
             radio.serve(self);
-            self.note_used_slots();
             let state = self.shared.lock();
             let is_next = (state.next.as_ref()).is_some_and(|next| Arc::ptr_eq(next, &self.epoch));
             if !Arc::ptr_eq(&state.identity, &current) || !(self.is_current(&state) || is_next) {
@@ -106,9 +105,12 @@ impl Tuned<'_> {
 
     /// Has the note written: here on a clock that waits, and otherwise by its own thread.
     fn note_used_slots(&self) {
+        if !self.shared.lock().used.is_unnoted() {
+            return;
+        }
         if self.clock_waits {
             self.shared.note_used_slots();
-        } else if self.shared.lock().used.is_unnoted() {
+        } else {
             // A ring that is not answered yet serves for this one too.
             let _ = self.note_bell.try_send(());
         }
@@ -141,6 +143,7 @@ impl Host for Tuned<'_> {
                 state.end_epoch_if_due();
             }
         });
+        self.note_used_slots();
         if self.clock_waits {
             self.shared.wait_for_writes();
         }
