@@ -60,8 +60,8 @@ fn alarms(state: &State) -> impl Iterator<Item = String> {
     let sits_out = state.reading.and_then(|now| state.used.sits_out(now));
     let sits_out = sits_out.map(|run| {
         format!(
-            "the station is silent until run {run} ends: after a reboot, or without its note of \
-             used slots, it cannot tell which of that run's it has used"
+            "the station is silent until run {run} ends: after a reboot, or without a current \
+             note of used slots, it cannot tell which of that run's it has used"
         )
     });
     [radio, out_of_step(state), sits_out, write, keys]

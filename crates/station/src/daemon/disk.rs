@@ -60,7 +60,7 @@ impl Disk {
         self.ended.push(shared.lock().identity.clone());
         let (node, keys) = boot_node(&self.folder, &next, restart()?, &shared.store)?;
         self.keys = keys;
-        let used = UsedSlots::open(&next, node.keys().run());
+        let used = UsedSlots::open(&next, node.keys().run(), true);
         let erased = self.erase_ended();
         shared.update(|state| state.begin_epoch(node, used, next));
         shared.wake_air();

@@ -80,7 +80,7 @@ impl Daemon {
             );
         }
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
-        let used = UsedSlots::open(&identity, node.keys().run());
+        let used = UsedSlots::open(&identity, node.keys().run(), !is_restart);
 
         let (air_poll, api_poll) = (Poll::new()?, Poll::new()?);
         let shared = Arc::new(Shared::new(

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Volume;
 use crate::fleet::Identity;
-use crate::folder::sync;
 
 const NAME: &str = "used-slots";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -54,7 +53,6 @@ pub(super) enum Found {
 pub(super) struct SlotNote {
     path: PathBuf,
     file: io::Result<File>,
-    is_new: bool,
     boot: Option<[u8; BOOT_LEN]>,
     key: [u8; 32],
 }
@@ -65,31 +63,26 @@ impl SlotNote {
         let path = identity.path.join(NAME);
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
+        let is_new = matches!(path.try_exists(), Ok(false));
         let note = SlotNote {
-            is_new: matches!(path.try_exists(), Ok(false)),
             file: options.open(&path),
             boot: (fs::read(BOOT_ID).ok()).and_then(|id| id.first_chunk().copied()),
             key: blake3::derive_key("quiet-mesh used slots", identity.card.key_id.as_bytes()),
             path,
         };
-        let found = match note.is_new {
+        let found = match is_new {
             true => Found::Nothing,
             false => note.read().unwrap_or(Found::Damaged),
         };
         (note, found)
     }
 
-    /// Writes this start's first marks. A new note is synced, or a power cut in an epoch's first run
-    /// would leave keys that look unused.
+    /// Writes this start's first marks.
     pub fn begin(&self, marks: Marks) {
         let bytes = self.bytes(marks);
         let begin = |file: &File| {
             file.write_all_at(&bytes, 0)?;
-            file.set_len(bytes.len() as u64)?;
-            match self.is_new {
-                true => self.path.ancestors().take(2).try_for_each(sync),
-                false => Ok(()),
-            }
+            file.set_len(bytes.len() as u64)
         };
         let begun = self.file.as_ref().map_err(|error| error.kind().into());
         if let Err(error) = begun.and_then(begin) {

@@ -25,24 +25,29 @@ pub(crate) struct UsedSlots {
 }
 
 impl UsedSlots {
-    /// Reads the note of an epoch whose keys are at `keys_run`, and makes it this boot's.
-    pub(super) fn open(identity: &Identity, keys_run: Run) -> Self {
+    /// Reads the note of an epoch whose keys are at `keys_run`, and makes it this boot's. Only a
+    /// station that `is_entering` the epoch may lack one: keys look the same before and in run 0.
+    pub(super) fn open(identity: &Identity, keys_run: Run, is_entering: bool) -> Self {
         let timing = *identity.fleet.timing();
         let (note, found) = SlotNote::open(identity);
         let distrust = |marks: Marks| {
             let deadline = identity.deadline(keys_run.max(marks.seen.run().unwrap_or(0)));
             Marks {
-                silent_until: deadline,
+                silent_until: deadline.max(marks.silent_until),
                 // The next run may have begun while its keys were being synced.
-                claimed_until: end_of_blocks(&timing, deadline, 1),
+                claimed_until: end_of_blocks(&timing, deadline, 1).max(marks.claimed_until),
                 ..marks
             }
         };
-        let are_keys_new = keys_run == identity.begins().run().unwrap_or(0);
+        // A note that lags the keys was put back, or has lost writes with no reboot.
+        let reaches_keys = |marks: Marks| {
+            let noted = identity.begins().max(marks.seen).max(marks.claimed_until);
+            noted.run().unwrap_or(0) >= keys_run
+        };
         let marks = match found {
-            Found::Current(marks) => marks,
-            Found::Nothing if are_keys_new => Marks::UNUSED,
-            Found::FromEarlierBoot(marks) => distrust(marks),
+            Found::Current(marks) if reaches_keys(marks) => marks,
+            Found::Nothing if is_entering && reaches_keys(Marks::UNUSED) => Marks::UNUSED,
+            Found::Current(marks) | Found::FromEarlierBoot(marks) => distrust(marks),
             Found::Nothing | Found::Damaged => distrust(Marks::UNUSED),
         };
         note.begin(marks);

@@ -3,9 +3,12 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
+use std::thread;
+use std::time::Duration;
 
 use quiet_mesh_core::{Place, Run, Time};
 use quiet_mesh_radio::control::Clock;
@@ -20,6 +23,7 @@ use crate::identity::holds_keys_of;
 use crate::script::{Script, answers};
 use Block::{Filler, Frames, Silence};
 
+const NOTE: &str = "identity/epoch-0/used-slots";
 const BOTH_CLOCKS: [Clock; 2] = [Clock::Virtual, Clock::Real];
 
 /// What a station puts on the air in one block.
@@ -53,16 +57,20 @@ impl Bench {
         }
     }
 
-    /// Starts a block, asks for its plan and a frame, and hangs up.
-    fn play(&self, run: Run, block: u64) -> Block {
+    /// Starts a block, and asks for its plan and a frame.
+    fn ask(&self, run: Run, block: u64) -> UnixStream {
         let (slot, place) = (block * self.site.timing().block_slots, Place::default());
-        let mut stream = self.script.attach(&[
+        self.script.attach(&[
             ToStation::Welcome(self.clock),
             ToStation::Time(Time::At { run, slot }),
             ToStation::AskPlan { run, block, place },
             ToStation::AskFrame(slot),
-        ]);
-        match answers(&mut stream, 2).as_deref() {
+        ])
+    }
+
+    /// Takes the answers to [`Self::ask`], and hangs up.
+    fn play(&self, run: Run, block: u64) -> Block {
+        match answers(&mut self.ask(run, block), 2).as_deref() {
             None | Some([false, false]) => Silence,
             Some([true, false]) => Filler,
             Some([true, true]) => Frames,
@@ -151,7 +159,7 @@ impl Volume for Faulty {
 }
 
 fn note_of(site: &Site) -> PathBuf {
-    site.folder(0).path().join("identity/epoch-0/used-slots")
+    site.folder(0).path().join(NOTE)
 }
 
 /// Makes the note one from before the machine last started.
@@ -282,6 +290,36 @@ fn a_station_that_cannot_trust_its_note_sits_out_the_run_of_its_keys() {
 }
 
 #[test]
+fn a_note_that_is_lost_in_the_first_run_does_not_make_the_keys_look_unused() {
+    for (is_lost, block) in [(false, Frames), (true, Silence)] {
+        let mut bench = Bench::start(Clock::Virtual);
+        bench.play_and_restart(0, 2, |note| {
+            if is_lost {
+                fs::remove_file(note).unwrap();
+            }
+        });
+        assert_eq!(bench.play(0, 4), block);
+        assert_eq!(bench.play(1, 1), Frames);
+    }
+}
+
+#[test]
+fn a_note_of_this_boot_that_lags_the_keys_is_not_trusted() {
+    for (is_put_back, block) in [(false, Frames), (true, Silence)] {
+        let mut bench = Bench::start(Clock::Virtual);
+        bench.play_and_restart(3, 2, |_| {});
+        let old = fs::read(bench.note()).unwrap();
+        bench.play_and_restart(5, 2, |note| {
+            if is_put_back {
+                fs::write(note, old).unwrap();
+            }
+        });
+        assert_eq!(bench.play(5, 4), block);
+        assert_eq!(bench.play(6, 1), Frames);
+    }
+}
+
+#[test]
 fn after_a_power_cut_the_later_of_the_note_and_the_keys_names_the_run() {
     for stale in ["used-slots", "keys"] {
         let mut bench = Bench::start(Clock::Virtual);
@@ -318,6 +356,25 @@ fn a_power_cut_raises_an_alarm_and_neither_stalls_nor_shortens_the_run() {
     assert_eq!(site.report(1, 2).excluded, Some(vec![0]));
     assert_eq!(site.census(0, 3), (4, 5));
     assert_eq!(site.client(0).status().unwrap().alarms, [""; 0]);
+}
+
+#[test]
+fn a_fleet_is_counted_again_as_soon_after_a_power_cut_as_after_a_kill() {
+    for loses_power in [false, true] {
+        let mut site = Site::start(&rovers(4));
+        site.add(0, 5, "a");
+        site.play_to(1, site.timing().block_slots);
+        site.stations.clear();
+        for id in (0..4).filter(|_| loses_power) {
+            cut_power(&site.folder(id).path().join(NOTE));
+        }
+        site.start_stations(0..4);
+        site.play_through(3);
+        for id in 0..4 {
+            assert_eq!(site.report(id, 2).excluded, Some(vec![0, 1, 2, 3]));
+            assert_eq!(site.census(id, 3), (4, 5));
+        }
+    }
 }
 
 #[test]
@@ -362,6 +419,23 @@ fn on_the_real_clock_no_plan_or_frame_waits_for_the_note() {
     drop(stall);
     bench.restart();
     assert_eq!(bench.play(5, 7), Silence);
+}
+
+/// The control for the test above: the same stall does hold up a station that waits for its note.
+#[test]
+fn on_the_virtual_clock_a_frame_waits_for_the_note() {
+    let mut bench = Bench::start(Clock::Virtual);
+    let faults = bench.restart_on_faulty_disk();
+    let stall = faults.note_gate.write();
+    thread::scope(|scope| {
+        let mut stream = bench.ask(5, 0);
+        let played = scope.spawn(move || answers(&mut stream, 2));
+        thread::sleep(Duration::from_millis(200));
+        let has_waited = !played.is_finished();
+        drop(stall);
+        assert!(has_waited);
+        assert_eq!(played.join().unwrap(), Some(vec![true, true]));
+    });
 }
 
 #[test]
