@@ -466,3 +466,18 @@ fn a_new_epoch_starts_with_no_slot_used_and_keeps_a_note_of_its_own() {
     assert_eq!(bench.play(6, 3), Silence);
     assert_eq!(bench.play(6, 5), Frames);
 }
+
+#[test]
+fn a_station_that_tries_its_next_epoch_and_comes_back_seals_no_slot_twice() {
+    let mut bench = Bench::start(Clock::Virtual);
+    let out = provision_next(&mut bench.site, 3, 6, &[]);
+    install(&bench.site, 0, Folder::of(&out, 0)).unwrap();
+    bench.restart();
+    assert_eq!(bench.play(5, 2), Frames);
+    for _epoch in 0..2 {
+        let mut stream = bench.script.attach(&[ToStation::Refused("another epoch")]);
+        assert_eq!(answers(&mut stream, 1), None);
+    }
+    assert_eq!(bench.play(5, 2), Filler);
+    assert_eq!(bench.play(5, 3), Frames);
+}
