@@ -62,19 +62,32 @@ A mark is still one 32-bit number. It is 0 for an ordinary row and 3 for a stati
 restart, as it was. An older flagged stamp takes up to two bits more. One whose own term lagged takes about twice
 the bits of its term's age.
 
-A member that aborted the last run, or was left out of it, has a mark of about two bits more than its lag. That
-matters only if the whole fleet has aborted. We forced such marks on every row of the `laps` example, with 800 stations
-and 2,176 laps. These are the median laps to a decision, over 10 runs, all of which committed:
+A member that aborted the last run, or was left out of it, has a mark of about two bits more than its lag. If the whole
+fleet has aborted, every row has one, and each abort would make the next run slower. So when most of a table has one mark
+other than 0, a list gives that mark once and XORs the rows' marks with it. Other lists are as they were, bit for bit.
 
-| Runs that the whole fleet has aborted | Basin | Canyon | Ladder |
+We forced such marks on every row of the `laps` example, with 800 stations and 2,176 laps. These are the median laps to a
+decision, over 10 runs, all of which committed:
+
+| Runs that the whole fleet has aborted | Mark written | Basin | Canyon | Ladder |
+|---|---|---|---|---|
+| 0, and the same before terms | | 248 | 760 | 1,456 |
+| 1 | In each row | 280 | 816 | 1,488 |
+| 1 | Once | 248 | 744 | 1,440 |
+| 100 | In each row | 400 | 968 | 1,560 |
+| 100 | Once | 264 | 752 | 1,456 |
+| 5,000 | In each row | 432 | 1,144 | 1,656 |
+| 5,000 | Once | 272 | 808 | 1,440 |
+
+On 120 ladders with 5% faults:
+
+| Runs aborted | Mark written | Median laps | Stations that commit |
 |---|---|---|---|
-| 0, and the same before this change | 248 | 760 | 1,456 |
-| 1 | 280 | 816 | 1,488 |
-| 100 | 400 | 968 | 1,560 |
-| 5,000 | 432 | 1,144 | 1,656 |
+| 0 | | 1,488 | 100% |
+| 100 | In each row | 1,704 | 98.78% |
+| 100 | Once | 1,528 | 99.76% |
 
-On 40 ladders with 5% faults, the share of runs that commit was 100% at a lag of 0 or 1, and 97% at 100. A list that
-wrote its commonest mark once would take most of this cost away.
+Parities still code every bit of the mark. A fleet whose lags differ, so that no mark has a majority, pays in each row.
 
 ## Wrong guesses
 

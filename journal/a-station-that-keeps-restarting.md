@@ -42,3 +42,12 @@ never reached the mesh, so its entry agrees with the disk either way. Only the l
 | Drop it after so many runs | The same `unknown`, later |
 | Shorter ids, or a filter | A false `counted` for one lost input in 2³² / n at 4 bytes, with n inputs listed. It halves the bytes and bounds nothing |
 | [A token in the acknowledgement](telling-a-fate-after-a-flood.md) | It needs no list, but every client must change |
+
+## A limit for each run
+
+Nothing but the rate of inputs bounded a list. At 12,000 a second, a run of five minutes would fill 35 MB of pages, and a
+restart would keep them. Since no list can be cut short, the station now refuses input as `busy` once the open list has
+2²⁰ ids, until the next run starts. That is 10 MB, and 3,500 inputs a second over such a run. The count is the list's own
+length, so it needs no new field and a restart does not reset it.
+
+In 5,000 runs of 300 inputs, 50 restarts kept one page each, and other runs none. A flood and a restart then kept 4,096 pages.
