@@ -29,6 +29,9 @@ struct Options {
     /// Runs of each mesh, each on a new mesh with new keys.
     #[arg(long, default_value_t = 8)]
     runs: u64,
+    /// The seed of the first run. Each later one takes the next.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
     /// The share of stations that crash or pause in each run.
     #[arg(long, default_value_t = 0.0)]
     faults: f64,
@@ -41,6 +44,9 @@ struct Options {
     /// Give every station a priority, and a tally of this many bits. By default most are under 30.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=32))]
     bits: Option<u32>,
+    /// Start from the tallies of so many earlier runs.
+    #[arg(long, default_value_t = 0)]
+    earlier_runs: u64,
     /// Play the faults of this run of the scenario's folder instead.
     #[arg(long)]
     faults_of_run: Option<f64>,
@@ -75,7 +81,7 @@ fn main() -> Result<()> {
     for name in &options.meshes {
         let timing = *fleet(&scenario(&options, name, 0)?)?.timing();
         let play = |seed| play(&options, &scenario(&options, name, seed)?, seed);
-        let mut samples = (0..options.runs)
+        let mut samples = (options.seed..options.seed + options.runs)
             .into_par_iter()
             .filter_map(|seed| play(seed).transpose())
             .collect::<Result<Vec<_>>>()?;

@@ -48,8 +48,12 @@ pub fn scenario(options: &Options, name: &str, seed: u64) -> Result<Scenario> {
     if options.planned {
         scenario.set_places(Some(generate::places(&scenario, 20.0, seed)));
     }
-    scenario.runs = 1 + u64::from(options.lasting);
+    scenario.runs = 1 + u64::from(options.lasting) + options.earlier_runs;
     scenario.inputs = generate::inputs(&scenario, seed);
+    scenario.runs -= options.earlier_runs;
+    for input in &mut scenario.inputs {
+        input.run = input.run.saturating_sub(options.earlier_runs);
+    }
     scenario.faults = match options.faults_of_run {
         None => generate::faults(&scenario, options.faults, 0..scenario.runs, seed),
         Some(run) => (scenario.faults.into_iter())
