@@ -1,8 +1,9 @@
-use crate::frame::{Layout, PARTS, Proposal};
-use crate::mix::mix;
-use crate::set::StationSet;
+use std::cmp::Reverse;
+
+use crate::frame::{Proposal, Stage};
+use crate::spreading::Spreading;
 use crate::table::Digest;
-use crate::{Fleet, Slot, StationId};
+use crate::{Fleet, Slot};
 
 /// The most tables whose votes a station follows. Only one can win, and it soon leads.
 const MAX_BALLOTS: usize = 4;
@@ -12,55 +13,38 @@ const MAX_BALLOTS: usize = 4;
 pub(crate) struct Ballot {
     pub digest: Digest,
     pub len: usize,
-    pub voters: StationSet,
+    pub voters: Spreading,
     pub votes: usize,
     /// The most votes that anyone is known to have counted. It travels faster than the voters.
     pub support: usize,
-    /// Whether so many have voted for it that it does not come from a few stray stations.
-    pub backed: bool,
+    /// See [`Proposal::outgrown`].
+    pub outgrown: Stage,
+    /// Whether this station would give up its own table for this one.
+    pub followed: bool,
     pub decided: bool,
-    /// The voters as they were at the start of this block and of the one before.
-    earlier: [StationSet; 2],
     /// The stations that are known to have no entry in the table.
-    pub absent: StationSet,
+    pub absent: Spreading,
     pub changed_at: Slot,
-    /// The last news for a station with a larger table: that there is this one, that it is backed
+    /// The last news for a station with a larger table: that there is this one, that it is followed
     /// or decided, or that it lacks an entry.
     pub shape_news_at: Slot,
 }
 
 impl Ballot {
-    pub fn note_absent(&mut self, id: StationId, slot: Slot) {
-        if !self.absent.contains(id) {
-            self.absent.insert(id);
+    pub fn follow(&mut self, slot: Slot) {
+        if !self.followed {
+            self.followed = true;
             self.shape_news_at = slot;
         }
     }
 
-    /// The parts of the voters, those with the most news first. When a frame has no room for all,
-    /// a part that has fallen behind then catches up at full speed.
-    pub fn parts_by_news(&self, layout: &Layout, seed: u64) -> impl Iterator<Item = usize> {
-        let mut parts: [_; PARTS] = std::array::from_fn(|part| {
-            let news = |(index, _): (usize, u32)| {
-                let since = self.earlier.iter().map(|earlier| earlier.words[index]);
-                since
-                    .map(|earlier| (self.voters.words[index] & !earlier).count_ones())
-                    .sum::<u32>()
-            };
-            let news: u32 = layout.words_of(part).map(news).sum();
-            // Neighbours with the same news should not all leave out the same parts.
-            (
-                u64::from(news + 1) * (256 + mix(seed, part as u64) % 256),
-                part,
-            )
-        });
-        parts.sort_unstable();
-        let count = layout.parts();
-        parts
-            .into_iter()
-            .rev()
-            .map(|(_, part)| part)
-            .filter(move |&part| part < count)
+    /// Notes the stations in word `index` of a set.
+    pub fn note_absent(&mut self, index: usize, word: u64, slot: Slot) {
+        let known = &mut self.absent.set.words[index];
+        if word & !*known != 0 {
+            *known |= word;
+            self.shape_news_at = slot;
+        }
     }
 }
 
@@ -68,10 +52,7 @@ impl Ballot {
 #[derive(Clone)]
 pub(crate) struct Ballots {
     stations: usize,
-    rovers: usize,
     quorum: usize,
-    /// A smaller table is short: it leads only if it is decided, or there is no other.
-    least_len: usize,
     /// The leader comes first.
     ballots: Vec<Ballot>,
 }
@@ -80,14 +61,12 @@ impl Ballots {
     pub fn new(fleet: &Fleet) -> Self {
         Ballots {
             stations: fleet.class().stations,
-            rovers: fleet.rovers(),
             quorum: fleet.quorum(),
-            least_len: 0,
             ballots: Vec::new(),
         }
     }
 
-    /// The decided table, or else the one with the most votes.
+    /// The decided table, or else the followed one with the most votes, or else any other.
     pub fn leader(&self) -> Option<&Ballot> {
         self.ballots.first()
     }
@@ -96,20 +75,10 @@ impl Ballots {
         self.ballots.iter().find(|ballot| ballot.digest == digest)
     }
 
-    pub fn call_short_below(&mut self, len: usize) {
-        self.least_len = len;
-    }
-
-    pub fn is_short(&self, ballot: &Ballot) -> bool {
-        ballot.len < self.least_len
-    }
-
     pub fn start_block(&mut self) {
         for ballot in &mut self.ballots {
-            ballot.earlier.swap(0, 1);
-            ballot.earlier[0]
-                .words
-                .copy_from_slice(&ballot.voters.words);
+            ballot.voters.start_block();
+            ballot.absent.start_block();
         }
     }
 
@@ -123,43 +92,35 @@ impl Ballots {
             self.ballots.push(Ballot {
                 digest: proposal.digest,
                 len: proposal.len,
-                voters: StationSet::new(self.stations),
+                voters: Spreading::new(self.stations),
                 votes: 0,
                 support: 0,
-                backed: false,
                 decided: false,
-                earlier: [(); 2].map(|()| StationSet::new(self.stations)),
-                absent: StationSet::new(self.stations),
+                absent: Spreading::new(self.stations),
+                outgrown: proposal.outgrown,
+                followed: false,
                 changed_at: slot,
                 shape_news_at: slot,
             });
             self.ballots.len() - 1
         });
         let ballot = &mut self.ballots[index];
+        ballot.outgrown = ballot.outgrown.min(proposal.outgrown);
         change(ballot);
         if ballot.decided {
             return;
         }
-        let (votes, was_backed) = (ballot.votes, ballot.backed);
-        ballot.votes = ballot.voters.len();
-        ballot.support = ballot.support.max(proposal.support).max(ballot.votes);
-        ballot.backed = ballot.support > self.rovers / 20;
-        ballot.decided |= proposal.decided || ballot.votes >= self.quorum;
+        let votes = ballot.voters.set.len();
+        ballot.support = ballot.support.max(proposal.support).max(votes);
+        ballot.decided |= proposal.decided || votes >= self.quorum;
         if ballot.decided || ballot.votes != votes {
-            ballot.changed_at = slot;
+            (ballot.votes, ballot.changed_at) = (votes, slot);
         }
-        if ballot.decided || ballot.backed != was_backed {
+        if ballot.decided {
             ballot.shape_news_at = slot;
         }
-        self.ballots.sort_by_key(|it| {
-            std::cmp::Reverse((
-                it.decided,
-                it.len >= self.least_len,
-                it.support,
-                it.len,
-                it.digest,
-            ))
-        });
+        self.ballots
+            .sort_by_key(|it| Reverse((it.decided, it.followed, it.support, it.len, it.digest)));
         self.ballots.truncate(MAX_BALLOTS);
     }
 }
@@ -167,8 +128,8 @@ impl Ballots {
 impl std::hash::Hash for Ballots {
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
         for ballot in &self.ballots {
-            (ballot.digest, &ballot.voters).hash(state);
-            (ballot.support, ballot.decided).hash(state);
+            (ballot.digest, &ballot.voters.set).hash(state);
+            (ballot.support, ballot.followed, ballot.decided).hash(state);
         }
     }
 }

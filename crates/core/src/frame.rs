@@ -15,8 +15,13 @@ const KIND_BITS: u32 = 2;
 const SIGN_BITS: u32 = 24;
 const HINT_BITS: u32 = 24;
 const DENSEST_BITS: u32 = 4;
+const STAGE_BITS: u32 = 6;
 const MARK_BITS: u32 = 32;
 const PARITY_COUNT_BITS: u32 = width_of(MAX_PARITIES as u64);
+
+/// A coarse time: one of [`STAGES`] equal parts of a run.
+pub(crate) type Stage = u8;
+pub(crate) const STAGES: Stage = 1 << STAGE_BITS;
 
 /// Tells one sender's frames from another's. It is new at each start, so that no two starts of a
 /// station send the same frame. It steers the gossip, and no decision rests on it.
@@ -57,6 +62,8 @@ pub(crate) struct Proposal {
     pub len: usize,
     /// The most votes that anyone is known to have counted. It steers, and decides nothing.
     pub support: usize,
+    /// The earliest stage at which a follower knew of a larger table, or else that of the first vote.
+    pub outgrown: Stage,
     pub decided: bool,
     /// Whether the sender holds this table.
     pub held: bool,
@@ -67,14 +74,14 @@ pub(crate) enum Header {
     Entries(Report),
     /// A set follows: the stations that voted for the table.
     Votes(Proposal),
-    /// A list follows: stations that have no entry in the table.
+    /// A set follows: the stations that have no entry in the table.
     Shape(Proposal),
     /// A request for an earlier run's decision, or a piece of one. The proposal is the table that
     /// the sender holds.
     Past(Proposal),
 }
 
-/// A set of stations is sent in parts, as many of which as fit go in one frame.
+/// A large set of stations is sent in parts, as many of which as fit go in one frame.
 pub(crate) const PARTS: usize = 16;
 
 /// Which parts of a set a frame has, a bit for each.
@@ -190,18 +197,25 @@ impl<'a> FrameWriter<'a> {
                 bits.put(proposal.digest, Digest::BITS);
                 bits.put(proposal.len as u64, id_bits);
                 bits.put(proposal.support as u64, id_bits);
+                bits.put(proposal.outgrown.into(), STAGE_BITS);
                 bits.put(proposal.decided.into(), 1);
                 bits.put(proposal.held.into(), 1);
             }
         }
     }
 
-    /// As many parts of `set` as fit, taken in `order`.
-    pub fn set(&mut self, set: &StationSet, order: impl Iterator<Item = usize>) {
-        let layout = self.layout;
+    /// A list of `set` if that fits, or else as many of its parts as do, taken in `order`.
+    pub fn set<I: Iterator<Item = usize>>(&mut self, set: &StationSet, order: impl FnOnce() -> I) {
+        let (layout, len) = (self.layout, set.len());
+        let is_listed = layout.ids_len(len) < self.bits.room();
+        self.bits.put(is_listed.into(), 1);
+        if is_listed {
+            self.bits.put(len as u64, layout.id_bits);
+            return self.list(set, len, |_, _| {});
+        }
         let mut room = self.bits.room() - layout.parts();
         let mut parts: Parts = 0;
-        for part in order {
+        for part in order() {
             let len: u32 = layout.words_of(part).map(|(_, bits)| bits).sum();
             if let Some(rest) = room.checked_sub(len as usize) {
                 (room, parts) = (rest, parts | 1 << part);
@@ -215,41 +229,25 @@ impl<'a> FrameWriter<'a> {
         }
     }
 
-    /// As many of `ids` as fit, in order around the roster from a point that `draw` picks.
-    pub fn ids(&mut self, ids: &StationSet, draw: u64) {
-        let Layout {
-            stations, id_bits, ..
-        } = self.layout;
-        let (total, mut rest) = (ids.len(), ids.iter_from(draw).map(usize::from));
-        self.bits.put(total as u64, id_bits);
-        let Some(first) = rest.next() else {
-            return;
-        };
-        let gap_bits = self.layout.gap_bits(total);
-        let mut room = self.bits.room() - 2 * id_bits as usize;
-        let gaps = rest.scan(first, |last, id| {
-            let gap = (id + stations - std::mem::replace(last, id) - 1) % stations;
-            room = room.checked_sub((gap >> gap_bits) + 1 + gap_bits as usize)?;
-            Some(gap as u64)
-        });
-        let gaps: Vec<u64> = gaps.collect();
-        self.bits.put(first as u64, id_bits);
-        self.bits.put(gaps.len() as u64, id_bits);
-        for gap in gaps {
-            self.bits.put_rice(gap, gap_bits);
-        }
-    }
-
     /// The plain entries of `ids`.
     pub fn entries(&mut self, table: &Table, ids: &StationSet, code: &RowCode) {
-        let gap_bits = self.layout.gap_bits(code.rows());
         self.bits.put(code.rows() as u64, self.layout.id_bits);
         code.write_widths(&mut self.bits);
-        let mut next = 0;
+        self.list(ids, code.rows(), |bits, id| code.write(bits, table.row(id)));
+    }
+
+    /// The gap before each of the `count` ids, and whatever `after` puts behind it.
+    fn list(
+        &mut self,
+        ids: &StationSet,
+        count: usize,
+        after: impl Fn(&mut BitWriter<'_>, StationId),
+    ) {
+        let (gap_bits, mut next) = (self.layout.gap_bits(count), 0);
         for id in ids.iter() {
             self.bits.put_rice((id - next).into(), gap_bits);
             next = id + 1;
-            code.write(&mut self.bits, table.row(id));
+            after(&mut self.bits, id);
         }
     }
 
@@ -306,6 +304,7 @@ impl<'a> FrameReader<'a> {
             digest: bits.take(Digest::BITS),
             len: bits.take(id_bits) as usize,
             support: bits.take(id_bits) as usize,
+            outgrown: bits.take(STAGE_BITS) as Stage,
             decided: bits.take_flag(),
             held: bits.take_flag(),
         };
@@ -325,9 +324,17 @@ impl<'a> FrameReader<'a> {
         (sender, header)
     }
 
-    /// Passes each word of a set that the frame has to `take`, with its index.
+    /// Passes what the frame has of a set to `take`: some members of a word, and its index.
     #[inline]
     pub fn set(&mut self, mut take: impl FnMut(usize, u64)) {
+        if self.bits.take_flag() {
+            let count = self.bits.take(self.layout.id_bits) as usize;
+            self.list(count, |_, id| {
+                take(usize::from(id / 64), 1 << (id % 64));
+                Some(())
+            });
+            return;
+        }
         let parts = self.bits.take(self.layout.parts() as u32);
         for part in (0..self.layout.parts()).filter(|part| parts >> part & 1 == 1) {
             for (index, bits) in self.layout.words_of(part) {
@@ -336,40 +343,32 @@ impl<'a> FrameReader<'a> {
         }
     }
 
-    /// Passes each station of a list to `take`.
-    pub fn ids(&mut self, mut take: impl FnMut(StationId)) {
-        let (stations, id_bits) = (self.layout.stations as u64, self.layout.id_bits);
-        let total = self.bits.take(id_bits) as usize;
-        if total == 0 {
-            return;
-        }
-        let gap_bits = self.layout.gap_bits(total);
-        let mut id = self.bits.take(id_bits) % stations;
-        take(id as StationId);
-        for _ in 0..self.bits.take(id_bits) {
-            let gap = self.bits.take_rice(gap_bits);
-            if self.bits.is_past_end() {
-                return;
-            }
-            id = (id + gap + 1) % stations;
-            take(id as StationId);
-        }
-    }
-
     /// Passes each plain entry to `take`.
     #[inline]
     pub fn entries(&mut self, mut take: impl FnMut(StationId, &Row)) {
-        let count = self.bits.take(self.layout.id_bits) as usize;
-        let gap_bits = self.layout.gap_bits(count);
-        let rows = RowReader::new(&mut self.bits, self.layout.columns);
-        let mut next = 0;
+        let layout = self.layout;
+        let count = self.bits.take(layout.id_bits) as usize;
+        let rows = RowReader::new(&mut self.bits, layout.columns);
+        self.list(count, |bits, id| {
+            let row = rows.read(bits, layout.column_bits())?;
+            (!bits.is_past_end()).then(|| take(id, &row))
+        });
+    }
+
+    /// Passes up to `count` ids to `take`, which reads whatever is behind each, until one is unsound.
+    #[inline]
+    fn list(
+        &mut self,
+        count: usize,
+        mut take: impl FnMut(&mut BitReader<'_>, StationId) -> Option<()>,
+    ) {
+        let (gap_bits, mut next) = (self.layout.gap_bits(count), 0);
         for _ in 0..count {
             let id = next + self.bits.take_rice(gap_bits);
             next = id + 1;
-            let row = rows.read(&mut self.bits, self.layout.column_bits());
-            match row.filter(|_| !self.bits.is_past_end() && id < self.layout.stations as u64) {
-                Some(row) => take(id as StationId, &row),
-                None => return,
+            let is_sound = !self.bits.is_past_end() && id < self.layout.stations as u64;
+            if !is_sound || take(&mut self.bits, id as StationId).is_none() {
+                return;
             }
         }
     }
@@ -403,5 +402,40 @@ impl<'a> FrameReader<'a> {
                 .collect(),
         };
         (!self.bits.is_past_end()).then_some(parities)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What one frame of `body_len` bytes tells of `set`, if it starts with part `first`.
+    fn told(set: &StationSet, stations: usize, body_len: usize, first: usize) -> StationSet {
+        let (mut body, layout) = (vec![0; body_len], Layout::new(stations, &[]));
+        let order = || (0..layout.parts()).map(|part| (first + part) % layout.parts());
+        FrameWriter::new(&mut body, layout, CallSign(7)).set(set, order);
+        let mut told = set.emptied();
+        FrameReader::new(&body, layout).set(|index, word| told.words[index] |= word);
+        told
+    }
+
+    #[test]
+    fn a_set_of_any_size_gets_across_and_a_small_one_in_one_frame() {
+        const BODY_LEN: usize = 50;
+        for stations in [40, 800, 1_000, 3_000] {
+            let mut set = StationSet::new(stations);
+            for size in 1..=stations {
+                set.insert((size * 7 % stations) as StationId);
+                let mut heard = told(&set, stations, BODY_LEN, 0);
+                assert!(
+                    size > 20 || heard.words == set.words,
+                    "{size} of {stations}"
+                );
+                for first in 1..PARTS {
+                    heard.merge(&told(&set, stations, BODY_LEN, first), |a, b| a | b);
+                }
+                assert_eq!(heard.words, set.words, "{size} of {stations}");
+            }
+        }
     }
 }

@@ -34,6 +34,7 @@ mod schedule;
 mod seal;
 mod seams;
 mod set;
+mod spreading;
 mod store;
 mod table;
 mod time;

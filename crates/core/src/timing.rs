@@ -44,7 +44,7 @@ impl Timing {
         };
         let block_slots = (BLOCK_LAPS * lap_slots).next_multiple_of(64);
         let slots = |laps: u64| (laps * lap_slots).next_multiple_of(block_slots);
-        let laps = class.laps.unwrap_or_else(|| run_laps(class));
+        let laps = run_laps(class);
         let slots_per_run = slots(laps).max(6 * block_slots);
         let guard_slot = slots_per_run - block_slots;
         let vote_laps = match class.agreement {
@@ -89,9 +89,26 @@ fn body_len(class: &Class) -> usize {
     (24 + entries).max(MIN_BODY_LEN + class.stations / 300)
 }
 
+fn run_laps(class: &Class) -> u64 {
+    class.laps.unwrap_or_else(|| match hidden_laps(class) {
+        0 => needed_laps(class),
+        // However few they are, hidden rovers must be heard twice, with a long quiet between.
+        _ => needed_laps(class).max(3_200),
+    })
+}
+
+/// The first lap at which a table that lacks entries may be proposed. A hidden rover can go unheard
+/// for longer than any quiet, so it gets all the time that the vote can spare.
+pub(crate) fn earliest_lap(class: &Class) -> u64 {
+    match hidden_laps(class) {
+        0 => 0,
+        _ => run_laps(class).saturating_sub(needed_laps(class) * 2 / 3),
+    }
+}
+
 /// The laps that the slowest meshes of the class need. The factors are fitted to the meshes of
 /// the `laps` benchmark.
-fn run_laps(class: &Class) -> u64 {
+fn needed_laps(class: &Class) -> u64 {
     let stations = class.stations as u64;
     let degree = class.max_degree.min(class.stations) as u64;
     let cut = class.min_cut.min(4) as u64;
@@ -113,8 +130,7 @@ fn run_laps(class: &Class) -> u64 {
     }
     match class.schedule {
         ScheduleKind::Aloha => aloha_laps(class, laps) + 64,
-        // However few they are, hidden rovers must be heard twice, with a long quiet between.
-        ScheduleKind::OneSpeaker if class.planned => (laps * 5 / 4 + 500).max(3_200),
+        ScheduleKind::OneSpeaker if class.planned => laps * 5 / 4 + 500,
         ScheduleKind::OneSpeaker => laps,
     }
 }

@@ -45,7 +45,7 @@ fn members_if_healed_at(lap: u64) -> Option<usize> {
 
 #[test]
 fn the_rest_commit_whenever_an_end_of_the_canyon_comes_back() {
-    let laps = (0..12).into_par_iter().map(|step| 280 + 24 * step);
+    let laps = (0..23).into_par_iter().map(|step| 16 + 24 * step);
     let mut members: Vec<_> = laps.map(members_if_healed_at).collect();
     members.sort_unstable();
     members.dedup();

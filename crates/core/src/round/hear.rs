@@ -63,7 +63,7 @@ impl Round {
         let neighbour = self.gossip.heard(sender, slot);
         match header {
             Header::Entries(report) => {
-                self.largest = self.largest.max(report.largest);
+                self.note_size(report.largest, slot);
                 self.interrupted |= report.interrupted;
                 self.densest = self.densest.max(report.densest);
                 if report.hint != hint(self.table.digest()) {
@@ -80,16 +80,16 @@ impl Round {
                 self.note_table(neighbour, (report.len, report.hint), slot);
             }
             Header::Votes(proposal) => {
-                self.ballots.update(proposal, slot, |ballot| {
-                    reader.set(|index, word| ballot.voters.words[index] |= word);
+                self.weigh(proposal, slot, |ballot| {
+                    reader.set(|index, word| ballot.voters.set.words[index] |= word);
                 });
                 self.note_proposal(neighbour, proposal, slot);
             }
             Header::Shape(proposal) => {
                 let is_news = proposal.digest != self.table.digest();
-                self.ballots.update(proposal, slot, |ballot| {
+                self.weigh(proposal, slot, |ballot| {
                     if is_news {
-                        reader.ids(|id| ballot.note_absent(id, slot));
+                        reader.set(|index, word| ballot.note_absent(index, word, slot));
                     }
                 });
                 self.note_proposal(neighbour, proposal, slot);
@@ -109,13 +109,12 @@ impl Round {
     }
 
     fn note_proposal(&mut self, neighbour: usize, proposal: Proposal, slot: Slot) {
-        self.largest = self.largest.max(proposal.len);
         if proposal.held {
             self.note_table(neighbour, (proposal.len, hint(proposal.digest)), slot);
         }
         if !self.is_settled() {
             let ballot = self.target().and_then(|target| self.ballots.get(target));
-            let absent = ballot.map(|ballot| ballot.absent.words.clone());
+            let absent = ballot.map(|ballot| ballot.absent.set.words.clone());
             for (index, word) in absent.into_iter().flatten().enumerate() {
                 self.trim(index, !word);
             }
@@ -196,7 +195,7 @@ impl Round {
                 let belongs = self
                     .ballots
                     .get(target)
-                    .is_none_or(|it| !it.absent.contains(id));
+                    .is_none_or(|it| !it.absent.set.contains(id));
                 Some(entry).filter(|_| held.is_none() && belongs)
             }
             None => Some(archive.update(id, entry)).filter(|&new| Some(new) > held),

@@ -1,6 +1,7 @@
 //! One station's part in one run: gather the entries, vote for a table, learn the winner.
 
 mod copies;
+mod following;
 mod hash;
 mod hear;
 mod patience;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use crate::archive::Archive;
 use crate::ballots::{Ballot, Ballots};
 use crate::entry::Entry;
-use crate::frame::{CallSign, Layout, Proposal};
+use crate::frame::{CallSign, Layout, Proposal, Stage};
 use crate::gossip::Gossip;
 use crate::mix::mix;
 use crate::table::{Digest, Table};
@@ -48,8 +49,8 @@ pub(crate) struct Round {
     /// The last sign that more entries are on their way.
     stirred_at: Slot,
     heard_at: Option<Slot>,
-    /// The largest table held or heard of.
-    largest: usize,
+    /// For each size, the stage at which this station first held or heard of a larger table.
+    outgrown: Vec<Stage>,
     /// The highest degree heard of, in sixteenths of the class's.
     densest: u8,
     /// The start of the block in which the station last woke from a pause, or booted.
@@ -83,7 +84,7 @@ impl Round {
             table_changed_at: 0,
             stirred_at: 0,
             heard_at: None,
-            largest: 0,
+            outgrown: Vec::new(),
             densest: 0,
             woke_at: 0,
             interrupted: false,
@@ -128,7 +129,7 @@ impl Round {
         self.slot = Some(slot);
         self.ballots.start_block();
         if slot <= expected {
-            return self.note_rest(slot);
+            return;
         }
         // The station was paused: the quiet was its own, and an entry that never got out would now
         // spread too late to be in every table.
@@ -166,6 +167,7 @@ impl Round {
                 digest: self.table.digest(),
                 len: self.table.len(),
                 support: 0,
+                outgrown: self.stage(self.slot.unwrap_or(0)),
                 decided: false,
                 held: true,
             });
@@ -178,8 +180,10 @@ impl Round {
         if let Vote::Saving(proposal) = self.vote {
             self.vote = Vote::Cast(proposal);
             let (id, slot) = (self.id, self.slot.unwrap_or(0));
-            self.ballots
-                .update(proposal, slot, |ballot| ballot.voters.insert(id));
+            self.ballots.update(proposal, slot, |ballot| {
+                ballot.follow(slot);
+                ballot.voters.set.insert(id);
+            });
         }
     }
 
@@ -194,7 +198,7 @@ impl Round {
     fn target(&self) -> Option<Digest> {
         let leader = self.ballots.leader();
         let decided = leader.filter(|ballot| ballot.decided);
-        let followed = leader.filter(|ballot| self.is_worth_following(ballot));
+        let followed = leader.filter(|ballot| ballot.followed);
         let digest = |ballot: &Ballot| ballot.digest;
         decided
             .map(digest)
@@ -213,7 +217,7 @@ impl Round {
 
     fn put(&mut self, id: StationId, entry: Entry, slot: Slot) {
         self.table.put(id, entry);
-        self.largest = self.largest.max(self.table.len());
+        self.note_size(self.table.len(), slot);
         self.gossip.arrived(id, slot, &self.table);
         self.note_growth(slot);
         self.table_changed_at = slot;

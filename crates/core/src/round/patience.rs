@@ -2,8 +2,7 @@
 //! safe to commit.
 
 use super::Round;
-use crate::ballots::Ballot;
-use crate::timing::hidden_laps;
+use crate::timing::{earliest_lap, hidden_laps};
 use crate::{Agreement, ScheduleKind, Slot};
 
 /// How long a complete table rests before its vote, so that the votes do not crowd out the last
@@ -24,40 +23,33 @@ impl Round {
         if missing == 0 && !self.interrupted {
             return slot >= self.table_changed_at + SETTLING_LAPS * timing.lap_slots;
         }
-        // Entries come in waves with gaps between them. A gap is longer where a thin tail of
-        // stations is still missing.
-        let hidden = hidden_laps(self.fleet.class());
-        let tail = missing.min((self.gap_laps() + hidden) / 2);
-        let mut quiet = self.gap_laps() + tail + self.crowd_laps();
+        let quiet_slots = self.quiet_laps(missing) * timing.lap_slots;
+        self.table.len() >= self.fleet.quorum()
+            && slot >= earliest_lap(self.fleet.class()) * timing.lap_slots
+            && self.heard_at >= Some(self.stirred_at + quiet_slots)
+    }
+
+    /// Entries come in waves. This is the longest gap between them that is worth waiting out.
+    fn quiet_laps(&self, missing: u64) -> u64 {
+        let (timing, hidden) = (self.fleet.timing(), hidden_laps(self.fleet.class()));
+        let (now, run) = (self.stirred_at, timing.slots_per_run);
+        // What is missing may be queued behind a crowd.
+        let queued = self.crowd_laps() + missing.min(self.crowd_laps() + hidden / 2);
+        // A gap that was waited out in the middle of the mesh may have grown on its way here.
+        let late = now.saturating_sub(run / 4) / timing.lap_slots / 4;
+        // A bare quorum wins only if nearly all of it votes, so it is the last table to try.
+        let bare = missing.saturating_sub(self.fleet.rovers() as u64 * 35 / 100) * 3 / 2;
+        let quiet = self.gap_laps() + queued.max(late) + bare;
         // After a cut, the table from before may have been proposed far away, and must have time to
-        // get here. Hidden rovers have had theirs, unless it is still early.
-        let early = (3 * hidden).saturating_sub(self.stirred_at / timing.lap_slots) / 3;
-        quiet += if self.interrupted {
-            early.max(quiet / 2)
-        } else {
-            hidden
+        // get here. Early in the run there is more to spare.
+        let early = (run * 3 / 5).saturating_sub(now) / timing.lap_slots / 3;
+        let more = match self.interrupted {
+            true => early.max(quiet * 2 / 5),
+            false => hidden,
         };
-        if self.largest > self.table.len() {
-            quiet *= 2;
-        }
-        let is_quiet = self.heard_at >= Some(self.stirred_at + quiet * timing.lap_slots);
-        is_quiet && self.table.len() >= self.fleet.quorum()
-    }
-
-    /// A proposal that lacks a few late entries is better than a split vote. One that lacks many
-    /// may come from stations that were cut off, and is left to lose unless it is backed.
-    pub(super) fn is_worth_following(&self, ballot: &Ballot) -> bool {
-        let is_close = ballot.len + self.few() >= self.largest;
-        is_close || ballot.backed && !self.ballots.is_short(ballot)
-    }
-
-    /// Notes a table that has come to rest. If a cut then heals, a smaller one comes from its other
-    /// side, which is likely to be the smaller too.
-    pub(super) fn note_rest(&mut self, slot: Slot) {
-        let is_undisturbed = !self.interrupted && self.ballots.leader().is_none();
-        if is_undisturbed && self.still_slots(slot) > self.lull_slots() / 2 {
-            let least = self.table.len().saturating_sub(self.few());
-            self.ballots.call_short_below(least);
+        match self.largest() > self.table.len() {
+            true => 2 * (quiet + more),
+            false => quiet + more,
         }
     }
 
@@ -71,17 +63,14 @@ impl Round {
         self.densest.max(own.min(15) as u8)
     }
 
-    fn few(&self) -> usize {
-        self.fleet.rovers() / 200
-    }
-
     fn still_slots(&self, slot: Slot) -> Slot {
         slot.saturating_sub(self.table_changed_at.max(self.woke_at))
     }
 
     /// A table that stands still for so long has been cut off from the rest of its entries.
-    fn lull_slots(&self) -> Slot {
-        let laps = self.gap_laps() + self.crowd_laps() / 2 + hidden_laps(self.fleet.class()) / 3;
+    pub(super) fn lull_slots(&self) -> Slot {
+        let laps =
+            self.gap_laps() * 4 / 5 + self.crowd_laps() + hidden_laps(self.fleet.class()) / 3;
         laps * self.fleet.timing().lap_slots
     }
 
@@ -95,7 +84,7 @@ impl Round {
         let class = self.fleet.class();
         let degree = (u64::from(self.densest()) + 1) * class.max_degree as u64 / 16;
         match class.schedule {
-            ScheduleKind::OneSpeaker => 5 * degree,
+            ScheduleKind::OneSpeaker => 3 * degree,
             ScheduleKind::Aloha => degree,
         }
     }

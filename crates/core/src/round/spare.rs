@@ -25,6 +25,7 @@ impl Round {
             digest: self.table.digest(),
             len: self.table.len(),
             support: 0,
+            outgrown: self.stage(slot),
             decided: self.is_decided(),
             held: true,
         };

@@ -30,7 +30,7 @@ impl Round {
                     settled: self.is_settled(),
                     len: self.table.len(),
                     hint: hint(self.table.digest()),
-                    largest: self.largest,
+                    largest: self.largest(),
                     densest: self.densest(),
                     interrupted: self.interrupted,
                 };
@@ -42,13 +42,16 @@ impl Round {
             }
             Topic::Votes(ballot) => {
                 writer.header(Header::Votes(self.proposal(ballot)));
-                writer.set(&ballot.voters, ballot.parts_by_news(&self.layout, seed));
+                writer.set(&ballot.voters.set, || {
+                    ballot.voters.parts_by_news(&self.layout, seed)
+                });
             }
             Topic::Shape(ballot) => {
                 writer.header(Header::Shape(self.proposal(ballot)));
+                let order = || ballot.absent.parts_by_news(&self.layout, seed);
                 match ballot.digest == self.table.digest() {
-                    true => writer.ids(&self.table.absent(), seed >> 32),
-                    false => writer.ids(&ballot.absent, seed >> 32),
+                    true => writer.set(&self.table.absent(), order),
+                    false => writer.set(&ballot.absent.set, order),
                 }
             }
         }
@@ -97,15 +100,15 @@ impl Round {
         }
     }
 
-    /// The frames in eight that say what the leading table lacks, if some stations hold more. They
-    /// pass that on before they hold the table themselves, or a rival would outrun it.
+    /// The frames in eight that say what the leading table lacks, if some stations hold more. Its
+    /// followers pass that on before they hold the table themselves, or a rival would outrun it.
     fn shape_eighths(&self, leader: &Ballot, slot: Slot) -> u64 {
         let holds_more = |neighbour: &Neighbour| neighbour.table.0 > leader.len;
-        if leader.len >= self.largest {
+        if leader.len >= self.largest() || self.target() != Some(leader.digest) {
             0
         } else if self.is_passing_on(leader.shape_news_at, slot) {
             7
-        } else if self.target() == Some(leader.digest) && self.gossip.live(slot).any(holds_more) {
+        } else if self.gossip.live(slot).any(holds_more) {
             4
         } else {
             0
@@ -145,6 +148,7 @@ impl Round {
             digest: ballot.digest,
             len: ballot.len,
             support: ballot.support,
+            outgrown: ballot.outgrown,
             decided: ballot.decided,
             held: ballot.digest == self.table.digest(),
         }
