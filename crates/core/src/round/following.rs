@@ -24,10 +24,9 @@ impl Round {
         let outgrown = self.outgrown.get(proposal.len + self.fleet.rovers() / 200);
         let outgrown = outgrown.copied().unwrap_or(STAGES);
         let slack = 1 + self.stage(self.lull_slots() / 2);
-        // Against so many votes, another table would hardly win.
-        let is_far_ahead = 3 * proposal.support > self.fleet.rovers();
+        let has_no_rival = proposal.support + self.fleet.quorum() > self.fleet.rovers();
         self.ballots.update(proposal, slot, |ballot| {
-            if outgrown + slack >= ballot.outgrown || is_far_ahead {
+            if outgrown + slack >= ballot.outgrown || has_no_rival {
                 ballot.outgrown = ballot.outgrown.min(outgrown);
                 ballot.follow(slot);
             }
