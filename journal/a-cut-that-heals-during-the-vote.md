@@ -95,7 +95,9 @@ We did not build it. The quorum's margin is what lets agreement survive clones, 
 This rule spends all of that margin: one clone in both counts can decide two tables. Asking for the margin back
 makes the threshold a quorum again. A lost run is allowed, and two results are not.
 
-## What is left
+## What was left
+
+[A third round](following-a-smaller-table.md) replaced the rules on backed and short proposals.
 
 A ladder of 400 hops with lasting faults needs about 1,870 of its 2,176 laps with no cut at all. Where a break
 leaves little more than a quorum joined, their votes must cross all of that part and not half, and there is

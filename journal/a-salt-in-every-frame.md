@@ -39,8 +39,8 @@ seeds of the test suite missed it, and 200,000 found it 344 times. The salt is n
 We first mixed it twice, which also changed every seeded run with no restart. One seeded test of a planned canyon of
 40 then left out a sound rover, as one run in 200 of such fleets does, before and after all these changes. Sending a
 station's own entry first, sending unechoed entries that no neighbour wants, and holding back ballots until the
-station is heard each left that rate at 0.5% in 3,000 runs. The cause is not found. Rotation keeps a salt of 0 as it
-was, so that test passes by its old luck.
+station is heard each left that rate at 0.5% in 3,000 runs. We [found the cause later](following-a-smaller-table.md#the-rover-that-nobody-hears).
+Rotation keeps a salt of 0 as it was, so that test passed by its old luck.
 
 We did not build a salt that is sent once and then kept in the nonce, since a listener would need to know the
 speaker before it opens the frame. Nor one inside the parities' check, which guards against a wrong row.
