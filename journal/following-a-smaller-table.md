@@ -94,7 +94,7 @@ short went from 39 to 3 in 7,677.
 |---|---|
 | That earliest lap for every fleet | Both sides of a cut then propose at once. Cut ladders of 300 made 98.4%, where 0.1.1 made 99.7% |
 | A quiet that grows with the root of the time | Its early lulls were short, and ladders were decided later. We measured it only with the shortcut below |
-| Skipping the benchmark's first run, to save time | It cost 0.2 to 0.5 points, and we blamed a rewrite. An aborted run widened every row by its term, which is why a list now writes its common mark once |
+| Skipping the benchmark's first run, to save time | That run then aborted, which cost the next about 0.3 points, and we blamed a rewrite |
 | 24 settings of the gossip | A ladder's decision stayed within 15 laps of 1,502 |
 | No wait after an interruption | 98.4% |
 
