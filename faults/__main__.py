@@ -9,9 +9,11 @@ from pathlib import Path
 
 from . import air, host, log
 from .controls import run_controls
+from .copies import play_copies
 from .merge import KINDS, merge
 from .record import Record
 from .station import stations_in
+from .verdict import Verdict
 from .verify import verify
 
 
@@ -60,6 +62,9 @@ def arguments() -> Namespace:
     it.add_argument("--out", type=Path, required=True)
     it.add_argument("--skew", type=float, default=0.1, help="seconds that the clocks may differ")
 
+    it = command("copies", "run a copy of a station while the original is away", program)
+    it.add_argument("--out", type=Path, required=True)
+
     for it in (
         command("collect", "restart the stations that `cluster` left, for their reports", program),
         command("verify", "judge a history"),
@@ -79,8 +84,7 @@ async def collect(history: Path, program: str) -> None:
     log.write(history / "reports.jsonl", reports)
 
 
-def print_verdict(history: Path) -> bool:
-    verdict = verify(Record.read(history))
+def print_verdict(verdict: Verdict) -> bool:
     print(json.dumps(verdict.figures))
     for rule, breaches in verdict.breaches.items():
         print(f"BREACH of {rule}, {len(breaches)} times", *breaches[:5], sep="\n  ")
@@ -101,7 +105,9 @@ def main(args: Namespace) -> bool:
         case "collect":
             asyncio.run(collect(args.history, args.program))
         case "verify":
-            return print_verdict(args.history)
+            return print_verdict(verify(Record.read(args.history)))
+        case "copies":
+            return print_verdict(asyncio.run(play_copies(args.program, args.out)))
         case "controls":
             return run_controls(Record.read(args.history))
     return True
