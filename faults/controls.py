@@ -59,6 +59,13 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "a sum too high by 1 everywhere", "exact", with_result(sum=result["sum"] + 1)
     yield "a unit of input dropped", "counted", with_input(1)
     yield "an input counted twice", "counted", with_input(-ack["add"])
+    calm = record.summary["runs"] + 1
+    offer = later | {"type": "offer", "offer": -1, "field": "tally", "change": {"add": 1}}
+    offer["at"] = {"run": calm, "slot": commit["end_slot"] // 2}
+    late = [*record.history, ack | {"offer": -1, "add": 1, "first_run": calm}]
+    for what, heard in (("", None), (", which the station heard before it lost its radio", calm)):
+        events = [*record.events, offer | {"last_heard": heard}]
+        yield f"a first run under way{what}", "counted", Record(record.summary, late, events)
     lost = {"type": "fate", "offer": ack["offer"], "fate": "lost"}
     yield "an input lost from a sound disk", "reported", with_event(later | lost)
     asked = later | {"type": "fate", "offer": ack["offer"], "asked": 0}

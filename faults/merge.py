@@ -14,6 +14,8 @@ from .log import Line
 
 # A machine that is cut off from the channel hears no clock, as if it were paused.
 KINDS = {"power": "crash", "partition": "pause", "slow-disk": "disk", "full-disk": "disk"}
+# How long a connection to a machine that has vanished stays open.
+NOTICE_S = 15
 
 
 class Timeline:
@@ -22,6 +24,7 @@ class Timeline:
     def __init__(self, air: list[Line], skew: float) -> None:
         self.samples = [it for it in air if it["type"] == "clock"]
         self.times = [it["t"] for it in self.samples]
+        self.starts = [it["t"] for it in air if it["type"] == "start"][1:]
         self.skew = skew
         self.slots: int = self.samples[-1]["slots"]
         self.runs: int = self.samples[-1]["run"] + 1
@@ -38,6 +41,15 @@ class Timeline:
 
     def latest(self, t: float) -> Line:
         return self.clock(bisect_left(self.times, t + self.skew))
+
+    def last_heard(self, station: int, t: float) -> int | None:
+        """The run in which the channel has just died, if the station has not attached since."""
+        start = max((it for it in self.starts if t - NOTICE_S < it < t), default=None)
+        if start is None:
+            return None
+        first, end = bisect_left(self.times, start), bisect_left(self.times, t - self.skew)
+        is_away = all(station in it["away"] for it in self.samples[first:end])
+        return self.clock(first - 1)["run"] if is_away else None
 
     def span(self, run: int) -> tuple[float, float]:
         samples = self.of_run[run]
@@ -90,7 +102,8 @@ def translate(line: Line, timeline: Timeline) -> Iterator[Line]:
     before, after = {"at": timeline.earliest(t)}, {"at": timeline.latest(t)}
     match kind:
         case "offer":
-            yield line | before | {"field": "tally", "change": {"add": line["add"]}}
+            heard = {"last_heard": timeline.last_heard(line["station"], t)}
+            yield line | before | heard | {"field": "tally", "change": {"add": line["add"]}}
         case "ack":
             yield line
         case "fate":

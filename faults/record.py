@@ -34,6 +34,7 @@ class Input:
     add: int
     offered_in: int
     offered_at_slot: int
+    last_heard: int | None
     first_run: int | None = None
     acked_at: float = math.inf
     fates: list[Line] = field(default_factory=list)
@@ -70,8 +71,8 @@ def rovers_of(record: Record) -> dict[int, Rover]:
     for event in record.events:
         match event["type"]:
             case "offer" if event["field"] == "tally":
-                at = event["at"]
-                offers[event["offer"]] = Input(event["change"]["add"], at["run"], at["slot"])
+                at, heard = event["at"], event.get("last_heard")
+                offers[event["offer"]] = Input(event["change"]["add"], at["run"], at["slot"], heard)
                 rovers[event["station"]].inputs.append(offers[event["offer"]])
             case "refused":
                 offers[event["offer"]].add = 0

@@ -104,7 +104,8 @@ def judge_first_runs(station: int, rover: Rover, slots: int, verdict: Verdict) -
         if it.first_run is not None and it.first_run <= it.offered_in:
             verdict.figures["inputs that name a run under way"] += 1
             has_just_begun = it.first_run == it.offered_in and it.offered_at_slot < slots // 10
-            is_excused = has_just_begun or it.offered_in in rover.troubled_in
+            is_unheard = it.last_heard is not None and it.first_run > it.last_heard
+            is_excused = has_just_begun or is_unheard or it.offered_in in rover.troubled_in
             verdict.require(is_excused, "counted", station, it.first_run, "named a run under way")
 
 
