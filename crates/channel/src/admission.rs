@@ -70,7 +70,7 @@ pub(crate) fn check(
         _ if is_other => Ok(Admission::Now),
         Some(boot) if boot == hello.boot => Ok(Admission::Now),
         Some(_) if seat.connection.is_some() => Err(format!(
-            "station {id} is attached already, so this is a clone: is its folder a copy?"
+            "station {id} is attached already. If that lasts for over 15 s, this is a clone: is its folder a copy?"
         )),
         // It would go on as if nothing had happened in its name meanwhile.
         Some(_) if hello.returning => Err(format!(
