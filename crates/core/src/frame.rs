@@ -47,6 +47,8 @@ pub(crate) struct Report {
     pub settled: bool,
     pub len: usize,
     pub hint: u32,
+    /// The earliest stage at which any station is known to have held this table.
+    pub first_held: Stage,
     /// The largest table that the sender has heard of.
     pub largest: usize,
     /// The highest degree that it has heard of, in sixteenths of the class's.
@@ -192,6 +194,7 @@ impl<'a> FrameWriter<'a> {
                 bits.put(report.largest as u64, id_bits);
                 bits.put(report.densest.into(), DENSEST_BITS);
                 bits.put(report.interrupted.into(), 1);
+                bits.put(report.first_held.into(), STAGE_BITS);
             }
             Header::Votes(proposal) | Header::Shape(proposal) | Header::Past(proposal) => {
                 bits.put(proposal.digest, Digest::BITS);
@@ -316,6 +319,7 @@ impl<'a> FrameReader<'a> {
                 largest: bits.take(id_bits) as usize,
                 densest: bits.take(DENSEST_BITS) as u8,
                 interrupted: bits.take_flag(),
+                first_held: bits.take(STAGE_BITS) as Stage,
             }),
             1 => Header::Votes(proposal(bits)),
             2 => Header::Shape(proposal(bits)),

@@ -47,7 +47,10 @@ impl Round {
     }
 
     pub(super) fn stage(&self, slot: Slot) -> Stage {
-        let stage_slots = self.fleet.timing().slots_per_run / Slot::from(STAGES);
-        (slot / stage_slots).min(Slot::from(STAGES - 1)) as Stage
+        (slot / self.stage_slots()).min(Slot::from(STAGES - 1)) as Stage
+    }
+
+    pub(super) fn stage_slots(&self) -> Slot {
+        self.fleet.timing().slots_per_run / Slot::from(STAGES)
     }
 }

@@ -77,6 +77,10 @@ impl Round {
                     };
                     self.read_entries(&mut reader, source, self.frame_seed(slot, sender), archive);
                 }
+                // The frame may just have completed this table, so this is not an `else`.
+                if report.hint == hint(self.table.digest()) {
+                    self.first_held = self.first_held.min(report.first_held);
+                }
                 self.note_table(neighbour, (report.len, report.hint), slot);
             }
             Header::Votes(proposal) => {

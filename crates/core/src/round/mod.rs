@@ -46,6 +46,8 @@ pub(crate) struct Round {
     /// Whether an entry under this station's id has come from someone else.
     foreign_own_entry: bool,
     table_changed_at: Slot,
+    /// The earliest stage at which any station is known to have held the table.
+    first_held: Stage,
     /// The last sign that more entries are on their way.
     stirred_at: Slot,
     heard_at: Option<Slot>,
@@ -82,6 +84,7 @@ impl Round {
             entered: None,
             foreign_own_entry: false,
             table_changed_at: 0,
+            first_held: 0,
             stirred_at: 0,
             heard_at: None,
             outgrown: Vec::new(),
@@ -221,6 +224,7 @@ impl Round {
         self.gossip.arrived(id, slot, &self.table);
         self.note_growth(slot);
         self.table_changed_at = slot;
+        self.first_held = self.stage(slot);
         self.stirred_at = slot;
     }
 }

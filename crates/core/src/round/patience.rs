@@ -35,20 +35,20 @@ impl Round {
         let (now, run) = (self.stirred_at, timing.slots_per_run);
         // What is missing may be queued behind a crowd.
         let queued = self.crowd_laps() + missing.min(self.crowd_laps() + hidden / 2);
-        // A gap that was waited out in the middle of the mesh may have grown on its way here.
-        let late = now.saturating_sub(run / 4) / timing.lap_slots / 4;
+        // A gap that was waited out where this table first came together may have grown on its way.
+        let first_held = Slot::from(self.first_held + 1) * self.stage_slots();
+        let behind = now.saturating_sub(first_held) / timing.lap_slots * 3 / 10;
         // A bare quorum wins only if nearly all of it votes, so it is the last table to try.
         let bare = missing.saturating_sub(self.fleet.rovers() as u64 * 35 / 100) * 3 / 2;
-        let quiet = self.gap_laps() + queued.max(late) + bare;
-        // After a cut, the table from before may have been proposed far away, and must have time to
-        // get here. Early in the run there is more to spare.
-        let early = (run * 3 / 5).saturating_sub(now) / timing.lap_slots / 3;
+        let quiet = self.gap_laps() + queued + behind + bare;
+        // After a cut, the table from before may have been proposed far away. It gets a share of
+        // the time that the vote can spare.
         let more = match self.interrupted {
-            true => early.max(quiet * 2 / 5),
+            true => (run * 3 / 5).saturating_sub(now) / timing.lap_slots / 3,
             false => hidden,
         };
         match self.largest() > self.table.len() {
-            true => 2 * (quiet + more),
+            true => quiet + more.max(quiet),
             false => quiet + more,
         }
     }

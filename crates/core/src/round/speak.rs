@@ -30,6 +30,7 @@ impl Round {
                     settled: self.is_settled(),
                     len: self.table.len(),
                     hint: hint(self.table.digest()),
+                    first_held: self.first_held,
                     largest: self.largest(),
                     densest: self.densest(),
                     interrupted: self.interrupted,
