@@ -51,7 +51,7 @@ time to cross d. No message can warn the larger table's proposer sooner, so tuni
 | Head-on, with a fixed quiet | 98.92% |
 | 15% longer | 99.06% |
 | 30% longer | 99.01% |
-| **A quarter of a lap longer for each lap late** | 99.37% |
+| A quarter of a lap longer for each lap late | 99.37% |
 | Half a lap | 99.23% |
 
 The slope helps because a lone entry's lag wanders as it travels. Stations further out now wait longer than the middle did.
@@ -62,12 +62,12 @@ the lull had come within 56 laps of the other side's quiet. Those laps are back,
 is large in a canyon and small on a ladder. Of a canyon's aimed races, 0.1.1 lost 2 in 1,200, that draft 6, and the rule
 that we kept 1 in 2,400.
 
-## The result
+## The first result
 
-On seeds that no choice had seen, with lasting faults and a season's tallies unless a row says otherwise. The last rule
-above, on a third of the votes, came after this table.
+On seeds that no choice had seen, with lasting faults and a season's tallies unless a row says otherwise. This version
+still followed at a third of the votes.
 
-| Mesh | Runs | Commits, 0.1.1 | Now | Median lap of the decision |
+| Mesh | Runs | Commits, 0.1.1 | This version | Median lap of the decision |
 |---|---|---|---|---|
 | Ladder of 800 | 1,752 | 98.44% | 99.42% | 1,816 to 1,832 |
 | with a cut too | 645 | 96.26% | 98.69% | 1,840 to 1,816 |
@@ -79,7 +79,28 @@ above, on a third of the votes, came after this table.
 | 40-cliques, 800 stations, first tallies | 160 | 52% | 55% | 2,136 to 2,124 |
 | 6-cliques that share a station, 1% brief faults, first tallies | 118 | 99.2% | **98.1%** | 1,624 to 1,632 |
 
-Small ladders leave out a steady rover a little more often: in 13 of 2,511 runs at 100 stations, where 0.1.1 did in none.
+Small ladders left out a steady rover a little more often: in 13 of 2,511 runs at 100 stations, where 0.1.1 did in none.
+
+## The real ladders got worse
+
+The independent check then played the six ladders, and they made 97.1%, down from 98.0%. We had made the first
+mistake again: their clients reach a median tally of about 900, and 40 earlier runs give far less. With wide rows even
+the middle of the mesh is "late", so the slope delayed the first proposal, and the votes ran out of time.
+
+The slope was only ever meant to make outer stations wait longer than the middle. So a report now carries the earliest
+time at which its table was held, and the quiet grows with the time since then. The middle waits no extra. The wait after
+an interruption also ends at 3/5 of the run, and is no longer doubled.
+
+| Commits | 774 ladders after 200 earlier runs | The real ladders' recorded faults and tallies, 306 replays |
+|---|---|---|
+| 0.1.1 | 97.9% | 99.1% |
+| The slope by the clock | 98.3% | 98.5% |
+| **The slope by the distance** | 99.0% | 99.2% |
+| With a quiet 15% shorter too | 98.9% | |
+
+It also mended the two kinds of small fleet with cuts that we played again: ladders of 300 made all their commits in 1,381
+runs, and canyons of 200 all their memberships in 1,598. The replays do better than the real plays did, with either version. They
+start one run before the one that is judged, so they may lack some of a fleet's recovering rovers. We did not confirm that.
 
 ## The rover that nobody hears
 
@@ -103,5 +124,6 @@ proposer elected in the middle, who is one more thing to fail.
 
 ## What is left
 
-A fleet of 40 runs misses 99% if it loses one, so even 99.4% fails about one such fleet in five. The waves move at the
-channel's speed, and the deepest ladders need 1,830 of their 2,176 laps. `min_cut = 2` buys the time.
+A fleet of 40 runs misses 99% if it loses one, so a mean of 99% fails many such fleets. The waves move at the
+channel's speed, and the deepest ladders need over 1,900 of their 2,176 laps once tallies are wide. Only a longer run
+buys more. [The fault tests](../docs/fault-tests.md#what-fails) have the real ladders' figures.
