@@ -55,6 +55,8 @@ impl Conductor {
         // As in the simulator, a run's first plans are asked for once the run has started.
         let starts_run = self.clock == Clock::Virtual && self.is_at_run_start();
         let barrier = idle || standing || starts_run;
+        // Stations save their outcomes in the last block, so its start is as urgent as the deadline.
+        let is_urgent = self.clock == Clock::Real && calendar.is_idle(calendar.later(self.time, 1));
         let phase = self.phase;
         match phase {
             Phase::Playing => {
@@ -64,8 +66,8 @@ impl Conductor {
                 }
                 self.set_time(next)?;
             }
-            Phase::Reached if barrier => {
-                if idle && self.clock == Clock::Real {
+            Phase::Reached if barrier || is_urgent => {
+                if is_urgent {
                     self.flow.hurry(&mut self.seats);
                 } else if !self.flow.is_empty() {
                     return Ok(false);

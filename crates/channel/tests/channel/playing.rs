@@ -114,3 +114,17 @@ fn the_real_clock_is_never_ahead_of_the_radio() {
     }
     channel.stop();
 }
+
+#[test]
+fn the_real_clock_announces_the_last_block_before_the_deadline() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = config(dir.path());
+    config.clock = Clock::Real;
+    let (mut channel, stations) = Running::with_stations(&config);
+    channel.play_to(deadline(0));
+    let last_block = at(0, toy_fleet().timing.blocks_per_run() - 1);
+    for station in &stations {
+        assert!(station.announced().ends_with(&[last_block, deadline(0)]));
+    }
+    channel.stop();
+}

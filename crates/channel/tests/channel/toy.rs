@@ -86,6 +86,8 @@ struct Shared {
     state: Mutex<Option<LinkState>>,
     /// Locked by a test to stall the station at its next frame.
     frame_gate: Mutex<()>,
+    /// The times that the channel sent at once and had confirmed, and did not leave to ride along.
+    announced: Mutex<Vec<Time>>,
     killed: AtomicBool,
     lost_time: AtomicBool,
 }
@@ -96,6 +98,7 @@ impl Station {
             toy: Mutex::new(Toy::new(id, fleet.timing)),
             state: Mutex::default(),
             frame_gate: Mutex::default(),
+            announced: Mutex::default(),
             killed: AtomicBool::new(false),
             lost_time: AtomicBool::new(false),
         });
@@ -126,6 +129,10 @@ impl Station {
         self.shared.frame_gate.lock().unwrap()
     }
 
+    pub fn announced(&self) -> Vec<Time> {
+        self.shared.announced.lock().unwrap().clone()
+    }
+
     pub fn has_time(&self) -> bool {
         !self.shared.lost_time.load(Ordering::Relaxed)
     }
@@ -153,6 +160,11 @@ impl Host for &Shared {
         if !regained || toy.times.last() != Some(&now) {
             toy.advance(now);
         }
+    }
+
+    fn settle(&mut self) {
+        let now = self.toy.lock().unwrap().times.last().copied();
+        self.announced.lock().unwrap().extend(now);
     }
 
     fn lose_time(&mut self) {
