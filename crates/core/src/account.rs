@@ -192,6 +192,9 @@ impl Account {
                 _ => {}
             }
         }
+        if let Standing::Sound { term } = self.standing {
+            self.durable.head.ledger.end_run(term, run);
+        }
         let clone = outcome.clone_heard.then_some(Event::CloneHeard(run));
         self.saver.save_outcome(outcome);
         clone.into_iter().chain(alarm)

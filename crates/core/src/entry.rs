@@ -50,10 +50,15 @@ impl Stamped {
 
     /// The stamp as a row of run `now` can tell it. Only stamps seen from one run compare rightly.
     pub fn seen_from(self, now: Run) -> Self {
-        match now.saturating_sub(self.term) > mark::OLDEST_TERM {
-            true => Stamped::without_term(self.run, self.values),
-            false => self,
+        match self.keeps_term(now) {
+            true => self,
+            false => Stamped::without_term(self.run, self.values),
         }
+    }
+
+    /// Whether a row of run `now` can still tell the term.
+    pub fn keeps_term(self, now: Run) -> bool {
+        now.saturating_sub(self.term) <= mark::OLDEST_TERM
     }
 
     /// Whether a copy made `greater`: its term began while this stamp's was still going on.

@@ -14,6 +14,9 @@ const MAX_BATCHES: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     anchor: Stamped,
+    /// Whether the anchor's run ended without ending its term. An abort on the disk does not show
+    /// that: a start that never entered the run may have saved it.
+    term_goes_on: bool,
     /// In ascending order of first run.
     batches: Vec<Batch>,
 }
@@ -84,7 +87,13 @@ impl Ledger {
     }
 
     pub fn start_run(&mut self, run: Run) {
+        self.term_goes_on &= self.anchor.keeps_term(run);
         self.anchor = self.anchor.seen_from(run);
+    }
+
+    /// Notes that the station has come out of `run` in `term`.
+    pub fn end_run(&mut self, term: Term, run: Run) {
+        self.term_goes_on |= (self.anchor.term, self.anchor.run) == (term, Some(run));
     }
 
     /// Anchors the ledger at the start of `run`, and returns the input that the run counts.
@@ -104,7 +113,7 @@ impl Ledger {
 
     /// Drops the changes that `anchor` holds, or that it may hold if a copy made it.
     fn set_anchor(&mut self, anchor: Stamped) {
-        self.anchor = anchor;
+        (self.anchor, self.term_goes_on) = (anchor, false);
         self.batches
             .retain(|batch| Some(batch.first_run) > anchor.run);
     }
@@ -113,7 +122,9 @@ impl Ledger {
     pub fn is_foreign(&self, stamped: Stamped) -> bool {
         let was_flagged_then =
             |batch: &Batch| (Some(batch.first_run)..=batch.flagged_through).contains(&stamped.run);
-        self.anchor.forks_from(stamped) || self.batches.iter().any(was_flagged_then)
+        let run = (self.anchor.run).map(|run| run + Run::from(self.term_goes_on));
+        let known_term = Stamped { run, ..self.anchor };
+        known_term.forks_from(stamped) || self.batches.iter().any(was_flagged_then)
     }
 
     /// Merges the batches of the runs after `since` and up to `run`, in which the station was

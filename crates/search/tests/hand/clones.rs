@@ -174,6 +174,46 @@ fn a_station_that_restarts_before_it_returns_reports_its_copy_and_keeps_its_tall
 }
 
 #[test]
+fn a_restarted_station_reports_a_copy_whose_term_follows_a_run_that_it_aborted() {
+    let mut turns = Turns::from_ten();
+    turns.copy(X);
+    turns.add(COPY, 5);
+    turns.play(&[X]);
+    assert_eq!(turns.play(&[X]), Some(15));
+    turns.stop(X);
+    assert_eq!(turns.play(&[]), Some(15));
+    turns.stop(COPY);
+    turns.restart(X);
+    assert_eq!(turns.play(&[]), None);
+    assert!(turns.has_reported(X));
+    assert_eq!(turns.play(&[]), Some(15));
+}
+
+#[test]
+fn a_disk_from_during_or_after_any_run_is_not_taken_for_a_copy() {
+    // The last is more than a flagged row can tell, so terms are forgotten.
+    for (later_runs, idle_runs) in [(0, 0), (1, 0), (2, 0), (3, 0), (1, 60_000)] {
+        for (cut_off, is_mid_run) in [(&[][..], true), (&[], false), (&[X], true), (&[X], false)] {
+            let mut turns = Turns::from_ten();
+            turns.back_up_after_entering(X);
+            turns.play(cut_off);
+            if !is_mid_run {
+                turns.back_up(X);
+            }
+            for _ in 0..later_runs {
+                assert_eq!(turns.play(&[]), Some(10));
+            }
+            turns.stop(X);
+            turns.abort_runs(idle_runs);
+            turns.roll_back(X);
+            assert_eq!(turns.play(&[]), None);
+            assert_eq!(turns.play(&[]), Some(10));
+            assert!(!turns.has_reported(X));
+        }
+    }
+}
+
+#[test]
 fn a_station_that_restarts_into_its_copys_run_does_not_call_its_own_input_counted() {
     let mut turns = Turns::from_ten();
     turns.copy(X);

@@ -1,6 +1,6 @@
 //! A fleet in which station X and a copy of it can be on different sides of a cut.
 
-use quiet_mesh_core::{Agreement, Event, Fate, Input, Run, Time};
+use quiet_mesh_core::{Agreement, Event, Fate, Input, MemoryStore, Run, Time};
 use quiet_mesh_search::huddle;
 use quiet_mesh_sim::Setup;
 
@@ -28,6 +28,7 @@ pub struct Turns {
     stations: Vec<Station>,
     stopped: Vec<usize>,
     at_ten: Station,
+    backup: MemoryStore,
     next_run: Run,
     starts: u64,
 }
@@ -52,6 +53,7 @@ impl Turns {
             stations,
             stopped: vec![COPY],
             at_ten,
+            backup: MemoryStore::default(),
             next_run: 1,
             starts: 1,
         }
@@ -81,6 +83,22 @@ impl Turns {
         self.stations[place].advance(Time::At { run, slot });
         self.starts += 1;
         self.stations[place] = self.stations[place].restarted(&self.setup, self.starts);
+    }
+
+    /// Keeps a station's disk as it will be once it has entered the next run.
+    pub fn back_up_after_entering(&mut self, place: usize) {
+        let (run, slot) = (self.next_run, 0);
+        self.stations[place].advance(Time::At { run, slot });
+        self.back_up(place);
+    }
+
+    pub fn back_up(&mut self, place: usize) {
+        self.backup = self.stations[place].store.clone();
+    }
+
+    pub fn roll_back(&mut self, place: usize) {
+        self.stations[place].store = self.backup.clone();
+        self.restart(place);
     }
 
     pub fn stop(&mut self, place: usize) {
