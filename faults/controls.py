@@ -89,6 +89,8 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "an empty disk called sound, which tells an old commit", "told", excuse
     restart = {"type": "healed", "kind": "crash", "at": {"run": run - 1, "slot": 1}}
     yield "a restart with no recovery", "recovers", with_event(wipe | restart)
+    clone = {"type": "log", "name": "station.log", "clones": [run]}
+    yield "a clone reported with no copy", "clone", with_event(clone)
     failing = changed(lambda it: aborted(it) if "status" in it and it["station"] % 10 == 0 else it)
     yield "one rover in ten always aborts", "progress", failing
 

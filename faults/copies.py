@@ -15,6 +15,7 @@ from itertools import product
 from pathlib import Path
 
 from .log import Line, Log
+from .record import clones_in
 from .station import PATIENCE_S, NoAnswerError, Station, stations_in
 from .verdict import Verdict
 
@@ -209,9 +210,13 @@ class Play:
         verdict = await self.judge(original, copy, rest)
         is_reported = any("a clone entered" in it for it in alarms)
         verdict.figures["clones reported"] += is_reported
-        # After a restart, only a disk that entered the copy's last run shows more than a rollback.
-        can_tell = not case.is_restarted or (case.away == "alone" and not is_overlapped)
+        # After a restart, only a disk that saw the copy's runs end shows more than a rollback.
+        can_tell = not case.is_restarted or case.away == "alone"
         verdict.require(is_reported or not can_tell, "clone", 0, self.run, "reported no clone")
+        is_logged = bool(clones_in(original.stderr))
+        verdict.require(is_logged or not is_reported, "clone", 0, self.run, "logged no clone")
+        is_mistaken = bool(clones_in(rest[0].stderr))
+        verdict.require(not is_mistaken, "clone", None, self.run, "has no copy, and reported one")
         verdict.require(not is_overlapped or was_refused, "clone", 0, self.run, "was not refused")
         server.close()
         return verdict

@@ -3,6 +3,7 @@
 import csv
 import json
 import math
+import shutil
 import tomllib
 from bisect import bisect_left
 from collections import Counter, defaultdict
@@ -90,6 +91,9 @@ def merge(records: Path, scenario: Path, out: Path, skew: float) -> Line:
     summary |= {"runs": timeline.runs, "slots_per_run": timeline.slots}
     seen = figures(lines, air, timeline, faults, len(links))
     out.mkdir(parents=True)
+    (out / "logs").mkdir()
+    for path in records.rglob("host-*.log"):
+        shutil.copy(path, out / "logs")
     log.write(out / "history.jsonl", history)
     log.write(out / "events.jsonl", events)
     (out / "summary.json").write_text(json.dumps(summary | seen))

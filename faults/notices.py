@@ -1,6 +1,6 @@
-"""Judges what a station tells of the runs that left it out, and of its recoveries."""
+"""Judges what a station tells of the runs that left it out, of its recoveries, and of clones."""
 
-from .record import Rover
+from .record import Record, Rover
 from .verdict import Decision, Verdict
 
 
@@ -54,3 +54,11 @@ def judge_recoveries(
             verdict.figures["wipes that had to be told"] += 1
             is_told = rover.disk_was_old[min(since)]
             verdict.require(is_told, "told", station, min(since), "kept quiet about an empty disk")
+
+
+def judge_clones(record: Record, verdict: Verdict) -> None:
+    """Each id has one process, so every report of a clone is false."""
+    for it in (it for it in record.events if it["type"] == "log"):
+        verdict.figures["logs read"] += 1
+        for run in it["clones"]:
+            verdict.require(False, "clone", None, run, f"{it['name']} reports a clone")

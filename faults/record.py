@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import chain
@@ -19,14 +20,23 @@ class Record:
 
     @staticmethod
     def read(folder: Path) -> "Record":
-        """`collect`'s reports, if there are any, come last in the history."""
+        """`collect`'s reports come last in the history, and the logs last among the events."""
         reports = [it | {"type": "outcome"} for it in log.read(folder / "reports.jsonl")]
         told = [it for it in reports if it["status"] in ("committed", "aborted")]
+        logs = [
+            {"type": "log", "name": it.name, "clones": clones_in(it)}
+            for it in sorted(folder.glob("logs/*.log"))
+        ]
         return Record(
             json.loads((folder / "summary.json").read_text()),
             log.read(folder / "history.jsonl") + told,
-            log.read(folder / "events.jsonl"),
+            log.read(folder / "events.jsonl") + logs,
         )
+
+
+def clones_in(stderr: Path) -> list[int]:
+    """The runs for which a log reports a clone."""
+    return [int(it) for it in re.findall(rb"a clone entered run (\d+)", stderr.read_bytes())]
 
 
 @dataclass

@@ -7,7 +7,7 @@ two errors cannot cancel, and uses the sums for the rovers that told none.
 from dataclasses import dataclass
 
 from .log import Line
-from .notices import judge_fate_details, judge_recoveries
+from .notices import judge_clones, judge_fate_details, judge_recoveries
 from .record import Input, Record, Rover, rovers_of
 from .verdict import Decision, Verdict
 
@@ -30,6 +30,7 @@ def verify(record: Record) -> Verdict:
     verdict, rovers = Verdict(), rovers_of(record)
     decisions = judge_outcomes(record, rovers, verdict)
     judge_timing(record, rovers, verdict)
+    judge_clones(record, verdict)
     totals = {run: Tally() for run in decisions}
     for station, rover in rovers.items():
         judge_first_runs(station, rover, record.summary["slots_per_run"], verdict)
