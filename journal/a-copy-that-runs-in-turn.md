@@ -102,6 +102,16 @@ of 6,363, all on disks that were lost.
 **That two numbers would always fit one mark.** A term more than 50,000 runs old is forgotten, in archives, ledgers and
 rows alike, and its stamp ranks by run. With no copy that is the same order.
 
+**That a restarted station can tell no more than its last entry shows.** In four of the 84 plays with real processes,
+X entered run e, aborted it and was restarted, and its copy was counted in e + 1. Nobody raised an alarm. We first widened the
+exception in the promises, and the check's rule was loosened to match. A second reviewer showed that the old rule was
+right: a term of e + 1 needs a commit of e, so that disk is no rollback.
+
+Reading the stored outcome of e would have needed no new field, but an abort there proves nothing. A start from a backup
+that was taken in the middle of e saves one, and so does a decided run whose algorithm failed. The ledger now has one
+bit, set by the process that entered the run and saw it end in the same term. It is dropped with the term after 50,000 runs.
+One run further on, the disk is exactly what a rollback leaves, and no rule on the station can do better.
+
 ## What is left
 
 - Two copies that recover in the same run, or start from a folder that has never run, have the same term. They are
