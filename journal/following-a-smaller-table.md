@@ -102,6 +102,10 @@ It also mended the two kinds of small fleet with cuts that we played again: ladd
 runs, and canyons of 200 all their memberships in 1,598. The replays do better than the real plays did, with either version. They
 start one run before the one that is judged, so they may lack some of a fleet's recovering rovers. We did not confirm that.
 
+With this rule the six real ladders made 98.4% when they shared one overloaded machine, and 99.0% on a machine each. The load is
+set by the second, so the slow plays took 2.9 million inputs and the others 1.2 million, and had wider tallies. That may be the
+difference, or it may be luck: one bad run moves the total by 0.3 points.
+
 ## The rover that nobody hears
 
 A planned canyon of 40 left out a sound rover in one run of 200, and [three fixes to the gossip](a-salt-in-every-frame.md)
