@@ -74,7 +74,7 @@ pub(crate) struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Header {
     Entries(Report),
-    /// A set follows: the stations that voted for the table.
+    /// Two sets follow: some of the latest stations to vote for the table, and then all.
     Votes(Proposal),
     /// A set follows: the stations that have no entry in the table.
     Shape(Proposal),
@@ -205,6 +205,20 @@ impl<'a> FrameWriter<'a> {
                 bits.put(proposal.held.into(), 1);
             }
         }
+    }
+
+    /// A list of the first of `choices` that leaves room to begin `whole`. It is empty if there is
+    /// none, or if `whole` needs no such help.
+    pub fn excerpt(&mut self, whole: &StationSet, choices: impl Iterator<Item = StationSet>) {
+        let layout = self.layout;
+        let room = self.bits.room() - 2 * (1 + layout.parts());
+        let is_needed = layout.ids_len(whole.len()).min(layout.stations) > room;
+        let mut choices = choices.take_while(|_| is_needed);
+        let excerpt = choices.find(|it| layout.ids_len(it.len()) <= room);
+        self.set(
+            &excerpt.unwrap_or_else(|| whole.emptied()),
+            std::iter::empty,
+        );
     }
 
     /// A list of `set` if that fits, or else as many of its parts as do, taken in `order`.
@@ -421,6 +435,39 @@ mod tests {
         let mut told = set.emptied();
         FrameReader::new(&body, layout).set(|index, word| told.words[index] |= word);
         told
+    }
+
+    #[test]
+    fn an_excerpt_is_the_first_choice_that_fits_and_the_set_behind_it_still_reads() {
+        for (stations, is_needed) in [(40, false), (800, true), (3_000, true)] {
+            let first = |size: usize| {
+                let mut set = StationSet::new(stations);
+                (0..size).for_each(|index| set.insert((index * 7 % stations) as StationId));
+                set
+            };
+            let (whole, layout) = (first(stations / 2), Layout::new(stations, &[]));
+            for most in 10..=stations / 2 {
+                let mut body = [0; 50];
+                let mut writer = FrameWriter::new(&mut body, layout, CallSign(7));
+                writer.excerpt(&whole, [most, 10].map(first).into_iter());
+                writer.set(&whole, || 0..layout.parts());
+                let mut reader = FrameReader::new(&body, layout);
+                let [excerpt, mut rest] = [(); 2].map(|()| {
+                    let mut told = whole.emptied();
+                    reader.set(|index, word| told.words[index] |= word);
+                    told
+                });
+                let size = match is_needed {
+                    true if most <= 40 || excerpt.len() == most => most,
+                    true => 10,
+                    false => 0,
+                };
+                assert_eq!(excerpt.words, first(size).words, "{most} of {stations}");
+                assert!(is_needed || rest.words == whole.words);
+                rest.merge(&whole, |told, whole| told & !whole);
+                assert_eq!(rest.len(), 0);
+            }
+        }
     }
 
     #[test]

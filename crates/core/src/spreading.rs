@@ -2,25 +2,37 @@ use crate::frame::{Layout, PARTS};
 use crate::mix::mix;
 use crate::set::StationSet;
 
+/// How many blocks back a set's latest members can be told.
+const BLOCKS: usize = 4;
+
 /// A set that only grows, and may be too large for one frame.
 #[derive(Clone, Debug)]
 pub(crate) struct Spreading {
     pub set: StationSet,
-    /// The set as it was at the start of this block and of the one before.
-    earlier: [StationSet; 2],
+    /// The set as it was at the start of this block and of those before.
+    earlier: [StationSet; BLOCKS],
 }
 
 impl Spreading {
     pub fn new(stations: usize) -> Self {
         Spreading {
             set: StationSet::new(stations),
-            earlier: [(); 2].map(|()| StationSet::new(stations)),
+            earlier: [(); BLOCKS].map(|()| StationSet::new(stations)),
         }
     }
 
     pub fn start_block(&mut self) {
-        self.earlier.swap(0, 1);
+        self.earlier.rotate_right(1);
         self.earlier[0].words.copy_from_slice(&self.set.words);
+    }
+
+    /// The members that are new since each of the last few blocks began, the most first.
+    pub fn latest(&self) -> impl Iterator<Item = StationSet> {
+        self.earlier.iter().rev().map(|earlier| {
+            let mut news = self.set.clone();
+            news.merge(earlier, |now, then| now & !then);
+            news
+        })
     }
 
     /// The set's parts, those with the most news first. When a frame has no room for all, a part
@@ -28,7 +40,7 @@ impl Spreading {
     pub fn parts_by_news(&self, layout: &Layout, seed: u64) -> impl Iterator<Item = usize> {
         let mut parts: [_; PARTS] = std::array::from_fn(|part| {
             let news = |(index, _): (usize, u32)| {
-                let since = self.earlier.iter().map(|earlier| earlier.words[index]);
+                let since = self.earlier[..2].iter().map(|earlier| earlier.words[index]);
                 since
                     .map(|earlier| (self.set.words[index] & !earlier).count_ones())
                     .sum::<u32>()

@@ -10,10 +10,8 @@ use crate::{Carrier, Slot};
 const FAR_BEHIND: usize = 8;
 
 /// From this backlog on, the sender knows too little of what is missing, and parities do better.
+/// Outside a crowd, it must be three times as long.
 const CODED_BEHIND: usize = 24;
-
-/// With fewer neighbours than this, each is heard often, and its backlog must be three times that.
-const CROWD: usize = 16;
 
 /// An entry goes in every frame for this many laps, for a station that hears but is not heard.
 const BLIND_LAPS: Slot = 2;
@@ -50,7 +48,7 @@ impl Gossip {
             packer.pack_any(&self.disputed, sample_bits);
             packer.pack_any(&table.flagged(), room / 2);
         }
-        let coded_behind = CODED_BEHIND * if self.degree() < CROWD { 3 } else { 1 };
+        let coded_behind = CODED_BEHIND * if self.is_crowded() { 1 } else { 3 };
         // The cube favours the one neighbour across a bridge over the many that are level.
         let target = pick(&live, |it| it.behind.pow(3), mix(seed, TARGET_DRAW));
         if let Some(target) =

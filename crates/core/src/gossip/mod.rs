@@ -13,6 +13,9 @@ use crate::{Carrier, Fleet, Slot, StationId};
 /// is going to get it unasked.
 const SPREAD_LAPS: Slot = 10;
 
+/// With fewer neighbours than this, each is heard often.
+const CROWD: usize = 16;
+
 /// What one neighbour is known to hold.
 #[derive(Clone)]
 pub(crate) struct Neighbour {
@@ -89,6 +92,10 @@ impl Gossip {
     /// The neighbours heard in this run.
     pub fn degree(&self) -> usize {
         self.neighbours.len()
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.degree() >= CROWD
     }
 
     pub fn is_known_elsewhere(&self, id: StationId) -> bool {

@@ -85,7 +85,9 @@ impl Round {
             }
             Header::Votes(proposal) => {
                 self.weigh(proposal, slot, |ballot| {
-                    reader.set(|index, word| ballot.voters.set.words[index] |= word);
+                    let mut add = |index: usize, word| ballot.voters.set.words[index] |= word;
+                    reader.set(&mut add);
+                    reader.set(&mut add);
                 });
                 self.note_proposal(neighbour, proposal, slot);
             }

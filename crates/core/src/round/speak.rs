@@ -8,6 +8,9 @@ use crate::{Slot, TAG_LEN};
 /// Votes that changed within this many laps are still on their way to the neighbours.
 const FRESH_VOTE_LAPS: Slot = 6;
 
+/// How long a new proposal or decision gets every frame. Even a thin link passes it on in that time.
+const URGENT_LAPS: Slot = 15;
+
 /// What one frame says.
 enum Topic<'a> {
     Entries,
@@ -43,6 +46,10 @@ impl Round {
             }
             Topic::Votes(ballot) => {
                 writer.header(Header::Votes(self.proposal(ballot)));
+                // In a crowd, a neighbour hears this station too seldom to keep up by its latest.
+                let latest = ballot.voters.latest();
+                let latest = latest.take_while(|_| !self.gossip.is_crowded());
+                writer.excerpt(&ballot.voters.set, latest);
                 writer.set(&ballot.voters.set, || {
                     ballot.voters.parts_by_news(&self.layout, seed)
                 });
@@ -67,11 +74,19 @@ impl Round {
         if (draw >> 8) % 8 < self.shape_eighths(leader, slot) {
             return Topic::Shape(leader);
         }
+        let lap = self.fleet.timing().lap_slots;
+        let is_passing_on = self.is_passing_on(self.table_changed_at, slot);
+        if leader.shape_news_at + URGENT_LAPS * lap > slot {
+            if leader.decided {
+                return Topic::Shape(leader);
+            } else if leader.followed && leader.digest == self.table.digest() && !is_passing_on {
+                return Topic::Votes(leader);
+            }
+        }
         let own = self.chosen().and_then(|digest| self.ballots.get(digest));
         let ballot = own
             .filter(|_| !leader.decided && draw & 8 == 0)
             .unwrap_or(leader);
-        let lap = self.fleet.timing().lap_slots;
         let is_fresh = ballot.changed_at + FRESH_VOTE_LAPS * lap > slot;
         let is_held = ballot.digest == self.table.digest();
         let (lacking, surplus) = if is_held {
@@ -79,7 +94,6 @@ impl Round {
         } else {
             (false, false)
         };
-        let is_passing_on = self.is_passing_on(self.table_changed_at, slot);
         // Planned places leave many links that carry frames one way only.
         let airing_eighths = if self.fleet.class().planned { 4 } else { 1 };
         let is_old_news = ballot.decided && ballot.changed_at + self.gossip.memory() < slot;
