@@ -128,6 +128,6 @@ proposer elected in the middle, who is one more thing to fail.
 
 ## What is left
 
-A fleet of 40 runs misses 99% if it loses one, so a mean of 99% fails many such fleets. The waves move at the
-channel's speed, and the deepest ladders need over 1,900 of their 2,176 laps once tallies are wide. Only a longer run
-buys more. [The fault tests](../docs/fault-tests.md#what-fails) have the real ladders' figures.
+A fleet of 40 runs misses 99% if it loses one, so a mean of 99% fails many such fleets. The deepest ladders need
+over 1,900 of their 2,176 laps once tallies are wide. We thought that only a longer run would buy more, and were wrong
+[by 45 laps](a-bare-quorum-runs-out-of-time.md). [The fault tests](../docs/fault-tests.md#what-fails) have the real ladders' figures.
