@@ -84,10 +84,10 @@ pub(crate) enum Header {
 }
 
 /// A large set of stations is sent in parts, as many of which as fit go in one frame.
-pub(crate) const PARTS: usize = 16;
+pub(crate) const PARTS: usize = 32;
 
 /// Which parts of a set a frame has, a bit for each.
-pub(crate) type Parts = u16;
+pub(crate) type Parts = u32;
 
 /// The widths of a frame's parts.
 #[derive(Clone, Copy, Debug)]
@@ -426,6 +426,7 @@ impl<'a> FrameReader<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Class, MAX_STATIONS, TAG_LEN, Timing};
 
     /// What one frame of `body_len` bytes tells of `set`, if it starts with part `first`.
     fn told(set: &StationSet, stations: usize, body_len: usize, first: usize) -> StationSet {
@@ -467,6 +468,32 @@ mod tests {
                 rest.merge(&whole, |told, whole| told & !whole);
                 assert_eq!(rest.len(), 0);
             }
+        }
+    }
+
+    #[test]
+    fn the_shortest_frame_of_any_roster_holds_a_whole_part_of_the_voters() {
+        for stations in 1..=MAX_STATIONS {
+            let mut class = Class::new(stations, 10, 4, 10);
+            (class.input_bits, class.min_cut) = (1, 4);
+            let mut body = vec![0; Timing::of(&class).frame_len - TAG_LEN];
+            let (layout, voters) = (Layout::new(stations, &[]), StationSet::everyone(stations));
+            let mut writer = FrameWriter::new(&mut body, layout, CallSign(7));
+            writer.header(Header::Votes(Proposal {
+                digest: 0,
+                len: stations,
+                support: 0,
+                outgrown: 0,
+                decided: false,
+                held: true,
+            }));
+            writer.excerpt(&voters, std::iter::empty());
+            writer.set(&voters, || 0..1);
+            let (mut reader, mut told) = (FrameReader::new(&body, layout), 0);
+            reader.header();
+            (0..2).for_each(|_| reader.set(|_, word| told += word.count_ones()));
+            let part: u32 = layout.words_of(0).map(|(_, bits)| bits).sum();
+            assert!(told >= part, "{stations} stations");
         }
     }
 
