@@ -49,6 +49,16 @@ proposal kept up with it. The decision was 45 laps behind, for two reasons.
 In a chain of 40-cliques the list cost 24 laps, since a neighbour hears one frame in 40, so crowded stations leave it empty. A
 ladder with no faults is decided 10 to 20 laps later, with 700 to spare.
 
+## What the independent check found
+
+The six ladders of real processes made 99.00% before, and 98.93% in each of two plays after. Their short runs fell from 15 to 9 and
+10, but 220 runs cannot show a gain of 0.2 points, and did not.
+
+We had changed the layout of votes and kept its key, since the old layout had never been released. The checker ran a build of each
+side by side. The new one read the old one's salt as a second set of voters, and 5 stations of 12 committed ten runs with no
+quorum. Every layout now gets its own key, released or not. It also found that a part of the bitmap had never fitted the
+shortest frames of rosters over 9,216, so there are now 32 parts and not 16.
+
 ## What is left
 
 The votes now move as fast as the schedule lets anything, and the yardstick still misses in about one seed of ten. It is back where
