@@ -61,7 +61,7 @@ shortest frames of rosters over 9,216, so there are now 32 parts and not 16.
 
 ## What is left
 
-The votes now move as fast as the schedule lets anything, and the yardstick still misses in about one seed of ten. It is back where
+The votes now move as fast as the schedule lets anything, and the yardstick still misses in 14 of the 128 seeds. It is back where
 0.1.1 was. The rest needs a longer run, or a way to know that the gather is over without waiting. Counting rounds with every
 neighbour would know, but moves at the pace of the slowest link and not the fastest. We did not build it.
 
