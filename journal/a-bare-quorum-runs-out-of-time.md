@@ -29,6 +29,10 @@ Those that help the yardstick pay with runs that have no fault at all, or with c
 the break has mended, which suits that one break. A shorter gap only when under 1.5% of the entries are missing was no better:
 18 misses for 23, and chains of 6-cliques fell from 99.9% to 98.5%. We kept the waits.
 
+Much of the regression came from the quiet's slope, which stops the far end from voting on its own timer. With no slope the yardstick
+missed in 13 of 96 seeds and not 22. Half the slope, on top of the changes below, gave 19 misses for 23, but 99.27% for 99.37% with a
+season's tallies, and 9 runs lost for 6. We kept the slope too.
+
 ## Carrying faster
 
 We then flooded an ideal vote over the same frames: it starts when the real one does, and every frame carries every voter. The
@@ -56,12 +60,13 @@ The six ladders of real processes made 99.00% before, and 98.93% in each of two 
 
 We had changed the layout of votes and kept its key, since the old layout had never been released. The checker ran a build of each
 side by side. The new one read the old one's salt as a second set of voters, and 5 stations of 12 committed ten runs with no
-quorum. Every layout now gets its own key, released or not. It also found that a part of the bitmap had never fitted the
-shortest frames of rosters over 9,216, so there are now 32 parts and not 16.
+quorum. The layout now has a key of its own. The checker also found that a part of the bitmap had never fitted the
+shortest frames of rosters over 9,216, so there are now 32 parts and not 16. That came two commits after the new key, so those
+two builds share it, and lay out rosters over 1,024 differently.
 
 ## What is left
 
-The votes now move as fast as the schedule lets anything, and the yardstick still misses in 14 of the 128 seeds. It is back where
+The decision now reaches the last rovers with the ideal one, and others up to 24 laps after it. The yardstick still misses in 14 of the 128 seeds. It is back where
 0.1.1 was. The rest needs a longer run, or a way to know that the gather is over without waiting. Counting rounds with every
 neighbour would know, but moves at the pace of the slowest link and not the fastest. We did not build it.
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-A test plays one run of 40 processes on the real clock, and asks every station for its outcome at the deadline. It had
-always passed, until two stations said `pending`. Beside the rest of the test suite, that happened in
+A test plays one run of 40 processes on the real clock, and asks every station for its outcome at the deadline. In one
+run of CI, two stations said `pending`. Beside the rest of the test suite, that happened in
 7 plays of 60.
 
 A station saves its outcome in the run's last block, which lasts 54 ms in that fleet. Our first guess was a slow sync
