@@ -41,7 +41,7 @@ pub use fleet::time::{Run, Slot, Time};
 pub use fleet::timing::{HOPS_PER_RANGE, Timing};
 pub use fleet::{Fleet, FleetError};
 pub use node::{Boot, Event, Node, NodeStatus};
-pub use rekey::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Relay};
+pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces};
 pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, ContentionLevel, Fence,
     Ground, GroundError, GroundPoint, RELIABLE_LINK, Site, SiteError, Standpoint,

@@ -91,7 +91,7 @@ impl Keys {
     }
 
     /// From the schedule's chain, so that decoys have it too.
-    pub(crate) fn relay_key(&self) -> Key {
+    pub(crate) fn courier_key(&self) -> Key {
         self.schedule.derive(b"relay")
     }
 

@@ -20,7 +20,7 @@ use crate::{Keys, Run, Slot, StationId, TAG_LEN, Timing};
 const MAX_GATHERINGS: usize = 4;
 
 /// One station's part in carrying announcements. It sees only bytes: its driver checks them.
-pub struct Relay {
+pub struct Courier {
     timing: Timing,
     sender: [u64; 2],
     lasting: Cipher,
@@ -38,8 +38,8 @@ struct Gathering {
     has_begun: bool,
 }
 
-impl Relay {
-    /// The relay of station `id` during `epoch`, which has a `current` announcement unless it was
+impl Courier {
+    /// The courier of station `id` during `epoch`, which has a `current` announcement unless it was
     /// carried by hand. `salt` is as in [`Boot`](crate::Boot).
     pub fn new(
         timing: Timing,
@@ -49,7 +49,7 @@ impl Relay {
         epoch: u32,
         current: Option<Fountain>,
     ) -> Self {
-        Relay {
+        Courier {
             timing,
             sender: [id.into(), salt],
             lasting: Cipher::new(&Key(*lasting_key)),
@@ -149,7 +149,7 @@ impl Relay {
 
     fn follow(&mut self, keys: &Keys) {
         if self.of_run.as_ref().is_none_or(|it| it.0 != keys.run()) {
-            self.of_run = Some((keys.run(), Cipher::new(&keys.relay_key())));
+            self.of_run = Some((keys.run(), Cipher::new(&keys.courier_key())));
         }
     }
 }
@@ -170,12 +170,12 @@ mod tests {
         let broadcast = KeyTree::new(&[1; 32]).encrypt(2, &[0, 1, 5], &[4], b"keys");
         let bytes = postcard::to_allocvec(&broadcast).unwrap();
         pin("broadcast", &bytes);
-        let mut relay = Relay::new(timing, 5, 6, &[3; 32], 2, Fountain::new(2, &bytes, 84));
-        relay.expect(3, Fountain::new(3, &bytes, 84));
+        let mut courier = Courier::new(timing, 5, 6, &[3; 32], 2, Fountain::new(2, &bytes, 84));
+        courier.expect(3, Fountain::new(3, &bytes, 84));
         let keys = Keys::new(&[4; 32], 70);
         for (name, mut slots) in [("piece-of-next", 0..700), ("piece-of-current", 701..702)] {
             let mut frame = [0; 84];
-            assert!(slots.any(|slot| relay.frame(&keys, slot, || true, &mut frame)));
+            assert!(slots.any(|slot| courier.frame(&keys, slot, || true, &mut frame)));
             pin(name, &frame);
         }
     }

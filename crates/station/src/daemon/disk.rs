@@ -99,10 +99,10 @@ impl Disk {
         let last_run = shared.lock().last_run;
         let latest = last_run.map_or(next.begins(), |run| next.deadline(run));
         let gate = Gate::open(next.clone(), node.keys(), latest, true);
-        let relay = next.open_relay(random_salt()?)?;
+        let courier = next.open_courier(random_salt()?)?;
         let erased = self.erase_ended();
         shared.update(|state| {
-            state.begin_epoch(node, relay, next);
+            state.begin_epoch(node, courier, next);
             *shared.gate() = gate;
         });
         shared.wake_air();

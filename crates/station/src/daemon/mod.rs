@@ -87,7 +87,7 @@ impl Daemon {
         }
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let mut state = State::new(node, identity.clone(), next.clone(), seen_through);
-        state.relay = identity.open_relay(random_salt()?)?;
+        state.courier = identity.open_courier(random_salt()?)?;
         if let Some(next) = &next {
             state.expect_epoch(next.fleet.epoch(), identity.fountain_of(next)?);
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Arc;
 
-use quiet_mesh_core::{Event, Fountain, Keys, Node, Pieces, Relay, Run, Slot, Time, Write};
+use quiet_mesh_core::{Courier, Event, Fountain, Keys, Node, Pieces, Run, Slot, Time, Write};
 use quiet_mesh_radio::LinkState;
 
 use super::gate::Silence;
@@ -15,7 +15,7 @@ const MAX_NOTICES: usize = 2048;
 
 pub(crate) struct State {
     pub node: Node,
-    pub relay: Option<Relay>,
+    pub courier: Option<Courier>,
     /// What was wrong with the last announcement that was heard.
     pub announcement_error: Option<String>,
     pub identity: Arc<Identity>,
@@ -86,7 +86,7 @@ impl State {
     ) -> Self {
         let mut state = State {
             node,
-            relay: None,
+            courier: None,
             announcement_error: None,
             identity,
             next,
@@ -133,18 +133,21 @@ impl State {
                 self.pass_deadline(over);
             }
         }
-        if let (Some(relay), Time::At { slot, .. }) = (&mut self.relay, now)
+        if let (Some(courier), Time::At { slot, .. }) = (&mut self.courier, now)
             && !self.chores.is_taking_announcement
         {
-            self.chores.announcement = relay.take_pieces(slot);
+            self.chores.announcement = courier.take_pieces(slot);
             self.chores.is_taking_announcement = self.chores.announcement.is_some();
         }
     }
 
     pub(super) fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
         let mut frame = vec![0; self.identity.fleet.timing().frame_len];
-        let (node, relay) = self.in_step.then_some((&self.node, self.relay.as_mut()))?;
-        if !relay.is_some_and(|it| it.frame(node.keys(), slot, || node.spares(slot), &mut frame)) {
+        let (node, courier) = self
+            .in_step
+            .then_some((&self.node, self.courier.as_mut()))?;
+        if !courier.is_some_and(|it| it.frame(node.keys(), slot, || node.spares(slot), &mut frame))
+        {
             node.frame(slot, &mut frame);
         }
         Some(frame)
@@ -152,8 +155,8 @@ impl State {
 
     pub(super) fn hear(&mut self, slot: Slot, frame: &[u8]) {
         self.node.hear(slot, frame);
-        if let Some(relay) = self.relay.as_mut().filter(|_| self.in_step) {
-            relay.hear(self.node.keys(), slot, frame);
+        if let Some(courier) = self.courier.as_mut().filter(|_| self.in_step) {
+            courier.hear(self.node.keys(), slot, frame);
         }
     }
 
@@ -183,8 +186,8 @@ impl State {
 
     /// Passes on any announcement of the `epoch` that follows.
     pub(super) fn expect_epoch(&mut self, epoch: u32, announcement: Option<Fountain>) {
-        if let Some(relay) = &mut self.relay {
-            relay.expect(epoch, announcement);
+        if let Some(courier) = &mut self.courier {
+            courier.expect(epoch, announcement);
         }
     }
 
@@ -196,11 +199,11 @@ impl State {
     pub(super) fn begin_epoch(
         &mut self,
         mut node: Node,
-        relay: Option<Relay>,
+        courier: Option<Courier>,
         identity: Arc<Identity>,
     ) {
         node.succeed(&self.node);
-        (self.relay, self.announcement_error) = (relay, None);
+        (self.courier, self.announcement_error) = (courier, None);
         (self.node, self.identity, self.next) = (node, identity, None);
         self.lose_time();
         self.tell(Notice::Changed);

@@ -22,7 +22,7 @@ pub(super) struct OperatorKey(pub Zeroizing<[u8; 32]>);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Recipient {
     operator: [u8; 32],
-    pub relay_key: [u8; 32],
+    pub courier_key: [u8; 32],
     path: PathKeys,
 }
 
@@ -52,7 +52,7 @@ impl OperatorKey {
     pub fn recipient(&self, role: Role, leaf: Leaf, epoch: u32) -> Recipient {
         Recipient {
             operator: self.signing_key().verifying_key().to_bytes(),
-            relay_key: self.derive("quiet-mesh relay"),
+            courier_key: self.derive("quiet-mesh relay"),
             path: self.tree(role).path_keys(leaf, epoch + 1),
         }
     }

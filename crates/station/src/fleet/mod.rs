@@ -1,12 +1,12 @@
 //! What a fleet is provisioned with, and how that lies in its stations' folders.
 
 mod announcement;
+mod courier;
 pub(crate) mod epochs;
 mod identity;
 mod key_file;
 mod operator;
 mod provision;
-mod relay;
 mod roster;
 mod succession;
 

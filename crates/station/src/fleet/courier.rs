@@ -1,18 +1,18 @@
-//! Sets up the relay of announcements from a station's identities.
+//! Sets up the courier of announcements from a station's identities.
 
 use anyhow::Result;
-use quiet_mesh_core::{Fountain, Relay};
+use quiet_mesh_core::{Courier, Fountain};
 
 use super::Identity;
 use super::identity::ANNOUNCEMENT;
 
 impl Identity {
-    /// The station's relay during this epoch. An identity of format 1 has none.
-    pub fn open_relay(&self, salt: u64) -> Result<Option<Relay>> {
+    /// The station's courier during this epoch. An identity of format 1 has none.
+    pub fn open_courier(&self, salt: u64) -> Result<Option<Courier>> {
         let (timing, epoch) = (*self.fleet.timing(), self.fleet.epoch());
         let current = self.fountain_of(self)?;
-        let open = |key| Relay::new(timing, self.id(), salt, &key, epoch, current);
-        Ok(self.open_recipient()?.map(|it| open(it.relay_key)))
+        let open = |key| Courier::new(timing, self.id(), salt, &key, epoch, current);
+        Ok(self.open_recipient()?.map(|it| open(it.courier_key)))
     }
 
     /// Any announcement of `epoch`, cut for this epoch's frames.

@@ -1,6 +1,6 @@
-//! An announcement from one relay to another.
+//! An announcement from one courier to another.
 
-use quiet_mesh_core::{Class, Fountain, Keys, MAX_ANNOUNCEMENT_LEN, Relay, Slot, Timing};
+use quiet_mesh_core::{Class, Courier, Fountain, Keys, MAX_ANNOUNCEMENT_LEN, Slot, Timing};
 use rand::prelude::*;
 
 const LASTING: [u8; 32] = [7; 32];
@@ -17,15 +17,15 @@ fn fountain(epoch: u32, bytes: &[u8]) -> Option<Fountain> {
     Some(Fountain::new(epoch, bytes, timing().frame_len).unwrap())
 }
 
-fn relay(id: u16, epoch: u32, current: Option<Fountain>) -> Relay {
-    Relay::new(timing(), id, 0, &LASTING, epoch, current)
+fn courier(id: u16, epoch: u32, current: Option<Fountain>) -> Courier {
+    Courier::new(timing(), id, 0, &LASTING, epoch, current)
 }
 
 /// The frames in one run that are pieces.
-fn pieces(relay: &mut Relay, keys: &Keys, is_spare: bool) -> Vec<(Slot, Vec<u8>)> {
+fn pieces(courier: &mut Courier, keys: &Keys, is_spare: bool) -> Vec<(Slot, Vec<u8>)> {
     let piece = |slot| {
         let mut frame = vec![0; timing().frame_len];
-        (relay.frame(keys, slot, || is_spare, &mut frame)).then_some((slot, frame))
+        (courier.frame(keys, slot, || is_spare, &mut frame)).then_some((slot, frame))
     };
     let slots = (0..timing().slots_per_run).step_by(201);
     slots.filter_map(piece).collect()
@@ -33,7 +33,7 @@ fn pieces(relay: &mut Relay, keys: &Keys, is_spare: bool) -> Vec<(Slot, Vec<u8>)
 
 /// What `listener` makes of `frames` by the deadline, and how many that took.
 fn gather(
-    listener: &mut Relay,
+    listener: &mut Courier,
     keys: &Keys,
     frames: &[(Slot, Vec<u8>)],
 ) -> Option<(Vec<u8>, usize)> {
@@ -49,26 +49,27 @@ fn any_pieces_of_about_its_length_give_an_announcement_back() {
     let mut rng = StdRng::seed_from_u64(1);
     for len in [1, 400, 5_000, MAX_ANNOUNCEMENT_LEN] {
         let bytes: Vec<u8> = (0..len).map(|_| rng.random()).collect();
-        let mut sender = relay(0, 0, None);
+        let mut sender = courier(0, 0, None);
         sender.expect(1, fountain(1, &bytes));
         assert!(pieces(&mut sender, &keys(0), false).is_empty());
         let mut frames = pieces(&mut sender, &keys(0), true);
         frames.shuffle(&mut rng);
-        let (heard, count) = gather(&mut relay(1, 0, None), &keys(0).for_decoy(), &frames).unwrap();
+        let (heard, count) =
+            gather(&mut courier(1, 0, None), &keys(0).for_decoy(), &frames).unwrap();
         assert!(heard == bytes && count <= len / (timing().frame_len - 28) + 3);
     }
 }
 
 #[test]
 fn a_station_on_old_keys_hears_of_the_epoch_in_force_and_not_of_the_next() {
-    let mut sender = relay(0, 2, fountain(2, b"second"));
+    let mut sender = courier(0, 2, fountain(2, b"second"));
     sender.expect(3, fountain(3, b"third"));
     let frames = pieces(&mut sender, &keys(2), true);
-    let mut late = relay(1, 0, None);
+    let mut late = courier(1, 0, None);
     assert_eq!(gather(&mut late, &keys(0), &frames).unwrap().0, b"second");
     late.expect(2, None);
     assert_eq!(gather(&mut late, &keys(0), &frames), None);
-    let mut changed_over = relay(1, 2, None);
+    let mut changed_over = courier(1, 2, None);
     assert_eq!(
         gather(&mut changed_over, &keys(2), &frames).unwrap().0,
         b"third"
@@ -77,14 +78,14 @@ fn a_station_on_old_keys_hears_of_the_epoch_in_force_and_not_of_the_next() {
 
 #[test]
 fn what_the_lasting_key_opens_depends_on_nothing_that_a_station_holds() {
-    let mut sender = relay(0, 2, fountain(2, b"second"));
+    let mut sender = courier(0, 2, fountain(2, b"second"));
     let public = pieces(&mut sender, &keys(2), false);
     assert!(!public.is_empty());
     sender.expect(3, fountain(3, b"third"));
     let mut all = pieces(&mut sender, &keys(2), true);
     all.retain(|(slot, _)| public.binary_search_by_key(slot, |it| it.0).is_ok());
     assert!(all == public);
-    let other = pieces(&mut relay(1, 2, fountain(2, b"second")), &keys(2), false);
+    let other = pieces(&mut courier(1, 2, fountain(2, b"second")), &keys(2), false);
     assert!(
         public
             .iter()
@@ -95,13 +96,13 @@ fn what_the_lasting_key_opens_depends_on_nothing_that_a_station_holds() {
 
 #[test]
 fn an_epoch_that_has_begun_waits_for_the_deadline_and_behind_no_false_one() {
-    let mut late = relay(1, 0, None);
+    let mut late = courier(1, 0, None);
     let false_one = pieces(
-        &mut relay(2, 0, fountain(u32::MAX, &[0; 9_000])),
+        &mut courier(2, 0, fountain(u32::MAX, &[0; 9_000])),
         &keys(0),
         false,
     );
-    let true_one = pieces(&mut relay(0, 1, fountain(1, &[1; 400])), &keys(1), false);
+    let true_one = pieces(&mut courier(0, 1, fountain(1, &[1; 400])), &keys(1), false);
     for (slot, frame) in false_one
         .iter()
         .zip(&true_one)
