@@ -1,7 +1,7 @@
 //! What the best-placed posts learn of one mesh.
 
 use anyhow::Result;
-use quiet_mesh_core::{Catalog, Fence, Place, Role, ScheduleKind};
+use quiet_mesh_core::{Catalog, FenceKind, Place, Role, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -39,7 +39,7 @@ pub struct Exposure {
     /// The mesh's schedule.
     pub schedule: ScheduleKind,
     /// Its fence.
-    pub fence: Fence,
+    pub fence: FenceKind,
     /// [`LIMIT`].
     pub limit: f64,
     /// The work that was done.
@@ -71,7 +71,7 @@ pub struct Hotspot {
 #[derive(Clone, Debug, Serialize)]
 pub struct Remedy {
     /// The fence, on apertures.
-    pub fence: Fence,
+    pub fence: FenceKind,
     /// The decoys in it.
     pub decoys: usize,
     /// How well each deployment then tells the mesh from its rivals, the best first.
@@ -145,7 +145,7 @@ impl Exposure {
                 .iter()
                 .filter_map(|it| it.chokepoint)
                 .any(|it| it.is_learned());
-        let fences = [Fence::Floor, Fence::Sides]
+        let fences = [FenceKind::Floor, FenceKind::Sides]
             .into_par_iter()
             .filter(|_| leaks);
         let remedies = fences
@@ -219,9 +219,9 @@ fn tournament<'a>(
 }
 
 /// The mesh on apertures with `fence`, if it can have a ground and has not got that fence already.
-fn fenced(scenario: &Scenario, fence: Fence) -> Option<Scenario> {
+fn fenced(scenario: &Scenario, fence: FenceKind) -> Option<Scenario> {
     let has_it = scenario.class.schedule == ScheduleKind::Apertures
-        && [fence, Fence::Sides].contains(&scenario.fence);
+        && [fence, FenceKind::Sides].contains(&scenario.fence);
     let ground = scenario
         .ground
         .clone()

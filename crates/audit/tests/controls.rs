@@ -4,7 +4,7 @@ use quiet_mesh_audit::{
     Conditions, Deployment, Finding, LIMIT, Pooling, Population, Recorder, Recordings, RunCounts,
     Subject, Tournament,
 };
-use quiet_mesh_core::{Catalog, Fence, ScheduleKind};
+use quiet_mesh_core::{Catalog, FenceKind, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_scenario::generate::CanyonRecipe;
 
@@ -27,7 +27,7 @@ fn with_recorder<T>(work: impl FnOnce(Recorder) -> T) -> T {
 }
 
 /// The median accuracy for degree 6 against degree 30 on apertures.
-fn accuracy(fence: Fence, deployment: Deployment, settings: &str) -> f64 {
+fn accuracy(fence: FenceKind, deployment: Deployment, settings: &str) -> f64 {
     let mut template = canyon(CanyonRecipe::new(400), ScheduleKind::Apertures);
     template.fence = fence;
     template.add_decoys(&template.missing_fence());
@@ -51,9 +51,9 @@ fn accuracy(fence: Fence, deployment: Deployment, settings: &str) -> f64 {
 #[test]
 fn flaws_in_the_aperture_schedule_raise_the_score() {
     let flaws = [
-        ("control=fixed-cover", Fence::Floor, Deployment::Random),
-        ("control=shared-level", Fence::None, Deployment::Spaced),
-        ("keys=captured", Fence::None, Deployment::Spaced),
+        ("control=fixed-cover", FenceKind::Floor, Deployment::Random),
+        ("control=shared-level", FenceKind::None, Deployment::Spaced),
+        ("keys=captured", FenceKind::None, Deployment::Spaced),
     ];
     for (flaw, fence, deployment) in flaws {
         let [sound, flawed] = ["", flaw].map(|settings| accuracy(fence, deployment, settings));

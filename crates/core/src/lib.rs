@@ -14,6 +14,7 @@ extern crate std;
 mod algorithms;
 mod catch_up;
 mod crypto;
+mod fence;
 mod fleet;
 mod gossip;
 mod node;
@@ -33,17 +34,20 @@ pub use catch_up::LEARNABLE_RUNS;
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};
 pub use crypto::seal::{Seal, TAG_LEN};
+pub use fence::FenceShape;
 pub use fleet::class::{
     Class, ClassError, MAX_STATIONS, Place, RadioRate, Role, ScheduleKind, StationId,
 };
 pub use fleet::origin::{FarFromOrigin, Origin};
+pub use fleet::phase::{Block, Phase, PhaseKind};
 pub use fleet::time::{Run, Slot, Time};
+pub use fleet::timetable::Timetable;
 pub use fleet::timing::{HOPS_PER_RANGE, Timing};
 pub use fleet::{Fleet, FleetError};
 pub use node::{Boot, Event, Node, NodeStatus};
 pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces};
 pub use schedule::apertures::{
-    Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, ContentionLevel, Fence,
+    Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, ContentionLevel, FenceKind,
     Ground, GroundError, GroundPoint, RELIABLE_LINK, Site, SiteError, Standpoint,
     advised_cover_backoff, fence_places,
 };

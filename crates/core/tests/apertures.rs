@@ -1,7 +1,7 @@
 //! The aperture schedule's geometry, and what listeners hear of it.
 
 use quiet_mesh_core::{
-    ApertureRules, ApertureTuning, Class, FULL_RANGE, Fence, FleetPlanner, Ground, GroundError,
+    ApertureRules, ApertureTuning, Class, FULL_RANGE, FenceKind, FleetPlanner, Ground, GroundError,
     GroundPoint, Place, Plan, Planner, Role, ScheduleKind, Site, SiteError, Timing, fence_places,
 };
 use rand::rngs::StdRng;
@@ -23,7 +23,7 @@ fn site(lines: Vec<Vec<GroundPoint>>) -> Site {
         ground: Ground { lines },
         range_m: RANGE_M,
         secret: [1; 32],
-        fence: Fence::None,
+        fence: FenceKind::None,
         cover_backoff: 1.0,
     }
 }
@@ -134,7 +134,7 @@ fn posts_hear_as_many_frames_of_a_sparse_mesh_as_of_a_dense_one() {
         heard.iter().flatten().flatten().count() as f64
     };
     let ratio = |tuning| (frames(tuning, 70) / frames(tuning, 200)).ln().abs();
-    let tuning = ApertureTuning::of(Fence::None);
+    let tuning = ApertureTuning::of(FenceKind::None);
     assert!(ratio(tuning) < 0.04);
     let fixed_cover = Some(0.4);
     assert!(
@@ -177,8 +177,8 @@ fn a_fence_draws_the_same_edge_for_every_mesh() {
             .map(|&(reached, covered)| reached && !covered);
         hears.collect::<Vec<bool>>()
     };
-    assert!(hearing(Fence::Floor, 40) == hearing(Fence::Floor, 200));
-    assert!(hearing(Fence::None, 40) != hearing(Fence::None, 200));
+    assert!(hearing(FenceKind::Floor, 40) == hearing(FenceKind::Floor, 200));
+    assert!(hearing(FenceKind::None, 40) != hearing(FenceKind::None, 200));
 }
 
 #[test]

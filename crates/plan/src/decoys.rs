@@ -69,7 +69,7 @@ fn bare_cells(scenario: &Scenario, grid: &Grid, enough_rovers: Option<u16>) -> V
         .collect();
     for station in &scenario.stations {
         let worth = match station.role {
-            Role::Decoy => enough,
+            Role::Decoy | Role::Relay => enough,
             Role::Rover if enough_rovers.is_some() => 1,
             Role::Rover | Role::Retired => continue,
         };

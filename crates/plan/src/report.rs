@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use quiet_mesh_core::{
-    Algorithm, Class, Fence, Origin, Place, Role, ScheduleKind, Timing, advised_cover_backoff,
+    Algorithm, Class, FenceKind, Origin, Place, Role, ScheduleKind, Timing, advised_cover_backoff,
 };
 use quiet_mesh_scenario::{Measures, Scenario, degrees};
 use serde::Serialize;
@@ -62,7 +62,7 @@ pub struct GroundSummary {
     pub lines: usize,
     pub length_m: f64,
     pub widest_m: f64,
-    pub fence: Fence,
+    pub fence: FenceKind,
     pub decoys: usize,
     /// By over a quarter of the range.
     pub rovers_off_floor: usize,

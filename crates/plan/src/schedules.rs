@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use quiet_mesh_core::{Algorithm, Fence, ScheduleKind};
+use quiet_mesh_core::{Algorithm, FenceKind, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
 use rayon::prelude::*;
 
@@ -20,7 +20,7 @@ pub(crate) fn compare(
 ) -> Result<Vec<ScheduleCost>> {
     let mut other = scenario.clone();
     other.ground = other.ground.or_else(|| scenario.proposed_ground());
-    other.fence = Fence::None;
+    other.fence = FenceKind::None;
     let mut choices = vec![scenario.clone()];
     for schedule in [
         ScheduleKind::Apertures,

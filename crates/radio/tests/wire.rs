@@ -9,6 +9,8 @@ use rand::{Rng, SeedableRng};
 fn toy_fleet() -> PublicFleet {
     PublicFleet {
         timing: Timing {
+            turnaround_slots: 1,
+            timetable: None,
             stations: 4,
             frame_len: 8,
             block_slots: 64,

@@ -1,7 +1,7 @@
 use std::fmt;
 
 use crate::Mesh;
-use quiet_mesh_core::{Class, Fence, Role, Run, ScheduleKind, StationId};
+use quiet_mesh_core::{Class, FenceKind, Role, Run, ScheduleKind, StationId};
 use serde::Serialize;
 
 use crate::Scenario;
@@ -218,7 +218,7 @@ impl Scenario {
     /// The roles, with the decoys of a fence as absent: they only cover, and so use up no
     /// listener's time.
     fn speaking_roles(&self) -> Vec<Role> {
-        let mute = |role| role == Role::Decoy && self.fence != Fence::None;
+        let mute = |role| role == Role::Decoy && self.fence != FenceKind::None;
         let roles = self.roles().into_iter();
         roles
             .map(|role| if mute(role) { Role::Retired } else { role })

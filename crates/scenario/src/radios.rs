@@ -84,6 +84,7 @@ impl RadioProfile {
         let radio = RadioRate {
             bits_per_s,
             overhead_us,
+            ..RadioRate::REFERENCE
         };
         RadioProfile {
             name,

@@ -1,6 +1,6 @@
 use crate::{Link, Mesh};
 use quiet_mesh_core::{
-    Change, Class, Fence, Ground, HOPS_PER_RANGE, MAX_STATIONS, Origin, Place, Role, Run,
+    Change, Class, FenceKind, Ground, HOPS_PER_RANGE, MAX_STATIONS, Origin, Place, Role, Run,
     ScheduleKind, Site, StationId, fence_places, insecure_secret,
 };
 use serde::{Deserialize, Serialize};
@@ -41,7 +41,7 @@ pub struct Scenario {
     /// What the stand-in derives the ground secret from.
     pub ground_seed: u64,
     /// The fence that the roster's decoys make.
-    pub fence: Fence,
+    pub fence: FenceKind,
     /// The share of its range that a cover keeps, so that shadowing does not carry it into an
     /// open aperture.
     pub cover_backoff: f64,
@@ -146,7 +146,7 @@ impl Scenario {
             moves: Vec::new(),
             ground: None,
             ground_seed: 0,
-            fence: Fence::None,
+            fence: FenceKind::None,
             cover_backoff: 1.0,
             impairments: Impairments::default(),
             origin: None,

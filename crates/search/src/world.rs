@@ -48,6 +48,7 @@ fn design(class: &Class) -> String {
     match class.schedule {
         ScheduleKind::Aloha => "aloha",
         ScheduleKind::Apertures => "apertures",
+        ScheduleKind::Cells => "cells",
         ScheduleKind::OneSpeaker => "one-speaker",
     }
     .to_owned()

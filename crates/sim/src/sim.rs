@@ -362,7 +362,7 @@ impl<S: Store> Sim<S> {
 
 fn keys_for(role: Role, keys: &Keys) -> Keys {
     match role {
-        Role::Rover => keys.clone(),
+        Role::Rover | Role::Relay => keys.clone(),
         Role::Decoy | Role::Retired => keys.for_decoy(),
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quiet_mesh_audit::{Conditions, Deployment, LIMIT, Listing, Pooling, Population, Tournament};
-use quiet_mesh_core::{Catalog, Fence, ScheduleKind, advised_cover_backoff};
+use quiet_mesh_core::{Catalog, FenceKind, ScheduleKind, advised_cover_backoff};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{Impairments, Scenario};
 use serde::Serialize;
@@ -40,8 +40,8 @@ struct Canyons {
     schedule: ScheduleKind,
     /// The fence of decoys
     #[arg(long, default_value = "none", value_parser = PossibleValuesParser::new(["none", "floor", "sides"])
-        .try_map(|name| serde_json::from_value::<Fence>(name.into())))]
-    fence: Fence,
+        .try_map(|name| serde_json::from_value::<FenceKind>(name.into())))]
+    fence: FenceKind,
     /// Transmit power is rounded down to steps of this size
     #[arg(long, value_name = "DB", value_parser = metres)]
     power_step: Option<f64>,

@@ -9,6 +9,7 @@ pub(super) const MAX_LISTED: usize = 10;
 pub(super) fn name(schedule: &ScheduleCost) -> String {
     match schedule.schedule {
         ScheduleKind::Apertures => "apertures",
+        ScheduleKind::Cells => "cells",
         ScheduleKind::OneSpeaker => "one-speaker",
         ScheduleKind::Aloha => "aloha (leaks)",
     }

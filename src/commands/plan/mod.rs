@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use indicatif::ProgressBar;
-use quiet_mesh_core::{Catalog, Fence, Place, ScheduleKind, Timing};
+use quiet_mesh_core::{Catalog, FenceKind, Place, ScheduleKind, Timing};
 use quiet_mesh_plan::{
     AddedDecoy, AreaCover, Commits, PlanQuestions, PlanReport, cover_backoff, covering_class,
 };
@@ -37,7 +37,7 @@ pub struct PlanOptions {
     ground: Option<PathBuf>,
     /// Add a fence of decoys, placed from the ground alone: on the floor, or beside it too
     #[arg(long, value_parser = fence_parser())]
-    fence: Option<Fence>,
+    fence: Option<FenceKind>,
     /// How much the terrain varies a link's range, such as 0.15; sets the covers' back-off
     #[arg(long, value_name = "SHARE", value_parser = share)]
     shadowing: Option<f64>,
@@ -96,7 +96,7 @@ fn radio_parser() -> impl TypedValueParser<Value = &'static RadioProfile> {
         .try_map(|name| RadioProfile::named(&name))
 }
 
-fn fence_parser() -> impl TypedValueParser<Value = Fence> {
+fn fence_parser() -> impl TypedValueParser<Value = FenceKind> {
     PossibleValuesParser::new(["floor", "sides"])
         .try_map(|name| serde_json::from_value(name.into()))
 }
@@ -246,7 +246,7 @@ impl PlanOptions {
         if let Some(fence) = self.fence {
             ensure!(on_apertures, "a fence goes with the schedule `apertures`");
             ensure!(
-                fence == Fence::Sides || scenario.fence != Fence::Sides,
+                fence == FenceKind::Sides || scenario.fence != FenceKind::Sides,
                 "this scenario has a fence at the sides too; start from one without"
             );
             scenario.fence = fence;

@@ -1,6 +1,6 @@
 //! A [`PlanReport`] for the terminal.
 
-use quiet_mesh_core::{Class, Fence, Place, RELIABLE_LINK, ScheduleKind};
+use quiet_mesh_core::{Class, FenceKind, Place, RELIABLE_LINK, ScheduleKind};
 use quiet_mesh_plan::{PlanReport, ScheduleCost};
 use quiet_mesh_scenario::degrees;
 
@@ -55,7 +55,7 @@ fn ground_lines(report: &PlanReport) -> Vec<String> {
     if report.class.schedule != ScheduleKind::Apertures {
         return lines;
     }
-    if ground.fence == Fence::Sides && ground.rovers_off_floor > 0 {
+    if ground.fence == FenceKind::Sides && ground.rovers_off_floor > 0 {
         lines.push(format!(
             "The fence at the sides can deafen {} off the floor. Give a camp its own line of ground.",
             counted(ground.rovers_off_floor, "rover")
@@ -242,9 +242,9 @@ fn decoy_lines(report: &PlanReport) -> Vec<String> {
             .filter(|_| report.class.schedule == ScheduleKind::Apertures);
         return vec![match ground.map(|it| (it.fence, it.decoys)) {
                 None => "--area or --rectangle places decoys so that posts cannot find the mesh's edge.".to_owned(),
-                Some((Fence::None, _)) => "--fence floor places decoys against posts on the floor, and --fence sides against those beside it too.".to_owned(),
+                Some((FenceKind::None, _)) => "--fence floor places decoys against posts on the floor, and --fence sides against those beside it too.".to_owned(),
                 Some((fence, decoys)) => {
-                    let sides = if fence == Fence::Sides { " and its sides" } else { "" };
+                    let sides = if fence == FenceKind::Sides { " and its sides" } else { "" };
                     format!("{decoys} decoys fence the floor{sides}. Every figure here includes them.")
                 }
             }];
@@ -330,7 +330,7 @@ fn defence_line(report: &PlanReport) -> String {
         .as_ref()
         .filter(|_| report.class.schedule == ScheduleKind::Apertures);
     match ground.map(|it| it.fence) {
-        Some(Fence::None) => "Apertures hide approximately: posts that overlap hear a little of where the rovers stand, and more on a wide floor. `quiet-mesh audit` measures how much.".to_owned(),
+        Some(FenceKind::None) => "Apertures hide approximately: posts that overlap hear a little of where the rovers stand, and more on a wide floor. `quiet-mesh audit` measures how much.".to_owned(),
         Some(_) => "The fence draws the edge of what posts hear. `quiet-mesh audit` measures what is left.".to_owned(),
         None => format!(
             "Posts under {:.0} m apart can share stations, count the rovers near them and so find the chokepoints. Apertures, which need a ground, shrink that.",

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_check::check_folder;
-use quiet_mesh_core::{Catalog, Fence, Run};
+use quiet_mesh_core::{Catalog, FenceKind, Run};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_scenario::generate::{self, CanyonRecipe, PostLayout};
 use quiet_mesh_sim::air::TapOptions;
@@ -95,7 +95,7 @@ impl DemoOptions {
         scenario.inputs = generate::inputs(&scenario, self.seed);
         scenario.faults = generate::faults(&scenario, STRUCK_SHARE, 0..self.runs, self.seed);
         scenario.moves = generate::reliable_moves(&scenario, 1.0, DRIVE_M, self.seed);
-        scenario.fence = Fence::Floor;
+        scenario.fence = FenceKind::Floor;
         scenario.add_decoys(&scenario.missing_fence());
         Ok(scenario)
     }

@@ -1,6 +1,6 @@
 //! The runs that are played from the schedule alone, against the simulator's taps.
 
-use quiet_mesh_core::{Fence, ScheduleKind};
+use quiet_mesh_core::{FenceKind, ScheduleKind};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{Impairments, Scenario};
 
@@ -75,7 +75,7 @@ fn every_schedule_is_heard_as_in_the_simulator() {
 #[test]
 fn so_is_a_fence_with_a_poor_radio() {
     let mut scenario = canyon(ScheduleKind::Apertures);
-    scenario.fence = Fence::Sides;
+    scenario.fence = FenceKind::Sides;
     scenario.add_decoys(&scenario.missing_fence());
     scenario.impairments = Impairments {
         power_step_db: 1.0,

@@ -1,5 +1,7 @@
 use serde::{Deserialize, Serialize};
 
+use crate::FenceShape;
+
 /// A station's place on the roster, from 0.
 pub type StationId = u16;
 
@@ -16,6 +18,9 @@ pub enum Role {
     Decoy,
     /// Held by a rover of an earlier epoch, so that the other ids keep their meaning.
     Retired,
+    /// Stands at a public place in the fence, covers, and passes frames on. It has no input and
+    /// no vote.
+    Relay,
 }
 
 /// A position on the ground.
@@ -46,6 +51,9 @@ pub enum ScheduleKind {
     /// Keyed stretches of the ground open in turn, under cover. Hides the shape from posts that
     /// share stations too, and needs a [`Site`](crate::Site).
     Apertures,
+    /// Relays carry the table in turns, and a rover speaks only where their covers hide it exactly.
+    /// Needs a fence.
+    Cells,
 }
 
 /// A radio's timing.
@@ -55,6 +63,24 @@ pub struct RadioRate {
     pub bits_per_s: u64,
     /// What a slot costs beyond its frame: preamble, turnaround and guard time.
     pub overhead_us: u64,
+    /// A frame may carry only what was heard at least this many slots before.
+    #[serde(default = "one_slot")]
+    pub turnaround_slots: u64,
+    /// The longest frame that the radio can send, in bytes.
+    #[serde(default = "reference_frame_len")]
+    pub max_frame_len: usize,
+}
+
+fn one_slot() -> u64 {
+    1
+}
+
+fn reference_frame_len() -> usize {
+    RadioRate::REFERENCE.max_frame_len
+}
+
+fn usual_save_ms() -> u64 {
+    500
 }
 
 impl RadioRate {
@@ -62,13 +88,20 @@ impl RadioRate {
     pub const REFERENCE: RadioRate = RadioRate {
         bits_per_s: 6_000_000,
         overhead_us: 60,
+        turnaround_slots: 1,
+        max_frame_len: 4_095,
     };
+
+    /// The length of a slot that holds `frame_len` bytes.
+    pub fn slot_ns(&self, frame_len: usize) -> u64 {
+        self.overhead_us * 1_000 + (frame_len as u64 * 8_000_000_000).div_ceil(self.bits_per_s)
+    }
 }
 
 /// All that is public about a fleet. [`Timing`](crate::Timing) follows from it alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Class {
-    /// The roster's size, decoys included.
+    /// The roster's size, relays included.
     pub stations: usize,
     /// The most hops between two rovers.
     pub max_diameter: usize,
@@ -91,6 +124,15 @@ pub struct Class {
     pub input_bits: usize,
     /// The room for orders in each run, whether or not there are any.
     pub order_bytes: usize,
+    /// The room for the algorithms' state in each run.
+    #[serde(default)]
+    pub state_bytes: usize,
+    /// The time that a station gets for each save.
+    #[serde(default = "usual_save_ms")]
+    pub save_ms: u64,
+    /// The fence's figures, on cells.
+    #[serde(default)]
+    pub fence: Option<FenceShape>,
 }
 
 /// A class that no fleet can have.
@@ -120,6 +162,9 @@ impl Class {
             schedule: ScheduleKind::default(),
             input_bits: crate::Census.input_bits(),
             order_bytes: 0,
+            state_bytes: 0,
+            save_ms: usual_save_ms(),
+            fence: None,
         }
     }
 
@@ -153,6 +198,14 @@ impl Class {
             ("period_s", self.period_s, 1, 31 * 86_400),
             ("bits_per_s", self.radio.bits_per_s, 100, 10_000_000_000),
             ("overhead_us", self.radio.overhead_us, 0, 1_000_000),
+            ("turnaround_slots", self.radio.turnaround_slots, 1, 64),
+            ("save_ms", self.save_ms, 1, 600_000),
+            (
+                "relays",
+                self.fence.map_or(0, |fence| fence.relays as u64),
+                (self.schedule == ScheduleKind::Cells).into(),
+                roster,
+            ),
             (
                 "input_bits",
                 self.input_bits as u64,

@@ -1,6 +1,8 @@
 pub(crate) mod class;
 pub(crate) mod origin;
+pub(crate) mod phase;
 pub(crate) mod time;
+pub(crate) mod timetable;
 pub(crate) mod timing;
 
 use alloc::collections::BTreeSet;

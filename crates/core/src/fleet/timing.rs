@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catch_up::piece_len;
-use crate::{Class, ScheduleKind, Slot, TAG_LEN};
+use crate::{Class, FenceShape, Phase, ScheduleKind, Slot, TAG_LEN, Timetable};
 
 /// Room for a report and the widest entry that an algorithm can have.
 const MIN_BODY_LEN: usize = 66;
@@ -54,20 +54,56 @@ pub struct Timing {
     pub slot_ns: u64,
     /// From one run's start to the next: as many of the class's periods as one run needs.
     pub period_ns: u64,
+    /// The radio's [turnaround](crate::RadioRate::turnaround_slots).
+    pub turnaround_slots: u64,
+    /// The phases on cells. There `frame_len`, `block_slots` and `slot_ns` are the largest of any
+    /// phase on the air, and the slots that steer gossip are 0.
+    pub timetable: Option<Timetable>,
 }
 
 impl Timing {
     /// The timing of a valid class.
     pub fn of(class: &Class) -> Self {
+        let mut timing = match class.fence {
+            Some(fence) if class.schedule == ScheduleKind::Cells => Self::phased(class, &fence),
+            _ => Self::gossip(class),
+        };
+        let run_ns = timing.ns_at(timing.slots_per_run);
+        timing.period_ns = run_ns.next_multiple_of(class.period_s * 1_000_000_000);
+        timing
+    }
+
+    fn phased(class: &Class, fence: &FenceShape) -> Self {
+        let timetable = Timetable::of(class, fence);
+        let on_air = || timetable.phases.iter().filter(|it| it.frame_len > 0);
+        let slots_per_run: Slot = timetable.phases.iter().map(Phase::slots).sum();
+        Timing {
+            stations: class.stations,
+            frame_len: on_air().map(|it| it.frame_len).fold(0, usize::max),
+            lap_slots: fence.period as Slot,
+            block_slots: on_air().map(|it| it.block_slots).fold(0, Slot::max),
+            entry_slot: 0,
+            rank_slot: 0,
+            vote_slot: 0,
+            deputy_slot: 0,
+            slots_per_run,
+            guard_slot: slots_per_run - 1,
+            slot_ns: on_air().map(|it| it.slot_ns).fold(0, u64::max),
+            period_ns: 0,
+            turnaround_slots: class.radio.turnaround_slots,
+            timetable: Some(timetable),
+        }
+    }
+
+    fn gossip(class: &Class) -> Self {
         let frame_len = body_len(class) + TAG_LEN;
         let lap_slots = match class.schedule {
-            ScheduleKind::OneSpeaker => class.stations as u64,
+            ScheduleKind::OneSpeaker | ScheduleKind::Cells => class.stations as u64,
             ScheduleKind::Aloha => (class.min_degree + class.max_degree + 2).div_ceil(2) as u64,
             ScheduleKind::Apertures => APERTURE_LAP_SLOTS,
         };
         let block_slots = (BLOCK_LAPS * lap_slots).next_multiple_of(64);
-        let slot_ns = class.radio.overhead_us * 1_000
-            + (frame_len as u64 * 8 * 1_000_000_000).div_ceil(class.radio.bits_per_s);
+        let slot_ns = class.radio.slot_ns(frame_len);
         let laps = class
             .laps
             .unwrap_or_else(|| with_orders(class, needed_laps(class)));
@@ -76,7 +112,7 @@ impl Timing {
         // On apertures the narrowest place is the limit, and only the entries queue there.
         let (rank, vote) = match class.schedule {
             ScheduleKind::Apertures => (42, 57),
-            ScheduleKind::OneSpeaker | ScheduleKind::Aloha => (38, 50),
+            _ => (38, 50),
         };
         let (vote_slot, guard_slot) = (share(vote), (blocks - 1) * block_slots);
         // A fleet so small that its run takes moments has little to evaluate and to save.
@@ -94,18 +130,10 @@ impl Timing {
             guard_slot,
             slots_per_run,
             slot_ns,
-            period_ns: (slots_per_run * slot_ns).next_multiple_of(class.period_s * 1_000_000_000),
+            period_ns: 0,
+            turnaround_slots: class.radio.turnaround_slots,
+            timetable: None,
         }
-    }
-
-    /// The blocks in a run.
-    pub fn blocks_per_run(&self) -> u64 {
-        self.slots_per_run / self.block_slots
-    }
-
-    /// The time from a run's first slot to its deadline.
-    pub fn air_seconds(&self) -> f64 {
-        self.slots_per_run as f64 * self.slot_ns as f64 / 1e9
     }
 }
 
@@ -144,7 +172,7 @@ fn needed_laps(class: &Class) -> u64 {
     }
     match class.schedule {
         ScheduleKind::Aloha => aloha_laps(class, laps) + 64,
-        ScheduleKind::OneSpeaker => laps,
+        ScheduleKind::OneSpeaker | ScheduleKind::Cells => laps,
         ScheduleKind::Apertures => aperture_laps(class).max(APERTURE_LEAST_LAPS),
     }
 }

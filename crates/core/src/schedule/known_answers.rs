@@ -5,7 +5,7 @@ use std::vec;
 
 use crate::wire::golden::pin;
 use crate::{
-    Class, Fence, FleetPlanner, Ground, GroundPoint, Place, Plan, Role, ScheduleKind, Site,
+    Class, FenceKind, FleetPlanner, Ground, GroundPoint, Place, Plan, Role, ScheduleKind, Site,
 };
 
 const STATIONS: usize = 24;
@@ -65,9 +65,9 @@ fn apertures() {
     let roles: [Role; STATIONS] =
         core::array::from_fn(|id| [Role::Rover, Role::Rover, Role::Decoy][id % 3]);
     for (name, fence) in [
-        ("plans-apertures", Fence::None),
-        ("plans-floor-fence", Fence::Floor),
-        ("plans-sides-fence", Fence::Sides),
+        ("plans-apertures", FenceKind::None),
+        ("plans-floor-fence", FenceKind::Floor),
+        ("plans-sides-fence", FenceKind::Sides),
     ] {
         let site = Site {
             ground: Ground {

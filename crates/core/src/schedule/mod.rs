@@ -149,6 +149,7 @@ impl FleetPlanner {
                 ScheduleKind::OneSpeaker => Box::new(OneSpeaker::new(class.stations, slots, ids)),
                 ScheduleKind::Aloha => Box::new(Aloha::new(class, slots, ids.start as StationId)),
                 ScheduleKind::Apertures => panic!("apertures need a site"),
+                ScheduleKind::Cells => panic!("cells need a fence"),
             },
             draws: None,
         }

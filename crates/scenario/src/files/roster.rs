@@ -22,6 +22,7 @@ const POST_ID: Column = Column::plain(&["id", "post_id", "post"]);
 pub(super) const ROLES: &[(&str, Role)] = &[
     ("rover", Role::Rover),
     ("decoy", Role::Decoy),
+    ("relay", Role::Relay),
     ("retired", Role::Retired),
 ];
 

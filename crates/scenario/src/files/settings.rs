@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Error, Result, anyhow};
 use quiet_mesh_core::{
-    Algorithm, Catalog, Class, Fence, Ground, Origin, RadioRate, Run, ScheduleKind,
+    Algorithm, Catalog, Class, FenceKind, Ground, Origin, RadioRate, Run, ScheduleKind,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ struct Keys {
     #[serde(default, skip_serializing, rename = "drift_m")]
     _drift_m: IgnoredAny,
     ground_seed: Option<u64>,
-    fence: Option<Fence>,
+    fence: Option<FenceKind>,
     cover_backoff: Option<f64>,
     class: ClassKeys,
     impairments: Option<ImpairmentKeys>,
@@ -203,7 +203,7 @@ impl Settings {
             ),
             (
                 "fence",
-                has_ground || scenario.fence == Fence::None,
+                has_ground || scenario.fence == FenceKind::None,
                 "needs a ground.csv",
             ),
         ];
@@ -242,6 +242,7 @@ impl Settings {
             }) => RadioRate {
                 bits_per_s,
                 overhead_us,
+                ..RadioRate::REFERENCE
             },
             Some(RadioKeys::Profile(ref name)) => {
                 RadioProfile::named(name)
@@ -283,6 +284,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
     let RadioRate {
         bits_per_s,
         overhead_us,
+        ..
     } = class.radio;
     let radio = match RadioProfile::of(class.radio) {
         Some(profile) => RadioKeys::Profile(profile.name.to_owned()),
@@ -309,7 +311,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
         algorithms: Some(scenario.algorithms.clone()),
         _drift_m: IgnoredAny,
         ground_seed: Some(scenario.ground_seed).filter(|&it| it != 0),
-        fence: Some(scenario.fence).filter(|&it| it != Fence::None),
+        fence: Some(scenario.fence).filter(|&it| it != FenceKind::None),
         cover_backoff: Some(scenario.cover_backoff).filter(|&it| it != 1.0),
         impairments: Some(impairments).filter(|&it| it != ImpairmentKeys::default()),
         origin: scenario.origin,

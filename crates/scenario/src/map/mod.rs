@@ -110,7 +110,7 @@ impl Map {
             }
             pin.colour = match station.role {
                 Role::Rover => Self::ROVER,
-                Role::Decoy => Self::DECOY,
+                Role::Decoy | Role::Relay => Self::DECOY,
                 Role::Retired => "none",
             };
         }

@@ -32,6 +32,7 @@ fn a_saved_scenario_loads_the_same() {
     scenario.class.radio = RadioRate {
         bits_per_s: 123_456,
         overhead_us: 7,
+        ..RadioRate::REFERENCE
     };
     scenario.posts = generate::posts(&scenario, PostLayout::Random, 4, 1);
     scenario.inputs = generate::inputs(&scenario, 1);

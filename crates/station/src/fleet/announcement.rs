@@ -103,7 +103,7 @@ impl OperatorKey {
     /// Decoys have a tree of their own, so that none holds a key that opens the rovers' keys.
     fn tree(&self, role: Role) -> KeyTree {
         KeyTree::new(&self.derive(match role {
-            Role::Rover => "quiet-mesh rovers' tree",
+            Role::Rover | Role::Relay => "quiet-mesh rovers' tree",
             Role::Decoy | Role::Retired => "quiet-mesh decoys' tree",
         }))
     }

@@ -161,7 +161,7 @@ impl Draft {
     fn write_station(&self, folder: &Folder, id: StationId, for_stations: &Roster) -> Result<()> {
         let (roster, role) = (&self.roster, self.roster.role(id));
         let keys = match role {
-            Role::Rover => self.keys.clone(),
+            Role::Rover | Role::Relay => self.keys.clone(),
             Role::Decoy => self.keys.for_decoy(),
             Role::Retired => return Ok(()),
         };

@@ -75,6 +75,7 @@ impl Watcher {
                 (Power::Down, _) => "down",
                 (Power::Paused, _) => "paused",
                 (Power::Up, Role::Decoy) => "decoy",
+                (Power::Up, Role::Relay) => "relay",
                 (Power::Up, Role::Rover) => "up",
             };
             json!({ "state": state })

@@ -16,6 +16,8 @@ pub const STATIONS: StationId = 12;
 pub fn toy_fleet() -> PublicFleet {
     PublicFleet {
         timing: Timing {
+            turnaround_slots: 1,
+            timetable: None,
             stations: STATIONS as usize,
             frame_len: 24,
             block_slots: 128,

@@ -2,7 +2,7 @@
 
 use super::ApertureRules;
 use super::aperture::Aperture;
-use super::fence::Fence;
+use super::fence::FenceKind;
 use super::site::{Site, VERGE};
 use super::tuning::ApertureTuning;
 use super::vector::Vector;
@@ -46,7 +46,7 @@ pub struct Standpoint {
     pub(super) anchor: Vector,
     off_m: f64,
     /// The fence that it is a decoy of.
-    fence: Fence,
+    fence: FenceKind,
 }
 
 impl Standpoint {
@@ -54,8 +54,8 @@ impl Standpoint {
     pub(super) fn new(rules: &ApertureRules, role: Role, place: Place) -> Option<Self> {
         let (site, place) = (&rules.site, Vector::from(place));
         let fence = match role {
-            Role::Rover => Fence::None,
-            Role::Decoy => site.fence,
+            Role::Rover => FenceKind::None,
+            Role::Decoy | Role::Relay => site.fence,
             Role::Retired => return None,
         };
         let (floor, taken) = (&rules.stretches, |floor_m| {
@@ -63,7 +63,7 @@ impl Standpoint {
         });
         let (_, off_floor_m) = floor.nearest(place, &|floor_m| floor_m, VERGE * site.range_m)?;
         let (anchor, off_m) = match fence {
-            Fence::Sides if off_floor_m > 0.0 => (place, 0.0),
+            FenceKind::Sides if off_floor_m > 0.0 => (place, 0.0),
             _ => floor.nearest(place, &taken, f64::INFINITY)?,
         };
         Some(Standpoint {
@@ -82,9 +82,9 @@ impl Standpoint {
         tuning: &ApertureTuning,
     ) -> ApertureDuty {
         let (inset_m, widen_m) = match self.fence {
-            Fence::None => (0.0, 0.0),
-            Fence::Floor => (tuning.fence_inset * site.range_m, 0.0),
-            Fence::Sides => (tuning.fence_inset * site.range_m, aperture.to_rim_m),
+            FenceKind::None => (0.0, 0.0),
+            FenceKind::Floor => (tuning.fence_inset * site.range_m, 0.0),
+            FenceKind::Sides => (tuning.fence_inset * site.range_m, aperture.to_rim_m),
         };
         let mut near_m = aperture.distance_m(self.anchor, widen_m, inset_m);
         if self.off_m > 0.0 && near_m > 0.0 {
@@ -105,7 +105,7 @@ impl Standpoint {
         // that is little, and allowing for it would show the speaker's edge.
         let stretch_m = (self.off_m - NEAR_FLOOR * site.range_m).max(0.0);
         let reaches = match self.fence {
-            Fence::None => aperture.is_within(throw_m + stretch_m, self.anchor),
+            FenceKind::None => aperture.is_within(throw_m + stretch_m, self.anchor),
             // A fence's decoy has nothing to say, so it never leaves its cover to speak.
             _ => near == 0.0 && aperture.is_within(throw_m, self.place),
         };

@@ -22,7 +22,7 @@ const END_PAIRS: [(f64, f64); 2] = [(1.2, 0.2), (1.1, 0.6)];
 /// hides more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Fence {
+pub enum FenceKind {
     /// No fence. Any decoys play the schedule as rovers do.
     #[default]
     None,
@@ -34,9 +34,9 @@ pub enum Fence {
 }
 
 /// The places of a fence's decoys on a valid ground.
-pub fn fence_places(ground: &Ground, range_m: f64, fence: Fence) -> Vec<Place> {
+pub fn fence_places(ground: &Ground, range_m: f64, fence: FenceKind) -> Vec<Place> {
     let mut places = Vec::new();
-    for line in ground.centre_lines().filter(|_| fence != Fence::None) {
+    for line in ground.centre_lines().filter(|_| fence != FenceKind::None) {
         for along_m in stops(&line, SPACING * range_m) {
             let (centre, width_m) = line.at(along_m);
             let across = line.heading(along_m, range_m / 4.0).left();
@@ -45,7 +45,7 @@ pub fn fence_places(ground: &Ground, range_m: f64, fence: Fence) -> Vec<Place> {
             places.extend(offsets.map(|aside_m| Place::from(centre + across * aside_m)));
         }
     }
-    for line in ground.centre_lines().filter(|_| fence == Fence::Sides) {
+    for line in ground.centre_lines().filter(|_| fence == FenceKind::Sides) {
         // At a fork, a row would cross the other line's floor.
         let clear = |place: &Place| ground.distance_m(*place) > SIDE_OFFSET * range_m / 2.0;
         let mut pair = |along_m, aside_m: f64| {

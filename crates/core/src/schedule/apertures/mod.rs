@@ -22,7 +22,7 @@ use alloc::vec::Vec;
 
 pub use aperture::Aperture;
 pub use duty::{ApertureDuty, Standpoint};
-pub use fence::{Fence, fence_places};
+pub use fence::{FenceKind, fence_places};
 use ground::{CentreLine, Stretches};
 pub use ground::{Ground, GroundError, GroundPoint};
 pub use levels::ContentionLevel;

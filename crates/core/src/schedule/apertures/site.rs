@@ -4,7 +4,7 @@ use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::fence::Fence;
+use super::fence::FenceKind;
 use super::ground::{Ground, GroundError};
 use crate::Place;
 
@@ -29,7 +29,7 @@ pub struct Site {
     /// under many secrets averages the mask away.
     pub secret: [u8; 32],
     /// The fence that the fleet's decoys stand in.
-    pub fence: Fence,
+    pub fence: FenceKind,
     /// What every cover's range is multiplied by: 1 on open ground. See [`advised_cover_backoff`].
     pub cover_backoff: f64,
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::fence::Fence;
+use super::fence::FenceKind;
 
 /// In ranges: the floor from which apertures keep to a strip, and that strip's width.
 const VERY_WIDE: f64 = 0.7;
@@ -56,7 +56,7 @@ pub struct ApertureTuning {
 
 impl ApertureTuning {
     /// The tuning that stations use.
-    pub fn of(fence: Fence) -> Self {
+    pub fn of(fence: FenceKind) -> Self {
         let unfenced = ApertureTuning {
             spacing: 0.12,
             shortest: 0.72,
@@ -80,9 +80,9 @@ impl ApertureTuning {
             shared_level: false,
         };
         match fence {
-            Fence::None => unfenced,
+            FenceKind::None => unfenced,
             // Less is left to mask, and the inset costs links, so more goes to the light apertures.
-            Fence::Floor | Fence::Sides => ApertureTuning {
+            FenceKind::Floor | FenceKind::Sides => ApertureTuning {
                 spacing: 0.08,
                 shortest: 0.8,
                 own_mask: 1.3,
