@@ -183,7 +183,7 @@ impl RunCost {
             air_seconds,
             cycle_seconds: timing.period_ns as f64 / 1e9,
             fits_period: air_seconds <= class.period_s as f64,
-            fits_frame: profile.is_none_or(|it| timing.frame_len <= it.max_frame_len),
+            fits_frame: timing.frame_len <= radio.max_frame_len,
             band: profile.map(|it| it.band),
             transmit_seconds,
             full_power_seconds: duty.full_power_share * air_seconds,

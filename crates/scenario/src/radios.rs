@@ -3,19 +3,23 @@
 use quiet_mesh_core::RadioRate;
 use serde::Serialize;
 
+use crate::impairments::PATH_LOSS_EXPONENT;
+
 /// A kind of radio that a fleet could carry.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct RadioProfile {
     /// What `scenario.toml` and `--radio` call it.
     pub name: &'static str,
-    /// Its timing, which no other profile has.
+    /// Its timing and its longest frame. No other profile has the same.
     pub radio: RadioRate,
-    /// The longest frame that it can send, in bytes.
-    pub max_frame_len: usize,
     /// Its band.
     pub band: Band,
     /// Its greatest output.
     pub output_dbm: f64,
+    /// Its least output.
+    pub lowest_dbm: f64,
+    /// From one level of output to the next.
+    pub power_step_db: f64,
     /// What is known of a radio that can send on time, cover, and set its power for each slot.
     /// The others are only yardsticks.
     pub usable: Option<UsableRadio>,
@@ -34,15 +38,13 @@ pub enum Band {
     Mhz2400,
 }
 
-/// What decides how far a radio reaches, and how finely it can trim that.
+/// What decides how far a radio reaches.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct UsableRadio {
     /// The weakest frame that it receives.
     pub sensitivity_dbm: f64,
     /// Whether that is from the maker's datasheet, and not assumed.
     pub sensitivity_checked: bool,
-    /// From one level of output to the next.
-    pub power_step_db: f64,
 }
 
 /// What a radio draws in each state, in milliwatts.
@@ -54,70 +56,88 @@ pub struct PowerDraw {
     pub listen_mw: f64,
     /// Through a slot of a run that it has no use for, which is too short for deep sleep.
     pub idle_mw: f64,
+    /// Between runs, and through a run's silences.
+    pub sleep_mw: f64,
+}
+
+const fn rate(
+    bits_per_s: u64,
+    overhead_us: u64,
+    turnaround_slots: u64,
+    max_frame_len: usize,
+) -> RadioRate {
+    RadioRate {
+        bits_per_s,
+        overhead_us,
+        turnaround_slots,
+        max_frame_len,
+    }
 }
 
 impl RadioProfile {
-    /// Every profile, fastest first.
+    /// Every profile, fastest first. A turnaround of two slots is for a host that needs one to
+    /// fetch a frame and load its answer. Slower radios have that time in their overhead.
     #[rustfmt::skip]
     pub const ALL: &[RadioProfile] = &[
-        Self::new("wifi-54", 54_000_000, 60, 2_304, Band::Mhz2400, 15.0).drawing(3.3, [220.0, 63.0, 14.0]),
-        Self::new("reference", RadioRate::REFERENCE.bits_per_s, RadioRate::REFERENCE.overhead_us, 2_304, Band::Mhz2400, 19.5).drawing(3.3, [310.0, 63.0, 14.0]),
-        Self::new("nrf54l15", 4_000_000, 75, 255, Band::Mhz2400, 7.0).usable(-90.0, true, 1.0),
-        Self::new("nrf54l15-pa", 4_000_000, 90, 255, Band::Mhz2400, 20.0).usable(-90.0, true, 1.0).drawing(3.0, [115.0, 5.0, 0.5]),
-        Self::new("lr2021", 2_600_000, 150, 511, Band::Mhz2400, 12.0).usable(-100.0, false, 0.5),
-        Self::new("nrf52840", 2_000_000, 90, 255, Band::Mhz2400, 0.0).drawing(3.0, [4.8, 4.6, 0.5]),
-        Self::new("sx1280", 1_300_000, 100, 127, Band::Mhz2400, 12.5),
-        Self::new("halow", 650_000, 400, 1_500, Band::Mhz868, 14.0),
-        Self::new("sx1262-fsk", 300_000, 400, 255, Band::Mhz868, 14.0).drawing(3.3, [45.0, 4.6, 1.6]),
-        Self::new("802.15.4", 250_000, 350, 125, Band::Mhz2400, 0.0).drawing(3.0, [4.8, 4.6, 0.5]),
-        Self::new("lora", 5_470, 20_000, 255, Band::Mhz868, 14.0).drawing(3.3, [45.0, 4.6, 1.6]),
+        Self::new("wifi-54", rate(54_000_000, 60, 2, 4_095), Band::Mhz2400, [15.0, -10.0, 1.0]).drawing(3.3, [220.0, 63.0, 14.0, 0.02]),
+        Self::new("reference", RadioRate::REFERENCE, Band::Mhz2400, [19.5, -10.5, 1.0]).drawing(3.3, [310.0, 63.0, 14.0, 0.02]),
+        Self::new("nrf54l15", rate(4_000_000, 75, 2, 255), Band::Mhz2400, [7.0, -10.0, 1.0]).usable(-90.0, true),
+        Self::new("nrf54l15-pa", rate(4_000_000, 90, 2, 255), Band::Mhz2400, [20.0, 3.0, 1.0]).usable(-90.0, true).drawing(3.0, [115.0, 5.0, 0.5, 0.003]),
+        Self::new("nrf52840", rate(2_000_000, 90, 2, 255), Band::Mhz2400, [0.0, -20.0, 4.0]).drawing(3.0, [4.8, 4.6, 0.5, 0.0015]),
+        Self::new("lr2021", rate(1_950_000, 180, 2, 511), Band::Mhz2400, [12.0, -19.5, 0.5]).usable(-99.0, true).drawing(3.3, [22.5, 10.4, 1.8, 0.0014]),
+        Self::new("sx1280", rate(1_300_000, 100, 2, 127), Band::Mhz2400, [12.5, -18.0, 1.0]),
+        Self::new("halow", rate(650_000, 400, 2, 1_500), Band::Mhz868, [14.0, 0.0, 1.0]),
+        Self::new("sx1262-fsk", rate(300_000, 1_750, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).usable(-102.0, false).drawing(3.3, [45.0, 4.2, 1.6, 0.0006]),
+        Self::new("802.15.4", rate(250_000, 350, 1, 125), Band::Mhz2400, [0.0, -20.0, 4.0]).drawing(3.0, [4.8, 4.6, 0.5, 0.0015]),
+        Self::new("sx1262-sf5", rate(62_500, 3_400, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).usable(-111.0, false).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
+        Self::new("lora", rate(5_470, 27_200, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
     ];
 
     const fn new(
         name: &'static str,
-        bits_per_s: u64,
-        overhead_us: u64,
-        max_frame_len: usize,
+        radio: RadioRate,
         band: Band,
-        output_dbm: f64,
+        [output_dbm, lowest_dbm, power_step_db]: [f64; 3],
     ) -> Self {
-        let radio = RadioRate {
-            bits_per_s,
-            overhead_us,
-            ..RadioRate::REFERENCE
-        };
         RadioProfile {
             name,
             radio,
-            max_frame_len,
             band,
             output_dbm,
+            lowest_dbm,
+            power_step_db,
             usable: None,
             power: None,
         }
     }
 
-    const fn usable(
-        mut self,
-        sensitivity_dbm: f64,
-        sensitivity_checked: bool,
-        power_step_db: f64,
-    ) -> Self {
+    const fn usable(mut self, sensitivity_dbm: f64, sensitivity_checked: bool) -> Self {
         self.usable = Some(UsableRadio {
             sensitivity_dbm,
             sensitivity_checked,
-            power_step_db,
         });
         self
     }
 
-    const fn drawing(mut self, volts: f64, [transmit_ma, listen_ma, idle_ma]: [f64; 3]) -> Self {
+    const fn drawing(mut self, volts: f64, milliamps: [f64; 4]) -> Self {
+        let [transmit, listen, idle, sleep] = milliamps;
         self.power = Some(PowerDraw {
-            transmit_mw: volts * transmit_ma,
-            listen_mw: volts * listen_ma,
-            idle_mw: volts * idle_ma,
+            transmit_mw: volts * transmit,
+            listen_mw: volts * listen,
+            idle_mw: volts * idle,
+            sleep_mw: volts * sleep,
         });
         self
+    }
+
+    /// How far under full power a transmission is that reaches this share of the range.
+    pub fn backoff_db(range_share: f64) -> f64 {
+        -10.0 * PATH_LOSS_EXPONENT * range_share.log10()
+    }
+
+    /// The reach of its lowest power, as a share of the reach of its greatest.
+    pub fn shortest_share(&self) -> f64 {
+        10_f64.powf((self.lowest_dbm - self.output_dbm) / (10.0 * PATH_LOSS_EXPONENT))
     }
 
     /// The profile called `name`, in any letter case.
@@ -137,5 +157,33 @@ impl RadioProfile {
     /// The profile that has this timing.
     pub fn of(radio: RadioRate) -> Option<&'static RadioProfile> {
         Self::ALL.iter().find(|it| it.radio == radio)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timing_names_one_profile_and_the_fastest_comes_first() {
+        for profile in RadioProfile::ALL {
+            assert_eq!(RadioProfile::of(profile.radio), Some(profile));
+        }
+        assert!(RadioProfile::ALL.is_sorted_by(|a, b| a.radio.bits_per_s >= b.radio.bits_per_s));
+    }
+
+    /// The times on air are by the formulas in the makers' drivers.
+    #[test]
+    fn a_slot_holds_its_frame_and_the_switch_to_transmit() {
+        let on_air_us = [
+            ("lora", 241_000 + 92),
+            ("sx1262-sf5", 21_000 + 92),
+            ("sx1262-fsk", 3_947 + 267 + 92),
+            ("lr2021", 660 + 107),
+        ];
+        for (name, least_us) in on_air_us {
+            let radio = RadioProfile::named(name).unwrap().radio;
+            assert!(radio.slot_ns(148) >= 1_000 * least_us, "{name}");
+        }
     }
 }

@@ -61,8 +61,8 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn reach(cost: &RunCost, report: &PlanReport) -> String {
-    let usable = RadioProfile::of(cost.radio).and_then(|it| it.usable);
-    let Some((reach, usable)) = cost.reach.zip(usable) else {
+    let usable = RadioProfile::of(cost.radio).and_then(|it| Some((it, it.usable?)));
+    let Some((reach, (profile, usable))) = cost.reach.zip(usable) else {
         return String::new();
     };
     format!(
@@ -81,7 +81,7 @@ fn reach(cost: &RunCost, report: &PlanReport) -> String {
         },
         report.range_m,
         reach.needed_dbm,
-        usable.power_step_db
+        profile.power_step_db
     )
 }
 

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::FenceShape;
+use crate::{FenceShape, Timing};
 
 /// A station's place on the roster, from 0.
 pub type StationId = u16;
@@ -58,6 +58,7 @@ pub enum ScheduleKind {
 
 /// A radio's timing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RadioRate {
     /// The rate at which a frame's bytes are sent.
     pub bits_per_s: u64,
@@ -98,7 +99,7 @@ impl RadioRate {
     }
 }
 
-/// All that is public about a fleet. [`Timing`](crate::Timing) follows from it alone.
+/// All that is public about a fleet. [`Timing`] follows from it alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Class {
     /// The roster's size, relays included.
@@ -137,13 +138,19 @@ pub struct Class {
 
 /// A class that no fleet can have.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{key}` is {value}, but must be from {least} to {most}")]
+#[error("`{key}` {fault}")]
 pub struct ClassError {
     /// The key at fault.
     pub key: &'static str,
-    value: u64,
-    least: u64,
-    most: u64,
+    fault: KeyFault,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+enum KeyFault {
+    #[error("is {value}, but must be from {least} to {most}")]
+    Range { value: u64, least: u64, most: u64 },
+    #[error("sends frames of at most {most} bytes, but this class needs {needed}")]
+    Frame { needed: usize, most: usize },
 }
 
 impl Class {
@@ -174,7 +181,7 @@ impl Class {
         self.order_bytes = algorithm.needs().order_bytes;
     }
 
-    /// Checks that every key is within its limits.
+    /// Checks that every key is within its limits, and that the radio can send the frames.
     pub fn validate(&self) -> Result<(), ClassError> {
         let roster = MAX_STATIONS as u64;
         let limits = [
@@ -215,14 +222,14 @@ impl Class {
         ];
         for (key, value, least, most) in limits {
             if !(least..=most).contains(&value) {
-                return Err(ClassError {
-                    key,
-                    value,
-                    least,
-                    most,
-                });
+                let fault = KeyFault::Range { value, least, most };
+                return Err(ClassError { key, fault });
             }
         }
-        Ok(())
+        let (needed, most) = (Timing::of(self).frame_len, self.radio.max_frame_len);
+        let (key, fault) = ("radio", KeyFault::Frame { needed, most });
+        (needed <= most)
+            .then_some(())
+            .ok_or(ClassError { key, fault })
     }
 }

@@ -137,18 +137,23 @@ impl Timing {
     }
 }
 
+/// As near to the best length as the radio can send. Under the least, the class is not valid.
+fn body_len(class: &Class) -> usize {
+    let most = class.radio.max_frame_len.saturating_sub(TAG_LEN);
+    (best_body_len(class).min(most)).max(MIN_BODY_LEN + class.stations / 300)
+}
+
 /// Small frames make more laps of the same air time, which is what a deep mesh needs. They grow
 /// with the input, to hold about as many entries, with the roster, to hold part of a set, and as
 /// the cut narrows, since a bridge then limits the run more than depth does.
-fn body_len(class: &Class) -> usize {
+fn best_body_len(class: &Class) -> usize {
     let entries = (36 + class.stations / 100) * (class.input_bits + 11) / 50;
     // An aperture lets through as much whatever the links across it.
     let cut = match class.schedule {
-        ScheduleKind::Apertures => return (3 * entries).max(MIN_BODY_LEN + class.stations / 300),
+        ScheduleKind::Apertures => return 3 * entries,
         _ => class.min_cut.min(4),
     };
-    let entries = entries * (3 * cut + 4) / (4 * cut);
-    (24 + entries).max(MIN_BODY_LEN + class.stations / 300)
+    24 + entries * (3 * cut + 4) / (4 * cut)
 }
 
 /// The laps that the slowest meshes of the class need. The factors are fitted to the meshes of
@@ -170,6 +175,7 @@ fn needed_laps(class: &Class) -> u64 {
     if cut < 4 || stations < 100 {
         laps += 120;
     }
+    laps = laps.max(laps * best_body_len(class) as u64 / body_len(class) as u64);
     match class.schedule {
         ScheduleKind::Aloha => aloha_laps(class, laps) + 64,
         ScheduleKind::OneSpeaker | ScheduleKind::Cells => laps,

@@ -56,15 +56,18 @@ struct ClassKeys {
     #[serde(default, skip_serializing, rename = "carrier")]
     _carrier: IgnoredAny,
     laps: Option<u64>,
+    save_ms: Option<u64>,
     radio: Option<RadioKeys>,
 }
 
 #[derive(Deserialize, Serialize)]
-#[serde(untagged, deny_unknown_fields)]
-#[serde(expecting = "expected a radio's name, or a table of whole `bits_per_s` and `overhead_us`")]
+#[serde(untagged)]
+#[serde(
+    expecting = "expected a radio's name, or a table of whole `bits_per_s` and `overhead_us`, which may have `turnaround_slots` and `max_frame_len`"
+)]
 enum RadioKeys {
     Profile(String),
-    Timing { bits_per_s: u64, overhead_us: u64 },
+    Timing(RadioRate),
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize, Serialize)]
@@ -234,16 +237,10 @@ impl Settings {
         class.min_cut = keys.min_cut.unwrap_or(class.min_cut);
         class.period_s = keys.period_s.unwrap_or(class.period_s);
         class.laps = keys.laps;
+        class.save_ms = keys.save_ms.unwrap_or(class.save_ms);
         class.radio = match keys.radio {
             None => class.radio,
-            Some(RadioKeys::Timing {
-                bits_per_s,
-                overhead_us,
-            }) => RadioRate {
-                bits_per_s,
-                overhead_us,
-                ..RadioRate::REFERENCE
-            },
+            Some(RadioKeys::Timing(radio)) => radio,
             Some(RadioKeys::Profile(ref name)) => {
                 RadioProfile::named(name)
                     .map_err(|why| self.error("radio", why))?
@@ -281,17 +278,9 @@ fn offset_of(wanted: &str, table: &DeTable) -> Option<usize> {
 /// The text of a scenario's `scenario.toml`.
 pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
     let class = &scenario.class;
-    let RadioRate {
-        bits_per_s,
-        overhead_us,
-        ..
-    } = class.radio;
     let radio = match RadioProfile::of(class.radio) {
         Some(profile) => RadioKeys::Profile(profile.name.to_owned()),
-        None => RadioKeys::Timing {
-            bits_per_s,
-            overhead_us,
-        },
+        None => RadioKeys::Timing(class.radio),
     };
     let Impairments {
         power_step_db,
@@ -326,6 +315,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
             _agreement: IgnoredAny,
             _carrier: IgnoredAny,
             laps: class.laps,
+            save_ms: Some(class.save_ms),
             radio: Some(radio),
         },
     })?)

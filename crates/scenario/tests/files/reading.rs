@@ -32,8 +32,10 @@ fn a_saved_scenario_loads_the_same() {
     scenario.class.radio = RadioRate {
         bits_per_s: 123_456,
         overhead_us: 7,
-        ..RadioRate::REFERENCE
+        turnaround_slots: 3,
+        max_frame_len: 200,
     };
+    scenario.class.save_ms = 750;
     scenario.posts = generate::posts(&scenario, PostLayout::Random, 4, 1);
     scenario.inputs = generate::inputs(&scenario, 1);
     scenario.inputs.push(ScriptedInput {

@@ -420,6 +420,12 @@ fn a_bad_setting_is_named_by_line_and_key() {
             "[class]\nradio = { bits_per_s = 1, overhead_us = 0 }",
             "line 5: `bits_per_s` is 1",
         ),
+        (
+            "[class]",
+            "[class]\nradio = { bits_per_s = 9600, overhead_us = 0, max_frame_len = 32 }",
+            "line 5: `radio` sends frames of at most 32 bytes, but this class needs",
+        ),
+        ("[class]", "[class]\nsave_ms = 0", "line 5: `save_ms` is 0"),
     ] {
         assert_refused("scenario.toml", SETTINGS.replace(old, new), expected);
     }
