@@ -52,6 +52,7 @@ pub use schedule::apertures::{
     advised_cover_backoff, fence_places,
 };
 pub use schedule::plan::{FULL_RANGE, Plan};
+pub use schedule::radio_use::{FleetUse, RadioUse};
 pub use schedule::{FleetPlanner, Planner, aloha_share};
 pub use season::outbox::{Order, OrderFate, OrderId, OrderRefusal};
 pub use storage::fate::{Fate, Inquiry, Tracked};

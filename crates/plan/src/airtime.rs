@@ -76,7 +76,7 @@ impl ScheduleCost {
         let mut total = RadioUse::default();
         uses.iter().for_each(|&it| total += it);
         let duty = RadioDuty::of(total);
-        let busiest = uses.into_iter().max_by_key(|it| it.transmit_slots);
+        let busiest = uses.into_iter().max_by_key(|it| it.transmit);
         let busiest = RadioDuty::of(busiest.unwrap_or_default());
         let cost = |radio| {
             let mut cost = RunCost::of(class, radio, duty);
@@ -125,11 +125,10 @@ impl ScheduleCost {
 
 impl RadioDuty {
     fn of(used: RadioUse) -> Self {
-        let share = |slots| slots as f64 / used.planned_slots.max(1) as f64;
         RadioDuty {
-            transmit_share: share(used.transmit_slots),
-            listen_share: share(used.listen_slots),
-            full_power_share: share(used.full_power_slots),
+            transmit_share: used.share(used.transmit),
+            listen_share: used.share(used.listen),
+            full_power_share: used.share(used.full_power),
         }
     }
 }
@@ -146,7 +145,7 @@ fn uses(scenario: &Scenario, setup: &Setup) -> Vec<RadioUse> {
         let block = run * timing.blocks_per_run() / SAMPLED_RUNS;
         planner.plan(block, |id| Some(positions[usize::from(id)]), &mut plans);
         for (used, &id) in uses.iter_mut().zip(&rovers) {
-            *used += RadioUse::of(&plans[usize::from(id)]);
+            *used += RadioUse::of(&plans[usize::from(id)], &timing.block(block));
         }
     }
     uses

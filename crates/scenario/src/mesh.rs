@@ -32,6 +32,9 @@ pub struct RadioPath {
 pub struct Mesh {
     /// The greatest distance at which a radio is heard.
     pub range_m: f64,
+    /// Each station's own full range, by id, where some differ from `range_m`, as relays on masts
+    /// do. A transmission reaches as far as its sender's range, whoever listens.
+    pub ranges_m: Vec<f64>,
     /// Each station's position, by id.
     pub stations: Vec<Place>,
     /// Replaces the distance rule between stations. Posts go by distance either way.
@@ -57,20 +60,19 @@ impl Mesh {
     /// power however long it is, and one listed twice has its first loss.
     pub fn paths(&self) -> Vec<Vec<RadioPath>> {
         let mut rows = match &self.links {
-            None => self.paths_from(&self.stations, 0),
+            None => self.paths_from(&self.stations, 0, |here, _| here),
             Some(links) => {
                 let mut rows = vec![Vec::new(); self.stations.len()];
                 for link in links {
                     let (a, b) = (usize::from(link.a), usize::from(link.b));
-                    let needs = in_plan_units(self.range_needed(self.stations[a], a, link.b));
-                    let path = |station| RadioPath {
+                    let path = |sender, station| RadioPath {
                         station,
-                        needs,
+                        needs: in_plan_units(self.range_needed(self.stations[a], [a, b], sender)),
                         loss: link.loss,
                     };
-                    rows[a].push(path(link.b));
+                    rows[a].push(path(a, link.b));
                     if !link.one_way {
-                        rows[b].push(path(link.a));
+                        rows[b].push(path(b, link.a));
                     }
                 }
                 rows
@@ -86,7 +88,7 @@ impl Mesh {
 
     /// For each post, the paths from the stations [that it hears](Self::earshots).
     pub fn post_paths(&self) -> Vec<Vec<RadioPath>> {
-        self.paths_from(&self.posts, quiet_mesh_core::MAX_STATIONS)
+        self.paths_from(&self.posts, quiet_mesh_core::MAX_STATIONS, |_, there| there)
     }
 
     /// Where a station believes itself to be in `run`.
@@ -95,15 +97,27 @@ impl Mesh {
         self.impairments.fix(place, station, run)
     }
 
-    fn range_needed(&self, place: Place, end: usize, station: StationId) -> f64 {
-        let station = usize::from(station);
-        let share = place.distance(self.stations[station]) / self.range_m;
-        self.impairments.range_needed(share, [end, station])
+    /// How far a station is heard at full power.
+    pub fn full_range_m(&self, station: usize) -> f64 {
+        self.ranges_m.get(station).copied().unwrap_or(self.range_m)
     }
 
-    /// The shadowing knows the radios at `places` by the numbers from `first` on.
-    fn paths_from(&self, places: &[Place], first: usize) -> Vec<Vec<RadioPath>> {
-        let horizon_m = self.range_m * self.impairments.horizon();
+    /// The first of the `ends` is at `place`, and the second is a station.
+    fn range_needed(&self, place: Place, ends: [usize; 2], sender: usize) -> f64 {
+        let share = place.distance(self.stations[ends[1]]) / self.full_range_m(sender);
+        self.impairments.range_needed(share, ends)
+    }
+
+    /// The shadowing knows the radios at `places` by the numbers from `first` on. Of such a number
+    /// and a station, `sender` picks the one that transmits.
+    fn paths_from(
+        &self,
+        places: &[Place],
+        first: usize,
+        sender: fn(usize, usize) -> usize,
+    ) -> Vec<Vec<RadioPath>> {
+        let longest_m = self.ranges_m.iter().copied().fold(self.range_m, f64::max);
+        let horizon_m = longest_m * self.impairments.horizon();
         let mut by_x: Vec<(Place, StationId)> = self.stations.iter().copied().zip(0..).collect();
         by_x.sort_by(|a, b| a.0.x_m.total_cmp(&b.0.x_m));
         let near = |(end, &centre): (usize, &Place)| {
@@ -112,7 +126,13 @@ impl Mesh {
                 .iter()
                 .take_while(|(at, _)| at.x_m - centre.x_m <= horizon_m)
                 .filter(|(at, _)| (at.y_m - centre.y_m).abs() <= horizon_m)
-                .map(|&(_, station)| (station, self.range_needed(centre, end, station)))
+                .map(|&(_, station)| {
+                    let there = usize::from(station);
+                    (
+                        station,
+                        self.range_needed(centre, [end, there], sender(end, there)),
+                    )
+                })
                 .filter(|&(_, needed)| needed <= 1.0)
                 .map(|(station, needed)| RadioPath {
                     station,

@@ -156,6 +156,7 @@ impl Scenario {
     /// The mesh before any move. Its posts are numbered by their index in [`Self::posts`].
     pub fn mesh(&self) -> Mesh {
         Mesh {
+            ranges_m: Vec::new(),
             range_m: self.range_m,
             impairments: Impairments {
                 seed: self.ground_seed,

@@ -86,6 +86,7 @@ pub fn clique(rovers: usize) -> Setup {
 
 fn mesh_of(stations: Vec<Place>, links: Option<Vec<Link>>) -> Mesh {
     Mesh {
+        ranges_m: Vec::new(),
         range_m: generate::RANGE_M,
         impairments: Default::default(),
         stations,

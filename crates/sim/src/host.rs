@@ -1,4 +1,7 @@
-use quiet_mesh_core::{Event, Keys, Node, Slot, StationId, Store, Write};
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use quiet_mesh_core::{Event, Keys, Node, Run, Slot, StationId, Store, Write};
 
 /// Whether a station's process runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,8 +43,10 @@ pub(crate) struct Host<S> {
     pub disk: Disk,
     /// The write in flight, and the blocks that it has waited.
     pub writing: Option<(Write, u32)>,
-    /// What the radio has received: each frame's slot, and its start among the block's frames.
-    pub inbox: Vec<(Slot, usize)>,
+    /// What the radio has received and not passed on: each frame's slot, and where its bytes are.
+    pub inbox: VecDeque<(Slot, Range<u32>)>,
+    /// The last roll call that the radio began as a relay's: its run and its block.
+    pub pledge: Option<(Run, u64)>,
 }
 
 impl<S: Store> Host<S> {
@@ -57,19 +62,22 @@ impl<S: Store> Host<S> {
         self.node.as_mut().filter(|_| !self.paused)
     }
 
-    pub fn catch_up(&mut self, frames: &[u8], frame_len: usize) {
-        let received = self.inbox.drain(..);
-        if let Some(node) = self.node.as_mut().filter(|_| !self.paused) {
-            received.for_each(|(slot, start)| node.hear(slot, &frames[start..][..frame_len]));
+    /// Passes on what the radio received in the slots before `end`.
+    pub fn catch_up(&mut self, end: Slot, frames: &[u8]) {
+        while let Some((slot, at)) = self.inbox.pop_front_if(|(slot, _)| *slot < end) {
+            if let Some(node) = self.running() {
+                node.hear(slot, &frames[at.start as usize..at.end as usize]);
+            }
         }
     }
 
-    /// Whether the station may open a frame in `slot`. What it has yet to hear may wake it.
-    pub fn opens(&mut self, slot: Slot, frames: &[u8], frame_len: usize) -> bool {
+    /// Whether the station may open a frame in `slot`. What it has yet to hear may wake it, and
+    /// of that it can be told what came before `end`.
+    pub fn opens(&mut self, slot: Slot, end: Slot, frames: &[u8]) -> bool {
         let opens = |host: &Self| host.node.as_ref().is_some_and(|node| node.opens(slot));
         opens(self) || {
-            self.catch_up(frames, frame_len);
-            opens(self)
+            self.catch_up(end, frames);
+            opens(self) || self.inbox.front().is_some_and(|(first, _)| *first < slot)
         }
     }
 

@@ -8,15 +8,21 @@ pub struct Block<'a> {
     pub run: Run,
     /// Its first slot.
     pub first_slot: Slot,
+    /// Its phase, and the lengths of its slots and frames.
+    pub layout: quiet_mesh_core::Block,
     /// Where the stations and posts are.
     pub mesh: &'a Mesh,
     /// Each station's plan. That of a silent station has empty masks.
     pub plans: &'a mut [Plan],
+    /// Whether each station holds a place in the fence.
+    pub in_fence: &'a [bool],
     /// Each station's protocol, if it is on the air. [`Node::frame`] gives any frame as of now.
     pub nodes: &'a [Option<&'a Node>],
 }
 
 /// Watches the air, and may tamper with it to build a control. `()` does neither.
+///
+/// A relay that has died since its roll call has a plan and no node, and its frames are filler.
 pub trait Probe {
     /// Sees every plan of a block before it is played.
     fn plans(&mut self, block: Block<'_>) {

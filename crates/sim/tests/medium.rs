@@ -17,13 +17,14 @@ fn naive(mesh: &Mesh, cuts: &[Vec<StationId>], plans: &[Option<Plan>], slots: u3
     let ids = || 0..plans.len() as StationId;
     let plan = |id: StationId| plans[usize::from(id)].as_ref();
     let place = |id: StationId| mesh.stations[usize::from(id)];
+    let range_m = |id: StationId| mesh.full_range_m(id.into());
     let reaches = |from: StationId, to: StationId| {
         let joins = |link: &Link| {
             (link.a, link.b) == (from, to) || !link.one_way && (link.b, link.a) == (from, to)
         };
         let linked = match &mesh.links {
             Some(links) => links.iter().any(joins),
-            None => place(from).distance(place(to)) <= mesh.range_m,
+            None => place(from).distance(place(to)) <= range_m(from),
         };
         linked
             && cuts
@@ -33,7 +34,7 @@ fn naive(mesh: &Mesh, cuts: &[Vec<StationId>], plans: &[Option<Plan>], slots: u3
     let spans = |from: StationId, to: Place, slot: u32| {
         let range = plan(from).unwrap().ranges.get(slot as usize);
         let range = range.map_or(1.0, |&it| f64::from(it) / f64::from(u16::MAX));
-        range == 1.0 || place(from).distance(to) / mesh.range_m <= range
+        range == 1.0 || place(from).distance(to) / range_m(from) <= range
     };
     let mut heard = Vec::new();
     for slot in 0..slots {
@@ -51,7 +52,7 @@ fn naive(mesh: &Mesh, cuts: &[Vec<StationId>], plans: &[Option<Plan>], slots: u3
                 .zip(&mesh.posts)
                 .filter(|(_, post)| {
                     alone(&|from| {
-                        place(from).distance(**post) <= mesh.range_m && spans(from, **post, slot)
+                        place(from).distance(**post) <= range_m(from) && spans(from, **post, slot)
                     })
                 })
                 .map(|(index, _)| index)
@@ -74,8 +75,11 @@ fn resolve(medium: &mut Medium, run: u64, plans: &[Option<Plan>]) -> Vec<Heard> 
 
 fn random_plan(rng: &mut StdRng, slots: u32, ranged: bool) -> Plan {
     let mask = |rng: &mut StdRng, share: f64| -> Vec<u64> {
-        let word = |_| (0..64).fold(0, |word, _| word << 1 | u64::from(rng.random_bool(share)));
-        (0..slots / 64).map(word).collect()
+        let mut mask = vec![0; slots.div_ceil(64) as usize];
+        for slot in 0..slots as usize {
+            mask[slot / 64] |= u64::from(rng.random_bool(share)) << (slot % 64);
+        }
+        mask
     };
     let share = rng.random_range(0.0..0.4);
     let transmit = mask(rng, share);
@@ -99,7 +103,7 @@ fn blocks_resolve_as_the_rule_says() {
     let mut deliveries = 0;
     for seed in 0..150 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (stations, slots): (u16, u32) = (rng.random_range(1..20), 64 * rng.random_range(1..19));
+        let (stations, slots): (u16, u32) = (rng.random_range(1..20), rng.random_range(1..1200));
         // On a grid, so that some distances are exactly the range.
         let place = |rng: &mut StdRng| Place {
             x_m: rng.random_range(-8..8).into(),
@@ -111,7 +115,12 @@ fn blocks_resolve_as_the_rule_says() {
             loss: 0.0,
             one_way: rng.random(),
         };
+        let mast = |rng: &mut StdRng| if rng.random() { 10.0 } else { 5.0 };
         let mut mesh = Mesh {
+            ranges_m: (0..stations)
+                .filter(|_| seed % 5 < 2)
+                .map(|_| mast(rng))
+                .collect(),
             range_m: 5.0,
             impairments: Default::default(),
             stations: (0..stations).map(|_| place(rng)).collect(),
@@ -149,6 +158,7 @@ fn a_lossy_link_loses_its_share_and_still_collides() {
         one_way: false,
     };
     let mesh = Mesh {
+        ranges_m: Vec::new(),
         range_m: 1.0,
         impairments: Default::default(),
         stations: vec![Place::default(); 3],

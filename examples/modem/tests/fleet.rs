@@ -177,6 +177,7 @@ fn a_fleet_on_modems_counts_a_rover_through_a_lost_fix_a_detour_and_a_pulled_plu
     });
     let place = |id| ORIGIN.place(fix(id).0, fix(id).1).unwrap();
     let mesh = Mesh {
+        ranges_m: Vec::new(),
         range_m: RANGE_M,
         stations: (0..STATIONS).map(place).collect(),
         links: None,

@@ -136,6 +136,15 @@ impl Timing {
         self.block_at(slot).map_or(0, |block| block.frame_len)
     }
 
+    /// What a station does in `slot` may follow only from what it heard before the slot that this
+    /// returns. No radio has to turn round for a silence or for the deadline.
+    pub fn heard_by(&self, slot: Slot) -> Slot {
+        match self.turnaround_slots {
+            2.. if self.frame_len_at(slot) > 0 => slot.saturating_sub(self.turnaround_slots - 1),
+            _ => slot,
+        }
+    }
+
     /// The time from a run's start to the start of `slot`, or to the deadline if that is sooner.
     pub fn ns_at(&self, mut slot: Slot) -> u64 {
         self.phases().fold(0, |ns, phase| {

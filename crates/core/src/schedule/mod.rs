@@ -11,6 +11,7 @@ mod draws;
 mod known_answers;
 mod one_speaker;
 pub(crate) mod plan;
+pub(crate) mod radio_use;
 mod speakers;
 
 use alloc::boxed::Box;

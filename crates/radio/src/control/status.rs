@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use quiet_mesh_core::{Run, Slot, StationId, Time, Timing};
+use quiet_mesh_core::{FleetUse, Run, Slot, StationId, Time, Timing};
 use serde::{Deserialize, Serialize};
 
 /// What paces the channel.
@@ -71,12 +71,8 @@ pub struct Counts {
     pub slowest_frame_us: u64,
     /// Slots of all plans played, summed over the stations.
     pub planned_slots: u64,
-    /// Those of them with the transmitter on.
-    pub transmit_slots: u64,
-    /// Those of them with the receiver on.
-    pub listen_slots: u64,
-    /// The slots on the air, each weighted by the cube of its share of the full range.
-    pub full_power_slots: u64,
+    /// What those plans asked of their radios.
+    pub radios: FleetUse,
 }
 
 /// What the posts have heard of the latest run.

@@ -9,24 +9,27 @@ const TILE_WORDS: usize = 8;
 pub(super) const TILE_SLOTS: usize = 64 * TILE_WORDS;
 
 type Mask = [u64; TILE_WORDS];
-type Ranges = [u16; TILE_SLOTS];
+pub(super) type Ranges = [[u16; 64]; TILE_WORDS];
 
 /// The clean slots of one tile of a block.
 pub(super) struct Clean<'a> {
     reach: &'a Reach,
     on_air: Vec<Mask>,
-    /// Each station's range in each slot, or nothing if all transmit at full power.
-    ranges: Vec<Ranges>,
+    /// Each station's range in each slot, in the words in which it is on the air.
+    ranges: &'a mut Vec<Ranges>,
+    is_all_full_power: bool,
     /// For each station and then each post.
     clean: Vec<Mask>,
 }
 
 impl<'a> Clean<'a> {
-    pub fn new(reach: &'a Reach, stations: usize) -> Self {
+    /// `ranges` is room to work in.
+    pub fn new(reach: &'a Reach, stations: usize, ranges: &'a mut Vec<Ranges>) -> Self {
         Clean {
             reach,
             on_air: vec![Mask::default(); stations],
-            ranges: Vec::new(),
+            ranges,
+            is_all_full_power: true,
             clean: vec![Mask::default(); reach.sources.len()],
         }
     }
@@ -39,17 +42,25 @@ impl<'a> Clean<'a> {
             let listen = plan.map_or_else(Mask::default, |plan| cut_tile(&plan.listen, tile));
             *listening = std::array::from_fn(|word| listen[word] & !on_air[word]);
         }
-        if plans.iter().flatten().all(|plan| plan.ranges.is_empty()) {
+        self.is_all_full_power = plans.iter().flatten().all(|plan| plan.ranges.is_empty());
+        if self.is_all_full_power {
             return keep_lone_at_full_power(&self.reach.sources, &self.on_air, &mut self.clean);
         }
-        self.ranges.resize(plans.len(), [0; TILE_SLOTS]);
-        for ((plan, on_air), ranges) in plans.iter().zip(&self.on_air).zip(&mut self.ranges) {
-            *ranges = match plan.filter(|plan| !plan.ranges.is_empty()) {
-                Some(plan) => cut_tile(&plan.ranges, tile),
-                None => std::array::from_fn(|slot| u16::MAX * u16::from(bit(on_air, slot as u32))),
-            };
+        self.ranges.resize(plans.len(), [[0; 64]; TILE_WORDS]);
+        for ((plan, on_air), ranges) in plans.iter().zip(&self.on_air).zip(&mut *self.ranges) {
+            for (word, &on) in on_air.iter().enumerate().filter(|it| *it.1 != 0) {
+                ranges[word] = match plan.filter(|plan| !plan.ranges.is_empty()) {
+                    Some(plan) => cut_tile(&plan.ranges, tile * TILE_WORDS + word),
+                    None => std::array::from_fn(|slot| u16::MAX * (on >> slot & 1) as u16),
+                };
+            }
         }
-        keep_lone(&self.reach.sources, &self.ranges, &mut self.clean);
+        keep_lone(
+            &self.reach.sources,
+            &self.on_air,
+            self.ranges,
+            &mut self.clean,
+        );
     }
 
     pub fn holds(&self, receiver: usize, offset: u32) -> bool {
@@ -87,14 +98,17 @@ impl<'a> Clean<'a> {
     }
 
     fn range(&self, speaker: usize, offset: u32) -> u16 {
-        let ranges = self.ranges.get(speaker);
-        ranges.map_or(u16::MAX, |ranges| ranges[offset as usize % TILE_SLOTS])
+        match self.is_all_full_power {
+            true => u16::MAX,
+            false => self.ranges[speaker].as_flattened()[offset as usize % TILE_SLOTS],
+        }
     }
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn keep_lone_at_full_power(sources: &[Vec<Hop>], on_air: &[Mask], listening: &mut [Mask]) {
-    for (sources, listening) in sources.iter().zip(listening) {
+    let awake = sources.iter().zip(listening);
+    for (sources, listening) in awake.filter(|it| *it.1 != Mask::default()) {
         let (mut once, mut twice) = (Mask::default(), Mask::default());
         for source in sources {
             let on = &on_air[usize::from(source.end)];
@@ -110,12 +124,15 @@ fn keep_lone_at_full_power(sources: &[Vec<Hop>], on_air: &[Mask], listening: &mu
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
-fn keep_lone(sources: &[Vec<Hop>], ranges: &[Ranges], listening: &mut [Mask]) {
+fn keep_lone(sources: &[Vec<Hop>], on_air: &[Mask], ranges: &[Ranges], listening: &mut [Mask]) {
     for (sources, listening) in sources.iter().zip(listening) {
         for (word, listening) in listening.iter_mut().enumerate().filter(|it| *it.1 != 0) {
             let mut arrivals = [0u16; 64];
-            for source in sources {
-                let ranges = &ranges[usize::from(source.end)].as_chunks::<64>().0[word];
+            for source in sources
+                .iter()
+                .filter(|it| on_air[usize::from(it.end)][word] != 0)
+            {
+                let ranges = &ranges[usize::from(source.end)][word];
                 for slot in 0..64 {
                     arrivals[slot] += u16::from(ranges[slot] >= source.needs);
                 }

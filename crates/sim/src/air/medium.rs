@@ -2,7 +2,7 @@ use quiet_mesh_core::{Place, Plan, Run, Slot, StationId};
 use quiet_mesh_scenario::Mesh;
 
 use super::Receptions;
-use super::collisions::{Clean, TILE_SLOTS};
+use super::collisions::{Clean, Ranges, TILE_SLOTS};
 use super::reach::Reach;
 
 /// The air between the stations of one mesh.
@@ -16,6 +16,7 @@ pub struct Medium {
     loss_key: [u8; 32],
     /// Dropped by a move or a cut, so that many changes cost one rebuild.
     reach: Option<Reach>,
+    ranges: Vec<Ranges>,
     receptions: Receptions,
 }
 
@@ -27,6 +28,7 @@ impl Medium {
             cuts: Vec::new(),
             loss_key: blake3::derive_key("quiet-mesh link loss", &seed.to_le_bytes()),
             reach: None,
+            ranges: Vec::new(),
             receptions: Receptions::default(),
         }
     }
@@ -64,7 +66,7 @@ impl Medium {
         let reach = &*self
             .reach
             .get_or_insert_with(|| Reach::of(&self.mesh, &self.cuts));
-        let mut clean = Clean::new(reach, stations);
+        let mut clean = Clean::new(reach, stations, &mut self.ranges);
         let mut receivers = vec![0; reach.sources.len()];
         let tile_of = |offset: u32| offset as usize / TILE_SLOTS;
         self.receptions.clear();

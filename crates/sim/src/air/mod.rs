@@ -5,12 +5,11 @@
 
 mod collisions;
 mod medium;
-mod radio_use;
 mod reach;
 mod receptions;
 mod tap;
 
 pub use medium::Medium;
-pub use radio_use::RadioUse;
+pub use quiet_mesh_core::RadioUse;
 pub use receptions::{Reception, Receptions};
 pub use tap::{Tap, TapFormat, TapOptions};

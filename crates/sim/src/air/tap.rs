@@ -42,7 +42,7 @@ pub struct Tap {
     post_ids: Vec<u32>,
     snaplen: usize,
     start: Duration,
-    slot_ns: u64,
+    timing: Timing,
 }
 
 enum Sink {
@@ -80,7 +80,7 @@ impl Tap {
             post_ids: post_ids.to_vec(),
             snaplen: options.snaplen.map_or(usize::MAX, |bytes| bytes as usize),
             start: Duration::from_nanos(run.saturating_mul(timing.period_ns)),
-            slot_ns: timing.slot_ns,
+            timing: *timing,
         })
     }
 
@@ -96,7 +96,7 @@ impl Tap {
             Sink::Pcapng(file) => {
                 let packet = EnhancedPacketBlock {
                     interface_id: post.into(),
-                    timestamp: self.start + Duration::from_nanos(slot * self.slot_ns),
+                    timestamp: self.start + Duration::from_nanos(self.timing.ns_at(slot)),
                     original_len: frame.len() as u32,
                     data: Cow::Borrowed(kept),
                     options: Vec::new(),

@@ -1,8 +1,9 @@
 //! What a scenario is played on.
 
-use crate::air::RadioUse;
 use anyhow::Result;
-use quiet_mesh_core::{Ack, Decision, Fate, Input, Outcome, Place, Run, StationId, Time, Timing};
+use quiet_mesh_core::{
+    Ack, Decision, Fate, FleetUse, Input, Outcome, Place, Run, StationId, Time, Timing,
+};
 use serde_json::{Map, Value};
 
 /// A fleet and its air, with the clock standing before the first run.
@@ -106,7 +107,7 @@ impl RunAnswer {
 #[derive(Default)]
 pub struct PlayTotals {
     /// Summed over the stations that were on the air.
-    pub radios: RadioUse,
+    pub radios: FleetUse,
     /// The stations that ended of their own accord.
     pub failed: Vec<StationId>,
     /// Further keys for `summary.json`.

@@ -48,11 +48,12 @@ impl fmt::Display for Experiment {
         let timing = self.timing();
         write!(
             f,
-            "seed {}: {} stations; a run is {} slots, or {:.1} s of air",
+            "seed {}: {} stations; a run is {} slots, or {:.2} s of air, and its deadline is {:.2} s in",
             self.setup.seed,
             timing.stations,
             timing.slots_per_run,
-            timing.air_seconds()
+            timing.air_seconds(),
+            timing.deadline_seconds()
         )
     }
 }

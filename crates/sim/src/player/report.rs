@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use quiet_mesh_check::Summary;
-use quiet_mesh_core::{Role, Run, StationId};
+use quiet_mesh_core::{FleetUse, RadioUse, Role, Run, StationId};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
@@ -100,23 +100,33 @@ impl PlayReport {
         inputs_unacknowledged: usize,
     ) -> Self {
         let (scenario, timing) = (&experiment.scenario, experiment.timing());
-        let share = |slots| slots as f64 / totals.radios.planned_slots.max(1) as f64;
+        let FleetUse { rovers, relays } = totals.radios;
+        let seconds = |used: RadioUse, part| json!(used.share(part) * timing.air_seconds());
         let committed_runs = runs.iter().filter(|run| run.committed > 0).count();
         let mut extra = totals.extra;
         let figures = [
             ("schedule", json!(scenario.class.schedule)),
             ("frame_bytes", json!(timing.frame_len)),
-            ("listen_share", json!(share(totals.radios.listen_slots))),
-            (
-                "full_power_seconds",
-                json!(share(totals.radios.full_power_slots) * timing.air_seconds()),
-            ),
+            ("deadline_seconds", json!(timing.deadline_seconds())),
+            ("listen_share", json!(rovers.share(rovers.listen))),
+            ("transmit_seconds", seconds(rovers, rovers.transmit)),
+            ("listen_seconds", seconds(rovers, rovers.listen)),
+            ("full_power_seconds", seconds(rovers, rovers.full_power)),
             ("committed_runs", json!(committed_runs)),
             ("inputs_acknowledged", json!(inputs_acknowledged)),
             ("inputs_unacknowledged", json!(inputs_unacknowledged)),
             ("per_run", json!(runs)),
         ];
         extra.extend(figures.map(|(key, value)| (key.to_owned(), value)));
+        if let Some(fence) = scenario.class.fence {
+            let figures = json!({
+                "count": fence.relays,
+                "transmit_seconds": seconds(relays, relays.transmit),
+                "listen_seconds": seconds(relays, relays.listen),
+                "full_power_seconds": seconds(relays, relays.full_power),
+            });
+            extra.insert("relays".to_owned(), figures);
+        }
         let others = (0..).zip(&scenario.stations);
         let others = others.filter(|(_, station)| station.role != Role::Rover);
         let summary = Summary {
@@ -126,7 +136,7 @@ impl PlayReport {
             runs: runs.len() as u64,
             slots_per_run: timing.slots_per_run,
             air_seconds: timing.air_seconds(),
-            transmit_share: share(totals.radios.transmit_slots),
+            transmit_share: rovers.share(rovers.transmit),
             stations: Some(timing.stations),
             decoys: others.map(|(id, _)| id).collect(),
             algorithms: scenario.algorithms.clone(),
@@ -151,19 +161,18 @@ impl PlayReport {
 
 impl fmt::Display for PlayReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let extra = &self.summary.extra;
+        let time = |key: &str| Duration::from_secs_f64(extra[key].as_f64().unwrap_or_default());
         write!(
             f,
-            "{} of {} runs committed; a station transmits in {:.1}% of slots, for {:.1} s of full power a run",
+            "{} of {} runs committed; in a run a rover transmits for {:.1?} and listens for {:.1?}",
             self.committed_runs,
             self.summary.runs,
-            100.0 * self.summary.transmit_share,
-            self.summary.extra["full_power_seconds"]
-                .as_f64()
-                .unwrap_or_default()
+            time("transmit_seconds"),
+            time("listen_seconds"),
         )?;
-        let extra = &self.summary.extra;
         if let Some(kib) = extra.get("peak_station_kib").and_then(Value::as_f64) {
-            write!(f, " and needed at most {:.1} MiB", kib / 1024.0)?;
+            write!(f, "; a station needed at most {:.1} MiB", kib / 1024.0)?;
         }
         if let Some(delay) = extra.get("outcome_delay_ms") {
             write!(

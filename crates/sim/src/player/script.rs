@@ -15,10 +15,20 @@ pub fn time_of(at: f64, timing: &Timing) -> Time {
     if at.fract() == 0.0 {
         return before(run, timing);
     }
-    let blocks = timing.blocks_per_run();
-    let block = ((at.fract() * blocks as f64) as u64).clamp(1, blocks - 1);
-    let slot = block * timing.block_slots;
+    let block = timing.block_at(slot_of(at.fract(), timing));
+    let index = block.map_or(timing.blocks_per_run() - 1, |block| block.index);
+    let slot = timing.block(index.max(1)).first_slot;
     Time::At { run, slot }
+}
+
+/// The slot under way at this share of the time from a run's start to its deadline.
+fn slot_of(share: f64, timing: &Timing) -> Slot {
+    timing.slot_at((share * timing.ns_at(timing.slots_per_run) as f64) as u64)
+}
+
+/// The reverse of [`slot_of`].
+fn share_of(slot: Slot, timing: &Timing) -> f64 {
+    timing.ns_at(slot) as f64 / timing.ns_at(timing.slots_per_run) as f64
 }
 
 /// The reading of the clock just before `run` starts.
@@ -75,7 +85,7 @@ impl Script {
 
     /// Adds the cues from the start of `run` to the start of the next.
     pub fn add_run(&mut self, run: Run) {
-        let slot = self.timing.slots_per_run - self.timing.block_slots;
+        let slot = (self.timing.block(self.timing.blocks_per_run() - 1)).first_slot;
         let deadline = before(run + 1, &self.timing);
         self.add(Time::At { run, slot }, Cue::AskEarly(run));
         self.add(deadline, Cue::Collect(run));
@@ -144,8 +154,8 @@ impl Script {
         let moved = |time| match time {
             Time::BeforeFirstRun => time,
             Time::At { run, slot } => {
-                let block = slot * timing.blocks_per_run() / old.slots_per_run;
-                let slot = block * timing.block_slots;
+                let block = timing.block_at(slot_of(share_of(slot, &old), &timing));
+                let slot = block.map_or(timing.slots_per_run, |block| block.first_slot);
                 Time::At { run, slot }
             }
         };
@@ -160,7 +170,7 @@ impl Script {
     pub fn runs_until(&self, time: Time) -> f64 {
         match time {
             Time::BeforeFirstRun => 0.0,
-            Time::At { run, slot } => run as f64 + slot as f64 / self.timing.slots_per_run as f64,
+            Time::At { run, slot } => run as f64 + share_of(slot, &self.timing),
         }
     }
 
@@ -191,8 +201,8 @@ impl Script {
 
     /// As [`time_of`], to the slot.
     fn moment(&self, at: f64) -> Time {
-        let (run, slot) = (at as Run, at.fract() * self.timing.slots_per_run as f64);
-        match slot as Slot {
+        let run = at as Run;
+        match slot_of(at.fract(), &self.timing) {
             0 => before(run, &self.timing),
             slot => Time::At { run, slot },
         }

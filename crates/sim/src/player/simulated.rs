@@ -50,8 +50,10 @@ struct Posts<'a> {
 
 impl Probe for Posts<'_> {
     fn plans(&mut self, block: Block<'_>) {
-        for plan in &*block.plans {
-            self.totals.radios += RadioUse::of(plan);
+        for (id, plan) in block.plans.iter().enumerate() {
+            if block.nodes[id].is_some() || !plan.transmit.is_empty() {
+                *self.totals.radios.of(block.in_fence[id]) += RadioUse::of(plan, &block.layout);
+            }
         }
         self.probe.plans(block);
     }

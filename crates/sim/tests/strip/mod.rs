@@ -16,6 +16,7 @@ pub fn setup(stations: usize, algorithm: Arc<dyn Algorithm>) -> Setup {
     Setup {
         fleet: Fleet::new(class, 0, vec![Role::Rover; stations], algorithm).unwrap(),
         mesh: Mesh {
+            ranges_m: Vec::new(),
             range_m: 350.0,
             impairments: Default::default(),
             stations: (0..stations).map(place).collect(),

@@ -63,6 +63,7 @@ impl Air {
             y_m: 0.0,
         };
         let mesh = Mesh {
+            ranges_m: Vec::new(),
             range_m: 100.0,
             impairments: Default::default(),
             stations: (0..stations).map(place).collect(),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Result, anyhow, bail};
-use quiet_mesh_core::{Place, StationId};
+use quiet_mesh_core::{FleetUse, Place, StationId};
 use quiet_mesh_radio::control::{Clock, Control, ControlError, Counts};
 use quiet_mesh_sim::air::TapOptions;
 use serde_json::{Value, json};
@@ -146,7 +146,16 @@ impl Air {
 pub(super) struct Tally(Vec<Counts>);
 
 impl Tally {
-    pub fn sum(&self, count: fn(&Counts) -> u64) -> u64 {
+    pub fn radios(&self) -> FleetUse {
+        let mut total = FleetUse::default();
+        for counts in &self.0 {
+            total.rovers += counts.radios.rovers;
+            total.relays += counts.radios.relays;
+        }
+        total
+    }
+
+    fn sum(&self, count: fn(&Counts) -> u64) -> u64 {
         self.0.iter().map(count).sum()
     }
 

@@ -19,7 +19,7 @@ use anyhow::{Result, bail, ensure};
 use quiet_mesh_client::{Client, Error, RunReport, RunStatus};
 use quiet_mesh_core::{Fate, Input, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
-use quiet_mesh_sim::air::{RadioUse, TapOptions};
+use quiet_mesh_sim::air::TapOptions;
 use quiet_mesh_station::{Roster, Secret, provision};
 use serde_json::{Map, Value, json};
 
@@ -292,12 +292,7 @@ impl Backend for Processes {
         }
         let failed = self.exits.iter().filter(|(_, exit)| exit.failed);
         Ok(PlayTotals {
-            radios: RadioUse {
-                planned_slots: tally.sum(|it| it.planned_slots),
-                transmit_slots: tally.sum(|it| it.transmit_slots),
-                listen_slots: tally.sum(|it| it.listen_slots),
-                full_power_slots: tally.sum(|it| it.full_power_slots),
-            },
+            radios: tally.radios(),
             failed: failed.map(|&(id, _)| id).collect(),
             extra: Map::from_iter(figures.into_iter().map(|(key, it)| (key.to_owned(), it))),
         })

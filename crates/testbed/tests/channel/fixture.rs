@@ -49,6 +49,7 @@ pub fn everyone() -> Vec<StationId> {
 pub fn config(dir: &Path) -> Config {
     let place = |x_m| Place { x_m, y_m: 0.0 };
     let mesh = Mesh {
+        ranges_m: Vec::new(),
         range_m: 25.0,
         impairments: Default::default(),
         stations: (0..STATIONS)

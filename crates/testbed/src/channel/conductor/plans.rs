@@ -115,11 +115,8 @@ impl Conductor {
         let plans: Vec<Option<&Plan>> = (packed.into_iter().zip(&mut self.plans))
             .map(|(packed, plan)| {
                 packed?.unpack(plan);
-                let usage = RadioUse::of(plan);
-                counts.planned_slots += usage.planned_slots;
-                counts.transmit_slots += usage.transmit_slots;
-                counts.listen_slots += usage.listen_slots;
-                counts.full_power_slots += usage.full_power_slots;
+                counts.planned_slots += calendar.0.block_slots;
+                counts.radios.rovers += RadioUse::of(plan, &calendar.0.block(0));
                 Some(&*plan)
             })
             .collect();

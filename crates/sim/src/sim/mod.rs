@@ -1,3 +1,6 @@
+mod playing;
+
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::air::Medium;
@@ -8,7 +11,7 @@ use quiet_mesh_core::{
 use quiet_mesh_scenario::Mesh;
 
 use crate::host::Host;
-use crate::{Block, Disk, Power, Probe};
+use crate::{Disk, Power, Probe};
 
 /// What a simulation plays.
 #[derive(Clone)]
@@ -45,7 +48,8 @@ pub struct Sim<S = MemoryStore> {
     keys: Keys,
     hosts: Vec<Host<S>>,
     plans: Vec<Plan>,
-    /// The frames of the block being played, end to end.
+    in_fence: Vec<bool>,
+    /// The frames that some station has yet to hear, end to end.
     frames: Vec<u8>,
     time: Time,
     events: Vec<(StationId, Event)>,
@@ -76,7 +80,8 @@ impl<S: Store> Sim<S> {
             keys: keys_for(role, &keys),
             disk: Disk::default(),
             writing: None,
-            inbox: Vec::new(),
+            inbox: VecDeque::new(),
+            pledge: None,
         };
         let mut sim = Sim {
             medium: Medium::new(setup.mesh.clone(), setup.seed),
@@ -85,6 +90,7 @@ impl<S: Store> Sim<S> {
             seed: setup.seed,
             keys,
             plans: vec![Plan::default(); fleet.class().stations],
+            in_fence: vec![false; fleet.class().stations],
             frames: Vec::new(),
             time: Time::BeforeFirstRun,
             events: Vec::new(),
@@ -129,9 +135,12 @@ impl<S: Store> Sim<S> {
                 .expect("the keys are at this run");
             self.planner.start_run(&key);
         }
+        let block = timing
+            .block_at(first_slot)
+            .expect("it is before the deadline");
         self.announce(run, first_slot);
-        self.play(run, first_slot, probe);
-        let slot = first_slot + timing.block_slots;
+        self.play(run, block, probe);
+        let slot = block.end_slot();
         self.time = Time::At { run, slot };
         if slot == timing.slots_per_run {
             self.announce(run, slot);
@@ -214,6 +223,7 @@ impl<S: Store> Sim<S> {
     pub fn crash(&mut self, id: StationId) {
         let host = &mut self.hosts[usize::from(id)];
         (host.node, host.writing, host.paused) = (None, None, false);
+        host.inbox.clear();
     }
 
     /// Kills a station just after any write in flight has reached the disk.
@@ -300,63 +310,6 @@ impl<S: Store> Sim<S> {
         let host = &mut self.hosts[index];
         host.on_air = host.running().is_some_and(|node| node.advance(time));
         host.serve(&mut self.events);
-    }
-
-    fn play(&mut self, run: Run, first_slot: Slot, probe: &mut (impl Probe + ?Sized)) {
-        let timing = self.fleet.timing();
-        let place = |id| Some(self.medium.fix(id, run));
-        self.planner
-            .plan(first_slot / timing.block_slots, place, &mut self.plans);
-        for (host, plan) in self.hosts.iter().zip(&mut self.plans) {
-            if !host.on_air {
-                *plan = Plan::default();
-            }
-        }
-        let nodes = self
-            .hosts
-            .iter()
-            .map(|host| host.node.as_ref().filter(|_| host.on_air));
-        probe.plans(Block {
-            run,
-            first_slot,
-            mesh: self.medium.mesh(),
-            plans: &mut self.plans,
-            nodes: &nodes.collect::<Vec<_>>(),
-        });
-        let plans = self
-            .plans
-            .iter()
-            .map(|plan| Some(plan).filter(|it| !it.transmit.is_empty()));
-        let plans: Vec<Option<&Plan>> = plans.collect();
-        // As in the channel process, a station gets what it has heard just before it speaks. That
-        // brings each station into the cache once for several frames.
-        self.frames.clear();
-        for delivery in self.medium.resolve(run, first_slot, &plans).iter() {
-            let mut listeners = delivery.listeners.iter().map(|&id| usize::from(id));
-            if !probe.needs(delivery)
-                && !listeners
-                    .any(|id| self.hosts[id].opens(delivery.slot, &self.frames, timing.frame_len))
-            {
-                continue;
-            }
-            let speaker = &mut self.hosts[usize::from(delivery.speaker)];
-            speaker.catch_up(&self.frames, timing.frame_len);
-            let Some(node) = &speaker.node else {
-                continue;
-            };
-            let start = self.frames.len();
-            self.frames.resize(start + timing.frame_len, 0);
-            node.frame(delivery.slot, &mut self.frames[start..]);
-            probe.frame(run, delivery, &mut self.frames[start..]);
-            for &listener in delivery.listeners {
-                self.hosts[usize::from(listener)]
-                    .inbox
-                    .push((delivery.slot, start));
-            }
-        }
-        for host in &mut self.hosts {
-            host.catch_up(&self.frames, timing.frame_len);
-        }
     }
 }
 
