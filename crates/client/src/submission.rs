@@ -1,5 +1,5 @@
 use quiet_mesh_core::{Change, Input, Run};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// A change to a station's input. It has either `add` or `set`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -8,12 +8,13 @@ pub struct Submission {
     /// The field's name. The default is `tally`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub field: Option<String>,
-    /// What to add to a tally.
+    /// What to add to a tally. A negative amount is a correction, and needs a key.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub add: Option<u32>,
-    /// The new value of a reading.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub set: Option<u32>,
+    pub add: Option<i64>,
+    /// The new value of a reading. Null clears it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "present")]
+    pub set: Option<Option<u32>>,
     /// An idempotency key. With one, the same submission can be sent again safely.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
@@ -29,7 +30,15 @@ impl Submission {
     /// Adds to a tally.
     pub fn add(amount: u32) -> Self {
         Submission {
-            add: Some(amount),
+            add: Some(amount.into()),
+            ..Self::default()
+        }
+    }
+
+    /// Takes `amount` from a tally. It needs a [key](Self::key).
+    pub fn subtract(amount: u32) -> Self {
+        Submission {
+            add: Change::Subtract(amount).amount(),
             ..Self::default()
         }
     }
@@ -37,8 +46,16 @@ impl Submission {
     /// Replaces the reading named `field`.
     pub fn set(field: &str, value: u32) -> Self {
         Submission {
+            set: Some(Some(value)),
+            ..Self::clear(field)
+        }
+    }
+
+    /// Puts the reading named `field` back to what it was before it was first set.
+    pub fn clear(field: &str) -> Self {
+        Submission {
             field: Some(field.to_owned()),
-            set: Some(value),
+            set: Some(None),
             ..Self::default()
         }
     }
@@ -60,6 +77,8 @@ impl From<&Input> for Submission {
     fn from(input: &Input) -> Self {
         let change = match input.change {
             Change::Add(amount) => Self::add(amount).field(&input.field),
+            Change::Subtract(amount) => Self::subtract(amount).field(&input.field),
+            Change::Clear => Self::clear(&input.field),
             Change::Set(value) => Self::set(&input.field, value),
         };
         Submission {
@@ -69,4 +88,9 @@ impl From<&Input> for Submission {
             ..change
         }
     }
+}
+
+/// Tells a null from a field that is left out.
+fn present<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Option<u32>>, D::Error> {
+    Option::deserialize(from).map(Some)
 }

@@ -65,6 +65,7 @@ pub(crate) fn check(inputs: &[ScriptedInput], fields: &[Field]) -> Result<(), Mi
             (Change::Set(_), _) => {
                 return misfit("set", format!("{name:?} takes `add`, not `set`"));
             }
+            _ => return misfit("add", "a scenario only adds and sets".into()),
         };
         if value > u64::from(field.max()) {
             let most = field.max();

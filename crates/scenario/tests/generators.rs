@@ -154,7 +154,7 @@ fn events_keep_to_their_shares_and_allowances() {
         .into_iter()
         .map(|input| match input.change {
             Change::Add(add) => add,
-            Change::Set(_) => panic!("the census has no reading"),
+            _ => panic!("the census has no reading"),
         });
     let mut added: Vec<u32> = added.collect();
     added.sort_unstable();

@@ -39,6 +39,7 @@ impl Clients {
         let (field, recorded) = match change {
             Change::Add(amount) => ("tally", check::OfferedChange::Add(amount.into())),
             Change::Set(value) => ("priority", check::OfferedChange::Set(value.into())),
+            _ => unreachable!("the search only adds and sets"),
         };
         // Which of two readings in flight came last is not for a client to know.
         let mut open = self
@@ -122,7 +123,7 @@ impl Clients {
                 first_run,
                 offer: Some(ticket),
             })),
-            Change::Set(_) => witness.event(RecordedEvent::Taken {
+            _ => witness.event(RecordedEvent::Taken {
                 offer: ticket,
                 first_run,
             }),

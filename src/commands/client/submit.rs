@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use quiet_mesh_client::{Ack, Client, Delivery, Error, Fate, Receipt, Submission};
 use serde::Serialize;
 
@@ -12,13 +12,13 @@ use super::{Limit, OFFER_S, connect, print, print_json, verdict};
 #[command(
     after_help = "With --wait, the exit code is 1 unless a committed run has counted the input."
 )]
-#[command(group = clap::ArgGroup::new("change").required(true).args(["add", "set"]))]
+#[command(group = clap::ArgGroup::new("change").required(true).args(["add", "set", "clear"]))]
 pub struct Submit {
     /// The station's folder
     folder: PathBuf,
-    /// Add to a tally
+    /// Add to a tally. A negative amount corrects it
     #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
-    add: Option<u32>,
+    add: Option<i64>,
     /// Replace a reading, such as `priority`
     #[arg(
         long,
@@ -27,6 +27,9 @@ pub struct Submit {
         allow_negative_numbers = true
     )]
     set: Option<u32>,
+    /// Put a reading back to not set
+    #[arg(long, requires = "field")]
+    clear: bool,
     /// The field to change [default: tally]
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
@@ -62,7 +65,7 @@ impl Submit {
         let submission = Submission {
             field: self.field,
             add: self.add,
-            set: self.set,
+            set: (self.clear || self.set.is_some()).then_some(self.set),
             key: self.key,
             ..Submission::default()
         };
@@ -72,8 +75,8 @@ impl Submit {
         };
         let limit = Limit::after(self.timeout);
         let offering = Limit::after(self.timeout.or((!self.wait).then_some(OFFER_S)));
-        let offered = offer(&client, &mut delivery, offering);
-        offered.with_context(|| format!("not acknowledged{}", advice(&delivery)))?;
+        offer(&client, &mut delivery, offering)
+            .map_err(|error| advise(error, "not acknowledged", &delivery))?;
         if let Some(ack) = delivery.ack().filter(|_| !self.json && !delivery.is_over()) {
             let (station, run) = (status.station, ack.first_run);
             let saved = if ack.repeat { "already had" } else { "saved" };
@@ -82,8 +85,8 @@ impl Submit {
             ))?;
         }
         while self.wait && !delivery.is_over() {
-            let stepped = limit.persist(|| step(&client, &mut delivery, limit.left()));
-            stepped.with_context(|| format!("not counted yet{}", advice(&delivery)))?;
+            (limit.persist(|| step(&client, &mut delivery, limit.left())))
+                .map_err(|error| advise(error.into(), "not counted", &delivery))?;
             if limit.left().is_zero() {
                 break;
             }
@@ -136,8 +139,15 @@ fn step(client: &Client, delivery: &mut Delivery, wait: Duration) -> Result<(), 
     Ok(())
 }
 
-fn advice(delivery: &Delivery) -> String {
-    format!(", but safe to offer again with {}", options(delivery))
+/// Says how to go on, unless the station has refused for good.
+fn advise(error: anyhow::Error, standing: &str, delivery: &Delivery) -> anyhow::Error {
+    let options = options(delivery);
+    match error.downcast_ref() {
+        Some(Error::Refused(problem)) if !problem.retry => error.context("refused"),
+        _ => error.context(format!(
+            "{standing}, but safe to offer again with {options}"
+        )),
+    }
 }
 
 /// What goes on with this delivery.

@@ -94,7 +94,9 @@ fn inputs(subject: &Subject, fields: &[Field], run: Run) -> Vec<ScriptedInput> {
         let value = entered.entry((input.station, &input.field)).or_default();
         *value = match input.change {
             Change::Add(more) => value.saturating_add(more),
+            Change::Subtract(less) => value.saturating_sub(less),
             Change::Set(new) => new,
+            Change::Clear => 0,
         };
     }
     let mut inputs = Vec::new();

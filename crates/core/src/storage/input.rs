@@ -3,7 +3,7 @@ use alloc::string::String;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Receipt, Run};
+use crate::{FieldKind, Receipt, Run};
 
 /// What a client does to a field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,6 +13,38 @@ pub enum Change {
     Add(u32),
     /// Replaces a [`FieldKind::Reading`](crate::FieldKind).
     Set(u32),
+    /// Corrects a tally.
+    Subtract(u32),
+    /// Puts a reading back to what it was before it was first set.
+    Clear,
+}
+
+impl Change {
+    /// The kind of field that takes it.
+    pub fn kind(self) -> FieldKind {
+        match self {
+            Change::Add(_) | Change::Subtract(_) => FieldKind::Tally,
+            Change::Set(_) | Change::Clear => FieldKind::Reading,
+        }
+    }
+
+    /// What it adds to a tally.
+    pub fn amount(self) -> Option<i64> {
+        match self {
+            Change::Add(amount) => Some(amount.into()),
+            Change::Subtract(amount) => Some(-i64::from(amount)),
+            Change::Set(_) | Change::Clear => None,
+        }
+    }
+
+    /// The change that adds `amount` to a tally, if any tally could take it.
+    pub fn by(amount: i64) -> Option<Self> {
+        let size = amount.unsigned_abs().try_into().ok()?;
+        Some(match amount < 0 {
+            true => Change::Subtract(size),
+            false => Change::Add(size),
+        })
+    }
 }
 
 /// One request to change a station's input.
@@ -83,8 +115,9 @@ pub enum Refusal {
     /// The station cannot name the first run.
     #[error("the station has no time lock yet")]
     NoTimeLock,
-    /// The disk is behind, or the station has restarted too often with no recovery.
-    #[error("too many inputs are waiting for the disk or for the station's recovery")]
+    /// The disk is behind, or the input must wait for a recovery: a correction does, and any input
+    /// after too many restarts.
+    #[error("the station must first catch up with its disk, or recover from a restart")]
     Busy,
     /// The write failed. It may yet have reached the disk, so offer the input again with its key.
     #[error("the station could not save the input")]
@@ -121,6 +154,14 @@ pub enum Refusal {
         field: String,
         /// Its largest value.
         max: u32,
+    },
+    /// A correction takes away more than there is.
+    #[error("field `{field}` holds only {total}")]
+    Underflow {
+        /// The field.
+        field: String,
+        /// Its value.
+        total: u64,
     },
     /// The key came before with another input.
     #[error("`key` was already used for a different input")]

@@ -90,8 +90,8 @@ impl Request {
                 known: known.join(", "),
             });
         };
-        let is_tally = field.kind == FieldKind::Tally;
-        if is_tally != matches!(input.change, Change::Add(_)) {
+        if field.kind != input.change.kind() {
+            let is_tally = field.kind == FieldKind::Tally;
             return Err(Refusal::WrongChange {
                 field: field.name.clone(),
                 takes: if is_tally { "add" } else { "set" },
@@ -151,8 +151,13 @@ impl Intake {
             let (field, total) = (&fields[request.field], &mut totals[request.field]);
             let after = changed(*total, Some(request.screened.input.change));
             let answer = self.repeat(&request.screened, &staged).unwrap_or_else(|| {
-                if !ledger.has_room(first_run) {
+                let amount = request.screened.input.change.amount().unwrap_or(0);
+                // The total on a disk that may be old cannot tell whether a correction fits.
+                if !ledger.has_room(first_run) || amount < 0 && self.sound_from.is_none() {
                     return Err(Refusal::Busy);
+                } else if total.checked_add_signed(amount).is_none() {
+                    let (field, total) = (field.name.clone(), *total);
+                    return Err(Refusal::Underflow { field, total });
                 } else if after > field.stored_max().into() {
                     return Err(overflow(field));
                 }

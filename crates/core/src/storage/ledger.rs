@@ -76,10 +76,9 @@ impl Ledger {
             });
         }
         let net = &mut self.batches.last_mut().expect("just pushed").changes[field];
-        *net = Some(match (*net, change) {
-            (Some(Change::Add(earlier)), Change::Add(amount)) => Change::Add(earlier + amount),
-            _ => change,
-        });
+        let amounts = net.and_then(Change::amount).zip(change.amount());
+        let sum = amounts.and_then(|(earlier, amount)| Change::by(earlier + amount));
+        *net = sum.or(Some(change));
     }
 
     fn push_all(&mut self, first_run: Run, changes: [Option<Change>; MAX_FIELDS]) {
@@ -164,7 +163,9 @@ impl Ledger {
 pub(crate) fn changed(total: u64, change: Option<Change>) -> u64 {
     match change {
         Some(Change::Add(amount)) => total + u64::from(amount),
+        Some(Change::Subtract(amount)) => total.saturating_sub(amount.into()),
         Some(Change::Set(value)) => value.into(),
+        Some(Change::Clear) => 0,
         None => total,
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use quiet_mesh_core::{Change, Field, FieldKind, Role, StationId};
+use quiet_mesh_core::{Change, Field, Role, StationId};
 
 use super::Reader;
 use super::frame::{LAT, LON, X, Y};
@@ -85,11 +85,7 @@ fn widest_fields(inputs: &[ScriptedInput]) -> Vec<Field> {
         if fields.len() < quiet_mesh_core::MAX_FIELDS
             && fields.iter().all(|it| it.name != input.field)
         {
-            let kind = match input.change {
-                Change::Add(_) => FieldKind::Tally,
-                Change::Set(_) => FieldKind::Reading,
-            };
-            fields.push(Field::new(&input.field, kind, 32));
+            fields.push(Field::new(&input.field, input.change.kind(), 32));
         }
     }
     fields

@@ -58,6 +58,7 @@ impl Scenario {
             match it.change {
                 Change::Add(add) => row![it.run, it.station, add, field, ""],
                 Change::Set(value) => row![it.run, it.station, "", field, value],
+                _ => unreachable!("a scenario only adds and sets"),
             }
         });
         write(folder, "inputs", "run,station,add,field?,set?", inputs)?;

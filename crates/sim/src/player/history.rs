@@ -84,6 +84,7 @@ impl History {
             change: match change {
                 Change::Add(amount) => check::OfferedChange::Add(amount.into()),
                 Change::Set(value) => check::OfferedChange::Set(value.into()),
+                _ => unreachable!("a scenario only adds and sets"),
             },
         })?;
         let input = Input::new(field, change).key(key(id));

@@ -123,14 +123,17 @@ fn which(run: &str) -> Result<WhichRun, Failure> {
 fn input(request: &Request) -> Result<Input, Failure> {
     let submission: Submission = body(request, r#"{"add": 5}"#)?;
     let change = match (submission.add, submission.set) {
-        (Some(amount), None) => Change::Add(amount),
-        (None, Some(value)) => Change::Set(value),
+        (Some(amount), None | Some(None)) => Change::by(amount)
+            .ok_or_else(|| bad_request(format!("`add`: {amount} is more than a tally holds")))?,
+        (None, Some(value)) => value.map_or(Change::Clear, Change::Set),
         _ => return Err(bad_request("the body needs either `add` or `set`")),
     };
     let key = key(request, submission.key)?;
     let field = submission.field.unwrap_or_else(|| Input::add(0).field);
-    if key.is_none() && submission.unanswered.or(submission.replaces).is_some() {
-        return Err(bad_request("`unanswered` and `replaces` need a `key`"));
+    let is_sent_again = submission.unanswered.or(submission.replaces).is_some();
+    if key.is_none() && (is_sent_again || matches!(change, Change::Subtract(_))) {
+        let message = "a negative `add`, `unanswered` and `replaces` need a `key`";
+        return Err(bad_request(message));
     }
     Ok(Input {
         field,

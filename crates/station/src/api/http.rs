@@ -158,6 +158,7 @@ impl From<Refusal> for Failure {
             Refusal::UnknownField { .. } => (Code::UNPROCESSABLE, "unknown-field"),
             Refusal::WrongChange { .. } => (Code::UNPROCESSABLE, "wrong-change"),
             Refusal::Overflow { .. } => (Code::UNPROCESSABLE, "overflow"),
+            Refusal::Underflow { .. } => (Code::UNPROCESSABLE, "underflow"),
         };
         code.because(error, refusal)
     }
