@@ -39,6 +39,7 @@ pub use fleet::class::{
     Class, ClassError, MAX_STATIONS, Place, RadioRate, Role, ScheduleKind, StationId,
 };
 pub use fleet::origin::{FarFromOrigin, Origin};
+pub use fleet::past::OldRoster;
 pub use fleet::phase::{Block, Phase, PhaseKind};
 pub use fleet::time::{Run, Slot, Time};
 pub use fleet::timetable::Timetable;

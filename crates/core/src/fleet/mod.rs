@@ -1,5 +1,6 @@
 pub(crate) mod class;
 pub(crate) mod origin;
+pub(crate) mod past;
 pub(crate) mod phase;
 pub(crate) mod time;
 pub(crate) mod timetable;
@@ -14,6 +15,7 @@ use crate::algorithms::Needs;
 use crate::{Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, StationId, Timing};
 
 /// What every station of one roster epoch is provisioned with, keys and places aside.
+#[derive(Clone)]
 pub struct Fleet {
     class: Class,
     timing: Timing,
@@ -23,6 +25,8 @@ pub struct Fleet {
     algorithm: Arc<dyn Algorithm>,
     fields: Vec<Field>,
     needs: Needs,
+    old_rosters: Vec<past::OldRoster>,
+    season: u32,
     fingerprint: [u8; 32],
     binding: [u8; 32],
 }
@@ -90,6 +94,8 @@ impl Fleet {
             needs: algorithm.needs(),
             algorithm,
             fields,
+            old_rosters: Vec::new(),
+            season: 0,
             fingerprint,
         }))
     }
