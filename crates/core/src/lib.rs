@@ -23,6 +23,7 @@ mod schedule;
 mod season;
 mod storage;
 mod table;
+mod vector;
 mod vote;
 mod wire;
 
@@ -34,7 +35,9 @@ pub use catch_up::LEARNABLE_RUNS;
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};
 pub use crypto::seal::{Seal, TAG_LEN};
-pub use fence::FenceShape;
+pub use fence::{
+    Direction, Fence, FenceCells, FenceError, FenceMap, FenceRelay, FenceShape, PATH_LOSS_EXPONENT,
+};
 pub use fleet::class::{
     Class, ClassError, MAX_STATIONS, Place, RadioRate, Role, ScheduleKind, StationId,
 };

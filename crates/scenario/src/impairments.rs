@@ -1,13 +1,10 @@
 //! How a radio falls short of the ideal one.
 
-use quiet_mesh_core::{Place, Run, StationId};
+use quiet_mesh_core::{PATH_LOSS_EXPONENT, Place, Run, StationId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
-
-/// Power falls with this power of the distance near the ground, so 1 dB is 7% of the range.
-pub(crate) const PATH_LOSS_EXPONENT: f64 = 3.3;
 
 /// Shadowing is cut off at this many deviations, so that far pairs need no draw.
 const SHADOW_DEVIATIONS: f64 = 4.0;

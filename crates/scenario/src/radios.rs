@@ -3,7 +3,7 @@
 use quiet_mesh_core::RadioRate;
 use serde::Serialize;
 
-use crate::impairments::PATH_LOSS_EXPONENT;
+use quiet_mesh_core::PATH_LOSS_EXPONENT;
 
 /// A kind of radio that a fleet could carry.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

@@ -12,7 +12,10 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::algorithms::Needs;
-use crate::{Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, StationId, Timing};
+use crate::{
+    Algorithm, Class, ClassError, FenceMap, Field, MAX_FIELDS, Role, ScheduleKind, StationId,
+    Timing,
+};
 
 /// What every station of one roster epoch is provisioned with, keys and places aside.
 #[derive(Clone)]
@@ -27,6 +30,7 @@ pub struct Fleet {
     needs: Needs,
     old_rosters: Vec<past::OldRoster>,
     season: u32,
+    fence: Option<Arc<FenceMap>>,
     fingerprint: [u8; 32],
     binding: [u8; 32],
 }
@@ -53,6 +57,15 @@ pub enum FleetError {
         "algorithm `{0}` must have 1 to {MAX_FIELDS} fields of 1 to 32 bits, with distinct names"
     )]
     Fields(String),
+    /// The schedule is `cells`, and there are no relays to play it.
+    #[error("the schedule `cells` needs a fence")]
+    NoFence,
+    /// A relay has no place in the fence, or the fence names neither a relay nor a rover.
+    #[error("the fence and the roster disagree on whether station {0} is a relay")]
+    NotARelay(StationId),
+    /// The fence's turns were ordered for another radio.
+    #[error("the fence was mapped for a radio with another turnaround")]
+    Turnaround,
 }
 
 impl Fleet {
@@ -62,6 +75,41 @@ impl Fleet {
         epoch: u32,
         roles: Vec<Role>,
         algorithm: Arc<dyn Algorithm>,
+    ) -> Result<Arc<Self>, FleetError> {
+        match class.schedule {
+            ScheduleKind::Cells => Err(FleetError::NoFence),
+            _ => Self::build(class, epoch, roles, algorithm, None),
+        }
+    }
+
+    /// A fleet that plays cells. The fence sets the class's `schedule` and `fence`.
+    pub fn fenced(
+        mut class: Class,
+        epoch: u32,
+        roles: Vec<Role>,
+        algorithm: Arc<dyn Algorithm>,
+        fence: Arc<FenceMap>,
+    ) -> Result<Arc<Self>, FleetError> {
+        if fence.turnaround_slots() != class.radio.turnaround_slots {
+            return Err(FleetError::Turnaround);
+        }
+        let role = |id: StationId| roles.get(usize::from(id));
+        let mut placed = fence.fence().relays.iter().map(|relay| relay.id);
+        let stranger = placed.find(|&id| !matches!(role(id), Some(Role::Relay | Role::Rover)));
+        let mut relays = (0..roles.len() as StationId).filter(|&id| role(id) == Some(&Role::Relay));
+        if let Some(id) = stranger.or_else(|| relays.find(|&id| fence.index_of(id).is_none())) {
+            return Err(FleetError::NotARelay(id));
+        }
+        (class.schedule, class.fence) = (ScheduleKind::Cells, Some(fence.shape()));
+        Self::build(class, epoch, roles, algorithm, Some(fence))
+    }
+
+    fn build(
+        class: Class,
+        epoch: u32,
+        roles: Vec<Role>,
+        algorithm: Arc<dyn Algorithm>,
+        fence: Option<Arc<FenceMap>>,
     ) -> Result<Arc<Self>, FleetError> {
         let fields = algorithm.fields();
         let names: BTreeSet<&str> = fields.iter().map(|field| field.name.as_str()).collect();
@@ -83,7 +131,10 @@ impl Fleet {
             return Err(FleetError::NoRovers);
         }
         let timing = Timing::of(&class);
-        let fingerprint = hash(&(&class, timing, epoch, algorithm.name(), &fields));
+        let mut fingerprint = hash(&(&class, timing, epoch, algorithm.name(), &fields));
+        if let Some(fence) = &fence {
+            fingerprint = hash(&(fingerprint, fence.essence()));
+        }
         Ok(Arc::new(Fleet {
             binding: hash(&(fingerprint, &roles)),
             class,
@@ -96,6 +147,7 @@ impl Fleet {
             fields,
             old_rosters: Vec::new(),
             season: 0,
+            fence,
             fingerprint,
         }))
     }
@@ -108,6 +160,11 @@ impl Fleet {
     /// The class's timing.
     pub fn timing(&self) -> &Timing {
         &self.timing
+    }
+
+    /// The fence, on cells.
+    pub fn fence(&self) -> Option<&Arc<FenceMap>> {
+        self.fence.as_ref()
     }
 
     /// The roster epoch, from 0.
@@ -155,8 +212,8 @@ impl Fleet {
         &self.needs
     }
 
-    /// A hash of the class, the epoch and the algorithm. It holds no secret, so a radio can use it
-    /// to turn away a station of another fleet.
+    /// A hash of the class, the epoch, the algorithm and the fence. It holds no secret, so a radio
+    /// can use it to turn away a station of another fleet.
     pub fn fingerprint(&self) -> [u8; 32] {
         self.fingerprint
     }

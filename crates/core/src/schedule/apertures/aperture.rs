@@ -2,8 +2,8 @@
 
 use super::ground::CentreLine;
 use super::tuning::ApertureTuning;
-use super::vector::{Disc, Vector};
 use crate::Place;
+use crate::vector::{Disc, Vector};
 
 /// An end faces the point this many ranges further along the line, where the covers that draw its
 /// edge stand. Square to a bend, it would leave the outer rim with no cover opposite.

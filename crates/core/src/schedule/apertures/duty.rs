@@ -5,7 +5,7 @@ use super::aperture::Aperture;
 use super::fence::FenceKind;
 use super::site::{Site, VERGE};
 use super::tuning::ApertureTuning;
-use super::vector::Vector;
+use crate::vector::Vector;
 use crate::{FULL_RANGE, Place, Role};
 
 /// In ranges: how far from its anchor a station is still taken to stand there exactly.

@@ -15,7 +15,6 @@ mod site;
 mod slots;
 mod tickets;
 mod tuning;
-mod vector;
 
 use alloc::vec;
 use alloc::vec::Vec;
@@ -30,7 +29,7 @@ pub use site::{RELIABLE_LINK, Site, SiteError, advised_cover_backoff};
 pub(super) use slots::ApertureSchedule;
 pub use tuning::ApertureTuning;
 
-use vector::Disc;
+use crate::vector::Disc;
 
 use super::draws::Draws;
 use crate::{Class, Place, Role, Timing};

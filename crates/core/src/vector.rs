@@ -6,19 +6,23 @@ use crate::Place;
 
 /// A place or a displacement, in metres east and north.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Vector(pub f64, pub f64);
+pub(crate) struct Vector(pub f64, pub f64);
 
 impl Vector {
-    pub(super) fn dot(self, other: Vector) -> f64 {
+    pub(crate) fn dot(self, other: Vector) -> f64 {
         self.0 * other.0 + self.1 * other.1
     }
 
-    pub(super) fn length(self) -> f64 {
+    pub(crate) fn length(self) -> f64 {
         libm::sqrt(self.dot(self))
     }
 
+    pub(crate) fn is_within(self, reach_m: f64, of: Vector) -> bool {
+        (self - of).dot(self - of) <= reach_m * reach_m
+    }
+
     /// The same direction at length 1, or east if there is no direction.
-    pub(super) fn unit(self) -> Vector {
+    pub(crate) fn unit(self) -> Vector {
         match self.length() {
             0.0 => Vector(1.0, 0.0),
             length => self * (1.0 / length),
@@ -26,21 +30,21 @@ impl Vector {
     }
 
     /// A quarter turn to the left.
-    pub(super) fn left(self) -> Vector {
+    pub(crate) fn left(self) -> Vector {
         Vector(-self.1, self.0)
     }
 }
 
-/// A disc that holds something, so that a search can rule it out at a glance.
+/// All the ground within some distance of a place.
 #[derive(Clone, Copy)]
-pub(super) struct Disc {
+pub(crate) struct Disc {
     pub centre: Vector,
     pub radius_m: f64,
 }
 
 impl Disc {
     /// A disc that holds all of one or more discs.
-    pub(super) fn around(discs: impl ExactSizeIterator<Item = Disc> + Clone) -> Disc {
+    pub(crate) fn around(discs: impl ExactSizeIterator<Item = Disc> + Clone) -> Disc {
         let middle = discs.clone().nth(discs.len() / 2);
         let centre = middle.expect("there is a disc").centre;
         let radii = discs.map(|it| (it.centre - centre).length() + it.radius_m);
@@ -51,9 +55,8 @@ impl Disc {
     }
 
     /// Whether any of it is within `reach_m` of `place`.
-    pub(super) fn is_within(&self, reach_m: f64, place: Vector) -> bool {
-        let (offset, reach_m) = (place - self.centre, reach_m + self.radius_m);
-        offset.dot(offset) <= reach_m * reach_m
+    pub(crate) fn is_within(&self, reach_m: f64, place: Vector) -> bool {
+        place.is_within(reach_m + self.radius_m, self.centre)
     }
 }
 

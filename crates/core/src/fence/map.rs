@@ -1,0 +1,132 @@
+//! Everything that a station works out from the fence, once.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::fmt;
+use core::ops::Deref;
+
+use serde::Serialize;
+
+use super::links::Links;
+use super::turns::{Direction, Turns};
+use super::{Fence, FenceCells, FenceError, FenceShape};
+use crate::StationId;
+
+/// What follows from a [`Fence`]: its [`FenceCells`], links and turns. Every station computes the
+/// same map, on any machine.
+pub struct FenceMap {
+    turnaround_slots: u64,
+    shape: FenceShape,
+    indices: BTreeMap<StationId, usize>,
+    cells: FenceCells,
+    links: Links,
+    ranks: Vec<usize>,
+    turns: Turns,
+}
+
+impl FenceMap {
+    /// Maps a fence for radios that need this many slots to pass on what they hear.
+    pub fn new(fence: Fence, turnaround_slots: u64) -> Result<FenceMap, FenceError> {
+        let cells = FenceCells::new(fence)?;
+        let fence = cells.fence();
+        let mut indices = BTreeMap::new();
+        for (index, relay) in fence.relays.iter().enumerate() {
+            if indices.insert(relay.id, index).is_some() {
+                return Err(FenceError::Twice(relay.id));
+            }
+        }
+        let relays = 0..fence.relays.len();
+        let links = Links::new(fence, &cells.grid)?;
+        let mut ranks = vec![0; relays.len()];
+        for (rank, &relay) in links.by_rank.iter().enumerate() {
+            ranks[relay] = rank;
+        }
+        let turns = Turns::new(&links, turnaround_slots as usize);
+        Ok(FenceMap {
+            shape: FenceShape {
+                relays: fence.relays.len(),
+                period: turns.period,
+                sweep: turns.sweep,
+                colours: cells.colours(),
+                roll_len: relays.map(|it| cells.near(it).len()).max().unwrap_or(0),
+            },
+            turnaround_slots,
+            indices,
+            cells,
+            links,
+            ranks,
+            turns,
+        })
+    }
+
+    /// The turnaround that the turns were ordered for.
+    pub fn turnaround_slots(&self) -> u64 {
+        self.turnaround_slots
+    }
+
+    /// The figures that set the length of a run.
+    pub fn shape(&self) -> FenceShape {
+        self.shape
+    }
+
+    /// The index of the station `id`, if it stands in the fence.
+    pub fn index_of(&self, id: StationId) -> Option<usize> {
+        self.indices.get(&id).copied()
+    }
+
+    /// The relays that `relay` hears, ascending.
+    pub fn links(&self, relay: usize) -> &[usize] {
+        &self.links.sure[relay]
+    }
+
+    /// Its hops from the centre.
+    pub fn depth(&self, relay: usize) -> usize {
+        self.links.depth[relay] as usize
+    }
+
+    /// Its place in [`Self::by_rank`].
+    pub fn rank(&self, relay: usize) -> usize {
+        self.ranks[relay]
+    }
+
+    /// All relays, by the length of their path from the centre, which is the first.
+    pub fn by_rank(&self) -> &[usize] {
+        &self.links.by_rank
+    }
+
+    /// Its slot in each period. News that starts in slot 0 crosses in [`FenceShape::sweep`] slots.
+    pub fn turn(&self, relay: usize, direction: Direction) -> usize {
+        self.turns.turn(relay, direction)
+    }
+
+    /// What two stations must agree on, should their programs map a fence differently.
+    pub(crate) fn essence(&self) -> impl Serialize {
+        let duties = |relay| {
+            let covers = (0..self.colours()).map(|colour| self.cover(relay, colour));
+            (
+                self.colour(relay),
+                self.call(relay),
+                covers.collect::<Vec<_>>(),
+            )
+        };
+        let duties: Vec<_> = (0..self.shape.relays).map(duties).collect();
+        (self.fence(), &self.turns.outward, duties)
+    }
+}
+
+impl Deref for FenceMap {
+    type Target = FenceCells;
+
+    fn deref(&self) -> &FenceCells {
+        &self.cells
+    }
+}
+
+impl fmt::Debug for FenceMap {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter
+            .debug_tuple("FenceMap")
+            .field(&self.shape)
+            .finish()
+    }
+}
