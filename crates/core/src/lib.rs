@@ -55,6 +55,7 @@ pub use schedule::apertures::{
     Ground, GroundError, GroundPoint, RELIABLE_LINK, Site, SiteError, Standpoint,
     advised_cover_backoff, fence_places,
 };
+pub use schedule::cells::cues::{Cues, Gate, Seat};
 pub use schedule::plan::{FULL_RANGE, Plan};
 pub use schedule::radio_use::{FleetUse, RadioUse};
 pub use schedule::{FleetPlanner, Planner, aloha_share};

@@ -203,6 +203,11 @@ impl Node {
         self.in_step && self.round.as_ref().is_some_and(|round| round.opens(slot))
     }
 
+    /// What a rover's plan follows from on cells, in the block that the station has advanced to.
+    pub fn cues(&self) -> Option<crate::Cues> {
+        None
+    }
+
     /// Whether the run can do without this station's frame in `slot`.
     pub fn spares(&self, slot: Slot) -> bool {
         self.round.as_ref().is_none_or(|round| round.spares(slot))

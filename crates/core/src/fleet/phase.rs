@@ -30,6 +30,8 @@ pub enum PhaseKind {
     Count,
     /// The decision travels to everyone.
     Decision,
+    /// Relays repeat the current epoch for stations that were away.
+    Notice,
 }
 
 impl PhaseKind {

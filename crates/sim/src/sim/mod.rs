@@ -34,6 +34,7 @@ impl Setup {
             (ScheduleKind::Apertures, Some(site)) => {
                 FleetPlanner::apertures(class, self.fleet.roles(), site)
             }
+            (ScheduleKind::Cells, _) => FleetPlanner::cells(&self.fleet),
             _ => FleetPlanner::new(class),
         }
     }

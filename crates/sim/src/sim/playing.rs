@@ -34,7 +34,8 @@ impl<S: Store> Sim<S> {
 
     fn plan(&mut self, run: Run, block: Block) {
         let fix = |id| Some(self.medium.fix(id, run));
-        self.planner.plan(block.index, fix, &mut self.plans);
+        let cues = |id| self.hosts[usize::from(id)].node.as_ref()?.cues();
+        (self.planner).plan_cued(block.index, fix, cues, &mut self.plans);
         let stations = self.hosts.iter_mut().zip(&self.in_fence);
         for ((host, &is_relay), plan) in stations.zip(&mut self.plans) {
             let roll_call = block.pledged_at.filter(|_| is_relay);

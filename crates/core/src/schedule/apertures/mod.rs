@@ -9,7 +9,6 @@ mod duty;
 mod fence;
 mod ground;
 mod laying;
-mod levels;
 mod packing;
 mod site;
 mod slots;
@@ -19,12 +18,12 @@ mod tuning;
 use alloc::vec;
 use alloc::vec::Vec;
 
+pub use super::levels::ContentionLevel;
 pub use aperture::Aperture;
 pub use duty::{ApertureDuty, Standpoint};
 pub use fence::{FenceKind, fence_places};
 use ground::{CentreLine, Stretches};
 pub use ground::{Ground, GroundError, GroundPoint};
-pub use levels::ContentionLevel;
 pub use site::{RELIABLE_LINK, Site, SiteError, advised_cover_backoff};
 pub(super) use slots::ApertureSchedule;
 pub use tuning::ApertureTuning;
@@ -32,6 +31,7 @@ pub use tuning::ApertureTuning;
 use crate::vector::Disc;
 
 use super::draws::Draws;
+use super::levels;
 use crate::{Class, Place, Role, Timing};
 
 /// The consecutive apertures that a search passes over together.
