@@ -11,7 +11,8 @@ use quiet_mesh_scenario::generate::CanyonRecipe;
 fn canyon(recipe: CanyonRecipe, schedule: ScheduleKind) -> Scenario {
     let mut scenario = recipe.generate(1).unwrap().scenario;
     scenario.class.schedule = schedule;
-    scenario.posts = Deployment::Spaced.posts(&scenario, 50, None, 1);
+    let subject = Subject::new(scenario.clone(), conditions(""), 0, 0).unwrap();
+    scenario.posts = Deployment::Spaced.posts(&[&subject], 50, None, 1);
     scenario
 }
 

@@ -60,7 +60,7 @@ impl Mesh {
     /// power however long it is, and one listed twice has its first loss.
     pub fn paths(&self) -> Vec<Vec<RadioPath>> {
         let mut rows = match &self.links {
-            None => self.paths_from(&self.stations, 0, |here, _| here),
+            None => self.paths_from(&self.stations, 0.., |here, _| here),
             Some(links) => {
                 let mut rows = vec![Vec::new(); self.stations.len()];
                 for link in links {
@@ -88,7 +88,12 @@ impl Mesh {
 
     /// For each post, the paths from the stations [that it hears](Self::earshots).
     pub fn post_paths(&self) -> Vec<Vec<RadioPath>> {
-        self.paths_from(&self.posts, quiet_mesh_core::MAX_STATIONS, |_, there| there)
+        // A post's shadowing goes with its place, to the centimetre, so a search can keep a find.
+        let number = |place: &Place| {
+            let [east, north] = [place.x_m, place.y_m].map(|it| (100.0 * it).round() as i64);
+            (east.rotate_left(32) ^ north) as usize | 1 << (usize::BITS - 1)
+        };
+        self.paths_from(&self.posts, self.posts.iter().map(number), |_, there| there)
     }
 
     /// Where a station believes itself to be in `run`.
@@ -108,12 +113,12 @@ impl Mesh {
         self.impairments.range_needed(share, ends)
     }
 
-    /// The shadowing knows the radios at `places` by the numbers from `first` on. Of such a number
+    /// The shadowing knows the radios at `places` by their `numbers`. Of such a number
     /// and a station, `sender` picks the one that transmits.
     fn paths_from(
         &self,
         places: &[Place],
-        first: usize,
+        numbers: impl Iterator<Item = usize>,
         sender: fn(usize, usize) -> usize,
     ) -> Vec<Vec<RadioPath>> {
         let longest_m = self.ranges_m.iter().copied().fold(self.range_m, f64::max);
@@ -143,7 +148,7 @@ impl Mesh {
             paths.sort_unstable_by_key(|path| path.station);
             paths
         };
-        (first..).zip(places).map(near).collect()
+        numbers.zip(places).map(near).collect()
     }
 }
 

@@ -87,22 +87,22 @@ impl Meshes {
             return output.publish(&report, &report.explain(), &page, playing.json);
         };
         let mut b = open(other)?;
+        let subject = |at: usize, scenario: &Scenario| {
+            let conditions =
+                Conditions::parse(&[&playing.with[..], [&self.with_a, &self.with_b][at]].concat())?;
+            Subject::new(scenario.clone(), conditions, playing.seed, at as u64)
+                .with_context(|| [&self.scenario, other][at].display().to_string())
+        };
         if let Some(deployment) = self.posts {
             let count = self
                 .post_count
                 .unwrap_or((a.class.stations / 16).clamp(2, POSTS));
-            a.posts = deployment.posts(&a, count, self.post_gap, playing.seed);
+            let subjects = [&subject(0, &a)?, &subject(1, &b)?];
+            a.posts = deployment.posts(&subjects, count, self.post_gap, playing.seed);
             b.posts = a.posts.clone();
         }
         let meshes = [(&*self.scenario, &a), (&**other, &b)];
-        let subject = |at: usize| {
-            let conditions =
-                Conditions::parse(&[&playing.with[..], [&self.with_a, &self.with_b][at]].concat())?;
-            let (path, scenario) = meshes[at];
-            Subject::new(scenario.clone(), conditions, playing.seed, at as u64)
-                .with_context(|| path.display().to_string())
-        };
-        let subjects = [&subject(0)?, &subject(1)?];
+        let subjects = [&subject(0, &a)?, &subject(1, &b)?];
         Recordings::check(subjects)?;
         let output = Output::claim(&self.out)?;
         let mut recordings = recording(catalog, Some(2 * (runs.train + runs.test)), |it| {

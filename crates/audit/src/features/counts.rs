@@ -6,6 +6,9 @@ use super::Groups;
 /// change from part to part shows through them.
 pub(crate) const PARTS: usize = 4;
 
+/// A bit for each part.
+pub(crate) const ALL_PARTS: u8 = (1 << PARTS) - 1;
+
 /// One bit for each of up to 64 slots in each part of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Slots(pub [u64; PARTS]);

@@ -6,7 +6,9 @@ pub(crate) mod details;
 mod groups;
 pub(crate) mod readings;
 
-pub(crate) use counts::{Counts, PARTS, Slots};
+use quiet_mesh_core::StationId;
+
+pub(crate) use counts::{ALL_PARTS, Counts, PARTS, Slots};
 pub(crate) use groups::Groups;
 
 /// One run as the posts heard it, and all that the rival is given.
@@ -15,4 +17,15 @@ pub(crate) struct Heard {
     pub counts: Counts,
     /// The values of each of [`details::FAMILIES`]. Only a run with real frames has any.
     pub details: Vec<Vec<f32>>,
+    /// The rival is told these, since posts can hear which of the fence's stations take their turns.
+    pub failures: Vec<Failure>,
+}
+
+/// A fixed station that is in a post's range, and fails in a run.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Failure {
+    pub post: usize,
+    pub station: StationId,
+    /// A bit for each part of the run in which it is off the air.
+    pub parts: u8,
 }

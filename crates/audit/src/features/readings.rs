@@ -32,6 +32,9 @@ pub(crate) const MEANINGS: [&[&str]; 3] = [
 /// Which readings of each are the logarithms of its counts.
 pub(crate) const LOGARITHMS: [&[usize]; 3] = [&[0], &[0, 2, 4, 6], &[]];
 
+/// Which are 1 if something happened, and otherwise 0.
+pub(crate) const EVENTS: [&[usize]; 3] = [&[1], &[8, 9], &[]];
+
 /// A count under this share of a group's total is faint.
 const FAINT: f32 = 0.01;
 

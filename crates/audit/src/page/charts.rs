@@ -8,12 +8,13 @@ use plotters::prelude::*;
 
 use crate::two_meshes::{Attempt, LIMIT};
 
-/// Mesh A, mesh B, and two more. The template's legends use the same.
-pub const COLOURS: [RGBColor; 4] = [
+/// Mesh A, mesh B, and three more. The template's legends use the same.
+pub const COLOURS: [RGBColor; 5] = [
     RGBColor(0, 114, 178),
     RGBColor(213, 94, 0),
     RGBColor(0, 158, 115),
     RGBColor(150, 80, 160),
+    RGBColor(70, 70, 70),
 ];
 const FAINT: RGBColor = RGBColor(232, 234, 237);
 

@@ -167,6 +167,8 @@ impl Pooling<'_> {
             &mut draws("pooled", &[self.seed, secret as u64]),
         );
         let seed = rng.random();
+        // The rival has never heard the mesh, so it scouts with another.
+        let other = Subject::new(scenario.clone(), self.conditions.clone(), seed, 0)?;
         let mut worlds: Vec<(World, Vec<Posts>)> = Vec::new();
         for number in 0..MESHES_PER_SECRET as u64 {
             let world = World::new(
@@ -183,7 +185,7 @@ impl Pooling<'_> {
                 .flat_map(|it| repeat_n(it, self.repeats));
             let posts = deployments.map(|it| {
                 Posts::new(
-                    it.places(scenario, terrain, POSTS, self.gap_m, rng),
+                    it.places(&[&other], terrain, POSTS, self.gap_m, rng),
                     &world.subject,
                 )
             });

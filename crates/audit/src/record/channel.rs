@@ -3,17 +3,15 @@
 use quiet_mesh_core::Run;
 use quiet_mesh_scenario::{Fault, FaultKind, RadioPath};
 
-use super::Posts;
 use super::coins::Coins;
 use super::key::{Coin, Duties, RunKey};
-use crate::features::{Counts, Groups, Heard, PARTS, Slots};
+use super::{Posts, failures};
+use crate::features::{ALL_PARTS, Counts, Groups, Heard, PARTS, Slots};
 use crate::world::{Receiver, Subject, Trial};
 
 /// A frame is captured if it is 6 dB the stronger. Power falls with the cube of the distance.
 const CAPTURE_RANGE_RATIO: f32 = 1.587;
 
-/// A bit for each part of a run.
-const ALL_PARTS: u8 = (1 << PARTS) - 1;
 /// Marks a packing in which some frame can reach a post.
 const AUDIBLE: u8 = 1 << PARTS;
 
@@ -29,8 +27,7 @@ pub(super) fn play(
     let up = parts_up(&faults, mesh.stations.len());
     let mut duties: Vec<Option<Duties>> = vec![None; up.len()];
     let listen = |posts: &Posts| {
-        mesh.posts.clone_from(&posts.places);
-        let paths = mesh.post_paths();
+        let paths = subject.earshots(&mut mesh, &posts.places);
         for path in paths.iter().flatten() {
             let id = usize::from(path.station);
             duties[id].get_or_insert_with(|| key.duties(subject, id, mesh.fix(path.station, run)));
@@ -68,13 +65,14 @@ pub(super) fn play(
         Heard {
             counts: air.counts,
             details: Vec::new(),
+            failures: failures(subject, &faults, &paths),
         }
     };
     deployments.iter().map(listen).collect()
 }
 
 /// For each station, the parts in whose middle it is on the air. Posts hear across a cut.
-fn parts_up(faults: &[Fault], stations: usize) -> Vec<u8> {
+pub(super) fn parts_up(faults: &[Fault], stations: usize) -> Vec<u8> {
     let mut up = vec![ALL_PARTS; stations];
     for fault in faults.iter().filter(|it| it.kind != FaultKind::Cut) {
         let span = fault.at..fault.until.unwrap_or(1.0);

@@ -16,9 +16,10 @@ use std::ops::Range;
 
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, Place, Run};
+use quiet_mesh_scenario::{Fault, RadioPath};
 use rayon::prelude::*;
 
-use crate::features::{Groups, Heard};
+use crate::features::{ALL_PARTS, Failure, Groups, Heard};
 use crate::world::Subject;
 use key::RunKey;
 
@@ -42,6 +43,25 @@ impl Posts {
 /// How far a post usually hears.
 pub(crate) fn reach_m(subject: &Subject) -> f64 {
     subject.scenario.range_m * subject.conditions.reach
+}
+
+/// The failures of the fixed stations in each post's earshot, given a run's faults.
+fn failures(subject: &Subject, faults: &[Fault], earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
+    let up = channel::parts_up(faults, subject.is_fixed.len());
+    let mut failures = Vec::new();
+    for (post, earshot) in earshots.iter().enumerate() {
+        for &RadioPath { station, .. } in earshot {
+            let parts = ALL_PARTS & !up[usize::from(station)];
+            if subject.is_fixed[usize::from(station)] && parts != 0 {
+                failures.push(Failure {
+                    post,
+                    station,
+                    parts,
+                });
+            }
+        }
+    }
+    failures
 }
 
 /// What every audit needs besides its meshes.

@@ -10,15 +10,20 @@ use quiet_mesh_sim::player::{rehearse, setup};
 use quiet_mesh_sim::{Block, Probe};
 use rand::prelude::*;
 
-use super::Posts;
 use super::controls::Planted;
 use super::taps::TapReader;
+use super::{Posts, failures};
 use crate::features::Heard;
 use crate::world::{Inputs, Subject, Trial};
 
 /// Plays the subject's `run` as the first of a new fleet.
 pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog) -> Result<Heard> {
-    let Trial { mesh, faults } = subject.trial(run);
+    let Trial { mut mesh, faults } = subject.trial(run);
+    let failures = failures(
+        subject,
+        &faults,
+        &subject.earshots(&mut mesh, &posts.places),
+    );
     let mut scenario = Scenario {
         runs: 1,
         faults,
@@ -49,7 +54,7 @@ pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog
         tap: TapReader::new(&posts.groups, Timing::of(&scenario.class)),
     };
     rehearse(scenario, setup, &mut rival).with_context(|| format!("playing run {run}"))?;
-    Ok(rival.tap.finish())
+    Ok(rival.tap.finish(failures))
 }
 
 struct Rival<'a> {

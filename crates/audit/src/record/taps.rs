@@ -5,13 +5,14 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Slot, Timing};
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_core::{Run, Slot, Timing};
 use rayon::prelude::*;
 use serde::Deserialize;
 
+use super::failures;
 use crate::features::details::Details;
-use crate::features::{Counts, Groups, Heard, PARTS, Slots};
+use crate::features::{Counts, Failure, Groups, Heard, PARTS, Slots};
+use crate::world::{Subject, scripted_faults};
 
 /// Makes a [`Heard`] of a tap, frame by frame.
 pub(super) struct TapReader<'a> {
@@ -54,11 +55,12 @@ impl<'a> TapReader<'a> {
         self.details.hear(slot, post, len, frame);
     }
 
-    pub fn finish(mut self) -> Heard {
+    pub fn finish(mut self, failures: Vec<Failure>) -> Heard {
         self.close_slot();
         Heard {
             counts: self.counts,
             details: self.details.finish(),
+            failures,
         }
     }
 
@@ -88,20 +90,21 @@ struct Line<'a> {
     frame: &'a str,
 }
 
-/// Every run in `folders`, each of which was recorded from `scenario` with `--tap csv`.
+/// Every run in `folders`, each of which was recorded from the subject's scenario with `--tap csv`.
 pub(crate) fn read_all(
     folders: &[PathBuf],
-    scenario: &Scenario,
+    subject: &Subject,
     groups: &Groups,
 ) -> Result<Vec<Heard>> {
-    let files: Vec<Vec<PathBuf>> = folders.iter().map(|it| files(it)).collect::<Result<_>>()?;
-    let read =
-        |path: PathBuf| read(&path, scenario, groups).with_context(|| path.display().to_string());
+    let files: Vec<Vec<_>> = folders.iter().map(|it| files(it)).collect::<Result<_>>()?;
+    let read = |(run, path): (Run, PathBuf)| {
+        read(&path, run, subject, groups).with_context(|| path.display().to_string())
+    };
     files.concat().into_par_iter().map(read).collect()
 }
 
 /// The CSV taps of an output folder, or of its `tap` folder, in order of run.
-fn files(folder: &Path) -> Result<Vec<PathBuf>> {
+fn files(folder: &Path) -> Result<Vec<(Run, PathBuf)>> {
     let inner = folder.join("tap");
     let folder = if inner.is_dir() { &inner } else { folder };
     let number = |name: &str| {
@@ -127,10 +130,11 @@ fn files(folder: &Path) -> Result<Vec<PathBuf>> {
         folder.display()
     );
     files.sort();
-    Ok(files.into_iter().map(|(_, path)| path).collect())
+    Ok(files)
 }
 
-fn read(path: &Path, scenario: &Scenario, groups: &Groups) -> Result<Heard> {
+fn read(path: &Path, run: Run, subject: &Subject, groups: &Groups) -> Result<Heard> {
+    let scenario = &subject.scenario;
     let mut tap = TapReader::new(groups, Timing::of(&scenario.class));
     let mut reader = csv::Reader::from_path(path)?;
     let (header, mut record) = (reader.headers()?.clone(), csv::StringRecord::new());
@@ -163,5 +167,7 @@ fn read(path: &Path, scenario: &Scenario, groups: &Groups) -> Result<Heard> {
         let frame = const_hex::decode(frame).with_context(|| format!("line {line}: frame"))?;
         tap.hear(slot, post, len, &frame);
     }
-    Ok(tap.finish())
+    let faults: Vec<_> = scripted_faults(scenario, run).collect();
+    let earshots = scenario.mesh().post_paths();
+    Ok(tap.finish(failures(subject, &faults, &earshots)))
 }

@@ -25,8 +25,9 @@ fn canyon(schedule: ScheduleKind) -> Scenario {
 /// The most deviations by which any count differs, over some keys, when the schedule alone is
 /// played with `flaw`.
 fn largest_difference(scenario: &Scenario, flaw: &[&str]) -> f64 {
+    let subject = Subject::new(scenario.clone(), Conditions::default(), 0, 0).unwrap();
     let places = [Deployment::Random, Deployment::Rims, Deployment::Far]
-        .map(|it| it.posts(scenario, 6, None, 1));
+        .map(|it| it.posts(&[&subject], 6, None, 1));
     let places: Vec<Place> = places.iter().flatten().map(|post| post.place).collect();
     let recorder = Recorder {
         catalog: &Catalog::default(),

@@ -5,17 +5,19 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use rayon::prelude::*;
 
-use super::table::Feature;
+use super::likelihood;
+use super::table::{Feature, Table, allowing_for_failures};
 use crate::learn::{
     Linear, Samples, TreeShape, Trees, column, from_columns, halves, mean, paired_z, variance,
 };
 
 /// In the order of [`Guesses::odds`].
-pub(crate) const CLASSIFIERS: [&str; 4] = [
+pub(crate) const CLASSIFIERS: [&str; 5] = [
     "clusters, summed",
     "clusters, stacked",
     "weighted features",
     "boosted trees",
+    "likelihood of events",
 ];
 
 /// The quantiles at which a logarithm's line may bend.
@@ -35,14 +37,17 @@ const TREES: TreeShape = TreeShape {
 
 pub(crate) struct Guesses {
     /// For each classifier, a number for each unseen run that is positive if it guesses B.
-    pub odds: [Vec<f64>; 4],
+    pub odds: [Vec<f64>; 5],
     /// For each [model](Feature::model), the mean log-odds that it adds for the right mesh in
     /// training, on runs that it was not fitted to.
     pub evidence: BTreeMap<usize, f64>,
 }
 
-/// Learns from `training`, whose first half is mesh A's, and guesses at each row of `unseen`.
-pub(crate) fn guess(features: &[Feature], training: &Samples, unseen: &Samples) -> Result<Guesses> {
+/// Learns from the first table, and guesses at each row of the second.
+pub(crate) fn guess(features: &[Feature], tables: [&Table; 2]) -> Result<Guesses> {
+    let likely = likelihood::log_odds(features, tables[0], tables[1]);
+
+    let [training, unseen] = &allowing_for_failures(features, tables);
     let mut models: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
     (0..features.len()).for_each(|at| models.entry(features[at].model).or_default().push(at));
     let fit = |(_, columns): (_, &Vec<usize>)| {
@@ -87,7 +92,7 @@ pub(crate) fn guess(features: &[Feature], training: &Samples, unseen: &Samples) 
     let trees = Trees::classify(&seen, &is_b, TREES)?.predict(&new);
     let [_, summed] = summed;
     Ok(Guesses {
-        odds: [summed, stacked, weighted, trees],
+        odds: [summed, stacked, weighted, trees, likely],
         evidence,
     })
 }

@@ -11,7 +11,7 @@ use quiet_mesh_scenario::Scenario;
 use serde::Serialize;
 
 use super::judge::{Attempt, Clue, RunCounts, judge};
-use super::table::{features, samples};
+use super::table::{Table, features};
 use crate::features::{Groups, Heard};
 use crate::learn::Score;
 use crate::record::{Posts, Recorder, reach_m, taps};
@@ -152,7 +152,7 @@ impl<'a> Recordings<'a> {
         train: Option<usize>,
     ) -> Result<Self> {
         let groups = common_groups(subjects)?;
-        let read = |mesh: usize| taps::read_all(folders[mesh], &subjects[mesh].scenario, &groups);
+        let read = |mesh: usize| taps::read_all(folders[mesh], subjects[mesh], &groups);
         let heard = vec![read(0)?, read(1)?];
         let mut seen = HashSet::new();
         let is_silent = |run: &Heard| run.counts.all.iter().flatten().all(|&count| count == 0);
@@ -258,7 +258,7 @@ impl<'a> Recordings<'a> {
             .enumerate();
         let names = features.map(|(at, it)| format!("{at}: {} {:?}", it.meaning, it.posts));
         table.write_record(["mesh", "use"].map(String::from).into_iter().chain(names))?;
-        let samples = samples(&self.groups, [&self.heard[0], &self.heard[1]], 0..all);
+        let samples = Table::of(&self.groups, [&self.heard[0], &self.heard[1]], 0..all).readings;
         for (at, row) in samples.row_iter().enumerate() {
             let labels = [
                 ["A", "B"][at / all],

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 
 use super::classifiers::{CLASSIFIERS, differences, guess};
-use super::table::{Feature, features, samples};
+use super::table::{Feature, Table, features};
 use crate::features::{Groups, Heard};
 use crate::learn::{Samples, Score, chance_interval, column, halves, mean, paired_z, z_threshold};
 
@@ -86,8 +86,8 @@ pub(crate) fn judge(groups: &Groups, meshes: [&[Heard]; 2], runs: RunCounts) -> 
     let all = runs.train + runs.test;
     let features = features(groups, &meshes[0][0]);
     let [training, unseen] =
-        [0..runs.train, runs.train..all].map(|runs| samples(groups, meshes, runs));
-    let guesses = guess(&features, &training, &unseen)?;
+        [0..runs.train, runs.train..all].map(|runs| Table::of(groups, meshes, runs));
+    let guesses = guess(&features, [&training, &unseen])?;
     // Half of the risk of a false alarm goes to the classifiers, and half to single features.
     let threshold = z_threshold(FALSE_ALARM / 2.0, CLASSIFIERS.len());
     let attempt = |(classifier, odds): (&'static str, Vec<f64>)| {
@@ -112,7 +112,7 @@ pub(crate) fn judge(groups: &Groups, meshes: [&[Heard]; 2], runs: RunCounts) -> 
             .zip(guesses.odds)
             .map(attempt)
             .collect(),
-        clues: clues(&features, [&training, &unseen]),
+        clues: clues(&features, [&training.readings, &unseen.readings]),
         clusters: clusters
             .map(|(&cluster, &evidence)| (posts(cluster), evidence))
             .collect(),

@@ -3,6 +3,7 @@
 mod classifiers;
 mod comparison;
 mod judge;
+mod likelihood;
 mod table;
 mod tournament;
 

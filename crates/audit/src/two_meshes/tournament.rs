@@ -11,7 +11,9 @@ use super::classifiers::CLASSIFIERS;
 use super::judge::{Judgement, RunCounts, judge};
 use crate::learn::{mean, median};
 use crate::record::{Posts, Recorder};
-use crate::world::{Conditions, Deployment, POSTS, Population, Subject, Terrain, draws};
+use crate::world::{
+    Conditions, Deployment, POSTS, Population, Prospect, Subject, Terrain, best_places, draws,
+};
 
 /// Promise 4's test on pairs of meshes that are laid out on a ground. Each pair has a ground secret
 /// and posts of its own.
@@ -114,7 +116,7 @@ impl Tournament<'_> {
         let posts = |&deployment: &Deployment| {
             let rng = &mut draws("posts", &[seed, deployment as u64]);
             Posts::new(
-                deployment.places(template, &terrain, POSTS, self.gap_m, rng),
+                deployment.places(&[&a, &b], &terrain, POSTS, self.gap_m, rng),
                 &a,
             )
         };
@@ -126,10 +128,7 @@ impl Tournament<'_> {
                 .iter()
                 .zip(&laid)
                 .filter(|it| it.1.is_on_floor() || !search.is_on_floor());
-            Posts::new(
-                best_clusters(allowed.flat_map(|it| clusters(it.0)).collect()),
-                &a,
-            )
+            Posts::new(best_clusters(allowed.flat_map(|it| clusters(it.0))), &a)
         };
         // Fresh runs, so that the search's own luck is not scored.
         let found = judge_all(searched.iter().map(search).collect(), each)?;
@@ -151,16 +150,12 @@ fn clusters((posts, judgement): &(Posts, Judgement)) -> impl Iterator<Item = (Ve
 }
 
 /// The clusters that gave the most for each of their posts, as far as the rival's posts go.
-fn best_clusters(mut all: Vec<(Vec<Place>, f64)>) -> Vec<Place> {
-    let worth = |cluster: &(Vec<Place>, f64)| cluster.1 / cluster.0.len() as f64;
-    all.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
-    let mut chosen = Vec::new();
-    for (places, _) in all {
-        if chosen.len() + places.len() <= POSTS {
-            chosen.extend(places);
-        }
-    }
-    chosen
+fn best_clusters(all: impl Iterator<Item = (Vec<Place>, f64)>) -> Vec<Place> {
+    let prospect = |(places, evidence): (Vec<Place>, f64)| Prospect {
+        worth: evidence / places.len() as f64,
+        places,
+    };
+    best_places(all.map(prospect).collect(), POSTS, 1.0)
 }
 
 fn score(deployment: Deployment, pairs: &[&(Posts, Judgement)]) -> DeploymentScore {

@@ -8,6 +8,7 @@ use serde_json::Value;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {
     pub(crate) down: f64,
+    pub(crate) failing: Failing,
     pub(crate) script: bool,
     pub(crate) drift: f64,
     pub(crate) moving: f64,
@@ -24,6 +25,19 @@ pub struct Conditions {
     /// The `tuning.` settings, without that prefix.
     #[serde(skip)]
     tuning: Vec<String>,
+}
+
+/// For how long the stations that fail are down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Failing {
+    /// A third of them in each of the other ways.
+    Mixed,
+    /// From the run's start to its end.
+    Whole,
+    Parts,
+    /// The same stations, in every run.
+    ForGood,
 }
 
 /// Whose ground secret a run has.
@@ -102,6 +116,7 @@ impl Conditions {
     pub const HELP: &str = "\
 Conditions, for --with:
   down=PERCENT      The stations that fail in each run [default: 5]
+  failing=KIND      They are down for `whole` runs, `parts` of runs, `for-good`, or `mixed` [default]
   script=off        Ignore the scenario's own faults, inputs and moves
   drift=METRES      In each run, rovers stand up to this far from their places
   moving=PERCENT    The rovers that drift [default: 100]
@@ -188,6 +203,7 @@ impl Default for Conditions {
     fn default() -> Self {
         Conditions {
             down: 5.0,
+            failing: Failing::Mixed,
             script: true,
             drift: 0.0,
             moving: 100.0,

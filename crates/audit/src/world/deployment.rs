@@ -1,11 +1,12 @@
 use std::str::FromStr;
 
 use quiet_mesh_core::Place;
-use quiet_mesh_scenario::{Post, Scenario};
+use quiet_mesh_scenario::Post;
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Terrain, draws};
+use super::scouting::thin_places;
+use super::{Subject, Terrain, best_places, draws};
 
 /// The posts that promise 4 allows the rival.
 pub const POSTS: usize = 50;
@@ -34,6 +35,8 @@ pub enum Deployment {
     Far,
     /// Within a range beyond the ground's ends.
     Beyond,
+    /// Where the fewest fixed stations are in range, and the meshes differ most.
+    Thin,
     /// The scenario's own posts.
     Own,
     /// The clusters of the other deployments that told the rival most about this pair of meshes.
@@ -45,16 +48,16 @@ pub enum Deployment {
 impl Deployment {
     /// Every deployment.
     #[rustfmt::skip]
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Spaced, Self::Random, Self::Pairs, Self::Clusters, Self::Chain, Self::Rims,
-        Self::Beside, Self::Far, Self::Beyond, Self::Own, Self::Searched, Self::SearchedFloor,
+        Self::Beside, Self::Far, Self::Beyond, Self::Thin, Self::Own, Self::Searched, Self::SearchedFloor,
     ];
 
     /// Whether its posts are sure to stand on the floor.
     pub fn is_on_floor(self) -> bool {
         !matches!(
             self,
-            Self::Beside | Self::Far | Self::Beyond | Self::Own | Self::Searched
+            Self::Beside | Self::Far | Self::Beyond | Self::Thin | Self::Own | Self::Searched
         )
     }
 
@@ -75,22 +78,23 @@ impl Deployment {
             Self::Beside => "just beside the floor",
             Self::Far => "well beside the floor",
             Self::Beyond => "beyond the ground's ends",
+            Self::Thin => "where the fewest fixed stations reach",
             Self::Own => "where posts.csv has them",
             Self::Searched => "at the best places found",
             Self::SearchedFloor => "at the best places found on the floor",
         }
     }
 
-    /// Up to `count` posts on a scenario's ground, with `gap_m` in place of the usual gap.
+    /// Up to `count` posts on the ground of one or two meshes, with `gap_m` in place of the usual gap.
     pub fn posts(
         self,
-        scenario: &Scenario,
+        meshes: &[&Subject],
         count: usize,
         gap_m: Option<f64>,
         seed: u64,
     ) -> Vec<Post> {
         let rng = &mut draws("posts", &[seed]);
-        let places = self.places(scenario, &Terrain::of(scenario), count, gap_m, rng);
+        let places = self.places(meshes, &Terrain::of(&meshes[0].scenario), count, gap_m, rng);
         (0..)
             .zip(places)
             .map(|(id, place)| Post { id, place })
@@ -100,7 +104,7 @@ impl Deployment {
     /// As [`Self::posts`].
     pub(crate) fn places(
         self,
-        scenario: &Scenario,
+        meshes: &[&Subject],
         terrain: &Terrain,
         count: usize,
         gap_m: Option<f64>,
@@ -167,8 +171,10 @@ impl Deployment {
                     places.push(end.at((draw() + 1.0) / 2.0 * gap(1.0), draw() * end.half_width_m));
                 }
             }
+            Self::Thin => places = best_places(thin_places(meshes, terrain, rng), count, gap(0.6)),
             Self::Own => {
-                return scenario
+                return meshes[0]
+                    .scenario
                     .posts
                     .iter()
                     .map(|post| post.place)

@@ -2,16 +2,20 @@
 
 mod conditions;
 mod deployment;
+mod faults;
 mod population;
+mod scouting;
 mod subject;
 mod terrain;
 
 pub use conditions::Conditions;
 pub(crate) use conditions::{Control, Inputs, Keys, Receiver, Secret};
 pub use deployment::{Deployment, MAX_POSTS, POSTS};
+pub(crate) use faults::{nearest_rovers, scripted_faults};
 pub use population::Population;
+pub(crate) use scouting::{Prospect, best_places};
 pub use subject::Subject;
-pub(crate) use subject::{Trial, nearest_rovers};
+pub(crate) use subject::Trial;
 pub(crate) use terrain::{Section, Terrain};
 
 use rand::SeedableRng;

@@ -7,11 +7,12 @@ use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Terrain;
+use super::subject::fixed_stations;
 
 /// Densities are set for cells of this many ranges.
 const CELL: f64 = 0.04;
 
-/// A kind of mesh that the audit lays out on a scenario's ground, among that scenario's decoys.
+/// A kind of mesh that the audit lays out on a scenario's ground, inside that scenario's fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Population {
@@ -33,7 +34,7 @@ pub(crate) struct Populated {
 }
 
 impl Population {
-    /// The mesh numbered `index`, with the class, ground, decoys and radio of `template`.
+    /// The mesh numbered `index`, with the class, ground, fence and radio of `template`.
     pub(crate) fn mesh(
         self,
         template: &Scenario,
@@ -47,9 +48,16 @@ impl Population {
         // A rover has those within a range either way as neighbours.
         let per_cell = |degree: f64| degree * CELL / 2.0;
         let even = |degree| (per_cell(degree) * cells as f64) as usize;
+        let is_fixed = fixed_stations(template);
+        let mut ids: Vec<usize> = template.rovers().into_iter().map(usize::from).collect();
+        ids.retain(|&id| !is_fixed[id]);
+        let mut scenario = template.clone();
         let rovers = match self {
-            Self::Degrees => even([6.0, 30.0][index % 2]),
-            _ => template.rovers().len(),
+            Self::Degrees => {
+                ids.extend((is_fixed.len()..).take(even(30.0).saturating_sub(ids.len())));
+                even([6.0, 30.0][index % 2])
+            }
+            _ => ids.len(),
         };
         let mean = rovers as f64 / cells as f64;
         let sparse = per_cell(class.min_degree as f64 + 2.0).min(0.75 * mean);
@@ -77,28 +85,26 @@ impl Population {
             }
         }
         let stops = spread(&densities, rovers, rng);
-        let rover = |along: f64| Station {
-            place: terrain.place(along * cell_m, rng.random_range(-1.0..1.0)),
-            role: Role::Rover,
+        let spare = Station {
+            place: terrain.place(0.0, 0.0),
+            role: Role::Retired,
             name: None,
         };
-        let mut scenario = Scenario {
-            stations: template
-                .stations
-                .iter()
-                .filter(|it| it.role == Role::Decoy)
-                .cloned()
-                .collect(),
-            links: None,
-            inputs: Vec::new(),
-            faults: Vec::new(),
-            moves: Vec::new(),
-            ..template.clone()
-        };
-        if self == Self::Degrees {
-            scenario.class.stations = scenario.stations.len() + even(30.0);
+        let roster = ids.last().map_or(0, |id| id + 1).max(is_fixed.len());
+        scenario.stations.resize(roster, spare.clone());
+        scenario.class.stations = roster;
+        for (rank, id) in ids.into_iter().enumerate() {
+            let station = &mut scenario.stations[id];
+            *station = spare.clone();
+            if let Some(along) = stops.get(rank) {
+                station.place = terrain.place(along * cell_m, rng.random_range(-1.0..1.0));
+                station.role = Role::Rover;
+            }
         }
-        scenario.stations.extend(stops.into_iter().map(rover));
+        (scenario.links, scenario.inputs, scenario.moves) = Default::default();
+        for fault in &mut scenario.faults {
+            fault.stations.retain(|&id| is_fixed[usize::from(id)]);
+        }
         Populated {
             scenario,
             chokepoints,

@@ -3,14 +3,13 @@ use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    ApertureRules, ApertureTuning, Place, Role, Run, ScheduleKind, Site, Standpoint, StationId,
+    ApertureRules, ApertureTuning, Place, Role, Run, ScheduleKind, Site, Standpoint,
 };
-use quiet_mesh_scenario::{Fault, FaultKind, Mesh, Scenario};
+use quiet_mesh_scenario::{Fault, Mesh, RadioPath, Scenario};
 use rand::prelude::*;
 
 use super::terrain::Section;
 use super::{Conditions, Control, Keys, Receiver, Secret, Terrain, derive, draws};
-use crate::features::PARTS;
 
 /// One mesh under some conditions: a source of runs.
 ///
@@ -26,7 +25,9 @@ pub struct Subject {
     sections: Vec<Section>,
     /// Each station's standpoint at its own place, where most stay.
     homes: Vec<OnceLock<Option<Standpoint>>>,
-    seed: u64,
+    /// For each station, whether it is one of the fence, whose place is public.
+    pub(crate) is_fixed: Vec<bool>,
+    pub(super) seed: u64,
     /// Sets its faults and moves apart from those of the other subjects with its seed.
     number: u64,
 }
@@ -73,6 +74,7 @@ impl Subject {
         }
         let subject = Subject {
             homes: vec![OnceLock::new(); scenario.stations.len()],
+            is_fixed: fixed_stations(&scenario),
             scenario,
             conditions,
             apertures,
@@ -155,8 +157,14 @@ impl Subject {
         }
         Trial {
             mesh,
-            faults: self.faults(self.scripted(run) as f64, rng),
+            faults: self.faults(run),
         }
+    }
+
+    /// For each of some posts, the paths from the stations of `mesh` that it can hear.
+    pub(crate) fn earshots(&self, mesh: &mut Mesh, posts: &[Place]) -> Vec<Vec<RadioPath>> {
+        posts.clone_into(&mut mesh.posts);
+        mesh.post_paths()
     }
 
     /// A place within the drift of `from`, and no farther off the floor.
@@ -172,61 +180,6 @@ impl Subject {
             let rim_m = rim_m.max(section.half_width_m);
             section.at(ahead_m, left_m.clamp(-rim_m, rim_m))
         })
-    }
-
-    fn faults(&self, start: f64, rng: &mut SmallRng) -> Vec<Fault> {
-        let fault = |at: usize, until: usize, kind, stations| Fault {
-            at: at as f64 / PARTS as f64,
-            until: (until < PARTS).then_some(until as f64 / PARTS as f64),
-            kind,
-            stations,
-        };
-        let mut faults = Vec::new();
-        // Half of the stations that fail are down throughout, and half for some parts of the run.
-        for id in (0..).take(self.scenario.stations.len()) {
-            if rng.random_bool(self.conditions.down / 100.0) {
-                let at = rng.random_range(0..PARTS);
-                let spans = [(0, PARTS), (at, rng.random_range(at + 1..=PARTS))];
-                let (at, until) = spans[rng.random_range(0..2)];
-                let kind = [FaultKind::Crash, FaultKind::Pause][rng.random_range(0..2)];
-                faults.push(fault(at, until, kind, vec![id]));
-            }
-        }
-        let under_way = |it: &&Fault| {
-            it.at < start + 1.0 && (it.at >= start || it.until.is_none_or(|end| end > start))
-        };
-        faults.extend(
-            self.scenario
-                .faults
-                .iter()
-                .filter(under_way)
-                .map(|it| Fault {
-                    at: (it.at - start).max(0.0),
-                    until: it.until.map(|end| end - start).filter(|&end| end < 1.0),
-                    ..it.clone()
-                }),
-        );
-        let Scenario {
-            stations, posts, ..
-        } = &self.scenario;
-        if self.conditions.split {
-            let end = nearest_rovers(&self.scenario, stations[0].place)
-                .pop()
-                .unwrap_or(0);
-            let rovers = nearest_rovers(&self.scenario, stations[usize::from(end)].place);
-            let thirds = rovers.chunks(rovers.len().div_ceil(3).max(1));
-            faults.extend(thirds.map(|third| fault(0, PARTS, FaultKind::Cut, third.to_vec())));
-        }
-        if let Some(post) = posts
-            .get(posts.len() / 2)
-            .filter(|_| self.conditions.rockfall > 0)
-        {
-            let mut buried = nearest_rovers(&self.scenario, post.place);
-            buried.truncate(self.conditions.rockfall);
-            faults.push(fault(PARTS / 2, PARTS, FaultKind::Crash, buried));
-        }
-        faults.sort_by(|a, b| a.at.total_cmp(&b.at));
-        faults
     }
 
     /// Refuses conditions that would have no effect.
@@ -257,10 +210,9 @@ impl Subject {
     }
 }
 
-/// The rovers, nearest to `place` first.
-pub(crate) fn nearest_rovers(scenario: &Scenario, place: Place) -> Vec<StationId> {
-    let distance = |&id: &StationId| scenario.stations[usize::from(id)].place.distance(place);
-    let mut rovers = scenario.rovers();
-    rovers.sort_by(|a, b| distance(a).total_cmp(&distance(b)));
-    rovers
+pub(super) fn fixed_stations(scenario: &Scenario) -> Vec<bool> {
+    let roles = scenario.roles().into_iter();
+    roles
+        .map(|it| matches!(it, Role::Decoy | Role::Relay))
+        .collect()
 }

@@ -1,0 +1,108 @@
+//! What fails in a run: a share of all stations at random, and what the scenario scripts.
+
+use quiet_mesh_core::{Place, Run, StationId};
+use quiet_mesh_scenario::{Fault, FaultKind, Scenario};
+use rand::prelude::*;
+
+use super::conditions::Failing;
+use super::{Subject, draws};
+use crate::features::PARTS;
+
+impl Subject {
+    /// The faults of the audit's `run`, in shares of it and in order of start.
+    pub(super) fn faults(&self, run: Run) -> Vec<Fault> {
+        let mut faults = self.random_faults(run);
+        faults.extend(scripted_faults(&self.scenario, self.scripted(run)));
+        let Scenario {
+            stations, posts, ..
+        } = &self.scenario;
+        if self.conditions.split {
+            let end = nearest_rovers(&self.scenario, stations[0].place)
+                .pop()
+                .unwrap_or(0);
+            let rovers = nearest_rovers(&self.scenario, stations[usize::from(end)].place);
+            let thirds = rovers.chunks(rovers.len().div_ceil(3).max(1));
+            faults.extend(thirds.map(|third| fault([0.0, 1.0], FaultKind::Cut, third.to_vec())));
+        }
+        if let Some(post) = posts
+            .get(posts.len() / 2)
+            .filter(|_| self.conditions.rockfall > 0)
+        {
+            let mut buried = nearest_rovers(&self.scenario, post.place);
+            buried.truncate(self.conditions.rockfall);
+            faults.push(fault([0.5, 1.0], FaultKind::Crash, buried));
+        }
+        faults.sort_by(|a, b| a.at.total_cmp(&b.at));
+        faults
+    }
+
+    /// The fence's failures are no secret, so subjects with one seed share them. They also share
+    /// those that last for good, which would otherwise make a mesh differ from itself.
+    fn random_faults(&self, run: Run) -> Vec<Fault> {
+        let [whole, parts, for_good] = match self.conditions.failing {
+            Failing::Mixed => [1.0 / 3.0; 3],
+            Failing::Whole => [1.0, 0.0, 0.0],
+            Failing::Parts => [0.0, 1.0, 0.0],
+            Failing::ForGood => [0.0, 0.0, 1.0],
+        }
+        .map(|share| share * self.conditions.down / 100.0);
+        let mut lasting = draws("lasting faults", &[self.seed]);
+        let mut rngs = [
+            self.draws("faults", run),
+            draws("the fence's faults", &[self.seed, run]),
+        ];
+        let mut faults = Vec::new();
+        for (id, &is_fixed) in (0..).zip(&self.is_fixed) {
+            let rng = &mut rngs[usize::from(is_fixed)];
+            let luck = rng.random::<f64>() * (1.0 - for_good);
+            let span = if lasting.random_bool(for_good) || luck < whole {
+                [0.0, 1.0]
+            } else if luck < whole + parts {
+                self.random_span(rng)
+            } else {
+                continue;
+            };
+            let kind = [FaultKind::Crash, FaultKind::Pause][rng.random_range(0..2)];
+            faults.push(fault(span, kind, vec![id]));
+        }
+        faults
+    }
+
+    fn random_span(&self, rng: &mut SmallRng) -> [f64; 2] {
+        let at = rng.random_range(0..PARTS);
+        [at, rng.random_range(at + 1..=PARTS)].map(|part| part as f64 / PARTS as f64)
+    }
+}
+
+fn fault([at, until]: [f64; 2], kind: FaultKind, stations: Vec<StationId>) -> Fault {
+    Fault {
+        at,
+        until: (until < 1.0).then_some(until),
+        kind,
+        stations,
+    }
+}
+
+/// The scenario's faults that are under way in its `run`, in shares of that run.
+pub(crate) fn scripted_faults(scenario: &Scenario, run: Run) -> impl Iterator<Item = Fault> {
+    let start = run as f64;
+    let under_way = move |it: &&Fault| {
+        it.at < start + 1.0 && (it.at >= start || it.until.is_none_or(|end| end > start))
+    };
+    scenario.faults.iter().filter(under_way).map(move |it| {
+        let span = [it.at, it.until.unwrap_or(f64::INFINITY)];
+        fault(
+            span.map(|time| (time - start).max(0.0)),
+            it.kind,
+            it.stations.clone(),
+        )
+    })
+}
+
+/// The rovers, nearest to `place` first.
+pub(crate) fn nearest_rovers(scenario: &Scenario, place: Place) -> Vec<StationId> {
+    let distance = |&id: &StationId| scenario.stations[usize::from(id)].place.distance(place);
+    let mut rovers = scenario.rovers();
+    rovers.sort_by(|a, b| distance(a).total_cmp(&distance(b)));
+    rovers
+}
