@@ -12,6 +12,10 @@ extern crate alloc;
 extern crate std;
 
 mod algorithms;
+#[allow(dead_code, unused_imports)]
+mod book;
+#[allow(dead_code)]
+mod carrier;
 mod catch_up;
 mod crypto;
 mod fence;
@@ -21,6 +25,7 @@ mod node;
 mod rekey;
 mod schedule;
 mod season;
+mod set;
 mod storage;
 mod table;
 mod vector;
@@ -31,7 +36,7 @@ pub use algorithms::{
     Algorithm, Catalog, CatalogError, Census, Field, FieldKind, MAX_FIELDS, MAX_STATE_LEN, Member,
     RunContext, Stateful,
 };
-pub use catch_up::LEARNABLE_RUNS;
+pub use book::decision::{Decision, LEARNABLE_RUNS};
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};
 pub use crypto::seal::{Seal, TAG_LEN};
@@ -64,6 +69,6 @@ pub use storage::fate::{Fate, Inquiry, Tracked};
 pub use storage::index::KEYS_KEPT;
 pub use storage::input::{Ack, Change, Input, Refusal};
 pub use storage::intake::Screened;
-pub use storage::outcome::{Decision, Outcome, Recovery};
+pub use storage::outcome::{Outcome, Recovery};
 pub use storage::receipt::{BadReceipt, InputNumber, Receipt};
 pub use storage::store::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};

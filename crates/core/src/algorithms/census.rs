@@ -11,7 +11,17 @@ use crate::{Algorithm, Field, FieldKind, Member, Run, StationId};
 pub(super) const CENSUS: &str = "census";
 
 /// The census has these at the top of a result, so no algorithm may be named after one.
-pub(super) const RESULT_KEYS: [&str; 5] = ["coordinator", "count", "sum", "season_sum", FOLLOWS];
+pub(super) const RESULT_KEYS: [&str; 6] = [
+    "coordinator",
+    "count",
+    "sum",
+    "season_sum",
+    FOLLOWS,
+    RELAYS_DOWN,
+];
+
+/// The key of the relays that a run on the fence did not hear of.
+pub(crate) const RELAYS_DOWN: &str = "relays_down";
 
 /// The key of the run that a result builds on.
 pub(super) const FOLLOWS: &str = "follows";

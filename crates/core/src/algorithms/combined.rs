@@ -140,6 +140,11 @@ impl Algorithm for Combined {
         all
     }
 
+    fn state_bytes(&self, rovers: usize) -> usize {
+        let parts = self.parts.iter();
+        parts.map(|part| part.algorithm.state_bytes(rovers)).sum()
+    }
+
     fn evaluate_in(&self, members: &[Member<'_>], context: &mut RunContext) -> Value {
         let mut results = Map::new();
         if self.needs() != Needs::default() {

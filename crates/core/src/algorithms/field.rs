@@ -1,10 +1,14 @@
 use alloc::borrow::ToOwned;
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 /// The most fields in one station's input.
 pub const MAX_FIELDS: usize = 16;
+
+/// One value for each field, and zeros after the last.
+pub(crate) type Values = [u32; MAX_FIELDS];
 
 /// How a field gets its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,4 +94,46 @@ pub(crate) fn shown(
 ) -> impl Iterator<Item = u32> {
     let pairs = fields.iter().zip(stored);
     pairs.map(|(field, value)| value.wrapping_sub(field.optional.into()))
+}
+
+/// For each of the `new` fields, its place among the `old`.
+pub(crate) fn places(old: &[Field], new: &[Field]) -> Vec<Option<usize>> {
+    let place = |field| old.iter().position(|old| old == field);
+    new.iter().map(place).collect()
+}
+
+/// `old` with its items in the given `places`, and defaults elsewhere.
+pub(crate) fn rearranged<T: Copy + Default, const N: usize>(
+    old: &[T],
+    places: &[Option<usize>],
+) -> [T; N] {
+    let place = |index| places.get(index).copied().flatten();
+    core::array::from_fn(|index| place(index).map_or_else(T::default, |place| old[place]))
+}
+
+/// Saves an array with one item for each field as a list, so that no record depends on the most
+/// fields that a build allows.
+pub(crate) mod by_field {
+    use alloc::vec::Vec;
+
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::MAX_FIELDS;
+
+    pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(
+        items: &[T; MAX_FIELDS],
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        let last = items.iter().rposition(|item| *item != T::default());
+        items[..last.map_or(0, |last| last + 1)].serialize(to)
+    }
+
+    pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
+        from: D,
+    ) -> Result<[T; MAX_FIELDS], D::Error> {
+        let mut items = Vec::deserialize(from)?;
+        items.resize_with(items.len().max(MAX_FIELDS), T::default);
+        (items.try_into()).map_err(|_| D::Error::custom("too many fields"))
+    }
 }

@@ -19,9 +19,9 @@ use serde_json::Value;
 
 pub use self::catalog::{Catalog, CatalogError};
 pub use self::census::Census;
-pub(crate) use self::census::TALLY_FIELD;
-pub(crate) use self::field::shown;
+pub(crate) use self::census::{RELAYS_DOWN, TALLY_FIELD};
 pub use self::field::{Field, FieldKind, MAX_FIELDS};
+pub(crate) use self::field::{Values, by_field, places, rearranged, shown};
 pub(crate) use self::orders::{BID_BITS, BID_FIELD, MAX_ORDER_BYTES};
 pub use self::stateful::{MAX_STATE_LEN, Needs, RunContext, Stateful};
 use crate::{Run, StationId};
@@ -76,6 +76,13 @@ pub trait Algorithm: Send + Sync {
     #[doc(hidden)]
     fn needs(&self) -> Needs {
         Needs::default()
+    }
+
+    /// The room that its states need in a run, for a roster with so many `rovers`.
+    #[doc(hidden)]
+    fn state_bytes(&self, rovers: usize) -> usize {
+        let _ = rovers;
+        0
     }
 
     /// What a station calls in place of [`Self::evaluate`].

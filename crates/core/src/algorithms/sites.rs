@@ -42,6 +42,12 @@ impl Stateful for Sites {
         vec![Field::new("site", FieldKind::Reading, 16)]
     }
 
+    /// A rover holds one site at most.
+    fn max_state_len(&self, rovers: usize) -> usize {
+        let len = |most: usize| (most | 1).ilog2() as usize / 7 + 1;
+        len(rovers) + rovers * (len(u16::MAX.into()) + len(rovers) + len(self.grace.into()))
+    }
+
     fn step(&self, members: &[Member<'_>], taken: &mut Self::State) -> Value {
         taken.retain(|&site, (holder, missed)| {
             match members.binary_search_by_key(holder, |member| member.station) {

@@ -28,6 +28,12 @@ pub trait Stateful: Send + Sync {
     /// As [`Algorithm::evaluate`], given the `state` left by the run that this one follows. What
     /// it leaves there counts only if this run commits.
     fn step(&self, members: &[Member<'_>], state: &mut Self::State) -> Value;
+
+    /// The most bytes that postcard makes of the state, up to [`MAX_STATE_LEN`]. Every run has room
+    /// for them, and a step that grows the state past them fails. `rovers` counts retired ones too.
+    fn max_state_len(&self, rovers: usize) -> usize {
+        256 + 8 * rovers
+    }
 }
 
 /// What an algorithm needs besides its members' inputs.
@@ -49,6 +55,8 @@ pub struct RunContext {
     pub absent_sum: u64,
     /// Each algorithm's state, by name. A step replaces its own.
     pub states: BTreeMap<String, Vec<u8>>,
+    /// The roster's rovers, retired ones too.
+    pub rovers: usize,
     /// Whether a state could not be read or kept.
     pub has_failed: bool,
     /// The orders that the run carries.
@@ -60,15 +68,17 @@ pub(super) struct WithState<S>(pub S);
 impl<S: Stateful> WithState<S> {
     fn try_step(&self, members: &[Member<'_>], context: &mut RunContext) -> Option<Value> {
         let name = self.0.name();
-        let mut state = match context.states.get(&name) {
-            Some(bytes) => postcard::from_bytes(bytes).ok()?,
-            None => S::State::default(),
+        let before = context.states.get(&name).map_or(&[][..], Vec::as_slice);
+        let mut state = match before {
+            [] => S::State::default(),
+            bytes => postcard::from_bytes(bytes).ok()?,
         };
+        let room = self.state_bytes(context.rovers).max(before.len());
         let result = self.0.step(members, &mut state);
         let bytes = postcard::to_allocvec(&state).ok()?;
         // A state that does not read back would fail every later run.
         postcard::from_bytes::<S::State>(&bytes).ok()?;
-        (bytes.len() <= MAX_STATE_LEN).then(|| context.states.insert(name, bytes))?;
+        (bytes.len() <= room).then(|| context.states.insert(name, bytes))?;
         Some(result)
     }
 }
@@ -91,6 +101,10 @@ impl<S: Stateful> Algorithm for WithState<S> {
             states: vec![self.0.name()],
             ..Needs::default()
         }
+    }
+
+    fn state_bytes(&self, rovers: usize) -> usize {
+        self.0.max_state_len(rovers).min(MAX_STATE_LEN)
     }
 
     fn evaluate_in(&self, members: &[Member<'_>], context: &mut RunContext) -> Value {

@@ -2,10 +2,10 @@
 
 use serde::Serialize;
 
-use super::LEARNABLE_RUNS;
-use super::blob::{Combination, GENERATION, MAX_PIECES, Share};
+use crate::LEARNABLE_RUNS;
 use crate::table::Digest;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
+use crate::wire::blob::{Combination, GENERATION, MAX_PIECES, Share};
 use crate::{MAX_STATIONS, Run, StationId, TAG_LEN};
 
 const KIND_BITS: u32 = 2;
@@ -38,7 +38,7 @@ pub(super) enum Ask {
     Nothing,
     /// One bit for each run, from the one before the run under way back.
     Decisions(u32),
-    /// The rest of a blob, of which it has this [progress](super::blob::Blob::progress).
+    /// The rest of a blob, of which it has this [progress](crate::wire::blob::Blob::progress).
     Rest(Topic, usize),
 }
 

@@ -5,8 +5,6 @@
 //! run under way needs goes before the run's own frames, and the decisions of earlier runs get only
 //! the frames that it can spare. Only the inside of frames changes.
 
-mod blob;
-mod decision;
 mod message;
 
 use alloc::collections::BTreeMap;
@@ -15,17 +13,14 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::blob::{Blob, GENERATION, Share};
-use self::decision::PackedDecision;
 use self::message::{Ask, Message};
 pub(crate) use self::message::{Topic, piece_len};
+use crate::book::decision::PackedDecision;
 use crate::storage::store::load;
 use crate::wire::bits::BitReader;
+use crate::wire::blob::{Blob, GENERATION, Share};
 use crate::wire::header::CallSign;
-use crate::{Decision, Fleet, Outcome, Record, Run, Slot, Store, StoreError};
-
-/// How many runs back a station can learn a decision that it missed.
-pub const LEARNABLE_RUNS: Run = 32;
+use crate::{Decision, Fleet, LEARNABLE_RUNS, Outcome, Record, Run, Slot, Store, StoreError};
 
 /// The most neighbours that a station answers at a time.
 const MAX_ASKERS: usize = 8;

@@ -6,7 +6,7 @@ use crate::{FenceShape, Timing};
 pub type StationId = u16;
 
 /// The largest roster.
-pub const MAX_STATIONS: usize = 10_000;
+pub const MAX_STATIONS: usize = 20_000;
 
 /// What a roster place is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +179,8 @@ impl Class {
     pub fn fit(&mut self, algorithm: &dyn crate::Algorithm) {
         self.input_bits = algorithm.input_bits();
         self.order_bytes = algorithm.needs().order_bytes;
+        let relays = self.fence.map_or(0, |fence| fence.relays);
+        self.state_bytes = algorithm.state_bytes(self.stations.saturating_sub(relays));
     }
 
     /// Checks that every key is within its limits, and that the radio can send the frames.

@@ -5,8 +5,8 @@ mod packer;
 
 use alloc::vec::Vec;
 
+use crate::set::StationSet;
 use crate::table::Table;
-use crate::table::set::StationSet;
 use crate::wire::header::{CallSign, hint};
 use crate::wire::sample::Sample;
 use crate::{Fleet, Slot, StationId};

@@ -1,6 +1,6 @@
 use crate::StationId;
+use crate::set::StationSet;
 use crate::table::Table;
-use crate::table::set::StationSet;
 use crate::wire::frame::FrameWriter;
 use crate::wire::layout::Layout;
 use crate::wire::mix::mix;

@@ -17,8 +17,8 @@ use self::bundle::Bundle;
 use self::memory::{Memory, followed_run};
 use self::outbox::Outbox;
 use crate::algorithms::{BID_FIELD, RunContext, TALLY_FIELD, contain, shown};
+use crate::algorithms::{places, rearranged};
 use crate::catch_up::{CatchUp, Topic};
-use crate::storage::durable::{places, rearranged};
 use crate::storage::store::{encode, load};
 use crate::table::entry::{Entry, FIRST_VALUE, Values};
 use crate::table::{Digest, Table};
@@ -277,6 +277,7 @@ impl Season {
             follows: memory.run.replace(run),
             absent_sum: memory.tallies.values().map(|&it| u64::from(it)).sum(),
             states: memory.states,
+            rovers: fleet.rovers(),
             has_failed: false,
         };
         let result = contain(|| fleet.algorithm().evaluate_in(&members, &mut context))?;

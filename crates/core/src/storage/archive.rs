@@ -2,7 +2,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::durable::{places, rearranged};
+use crate::algorithms::{places, rearranged};
 use crate::table::Table;
 use crate::table::entry::{Entry, Stamped, Term};
 use crate::{Field, Run, StationId};

@@ -3,6 +3,7 @@ use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
+use crate::algorithms::places;
 use crate::storage::archive::Archive;
 use crate::storage::index::Index;
 use crate::storage::intake::{Intake, Request, Staged};
@@ -122,19 +123,4 @@ impl Head {
             self.ledger.push(staged.first_run, field, change);
         }
     }
-}
-
-/// For each of the `new` fields, its place among the `old`.
-pub(crate) fn places(old: &[Field], new: &[Field]) -> Vec<Option<usize>> {
-    let place = |field| old.iter().position(|old| old == field);
-    new.iter().map(place).collect()
-}
-
-/// `old` with its items in the given `places`, and defaults elsewhere.
-pub(crate) fn rearranged<T: Copy + Default, const N: usize>(
-    old: &[T],
-    places: &[Option<usize>],
-) -> [T; N] {
-    let place = |index| places.get(index).copied().flatten();
-    core::array::from_fn(|index| place(index).map_or_else(T::default, |place| old[place]))
 }

@@ -2,7 +2,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::durable::rearranged;
+use crate::algorithms::rearranged;
 use crate::table::entry::{Stamped, Term, Values};
 use crate::{Change, MAX_FIELDS, Run};
 
@@ -30,7 +30,7 @@ struct Batch {
     first_run: Run,
     /// The station was a member of no run from `first_run` to this one.
     flagged_through: Option<Run>,
-    #[serde(with = "crate::storage::store::by_field")]
+    #[serde(with = "crate::algorithms::by_field")]
     changes: [Option<Change>; MAX_FIELDS],
 }
 

@@ -2,10 +2,9 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 use crate::storage::store::load;
-use crate::{Record, Run, Slot, StationId, Store, StoreError};
+use crate::{Decision, Record, Run, Slot, Store, StoreError};
 
 /// How one run ended at one station. It is written once and never changes.
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -28,23 +27,6 @@ pub struct Outcome {
     pub clone_heard: bool,
     /// Set on the run that ended the station's recovery.
     pub recovery: Option<Recovery>,
-}
-
-/// What a quorum decided. It is the same at every station.
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
-pub struct Decision {
-    /// The rovers that are not members, in ascending order.
-    pub excluded: Vec<StationId>,
-    /// The algorithm's result over the members.
-    pub result: Value,
-}
-
-impl Decision {
-    /// Whether it can be read back from inside an [`Outcome`]. JSON's parser limits nesting.
-    pub(crate) fn is_storable(&self) -> bool {
-        let nested = serde_json::to_vec(&[self]).expect("plain data");
-        serde_json::from_slice::<Value>(&nested).is_ok()
-    }
 }
 
 /// What a restarted station came back with. An [`Inquiry`](crate::Inquiry) says what that means

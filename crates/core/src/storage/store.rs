@@ -171,33 +171,6 @@ pub(crate) fn require<T: DeserializeOwned>(
     load(store, record)?.ok_or(StoreError::Damaged(record))
 }
 
-/// Saves an array with one item for each field as a list, so that no record depends on the most
-/// fields that a build allows.
-pub(crate) mod by_field {
-    use alloc::vec::Vec;
-
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use crate::MAX_FIELDS;
-
-    pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(
-        items: &[T; MAX_FIELDS],
-        to: S,
-    ) -> Result<S::Ok, S::Error> {
-        let last = items.iter().rposition(|item| *item != T::default());
-        items[..last.map_or(0, |last| last + 1)].serialize(to)
-    }
-
-    pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
-        from: D,
-    ) -> Result<[T; MAX_FIELDS], D::Error> {
-        let mut items = Vec::deserialize(from)?;
-        items.resize_with(items.len().max(MAX_FIELDS), T::default);
-        (items.try_into()).map_err(|_| D::Error::custom("too many fields"))
-    }
-}
-
 fn is_json(record: Record) -> bool {
     matches!(record, Record::Outcome(_) | Record::Learned(_))
 }

@@ -31,7 +31,7 @@ pub(crate) struct Stamped {
     pub term: Term,
     /// None for a station that has never entered a run.
     pub run: Option<Run>,
-    #[serde(with = "crate::storage::store::by_field")]
+    #[serde(with = "crate::algorithms::by_field")]
     pub values: Values,
 }
 

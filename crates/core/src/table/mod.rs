@@ -1,11 +1,10 @@
 pub(crate) mod entry;
-pub(crate) mod set;
 
 use alloc::vec::Vec;
 
 use crate::crypto::keys::Key;
+use crate::set::StationSet;
 use crate::table::entry::{Entry, FIRST_VALUE, Row};
-use crate::table::set::StationSet;
 use crate::wire::bits::width_of;
 use crate::{Fleet, Run, StationId};
 

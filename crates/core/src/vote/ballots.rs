@@ -1,8 +1,8 @@
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
+use crate::set::StationSet;
 use crate::table::Digest;
-use crate::table::set::StationSet;
 use crate::vote::spreading::Spreading;
 use crate::wire::header::{Proposal, Rank};
 use crate::{Fleet, Slot};

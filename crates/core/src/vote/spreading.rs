@@ -1,4 +1,4 @@
-use crate::table::set::StationSet;
+use crate::set::StationSet;
 use crate::wire::layout::{Layout, PARTS};
 use crate::wire::mix::mix;
 

@@ -1,9 +1,9 @@
 //! What is inside a frame's seal. docs/protocol.md has the layout.
 
 use crate::StationId;
+use crate::set::StationSet;
 use crate::table::Table;
 use crate::table::entry::Row;
-use crate::table::set::StationSet;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 use crate::wire::header::{CallSign, Header};
 use crate::wire::layout::{Layout, PARITY_COUNT_BITS, Parts};

@@ -16,9 +16,9 @@ use super::sample::Sample;
 use super::widths::choose_widths;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, FRAME_LAYOUT};
+use crate::set::StationSet;
 use crate::table::Table;
 use crate::table::entry::{Entry, Stamped, Values};
-use crate::table::set::StationSet;
 use crate::{Census, Class, Fleet, Role, Run, StationId};
 
 /// Fails unless `bytes` are those recorded under `name` for this [`FRAME_LAYOUT`].

@@ -48,7 +48,7 @@ impl Layout {
     /// The low bits of each gap between ids that are written out, when `count` ids are listed.
     /// The rest of a gap is unary, as in Rice's code.
     pub(super) fn gap_bits(&self, count: usize) -> u32 {
-        width_of((self.stations / count.max(1)) as u64).saturating_sub(1)
+        super::column::gap_bits(self.stations, count)
     }
 
     /// The most bits that a list of `count` ids takes.

@@ -1,6 +1,8 @@
 //! The bytes inside a frame.
 
 pub(crate) mod bits;
+pub(crate) mod blob;
+pub(crate) mod column;
 pub(crate) mod frame;
 #[cfg(test)]
 pub(crate) mod golden;

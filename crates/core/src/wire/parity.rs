@@ -7,8 +7,8 @@
 use alloc::vec::Vec;
 
 use crate::StationId;
+use crate::set::StationSet;
 use crate::table::entry::{COLUMNS, Row};
-use crate::table::set::StationSet;
 use crate::table::{Digest, Table};
 use crate::wire::mix::mix;
 use crate::wire::widths::Widths;

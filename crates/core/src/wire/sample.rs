@@ -1,4 +1,4 @@
-use crate::table::set::StationSet;
+use crate::set::StationSet;
 use crate::wire::mix::mix;
 
 /// Part of a sender's known-set: whole bytes of it, in an order that the frame's seed picks.

@@ -1,9 +1,9 @@
 use super::Round;
 use crate::catch_up::CatchUp;
+use crate::set::StationSet;
 use crate::storage::archive::Archive;
 use crate::table::Digest;
 use crate::table::entry::{Entry, Row};
-use crate::table::set::StationSet;
 use crate::vote::ballots::Ballot;
 use crate::wire::frame::FrameReader;
 use crate::wire::header::{Header, Proposal, hint};

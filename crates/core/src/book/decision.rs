@@ -1,17 +1,38 @@
-//! A decision in the form in which it is passed on.
+//! A run's decision, and the form in which it is passed on.
 
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
-use crate::table::set::StationSet;
-use crate::{Decision, StationId};
+use crate::set::StationSet;
+use crate::{Run, StationId};
+
+/// How many runs back a station can learn a decision that it missed.
+pub const LEARNABLE_RUNS: Run = 32;
 
 /// The longest result that is passed on. With the number of runs held, it bounds a station's memory.
 const MAX_RESULT_LEN: usize = 16 * 1024;
 
+/// What a quorum decided. It is the same at every station.
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub struct Decision {
+    /// The rovers that are not members, in ascending order.
+    pub excluded: Vec<StationId>,
+    /// The algorithm's result over the members.
+    pub result: Value,
+}
+
+impl Decision {
+    /// Whether it can be read back from inside an [`Outcome`]. JSON's parser limits nesting.
+    pub(crate) fn is_storable(&self) -> bool {
+        let nested = serde_json::to_vec(&[self]).expect("plain data");
+        serde_json::from_slice::<Value>(&nested).is_ok()
+    }
+}
+
 #[derive(Serialize, Deserialize)]
-pub(super) struct PackedDecision {
+pub(crate) struct PackedDecision {
     excluded: Ids,
     json: Vec<u8>,
 }

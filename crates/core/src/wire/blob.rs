@@ -13,14 +13,14 @@ use serde::de::DeserializeOwned;
 const HASH_LEN: usize = 8;
 
 /// The pieces in a generation.
-pub(super) const GENERATION: usize = u32::BITS as usize;
+pub(crate) const GENERATION: usize = u32::BITS as usize;
 
 /// The most pieces of one blob.
-pub(super) const MAX_PIECES: usize = 1 << 12;
+pub(crate) const MAX_PIECES: usize = 1 << 12;
 
 /// The XOR of some pieces of one generation.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Combination {
+pub(crate) struct Combination {
     /// One bit for each piece in it.
     pub pieces: u32,
     pub bytes: Vec<u8>,
@@ -28,7 +28,7 @@ pub(super) struct Combination {
 
 /// What one frame carries of a blob of `count` pieces.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct Share {
+pub(crate) struct Share {
     pub count: usize,
     /// Whether the sender holds the whole blob, and so has checked it.
     pub is_whole: bool,
@@ -39,7 +39,7 @@ pub(super) struct Share {
 /// A hash, then a value, then zeros up to a whole number of pieces. Every holder of a value packs
 /// the same bytes, so frames from different neighbours fit together.
 #[derive(Clone, Default)]
-pub(super) struct Blob {
+pub(crate) struct Blob {
     count: usize,
     /// In echelon form: each is under the index of its first piece.
     rows: BTreeMap<usize, Combination>,

@@ -1,0 +1,122 @@
+//! Books and motions as they travel. Every byte is air time, so rows go column by column.
+
+use alloc::vec::Vec;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::entry::Salt;
+use super::rows::{RUN_COLUMNS, Rows};
+use super::settle::rovers;
+use super::{Book, Entry, Head, Motion, count};
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::column;
+use crate::{Fleet, StationId};
+
+impl Book {
+    pub fn to_bytes(&self, fleet: &Fleet) -> Vec<u8> {
+        self.pack(fleet, &(), &[])
+    }
+
+    pub fn from_bytes(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
+        Book::unpack(fleet, bytes).map(|(book, (), _)| book)
+    }
+
+    /// Postcard has the head, the states, the dispatches and `more`. The rows' columns and the
+    /// `extra` ones follow as bits, with each run as its age.
+    fn pack(&self, fleet: &Fleet, more: &impl Serialize, extra: &[Vec<u32>]) -> Vec<u8> {
+        let state = |name| self.states.get(name).map_or(&[][..], Vec::as_slice);
+        let states = Vec::from_iter(fleet.needs().states.iter().map(state));
+        let parts = (self.head, states, &self.dispatches, more);
+        let mut bytes = postcard::to_allocvec(&parts).expect("plain data");
+        let (Rows { width, numbers }, start) = (&self.rows, bytes.len());
+        let columns = (0..*width).map(|column| {
+            let number = |id| numbers[usize::from(id) * width + column];
+            Vec::from_iter(rovers(fleet).map(|id| self.head.aged(column, number(id))))
+        });
+        let columns = Vec::from_iter(columns.chain(extra.iter().cloned()));
+        let most: usize = columns.iter().map(|it| column::max_len(it.len())).sum();
+        bytes.resize(start + most, 0);
+        let mut bits = BitWriter::new(&mut bytes[start..]);
+        columns.iter().for_each(|it| column::write(&mut bits, it));
+        let spare = bits.room() / 8;
+        bytes.truncate(bytes.len() - spare);
+        bytes
+    }
+
+    fn unpack<'a, T: DeserializeOwned>(
+        fleet: &Fleet,
+        bytes: &'a [u8],
+    ) -> Option<(Self, T, BitReader<'a>)> {
+        let ((head, states, dispatches, more), rest): ((Head, Vec<Vec<u8>>, _, T), _) =
+            postcard::take_from_bytes(bytes).ok()?;
+        let (mut rows, mut bits) = (Rows::new(fleet), BitReader::new(rest));
+        for column in 0..rows.width {
+            let numbers = column::read(&mut bits, rovers(fleet).count())?;
+            for (id, number) in rovers(fleet).zip(numbers) {
+                rows.numbers[usize::from(id) * rows.width + column] = head.aged(column, number);
+            }
+        }
+        let states = fleet.needs().states.iter().cloned().zip(states).collect();
+        let book = Book {
+            head,
+            rows,
+            states,
+            dispatches,
+        };
+        Some((book, more, bits))
+    }
+}
+
+impl Head {
+    /// Turns a run in a row into its age, or back.
+    fn aged(&self, column: usize, number: u32) -> u32 {
+        match column < RUN_COLUMNS {
+            true => (count(self.run) as u32).wrapping_sub(number),
+            false => number,
+        }
+    }
+}
+
+impl Motion {
+    pub fn to_bytes(&self, fleet: &Fleet) -> Vec<u8> {
+        let salts = self.claims.iter().map(|&(_, salt)| salt.into());
+        let is_down = |id| self.relays_down.binary_search(&id).is_ok().into();
+        let stations = 0..fleet.class().stations as StationId;
+        let extra = [salts.collect(), stations.map(is_down).collect()];
+        (self.book).pack(fleet, &(self.follows, &self.letters), &extra)
+    }
+
+    /// Bytes after the motion's own are ignored.
+    pub fn from_bytes(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
+        let (book, (follows, letters), mut bits) = Book::unpack(fleet, bytes)?;
+        let run = Some(book.run()?);
+        let claimants = Vec::from_iter(rovers(fleet).filter(|&id| book.row(id).claimed == run));
+        let salts = column::read(&mut bits, claimants.len())?;
+        let salts = salts.into_iter().map(|salt| salt as Salt);
+        let down = (0..).zip(column::read(&mut bits, fleet.class().stations)?);
+        Some(Motion {
+            claims: claimants.into_iter().zip(salts).collect(),
+            relays_down: down.filter(|it| it.1 != 0).map(|it| it.0).collect(),
+            book,
+            follows,
+            letters,
+        })
+    }
+
+    /// The motion with its members' values and its salts XORed with those of `entries`. With its own
+    /// entries that leaves only what a holder of them may lack, and a second call gives it back.
+    pub fn xor(mut self, entries: &[(StationId, Entry)]) -> Self {
+        for (id, entry) in entries {
+            let mut row = self.book.row(*id);
+            if row.stamped.run == self.book.run() {
+                let pairs = row.stamped.values.iter_mut().zip(entry.values);
+                pairs.for_each(|(own, other)| *own ^= other);
+                self.book.rows.set(*id, row);
+            } else if let Ok(place) = self.claims.binary_search_by_key(id, |it| it.0) {
+                self.claims[place].1 ^= entry.claim.unwrap_or(0);
+            }
+        }
+        self
+    }
+}

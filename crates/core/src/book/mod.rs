@@ -1,0 +1,88 @@
+//! What a run means, apart from how it travels.
+//!
+//! The [`Book`] is all that passes from run to run. A [`Motion`] is the next page: a quorum's
+//! [entries](Entry) laid on the newest book that they name. A rover saves the motion before it votes,
+//! so a quorum holds whatever one rover commits.
+
+mod bytes;
+pub(crate) mod decision;
+pub(crate) mod entry;
+mod motion;
+pub(crate) mod orders;
+pub(crate) mod rows;
+mod settle;
+
+use alloc::collections::BTreeMap;
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::entry::Entry;
+pub(crate) use self::motion::{Motion, Papers, WhyNot};
+pub(crate) use self::orders::Bundle;
+use self::orders::Dispatch;
+use self::rows::{Row, Rows};
+use crate::{Field, Fleet, Run, StationId};
+
+/// Names a motion or a table.
+pub(crate) type Digest = u64;
+
+/// Every rover's row, the algorithms' states, and the orders on their way. Only one motion a run
+/// can be saved, so a run's number names its book.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Book {
+    head: Head,
+    rows: Rows,
+    /// By the algorithm's name. An empty state is the default one.
+    states: BTreeMap<String, Vec<u8>>,
+    dispatches: Vec<Dispatch>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Head {
+    run: Option<Run>,
+    epoch: u32,
+    /// The latest epoch in which a run is known to have committed. Its roster and all later ones
+    /// count.
+    proven_epoch: u32,
+    season: u32,
+    /// The season's first run, unless it is the fleet's first season.
+    season_from: Option<Run>,
+}
+
+impl Book {
+    /// The book before any run.
+    pub fn new(fleet: &Fleet) -> Self {
+        Book::default().adopted(&[], fleet)
+    }
+
+    /// The same book with the roster and fields of `fleet`, given the `fields` that it had.
+    pub fn adopted(mut self, fields: &[Field], fleet: &Fleet) -> Self {
+        self.rows = self.rows.adopted(fields, fleet);
+        self
+    }
+
+    /// The run that wrote it.
+    pub fn run(&self) -> Option<Run> {
+        self.head.run
+    }
+
+    pub fn season_from(&self) -> Option<Run> {
+        self.head.season_from
+    }
+
+    pub fn row(&self, id: StationId) -> Row {
+        self.rows.get(id)
+    }
+
+    /// The orders of station `from` that this run carried, or whose arrival it knows of.
+    pub fn dispatches(&self, from: StationId) -> impl Iterator<Item = &Dispatch> {
+        self.dispatches.iter().filter(move |it| it.from == from)
+    }
+}
+
+/// The number of runs up to and including `run`.
+pub(crate) fn count(run: Option<Run>) -> Run {
+    run.map_or(0, |run| run + 1)
+}

@@ -1,0 +1,155 @@
+//! Orders in a run: a sender's bundle, its bid for the room, and the receipts that follow.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Digest, Entry};
+use crate::algorithms::{BID_BITS, BID_FIELD};
+use crate::{Fleet, OrderId, Run, StationId};
+
+/// The room that an order takes beyond its text.
+const ORDER_OVERHEAD: usize = 16;
+
+/// The most bytes that an order has beyond its text.
+const MAX_OVERHEAD: usize = 25;
+
+/// The most stations whose orders one run carries.
+const MAX_SENDERS: usize = 4;
+
+/// The most receipts that wait in the book for senders that have not seen them.
+const MAX_RECEIPTS: usize = 64;
+
+const HASH_BITS: u32 = 10;
+const SIZE_BITS: u32 = 4;
+const LONGEST_WAIT: Run = (1 << (BID_BITS - SIZE_BITS - HASH_BITS)) - 1;
+
+/// A bid gives its bundle's size in so many parts of the room.
+const PARTS: usize = 1 << SIZE_BITS;
+
+/// An order as it travels, and as a result shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    pub id: OrderId,
+    /// The first run that could carry it.
+    pub given: Run,
+    pub last_run: Option<Run>,
+    pub to: Option<StationId>,
+    pub text: String,
+}
+
+/// One station's orders in one run.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Bundle(pub(super) Vec<Letter>);
+
+/// An order that a run has carried.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Dispatch {
+    pub from: StationId,
+    pub to: Option<StationId>,
+    /// The letter's [content](Letter::content).
+    pub content: [u8; 8],
+    pub run: Run,
+    /// Once the next run has shown that it arrived: how many of its addressees did not say so.
+    pub unconfirmed: Option<u16>,
+}
+
+impl Letter {
+    /// Tells apart two orders with one id, which a sender with a lost disk may take.
+    pub fn content(&self) -> [u8; 8] {
+        let order = hash(&(self.to, &self.text));
+        (order ^ hash(&self.id)).to_le_bytes()
+    }
+
+    fn size(&self) -> usize {
+        self.text.len() + ORDER_OVERHEAD
+    }
+}
+
+impl Bundle {
+    /// The first of `waiting` that fit in the fleet's room together.
+    pub fn fill<'a>(fleet: &Fleet, waiting: impl Iterator<Item = &'a Letter>) -> Option<Self> {
+        let (room, mut size) = (room(fleet), 0);
+        // A new epoch may have less room than an order was taken for.
+        let fitting = waiting.filter(|it| it.size() <= room).take_while(|it| {
+            size += it.size();
+            size <= room
+        });
+        Some(Bundle(fitting.cloned().collect())).filter(|bundle| !bundle.0.is_empty())
+    }
+
+    /// The most bytes that postcard makes of a bundle, in a class with room for `order_bytes`.
+    pub fn max_len(order_bytes: usize) -> usize {
+        let room = order_bytes + ORDER_OVERHEAD;
+        1 + room + room / ORDER_OVERHEAD * (MAX_OVERHEAD - ORDER_OVERHEAD)
+    }
+
+    /// What the sender enters in `run`. From the top: the runs that the bundle has waited, a hash
+    /// that breaks ties, and its size. It is never 0.
+    pub fn bid(&self, fleet: &Fleet, run: Run) -> u32 {
+        let given = self.0.first().map_or(run, |letter| letter.given);
+        let wait = (run.saturating_sub(given) + 1).min(LONGEST_WAIT) as u32;
+        let lot = (hash(&(run, self)) >> (Digest::BITS - HASH_BITS)) as u32;
+        let size: usize = self.0.iter().map(Letter::size).sum();
+        let parts = (PARTS * size).div_ceil(room(fleet)).clamp(1, PARTS);
+        (wait << HASH_BITS | lot) << SIZE_BITS | (parts - 1) as u32
+    }
+
+    /// The senders whose bundles a run with these `entries` wants, each with its bid: from the
+    /// greatest bid down, each that still fits.
+    pub fn wanted(fleet: &Fleet, entries: &[(StationId, Entry)]) -> Vec<(StationId, u32)> {
+        let Some(field) = bid_field(fleet) else {
+            return Vec::new();
+        };
+        let bids = entries.iter().map(|(id, entry)| (*id, entry.values[field]));
+        let mut bids: Vec<_> = bids.filter(|&(_, bid)| bid != 0).collect();
+        bids.sort_by_key(|&(id, bid)| (Reverse(bid), id));
+        let mut room = PARTS;
+        bids.retain(|(_, bid)| {
+            let rest = room.checked_sub(*bid as usize % PARTS + 1);
+            room = rest.unwrap_or(room);
+            rest.is_some()
+        });
+        bids.truncate(MAX_SENDERS);
+        bids
+    }
+}
+
+/// The field in which a rover enters its bundle's bid.
+pub(crate) fn bid_field(fleet: &Fleet) -> Option<usize> {
+    let mut fields = fleet.fields().iter();
+    (fleet.needs().order_bytes > 0).then(|| fields.position(|it| it.name == BID_FIELD))?
+}
+
+/// Keeps the dispatches that `entries` show to have arrived, until their senders have seen that. A
+/// sender offers any other again.
+pub(super) fn confirm(
+    fleet: &Fleet,
+    dispatches: &mut Vec<Dispatch>,
+    entries: &[(StationId, Entry)],
+) {
+    let committed = |id| entries.iter().find(|it| it.0 == id)?.1.committed;
+    dispatches.retain_mut(|it| {
+        let run = Some(it.run);
+        it.unconfirmed = it.unconfirmed.or_else(|| match it.to {
+            Some(to) => (committed(to) == run).then_some(0),
+            None => {
+                let holders = entries.iter().filter(|it| it.1.committed == run).count();
+                (holders >= fleet.quorum()).then(|| (fleet.rovers() - holders) as u16)
+            }
+        });
+        it.unconfirmed.is_some() && committed(it.from) <= run && fleet.is_rover(it.from)
+    });
+    dispatches.drain(..dispatches.len().saturating_sub(MAX_RECEIPTS));
+}
+
+fn room(fleet: &Fleet) -> usize {
+    fleet.needs().order_bytes + ORDER_OVERHEAD
+}
+
+pub(crate) fn hash(value: &impl Serialize) -> Digest {
+    let bytes = postcard::to_allocvec(value).expect("plain data");
+    Digest::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0])
+}

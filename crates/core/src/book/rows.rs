@@ -1,0 +1,90 @@
+//! What the book holds of each rover.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::count;
+use crate::algorithms::{Values, by_field, places, rearranged};
+use crate::{Field, Fleet, Run, StationId};
+
+/// The numbers of a row that come before its values: the term, and the [`count`]s of the stamp's
+/// run and of the claim's.
+pub(super) const RUN_COLUMNS: usize = 3;
+
+/// A rover's input as it stood at the start of a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Stamped {
+    /// Its writer has owned the row from this run on, or for longer.
+    pub term: Run,
+    /// It holds the inputs whose first run is at most this. None if it was never entered.
+    pub run: Option<Run>,
+    #[serde(with = "by_field")]
+    pub values: Values,
+}
+
+impl Stamped {
+    /// Whether this is `other` with later inputs, and not the work of an owner that it displaced.
+    pub fn extends(&self, other: &Stamped) -> bool {
+        self.run > other.run && self.term >= other.term
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Row {
+    /// The last entry that counted.
+    pub stamped: Stamped,
+    /// The run of the latest claim since then.
+    pub claimed: Option<Run>,
+}
+
+impl Row {
+    /// The term of the row's owner. Only a rover that has committed the run before it, or a later
+    /// one, can know whether it is that owner.
+    pub fn term(&self) -> Run {
+        self.stamped.term.max(count(self.claimed))
+    }
+}
+
+/// A row for each station, end to end: a simulation holds a book for every rover.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Rows {
+    pub width: usize,
+    pub numbers: Vec<u32>,
+}
+
+impl Rows {
+    pub fn new(fleet: &Fleet) -> Self {
+        let width = RUN_COLUMNS + fleet.fields().len();
+        let numbers = vec![0; width * fleet.class().stations];
+        Rows { width, numbers }
+    }
+
+    pub fn adopted(&self, fields: &[Field], fleet: &Fleet) -> Self {
+        let (mut rows, places) = (Rows::new(fleet), places(fields, fleet.fields()));
+        let stations = self.numbers.len() / self.width.max(1);
+        for id in 0..stations.min(fleet.class().stations) as StationId {
+            let mut row = self.get(id);
+            row.stamped.values = rearranged(&row.stamped.values, &places);
+            rows.set(id, row);
+        }
+        rows
+    }
+
+    pub fn get(&self, id: StationId) -> Row {
+        let numbers = &self.numbers[usize::from(id) * self.width..][..self.width];
+        let mut values = Values::default();
+        values[..self.width - RUN_COLUMNS].copy_from_slice(&numbers[RUN_COLUMNS..]);
+        let [term, run, claimed] = [0, 1, 2].map(|column| Run::from(numbers[column]));
+        let (run, claimed) = (run.checked_sub(1), claimed.checked_sub(1));
+        let stamped = Stamped { term, run, values };
+        Row { stamped, claimed }
+    }
+
+    pub fn set(&mut self, id: StationId, Row { stamped, claimed }: Row) {
+        let numbers = &mut self.numbers[usize::from(id) * self.width..][..self.width];
+        let runs = [stamped.term, count(stamped.run), count(claimed)];
+        numbers[..RUN_COLUMNS].copy_from_slice(&runs.map(|run| run as u32));
+        numbers[RUN_COLUMNS..].copy_from_slice(&stamped.values[..self.width - RUN_COLUMNS]);
+    }
+}

@@ -1,0 +1,86 @@
+//! What follows from a motion.
+
+use alloc::vec::Vec;
+
+use serde_json::{Value, json};
+
+use super::orders::Dispatch;
+use super::{Book, Motion};
+use crate::algorithms::{RELAYS_DOWN, RunContext, TALLY_FIELD, contain, shown};
+use crate::{Decision, Fleet, Member, Role, ScheduleKind, StationId};
+
+impl Motion {
+    /// The book that the motion leaves, and its decision. If the algorithm fails there is none: the
+    /// rows stand, but no state changes and no order is carried.
+    pub fn settle(&self, fleet: &Fleet) -> (Book, Option<Decision>) {
+        let (mut book, run) = (self.book.clone(), self.run());
+        let shown = self.letters.iter().map(|(from, it)| {
+            let (id, to, text, given, last_run) = (it.id, it.to, &it.text, it.given, it.last_run);
+            json!({"id": id, "from": from, "to": to, "text": text, "given": given, "last_run": last_run})
+        });
+        let mut context = RunContext {
+            follows: self.follows,
+            orders: shown.collect(),
+            ..RunContext::default()
+        };
+        let Some(mut decision) = book.evaluate(fleet, &mut context) else {
+            return (book, None);
+        };
+        if let Value::Object(result) = &mut decision.result
+            && fleet.class().schedule == ScheduleKind::Cells
+        {
+            result.insert(RELAYS_DOWN.into(), json!(self.relays_down));
+        }
+        // An algorithm that a later epoch added had no part in this run.
+        for (name, state) in &mut book.states {
+            *state = context.states.remove(name).unwrap_or_default();
+        }
+        (book.dispatches).extend(self.letters.iter().map(|(from, letter)| Dispatch {
+            from: *from,
+            to: letter.to,
+            content: letter.content(),
+            run,
+            unconfirmed: None,
+        }));
+        (book, Some(decision))
+    }
+}
+
+impl Book {
+    /// Takes about as long as settling a motion, for a station that has none: the time that it
+    /// spends must not show whether it commits.
+    pub fn rehearse(&self, fleet: &Fleet) {
+        core::hint::black_box(self.evaluate(fleet, &mut RunContext::default()));
+    }
+
+    /// Runs the algorithm on the rows that this book's run wrote. It leaves its states in `context`.
+    fn evaluate(&self, fleet: &Fleet, context: &mut RunContext) -> Option<Decision> {
+        let fields = fleet.fields();
+        let tally = fields.iter().position(|field| field.name == TALLY_FIELD);
+        let (mut members, mut inputs, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
+        for id in rovers(fleet) {
+            let stamped = self.row(id).stamped;
+            context.rovers += 1;
+            if stamped.run == self.run() {
+                members.push(id);
+                inputs.extend(shown(fields, stamped.values));
+                continue;
+            }
+            excluded.extend(fleet.is_rover(id).then_some(id));
+            if let Some(tally) = tally.filter(|_| stamped.run >= self.season_from()) {
+                context.absent_sum += u64::from(stamped.values[tally]);
+            }
+        }
+        let members = members.into_iter().zip(inputs.chunks(fields.len()));
+        let members = Vec::from_iter(members.map(|(station, input)| Member { station, input }));
+        context.states = self.states.clone();
+        let result = contain(|| fleet.algorithm().evaluate_in(&members, context))?;
+        Some(Decision { excluded, result }).filter(|it| !context.has_failed && it.is_storable())
+    }
+}
+
+/// The stations that have rows: the rovers, retired ones too.
+pub(super) fn rovers(fleet: &Fleet) -> impl Iterator<Item = StationId> {
+    let roster = (0..).zip(fleet.roles());
+    roster.filter_map(|(id, role)| matches!(role, Role::Rover | Role::Retired).then_some(id))
+}

@@ -1,0 +1,141 @@
+//! A column of numbers whose length the reader knows.
+//!
+//! Either all are listed, or only those that differ from the commonest, with their places. The listed
+//! ones have one fixed width, or a usual width that a wider one exceeds at two bits for each.
+
+use alloc::vec::Vec;
+
+use super::bits::{BitReader, BitWriter, number_len, width_of};
+
+const WIDTH_BITS: u32 = 6;
+
+/// The most bytes that a column of `len` numbers takes.
+pub(crate) fn max_len(len: usize) -> usize {
+    4 * len + 2
+}
+
+pub(crate) fn write(bits: &mut BitWriter<'_>, numbers: &[u32]) {
+    let common = majority(numbers);
+    let others = || (0u64..).zip(numbers).filter(|it| *it.1 != common);
+    let count = others().count();
+    let low = gap_bits(numbers.len(), count);
+    let (dense_len, dense) = Code::best(numbers.iter());
+    let (listed_len, sparse) = Code::best(others().map(|it| it.1));
+    let head_len = number_len(common.into(), u32::BITS) + number_len(count as u64, u32::BITS);
+    let places_len = count * (1 + low as usize) + (numbers.len() >> low);
+    let is_sparse = head_len as usize + places_len + listed_len < dense_len;
+    let code = if is_sparse { sparse } else { dense };
+    bits.put(is_sparse.into(), 1);
+    bits.put(code.is_fixed.into(), 1);
+    bits.put(code.width.into(), WIDTH_BITS);
+    if !is_sparse {
+        return numbers.iter().for_each(|&it| code.write(bits, it));
+    }
+    bits.put_number(common.into(), u32::BITS);
+    bits.put_number(count as u64, u32::BITS);
+    let mut next = 0;
+    for (place, &number) in others() {
+        bits.put_rice(place - next, low);
+        code.write(bits, number);
+        next = place + 1;
+    }
+}
+
+pub(crate) fn read(bits: &mut BitReader<'_>, len: usize) -> Option<Vec<u32>> {
+    let (is_sparse, is_fixed) = (bits.take_flag(), bits.take_flag());
+    let width = bits.take(WIDTH_BITS) as u32;
+    let code = Code { is_fixed, width };
+    if !is_sparse {
+        return (0..len).map(|_| code.read(bits)).collect();
+    }
+    let mut numbers = vec![bits.take_number(u32::BITS) as u32; len];
+    let (count, mut next) = (bits.take_number(u32::BITS) as usize, 0);
+    for _ in 0..count {
+        let place = next + bits.take_rice(gap_bits(len, count)) as usize;
+        *numbers.get_mut(place)? = code.read(bits)?;
+        next = place + 1;
+    }
+    Some(numbers)
+}
+
+#[derive(Clone, Copy)]
+struct Code {
+    is_fixed: bool,
+    width: u32,
+}
+
+impl Code {
+    /// The shortest code for `numbers`, after the bits that it takes.
+    fn best<'a>(numbers: impl Iterator<Item = &'a u32>) -> (usize, Code) {
+        let mut counts = [0; 33];
+        numbers.for_each(|&it| counts[width_of(it.into()) as usize] += 1);
+        let widest = counts.iter().rposition(|&count| count > 0).unwrap_or(0) as u32;
+        let codes = (0..=widest).map(|width| Code {
+            is_fixed: width == widest,
+            width,
+        });
+        let len = |code: Code| {
+            let lens = (0..).zip(counts).map(|(width, count): (u32, usize)| {
+                let excess = width.saturating_sub(code.width);
+                count * (code.width + (2 * excess).max((!code.is_fixed).into())) as usize
+            });
+            (lens.sum(), code)
+        };
+        codes.map(len).min_by_key(|it| it.0).expect("one at least")
+    }
+
+    fn write(self, bits: &mut BitWriter<'_>, number: u32) {
+        let excess = width_of(number.into()).saturating_sub(self.width);
+        if !self.is_fixed {
+            bits.put_unary(excess.into());
+        }
+        // The top bit of a wider number goes without saying.
+        bits.put(number.into(), self.width + excess.saturating_sub(1));
+    }
+
+    fn read(self, bits: &mut BitReader<'_>) -> Option<u32> {
+        let excess = if self.is_fixed { 0 } else { bits.take_unary() };
+        let width = Some(u64::from(self.width) + excess).filter(|&it| it <= 32)? as u32;
+        let number = match excess {
+            0 => bits.take(width),
+            _ => 1 << (width - 1) | bits.take(width - 1),
+        };
+        (!bits.is_past_end()).then_some(number as u32)
+    }
+}
+
+/// The low bits of each gap between `count` places out of `len`. The rest is unary, as in Rice's code.
+pub(super) fn gap_bits(len: usize, count: usize) -> u32 {
+    width_of((len / count.max(1)) as u64).saturating_sub(1)
+}
+
+/// The number that more than half are, if there is one. This is Boyer and Moore's vote.
+fn majority(numbers: &[u32]) -> u32 {
+    let vote = |(leader, lead): (u32, usize), &number: &u32| match lead {
+        0 => (number, 1),
+        _ if number == leader => (leader, lead + 1),
+        _ => (leader, lead - 1),
+    };
+    numbers.iter().fold((0, 0), vote).0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::mix::mix;
+
+    #[test]
+    fn any_column_reads_back_within_its_bound() {
+        for seed in 0..3_000 {
+            let number = |draw: u64| match draw % 16 < seed % 17 {
+                true => mix(seed, 999) as u32 >> (seed % 32),
+                false => (draw >> 32 >> (seed % 7 * 5) >> (draw % (1 + seed % 5))) as u32,
+            };
+            let numbers = Vec::from_iter((0..seed % 90).map(|index| number(mix(seed, index))));
+            let mut bytes = vec![0; max_len(numbers.len())];
+            write(&mut BitWriter::new(&mut bytes), &numbers);
+            let read = read(&mut BitReader::new(&bytes), numbers.len());
+            assert_eq!(read, Some(numbers), "seed {seed}");
+        }
+    }
+}
