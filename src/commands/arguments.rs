@@ -2,6 +2,7 @@
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quiet_mesh_core::ScheduleKind;
+use quiet_mesh_scenario::FenceLayout;
 
 /// Parses a share from 0 to 1.
 pub fn share(text: &str) -> Result<f64, &'static str> {
@@ -19,4 +20,25 @@ pub fn metres(text: &str) -> Result<f64, &'static str> {
 pub fn schedule_parser() -> impl TypedValueParser<Value = ScheduleKind> {
     PossibleValuesParser::new(["apertures", "one-speaker", "aloha"])
         .try_map(|name| serde_json::from_value(name.into()))
+}
+
+/// The values of `--fence`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum FenceChoice {
+    /// Listeners along both rims
+    Sides,
+    /// Listeners down the middle: fewer relays, of which fewer may fail
+    Floor,
+    /// Rovers alone, which posts can find
+    None,
+}
+
+impl FenceChoice {
+    pub fn layout(self) -> Option<FenceLayout> {
+        match self {
+            FenceChoice::Sides => Some(FenceLayout::Sides),
+            FenceChoice::Floor => Some(FenceLayout::Floor),
+            FenceChoice::None => None,
+        }
+    }
 }

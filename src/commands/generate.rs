@@ -5,11 +5,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ValueEnum, value_parser};
-use quiet_mesh_core::{MAX_STATIONS, Place, Run};
+use quiet_mesh_core::{MAX_STATIONS, Place, Role, Run};
 use quiet_mesh_scenario::generate::{self, Canyon, CanyonRecipe, Joint, PostLayout};
 use quiet_mesh_scenario::{Measures, Scenario};
 
-use crate::commands::arguments::{metres, share};
+use crate::commands::arguments::{FenceChoice, metres, share};
 use crate::commands::terminal::{counted, print};
 
 /// The most rows that one generated file may need, which keeps it small enough to read back.
@@ -41,15 +41,15 @@ pub struct Generate {
     /// The distance within a pair, along a chain, or from a cluster's centre [default: 100, 300, 200]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     post_gap: Option<f64>,
-    /// The share of rovers that crash or pause in each run but the first
+    /// The share of rovers and of relays that crash or pause in each run but the first
     #[arg(long, value_name = "SHARE", default_value_t = 0.05, value_parser = share)]
     faults: f64,
     /// The share of rovers that move before each run but the first
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     moves: f64,
-    /// How far a rover drives, and how far it gets from where it started
-    #[arg(long, value_name = "METRES", default_value_t = 25.0, value_parser = metres)]
-    move_reach: f64,
+    /// How far a rover drives, and how far it gets from where it started [default: anywhere on the floor with a fence, else 25]
+    #[arg(long, value_name = "METRES", value_parser = metres)]
+    move_reach: Option<f64>,
     /// Drive only where the links that apertures can rely on keep the mesh together
     #[arg(long)]
     reliable_links: bool,
@@ -81,6 +81,9 @@ struct CanyonOptions {
     /// Bend the centre lines
     #[arg(long)]
     winding: bool,
+    /// Double the main line back on itself, all along
+    #[arg(long)]
+    hairpins: bool,
     /// Side branches [default: 0]
     #[arg(long, value_name = "N")]
     branches: Option<u8>,
@@ -99,6 +102,15 @@ struct CanyonOptions {
     /// Let a camp spread this far off the floor, up to 500
     #[arg(long, value_name = "METRES", value_parser = metres)]
     camp_spread: Option<f64>,
+    /// Put the rovers anywhere on the floor, this many on each spot
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), conflicts_with_all = ["stretch", "degree", "depth", "pass", "camp_spread"])]
+    camps: Option<u16>,
+    /// The fence of relays [default: none]
+    #[arg(long, conflicts_with = "no_ground")]
+    fence: Option<FenceChoice>,
+    /// How far a relay is heard, as on a mast [default: a rover's 250]
+    #[arg(long, value_name = "METRES", value_parser = metres, conflicts_with = "no_ground")]
+    relay_range: Option<f64>,
     /// Write no ground.csv, so that the schedule is one-speaker
     #[arg(long)]
     no_ground: bool,
@@ -112,6 +124,7 @@ impl CanyonOptions {
             length_m: self.length.unwrap_or(plain.length_m),
             floor_m: self.floor.unwrap_or(plain.floor_m),
             winding: self.winding,
+            hairpins: self.hairpins,
             branches: self.branches.unwrap_or_default().into(),
             stations,
             stretch: match self.stretch[..] {
@@ -124,8 +137,16 @@ impl CanyonOptions {
             camp_spread_m: self.camp_spread.unwrap_or_default(),
         };
         let mut canyon = recipe.generate(seed)?;
+        let scenario = &mut canyon.scenario;
+        if let Some(camp) = self.camps {
+            generate::scatter(scenario, camp.into(), seed);
+            canyon.chokepoints.clear();
+        }
+        scenario.relays.relay_range_m = self.relay_range;
         if self.no_ground {
-            canyon.scenario.set_ground(None);
+            scenario.set_ground(None);
+        } else if let Some(layout) = self.fence.unwrap_or(FenceChoice::None).layout() {
+            scenario.lay_fence(layout)?;
         }
         Ok(canyon)
     }
@@ -189,17 +210,21 @@ impl Generate {
             eprintln!("warning: {warning}");
         }
         let mesh = Measures::of(&scenario);
-        let posts = scenario.posts.len();
+        let (posts, relays) = (scenario.posts.len(), scenario.ids_of(Role::Relay).len());
         if self.json {
             let chokepoints_m: Vec<f64> = chokepoints.iter().map(|it| it.x_m).collect();
             let report = serde_json::json!({
-                "mesh": mesh, "posts": posts, "chokepoints": chokepoints, "chokepoints_m": chokepoints_m
+                "mesh": mesh, "relays": relays, "posts": posts, "chokepoints": chokepoints, "chokepoints_m": chokepoints_m
             });
             print(format!("{report:#}"))?;
             return Ok(ExitCode::SUCCESS);
         }
         let (out, posts) = (self.out.display(), counted(posts, "post"));
-        print(format!("Wrote {out}: {mesh}; {posts}"))?;
+        let fence = match relays {
+            0 => String::new(),
+            _ => format!("{}; ", counted(relays, "relay")),
+        };
+        print(format!("Wrote {out}: {mesh}; {fence}{posts}"))?;
         if !chokepoints.is_empty() {
             let places = chokepoints
                 .iter()
@@ -233,11 +258,15 @@ impl Generate {
         scenario.posts = generate::posts(&scenario, layout, self.posts.into(), posts_seed);
         scenario.inputs = generate::inputs(&scenario, seed);
         scenario.faults = generate::faults(&scenario, self.faults, 1..self.runs, seed);
-        let moves = match self.reliable_links {
+        let fenced = scenario.has_fence();
+        let moves = match self.reliable_links && !fenced {
             true => generate::reliable_moves,
             false => generate::moves,
         };
-        scenario.moves = moves(&scenario, self.moves, self.move_reach, seed);
+        let reach_m = self
+            .move_reach
+            .unwrap_or(if fenced { f64::INFINITY } else { 25.0 });
+        scenario.moves = moves(&scenario, self.moves, reach_m, seed);
         Ok((scenario, chokepoints))
     }
 

@@ -3,7 +3,7 @@
 use quiet_mesh_core::{PATH_LOSS_EXPONENT, Place, Run, StationId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rand_distr::StandardNormal;
+use rand_distr::{StandardNormal, UnitDisc};
 use serde::{Deserialize, Serialize};
 
 /// Shadowing is cut off at this many deviations, so that far pairs need no draw.
@@ -14,7 +14,7 @@ const SHADOW_DEVIATIONS: f64 = 4.0;
 pub struct Impairments {
     /// Transmit power is rounded down to a step of this many dB.
     pub power_step_db: f64,
-    /// The deviation of a fix along each axis, drawn anew for each run.
+    /// A fix is at most this far out: anywhere in that disc, drawn anew for each run.
     pub position_error_m: f64,
     /// The deviation of the logarithm of the range that a path needs. It is fixed for each pair.
     pub shadowing: f64,
@@ -50,10 +50,10 @@ impl Impairments {
             return place;
         }
         let mut draws = self.draws(1, station.into(), run);
-        let mut error = || self.position_error_m * draws.sample::<f64, _>(StandardNormal);
+        let [east, north]: [f64; 2] = draws.sample(UnitDisc);
         Place {
-            x_m: place.x_m + error(),
-            y_m: place.y_m + error(),
+            x_m: place.x_m + self.position_error_m * east,
+            y_m: place.y_m + self.position_error_m * north,
         }
     }
 
@@ -95,7 +95,10 @@ mod tests {
         );
         let shadows = (0..5_000).map(|end| rough.range_needed(1.0, [end, end + 1]).ln());
         assert!((deviation(shadows) - 0.15).abs() < 0.01);
-        let errors = (0..5_000).map(|run| rough.fix(Place::default(), 7, run).y_m);
-        assert!((deviation(errors) - 3.0).abs() < 0.2);
+        let errors = (0..5_000).map(|run| rough.fix(Place::default(), 7, run));
+        let worst_m = errors
+            .map(|it| it.distance(Place::default()))
+            .fold(0.0, f64::max);
+        assert!((2.99..=3.0).contains(&worst_m));
     }
 }

@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod fence;
 mod fields;
 mod files;
 mod floor;
@@ -19,6 +20,7 @@ mod proposal;
 mod radios;
 mod scenario;
 
+pub use fence::{FenceDuty, FenceLayout, RelaySettings, Stop, Unserved};
 pub use files::{Survey, create_private, degrees};
 pub use floor::Floor;
 pub use impairments::Impairments;

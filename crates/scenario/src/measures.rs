@@ -232,7 +232,16 @@ impl Scenario {
 
     /// A sentence for each bound of the class that the mesh breaks, at the start or after moves.
     /// Such a mesh is as safe and as well hidden as any, but its runs may abort.
+    /// On `cells` the rovers' links do not matter, and the one bound is the floor that is served.
     pub fn class_warnings(&self) -> Vec<String> {
+        if self.class.schedule == ScheduleKind::Cells {
+            let warning = |&(run, id): &(Run, StationId)| {
+                format!(
+                    "in run {run}, station {id} is where the fence serves no rover, so it stays silent"
+                )
+            };
+            return self.unserved_rovers().iter().take(1).map(warning).collect();
+        }
         let moved = self.moves.iter().map(|step| step.run);
         let mut runs: Vec<Run> = moved
             .filter(|&run| run > 0 && run < self.runs && self.links.is_none())
@@ -260,8 +269,13 @@ impl Scenario {
         warnings
     }
 
-    /// The rovers that start beyond the ground on `apertures`. They stay silent, and are excluded.
+    /// The rovers that start beyond the ground on `apertures`, or unserved on `cells`. They stay
+    /// silent, and are excluded.
     pub fn strays(&self) -> Vec<StationId> {
+        if self.class.schedule == ScheduleKind::Cells {
+            let unserved = self.unserved_rovers().into_iter();
+            return unserved.filter(|it| it.0 == 0).map(|it| it.1).collect();
+        }
         let site = self
             .site()
             .filter(|_| self.class.schedule == ScheduleKind::Apertures);

@@ -5,7 +5,7 @@ use quiet_mesh_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Impairments;
+use crate::{FenceDuty, Impairments, RelaySettings};
 
 /// The field that an input changes unless it names another.
 pub(crate) const DEFAULT_FIELD: &str = "tally";
@@ -38,6 +38,12 @@ pub struct Scenario {
     pub moves: Vec<Move>,
     /// The canyon's centre lines and widths, which `apertures` needs.
     pub ground: Option<Ground>,
+    /// The corners of each polygon of floor that the rovers work beyond the ground, such as a camp.
+    pub areas: Vec<Vec<Place>>,
+    /// The corners of each polygon in which no relay can be put.
+    pub keep_out: Vec<Vec<Place>>,
+    /// The relays' range, and the errors that their fence allows for.
+    pub relays: RelaySettings,
     /// What the stand-in derives the ground secret from.
     pub ground_seed: u64,
     /// The fence that the roster's decoys make.
@@ -60,6 +66,21 @@ pub struct Station {
     pub role: Role,
     /// What its operator calls it.
     pub name: Option<String>,
+    /// What it does in the fence. A rover with a duty is parked in a relay's place. A relay with
+    /// none listens if it stands on the floor or close by.
+    pub duty: Option<FenceDuty>,
+}
+
+impl Station {
+    /// A station with no name and no stated duty.
+    pub fn new(place: Place, role: Role) -> Self {
+        Station {
+            place,
+            role,
+            name: None,
+            duty: None,
+        }
+    }
 }
 
 /// A rival's listening post.
@@ -128,11 +149,7 @@ pub struct Move {
 impl Scenario {
     /// One census on rovers at `positions`, with no posts, inputs or faults.
     pub fn new(class: Class, range_m: f64, positions: impl IntoIterator<Item = Place>) -> Self {
-        let rover = |place| Station {
-            place,
-            role: Role::Rover,
-            name: None,
-        };
+        let rover = |place| Station::new(place, Role::Rover);
         Scenario {
             class,
             range_m,
@@ -145,6 +162,9 @@ impl Scenario {
             faults: Vec::new(),
             moves: Vec::new(),
             ground: None,
+            areas: Vec::new(),
+            keep_out: Vec::new(),
+            relays: RelaySettings::default(),
             ground_seed: 0,
             fence: FenceKind::None,
             cover_backoff: 1.0,
@@ -155,26 +175,60 @@ impl Scenario {
 
     /// The mesh before any move. Its posts are numbered by their index in [`Self::posts`].
     pub fn mesh(&self) -> Mesh {
-        Mesh {
-            ranges_m: Vec::new(),
+        self.mesh_of(self.positions())
+    }
+
+    fn mesh_of(&self, stations: Vec<Place>) -> Mesh {
+        let range_m = |it: &Station| match it.is_in_fence() {
+            true => self.relay_range_m(),
+            false => self.range_m,
+        };
+        let has_masts = self.relay_range_m() != self.range_m;
+        let mut mesh = Mesh {
+            ranges_m: (self.stations.iter().filter(|_| has_masts).map(range_m)).collect(),
             range_m: self.range_m,
             impairments: Impairments {
                 seed: self.ground_seed,
                 ..self.impairments
             },
-            stations: self.positions(),
-            links: self.links.clone(),
+            stations,
+            links: None,
             posts: self.posts.iter().map(|post| post.place).collect(),
+        };
+        mesh.links =
+            (self.links.as_ref()).map(|it| [it.clone(), self.unlisted_links(it, &mesh)].concat());
+        mesh
+    }
+
+    /// The links, by distance, of the fence's stations that no listed link names.
+    fn unlisted_links(&self, listed: &[Link], by_distance: &Mesh) -> Vec<Link> {
+        let mut unlisted: Vec<bool> = self.stations.iter().map(Station::is_in_fence).collect();
+        for id in listed.iter().flat_map(|it| [it.a, it.b]) {
+            unlisted[usize::from(id)] = false;
         }
+        if !unlisted.contains(&true) {
+            return Vec::new();
+        }
+        let rows = (0..).zip(by_distance.hearers());
+        let link = |a, b| Link {
+            a,
+            b,
+            loss: 0.0,
+            one_way: true,
+        };
+        let links = rows.flat_map(|(a, row)| row.into_iter().map(move |b| link(a, b)));
+        links
+            .filter(|it| unlisted[usize::from(it.a)] || unlisted[usize::from(it.b)])
+            .collect()
     }
 
     /// The mesh during `run`, after the moves up to and including that run's.
     pub fn mesh_at(&self, run: Run) -> Mesh {
-        let mut mesh = self.mesh();
+        let mut places = self.positions();
         for step in self.moves.iter().filter(|step| step.run <= run) {
-            mesh.stations[usize::from(step.station)] = step.place;
+            places[usize::from(step.station)] = step.place;
         }
-        mesh
+        self.mesh_of(places)
     }
 
     /// Each station's position before any move, by id.
@@ -189,9 +243,14 @@ impl Scenario {
 
     /// The ids of the rovers, in ascending order.
     pub fn rovers(&self) -> Vec<StationId> {
+        self.ids_of(Role::Rover)
+    }
+
+    /// The ids of the stations that have `role`, in ascending order.
+    pub fn ids_of(&self, role: Role) -> Vec<StationId> {
         (0..)
             .zip(&self.stations)
-            .filter(|(_, station)| station.role == Role::Rover)
+            .filter(|(_, station)| station.role == role)
             .map(|(id, _)| id)
             .collect()
     }
@@ -229,6 +288,7 @@ impl Scenario {
         let hops = ((ranges * HOPS_PER_RANGE as f64) as usize).min(MAX_STATIONS);
         self.class.max_diameter = self.class.max_diameter.max(hops);
         self.class.schedule = match ground {
+            _ if self.has_fence() => ScheduleKind::Cells,
             Some(_) => ScheduleKind::Apertures,
             None => ScheduleKind::OneSpeaker,
         };
@@ -241,11 +301,8 @@ impl Scenario {
     }
 
     pub(crate) fn add_stations(&mut self, role: Role, positions: &[Place]) {
-        self.stations.extend(positions.iter().map(|&place| Station {
-            place,
-            role,
-            name: None,
-        }));
+        self.stations
+            .extend(positions.iter().map(|&place| Station::new(place, role)));
         self.class.stations = self.stations.len();
     }
 }

@@ -260,7 +260,7 @@ impl PlanOptions {
             return self
                 .area
                 .as_deref()
-                .map_or(Ok(Vec::new()), |path| survey.area(path));
+                .map_or(Ok(Vec::new()), |path| Ok(survey.polygons(path)?.remove(0)));
         };
         let corner = |(x, y)| match survey.scenario.origin {
             None => Ok(Place { x_m: x, y_m: y }),

@@ -89,6 +89,7 @@ impl Population {
             place: terrain.place(0.0, 0.0),
             role: Role::Retired,
             name: None,
+            duty: None,
         };
         let roster = ids.last().map_or(0, |id| id + 1).max(is_fixed.len());
         scenario.stations.resize(roster, spare.clone());

@@ -19,9 +19,11 @@ type Position = Vec<Value>;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Shapes {
     Points,
-    /// One polygon, or its corners as points.
-    Outline,
-    /// Lines, whose coordinates are metres if the stations' are.
+    /// Polygons, or the corners of one as points. Coordinates are metres if the stations' are.
+    Outlines {
+        in_metres: bool,
+    },
+    /// Lines, likewise.
     Lines {
         in_metres: bool,
     },
@@ -58,9 +60,9 @@ enum Geometry {
 }
 
 impl Geometry {
-    /// The runs of points that make `wanted` of a feature, which may be `alone` in its file.
-    fn parts(self, wanted: Shapes, alone: bool) -> Result<Vec<Vec<Position>>, &'static str> {
-        let outer = |rings: Vec<Vec<Position>>| rings.into_iter().take(1).collect();
+    /// The runs of points that make `wanted` of a feature.
+    fn parts(self, wanted: Shapes) -> Result<Vec<Vec<Position>>, &'static str> {
+        let outer = |rings: Vec<Vec<Position>>| rings.into_iter().take(1);
         match (wanted, self) {
             (Shapes::Lines { .. }, Geometry::LineString(line)) => Ok(vec![line]),
             (Shapes::Lines { .. }, Geometry::MultiLineString(lines)) => Ok(lines),
@@ -70,11 +72,9 @@ impl Geometry {
             (_, Geometry::Point(point)) => Ok(vec![vec![point]]),
             (_, Geometry::MultiPoint(points)) if points.len() == 1 => Ok(vec![points]),
             (Shapes::Points, _) => Err("each feature must be one Point"),
-            (_, Geometry::Polygon(rings)) if alone => Ok(outer(rings)),
-            (_, Geometry::MultiPolygon(mut all)) if alone && all.len() == 1 => {
-                Ok(outer(all.remove(0)))
-            }
-            _ => Err("an area is one Polygon, or its corners as Points"),
+            (_, Geometry::Polygon(rings)) => Ok(outer(rings).collect()),
+            (_, Geometry::MultiPolygon(all)) => Ok(all.into_iter().flat_map(outer).collect()),
+            _ => Err("an area is a Polygon, or its corners as Points"),
         }
     }
 }
@@ -87,7 +87,8 @@ pub(super) fn features(path: &Path, text: &str, schema: Schema, wanted: Shapes) 
         document.links.is_none() || document.features.is_some(),
         "{shown} is a NetJSON graph, which has no positions; give it as --links, or as links.json"
     );
-    let in_metres = wanted == Shapes::Lines { in_metres: true };
+    let in_metres =
+        matches!(wanted, Shapes::Lines { in_metres } | Shapes::Outlines { in_metres } if in_metres);
     if let Some(crs) = document.crs.filter(|_| !in_metres) {
         let name = cell(&crs["properties"]["name"])
             .replace("urn:ogc:def:crs:", "")
@@ -120,7 +121,7 @@ pub(super) fn features(path: &Path, text: &str, schema: Schema, wanted: Shapes) 
     } else {
         ["lon", "lat"]
     };
-    let (alone, mut rows, mut lines) = (features.len() == 1, Vec::new(), 0);
+    let (mut rows, mut lines) = (Vec::new(), 0);
     for (line, feature) in features {
         let mut properties = feature.properties.unwrap_or_default();
         // Exports often repeat the geometry among the properties.
@@ -135,9 +136,9 @@ pub(super) fn features(path: &Path, text: &str, schema: Schema, wanted: Shapes) 
         {
             properties.insert("id".to_owned(), id);
         }
-        let parts = feature.geometry.parts(wanted, alone);
+        let parts = feature.geometry.parts(wanted);
         for part in parts.map_err(|why| error_at(path, line, why))? {
-            if let Shapes::Lines { .. } = wanted {
+            if part.len() > 1 || matches!(wanted, Shapes::Lines { .. }) {
                 properties.insert(LINE.name().to_owned(), lines.into());
                 lines += 1;
             }

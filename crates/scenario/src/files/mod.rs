@@ -71,6 +71,14 @@ impl Survey {
         let ground = folder.find("ground", PLACE_FORMATS)?;
         let ground = ground.map(|path| ground::read(&reader, &path, &roster));
         let mut scenario = settings.scenario(&roster, &stations, ground.transpose()?)?;
+        let polygons = |stem| match folder.find(stem, PLACE_FORMATS)? {
+            Some(path) => roster::polygons(&reader, &path, roster.frame),
+            None => Ok(Vec::new()),
+        };
+        (scenario.areas, scenario.keep_out) = (polygons("areas")?, polygons("keep-out")?);
+        if scenario.has_fence() {
+            (scenario.fit_fence()).with_context(|| stations.display().to_string())?;
+        }
         let algorithm = catalog.map(|it| settings.algorithm(it, &mut scenario));
         let fields = algorithm.transpose()?.map(|algorithm| algorithm.fields());
 
@@ -140,10 +148,10 @@ impl Survey {
         Ok(reader.finish(scenario, roster.frame))
     }
 
-    /// Reads the corners of an area, in order, from a file in this survey's frame.
-    pub fn area(&mut self, path: &Path) -> Result<Vec<Place>> {
+    /// Reads the corners of polygons, in order, from a file in this survey's frame.
+    pub fn polygons(&mut self, path: &Path) -> Result<Vec<Vec<Place>>> {
         let reader = Reader::default();
-        let corners = roster::corners(&reader, path, self.frame)?;
+        let corners = roster::polygons(&reader, path, self.frame)?;
         self.warnings.extend(reader.warnings.take());
         Ok(corners)
     }

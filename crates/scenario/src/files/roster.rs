@@ -6,17 +6,18 @@ use std::path::Path;
 use anyhow::Result;
 use quiet_mesh_core::{MAX_STATIONS, Origin, Place, Role, StationId};
 
-use super::frame::{Frame, LAT, LON, X, Y};
+use super::frame::{Frame, LAT, LINE, LON, X, Y};
 use super::geojson::Shapes;
 use super::table::{Column, Row, Schema, Table};
 use super::text::{fold, quote};
 use super::{Reader, numbers};
-use crate::{Post, Station};
+use crate::{FenceDuty, Post, Station};
 
 const ID: Column = Column::plain(&["id", "station_id", "rover_id", "station", "rover"]);
 const NAME: Column = Column::plain(&["name", "station_name", "rover_name", "label", "callsign"]);
-const ROLE: Column =
-    Column::plain(&["role"]).with_signs(&["decoy", "decoys", "isdecoy", "retired"]);
+const ROLE: Column = Column::plain(&["role"])
+    .with_signs(&["relay", "relays", "isrelay", "decoy", "isdecoy", "retired"]);
+const DUTY: Column = Column::plain(&["fence", "fence_duty"]).with_signs(&["listens", "listener"]);
 const POST_ID: Column = Column::plain(&["id", "post_id", "post"]);
 
 pub(super) const ROLES: &[(&str, Role)] = &[
@@ -26,12 +27,21 @@ pub(super) const ROLES: &[(&str, Role)] = &[
     ("retired", Role::Retired),
 ];
 
+pub(super) const DUTIES: &[(&str, FenceDuty)] = &[
+    ("listener", FenceDuty::Listener),
+    ("guard", FenceDuty::Guard),
+];
+
 /// A spreadsheet takes a cell that starts with one of these for a formula, unless `'` leads it.
 pub(super) const FORMULA_SIGNS: [char; 5] = ['=', '+', '-', '@', '\''];
 
-const STATIONS: Schema = Schema::new(&[ID, NAME, ROLE, X, Y, LAT, LON], MAX_STATIONS, "stations");
+const STATIONS: Schema = Schema::new(
+    &[ID, NAME, ROLE, DUTY, X, Y, LAT, LON],
+    MAX_STATIONS,
+    "stations",
+);
 const POSTS: Schema = Schema::new(&[POST_ID, NAME, X, Y, LAT, LON], 10_000, "posts");
-const CORNERS: Schema = Schema::new(&[ID, NAME, X, Y, LAT, LON], 10_000, "corners");
+const CORNERS: Schema = Schema::new(&[ID, NAME, LINE, X, Y, LAT, LON], 10_000, "corners");
 
 /// What spreadsheets call the rows that they add.
 const SUMMARY_WORDS: &[&str] = &[
@@ -81,6 +91,7 @@ impl Roster {
             let station = Station {
                 place,
                 role: role.unwrap_or(Role::Rover),
+                duty: row.optional(DUTY, |it| row.keyword(it, DUTIES))?,
                 name: row
                     .optional(NAME, |it| name(row, it))?
                     .or(own_id.map(|_| name(row, ID)).transpose()?),
@@ -324,13 +335,20 @@ pub(super) fn posts(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Po
     Ok(posts)
 }
 
-pub(super) fn corners(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Place>> {
-    let table = reader.shapes(path, CORNERS, Shapes::Outline)?;
-    if table.len() < 3 {
-        return Err(table.error(format!(
-            "an area has 3 corners or more, not {}",
-            table.len()
-        )));
+/// The corners of each polygon, in order. With no `line` column they are all one.
+pub(super) fn polygons(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Vec<Place>>> {
+    let in_metres = frame.origin.is_none();
+    let table = reader.shapes(path, CORNERS, Shapes::Outlines { in_metres })?;
+    let rows: Vec<_> = table.rows().zip(frame.places(&table)?).collect();
+    let polygon = |rows: &[(Row, Place)]| match rows.len() {
+        count @ ..3 => Err(rows[0]
+            .0
+            .error(LINE, format!("an area has 3 corners or more, not {count}"))),
+        _ => Ok(rows.iter().map(|it| it.1).collect()),
+    };
+    if rows.is_empty() {
+        return Err(table.error("no corner follows"));
     }
-    frame.places(&table)
+    let same_line = |a: &(Row, Place), b: &(Row, Place)| a.0.text(LINE) == b.0.text(LINE);
+    rows.chunk_by(same_line).map(polygon).collect()
 }

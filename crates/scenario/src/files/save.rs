@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 
 use super::events::FAULT_KINDS;
-use super::roster::{FORMULA_SIGNS, ROLES};
+use super::roster::{DUTIES, FORMULA_SIGNS, ROLES};
 use super::settings;
 use crate::scenario::DEFAULT_FIELD;
 use quiet_mesh_core::Change;
@@ -41,9 +41,15 @@ impl Scenario {
                 word(ROLES, it.role)
             };
             let name = it.name.as_deref().unwrap_or_default();
-            row![id, it.place.x_m, it.place.y_m, role, inert(name)]
+            let duty = it.duty.map_or("", |duty| word(DUTIES, duty));
+            row![id, it.place.x_m, it.place.y_m, role, duty, inert(name)]
         });
-        write(folder, "stations", "id,x_m,y_m,role?,name?", stations)?;
+        write(
+            folder,
+            "stations",
+            "id,x_m,y_m,role?,fence?,name?",
+            stations,
+        )?;
         let posts = self
             .posts
             .iter()
@@ -69,6 +75,13 @@ impl Scenario {
                     .map(move |it| row![line, it.place.x_m, it.place.y_m, it.width_m])
             });
             write(folder, "ground", "line,x_m,y_m,width_m", points)?;
+        }
+        for (stem, polygons) in [("areas", &self.areas), ("keep-out", &self.keep_out)] {
+            let corners = (polygons.iter().enumerate())
+                .flat_map(|(line, all)| all.iter().map(move |it| row![line, it.x_m, it.y_m]));
+            if !polygons.is_empty() {
+                write(folder, stem, "line,x_m,y_m", corners)?;
+            }
         }
         if let Some(links) = &self.links {
             let links = links.iter().map(|it| {

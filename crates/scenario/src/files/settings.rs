@@ -16,7 +16,7 @@ use toml::de::DeTable;
 use super::Reader;
 use super::roster::{Ids, Roster};
 use super::text::{self, error_at, line_of};
-use crate::{Impairments, RadioProfile, Scenario};
+use crate::{Impairments, RadioProfile, RelaySettings, Scenario};
 
 const VERSION: u32 = 1;
 pub(super) const RANGE_M: RangeInclusive<f64> = 0.001..=1e6;
@@ -36,6 +36,7 @@ struct Keys {
     fence: Option<FenceKind>,
     cover_backoff: Option<f64>,
     class: ClassKeys,
+    relays: Option<RelaySettings>,
     impairments: Option<ImpairmentKeys>,
     origin: Option<Origin>,
 }
@@ -108,6 +109,7 @@ impl Settings {
         if keys.version.is_some_and(|version| version != VERSION) {
             return Err(self.error("version", format!("this program reads version {VERSION}")));
         }
+        let (relays, range_m) = (keys.relays.unwrap_or_default(), keys.range_m);
         let limits = [
             ("range_m", Some(keys.range_m), RANGE_M),
             ("runs", Some(keys.runs as f64), 1.0..=1e6),
@@ -126,6 +128,17 @@ impl Settings {
                 "shadowing",
                 keys.impairments.map(|it| it.shadowing),
                 0.0..=0.5,
+            ),
+            (
+                "relay_range_m",
+                relays.relay_range_m,
+                range_m..=10.0 * range_m,
+            ),
+            ("fix_error_m", relays.fix_error_m, 0.0..=range_m / 2.0),
+            (
+                "survey_error_m",
+                relays.survey_error_m,
+                0.0..=range_m / 10.0,
             ),
             ("lat", keys.origin.map(|it| it.lat), -90.0..=90.0),
             ("lon", keys.origin.map(|it| it.lon), -180.0..=180.0),
@@ -165,6 +178,7 @@ impl Settings {
         scenario.origin = roster.frame.origin;
         scenario.set_ground(ground);
         scenario.class.schedule = keys.class.schedule.unwrap_or(scenario.class.schedule);
+        scenario.relays = keys.relays.unwrap_or_default();
         scenario.runs = keys.runs;
         scenario.algorithms = keys.algorithms.clone().unwrap_or(scenario.algorithms);
         scenario.ground_seed = keys.ground_seed.unwrap_or_default();
@@ -187,6 +201,7 @@ impl Settings {
             stations_path.display()
         );
         let has_ground = scenario.ground.is_some();
+        let on_cells = scenario.class.schedule == ScheduleKind::Cells;
         let rules = [
             (
                 "algorithms",
@@ -194,6 +209,16 @@ impl Settings {
                 "must name at least one",
             ),
             ("stations", stated == listed, &mismatch),
+            (
+                "schedule",
+                on_cells || !scenario.has_fence(),
+                "a scenario with relays plays `cells`; remove this line",
+            ),
+            (
+                "schedule",
+                !on_cells || scenario.has_fence(),
+                "needs a fence; `quiet-mesh plan --out` lays one once this line is removed",
+            ),
             (
                 "schedule",
                 has_ground || scenario.class.schedule != ScheduleKind::Apertures,
@@ -304,6 +329,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
         cover_backoff: Some(scenario.cover_backoff).filter(|&it| it != 1.0),
         impairments: Some(impairments).filter(|&it| it != ImpairmentKeys::default()),
         origin: scenario.origin,
+        relays: Some(scenario.relays).filter(|&it| it != RelaySettings::default()),
         class: ClassKeys {
             stations: class.stations,
             max_diameter: class.max_diameter,

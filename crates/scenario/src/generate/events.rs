@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use quiet_mesh_core::{Change, Run};
+use quiet_mesh_core::{Change, Role, Run, StationId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_distr::{Distribution, LogNormal};
@@ -33,15 +33,18 @@ pub fn inputs(scenario: &Scenario, seed: u64) -> Vec<ScriptedInput> {
     inputs
 }
 
-/// In each of `runs`, a fresh `share` of the rovers crash or pause, and are back before it ends.
+/// In each of `runs`, a fresh `share` of the rovers and of the relays crash or pause, and are back before it ends.
 pub fn faults(scenario: &Scenario, share: f64, runs: Range<Run>, seed: u64) -> Vec<Fault> {
     let rng = &mut rng("faults", seed);
-    let rovers = scenario.rovers();
-    let count = (share * rovers.len() as f64).round() as usize;
+    let groups = [Role::Rover, Role::Relay].map(|role| scenario.ids_of(role));
+    let count = |group: &[StationId]| (share * group.len() as f64).round() as usize;
     let mut faults = Vec::new();
     for run in runs {
         let time = |ticks: u64| (run * 10_000 + ticks) as f64 / 10_000.0;
-        for &station in rovers.choose_multiple(rng, count) {
+        let struck = groups
+            .iter()
+            .flat_map(|it| it.choose_multiple(rng, count(it)));
+        for station in struck.copied().collect::<Vec<_>>() {
             let start = rng.random_range(1..9_000);
             let crashes = rng.random_bool(0.5);
             faults.push(Fault {

@@ -19,6 +19,7 @@ mod canyon;
 mod events;
 mod moves;
 mod posts;
+mod roaming;
 mod shapes;
 
 use crate::Link;
@@ -31,6 +32,7 @@ pub use canyon::{Canyon, CanyonRecipe, canyon};
 pub use events::{faults, inputs};
 pub use moves::{moves, reliable_moves};
 pub use posts::{PostLayout, posts};
+pub use roaming::scatter;
 pub use shapes::{Joint, basin, cliques, ladder};
 
 use crate::Scenario;
@@ -61,7 +63,7 @@ fn decimetres(metres: f64) -> f64 {
     (metres * 10.0).round() / 10.0 + 0.0
 }
 
-fn place(x_m: f64, y_m: f64) -> Place {
+pub(crate) fn place(x_m: f64, y_m: f64) -> Place {
     Place {
         x_m: decimetres(x_m),
         y_m: decimetres(y_m),

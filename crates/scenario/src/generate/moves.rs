@@ -11,12 +11,16 @@ use super::{place, rng};
 use crate::{Mesh, Move, Scenario};
 
 /// The places that a rover considers before it stays where it is.
-const TRIES: usize = 60;
+pub(super) const TRIES: usize = 60;
 
 /// Before every run but the first, a fresh `share` of the rovers drive up to `reach_m`, and never
 /// get farther than that from where they started. Each stays as close to the floor as it began,
 /// and goes only where the mesh keeps its class's degrees and cut, so a few cannot move at all.
+/// With a fence and a floor, they drive anywhere on the floor within `reach_m`, which may be infinite.
 pub fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) -> Vec<Move> {
+    if scenario.has_fence() && scenario.has_floor() {
+        return super::roaming::moves(scenario, share, reach_m, seed);
+    }
     let mesh = MovingMesh::new(scenario, scenario.class.clone(), scenario.range_m, reach_m);
     drive(scenario, &mut [mesh], share, reach_m, seed)
 }
@@ -207,7 +211,7 @@ impl MovingMesh {
 }
 
 /// A place drawn evenly from a disc.
-fn within(centre: Place, radius_m: f64, rng: &mut StdRng) -> Place {
+pub(super) fn within(centre: Place, radius_m: f64, rng: &mut StdRng) -> Place {
     let distance_m = radius_m * rng.random::<f64>().sqrt();
     let (north, east) = rng.random_range(0.0..TAU).sin_cos();
     let drawn = place(

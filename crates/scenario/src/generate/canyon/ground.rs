@@ -11,6 +11,8 @@ use crate::generate::{place, rng};
 const STEP_M: f64 = 50.0;
 /// Long bends and short ones: how far each turns the heading in radians, and its wavelength.
 const BENDS: [(f64, f64); 2] = [(0.65, 5_500.0), (0.28, 1_700.0)];
+/// The same for hairpins.
+const HAIRPINS: (f64, f64) = (1.7, 1_200.0);
 
 impl CanyonRecipe {
     /// The ground alone, which does not depend on where the rovers are. The main line runs east
@@ -27,7 +29,12 @@ impl CanyonRecipe {
                 bends.map(|((turn, wave_m), phase)| turn * (phase + TAU * along_m / wave_m).sin());
             if self.winding { turns.sum() } else { 0.0 }
         };
-        let mut lines = vec![self.line(Place::default(), main_m, winding)];
+        let hairpins = |along_m: f64| match self.hairpins {
+            true => HAIRPINS.0 * (TAU * along_m / HAIRPINS.1).sin(),
+            false => 0.0,
+        };
+        let heading = |along_m| winding(along_m) + hairpins(along_m);
+        let mut lines = vec![self.line(Place::default(), main_m, heading)];
         for branch in 0..self.branches {
             let share = (branch as f64 + rng.random_range(0.7..1.3)) / (branches + 1.0);
             let fork = lines[0][(share * lines[0].len() as f64) as usize].place;
@@ -42,7 +49,7 @@ impl CanyonRecipe {
     }
 
     fn line(&self, mut at: Place, length_m: f64, heading: impl Fn(f64) -> f64) -> Vec<GroundPoint> {
-        let straight = !self.winding && self.branches == 0;
+        let straight = !self.winding && !self.hairpins && self.branches == 0;
         let steps = if straight {
             1.0
         } else {

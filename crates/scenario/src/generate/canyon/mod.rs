@@ -43,6 +43,8 @@ pub struct CanyonRecipe {
     pub floor_m: f64,
     /// Whether the centre lines bend.
     pub winding: bool,
+    /// Whether the main line doubles back on itself all along, in bends of about 110 m radius.
+    pub hairpins: bool,
     /// The side branches. Each takes a tenth of the floor, and all of them half at most.
     pub branches: usize,
     /// The roster's size.
@@ -78,6 +80,7 @@ impl CanyonRecipe {
             length_m: stations as f64 * METRES_PER_STATION,
             floor_m: 100.0,
             winding: false,
+            hairpins: false,
             branches: 0,
             stations,
             stretch: 0.0..1.0,

@@ -1,0 +1,141 @@
+//! Lays a fence, with the relays that the fleet already owns.
+
+use anyhow::{Result, ensure};
+use geo::Buffer;
+use quiet_mesh_core::{MAX_STATIONS, Place, Role, StationId};
+
+use super::mending::{Terrain, index};
+use super::outline::{Outline, coord, polygons};
+use super::rows::{SPACING, rows};
+use super::service::unserved;
+use super::walk::walking_order;
+use super::{FenceLayout, Stop};
+use crate::{Scenario, Station};
+
+impl Scenario {
+    /// Lays a whole fence and puts the scenario on `cells`. Its places follow from the floor, the
+    /// ranges and the radio alone.
+    ///
+    /// Each parked rover takes the nearest place. The fleet's relays take the others under their
+    /// ids, and stay where they are if that is within the tolerance. New relays join the roster's
+    /// end in walking order, and those left over retire.
+    pub fn lay_fence(&mut self, layout: FenceLayout) -> Result<()> {
+        let terrain = self.terrain()?;
+        let mut stops = rows(self, layout, &terrain.keep_out.polygons);
+        self.check_room(stops.len())?;
+        terrain.mend(&mut stops)?;
+        self.relays.layout = Some(layout);
+        self.staff(stops)
+    }
+
+    /// As [`Self::lay_fence`], but no relay moves that still stands by the floor. A fence that
+    /// serves all the floor stays as it is, however it was laid.
+    pub fn extend_fence(&mut self) -> Result<()> {
+        let is_whole = self.fit_fence().is_ok();
+        let terrain = self.terrain()?;
+        let all: Vec<Stop> = self.stops().into_iter().map(|it| it.1).collect();
+        let serves_all = |cells| unserved(&cells, &terrain.floor).is_empty();
+        if is_whole && self.cells_of(&all).is_ok_and(serves_all) {
+            return Ok(());
+        }
+        let mut stops = all;
+        stops.retain(|it| terrain.floor.distance_m(it.place) <= self.relay_range_m());
+        let standing = stops.clone();
+        let places = index(standing.iter().map(|it| it.place).enumerate());
+        // A little over half, so that a row which stands between the new one's places stays alone.
+        let reach_m = 0.55 * SPACING * self.relay_range_m();
+        let layout = self.relays.layout.unwrap_or_default();
+        let mut new = rows(self, layout, &terrain.keep_out.polygons);
+        new.retain(|stop| {
+            let mut near = places.locate_within_distance(coord(stop.place), reach_m * reach_m);
+            !near.any(|it| standing[it.data].duty == stop.duty)
+        });
+        stops.extend(new);
+        self.check_room(stops.len())?;
+        terrain.mend(&mut stops)?;
+        self.relays.layout = Some(layout);
+        self.staff(stops)
+    }
+
+    /// The relays to add to the fence as it stands, so that it is whole and serves the floor.
+    pub fn missing_relays(&self) -> Result<Vec<Stop>> {
+        let mut stops: Vec<Stop> = self.stops().into_iter().map(|it| it.1).collect();
+        let standing = stops.len();
+        self.terrain()?.mend(&mut stops)?;
+        Ok(stops.split_off(standing))
+    }
+
+    /// Retires the relays, frees the parked rovers, and takes the schedule of rovers alone.
+    pub fn remove_fence(&mut self) {
+        self.stations.iter_mut().for_each(Station::leave_fence);
+        (self.class.fence, self.relays.layout) = (None, None);
+        self.set_ground(self.ground.clone());
+    }
+
+    fn terrain(&self) -> Result<Terrain<'_>> {
+        ensure!(self.has_floor(), "a fence needs a ground or an area");
+        let floor = self.floor();
+        // No layout has a relay for less floor than this, so a vast one is refused before it is laid.
+        self.check_room((floor.area_m2() / self.range_m.powi(2)) as usize)?;
+        self.check_room(
+            self.ground
+                .as_ref()
+                .map_or(0, |it| (it.length_m() / self.range_m) as usize),
+        )?;
+        let keep_out = polygons(None, &self.keep_out, 0.0).buffer(self.tolerance_m());
+        Ok(Terrain {
+            scenario: self,
+            floor,
+            keep_out: Outline::new(keep_out),
+        })
+    }
+
+    fn check_room(&self, relays: usize) -> Result<()> {
+        let others = self.stations.iter().filter(|it| !it.is_in_fence()).count();
+        ensure!(
+            others + relays <= MAX_STATIONS,
+            "the fence needs {relays} relays or more, and the roster has room for {}; \
+             is the range right?",
+            MAX_STATIONS - others
+        );
+        Ok(())
+    }
+
+    /// Gives each stop a station.
+    fn staff(&mut self, stops: Vec<Stop>) -> Result<()> {
+        self.check_room(stops.len())?;
+        let places: Vec<Place> = stops.iter().map(|it| it.place).collect();
+        let mut open = index(places.iter().copied().enumerate());
+        let mut holders: Vec<Option<(usize, Place)>> = vec![None; stops.len()];
+        let mut owned: Vec<usize> = (0..self.stations.len()).collect();
+        owned.retain(|&id| self.stations[id].is_in_fence());
+        owned.sort_by_key(|&id| self.stations[id].role != Role::Rover);
+        owned.retain(|&id| {
+            let Station { place, role, .. } = self.stations[id];
+            let Some(&nearest) = open.nearest_neighbor(coord(place)) else {
+                return true;
+            };
+            let stays = places[nearest.data].distance(place) <= self.tolerance_m();
+            if stays || role == Role::Rover {
+                let held = if stays { place } else { places[nearest.data] };
+                holders[nearest.data] = Some((id, held));
+                open.remove(&nearest);
+            }
+            holders[nearest.data].is_none()
+        });
+        let mut spare = owned.into_iter();
+        for at in walking_order(&places) {
+            let Stop { place, duty } = stops[at];
+            let holder = holders[at].or_else(|| Some((spare.next()?, place)));
+            let (id, place) = holder.unwrap_or_else(|| {
+                self.add_stations(Role::Relay, &[place]);
+                (self.stations.len() - 1, place)
+            });
+            (self.stations[id].place, self.stations[id].duty) = (place, Some(duty));
+        }
+        spare.for_each(|id| self.stations[id].leave_fence());
+        let is_parked = |id: StationId| self.stations[usize::from(id)].is_in_fence();
+        self.moves.retain(|step| !is_parked(step.station));
+        self.fit_fence()
+    }
+}

@@ -1,0 +1,120 @@
+//! The floor as a polygon.
+
+use std::f64::consts::{PI, TAU};
+
+use geo::algorithm::indexed::IntervalTreeMultiPolygon;
+use geo::{
+    Area, BoundingRect, Closest, ClosestPoint, Contains, ConvexHull, Coord, Line, LinesIter,
+    MultiPoint, MultiPolygon, Orient, Point, Polygon, Rect, TriangulateEarcut, orient, unary_union,
+};
+use quiet_mesh_core::{Ground, GroundPoint, Place};
+use rand::Rng;
+use rand::distr::weighted::WeightedIndex;
+use rstar::RTree;
+
+/// A disc becomes the polygon of this many sides that holds it.
+const DISC_SIDES: usize = 24;
+
+pub(super) fn coord(place: Place) -> Coord {
+    Coord::from([place.x_m, place.y_m])
+}
+
+pub(super) fn place(Coord { x, y }: Coord) -> Place {
+    Place { x_m: x, y_m: y }
+}
+
+/// The union of `areas` and of a ground, whose floor is taken as at least `least_width_m` wide.
+pub(super) fn polygons(
+    ground: Option<&Ground>,
+    areas: &[Vec<Place>],
+    least_width_m: f64,
+) -> MultiPolygon {
+    let lines = ground.iter().flat_map(|it| &it.lines);
+    let stretches = lines
+        .flat_map(|line| line.windows(2))
+        .map(|ends| stretch(ends[0], ends[1], least_width_m));
+    let areas = areas.iter().map(|corners| {
+        let ring = corners.iter().copied().map(coord).collect();
+        Polygon::new(ring, Vec::new())
+    });
+    let all: Vec<Polygon> = (stretches.chain(areas))
+        .map(|it| it.orient(orient::Direction::Default))
+        .collect();
+    unary_union(&all)
+}
+
+/// The floor between two points of a centre line, with round ends.
+fn stretch(from: GroundPoint, to: GroundPoint, least_width_m: f64) -> Polygon {
+    let along = coord(to.place) - coord(from.place);
+    let (heading, half_side) = (along.y.atan2(along.x), PI / DISC_SIDES as f64);
+    let corners = [from, to].into_iter().flat_map(|end| {
+        let radius_m = end.width_m.max(least_width_m) / 2.0 / half_side.cos();
+        (0..DISC_SIDES).map(move |nth| {
+            let (y, x) = (heading + half_side + TAU * nth as f64 / DISC_SIDES as f64).sin_cos();
+            coord(end.place) + Coord { x, y } * radius_m
+        })
+    });
+    corners.collect::<MultiPoint>().convex_hull()
+}
+
+/// Polygons that can say quickly how near a place is.
+pub(crate) struct Outline {
+    pub(super) polygons: MultiPolygon,
+    inside: IntervalTreeMultiPolygon<f64>,
+    edges: RTree<Line>,
+}
+
+impl Outline {
+    pub(super) fn new(polygons: MultiPolygon) -> Self {
+        Outline {
+            inside: IntervalTreeMultiPolygon::new(&polygons),
+            edges: RTree::bulk_load(polygons.lines_iter().collect()),
+            polygons,
+        }
+    }
+
+    pub(crate) fn contains(&self, place: Place) -> bool {
+        self.inside.contains(&coord(place))
+    }
+
+    /// The nearest place in it, unless it is empty.
+    pub(super) fn nearest(&self, to: Place) -> Option<Place> {
+        if self.contains(to) {
+            return Some(to);
+        }
+        let point = Point(coord(to));
+        let edge = self.edges.nearest_neighbor(point)?;
+        Some(match edge.closest_point(&point) {
+            Closest::Intersection(it) | Closest::SinglePoint(it) => place(it.0),
+            Closest::Indeterminate => place(edge.start),
+        })
+    }
+
+    pub(crate) fn distance_m(&self, to: Place) -> f64 {
+        self.nearest(to).map_or(f64::INFINITY, |it| it.distance(to))
+    }
+
+    pub(super) fn area_m2(&self) -> f64 {
+        self.polygons.unsigned_area()
+    }
+
+    pub(super) fn bounds(&self) -> Option<Rect> {
+        self.polygons.bounding_rect()
+    }
+
+    /// Places drawn evenly from all of it.
+    pub(crate) fn draw(&self, count: usize, rng: &mut impl Rng) -> Vec<Place> {
+        let triangles: Vec<_> = (self.polygons.iter())
+            .flat_map(|it| it.earcut_triangles())
+            .collect();
+        let Ok(by_area) = WeightedIndex::new(triangles.iter().map(Area::unsigned_area)) else {
+            return Vec::new();
+        };
+        let draw = |_| {
+            let [a, b, c] = triangles[rng.sample(&by_area)].to_array();
+            let (out, across) = (rng.random::<f64>().sqrt(), rng.random::<f64>());
+            place(a + (b - a) * out + (c - b) * out * across)
+        };
+        (0..count).map(draw).collect()
+    }
+}
