@@ -1,12 +1,15 @@
+use std::collections::VecDeque;
 use std::io;
 use std::time::{Duration, Instant};
 
 use mio::{Registry, Token};
-use quiet_mesh_core::{StationId, Time};
+use quiet_mesh_core::{Slot, StationId, Time};
 
 use crate::control::Clock;
 use crate::wire::{self, FromStation, Hello, ToStation, WireError};
-use crate::{Address, Connection, Driver, Fix, Host, LinkState, PublicFleet, Radio, Received};
+use crate::{
+    Address, Connection, Driver, Fix, Host, LinkState, Planning, PublicFleet, Radio, Received,
+};
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LAST_RETRY: Duration = Duration::from_secs(1);
@@ -30,6 +33,8 @@ struct ChannelRadio {
 struct Session {
     hello: Hello,
     state: LinkState,
+    /// Frames that the radio is too slow to have passed on yet.
+    heard: VecDeque<(Slot, Vec<u8>)>,
 }
 
 impl Driver for Address {
@@ -51,11 +56,13 @@ impl Driver for Address {
                 hello: Hello {
                     station,
                     fleet,
+                    planning: Planning::default(),
                     boot: rand::random(),
                     returning: false,
                     latest: Time::BeforeFirstRun,
                 },
                 state: LinkState::Connecting,
+                heard: VecDeque::new(),
             },
         }))
     }
@@ -72,6 +79,8 @@ impl ChannelRadio {
                 let mut connection = Connection::to(&self.address, &self.registry, self.token)
                     .map_err(|error| down(&error))?;
                 self.session.hello.latest = host.latest();
+                self.session.hello.planning = host.planning();
+                self.session.heard.clear();
                 let hello = FromStation::Hello(wire::VERSION, self.session.hello);
                 wire::encode(&hello, &mut connection.output);
                 vacant.insert(connection)
@@ -121,6 +130,13 @@ impl Radio for ChannelRadio {
         }
     }
 
+    fn ask_time(&mut self) {
+        if let Some(connection) = &mut self.connection {
+            wire::encode(&FromStation::AskTime, &mut connection.output);
+            self.wake = Some(Instant::now());
+        }
+    }
+
     fn timeout(&self) -> Option<Duration> {
         self.wake
             .map(|wake| wake.saturating_duration_since(Instant::now()))
@@ -152,6 +168,9 @@ impl Session {
                 ToStation::Time(_) if output.len() > unsent => break,
                 ToStation::Time(now) => {
                     (self.state, self.hello.returning) = (LinkState::Attached, true);
+                    if let Time::At { slot, .. } = now {
+                        self.pass_on(slot, host);
+                    }
                     host.advance(now);
                 }
                 _ if self.state != LinkState::Attached => {
@@ -161,7 +180,13 @@ impl Session {
                     let plan = host.plan(run, block, Some(Fix::Metres(place)));
                     wire::encode(&FromStation::Plan(plan.map(Into::into)), output);
                 }
+                ToStation::Missed => {
+                    self.heard.clear();
+                    host.lose_time();
+                }
+                ToStation::Now(now) => host.told_time(now),
                 ToStation::AskFrame(slot) => {
+                    self.pass_on(slot, host);
                     let frame = host.frame(slot);
                     wire::encode(&FromStation::Frame(frame.as_deref()), output);
                 }
@@ -169,10 +194,18 @@ impl Session {
                     host.settle();
                     wire::encode(&FromStation::Done, output);
                 }
-                ToStation::Heard(slot, frame) => host.hear(slot, frame),
+                ToStation::Heard(slot, frame) => self.heard.push_back((slot, frame.into())),
             }
             used += length;
         }
         Ok(used)
+    }
+
+    /// Passes on the frames that the turnaround lets the station act on in `slot`.
+    fn pass_on(&mut self, slot: Slot, host: &mut dyn Host) {
+        let end = self.hello.fleet.timing.heard_by(slot);
+        while let Some((slot, frame)) = self.heard.pop_front_if(|(slot, _)| *slot < end) {
+            host.hear(slot, &frame);
+        }
     }
 }

@@ -3,6 +3,7 @@ use std::{fmt, io};
 
 use mio::{Registry, Token};
 use quiet_mesh_core::{Place, Plan, Run, Slot, StationId, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::PublicFleet;
 
@@ -30,18 +31,42 @@ pub trait Host {
     /// The radio has lost the clock. The next [`Self::advance`] may repeat the last reading.
     fn lose_time(&mut self) {}
 
+    /// The answer to [`Radio::ask_time`]. It advances nothing.
+    fn told_time(&mut self, _now: Time) {}
+
+    /// When the radio must ask for this station's plans, and what they bind it to.
+    fn planning(&self) -> Planning {
+        Planning::Ahead
+    }
+
     /// The plan for one block, given the station's own `fix`, or `None` to stay silent.
     ///
-    /// Ask 2 s ahead of the clock, so for a run's first plans before that run starts. A block may
-    /// be asked for again after a move or a pause.
+    /// Ask when [`Self::planning`] says. A block may be asked for again after a move or a pause.
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan>;
 
     /// The frame for a slot of the current block, or `None` to have the radio send random filler.
     /// Ask in the order of the slots. One that nobody hears need not be asked for.
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>>;
 
-    /// A frame was received in a slot of the current block.
+    /// A frame was received in a slot of the current block, or within the radio's turnaround
+    /// before it.
     fn hear(&mut self, slot: Slot, frame: &[u8]);
+}
+
+/// When a radio asks for its station's plans, and what they bind it to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Planning {
+    /// In a fleet with no fence. Ask 2 s ahead of the clock, so for a run's first plans before
+    /// that run starts.
+    #[default]
+    Ahead,
+    /// In the fence. Ask 2 s ahead too, and for all the blocks of a roll call's
+    /// [pledge](quiet_mesh_core::Block::pledged_at) at once. With a plan for each, play them all,
+    /// whatever becomes of the station. Otherwise play none.
+    Pledged,
+    /// A rover on a fence, whose plan follows what it has heard. Ask at each block's start, after
+    /// [`Host::advance`].
+    Cued,
 }
 
 /// Where a station is, as its radio knows it.
@@ -76,6 +101,10 @@ pub trait Driver: Send {
 pub trait Radio {
     /// Does whatever is due. Call it when the radio's token is ready or its timeout has passed.
     fn serve(&mut self, host: &mut dyn Host);
+
+    /// Has the clock read afresh, for a station that may have been frozen. The answer comes in a
+    /// later [`Self::serve`], as [`Host::told_time`].
+    fn ask_time(&mut self) {}
 
     /// The longest that the event loop may sleep.
     fn timeout(&self) -> Option<Duration>;

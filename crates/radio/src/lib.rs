@@ -15,6 +15,6 @@ pub mod wire;
 
 pub use address::{Address, with_short_path};
 pub use connection::{Connection, Outlet, Received};
-pub use interface::{Driver, Fix, Host, LinkState, Radio};
+pub use interface::{Driver, Fix, Host, LinkState, Planning, Radio};
 pub use mio;
 pub use wire::PublicFleet;

@@ -1,15 +1,17 @@
 //! The messages between a station and the channel.
 //!
 //! Each is a 32-bit little-endian length and that many bytes of postcard. A station opens with
-//! [`FromStation::Hello`], and then answers each of the channel's questions once, in order.
+//! [`FromStation::Hello`], and then answers each of the channel's questions once, in order. Its
+//! one question is [`FromStation::AskTime`].
 
 use quiet_mesh_core::{Place, Plan, Run, Slot, StationId, Time, Timing};
 use serde::{Deserialize, Serialize};
 
+use crate::Planning;
 use crate::control::Clock;
 
 /// The version of this protocol.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// The limit on a message that carries no plan and no frame.
 pub const MAX_SMALL_MESSAGE: usize = 1024;
@@ -39,6 +41,8 @@ pub struct Hello {
     pub station: StationId,
     /// What it was provisioned for.
     pub fleet: PublicFleet,
+    /// When to ask for its plans.
+    pub planning: Planning,
     /// Drawn when the process starts, to tell a reconnection from a clone.
     pub boot: u64,
     /// Whether this process has been attached before.
@@ -71,6 +75,10 @@ pub enum ToStation<'a> {
     Heard(Slot, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The station is attached, to a channel with this clock.
     Welcome(Clock),
+    /// The clock went on without the station. A [`ToStation::Time`] follows.
+    Missed,
+    /// Answers [`FromStation::AskTime`].
+    Now(Time),
 }
 
 /// A message from a station to the channel.
@@ -84,6 +92,8 @@ pub enum FromStation<'a> {
     Frame(#[serde(borrow, with = "serde_bytes")] Option<&'a [u8]>),
     /// Every earlier message has been acted on.
     Done,
+    /// Asks for [`ToStation::Now`].
+    AskTime,
 }
 
 /// A [`Plan`] with its masks as plain bytes, since postcard would spend a varint on each word.
@@ -118,14 +128,15 @@ impl From<Plan> for PackedPlan {
 impl PackedPlan {
     /// Checks that a radio can play it in a block of `block_slots`.
     pub fn check(&self, block_slots: Slot) -> Result<(), WireError> {
-        let fits = |mask: &Vec<u8>| mask.len() as u64 == block_slots / 8;
-        let ranges_fit = [0, 2 * block_slots].contains(&(self.ranges.len() as u64));
+        let words = block_slots.div_ceil(64);
+        let fits = |mask: &Vec<u8>| mask.len() as u64 == 8 * words;
+        let ranges_fit = [0, 2 * block_slots, 128 * words].contains(&(self.ranges.len() as u64));
         if !fits(&self.transmit) || !self.listen.as_ref().is_none_or(fits) || !ranges_fit {
             return Err(WireError::Invalid("a plan that is not one block long"));
         }
         let on_air = |&offset: &u32| {
             let byte = self.transmit.get(offset as usize / 8);
-            byte.is_some_and(|byte| byte >> (offset % 8) & 1 == 1)
+            Slot::from(offset) < block_slots && byte.is_some_and(|it| it >> (offset % 8) & 1 == 1)
         };
         if !self.speak.is_sorted_by(|a, b| a < b) || !self.speak.iter().all(on_air) {
             return Err(WireError::Invalid(
@@ -181,6 +192,12 @@ pub fn encode(message: &impl Serialize, output: &mut Vec<u8>) {
     postcard::to_io(message, &mut *output).expect("messages have known lengths");
     let length = (output.len() - start - LENGTH_BYTES) as u32;
     output[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The version in a hello, which can be read whatever that version puts after it.
+pub fn version_in(input: &[u8]) -> Option<u32> {
+    let body = input.get(LENGTH_BYTES..)?.strip_prefix(&[0])?;
+    postcard::take_from_bytes(body).ok().map(|(it, _)| it)
 }
 
 /// The first message of `input` and the bytes that it takes, or `None` if it is not all there.

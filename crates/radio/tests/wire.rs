@@ -1,8 +1,8 @@
 //! The wire parser and the station's driver, fed what no sound channel would send.
 
 use quiet_mesh_core::{Class, Plan, Slot, Time, Timing};
-use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::wire::{self, FromStation, Hello, PackedPlan, ToStation, WireError};
+use quiet_mesh_radio::{Planning, PublicFleet};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -75,7 +75,8 @@ fn only_playable_plans_unpack() {
     assert!(unpacked(&ranged(63).into(), 64).is_err());
     let unpack = |speak, slots| unpacked(&plan(speak).into(), slots);
     assert_eq!(unpack(&[1, 3], 64), Ok(plan(&[1, 3])));
-    assert!(unpack(&[1, 3], 128).is_err());
+    assert_eq!(unpack(&[1, 3], 4), Ok(plan(&[1, 3])));
+    assert!(unpack(&[1, 3], 128).is_err() && unpack(&[1, 3], 3).is_err());
     for speak in [&[3, 1][..], &[1, 1], &[2], &[65]] {
         assert!(unpack(speak, 64).is_err(), "{speak:?}");
     }
@@ -86,6 +87,7 @@ fn mutated_messages_parse_or_fail_cleanly() {
     let hello = Hello {
         station: 3,
         fleet: toy_fleet(),
+        planning: Planning::Cued,
         boot: u64::MAX,
         returning: true,
         latest: Time::At { run: 9, slot: 64 },

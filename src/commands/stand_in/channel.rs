@@ -4,9 +4,11 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use const_hex::FromHex;
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::Survey;
+use quiet_mesh_sim::air::Medium;
 use quiet_mesh_testbed::channel::{Channel, Config};
 
 use super::options::{TapArgs, clock_parser};
@@ -29,6 +31,9 @@ pub struct ChannelOptions {
     /// Decides which frames the lossy links lose.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// What `cluster` passes in place of its seed, from which its stations' keys come too.
+    #[arg(long, hide = true, conflicts_with = "seed", value_parser = |hex: &str| <[u8; 32]>::from_hex(hex))]
+    loss_key: Option<[u8; 32]>,
     /// Keep the clock standing until `steer` lets it go.
     #[arg(long)]
     hold: bool,
@@ -52,7 +57,7 @@ impl ChannelOptions {
             post_ids: scenario.posts.iter().map(|post| post.id).collect(),
             listen: self.listen,
             clock: self.clock,
-            seed: self.seed,
+            loss_key: self.loss_key.unwrap_or(Medium::loss_key(self.seed)),
             hold: self.hold,
             patience: Duration::from_secs(self.patience.into()),
             tap: self.tap.into(),

@@ -47,7 +47,7 @@ pub(super) struct ProcessOptions {
     /// Have clients add this many heavy-tailed inputs a second to the fleet, at all times
     #[arg(long, value_name = "PER_SECOND", value_parser = positive, help_heading = "Stress")]
     pub load: Option<f64>,
-    /// Kill or stop this share of the rovers in each run, such as 0.05, while the clock runs
+    /// Kill or stop this share of the rovers and of the relays in each run, such as 0.05, while the clock runs
     #[arg(long, value_name = "SHARE", value_parser = share, help_heading = "Stress")]
     pub chaos: Option<f64>,
     /// Kill and restart the channel during every Nth run

@@ -107,8 +107,8 @@ fn show(status: &ChannelStatus) -> io::Result<()> {
     print(format_args!("absent        {}", list(&status.absent)))?;
     print(format_args!("unresponsive  {}", list(&status.unresponsive)))?;
     print(format_args!(
-        "frames        {} heard, {} late, {} from stations that were gone",
-        counts.frames, counts.late_frames, counts.orphaned_frames
+        "frames        {} heard, {} late, {} of those lost, {} from stations that were gone",
+        counts.frames, counts.late_frames, counts.lost_frames, counts.orphaned_frames
     ))?;
     print(format_args!("missed plans  {}", counts.missed_plans))?;
     for refusal in &status.refusals {

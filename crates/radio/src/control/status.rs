@@ -59,8 +59,11 @@ pub struct RefusedAttach {
 pub struct Counts {
     /// Frames that a station or a post received, filler included.
     pub frames: u64,
-    /// Frames that a running station did not hand over in time, so that filler went out.
+    /// Frames of a running station that came more than the radio's turnaround after their slot's
+    /// start on the real clock, or that never came.
     pub late_frames: u64,
+    /// Those of them that never came, so that filler went out.
+    pub lost_frames: u64,
     /// Frames of a station that died or was stopped after handing over its plan.
     pub orphaned_frames: u64,
     /// Blocks in which a running station was silent because its plan came too late.
@@ -73,6 +76,17 @@ pub struct Counts {
     pub planned_slots: u64,
     /// What those plans asked of their radios.
     pub radios: FleetUse,
+}
+
+impl Counts {
+    /// The warning for the first late frame of `run`.
+    pub fn lateness(&self, run: Run) -> String {
+        format!(
+            "run {run}: the processes have fallen behind the radio. So far {} of {} frames have \
+             missed its turnaround, and the slowest took {} µs. On a radio they would be lost",
+            self.late_frames, self.frames, self.slowest_frame_us
+        )
+    }
 }
 
 /// What the posts have heard of the latest run.

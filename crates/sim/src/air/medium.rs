@@ -23,10 +23,20 @@ pub struct Medium {
 impl Medium {
     /// The air of `mesh`. The seed decides which frames its lossy links lose.
     pub fn new(mesh: Mesh, seed: u64) -> Self {
+        Self::with_loss_key(mesh, Self::loss_key(seed))
+    }
+
+    /// All that the air needs of a seed. The keys that come from the same seed do not follow from it.
+    pub fn loss_key(seed: u64) -> [u8; 32] {
+        blake3::derive_key("quiet-mesh link loss", &seed.to_le_bytes())
+    }
+
+    /// [`Self::new`], for a process that must not know the seed.
+    pub fn with_loss_key(mesh: Mesh, loss_key: [u8; 32]) -> Self {
         Medium {
             mesh,
             cuts: Vec::new(),
-            loss_key: blake3::derive_key("quiet-mesh link loss", &seed.to_le_bytes()),
+            loss_key,
             reach: None,
             ranges: Vec::new(),
             receptions: Receptions::default(),

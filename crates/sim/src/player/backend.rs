@@ -71,6 +71,8 @@ pub struct Tick {
     pub timing: Timing,
     /// The stations that died unbidden, and how.
     pub exits: Vec<(StationId, String)>,
+    /// What the user should know at once.
+    pub warnings: Vec<String>,
 }
 
 /// A station's answer to an input.

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 pub struct Chaos {
-    /// The share of the rovers that are struck in each run.
+    /// The share of the rovers, and of the relays, that are struck in each run.
     share: f64,
     /// The channel is killed in every run whose number, counted from 1, is a multiple of this.
     channel_every: Option<Run>,
@@ -25,9 +25,9 @@ impl Chaos {
 
     /// Kills and pauses that start anywhere in `run` and last up to a run, so half of them span a
     /// deadline.
-    pub fn faults(&mut self, run: Run, rovers: &[StationId]) -> Vec<Fault> {
-        let count = (self.share * rovers.len() as f64).ceil() as usize;
-        let struck = rovers.choose_multiple(&mut self.rng, count);
+    pub fn faults(&mut self, run: Run, stations: &[StationId]) -> Vec<Fault> {
+        let count = (self.share * stations.len() as f64).ceil() as usize;
+        let struck = stations.choose_multiple(&mut self.rng, count);
         let fault = |&station| {
             let at = run as f64 + self.rng.random::<f64>();
             Fault {

@@ -111,6 +111,7 @@ impl<'a, S: Backend> Player<'a, S> {
             let hold = self.script.next_hold(self.backend.can_stand());
             let tick = self.backend.play(until, hold)?;
             self.set_time(tick.now);
+            tick.warnings.iter().for_each(|it| self.observer.warn(it));
             for (station, how) in tick.exits {
                 self.mourn(station, &how)?;
             }

@@ -154,6 +154,7 @@ impl Backend for Simulated<'_> {
             reached,
             timing: *self.sim.fleet().timing(),
             exits: Vec::new(),
+            warnings: Vec::new(),
         })
     }
 

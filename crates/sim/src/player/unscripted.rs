@@ -1,7 +1,7 @@
 //! Faults that are not in the scenario.
 
 use anyhow::Result;
-use quiet_mesh_core::{Run, StationId};
+use quiet_mesh_core::{Role, Run, StationId};
 use quiet_mesh_scenario::{Fault, FaultKind};
 
 use super::Player;
@@ -44,8 +44,12 @@ impl<S: Backend> Player<'_, S> {
         let Some(chaos) = &mut self.chaos else {
             return;
         };
-        for fault in chaos.faults(run, &self.experiment.scenario.rovers()) {
-            self.script.add_surprise(fault);
+        for role in [Role::Rover, Role::Relay] {
+            let roster = (0..).zip(self.experiment.setup.fleet.roles());
+            let ids = Vec::from_iter(roster.filter(|it| *it.1 == role).map(|(id, _)| id));
+            for fault in chaos.faults(run, &ids) {
+                self.script.add_surprise(fault);
+            }
         }
         if let Some(at) = chaos.channel_kill(run) {
             self.script.add_running(at, Cue::RestartChannel);

@@ -214,7 +214,7 @@ impl Host for Air<'_> {
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        if self.shared.gate().clock.is_in_current_block(slot) {
+        if self.shared.gate().clock.may_hear(slot) {
             self.errands.hear(slot, frame);
         }
     }

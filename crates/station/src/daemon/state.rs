@@ -142,7 +142,7 @@ impl State {
     }
 
     pub(super) fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
-        let mut frame = vec![0; self.identity.fleet.timing().frame_len];
+        let mut frame = vec![0; self.identity.fleet.timing().frame_len_at(slot)];
         let (node, courier) = self
             .in_step
             .then_some((&self.node, self.courier.as_mut()))?;

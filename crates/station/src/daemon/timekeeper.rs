@@ -1,6 +1,6 @@
 //! Which of a radio's readings a station believes, and what it may do under them.
 
-use quiet_mesh_core::{MAX_RUN_JUMP, Run, Slot, Time, Timing};
+use quiet_mesh_core::{Block, MAX_RUN_JUMP, Run, Slot, Time, Timing};
 
 /// A longer step forward is doubted, since following it erases the keys of every run before. At
 /// the usual period this is just under a week, so a wrong week number from GPS is caught.
@@ -66,7 +66,12 @@ impl Timekeeper {
             return Err(BadReading::Behind(self.latest.run().unwrap_or(0)));
         }
         if let Time::At { run, slot } = now {
-            if slot > self.timing.slots_per_run || slot % self.timing.block_slots != 0 {
+            if self
+                .timing
+                .block_at(slot)
+                .map_or(self.timing.slots_per_run, |it| it.first_slot)
+                != slot
+            {
                 return Err(BadReading::Misaligned);
             }
             self.check_step(run, keys_run)?;
@@ -81,25 +86,35 @@ impl Timekeeper {
     /// Whether a block of `run` is still to come, and near enough for its keys to be derived.
     pub fn may_plan(&self, run: Run, block: u64) -> bool {
         let is_coming = |now: Time| {
-            let slot = block * self.timing.block_slots;
+            let slot = self.timing.block(block).first_slot;
             Time::At { run, slot } >= now && run <= now.next_run().saturating_add(TRUSTED_STEP)
         };
         block < self.timing.blocks_per_run() && self.now().is_some_and(is_coming)
     }
 
-    pub fn is_in_current_block(&self, slot: Slot) -> bool {
-        let start = slot - slot % self.timing.block_slots;
-        slot < self.timing.slots_per_run
-            && matches!(self.now(), Some(Time::At { slot: now, .. }) if now == start)
+    /// Whether a frame that was received in `slot` is news.
+    pub fn may_hear(&self, slot: Slot) -> bool {
+        let is_news =
+            |it: Block| (self.timing.heard_by(it.first_slot)..it.end_slot()).contains(&slot);
+        self.current_block().is_some_and(is_news)
     }
 
     /// Whether the frame of `slot` may be built. It says so once at most.
     pub fn take_slot(&mut self, slot: Slot) -> bool {
-        let is_free = self.is_in_current_block(slot) && slot >= self.next_frame;
+        let is_free = self.current_block().is_some_and(|it| {
+            it.frame_len > 0 && (it.first_slot.max(self.next_frame)..it.end_slot()).contains(&slot)
+        });
         if is_free {
             self.next_frame = slot + 1;
         }
         is_free
+    }
+
+    fn current_block(&self) -> Option<Block> {
+        match self.now()? {
+            Time::At { slot, .. } => self.timing.block_at(slot),
+            Time::BeforeFirstRun => None,
+        }
     }
 
     fn check_step(&mut self, run: Run, keys_run: Run) -> Result<(), BadReading> {

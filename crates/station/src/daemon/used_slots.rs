@@ -73,7 +73,7 @@ impl UsedSlots {
     }
 
     pub(super) fn may_plan(&self, run: Run, block: u64) -> bool {
-        let slot = block * self.timing.block_slots;
+        let slot = self.timing.block(block).first_slot;
         Time::At { run, slot } >= self.marks.silent_until
     }
 
@@ -131,10 +131,11 @@ impl UsedSlots {
 
 /// The end of the next `count` blocks from the reading `time`, or their run's deadline if sooner.
 fn end_of_blocks(timing: &Timing, time: Time, count: u64) -> Time {
-    let (run, start) = match time {
-        Time::At { run, slot } if slot < timing.slots_per_run => (run, slot),
-        _ => (time.next_run(), 0),
+    let block = match time {
+        Time::At { run, slot } => timing.block_at(slot).map(|block| (run, block.index)),
+        Time::BeforeFirstRun => None,
     };
-    let slot = (start + count * timing.block_slots).min(timing.slots_per_run);
+    let (run, first) = block.unwrap_or((time.next_run(), 0));
+    let slot = (timing.block((first + count).min(timing.blocks_per_run()) - 1)).end_slot();
     Time::At { run, slot }
 }

@@ -65,7 +65,7 @@ pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
             FromStation::Plan(plan) => answers.push(plan.is_some()),
             FromStation::Frame(frame) => answers.push(frame.is_some()),
             FromStation::Done => answers.push(true),
-            FromStation::Hello(..) => {}
+            FromStation::Hello(..) | FromStation::AskTime => {}
         }
         input.drain(..used);
     }

@@ -1,9 +1,9 @@
 use std::time::Duration;
 
-use quiet_mesh_core::{StationId, Time, Timing};
+use quiet_mesh_core::{Phase, StationId, Time, Timing};
 use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::RefusedAttach;
-use quiet_mesh_radio::wire::{self, Hello};
+use quiet_mesh_radio::wire::Hello;
 
 use crate::channel::folder::is_playable;
 use crate::channel::seats::{Seat, Seats};
@@ -34,7 +34,6 @@ pub(crate) struct Playing {
 
 /// Says why a station may not attach.
 pub(crate) fn check(
-    version: u32,
     hello: &Hello,
     playing: Playing,
     seats: &mut Seats,
@@ -46,12 +45,6 @@ pub(crate) fn check(
         hello.fleet.timing.stations,
         seats.ids().len(),
     );
-    if version != wire::VERSION {
-        let ours = wire::VERSION;
-        return Err(format!(
-            "this station speaks version {version} of the channel protocol, and the channel {ours}"
-        ));
-    }
     if roster != stations || usize::from(id) >= stations {
         return Err(format!(
             "station {id} of a roster of {roster} does not fit the channel's mesh of {stations} stations"
@@ -130,13 +123,19 @@ fn outnumbers(rival: PublicFleet, playing: Option<PublicFleet>, seats: &Seats) -
 
 /// Whether the channel's arithmetic and memory hold for this timing.
 fn is_sane(timing: &Timing) -> bool {
-    let air_ns = timing.slots_per_run.checked_mul(timing.slot_ns);
+    let fits = |phase: Phase| {
+        phase.frame_len <= timing.frame_len
+            && (1..=timing.block_slots).contains(&phase.block_slots)
+            && phase.blocks <= 1 << 30
+            && phase.slot_ns > 0
+    };
+    let ns = |phase: Phase| u128::from(phase.slots()) * u128::from(phase.slot_ns);
     (1..=1 << 16).contains(&timing.frame_len)
         && (1..=1 << 22).contains(&timing.block_slots)
-        && timing.block_slots.is_multiple_of(64)
-        && timing.slots_per_run.is_multiple_of(timing.block_slots)
-        && (1..=1 << 30).contains(&timing.blocks_per_run())
-        && air_ns.is_some_and(|air_ns| (1..=timing.period_ns).contains(&air_ns))
+        && (1..=64).contains(&timing.turnaround_slots)
+        && timing.phases().all(fits)
+        && timing.phases().map(|phase| phase.slots()).sum::<u64>() == timing.slots_per_run
+        && (1..=timing.period_ns.into()).contains(&timing.phases().map(ns).sum::<u128>())
         && timing.period_ns <= 1 << 60
 }
 

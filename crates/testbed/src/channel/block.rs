@@ -1,4 +1,4 @@
-use quiet_mesh_core::{Run, Slot, StationId, Time, Timing};
+use quiet_mesh_core::{Run, StationId, Time};
 use quiet_mesh_sim::air::Receptions;
 
 /// One station's part in one delivery, which is named by its index in the block.
@@ -11,7 +11,7 @@ pub(crate) struct Step {
 /// A block whose plans are resolved, and whose frames are being collected.
 pub(crate) struct Block {
     pub run: Run,
-    pub first_slot: Slot,
+    pub layout: quiet_mesh_core::Block,
     pub receptions: Receptions,
     /// The deliveries before this one have had their slot's time come.
     pub due: usize,
@@ -21,25 +21,36 @@ pub(crate) struct Block {
     steps: Vec<Step>,
     starts: Vec<usize>,
     frames: Vec<u8>,
-    frame_len: usize,
     arrived: Vec<bool>,
     missing: usize,
 }
 
 impl Block {
-    pub fn new(run: Run, first_slot: Slot, receptions: Receptions, timing: &Timing) -> Self {
-        let mut starts = vec![0; timing.stations + 1];
-        for delivery in receptions.iter() {
+    /// Without a tap, a frame that only posts hear is not asked for.
+    pub fn new(
+        run: Run,
+        layout: quiet_mesh_core::Block,
+        receptions: Receptions,
+        stations: usize,
+        has_tap: bool,
+    ) -> Self {
+        let wanted = || {
+            let deliveries = (0..).zip(receptions.iter());
+            deliveries.filter(|(_, it)| has_tap || !it.listeners.is_empty())
+        };
+        let mut starts = vec![0; stations + 1];
+        for (_, delivery) in wanted() {
             for &station in delivery.listeners.iter().chain([&delivery.speaker]) {
                 starts[usize::from(station) + 1] += 1;
             }
         }
-        for station in 0..timing.stations {
+        for station in 0..stations {
             starts[station + 1] += starts[station];
         }
-        let mut steps = vec![Step::default(); starts[timing.stations]];
-        let mut next = starts.clone();
-        for (delivery, parts) in (0..).zip(receptions.iter()) {
+        let mut steps = vec![Step::default(); starts[stations]];
+        let (mut next, mut arrived) = (starts.clone(), vec![true; receptions.len()]);
+        for (delivery, parts) in wanted() {
+            arrived[delivery as usize] = false;
             for &station in parts.listeners.iter().chain([&parts.speaker]) {
                 let speaks = station == parts.speaker;
                 steps[next[usize::from(station)]] = Step { delivery, speaks };
@@ -48,21 +59,20 @@ impl Block {
         }
         Block {
             run,
-            first_slot,
+            layout,
             due: 0,
-            unfinished: timing.stations,
+            unfinished: stations,
             steps,
             starts,
-            frames: vec![0; receptions.len() * timing.frame_len],
-            frame_len: timing.frame_len,
-            arrived: vec![false; receptions.len()],
-            missing: receptions.len(),
+            frames: vec![0; receptions.len() * layout.frame_len],
+            arrived,
+            missing: wanted().count(),
             receptions,
         }
     }
 
     pub fn start(&self) -> Time {
-        let (run, slot) = (self.run, self.first_slot);
+        let (run, slot) = (self.run, self.layout.first_slot);
         Time::At { run, slot }
     }
 
@@ -74,7 +84,8 @@ impl Block {
     }
 
     pub fn frame(&self, delivery: usize) -> Option<&[u8]> {
-        self.arrived[delivery].then(|| &self.frames[delivery * self.frame_len..][..self.frame_len])
+        let len = self.layout.frame_len;
+        self.arrived[delivery].then(|| &self.frames[delivery * len..][..len])
     }
 
     /// Marks a frame as arrived, and returns the room for its bytes.
@@ -82,7 +93,7 @@ impl Block {
         assert!(!self.arrived[delivery], "a slot has one frame");
         self.arrived[delivery] = true;
         self.missing -= 1;
-        &mut self.frames[delivery * self.frame_len..][..self.frame_len]
+        &mut self.frames[delivery * self.layout.frame_len..][..self.layout.frame_len]
     }
 
     pub fn is_finished(&self) -> bool {

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use quiet_mesh_core::{Run, Slot, Time, Timing};
+use quiet_mesh_core::{Block, Run, Slot, Time, Timing};
 
 /// A block's number, counted through all runs.
 pub(crate) type Serial = u64;
@@ -12,29 +12,27 @@ pub(crate) struct Calendar(pub Timing);
 impl Calendar {
     /// The first reading at or after `time`, within its run.
     pub fn round_up(&self, time: Time) -> Time {
-        match time {
-            Time::BeforeFirstRun => time,
-            Time::At { run, slot } => Time::At {
-                run,
-                slot: (slot.min(self.0.slots_per_run)).next_multiple_of(self.0.block_slots),
-            },
-        }
+        let Time::At { run, slot } = time else {
+            return time;
+        };
+        let slot = match self.0.block_at(slot) {
+            Some(block) if block.first_slot == slot => slot,
+            Some(block) => block.end_slot(),
+            None => self.0.slots_per_run,
+        };
+        Time::At { run, slot }
     }
 
     /// The deadline of the run of `time`.
     pub fn deadline(&self, time: Time) -> Time {
-        self.later(time, self.0.blocks_per_run())
+        let slot = self.0.slots_per_run;
+        time.run().map_or(time, |run| Time::At { run, slot })
     }
 
     /// The reading `blocks` after `time`, or its run's deadline if that is sooner.
     pub fn later(&self, time: Time, blocks: u64) -> Time {
-        match time {
-            Time::BeforeFirstRun => time,
-            Time::At { run, slot } => self.round_up(Time::At {
-                run,
-                slot: slot.saturating_add(blocks * self.0.block_slots),
-            }),
-        }
+        self.deadline(time)
+            .min(self.start(self.serial(time) + blocks))
     }
 
     /// The reading after `time`.
@@ -52,23 +50,35 @@ impl Calendar {
 
     /// The first block that starts at or after the reading `time`.
     pub fn serial(&self, time: Time) -> Serial {
-        match time {
-            Time::BeforeFirstRun => 0,
-            Time::At { run, slot } => run * self.0.blocks_per_run() + slot / self.0.block_slots,
-        }
+        let Time::At { run, slot } = time else {
+            return 0;
+        };
+        let blocks = self.0.blocks_per_run();
+        run * blocks + self.0.block_at(slot).map_or(blocks, |block| block.index)
     }
 
-    /// A block's run, and its number in that run.
-    pub fn locate(&self, serial: Serial) -> (Run, u64) {
+    /// A block's run, and its place in that run.
+    pub fn locate(&self, serial: Serial) -> (Run, Block) {
         let blocks = self.0.blocks_per_run();
-        (serial / blocks, serial % blocks)
+        (serial / blocks, self.0.block(serial % blocks))
     }
 
     /// The reading at which a block starts.
     pub fn start(&self, serial: Serial) -> Time {
-        let (run, block) = self.locate(serial);
-        let slot = block * self.0.block_slots;
-        Time::At { run, slot }
+        let (run, Block { first_slot, .. }) = self.locate(serial);
+        Time::At {
+            run,
+            slot: first_slot,
+        }
+    }
+
+    /// The first block from `serial` on to which no earlier roll call binds a relay.
+    pub fn past_pledge(&self, serial: Serial) -> Serial {
+        let is_free = |&serial: &Serial| {
+            let (_, block) = self.locate(serial);
+            block.pledged_at.is_none_or(|first| first == block.index)
+        };
+        (serial..).find(is_free).expect("a run's first block is")
     }
 
     /// The air time from the first run's start to `time`.
@@ -78,6 +88,6 @@ impl Calendar {
             Time::At { run, slot } => (run, slot),
         };
         let run_start = u128::from(run) * u128::from(self.0.period_ns);
-        Duration::from_nanos_u128(run_start + u128::from(slot * self.0.slot_ns))
+        Duration::from_nanos_u128(run_start + u128::from(self.0.ns_at(slot)))
     }
 }

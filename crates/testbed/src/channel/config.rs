@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::Mesh;
-use quiet_mesh_sim::air::TapOptions;
+use quiet_mesh_sim::air::{Medium, TapOptions};
 
 /// How to run a [`Channel`](crate::channel::Channel).
 #[derive(Clone, Debug)]
@@ -20,7 +20,7 @@ pub struct Config {
     /// What paces the channel.
     pub clock: Clock,
     /// Decides which frames the lossy links lose.
-    pub seed: u64,
+    pub loss_key: [u8; 32],
     /// Whether the clock stands until a controller lets it go.
     pub hold: bool,
     /// How long to wait for a station that does not answer.
@@ -43,7 +43,7 @@ impl Config {
             dir: dir.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             clock: Clock::Virtual,
-            seed: 0,
+            loss_key: Medium::loss_key(0),
             hold: false,
             patience: Duration::from_secs(Self::PATIENCE_S.into()),
             tap: TapOptions::default(),

@@ -75,11 +75,11 @@ impl Flow {
         None
     }
 
-    /// When a frame in play goes on the air.
-    pub fn time_of(&self, frame: FrameRef) -> Time {
+    /// When a frame in play goes on the air, and its block.
+    pub fn locate(&self, frame: FrameRef) -> (Time, &quiet_mesh_core::Block) {
         let block = &self.blocks[(frame.serial - self.first) as usize];
         let (run, slot) = (block.run, block.receptions.get(frame.delivery).slot);
-        Time::At { run, slot }
+        (Time::At { run, slot }, &block.layout)
     }
 
     /// Puts a frame on the air, or fresh random filler.
@@ -103,7 +103,10 @@ impl Flow {
 
     fn fill(&mut self, frame: FrameRef, speaker: Presence) {
         match speaker {
-            Presence::Late | Presence::Away => self.counts.late_frames += 1,
+            Presence::Late | Presence::Away => {
+                self.counts.late_frames += 1;
+                self.counts.lost_frames += 1;
+            }
             _ => self.counts.orphaned_frames += 1,
         }
         self.carry(frame, None);

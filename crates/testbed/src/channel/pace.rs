@@ -30,6 +30,12 @@ impl Pace {
         gap >= STALL
     }
 
+    /// Air time at `now`, which is no earlier than the last [`Self::catch_up`].
+    pub fn air_at(mut self, now: Instant) -> Option<Duration> {
+        self.catch_up(now);
+        self.air()
+    }
+
     pub fn air(&self) -> Option<Duration> {
         match self {
             Pace::Standing(_) => None,

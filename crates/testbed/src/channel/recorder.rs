@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use quiet_mesh_core::Timing;
 use quiet_mesh_radio::control::PostsHeard;
-use quiet_mesh_sim::air::{Tap, TapOptions};
+use quiet_mesh_sim::air::{Tap, TapFormat, TapOptions};
 
 use crate::channel::Config;
 use crate::channel::block::Block;
@@ -31,6 +31,10 @@ impl Recorder {
         }
     }
 
+    pub fn has_tap(&self) -> bool {
+        self.options.tap != TapFormat::None
+    }
+
     /// Records a finished block, and writes it out so that killing the channel cannot lose it.
     pub fn record(&mut self, block: &Block, timing: &Timing) -> io::Result<()> {
         let tap = match &mut self.tap {
@@ -42,7 +46,7 @@ impl Recorder {
                 stale.insert(Tap::open(dir, self.options, timing, posts, block.run)?)
             }
         };
-        self.heard.slots = block.first_slot + timing.block_slots;
+        self.heard.slots = block.layout.end_slot();
         self.heard.recent.clear();
         for (index, delivery) in block.receptions.iter().enumerate() {
             let frame = block.frame(index).expect("the block is finished");

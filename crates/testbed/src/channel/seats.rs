@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
-use quiet_mesh_radio::{Connection, Outlet, PublicFleet};
+use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
 use crate::channel::calendar::Serial;
 
@@ -49,6 +49,7 @@ pub(crate) enum Presence {
 pub(crate) struct Seat {
     pub connection: Option<Connection>,
     pub presence: Presence,
+    pub planning: Planning,
     /// The process that attached last.
     pub boot: Option<u64>,
     /// Its id, if it runs on this machine.
@@ -68,6 +69,9 @@ pub(crate) struct Seat {
     pub joined: Option<(Instant, Serial)>,
     /// Its plans for the coming blocks, from the next on.
     pub plans: VecDeque<Option<PackedPlan>>,
+    /// The plans that a roll call has bound its radio to, from the next block on. They outlive
+    /// the station.
+    pub pledge: VecDeque<PackedPlan>,
     /// The first block whose plan has not been asked for.
     pub unasked: Serial,
     queued: bool,
@@ -91,6 +95,14 @@ impl Seat {
             if let Owed::Plan(serial) = owed {
                 *serial = None;
             }
+        }
+    }
+
+    /// Binds the radio to the next `blocks` plans if it has them all, and otherwise to silence.
+    pub fn take_pledge(&mut self, blocks: usize) {
+        self.pledge = self.plans.iter().take(blocks).flatten().cloned().collect();
+        if self.pledge.len() < blocks {
+            self.pledge.clear();
         }
     }
 

@@ -105,6 +105,10 @@ impl Channel {
         let mut events = Events::with_capacity(self.conductor.seats.ids().len() + 1024);
         let mut sleep = Duration::ZERO;
         loop {
+            if sleep.is_zero() && events.is_empty() {
+                // A spinning clock must not keep a station from a core.
+                std::thread::yield_now();
+            }
             match self.poll.poll(&mut events, Some(sleep)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,
@@ -190,12 +194,20 @@ impl Channel {
         }
         let stranger = |error| (None, format!("not a station: it sent {error}"));
         let input = newcomer.connection.buffers().0;
-        let verdict = match wire::decode(input, wire::MAX_SMALL_MESSAGE) {
-            Ok(None) => {
+        let other_version = wire::version_in(input).filter(|&it| it != wire::VERSION);
+        let verdict = match (wire::decode(input, wire::MAX_SMALL_MESSAGE), other_version) {
+            (Ok(None), _) => {
                 self.newcomers.insert(token, newcomer);
                 return Ok(());
             }
-            Ok(Some((FromStation::Hello(version, hello), length))) => {
+            (_, Some(version)) => Err((
+                None,
+                format!(
+                    "this station speaks version {version} of the channel protocol, and the channel {}",
+                    wire::VERSION
+                ),
+            )),
+            (Ok(Some((FromStation::Hello(_, hello), length))), _) => {
                 // Nothing is read from one that waits, so it may not go on sending.
                 let may_wait = newcomer.since.elapsed() < CHANGEOVER && input.len() == length;
                 let playing = Playing {
@@ -203,12 +215,12 @@ impl Channel {
                     time: conductor.time,
                     is_resuming: conductor.flow.counts.planned_slots == 0,
                 };
-                admission::check(version, &hello, playing, &mut conductor.seats, may_wait)
+                admission::check(&hello, playing, &mut conductor.seats, may_wait)
                     .map(|admission| (admission, hello, length))
                     .map_err(|reason| (Some(hello.station), reason))
             }
-            Ok(Some(_)) => Err(stranger(WireError::Invalid("no hello"))),
-            Err(error) => Err(stranger(error)),
+            (Ok(Some(_)), _) => Err(stranger(WireError::Invalid("no hello"))),
+            (Err(error), _) => Err(stranger(error)),
         };
         match verdict {
             Ok((Admission::Later, ..)) => {

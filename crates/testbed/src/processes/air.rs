@@ -59,7 +59,7 @@ impl Air {
         out: &Path,
         clock: Clock,
         tap: TapOptions,
-        seed: u64,
+        loss_key: [u8; 32],
     ) -> Result<Self> {
         let option =
             |name: &str, value: OsString| OsString::from_iter([format!("--{name}=").into(), value]);
@@ -68,7 +68,7 @@ impl Air {
             "--hold".into(),
             option("dir", out.join(CHANNEL).into()),
             option("clock", name(&clock)),
-            option("seed", seed.to_string().into()),
+            option("loss-key", const_hex::encode(loss_key).into()),
             option("tap", name(&tap.tap)),
             option("tap-dir", out.join(TAP).into()),
         ];
@@ -164,6 +164,7 @@ impl Tally {
             "restarts": self.0.len() - 1,
             "frames": self.sum(|it| it.frames),
             "late_frames": self.sum(|it| it.late_frames),
+            "lost_frames": self.sum(|it| it.lost_frames),
             "orphaned_frames": self.sum(|it| it.orphaned_frames),
             "missed_plans": self.sum(|it| it.missed_plans),
             "clock_slips": self.sum(|it| it.clock_slips),

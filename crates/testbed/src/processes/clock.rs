@@ -1,5 +1,6 @@
 //! Lets the channel's clock go from one cue to the next.
 
+use std::ops::Range;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -28,8 +29,9 @@ impl Processes {
         self.timing = status.timing.unwrap_or(self.timing);
         if self.clock == Clock::Real {
             self.watch_deadline(&status);
+            self.watch_lateness(&status);
             if reached && status.time == block {
-                let due = announced(&status) + self.length(offset);
+                let due = announced(&status) + offset;
                 let left = due.duration_since(SystemTime::now()).unwrap_or_default();
                 sleep(left.min(TICK));
                 reached = left <= TICK;
@@ -94,22 +96,33 @@ impl Processes {
             .run_started
             .insert(since.unwrap_or((run, Instant::now())));
         let share = since.elapsed().as_secs_f64() / pace;
-        let slot = (share * self.timing.slots_per_run as f64) as Slot;
+        let run_ns = self.timing.ns_at(self.timing.slots_per_run);
+        let slot = self.timing.slot_at((share * run_ns as f64) as u64);
         hold.min(self.split(Time::At { run, slot }).0)
     }
 
-    /// The start of the block that holds `time`, and the slots since.
-    fn split(&self, time: Time) -> (Time, Slot) {
-        let Time::At { run, slot } = time else {
-            return (time, 0);
+    /// The start of the block that holds `time`, and how long ago that was.
+    fn split(&self, time: Time) -> (Time, Duration) {
+        let Time::At { run, slot: later } = time else {
+            return (time, Duration::ZERO);
         };
-        let offset = slot % self.timing.block_slots;
-        let slot = slot - offset;
-        (Time::At { run, slot }, offset)
+        let slot = (self.timing.block_at(later)).map_or(later, |block| block.first_slot);
+        (Time::At { run, slot }, self.length(slot..later))
     }
 
-    fn length(&self, slots: Slot) -> Duration {
-        Duration::from_nanos(slots * self.timing.slot_ns)
+    fn length(&self, slots: Range<Slot>) -> Duration {
+        Duration::from_nanos(self.timing.ns_at(slots.end) - self.timing.ns_at(slots.start))
+    }
+
+    fn watch_lateness(&mut self, status: &ChannelStatus) {
+        let now = (status.counts.late_frames, status.time.run());
+        let (frames, run) = self.lateness_told;
+        if now.0 > frames && now.1 != run {
+            self.warnings
+                .push(status.counts.lateness(now.1.unwrap_or(0)));
+            self.lateness_told = now;
+        }
+        self.lateness_told.0 = now.0;
     }
 
     fn watch_deadline(&mut self, status: &ChannelStatus) {
@@ -121,9 +134,9 @@ impl Processes {
         else {
             return;
         };
-        let left = self.length(self.timing.slots_per_run - slot);
+        let left = self.length(slot..self.timing.slots_per_run);
         let due = announced(status) + left;
-        let lead = WAITERS_LEAD.max(self.length(self.timing.block_slots));
+        let lead = WAITERS_LEAD.max(self.length(self.timing.guard_slot..self.timing.slots_per_run));
         if let Some(waiters) = &mut self.waiters {
             waiters.due = waiters.due.min(due);
         } else if !left.is_zero() && left <= lead {

@@ -19,7 +19,7 @@ use anyhow::{Result, bail, ensure};
 use quiet_mesh_client::{Client, Error, RunReport, RunStatus};
 use quiet_mesh_core::{Fate, Input, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
-use quiet_mesh_sim::air::TapOptions;
+use quiet_mesh_sim::air::{Medium, TapOptions};
 use quiet_mesh_station::{Roster, Secret, provision};
 use serde_json::{Map, Value, json};
 
@@ -60,6 +60,9 @@ pub(crate) struct Processes {
     exits: Vec<(StationId, Exit)>,
     /// How many of them the player has been told.
     exits_told: usize,
+    /// The late frames that the channel had counted when the user was last warned, and in which run.
+    lateness_told: (u64, Option<Run>),
+    warnings: Vec<String>,
     load: Option<Load>,
     waiters: Option<Waiters>,
     delays_ms: Vec<f64>,
@@ -88,7 +91,14 @@ impl Processes {
         fs::create_dir(out.join(LOGS))?;
         let mut backend = Processes {
             stations: Stations::new(&program, out, experiment.timing().stations),
-            air: Air::start(&program, scenario, out, settings.clock, tap, setup.seed)?,
+            air: Air::start(
+                &program,
+                scenario,
+                out,
+                settings.clock,
+                tap,
+                Medium::loss_key(setup.seed),
+            )?,
             timing: *experiment.timing(),
             clock: settings.clock,
             pace: settings.pace,
@@ -98,6 +108,8 @@ impl Processes {
             frozen: Vec::new(),
             exits: Vec::new(),
             exits_told: 0,
+            lateness_told: (0, None),
+            warnings: Vec::new(),
             load: None,
             waiters: None,
             delays_ms: Vec::new(),
@@ -154,6 +166,7 @@ impl Backend for Processes {
             now,
             reached,
             timing: self.timing,
+            warnings: std::mem::take(&mut self.warnings),
             exits: exits.map(|(id, exit)| (*id, exit.how.clone())).collect(),
         })
     }

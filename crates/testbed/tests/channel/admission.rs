@@ -19,6 +19,7 @@ fn hello(station: u16, boot: u64, returning: bool) -> Vec<u8> {
     let hello = Hello {
         station,
         fleet: toy_fleet(),
+        planning: Default::default(),
         boot,
         returning,
         latest: Time::BeforeFirstRun,

@@ -115,7 +115,7 @@ pub fn reference(
     before_block: impl Fn(Time, &mut Medium),
 ) -> Vec<Toy> {
     let timing = toy_fleet().timing;
-    let mut medium = Medium::new(config.mesh.clone(), config.seed);
+    let mut medium = Medium::with_loss_key(config.mesh.clone(), config.loss_key);
     let mut toys: Vec<Toy> = (0..STATIONS).map(|id| Toy::new(id, timing)).collect();
     let tell = |toys: &mut [Toy], time| toys.iter_mut().for_each(|toy| toy.advance(time));
     tell(&mut toys, Time::BeforeFirstRun);

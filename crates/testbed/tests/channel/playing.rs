@@ -6,6 +6,7 @@ use quiet_mesh_core::{Place, Time};
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::Link;
+use quiet_mesh_sim::air::Medium;
 
 use crate::fixture::*;
 use crate::toy::Station;
@@ -20,7 +21,8 @@ fn sockets_give_the_simulators_states_and_tap() {
         loss: f64::from(a % 3) / 4.0,
         one_way: a == 5,
     };
-    (config.mesh.links, config.seed) = (Some((0..STATIONS).map(link).collect()), 7);
+    config.mesh.links = Some((0..STATIONS).map(link).collect());
+    config.loss_key = Medium::loss_key(7);
     let mut channel = Running::start(&config);
     let tcp = Address::Tcp(channel.control.status().unwrap().tcp);
     let start = |id| match id % 2 {

@@ -8,14 +8,21 @@ use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{self, FromStation, Hello, ToStation, WireError};
 use quiet_mesh_radio::{Connection, PublicFleet};
 
-use super::{Conductor, Phase};
+use super::{Awaited, Conductor, Phase};
 use crate::channel::calendar::Calendar;
 use crate::channel::pace::Pace;
 use crate::channel::process::{self, Activity};
 use crate::channel::seats::{Owed, Presence};
 
-/// How often the stations' debts are looked at.
-const ROLL_CALL: Duration = Duration::from_millis(25);
+/// How often the stations' debts are looked at. On a fence one stopped process holds up all the
+/// rest until it is noticed.
+const AUDIT_EVERY: Duration = Duration::from_millis(2);
+
+/// A station that has owed an answer for this long is looked at, though others still answer.
+const SLOW: Duration = Duration::from_millis(50);
+
+/// The most unsent bytes at which a station's question is still answered.
+const MAX_BACKLOG: usize = 1 << 20;
 
 /// How often one slow station's process is looked at, since a whole fleet may be slow at once.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -48,7 +55,7 @@ impl Conductor {
         }
         let seat = &mut self.seats[id];
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);
-        seat.wish = None;
+        (seat.wish, seat.planning) = (None, hello.planning);
         self.seats.send(id, &ToStation::Welcome(self.clock));
         self.join(id);
         Ok(())
@@ -79,7 +86,11 @@ impl Conductor {
     fn skip_to(&mut self, time: Time) -> Result<()> {
         self.set_time(time)?;
         (self.pace, self.horizon) = (Pace::Standing(None), 0);
-        self.seats.ids().for_each(|id| self.ask_again(id));
+        self.awaited = Awaited::default();
+        for id in self.seats.ids() {
+            self.seats[id].pledge.clear();
+            self.ask_again(id);
+        }
         Ok(())
     }
 
@@ -88,6 +99,9 @@ impl Conductor {
         let calendar = self.calendar().expect("a station has attached");
         self.seats[id].joined = Some((self.seats.now, self.next_serial(&calendar)));
         self.seats[id].presence = Presence::Present;
+        if self.seats[id].told.is_some_and(|told| told < self.time) {
+            self.seats.send(id, &ToStation::Missed);
+        }
         self.seats.announce(id, self.time);
         if self.phase == Phase::Settled {
             self.phase = Phase::Announced;
@@ -134,11 +148,21 @@ impl Conductor {
             return Ok(());
         };
         let (input, mut used) = (connection.buffers().0, 0);
+        let (calendar, mut questions) = (Calendar(fleet.timing), 0);
         while let Some((answer, length)) = wire::decode(&input[used..], fleet.max_message())? {
-            self.take_answer(id, answer, &Calendar(fleet.timing))?;
+            match answer {
+                FromStation::AskTime => questions += 1,
+                answer => self.take_answer(id, answer, &calendar)?,
+            }
             used += length;
         }
         connection.consume(used);
+        for _ in 0..questions {
+            if connection.backlog() < MAX_BACKLOG {
+                wire::encode(&ToStation::Now(self.time), &mut connection.output);
+                self.seats.flush_soon(id);
+            }
+        }
         let seat = &mut self.seats[id];
         seat.connection = Some(connection);
         match seat.presence {
@@ -155,54 +179,58 @@ impl Conductor {
         answer: FromStation,
         calendar: &Calendar,
     ) -> Result<(), WireError> {
-        let wanted_plan = self.next_serial(calendar) + self.seats[id].plans.len() as u64;
-        let seat = &mut self.seats[id];
         // The debt stays until the answer is found good, so that detaching covers for it.
-        match (answer, seat.owed.front().map(|&(owed, _)| owed)) {
-            (FromStation::Done, Some(Owed::Done)) => seat.unconfirmed -= 1,
-            (FromStation::Plan(plan), Some(Owed::Plan(serial))) => {
+        match (answer, self.seats[id].owed.front().map(|&(owed, _)| owed)) {
+            (FromStation::Done, Some(Owed::Done)) => self.seats[id].unconfirmed -= 1,
+            (FromStation::Plan(plan), Some(Owed::Plan(Some(serial)))) => {
                 if let Some(plan) = &plan {
-                    plan.check(calendar.0.block_slots)?;
+                    plan.check(calendar.locate(serial).1.slots)?;
                 }
-                if serial == Some(wanted_plan) {
-                    seat.plans.push_back(plan);
+                if serial == self.next_serial(calendar) + self.seats[id].plans.len() as u64 {
+                    self.seats[id].plans.push_back(plan);
                 }
             }
-            (FromStation::Frame(bytes), Some(Owed::Frame(frame))) => {
-                if bytes.is_some_and(|bytes| bytes.len() != calendar.0.frame_len) {
+            (FromStation::Frame(bytes), Some(Owed::Frame(Some(frame)))) => {
+                let (time, &block) = self.flow.locate(frame);
+                if bytes.is_some_and(|bytes| bytes.len() != block.frame_len) {
                     return Err(WireError::Invalid("a frame of the wrong length"));
                 }
-                if let Some(frame) = frame {
-                    if let Some(air) = self.pace.air() {
-                        let lag = air.saturating_sub(calendar.air_time(self.flow.time_of(frame)));
-                        let slowest = &mut self.flow.counts.slowest_frame_us;
-                        *slowest = (lag.as_micros() as u64).max(*slowest);
-                    }
-                    self.flow.carry(frame, bytes);
+                if let Some(air) = self.pace.air_at(self.seats.now) {
+                    // By then the first of its listeners may have had to act on it.
+                    let allowed = Duration::from_nanos(calendar.0.turnaround_slots * block.slot_ns);
+                    let (lag, counts) = (
+                        air.saturating_sub(calendar.air_time(time)),
+                        &mut self.flow.counts,
+                    );
+                    counts.slowest_frame_us = counts.slowest_frame_us.max(lag.as_micros() as u64);
+                    counts.late_frames += u64::from(lag > allowed);
                 }
+                self.flow.carry(frame, bytes);
             }
+            (FromStation::Plan(_), Some(Owed::Plan(None)))
+            | (FromStation::Frame(_), Some(Owed::Frame(None))) => {}
             _ => return Err(WireError::Invalid("an answer that was not asked for")),
         }
-        seat.owed.pop_front();
+        self.seats[id].owed.pop_front();
         self.last_answer = self.seats.now;
         Ok(())
     }
 
     /// Stops waiting for the stations that have owed an answer for too long.
-    pub(super) fn roll_call(&mut self, calendar: &Calendar) {
+    pub(super) fn audit_debts(&mut self, calendar: &Calendar) {
         let now = self.seats.now;
-        if now - self.last_roll_call < ROLL_CALL {
+        if now - self.last_audit < AUDIT_EVERY {
             return;
         }
-        let gap = now - std::mem::replace(&mut self.last_roll_call, now);
-        if gap > 20 * ROLL_CALL {
+        let gap = now - std::mem::replace(&mut self.last_audit, now);
+        if gap > 10 * SLOW {
             // The channel itself was held up, perhaps with questions unsent or answers unread.
             self.last_answer = now;
             for id in self.seats.ids() {
                 self.seats[id].owed.iter_mut().for_each(|debt| debt.1 = now);
             }
         }
-        let stalled = now - self.last_answer;
+        let (stalled, grace) = (now - self.last_answer, grace(calendar));
         for id in self.seats.ids() {
             let seat = &self.seats[id];
             let Some(&(_, asked)) = seat.owed.front().filter(|_| seat.is_on_air()) else {
@@ -210,7 +238,7 @@ impl Conductor {
             };
             let waited = now - asked;
             let overdue = |&(owed, asked): &(Owed, _)| {
-                matches!(owed, Owed::Frame(Some(_))) && now - asked > frame_grace(calendar)
+                matches!(owed, Owed::Frame(Some(_))) && now - asked > grace
             };
             if self.clock == Clock::Real && seat.owed.iter().any(overdue) {
                 self.seats[id].presence = Presence::Late;
@@ -218,8 +246,8 @@ impl Conductor {
             }
             // On the virtual clock a question may lie unsent for as long as others are answered.
             let holds_up = match self.clock {
-                Clock::Virtual => waited.min(stalled) > 2 * ROLL_CALL || waited > self.patience,
-                Clock::Real => waited > 2 * ROLL_CALL,
+                Clock::Virtual => waited.min(stalled) > SLOW || waited > self.patience,
+                Clock::Real => waited.min(stalled) > AUDIT_EVERY || waited > SLOW,
             };
             if holds_up
                 && self.seats[id]
@@ -244,7 +272,7 @@ impl Conductor {
     }
 }
 
-/// How long the real clock waits for a frame. Its listeners wait too, so a short run affords less.
-fn frame_grace(calendar: &Calendar) -> Duration {
+/// How long the real clock waits for a late answer. Others wait too, so a short run affords less.
+pub(super) fn grace(calendar: &Calendar) -> Duration {
     Duration::from_secs_f64((calendar.0.air_seconds() / 50.0).clamp(0.05, 1.0))
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use quiet_mesh_core::Time;
 use quiet_mesh_radio::control::Clock;
 
+use super::attendance::grace;
 use super::{Conductor, Phase};
 use crate::channel::calendar::Calendar;
 use crate::channel::pace::{PLAN_LEAD, Pace};
@@ -16,7 +17,7 @@ const WINDOW: usize = 4;
 /// How often the mark is saved in a run. A restart skips at most one such share of the run.
 const MARKS_PER_RUN: u64 = 32;
 
-/// The real clock asks for frames in batches at least this far apart.
+/// The event loop's sleeps are whole numbers of these, so the real clock spins through the last.
 const TICK: Duration = Duration::from_millis(1);
 
 impl Conductor {
@@ -84,25 +85,34 @@ impl Conductor {
                 self.phase = Phase::Settled;
                 if standing {
                     // Nothing from here on has been played, so a restart need skip nothing.
-                    self.folder.set_mark(self.time)?;
+                    self.set_mark(calendar, self.time)?;
                 }
             }
             _ if standing => {
                 self.stand(calendar, standing);
                 return Ok(false);
             }
-            _ if !self.may_go_on(calendar) => return Ok(false),
+            _ if !self.is_time_for_block(calendar) => return Ok(false),
             _ if idle => self.set_time(calendar.next(self.time))?,
+            _ if !self.is_ready_for_block(calendar) => return Ok(false),
             _ => {
                 if self.folder.mark() <= self.time {
                     let blocks = calendar.0.blocks_per_run().div_ceil(MARKS_PER_RUN);
-                    self.folder.set_mark(calendar.later(self.time, blocks))?;
+                    self.set_mark(calendar, calendar.later(self.time, blocks))?;
                 }
                 self.play_block(calendar);
                 self.phase = Phase::Playing;
             }
         }
         Ok(true)
+    }
+
+    /// The relays' pledges die with the channel. Resuming within one would leave the rovers that
+    /// heard its roll call to speak without cover.
+    fn set_mark(&mut self, calendar: &Calendar, time: Time) -> Result<()> {
+        let serial = calendar.serial(time);
+        let mark = calendar.later(time, calendar.past_pledge(serial) - serial);
+        self.folder.set_mark(mark)
     }
 
     pub(super) fn is_at_run_start(&self) -> bool {
@@ -135,18 +145,37 @@ impl Conductor {
             .is_none_or(|air| calendar.air_time(time) <= air)
     }
 
-    /// Whether the next block may start.
-    fn may_go_on(&mut self, calendar: &Calendar) -> bool {
+    /// Whether the next block has the plans that it waits for. The real clock waits only on a
+    /// fence, while answers still come and the stations are not due to save their outcomes.
+    fn is_ready_for_block(&mut self, calendar: &Calendar) -> bool {
+        let is_fenced = calendar.0.timetable.is_some();
+        if self.clock == Clock::Real {
+            let (run, slot) = (self.time.run().unwrap_or(0), calendar.0.guard_slot);
+            let is_given_up = self.seats.now - self.last_answer > grace(calendar);
+            if !is_fenced
+                || self.has_come(calendar, Time::At { run, slot })
+                || self.awaited.is_cued && is_given_up
+            {
+                return true;
+            }
+        }
+        if is_fenced {
+            self.cue(calendar);
+        }
+        self.awaited.is_cued == is_fenced
+            && self.flow.len() < WINDOW
+            && self.has_all_plans(calendar)
+    }
+
+    fn is_time_for_block(&mut self, calendar: &Calendar) -> bool {
         let start = calendar.start(self.next_serial(calendar));
         match (self.clock, self.pace) {
-            (Clock::Virtual, _) => {
-                calendar.is_idle(self.time) || self.flow.len() < WINDOW && self.has_all_plans()
-            }
+            (Clock::Virtual, _) => true,
             (Clock::Real, Pace::Going { .. }) => self.has_come(calendar, start),
             (Clock::Real, Pace::Standing(free)) => {
                 let (seen, air) = (self.seats.now, calendar.air_time(start));
                 let free = free.unwrap_or(seen);
-                let ready = self.has_all_plans() || seen - free >= PLAN_LEAD;
+                let ready = self.has_all_plans(calendar) || seen - free >= PLAN_LEAD;
                 self.pace = match ready {
                     true => Pace::Going { air, seen },
                     false => Pace::Standing(Some(free)),
@@ -182,10 +211,16 @@ impl Conductor {
         };
         let until = |time| calendar.air_time(time).saturating_sub(air);
         let plans = until(calendar.start(self.horizon)).saturating_sub(PLAN_LEAD);
-        let frame = next_frame.map_or(Duration::MAX, until);
-        until(calendar.next(self.time))
-            .min(plans)
-            .min(frame)
-            .max(TICK)
+        let block = until(calendar.start(self.next_serial(calendar)));
+        let events = [plans, block, until(calendar.next(self.time))];
+        let events = events.into_iter().chain(next_frame.map(until));
+        // What is overdue waits for an answer, or for its station to be given up on.
+        let sleep = |wait: Duration| match wait.is_zero() {
+            true => TICK,
+            false => Duration::from_millis(wait.saturating_sub(TICK / 4).as_millis() as u64),
+        };
+        let is_owed = self.awaited.is_cued || !self.flow.is_empty();
+        let longest = if is_owed { TICK } else { Duration::MAX };
+        events.map(sleep).fold(longest, Duration::min)
     }
 }

@@ -7,7 +7,7 @@ mod plans;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use quiet_mesh_core::{Place, Plan, StationId, Time};
+use quiet_mesh_core::{Place, Plan, Run, StationId, Time};
 use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_sim::air::Medium;
@@ -20,6 +20,7 @@ use crate::channel::folder::Folder;
 use crate::channel::pace::Pace;
 use crate::channel::recorder::Recorder;
 use crate::channel::seats::Seats;
+use plans::Awaited;
 
 /// What has happened at the clock's present reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,14 +55,13 @@ pub(crate) struct Conductor {
     mustering: bool,
     /// The first block whose plans are not wanted yet.
     horizon: Serial,
-    /// The stations before this one are known to have their next plan in.
-    planned: StationId,
-    /// Whether the stations that owe their next plan have had the question sent.
-    chased: bool,
+    awaited: Awaited,
+    /// The late frames that have been logged, and the last run in which any were.
+    lateness_logged: (u64, Option<Run>),
     patience: Duration,
     last_newcomer: Instant,
     last_answer: Instant,
-    last_roll_call: Instant,
+    last_audit: Instant,
 }
 
 impl Conductor {
@@ -75,7 +75,7 @@ impl Conductor {
             hold: config.hold.then_some(Time::BeforeFirstRun),
             seats: Seats::new(stations),
             flow: Flow::new(stations),
-            medium: Medium::new(config.mesh.clone(), config.seed),
+            medium: Medium::with_loss_key(config.mesh.clone(), config.loss_key),
             recorder: Recorder::new(config),
             refusals: Refusals::default(),
             plans: vec![Plan::default(); stations],
@@ -84,12 +84,12 @@ impl Conductor {
             pace: Pace::Standing(None),
             mustering: true,
             horizon: 0,
-            planned: 0,
-            chased: false,
+            awaited: Awaited::default(),
+            lateness_logged: (0, None),
             patience: config.patience,
             last_newcomer: now,
             last_answer: now,
-            last_roll_call: now,
+            last_audit: now,
         }
     }
 
@@ -100,16 +100,27 @@ impl Conductor {
         };
         self.seats.now = Instant::now();
         self.flow.counts.clock_slips += u64::from(self.pace.catch_up(self.seats.now));
-        self.roll_call(&calendar);
+        self.audit_debts(&calendar);
         self.carry_frames(&calendar)?;
         // One move a turn, so that controllers are heard even when no station holds the clock up.
         let moved = self.move_clock(&calendar)?;
         self.ask_for_plans(&calendar);
+        let had_blocks = !self.flow.is_empty();
         let next_frame = self.carry_frames(&calendar)?;
-        Ok(match moved {
+        self.log_lateness();
+        Ok(match moved || self.flow.is_empty() && had_blocks {
             true => Duration::ZERO,
             false => self.time_to_next_event(&calendar, next_frame),
         })
+    }
+
+    fn log_lateness(&mut self) {
+        let (frames, run) = (self.flow.counts.late_frames, self.time.run());
+        if frames > self.lateness_logged.0 && run != self.lateness_logged.1 {
+            log::warn!("{}", self.flow.counts.lateness(run.unwrap_or(0)));
+            self.lateness_logged.1 = run;
+        }
+        self.lateness_logged.0 = frames;
     }
 
     /// Moves frames and records the finished blocks. Returns the time of the next frame to come due.
