@@ -91,7 +91,7 @@ impl<S: Store> Sim<S> {
             seed: setup.seed,
             keys,
             plans: vec![Plan::default(); fleet.class().stations],
-            in_fence: vec![false; fleet.class().stations],
+            in_fence: in_fence(&fleet),
             frames: Vec::new(),
             time: Time::BeforeFirstRun,
             events: Vec::new(),
@@ -260,7 +260,10 @@ impl<S: Store> Sim<S> {
             self.crash(id);
             *self.keys_mut(id) = keys_for(role, &self.keys);
         }
-        self.fleet = fleet;
+        if fleet.fence().is_some() {
+            self.planner = FleetPlanner::cells(&fleet);
+        }
+        (self.in_fence, self.fleet) = (in_fence(&fleet), fleet);
     }
 
     /// Starts a station in the new epoch as a daemon's changeover does, from its `previous` node.
@@ -312,6 +315,11 @@ impl<S: Store> Sim<S> {
         host.on_air = host.running().is_some_and(|node| node.advance(time));
         host.serve(&mut self.events);
     }
+}
+
+fn in_fence(fleet: &Fleet) -> Vec<bool> {
+    let holds_place = |id| fleet.fence().is_some_and(|map| map.index_of(id).is_some());
+    (0..).take(fleet.roles().len()).map(holds_place).collect()
 }
 
 fn keys_for(role: Role, keys: &Keys) -> Keys {

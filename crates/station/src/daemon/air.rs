@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
 use quiet_mesh_core::{Plan, Run, Slot, Time, erase_stack};
-use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Radio};
+use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, Radio};
 
 use super::errands::Errands;
-use super::gate::{Gate, Silence, within_run};
+use super::gate::{Gate, Silence, planning, within_run};
 use super::{Notice, Shared, State};
 use crate::fleet::Identity;
 
@@ -200,11 +200,20 @@ impl Host for Air<'_> {
         self.errands.tell(State::lose_time);
     }
 
+    fn planning(&self) -> Planning {
+        planning(&self.tuned)
+    }
+
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan> {
         self.catch_up_new_epoch();
+        let is_this_run = self.reading.is_some_and(|(now, _)| now.run() == Some(run));
+        let cues = match self.planning() {
+            Planning::Cued if is_this_run => self.errands.cues(),
+            _ => None,
+        };
         self.with_gate(|air, gate| {
             air.is_tuned_to(&gate.identity)
-                .then(|| gate.plan(run, block, fix))?
+                .then(|| gate.plan(run, block, fix, cues.as_ref()))?
         })
     }
 

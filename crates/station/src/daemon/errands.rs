@@ -4,11 +4,12 @@ use std::mem::take;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::Duration;
 
-use quiet_mesh_core::Slot;
+use quiet_mesh_core::{Cues, Slot};
 
 use super::{Shared, State};
 
-/// How long the radio waits for the node. Plans are asked for 2 s ahead, so this makes none late.
+/// How long the radio waits for the node. Any plan that hiding rests on is asked for 2 s ahead, so
+/// this makes none of those late.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 /// The most heard frames that are kept for a node that is stuck. Later ones are lost, as on the air.
@@ -24,8 +25,8 @@ pub(super) struct Errands<'a> {
     queue: Sender<Vec<Errand>>,
     /// Heard frames go with the next errand, to wake the protocol's thread less often.
     batch: Vec<Errand>,
-    /// Closes once the node has got to the question that it did not answer in time.
-    overdue: Option<Receiver<Option<Vec<u8>>>>,
+    /// Closes once the node has got past the question that it did not answer in time.
+    overdue: Option<Receiver<()>>,
     /// The frames heard since the node last kept up.
     unheard: usize,
 }
@@ -71,15 +72,20 @@ impl<'a> Errands<'a> {
         self.ask(move |state| state.frame(slot))
     }
 
-    /// Waits until the node has done all that it was told, unless it is stuck.
-    pub fn flush(&mut self) {
-        self.ask(|_| None);
+    /// What a rover's next plan follows from, unless its node is out of step or stuck.
+    pub fn cues(&mut self) -> Option<Cues> {
+        self.ask(|state| state.node.cues().filter(|_| state.in_step))
     }
 
-    fn ask(
+    /// Waits until the node has done all that it was told, unless it is stuck.
+    pub fn flush(&mut self) {
+        self.ask(|_| Some(()));
+    }
+
+    fn ask<T: Send + 'static>(
         &mut self,
-        question: impl FnOnce(&mut State) -> Option<Vec<u8>> + Send + 'static,
-    ) -> Option<Vec<u8>> {
+        question: impl FnOnce(&mut State) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
         if self.clock_waits {
             return question(&mut self.shared.lock());
         }
@@ -89,8 +95,12 @@ impl<'a> Errands<'a> {
         let (reply, answer) = mpsc::sync_channel(1);
         self.tell(move |state| drop(reply.send(question(state))));
         answer.recv_timeout(PATIENCE).unwrap_or_else(|_| {
-            self.overdue = Some(answer);
-            self.tell(|state| state.counts.stalls += 1);
+            let (marker, overdue) = mpsc::channel();
+            self.overdue = Some(overdue);
+            self.tell(move |state| {
+                state.counts.stalls += 1;
+                drop(marker);
+            });
             None
         })
     }

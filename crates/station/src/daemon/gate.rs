@@ -1,9 +1,12 @@
-//! All that decides when a station transmits. Nothing here can reach the node or an algorithm.
+//! All that decides when a station transmits. Of the node it sees only a rover's cues, without
+//! which the rover is silent, as it may be at any moment.
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{Keys, Place, Plan, Planner, Run, Slot, Time};
-use quiet_mesh_radio::Fix;
+use quiet_mesh_core::{
+    Cues, Gate as CellGate, Keys, PhaseKind, Place, Plan, Planner, Run, Slot, Time,
+};
+use quiet_mesh_radio::{Fix, Planning};
 
 use super::timekeeper::{BadReading, Timekeeper};
 use super::used_slots::UsedSlots;
@@ -27,6 +30,20 @@ pub(crate) enum Silence {
     NoOrigin,
     #[error("the station is silent, and keeps its inputs: its fix is beyond the ground")]
     OffGround,
+    #[error("the rover is silent, and keeps its inputs: it heard no relay answer the roll call")]
+    NoRollCall,
+    #[error(
+        "the rover is silent, and keeps its inputs: the relays that it hears are not those round \
+         its fix, so the fix is wrong"
+    )]
+    Contradicted,
+    #[error(
+        "the rover is silent, and keeps its inputs: with the relays that are up, no cell hides a \
+         rover at its fix"
+    )]
+    NotServed,
+    #[error("the relay is silent: its fix is not at its surveyed place")]
+    Moved,
     #[error(
         "the station is silent, and keeps its inputs: its hiding rests on planned places, which \
          this release does not have. Provision a new epoch with a ground, and `rekey` the station"
@@ -85,14 +102,26 @@ impl Gate {
         (self.bad_reading, self.bad_fix) = (None, None);
     }
 
-    pub fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan> {
+    pub fn plan(
+        &mut self,
+        run: Run,
+        block: u64,
+        fix: Option<Fix>,
+        cues: Option<&Cues>,
+    ) -> Option<Plan> {
+        let layout =
+            (self.clock.may_plan(run, block)).then(|| self.identity.fleet.timing().block(block))?;
         let place = self.place(fix);
-        let is_placed = self.planner.is_on_ground(place.ok());
-        self.bad_fix = (!is_placed).then(|| place.err().unwrap_or(Silence::OffGround));
-        let plays = is_placed
+        let planning = planning(&self.identity);
+        if planning != Planning::Cued || layout.kind == PhaseKind::Entries && layout.in_phase == 0 {
+            self.bad_fix = self.fault_of(place, cues);
+        }
+        // A relay that has missed the start of a roll call stays out of all that it binds to.
+        let first = layout.pledged_at.filter(|_| planning == Planning::Pledged);
+        let first = first.unwrap_or(block);
+        let plays = self.clock.may_plan(run, first)
             && !self.identity.has_planned_places()
-            && self.clock.may_plan(run, block)
-            && self.used.may_plan(run, block)
+            && self.used.may_plan(run, first)
             && run >= self.identity.first_run()
             && self.shut_out_from.is_none_or(|first| run < first)
             && self.next.as_ref().is_none_or(|next| run < next.first_run());
@@ -104,8 +133,9 @@ impl Gate {
             self.planned_run = Some(run);
         }
         let mut plan = Plan::default();
-        self.planner.plan(block, place.ok(), &mut plan);
-        Some(plan).filter(|plan| !plan.transmit.is_empty())
+        self.planner.plan_cued(block, place.ok(), cues, &mut plan);
+        let is_awake = plan.transmit.iter().chain(&plan.listen).any(|&it| it != 0);
+        (is_awake || planning == Planning::Pledged).then_some(plan)
     }
 
     /// Whether the frame for `slot` may be sealed, or must be filler.
@@ -132,6 +162,24 @@ impl Gate {
         })
     }
 
+    /// Why a station at `place` may not go on the air.
+    fn fault_of(&self, place: Result<Place, Silence>, cues: Option<&Cues>) -> Option<Silence> {
+        if !self.planner.is_on_ground(place.ok()) {
+            return place.err().or(match planning(&self.identity) {
+                Planning::Pledged => Some(Silence::Moved),
+                _ => Some(Silence::OffGround),
+            });
+        }
+        match cues?.gate(self.identity.fleet.fence()?, place.ok()) {
+            CellGate::Open => None,
+            CellGate::NoFix => Some(Silence::NoFix),
+            CellGate::NoRollCall => Some(Silence::NoRollCall),
+            CellGate::Contradicted => Some(Silence::Contradicted),
+            CellGate::NotServed => Some(Silence::NotServed),
+            CellGate::Moved => Some(Silence::Moved),
+        }
+    }
+
     fn place(&self, fix: Option<Fix>) -> Result<Place, Silence> {
         match fix.ok_or(Silence::NoFix)? {
             Fix::Metres(place) => Ok(place),
@@ -146,8 +194,21 @@ impl Gate {
 fn planner(identity: &Identity) -> Planner {
     let (class, id) = (identity.fleet.class(), identity.id());
     match &identity.site {
+        _ if identity.fleet.fence().is_some() => Planner::cells(&identity.fleet, id),
         Some(site) => Planner::apertures(class, id, identity.role(), site),
         None => Planner::new(class, id),
+    }
+}
+
+pub(super) fn planning(identity: &Identity) -> Planning {
+    match identity
+        .fleet
+        .fence()
+        .map(|map| map.index_of(identity.id()))
+    {
+        None => Planning::Ahead,
+        Some(Some(_)) => Planning::Pledged,
+        Some(None) => Planning::Cued,
     }
 }
 
