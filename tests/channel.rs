@@ -80,7 +80,7 @@ fn signals_cost_time_and_nothing_else() {
     let dir = tempfile::tempdir().unwrap();
     let shell = Shell(dir.path());
     shell.run(&format!("generate basin --stations {STATIONS} --out mesh"));
-    shell.run("provision mesh --out fleet");
+    shell.run("provision mesh --out fleet --unfenced");
     // With this patience, only seeing the signal can get the clock past a stopped station.
     let start_channel =
         || shell.spawn("channel mesh --dir air --clock virtual --hold --tap csv --patience 100000");

@@ -28,7 +28,7 @@ fn write_mesh(dir: &Path, rows: &str, settings: &str, class: &str) {
 fn provisioned() -> TempDir {
     let dir = TempDir::new().unwrap();
     write_mesh(dir.path(), ROWS, "", "");
-    printed(dir.path(), "provision mesh --out fleet");
+    printed(dir.path(), "provision mesh --out fleet --unfenced");
     dir
 }
 
@@ -95,7 +95,7 @@ fn a_fence_is_given_up_only_on_purpose() {
     let dir = dir.path();
     printed(dir, "generate canyon --stations 20 --out open");
     printed(dir, "plan open --fence floor --runs 0 --out mesh");
-    printed(dir, "provision mesh --out fleet");
+    printed(dir, "provision mesh --out fleet --unfenced");
     let path = dir.join("mesh/scenario.toml");
     let settings = fs::read_to_string(&path).unwrap();
     fs::write(path, settings.replace("fence = \"floor\"", "")).unwrap();
@@ -169,7 +169,7 @@ fn an_announcement_opens_for_the_hardware_that_stays_and_for_no_other() {
 fn only_the_fleets_operator_key_makes_an_announcement() {
     let dir = provisioned();
     let dir = dir.path();
-    printed(dir, "provision mesh --out rival");
+    printed(dir, "provision mesh --out rival --unfenced");
     let line = "provision mesh --out forged --after rival --first-run 5 --over-the-air";
     printed(dir, line);
     assert_refused(dir, "rekey fleet/station-0 --from forged", "not signed");
@@ -205,8 +205,8 @@ fn each_fleet_draws_its_own_ground_secret_and_keeps_it_until_a_station_is_shut_o
     write_mesh(dir, ROWS, "", "schedule = \"apertures\"");
     let ground = |east: u32| format!("line,x_m,y_m,width_m\n0,0,0,50\n0,{east},0,50\n");
     fs::write(dir.join("mesh/ground.csv"), ground(900)).unwrap();
-    printed(dir, "provision mesh --out fleet");
-    printed(dir, "provision mesh --out other");
+    printed(dir, "provision mesh --out fleet --unfenced");
+    printed(dir, "provision mesh --out other --unfenced");
     fs::write(dir.join("mesh/ground.csv"), ground(2000)).unwrap();
     assert_refused(dir, &format!("{NEXT} --over-the-air"), "by hand");
     assert!(printed(dir, NEXT).contains("changed: the ground"));

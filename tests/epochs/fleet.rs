@@ -41,7 +41,7 @@ impl Fleet {
         write("stations.csv", &format!("id,x_m,y_m,role\n{rows}")).unwrap();
         write("posts.csv", "id,x_m,y_m\n0,50,0\n1,600,0\n").unwrap();
         write("ground.csv", "line,x_m,y_m,width_m\n0,0,0,50\n0,650,0,50\n").unwrap();
-        printed(dir.path(), "provision mesh --out fleet");
+        printed(dir.path(), "provision mesh --out fleet --unfenced");
         Fleet {
             stations: BTreeMap::new(),
             channel: None,

@@ -14,6 +14,9 @@ pub struct Status {
     pub epoch: u32,
     /// The epoch that is installed to follow it.
     pub next_epoch: Option<NextEpoch>,
+    /// The season, from 0.
+    #[serde(default)]
+    pub season: u32,
     /// What the fleet computes.
     pub algorithm: String,
     /// The rovers on the roster.
@@ -41,12 +44,15 @@ pub struct Status {
 }
 
 /// A roster epoch that has not begun.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NextEpoch {
     /// Its number.
     pub epoch: u32,
     /// Its first run.
     pub first_run: Run,
+    /// If it was announced, the stations that stay and are not known to have it yet.
+    #[serde(default)]
+    pub lacking: Option<Vec<StationId>>,
 }
 
 /// Whether a radio is on the air. [`Status::alarms`] says why not.

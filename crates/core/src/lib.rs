@@ -52,9 +52,9 @@ pub use fleet::phase::{Block, Phase, PhaseKind};
 pub use fleet::time::{Run, Slot, Time};
 pub use fleet::timetable::Timetable;
 pub use fleet::timing::{HOPS_PER_RANGE, Timing};
-pub use fleet::{Fleet, FleetError};
+pub use fleet::{Fleet, FleetError, quorum_of};
 pub use node::{Boot, Event, Node, NodeStatus};
-pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces};
+pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, runs_to_spread};
 pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, ContentionLevel, FenceKind,
     Ground, GroundError, GroundPoint, RELIABLE_LINK, Site, SiteError, Standpoint,

@@ -1,6 +1,6 @@
 //! An announcement from one courier to another.
 
-use quiet_mesh_core::{Class, Courier, Fountain, Keys, MAX_ANNOUNCEMENT_LEN, Slot, Timing};
+use quiet_mesh_core::{Class, Courier, Fountain, Keys, MAX_ANNOUNCEMENT_LEN, Serial, Slot, Timing};
 use rand::prelude::*;
 
 const LASTING: [u8; 32] = [7; 32];
@@ -13,11 +13,11 @@ fn keys(epoch: u8) -> Keys {
     Keys::new(&[epoch; 32], 5)
 }
 
-fn fountain(epoch: u32, bytes: &[u8]) -> Option<Fountain> {
-    Some(Fountain::new(epoch, bytes, timing().frame_len).unwrap())
+fn fountain(epoch: Serial, bytes: &[u8]) -> Option<Fountain> {
+    Some(Fountain::new(epoch, bytes).unwrap())
 }
 
-fn courier(id: u16, epoch: u32, current: Option<Fountain>) -> Courier {
+fn courier(id: u16, epoch: Serial, current: Option<Fountain>) -> Courier {
     Courier::new(timing(), id, 0, &LASTING, epoch, current)
 }
 
@@ -56,7 +56,8 @@ fn any_pieces_of_about_its_length_give_an_announcement_back() {
         frames.shuffle(&mut rng);
         let (heard, count) =
             gather(&mut courier(1, 0, None), &keys(0).for_decoy(), &frames).unwrap();
-        assert!(heard == bytes && count <= len / (timing().frame_len - 28) + 3);
+        // One frame in four is of the roll.
+        assert!(heard == bytes && count <= len / 48 * 3 / 2 + 8, "{count}");
     }
 }
 
@@ -98,7 +99,7 @@ fn what_the_lasting_key_opens_depends_on_nothing_that_a_station_holds() {
 fn an_epoch_that_has_begun_waits_for_the_deadline_and_behind_no_false_one() {
     let mut late = courier(1, 0, None);
     let false_one = pieces(
-        &mut courier(2, 0, fountain(u32::MAX, &[0; 9_000])),
+        &mut courier(2, 0, fountain(Serial::MAX, &[0; 9_000])),
         &keys(0),
         false,
     );
@@ -114,4 +115,30 @@ fn an_epoch_that_has_begun_waits_for_the_deadline_and_behind_no_false_one() {
     }
     let pieces = late.take_pieces(timing().slots_per_run).unwrap();
     assert_eq!(pieces.decode().unwrap(), [1; 400]);
+}
+
+#[test]
+fn a_later_announcement_overtakes_one_that_is_expected_and_starts_a_new_roll() {
+    let mut couriers = [0, 799].map(|id| courier(id, 0, None));
+    let pass = |[from, to]: &mut [Courier; 2]| {
+        let frames = pieces(from, &keys(0), true);
+        gather(to, &keys(0), &frames).map(|it| it.0)
+    };
+    for (serial, bytes) in [(1, b"first"), (2, b"later")] {
+        couriers[0].expect(serial, fountain(serial, bytes));
+        couriers[0].answer_roll();
+        assert_eq!(pass(&mut couriers).unwrap(), bytes);
+        couriers[1].expect(serial, fountain(serial, bytes));
+        couriers.reverse();
+        pass(&mut couriers);
+        assert_eq!(couriers[1].has_answered(799), Some(false));
+        couriers[0].answer_roll();
+        pass(&mut couriers);
+        let answered = (0..800).filter(|&id| couriers[1].has_answered(id).unwrap());
+        assert_eq!(Vec::from_iter(answered), [0, 799]);
+        couriers.reverse();
+    }
+    couriers[0] = courier(0, 0, None);
+    couriers[0].expect(1, fountain(1, b"first"));
+    assert_eq!(pass(&mut couriers), None);
 }

@@ -14,8 +14,8 @@ mod store;
 
 pub use daemon::{Daemon, Stopper};
 pub use fleet::{
-    OperatorFolder, Roster, RosterChanges, Secret, announce, install_announcement, install_epoch,
-    provision, random_secret, station_of,
+    Installed, OperatorFolder, Roster, RosterChanges, Secret, announce, check_time_to_spread,
+    install_announcement, install_epoch, provision, random_secret, station_of,
 };
 pub use folder::{Folder, sync_tree};
 pub use redb;

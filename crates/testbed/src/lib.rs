@@ -8,6 +8,8 @@ mod fault_socket;
 pub mod layout;
 mod live;
 mod processes;
+mod roster;
 
 pub use cluster::ClusterSettings;
 pub use fault_socket::request_fault;
+pub use roster::roster_of;

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use quiet_mesh_client::{RadioState, StationClock, Status};
+use quiet_mesh_client::{NextEpoch, RadioState, StationClock, Status};
 use quiet_mesh_core::Role;
 
 use super::{connect, print, print_json};
@@ -40,6 +40,7 @@ fn lines(status: &Status) -> Vec<(&'static str, String)> {
     let standing = match (status.role, status.recovering) {
         (Role::Rover, false) => "a rover",
         (Role::Rover, true) => "a rover, recovering: runs exclude it until it has caught up",
+        (Role::Relay, _) => "a relay",
         _ => "a decoy",
     };
     let Status {
@@ -50,8 +51,7 @@ fn lines(status: &Status) -> Vec<(&'static str, String)> {
         quorum,
         ..
     } = status;
-    let next = status.next_epoch;
-    let next = next.map(|it| format!(", then {} from run {}", it.epoch, it.first_run));
+    let next = status.next_epoch.as_ref().map(next_epoch);
     let radio = match status.radio {
         RadioState::Attached => "attached",
         RadioState::Down => "down",
@@ -91,6 +91,24 @@ fn lines(status: &Status) -> Vec<(&'static str, String)> {
     }
     lines.extend(status.alarms.iter().map(|alarm| ("alarm", alarm.clone())));
     lines
+}
+
+fn next_epoch(next: &NextEpoch) -> String {
+    const LISTED: usize = 12;
+    let holders = match next.lacking.as_deref() {
+        None => String::new(),
+        Some([]) => ", which every station has".into(),
+        Some(ids) => {
+            let listed = Vec::from_iter(ids.iter().take(LISTED).map(ToString::to_string));
+            let more = if ids.len() > LISTED { " ..." } else { "" };
+            format!(
+                ", not yet confirmed by {}: {}{more}",
+                ids.len(),
+                listed.join(" ")
+            )
+        }
+    };
+    format!(", then {} from run {}{holders}", next.epoch, next.first_run)
 }
 
 fn clock(status: &Status) -> String {

@@ -39,6 +39,12 @@ impl EpochDifference {
         }
         let added = (next.algorithms.iter()).filter(|name| !last.algorithms.contains(name));
         (difference.settings).extend(added.map(|name| format!("algorithm {name:?} is new")));
+        if next.season != last.season {
+            let season = next.season;
+            (difference.settings).push(format!(
+                "season {season} begins, with no tally and no state"
+            ));
+        }
         Ok(difference)
     }
 
@@ -49,6 +55,7 @@ impl EpochDifference {
     pub fn lines(&self, last: &Roster, next: &Roster) -> Vec<String> {
         let role = |id| match next.role(id) {
             Role::Decoy => "decoy",
+            Role::Relay => "relay",
             _ => "rover",
         };
         let retired = (self.retired.iter()).map(|&id| format!("retired: {}", last.describe(id)));

@@ -6,10 +6,15 @@ use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{
     OperatorFolder, Roster, RosterChanges, Secret, announce, provision, random_secret, sync_tree,
 };
+use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
 use crate::commands::terminal::{counted, print};
+
+const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where no rover is in \
+    range, so posts can tell which ground the rovers are on. Well-placed ones also find where the \
+    mesh is dense or narrow, and which rovers are down, and what they learn adds up over runs.";
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -39,12 +44,21 @@ pub struct Provision {
     /// Stations whose id and tally pass to new hardware. The old hardware is shut out
     #[arg(long, value_name = "STATION", requires = "after", num_args = 1.., value_delimiter = ',')]
     replace: Vec<String>,
-    /// Let the fleet change to a schedule or a fence that can hide it less well
+    /// Start a new season: tallies and state start again, and the stations keep the old results
+    #[arg(long, requires = "after")]
+    new_season: bool,
+    /// Take a fleet that has no fence, and so cannot hide from every placement of posts
+    #[arg(long)]
+    unfenced: bool,
+    /// Let a fleet with no fence change to a schedule that can hide it less well
     #[arg(long, requires = "after")]
     change_schedule: bool,
-    /// State that the epoch of --after has committed a run, so that no earlier one can
-    #[arg(long, requires = "over_the_air")]
+    /// State that the epoch of --after has committed a run, so that no earlier one counts
+    #[arg(long, requires = "after")]
     has_committed: bool,
+    /// Go on with no quorum of the old roster. Runs that only the others saved may be undone
+    #[arg(long, requires = "after", conflicts_with = "over_the_air")]
+    without_old_quorum: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -60,22 +74,16 @@ impl Provision {
             .transpose()?;
         let last_site = last.as_ref().map_or(Ok(None), OperatorFolder::site)?;
         let mut site = site_of(&scenario, last_site.as_ref())?;
-        let names = scenario.stations.iter().map(|it| it.name.clone());
-        let (class, algorithms) = (scenario.class.clone(), scenario.algorithms.clone());
-        let mut roster = Roster::new(class, &scenario.roles(), algorithms).named(names);
-        (roster.first_run, roster.origin) = (self.first_run.unwrap_or(0), scenario.origin);
+        let mut roster = roster_of(&scenario)?;
+        roster.first_run = self.first_run.unwrap_or(0);
+        self.check_fence(&roster, last.as_ref().map(|it| &it.roster))?;
         let (mut changes, mut difference) = Default::default();
         if let Some(OperatorFolder { roster: last, .. }) = &last {
             changes = self.changes(last)?;
             roster = roster.after(last, &changes)?;
             difference = EpochDifference::between(last, &roster, &changes.replace)?;
-            let fence = |site: &Option<Site>| site.as_ref().map(|it| it.fence);
-            ensure!(
-                fence(&site) >= fence(&last_site) || self.change_schedule,
-                "the scenario has less of a fence than the last epoch had, and would hide the mesh less well. Keep its `fence`, or say --change-schedule"
-            );
-            if site != last_site || roster.origin != last.origin {
-                let change = "the ground or its settings".to_owned();
+            if site != last_site || roster.origin != last.origin || roster.fence != last.fence {
+                let change = "the ground, the fence or their settings".to_owned();
                 difference.settings.push(change);
             }
             if let Some(site) = site.as_mut().filter(|_| difference.shuts_out_hardware()) {
@@ -85,9 +93,7 @@ impl Provision {
         let fleet = roster.fleet(catalog)?;
         let (out, site) = (&self.out, site.as_ref());
         let new_hardware = match &last {
-            Some(last) if self.over_the_air => {
-                Some(announce(out, last, &roster, site, &changes, catalog)?)
-            }
+            Some(last) if self.over_the_air => Some(announce(out, last, &roster, site, &changes)?),
             _ => provision(out, &roster, site, Secret::Random).map(|()| None)?,
         };
         sync_tree(out).context("cannot sync the new folders")?;
@@ -106,6 +112,18 @@ impl Provision {
         Ok(survey.scenario)
     }
 
+    fn check_fence(&self, roster: &Roster, last: Option<&Roster>) -> Result<()> {
+        if !is_fenced(roster) && last.is_none_or(is_fenced) {
+            ensure!(
+                self.unfenced,
+                "{UNFENCED}\nTo get a fence: quiet-mesh plan {} --out FOLDER\nTo do without, say --unfenced",
+                self.scenario.display()
+            );
+            eprintln!("warning: {UNFENCED}");
+        }
+        Ok(())
+    }
+
     fn report(
         &self,
         roster: &Roster,
@@ -115,17 +133,17 @@ impl Provision {
     ) -> Result<()> {
         let (epoch, first_run) = (roster.epoch, roster.first_run);
         let (rovers, quorum) = (fleet.rovers(), fleet.quorum());
-        let (decoys, retired) = (roster.decoys.len(), roster.retired.len());
+        let (relays, retired) = (roster.relays.len(), roster.retired.len());
         if self.json {
             return Ok(print(json!({
                 "out": self.out.to_string_lossy(), "epoch": epoch, "first_run": first_run,
-                "rovers": rovers, "decoys": decoys, "retired": retired, "quorum": quorum,
+                "rovers": rovers, "relays": relays, "retired": retired, "quorum": quorum,
                 "changes": difference,
             }))?);
         }
-        let (rovers, decoys) = (counted(rovers, "rover"), counted(decoys, "decoy"));
+        let (rovers, relays) = (counted(rovers, "rover"), counted(relays, "relay"));
         print(format!(
-            "epoch {epoch}, from run {first_run}: {rovers}, {decoys}, {retired} retired; a quorum is {quorum}"
+            "epoch {epoch}, from run {first_run}: {rovers}, {relays}, {retired} retired; a quorum is {quorum}"
         ))?;
         Ok(lines.iter().try_for_each(print)?)
     }
@@ -137,7 +155,9 @@ impl Provision {
             retire: ids(&self.retire)?,
             reinstate: ids(&self.reinstate)?,
             replace: ids(&self.replace)?,
-            change_schedule: self.change_schedule,
+            change_schedule: self.change_schedule || self.unfenced && is_fenced(last),
+            without_old_quorum: self.without_old_quorum,
+            new_season: self.new_season,
             has_committed: self.has_committed,
         })
     }
@@ -164,18 +184,32 @@ impl Provision {
                 .iter()
                 .map(|id| format!("Move {out}/station-{id} to its station."));
             steps.extend(moves);
-            if !roster.decoys.is_empty() {
-                steps.push(format!("Before run {run}, do the same on each decoy that hears no rover: on old keys it jams its neighbours."));
-            }
             if Timing::of(&last.class) != Timing::of(&roster.class) {
-                steps.push(format!("The class's timing changes, so a station that has not heard by run {run} needs that command too."));
+                steps.push(format!("The class's timing changes, so a station that has not heard by run {run} needs that command too, with --catch-up."));
             }
+        }
+        if roster.epoch > 1 && !self.has_committed {
+            steps.push(format!(
+                "If epoch {} has not begun, this one supersedes it: its changes then wait for run {run} too.",
+                last.epoch
+            ));
+        }
+        if self.without_old_quorum {
+            steps.push(format!(
+                "Epoch {0} needs no quorum of epoch {1}. It goes on from the latest run that its own rovers have saved, so any later one that the others have committed is undone: its inputs, state and orders. Stop those others first, or both commit runs of the same numbers.",
+                roster.epoch, last.epoch
+            ));
         }
         steps.push(format!(
             "Keep the rest of {out} secret, for the next epoch. Keep no copy of a station's folder: it would open every run of this one."
         ));
         steps
     }
+}
+
+/// Decoys made the fence of earlier releases.
+fn is_fenced(roster: &Roster) -> bool {
+    roster.fence.is_some() || !roster.decoys.is_empty()
 }
 
 /// The scenario's own ground secret is for the stand-in. A fleet keeps its secret until a rival

@@ -1,10 +1,13 @@
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use quiet_mesh_client::{Error, NextEpoch};
+use quiet_mesh_client::Error;
 use quiet_mesh_core::Catalog;
-use quiet_mesh_station::{Folder, OperatorFolder, install_announcement, install_epoch, station_of};
+use quiet_mesh_station::{
+    Folder, Installed, OperatorFolder, check_time_to_spread, install_announcement, install_epoch,
+    station_of,
+};
 use serde_json::json;
 
 use crate::commands::terminal::print;
@@ -16,6 +19,9 @@ pub struct Rekey {
     /// What `provision --after` wrote: the whole folder, this station's in it, or the announcement
     #[arg(long, value_name = "PATH")]
     from: PathBuf,
+    /// State that the other stations have this announcement already, so it needs no time to spread
+    #[arg(long)]
+    catch_up: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -26,21 +32,37 @@ impl Rekey {
         let folder = Folder::new(&self.folder);
         let from = self.source(&folder, catalog)?;
         let (next, advice) = if from.is_file() {
-            let install = || install_announcement(&folder, &fs::read(&from)?, catalog);
-            let next = install().with_context(|| format!("cannot install {}", from.display()))?;
-            (next, "The station passes it on over the air".to_owned())
+            let next = self.install_announcement(&folder, &from, catalog);
+            let next = next.with_context(|| format!("cannot install {}", from.display()))?;
+            let advice = "The station passes it on over the air, and its status shows who has it";
+            (next, advice.to_owned())
         } else {
             let next = install_epoch(&folder, &Folder::new(&from), catalog)?;
             (next, format!("Erase {} now", from.display()))
         };
         tell_station(&folder, &next)?;
-        let NextEpoch { epoch, first_run } = next;
+        let Installed { epoch, first_run } = next;
         Ok(match self.json {
             true => print(json!(next)),
             false => print(format!(
                 "epoch {epoch} is installed, and begins with run {first_run}. {advice}"
             )),
         }?)
+    }
+
+    fn install_announcement(
+        &self,
+        folder: &Folder,
+        file: &Path,
+        catalog: &Catalog,
+    ) -> Result<Installed> {
+        let bytes = fs::read(file)?;
+        if !self.catch_up {
+            check_time_to_spread(folder, &bytes, catalog)?;
+        }
+        // A station that it shuts out must learn that too.
+        install_announcement(folder, &bytes, catalog)
+            .inspect_err(|_| drop(folder.client().reload()))
     }
 
     /// The station's new folder, or else the announcement.
@@ -63,7 +85,7 @@ impl Rekey {
     }
 }
 
-fn tell_station(folder: &Folder, next: &NextEpoch) -> Result<()> {
+fn tell_station(folder: &Folder, next: &Installed) -> Result<()> {
     match folder.client().reload() {
         Ok(status) => {
             if status.clock.and_then(|it| it.run).max(status.last_run) >= Some(next.first_run) {

@@ -74,7 +74,7 @@ impl KeyTree {
         let seed = self.0.derive(b"body").derive(message);
         let wrap = |node| {
             let mut block = (*seed.short()).into();
-            Aes128::new(self.key(node, epoch).short().into()).encrypt_block(&mut block);
+            wrapper(&self.key(node, epoch)).encrypt_block(&mut block);
             (node, block.into())
         };
         let mut body = [message, &[0; TAG_LEN]].concat();
@@ -108,12 +108,17 @@ impl PathKeys {
             Some((key, *wrapped))
         })?;
         let mut seed = wrapped.into();
-        without_traces(|| Aes128::new(key.short().into()).decrypt_block(&mut seed));
+        without_traces(|| wrapper(key).decrypt_block(&mut seed));
         let mut body = Zeroizing::new(broadcast.body.clone());
         let len = (body_cipher(&seed.into()).open(self.epoch.into(), &mut body)?).len();
         body.truncate(len);
         Some(body)
     }
+}
+
+/// A node's own key only feeds the hash, which moves it forward too.
+fn wrapper(node: &Key) -> Aes128 {
+    Aes128::new(node.derive(b"wrap").short().into())
 }
 
 fn body_cipher(seed: &[u8; 16]) -> Cipher {

@@ -92,7 +92,11 @@ impl Keys {
 
     /// From the schedule's chain, so that decoys have it too.
     pub(crate) fn courier_key(&self) -> Key {
-        self.schedule.derive(b"relay")
+        self.schedule.derive(b"courier")
+    }
+
+    pub(crate) fn courier_draws_key(&self) -> Key {
+        self.schedule.derive(b"courier's draws")
     }
 
     pub(crate) fn seal_key(&self) -> Option<Key> {

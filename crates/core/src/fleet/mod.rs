@@ -190,12 +190,12 @@ impl Fleet {
     /// The disks that may be lost between two committed runs: 5% of the rovers, rounded up. A
     /// lone rover has no other disk to spare.
     pub fn spare_disks(&self) -> usize {
-        self.rovers.div_ceil(20).min(self.rovers - 1)
+        spare_disks_of(self.rovers)
     }
 
     /// The votes that decide a run. Any two quorums share more than [`Self::spare_disks`] rovers.
     pub fn quorum(&self) -> usize {
-        (self.rovers + self.spare_disks()) / 2 + 1
+        quorum_of(self.rovers)
     }
 
     /// What the fleet computes.
@@ -222,6 +222,15 @@ impl Fleet {
     pub(crate) fn binding(&self) -> &[u8; 32] {
         &self.binding
     }
+}
+
+/// The [quorum](Fleet::quorum) of a roster with this many rovers.
+pub fn quorum_of(rovers: usize) -> usize {
+    (rovers + spare_disks_of(rovers)) / 2 + 1
+}
+
+fn spare_disks_of(rovers: usize) -> usize {
+    rovers.div_ceil(20).min(rovers.saturating_sub(1))
 }
 
 fn hash(value: &impl serde::Serialize) -> [u8; 32] {

@@ -14,115 +14,95 @@ use raptorq::{
 /// The longest announcement.
 pub const MAX_ANNOUNCEMENT_LEN: usize = u16::MAX as usize;
 
-/// A frame's body has this many random bytes, then the [`Label`], then the piece. The random bytes
-/// choose the piece, and keep the frames of two senders in one slot apart.
-const RANDOM_LEN: usize = 6;
-const HEADER_LEN: usize = RANDOM_LEN + 6;
+/// Pieces are small, so that frames of any length are filled with whole ones.
+pub(super) const PIECE_LEN: usize = 16;
 
 /// With one piece more than the announcement fills, decoding fails once in 10,000 times.
 const EXTRA_PIECES: usize = 1;
 
-/// Which announcement a piece is of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Label {
-    pub epoch: u32,
-    len: u16,
-}
+/// Orders a fleet's announcements. A later one has a higher serial, and supersedes.
+pub type Serial = u64;
 
 /// The source of an announcement's pieces.
 pub struct Fountain {
-    label: Label,
+    pub(super) serial: Serial,
+    pub(super) len: u16,
     encoder: SourceBlockEncoder,
 }
 
 /// The pieces of one announcement that have arrived.
 pub struct Pieces {
-    pub(super) label: Label,
-    piece_len: usize,
-    by_number: BTreeMap<u32, Vec<u8>>,
-}
-
-impl Label {
-    pub fn read(body: &[u8]) -> Option<Self> {
-        let (epoch, rest) = body.get(RANDOM_LEN..)?.split_first_chunk()?;
-        let label = Label {
-            epoch: u32::from_le_bytes(*epoch),
-            len: u16::from_le_bytes(*rest.first_chunk()?),
-        };
-        Some(label).filter(|_| label.len > 0)
-    }
-
-    fn pieces(self, piece_len: usize) -> usize {
-        usize::from(self.len).div_ceil(piece_len)
-    }
-
-    fn code(self, piece_len: usize) -> ObjectTransmissionInformation {
-        ObjectTransmissionInformation::new(self.len.into(), piece_len as u16, 1, 1, 1)
-    }
+    pub(super) serial: Serial,
+    pub(super) len: u16,
+    by_number: BTreeMap<u32, [u8; PIECE_LEN]>,
 }
 
 impl Fountain {
-    /// Cuts the announcement of `epoch` for frames of `frame_len` bytes. None if it is empty or
-    /// over [`MAX_ANNOUNCEMENT_LEN`].
-    pub fn new(epoch: u32, announcement: &[u8], frame_len: usize) -> Option<Self> {
+    /// None if the announcement is empty or over [`MAX_ANNOUNCEMENT_LEN`].
+    pub fn new(serial: Serial, announcement: &[u8]) -> Option<Self> {
         let len = announcement.len().try_into().ok().filter(|&len| len > 0)?;
-        let (label, piece_len) = (
-            Label { epoch, len },
-            frame_len - crate::TAG_LEN - HEADER_LEN,
-        );
         let mut padded = announcement.to_vec();
-        padded.resize(label.pieces(piece_len) * piece_len, 0);
-        let encoder = SourceBlockEncoder::new(0, &label.code(piece_len), &padded);
-        Some(Fountain { label, encoder })
+        padded.resize(own_pieces(len) * PIECE_LEN, 0);
+        let encoder = SourceBlockEncoder::new(0, &code(len), &padded);
+        Some(Fountain {
+            serial,
+            len,
+            encoder,
+        })
     }
 
-    /// Writes a piece to `body`, which is full of random bytes.
-    pub(super) fn write(&self, body: &mut [u8]) {
-        let packets = self.encoder.repair_packets(number(body), 1);
-        let Label { epoch, len } = self.label;
-        let content = [
-            &epoch.to_le_bytes()[..],
-            &len.to_le_bytes(),
-            packets[0].data(),
-        ];
-        body[RANDOM_LEN..].copy_from_slice(&content.concat());
+    /// Fills `payload` with the pieces from number `first` on.
+    pub(super) fn write(&self, first: u32, payload: &mut [u8]) {
+        let pieces = payload.as_chunks_mut::<PIECE_LEN>().0;
+        let packets = self.encoder.repair_packets(first, pieces.len() as u32);
+        for (piece, packet) in pieces.iter_mut().zip(packets) {
+            piece.copy_from_slice(packet.data());
+        }
     }
 }
 
 impl Pieces {
-    pub(super) fn new(label: Label, body_len: usize) -> Self {
+    pub(super) fn new(serial: Serial, len: u16) -> Self {
         Pieces {
-            label,
-            piece_len: body_len - HEADER_LEN,
+            serial,
+            len,
             by_number: BTreeMap::new(),
         }
     }
 
-    pub(super) fn add(&mut self, body: &[u8]) {
+    pub(super) fn add(&mut self, first: u32, payload: &[u8]) {
         if !self.are_enough() {
-            (self.by_number).insert(number(body), body[HEADER_LEN..].to_vec());
+            let pieces = payload.as_chunks().0.iter().copied();
+            self.by_number.extend((first..).zip(pieces));
         }
     }
 
     pub(super) fn are_enough(&self) -> bool {
-        self.by_number.len() >= self.label.pieces(self.piece_len) + EXTRA_PIECES
+        self.by_number.len() >= needed_pieces(self.len)
     }
 
     /// The bytes that were sent. Anybody who holds a station can have sent them, so only their
     /// signature makes them an announcement. This can take longer than a block.
     pub fn decode(self) -> Option<Vec<u8>> {
-        let (code, len) = (self.label.code(self.piece_len), self.label.len);
         // Numbers below this name the announcement's own pieces, which are never sent.
-        let first = self.label.pieces(self.piece_len) as u32;
-        let packet =
-            |(number, piece)| EncodingPacket::new(PayloadId::new(0, first + number), piece);
-        let packets = self.by_number.into_iter().map(packet);
-        let mut bytes = SourceBlockDecoder::new(0, &code, len.into()).decode(packets)?;
-        bytes.truncate(len.into());
+        let first = own_pieces(self.len) as u32;
+        let packets = (self.by_number.into_iter())
+            .map(|(number, it)| EncodingPacket::new(PayloadId::new(0, first + number), it.into()));
+        let mut decoder = SourceBlockDecoder::new(0, &code(self.len), self.len.into());
+        let mut bytes = decoder.decode(packets)?;
+        bytes.truncate(self.len.into());
         Some(bytes)
     }
 }
 
-fn number(body: &[u8]) -> u32 {
-    u32::from_le_bytes([body[0], body[1], body[2] >> 1, 0])
+pub(super) fn needed_pieces(len: u16) -> usize {
+    own_pieces(len) + EXTRA_PIECES
+}
+
+fn own_pieces(len: u16) -> usize {
+    usize::from(len).div_ceil(PIECE_LEN)
+}
+
+fn code(len: u16) -> ObjectTransmissionInformation {
+    ObjectTransmissionInformation::new(len.into(), PIECE_LEN as u16, 1, 1, 1)
 }

@@ -1,36 +1,55 @@
 //! Carries the announcement of an epoch through the mesh, inside frames that are sent anyway.
 //!
 //! Until the epoch begins, its announcement goes in the frames that a run can spare, under a key of
-//! that run. From then on it goes in a few public slots, under a key that outlives epochs, for the
-//! stations that were away. A retired rover holds that key, so nothing that a station hears or
-//! decides bears on the frames that it seals.
+//! that run, and so does the roll of the stations that have it. From then on it goes in a few public
+//! slots, under a key that outlives epochs, for the stations that were away. A retired rover holds
+//! that key, so nothing that a station hears or decides bears on the frames that it seals.
 
 mod fountain;
+mod header;
+mod pace;
+mod roll;
 
 use alloc::vec::Vec;
 
-pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces};
+pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
+pub use pace::runs_to_spread;
 
-use self::fountain::Label;
+use self::fountain::PIECE_LEN;
+use self::header::{Content, HEADER_LEN, Header, draw};
+use self::roll::{Roll, part_contains};
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, fill};
-use crate::{Keys, Run, Slot, StationId, TAG_LEN, Timing};
+use crate::{Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
 
 /// The most announcements that are gathered side by side, so that a false one holds up no other.
 const MAX_GATHERINGS: usize = 4;
 
+/// Of the frames that go to the next epoch, one in this many carries the roll.
+const ROLL_SHARE: u8 = 4;
+
 /// One station's part in carrying announcements. It sees only bytes: its driver checks them.
 pub struct Courier {
     timing: Timing,
-    sender: [u64; 2],
+    id: StationId,
+    salt: u64,
     lasting: Cipher,
     of_run: Option<(Run, Cipher)>,
-    /// The latest epoch that the station knows of.
-    known: u32,
+    /// The latest announcement that the station knows of.
+    known: Serial,
     current: Option<Fountain>,
-    next: Option<Fountain>,
+    next: Option<Next>,
     /// The one that was last added to is last.
     gatherings: Vec<Gathering>,
+}
+
+struct Next {
+    fountain: Fountain,
+    roll: Roll,
+    /// Whether a relay was heard to have the announcement.
+    is_in_fence: bool,
+    /// Whether a relay was heard to have this station on its roll.
+    is_enrolled: bool,
 }
 
 struct Gathering {
@@ -38,37 +57,79 @@ struct Gathering {
     has_begun: bool,
 }
 
+/// What a slot can do for an announcement.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    /// It carries the epoch in force, whatever the run needs.
+    Public,
+    Gossip,
+    /// From a relay to everyone in range.
+    Turn,
+    /// From a rover to its listener.
+    Parcel,
+}
+
 impl Courier {
-    /// The courier of station `id` during `epoch`, which has a `current` announcement unless it was
-    /// carried by hand. `salt` is as in [`Boot`](crate::Boot).
+    /// The courier of station `id` during the epoch with `serial`, which has a `current`
+    /// announcement unless it was carried by hand. `salt` is as in [`Boot`](crate::Boot).
     pub fn new(
         timing: Timing,
         id: StationId,
         salt: u64,
         lasting_key: &[u8; 32],
-        epoch: u32,
+        serial: Serial,
         current: Option<Fountain>,
     ) -> Self {
         Courier {
             timing,
-            sender: [id.into(), salt],
+            id,
+            salt,
             lasting: Cipher::new(&Key(*lasting_key)),
             of_run: None,
-            known: epoch,
+            known: serial,
             current,
             next: None,
             gatherings: Vec::new(),
         }
     }
 
-    /// Takes the epoch that follows, and passes on any announcement of it.
-    pub fn expect(&mut self, epoch: u32, announcement: Option<Fountain>) {
-        (self.known, self.next) = (epoch, announcement);
-        self.gatherings.retain(|it| it.pieces.label.epoch > epoch);
+    /// Takes the epoch that follows in the place of any other, and passes on any announcement of it.
+    pub fn expect(&mut self, serial: Serial, announcement: Option<Fountain>) {
+        if serial != self.known {
+            self.known = serial;
+            self.next = announcement.map(|fountain| Next {
+                fountain,
+                roll: Roll::new(self.timing.stations),
+                is_in_fence: false,
+                is_enrolled: false,
+            });
+            self.gatherings.retain(|it| it.pieces.serial > serial);
+        }
     }
 
-    /// Writes a piece to `frame` and returns true, if `slot` of the run that `keys` are at is given
-    /// to one. `is_spare` is [`Node::spares`](crate::Node::spares).
+    /// The latest announcement that the station knows of.
+    pub fn known(&self) -> Serial {
+        self.known
+    }
+
+    /// Tells the others that this station has saved the expected epoch.
+    pub fn answer_roll(&mut self) {
+        self.next.iter_mut().for_each(|it| it.roll.insert(self.id));
+    }
+
+    /// Whether station `id` is known to have saved the expected epoch. None unless that is announced.
+    pub fn has_answered(&self, id: StationId) -> Option<bool> {
+        Some(self.next.as_ref()?.roll.contains(id))
+    }
+
+    /// Whether a rover has something to hand to the fence: the announcement, or its answer.
+    pub fn wants_parcels(&self) -> bool {
+        let has_news = |it: &Next| !it.is_in_fence || it.roll.contains(self.id) && !it.is_enrolled;
+        self.next.as_ref().is_some_and(has_news)
+    }
+
+    /// Writes to `frame` and returns true, if `slot` of the run that `keys` are at is given to an
+    /// announcement. `is_spare` is [`Node::spares`](crate::Node::spares).
     pub fn frame(
         &mut self,
         keys: &Keys,
@@ -76,54 +137,72 @@ impl Courier {
         is_spare: impl FnOnce() -> bool,
         frame: &mut [u8],
     ) -> bool {
-        self.follow(keys);
-        let (fountain, cipher, nonce) = match (self.is_public(slot), &self.of_run) {
-            (true, _) => (&self.current, &self.lasting, self.nonce(keys, slot)),
-            (false, Some((_, cipher))) if self.next.is_some() && is_spare() => {
-                (&self.next, cipher, slot)
+        let Some(lane) = self.lane(slot, frame) else {
+            return false;
+        };
+        let (fountain, next) = match (lane, &self.current, &self.next) {
+            (Lane::Public, Some(current), _) => (current, None),
+            (Lane::Public, None, _) | (_, _, None) => return false,
+            (_, _, Some(next)) if is_spare() => (&next.fountain, Some(next)),
+            _ => return false,
+        };
+        let position = [slot, self.id.into(), self.salt];
+        fill(&keys.courier_draws_key(), position, frame);
+        let (body, &mut [coin, die, ..]) = frame.split_last_chunk_mut::<TAG_LEN>().expect("a lane");
+        let (header, payload) = body.split_first_chunk_mut().expect("a lane");
+        let anyone = (draw(header) as usize % self.timing.stations) as StationId;
+        let roll = match (lane, next) {
+            // Half of the spare frames stay with the run.
+            (Lane::Gossip, _) if coin & 1 == 0 => return false,
+            (Lane::Parcel, Some(next)) => next.is_in_fence.then_some((&next.roll, self.id)),
+            (_, Some(next)) => (die % ROLL_SHARE == 0).then_some((&next.roll, anyone)),
+            (_, None) => None,
+        };
+        let content = match roll {
+            Some((roll, around)) => Content::Roll {
+                offset: roll.write(around, payload),
+            },
+            None => {
+                fountain.write(draw(header), payload);
+                Content::Pieces { len: fountain.len }
             }
-            (false, _) => return false,
         };
-        let Some(fountain) = fountain else {
-            return false;
-        };
-        let [id, salt] = self.sender;
-        fill(&keys.filler_key().derive(b"piece"), [slot, id, salt], frame);
-        // Half of the spare frames stay with the run.
-        if !self.is_public(slot) && frame[frame.len() - 1] & 1 == 0 {
-            return false;
-        }
-        fountain.write(&mut frame[..self.timing.frame_len - TAG_LEN]);
+        let serial = fountain.serial;
+        Header { serial, content }.write(header);
+        let (cipher, nonce) = self.cipher(keys, lane, slot);
         cipher.seal(nonce, frame);
         true
     }
 
     /// Takes what the radio received in `slot` of the run that `keys` are at.
     pub fn hear(&mut self, keys: &Keys, slot: Slot, frame: &[u8]) {
-        self.follow(keys);
-        let has_begun = self.is_public(slot);
-        let (cipher, nonce) = match (has_begun, &self.of_run) {
-            _ if frame.len() != self.timing.frame_len => return,
-            (true, _) => (&self.lasting, self.nonce(keys, slot)),
-            (false, Some((_, cipher))) if self.next.is_none() => (cipher, slot),
-            (false, _) => return,
+        let Some(lane) = self.lane(slot, frame) else {
+            return;
         };
-        if let Some(body) = cipher.open(nonce, &mut frame.to_vec())
-            && let Some(label) = Label::read(body).filter(|it| it.epoch > self.known)
-        {
-            let place = self
-                .gatherings
-                .iter()
-                .position(|it| it.pieces.label == label);
-            let mut pieces = match place {
-                Some(place) => self.gatherings.remove(place).pieces,
-                None => Pieces::new(label, body.len()),
-            };
-            pieces.add(body);
-            if self.gatherings.len() == MAX_GATHERINGS {
-                self.gatherings.remove(0);
+        let (mut frame, (cipher, nonce)) = (frame.to_vec(), self.cipher(keys, lane, slot));
+        let body = cipher.open(nonce, &mut frame);
+        let Some((header, payload)) = body.and_then(<[u8]>::split_first_chunk) else {
+            return;
+        };
+        match (Header::read(header), &mut self.next) {
+            (Some(Header { serial, content }), Some(next)) if serial == self.known => {
+                next.is_in_fence |= lane == Lane::Turn;
+                if let Content::Roll { offset } = content
+                    && lane != Lane::Public
+                {
+                    next.roll.merge(offset, payload);
+                    next.is_enrolled |=
+                        lane == Lane::Turn && part_contains(offset, payload, self.id);
+                }
             }
-            self.gatherings.push(Gathering { pieces, has_begun });
+            (Some(Header { serial, content }), _) if serial > self.known => {
+                if let Content::Pieces { len } = content {
+                    let gathering = self.gathering(serial, len);
+                    gathering.pieces.add(draw(header), payload);
+                    gathering.has_begun = lane == Lane::Public;
+                }
+            }
+            _ => {}
         }
     }
 
@@ -136,22 +215,54 @@ impl Courier {
         Some(self.gatherings.remove(place).pieces)
     }
 
-    /// One slot in four of a run's last eighth, by when most runs are decided.
-    fn is_public(&self, slot: Slot) -> bool {
-        slot >= self.timing.slots_per_run / 8 * 7 && slot % 4 == 1
+    fn gathering(&mut self, serial: Serial, len: u16) -> &mut Gathering {
+        let is_meant = |it: &Gathering| (it.pieces.serial, it.pieces.len) == (serial, len);
+        let gathering = match self.gatherings.iter().position(is_meant) {
+            Some(place) => self.gatherings.remove(place),
+            None => Gathering {
+                pieces: Pieces::new(serial, len),
+                has_begun: false,
+            },
+        };
+        if self.gatherings.len() == MAX_GATHERINGS {
+            self.gatherings.remove(0);
+        }
+        self.gatherings.push(gathering);
+        self.gatherings.last_mut().expect("just pushed")
     }
 
-    /// Two slots share one only after the class has changed, and the cipher then shows no more than
-    /// whether their frames are equal.
-    fn nonce(&self, keys: &Keys, slot: Slot) -> u64 {
-        (keys.run().wrapping_mul(self.timing.slots_per_run)).wrapping_add(slot)
-    }
-
-    fn follow(&mut self, keys: &Keys) {
-        if self.of_run.as_ref().is_none_or(|it| it.0 != keys.run()) {
-            self.of_run = Some((keys.run(), Cipher::new(&keys.courier_key())));
+    fn lane(&self, slot: Slot, frame: &[u8]) -> Option<Lane> {
+        let block = self.timing.block_at(slot)?;
+        match block.kind {
+            _ if frame.len() != block.frame_len || pieces_in(frame.len()) == 0 => None,
+            // One slot in four of a run's last eighth, by when most runs are decided.
+            PhaseKind::Gossip if slot >= self.timing.slots_per_run / 8 * 7 && slot % 4 == 1 => {
+                Some(Lane::Public)
+            }
+            PhaseKind::Gossip => Some(Lane::Gossip),
+            PhaseKind::Gather | PhaseKind::Spread => Some(Lane::Turn),
+            PhaseKind::Parcels => Some(Lane::Parcel),
+            _ => None,
         }
     }
+
+    /// The cipher of a lane, and the nonce of `slot`.
+    fn cipher(&mut self, keys: &Keys, lane: Lane, slot: Slot) -> (&Cipher, u64) {
+        if lane == Lane::Public {
+            // Two slots share a nonce only after the class has changed, and the cipher then shows
+            // no more than whether their frames are equal.
+            let first = keys.run().wrapping_mul(self.timing.slots_per_run);
+            return (&self.lasting, first.wrapping_add(slot));
+        }
+        self.of_run.take_if(|it| it.0 != keys.run());
+        let of_run = || (keys.run(), Cipher::new(&keys.courier_key()));
+        (&self.of_run.get_or_insert_with(of_run).1, slot)
+    }
+}
+
+/// The pieces that a frame of this length holds.
+fn pieces_in(frame_len: usize) -> usize {
+    frame_len.saturating_sub(HEADER_LEN + TAG_LEN) / PIECE_LEN
 }
 
 #[cfg(test)]
@@ -161,22 +272,27 @@ mod tests {
     use crate::{Class, KeyTree};
 
     #[test]
-    fn the_bytes_of_a_piece_and_of_a_broadcast_are_pinned() {
+    fn the_bytes_of_a_piece_of_a_roll_and_of_a_broadcast_are_pinned() {
         let timing = Timing {
             frame_len: 84,
+            block_slots: 100,
             slots_per_run: 800,
-            ..Timing::of(&Class::new(3, 1, 2, 3))
+            ..Timing::of(&Class::new(30, 1, 2, 3))
         };
         let broadcast = KeyTree::new(&[1; 32]).encrypt(2, &[0, 1, 5], &[4], b"keys");
         let bytes = postcard::to_allocvec(&broadcast).unwrap();
-        pin("broadcast", &bytes);
-        let mut courier = Courier::new(timing, 5, 6, &[3; 32], 2, Fountain::new(2, &bytes, 84));
-        courier.expect(3, Fountain::new(3, &bytes, 84));
+        pin("epoch-keys", &bytes);
+        let mut courier = Courier::new(timing, 5, 6, &[3; 32], 2, Fountain::new(2, &bytes));
+        courier.expect(3, Fountain::new(3, &bytes));
+        courier.answer_roll();
         let keys = Keys::new(&[4; 32], 70);
-        for (name, mut slots) in [("piece-of-next", 0..700), ("piece-of-current", 701..702)] {
-            let mut frame = [0; 84];
-            assert!(slots.any(|slot| courier.frame(&keys, slot, || true, &mut frame)));
-            pin(name, &frame);
+        for (name, slots) in [("epoch-to-come", 0..40), ("epoch-in-force", 701..702)] {
+            let frame = |slot| {
+                let mut frame = [0; 84];
+                (courier.frame(&keys, slot, || true, &mut frame)).then_some(frame)
+            };
+            let frames: Vec<_> = slots.filter_map(frame).collect();
+            pin(name, frames.as_flattened());
         }
     }
 }

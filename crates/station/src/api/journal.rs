@@ -87,10 +87,11 @@ impl Journal {
                 status.algorithm
             );
         }
-        if let Some(next) = status.next_epoch
-            && before.and_then(|it| it.next_epoch) != Some(next)
+        let next = |it: &Status| it.next_epoch.as_ref().map(|it| (it.epoch, it.first_run));
+        if let Some((epoch, first_run)) = next(&status)
+            && before.and_then(next) != next(&status)
         {
-            info!("epoch {} begins with run {}", next.epoch, next.first_run);
+            info!("epoch {epoch} begins with run {first_run}");
         }
         if let Some(before) = before {
             if status.radio == RadioState::Attached && before.radio != status.radio {

@@ -3,6 +3,7 @@ use quiet_mesh_core::FieldKind;
 use quiet_mesh_radio::LinkState;
 
 use crate::daemon::State;
+use crate::fleet::Identity;
 
 /// The station's status. `heard` is the alarms that came as events.
 pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
@@ -16,10 +17,8 @@ pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
         name: identity.card.name.clone(),
         role: fleet.roles()[usize::from(identity.id())],
         epoch: fleet.epoch(),
-        next_epoch: state.next.as_ref().map(|next| NextEpoch {
-            epoch: next.fleet.epoch(),
-            first_run: next.first_run(),
-        }),
+        next_epoch: state.next.as_ref().map(|next| next_epoch(state, next)),
+        season: fleet.season(),
         algorithm: fleet.algorithm().name(),
         rovers: fleet.rovers(),
         quorum: fleet.quorum(),
@@ -49,6 +48,20 @@ pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
     }
 }
 
+fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
+    let (roster, epoch) = (&next.card.roster, state.identity.fleet.epoch());
+    let courier = (state.courier.as_ref()).filter(|it| it.known() == next.serial());
+    let courier = courier.filter(|it| it.has_answered(next.id()).is_some());
+    let staying = || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id));
+    NextEpoch {
+        epoch: roster.epoch,
+        first_run: roster.first_run,
+        lacking: courier.map(|courier| {
+            (staying().filter(|&id| courier.has_answered(id) == Some(false))).collect()
+        }),
+    }
+}
+
 fn alarms(state: &State) -> impl Iterator<Item = String> {
     let has_failed = matches!(state.link, LinkState::Down(_) | LinkState::Refused(_));
     let radio = has_failed.then(|| format!("the radio is {}", state.link));
@@ -63,6 +76,7 @@ fn alarms(state: &State) -> impl Iterator<Item = String> {
         silence,
         write,
         keys,
+        state.shut_out.as_ref().map(ToString::to_string),
         state.announcement_error.clone(),
     ]
     .into_iter()

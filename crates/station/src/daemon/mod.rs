@@ -4,6 +4,7 @@
 //! neither the disk, nor a client, nor an algorithm can delay a plan.
 
 mod air;
+mod changeover;
 mod disk;
 mod errands;
 mod gate;
@@ -25,7 +26,7 @@ use quiet_mesh_core::{Boot, Catalog, Node, erase_stack};
 use quiet_mesh_radio::Driver;
 
 use crate::api::Server;
-use crate::fleet::{Identity, KeyFile, SEEDED, epochs};
+use crate::fleet::{Identity, KeyFile, Outlook, SEEDED, epochs};
 use crate::folder::sync;
 use crate::{FileVolume, Folder, RedbStore, Volume};
 use air::Air;
@@ -71,7 +72,7 @@ impl Daemon {
         folder.make_private()?;
         epochs::finish_retiring(folder).context("cannot erase the keys of an ended epoch")?;
         let identity = Arc::new(epochs::current(folder, catalog)?);
-        let next = epochs::next(folder, &identity, catalog)?.map(Arc::new);
+        let outlook = Outlook::read(folder, &identity, catalog)?;
         let boot = take_first_start(folder, &identity)?;
         let store = RedbStore::open(volume, identity.fleet_id());
         let store = store.with_context(|| unusable_store(folder))?;
@@ -86,18 +87,15 @@ impl Daemon {
             );
         }
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
-        let mut state = State::new(node, identity.clone(), next.clone(), seen_through);
+        let mut state = State::new(node, identity.clone(), seen_through);
         state.courier = identity.open_courier(random_salt()?)?;
-        if let Some(next) = &next {
-            state.expect_epoch(next.fleet.epoch(), identity.fountain_of(next)?);
-        }
         let mut gate = Gate::open(
             identity,
             state.node.keys(),
             state.latest_known(),
             !is_restart,
         );
-        gate.next = next;
+        changeover::follow(outlook, &mut state, &mut gate);
 
         let air_poll = Poll::new()?;
         let shared = Arc::new(Shared::new(
@@ -113,7 +111,7 @@ impl Daemon {
                 catalog: catalog.clone(),
                 keys,
                 last_run,
-                ended: Vec::new(),
+                unerased_before: None,
             },
             shared,
             driver: Box::new(driver),

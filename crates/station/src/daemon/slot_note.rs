@@ -12,9 +12,8 @@ use quiet_mesh_core::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::Volume;
-use crate::fleet::Identity;
+use crate::fleet::{Identity, USED_SLOTS};
 
-const NAME: &str = "used-slots";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 // The file is the format, the boot id, the marks, and a checksum of the marks.
@@ -60,7 +59,7 @@ pub(super) struct SlotNote {
 impl SlotNote {
     /// Opens the note beside the keys that it is about, where losing the store does not touch it.
     pub fn open(identity: &Identity) -> (Self, Found) {
-        let path = identity.path.join(NAME);
+        let path = identity.path.join(USED_SLOTS);
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
         let is_new = matches!(path.try_exists(), Ok(false));

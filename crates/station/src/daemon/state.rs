@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Arc;
 
-use quiet_mesh_core::{Courier, Event, Fountain, Keys, Node, Pieces, Run, Slot, Time, Write};
+use quiet_mesh_core::{Courier, Event, Keys, Node, Pieces, Run, Slot, Time, Write};
 use quiet_mesh_radio::LinkState;
 
 use super::gate::Silence;
-use crate::fleet::Identity;
+use crate::fleet::{Identity, ShutOut};
 
 /// The most notices that wait for a blocked API thread.
 const MAX_NOTICES: usize = 2048;
@@ -20,6 +20,7 @@ pub(crate) struct State {
     pub announcement_error: Option<String>,
     pub identity: Arc<Identity>,
     pub next: Option<Arc<Identity>>,
+    pub shut_out: Option<ShutOut>,
     /// Why the station is off the air, though its radio has a clock.
     pub silence: Option<Silence>,
     /// Whether the node follows the radio's clock.
@@ -78,18 +79,14 @@ pub(crate) enum Notice {
 }
 
 impl State {
-    pub(super) fn new(
-        node: Node,
-        identity: Arc<Identity>,
-        next: Option<Arc<Identity>>,
-        last_run: Option<Run>,
-    ) -> Self {
+    pub(super) fn new(node: Node, identity: Arc<Identity>, last_run: Option<Run>) -> Self {
         let mut state = State {
             node,
             courier: None,
             announcement_error: None,
             identity,
-            next,
+            next: None,
+            shut_out: None,
             silence: None,
             in_step: false,
             last_run,
@@ -182,13 +179,6 @@ impl State {
         self.node.lose_time();
         self.in_step = false;
         true
-    }
-
-    /// Passes on any announcement of the `epoch` that follows.
-    pub(super) fn expect_epoch(&mut self, epoch: u32, announcement: Option<Fountain>) {
-        if let Some(courier) = &mut self.courier {
-            courier.expect(epoch, announcement);
-        }
     }
 
     pub(super) fn announcement_taken(&mut self, error: Option<String>) {

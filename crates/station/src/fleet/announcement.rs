@@ -4,16 +4,17 @@
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use quiet_mesh_core::{
-    Broadcast, Class, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN, PathKeys, Role, Run,
+    Broadcast, Class, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN, PathKeys, Role, Run, Serial,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::Roster;
 use super::key_file::secret_bytes;
+use super::terrain::{Terrain, TerrainPatch};
 
-/// The version of an announcement's layout, which includes that of [`Class`].
-const LAYOUT: u8 = 1;
+/// The version of an announcement's layout, which includes those of [`Class`] and [`Terrain`].
+const LAYOUT: u8 = 2;
 
 /// The secret from which the operator's signature and every station's [`Recipient`] follow.
 pub(super) struct OperatorKey(pub Zeroizing<[u8; 32]>);
@@ -28,13 +29,19 @@ pub(super) struct Recipient {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Announcement {
-    pub epoch: u32,
+    epoch: u32,
+    issued_ms: u64,
     pub first_run: Run,
+    season: u32,
+    shift_ns: i64,
     pub key_id: String,
     class: Class,
     algorithms: Vec<String>,
-    /// Each role with the number of ids in a row that have it.
-    roles: Vec<(Role, usize)>,
+    /// Each role and epoch of joining, with the number of ids in a row that have them.
+    stations: Vec<((Role, u32), usize)>,
+    old_quorums: Vec<(u32, usize)>,
+    terrain_id: [u8; 8],
+    terrain_patch: Option<TerrainPatch>,
     for_rovers: Broadcast,
     for_decoys: Broadcast,
 }
@@ -61,36 +68,49 @@ impl OperatorKey {
     pub fn announce(
         &self,
         roster: &Roster,
+        terrain: &Terrain,
         key_id: &str,
         secrets: &EpochSecrets,
     ) -> Result<Vec<u8>> {
         let revoked = roster.revoked_leaves();
-        let encrypt = |role, secrets: &EpochSecrets| {
-            let ids = roster.ids().filter(|&id| roster.role(id) == role);
+        let encrypt = |roles: &[Role], secrets: &EpochSecrets| {
+            let ids = roster.ids().filter(|&id| roles.contains(&roster.role(id)));
             let readers: Vec<_> = ids.map(|id| roster.leaf(id)).collect();
-            (self.tree(role)).encrypt(roster.epoch, &readers, &revoked, &secret_bytes(secrets))
+            (self.tree(roles[0])).encrypt(roster.epoch, &readers, &revoked, &secret_bytes(secrets))
         };
         let for_decoys = EpochSecrets {
             keys: secrets.keys.for_decoy(),
             ..*secrets
         };
-        let roles = roster.roles();
-        let roles = roles.chunk_by(Role::eq).map(|row| (row[0], row.len()));
+        let station = |id| {
+            (
+                roster.role(id),
+                roster.joined.get(&id).copied().unwrap_or(0),
+            )
+        };
+        let stations: Vec<_> = roster.ids().map(station).collect();
+        let rows = stations.chunk_by(|a, b| a == b);
         let announcement = Announcement {
             epoch: roster.epoch,
             first_run: roster.first_run,
             key_id: key_id.to_owned(),
             class: roster.class.clone(),
             algorithms: roster.algorithms.clone(),
-            roles: roles.collect(),
-            for_rovers: encrypt(Role::Rover, secrets),
-            for_decoys: encrypt(Role::Decoy, &for_decoys),
+            stations: rows.map(|row| (row[0], row.len())).collect(),
+            issued_ms: roster.issued_ms,
+            season: roster.season,
+            shift_ns: roster.shift_ns,
+            old_quorums: roster.old_quorums.clone(),
+            terrain_id: terrain.id(),
+            terrain_patch: roster.moved.as_ref().map(|moved| terrain.patch(moved)),
+            for_rovers: encrypt(&[Role::Rover, Role::Relay], secrets),
+            for_decoys: encrypt(&[Role::Decoy], &for_decoys),
         };
         let mut bytes = postcard::to_extend(&announcement, vec![LAYOUT])?;
         bytes.extend(self.signing_key().sign(&bytes).to_bytes());
         ensure!(
             bytes.len() <= MAX_ANNOUNCEMENT_LEN,
-            "so many stations are retired that the announcement takes {} bytes, and the air carries {MAX_ANNOUNCEMENT_LEN}: carry this epoch by hand",
+            "so many stations are retired or moved that the announcement takes {} bytes, and the air carries {MAX_ANNOUNCEMENT_LEN}: carry this epoch by hand",
             bytes.len()
         );
         Ok(bytes)
@@ -140,19 +160,31 @@ impl Recipient {
 }
 
 impl Announcement {
-    /// The announced roster of the fleet that has the `earlier` one.
+    pub fn serial(&self) -> Serial {
+        super::roster::serial(self.epoch, self.issued_ms)
+    }
+
+    /// The announced roster of the fleet that has the `earlier` one, less its terrain.
     pub fn roster(&self, earlier: &Roster) -> Roster {
-        let rows = self.roles.iter();
-        let roles = rows.flat_map(|&(role, count)| std::iter::repeat_n(role, count));
-        let roles: Vec<_> = roles.collect();
-        Roster {
-            fleet_id: earlier.fleet_id.clone(),
-            lineage: earlier.lineage.clone(),
-            origin: earlier.origin,
-            epoch: self.epoch,
-            first_run: self.first_run,
-            ..Roster::new(self.class.clone(), &roles, self.algorithms.clone())
-        }
+        let stations =
+            || (self.stations.iter()).flat_map(|&(it, count)| std::iter::repeat_n(it, count));
+        let roles: Vec<_> = stations().map(|(role, _)| role).collect();
+        let joined = (0..).zip(stations().map(|(_, joined)| joined));
+        let mut roster = Roster::new(self.class.clone(), &roles, self.algorithms.clone());
+        roster.fleet_id.clone_from(&earlier.fleet_id);
+        roster.lineage.clone_from(&earlier.lineage);
+        (roster.epoch, roster.issued_ms) = (self.epoch, self.issued_ms);
+        (roster.first_run, roster.shift_ns) = (self.first_run, self.shift_ns);
+        (roster.season, roster.old_quorums) = (self.season, self.old_quorums.clone());
+        roster.joined = joined.filter(|&(_, epoch)| epoch > 0).collect();
+        roster
+    }
+
+    /// The announced terrain, if it follows from the `known` one.
+    pub fn terrain(&self, known: &Terrain) -> Option<Terrain> {
+        let patch = self.terrain_patch.as_ref();
+        let terrain = patch.map_or_else(|| known.clone(), |patch| known.patched(patch));
+        (terrain.id() == self.terrain_id).then_some(terrain)
     }
 }
 
@@ -169,7 +201,12 @@ mod tests {
             keys: Keys::new(&[1; 32], 5),
             ground_secret: Some([2; 32]),
         };
-        let bytes = OperatorKey([3; 32].into()).announce(&roster, "id", &secrets);
+        let bytes = OperatorKey([3; 32].into()).announce(
+            &roster,
+            &Terrain::of(&roster, None),
+            "id",
+            &secrets,
+        );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
         assert_eq!((LAYOUT, &digest[..16]), (1, "7c263b311f448263"));
     }

@@ -1,4 +1,4 @@
-//! Sets up the courier of announcements from a station's identities.
+//! Sets up the courier of announcements from a station's identity.
 
 use anyhow::Result;
 use quiet_mesh_core::{Courier, Fountain};
@@ -9,19 +9,14 @@ use super::identity::ANNOUNCEMENT;
 impl Identity {
     /// The station's courier during this epoch. An identity of format 1 has none.
     pub fn open_courier(&self, salt: u64) -> Result<Option<Courier>> {
-        let (timing, epoch) = (*self.fleet.timing(), self.fleet.epoch());
-        let current = self.fountain_of(self)?;
-        let open = |key| Courier::new(timing, self.id(), salt, &key, epoch, current);
+        let (timing, current) = (*self.fleet.timing(), self.fountain()?);
+        let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         Ok(self.open_recipient()?.map(|it| open(it.courier_key)))
     }
 
-    /// Any announcement of `epoch`, cut for this epoch's frames.
-    pub fn fountain_of(&self, epoch: &Identity) -> Result<Option<Fountain>> {
-        let bytes = epoch.read(ANNOUNCEMENT)?;
-        Ok(bytes.and_then(|bytes| self.fountain(epoch.fleet.epoch(), &bytes)))
-    }
-
-    pub fn fountain(&self, epoch: u32, announcement: &[u8]) -> Option<Fountain> {
-        Fountain::new(epoch, announcement, self.fleet.timing().frame_len)
+    /// Any announcement of this epoch, ready to be passed on.
+    pub fn fountain(&self) -> Result<Option<Fountain>> {
+        let bytes = self.read(ANNOUNCEMENT)?;
+        Ok(bytes.and_then(|bytes| Fountain::new(self.serial(), &bytes)))
     }
 }

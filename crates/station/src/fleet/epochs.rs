@@ -1,16 +1,16 @@
-//! The epochs in one station's folder. The earliest is in force, and any later ones wait.
+//! The epochs in one station's folder: the one in force, and the latest that waits to begin.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use quiet_mesh_client::NextEpoch;
-use quiet_mesh_core::{Catalog, Run, Site, StationId};
+use anyhow::{Context, Result};
+use quiet_mesh_core::{Catalog, StationId};
 
 use super::Identity;
-use super::identity::{self, ANNOUNCEMENT, Card, Extras, KEYS, RECIPIENT, SITE};
-use super::key_file::{overwrite, secret_bytes};
+use super::identity::{KEYS, RECIPIENT, USED_SLOTS};
+use super::install::check_succession;
+use super::key_file::overwrite;
 use crate::Folder;
 use crate::folder::{absent_is_fine, sync};
 
@@ -20,16 +20,15 @@ const INCOMING: &str = "incoming";
 /// Where an epoch lies while it is being erased.
 const OUTGOING: &str = "outgoing";
 
-/// An epoch that the operator has signed, and that this station cannot join.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("this station cannot join epoch {epoch}, and is silent from run {first_run}: {reason}")]
-pub(crate) struct ShutOut {
-    pub epoch: u32,
-    pub first_run: Run,
-    reason: String,
+/// A station's epochs. None is installed, entered or erased by anyone else while this is held.
+pub(super) struct Epochs<'a> {
+    pub folder: &'a Folder,
+    pub in_force: Identity,
+    pub waiting: Option<Identity>,
+    _turn: File,
 }
 
-/// The epoch in force.
+/// The epoch that a station starts in: its earliest.
 pub(crate) fn current(folder: &Folder, catalog: &Catalog) -> Result<Identity> {
     folder.check()?;
     let first = numbers(folder)?.into_iter().min();
@@ -42,14 +41,16 @@ pub fn station_of(folder: &Folder, catalog: &Catalog) -> Result<StationId> {
     Ok(current(folder, catalog)?.id())
 }
 
-/// The epoch that is installed to follow `current`.
-pub(crate) fn next(
+/// The epoch that follows `current`: one that the station has entered before, or else the latest.
+pub(super) fn next(
     folder: &Folder,
     current: &Identity,
     catalog: &Catalog,
 ) -> Result<Option<Identity>> {
-    let later = |&epoch: &u32| epoch > current.fleet.epoch();
-    let Some(epoch) = numbers(folder)?.into_iter().filter(later).min() else {
+    let mut later = numbers(folder)?;
+    later.retain(|&epoch| epoch > current.fleet.epoch());
+    let entered = later.iter().filter(|&&it| is_entered(folder, it)).min();
+    let Some(&epoch) = entered.or(later.iter().max()) else {
         return Ok(None);
     };
     let next = Identity::load(&folder.epoch(epoch), catalog)?;
@@ -57,61 +58,82 @@ pub(crate) fn next(
     Ok(Some(next))
 }
 
-/// Copies the identity in `from`, a folder that was provisioned for a later epoch, into the
-/// same station's `folder`. The station changes to it before that epoch's first run.
-pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Result<NextEpoch> {
-    let (_turn, last) = lock_last(folder, catalog)?;
-    let new = current(from, catalog)?;
-    if (last.id(), &last.card.key_id) != (new.id(), &new.card.key_id) {
-        check_succession(&last, &new)?;
-        install(folder, &last, catalog, |path| new.copy_to(path))?;
+impl<'a> Epochs<'a> {
+    pub fn lock(folder: &'a Folder, catalog: &Catalog) -> Result<Self> {
+        folder.check()?;
+        let turn = lock(folder)?;
+        let mut in_force = current(folder, catalog)?;
+        let waiting = loop {
+            match next(folder, &in_force, catalog)? {
+                Some(next) if is_entered(folder, next.fleet.epoch()) => in_force = next,
+                waiting => break waiting,
+            }
+        };
+        Ok(Epochs {
+            folder,
+            in_force,
+            waiting,
+            _turn: turn,
+        })
     }
-    let (epoch, first_run) = (new.fleet.epoch(), new.first_run());
-    Ok(NextEpoch { epoch, first_run })
+
+    pub fn last(&self) -> &Identity {
+        self.waiting.as_ref().unwrap_or(&self.in_force)
+    }
+
+    /// Has `write` make an epoch, and once it is whole on the disk puts it in the place of any that
+    /// waits.
+    pub fn install(
+        &self,
+        catalog: &Catalog,
+        write: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> Result<()> {
+        let (folder, home) = (self.folder, self.folder.identity());
+        let incoming = home.join(INCOMING);
+        let cannot = || format!("cannot write to {}", home.display());
+        (erase(&incoming).and_then(|()| write(&incoming))).with_context(cannot)?;
+        let new = Identity::load(&incoming, catalog)?;
+        check_succession(&self.in_force, &new)?;
+        let (epoch, mut superseded) = (new.fleet.epoch(), numbers(folder)?);
+        superseded.retain(|&it| it > self.in_force.fleet.epoch());
+        // The highest number counts, so a lower one can stay until the new epoch is in place.
+        let (lower, higher): (Vec<_>, _) = superseded.into_iter().partition(|&it| it < epoch);
+        let discard = |all: Vec<u32>| all.into_iter().try_for_each(|it| discard(folder, it));
+        give_to_owner_of(&home, &incoming)
+            .and_then(|()| new.sync())
+            .and_then(|()| discard(higher))
+            .and_then(|()| fs::rename(&incoming, folder.epoch(epoch)))
+            .and_then(|()| absent_is_fine(fs::remove_file(folder.refused_announcement())))
+            .and_then(|()| sync(&home))
+            .and_then(|()| discard(lower))
+            .with_context(cannot)
+    }
 }
 
-/// Installs the epoch of an announcement, if the operator has signed it and left this station in.
-pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<NextEpoch> {
-    let (_turn, last) = lock_last(folder, catalog)?;
-    let mut recipient = (last.open_recipient()?)
-        .context("an earlier release provisioned this station: carry one epoch to it by hand")?;
-    let announced = recipient.verify(bytes)?;
-    let (epoch, first_run) = (announced.epoch, announced.first_run);
-    if announced.key_id == last.card.key_id {
-        return Ok(NextEpoch { epoch, first_run });
-    }
-    check_order(&last, epoch, first_run)?;
-    let shut_out = |reason| ShutOut {
-        epoch,
-        first_run,
-        reason,
-    };
-    let secrets = recipient.open(&announced);
-    let secrets = secrets.ok_or_else(|| shut_out("it is retired or replaced".into()))?;
-    let card = Card {
-        roster: announced.roster(&last.card.roster),
-        key_id: announced.key_id,
-        ..last.card.clone()
-    };
-    (card.roster.fleet(catalog)).map_err(|error| shut_out(format!("{error:#}")))?;
-    let site = last.site.clone().zip(secrets.ground_secret);
-    let site = site.map(|(site, secret)| serde_json::to_vec(&Site { secret, ..site }));
-    let (recipient, site) = (secret_bytes(&recipient), site.transpose()?);
-    let mut extras = Extras::from([(ANNOUNCEMENT, bytes), (RECIPIENT, &recipient)]);
-    extras.extend(site.as_ref().map(|site| (SITE, &site[..])));
-    let write = |path: &Path| identity::write(path, &card, &extras, &secrets.keys);
-    install(folder, &last, catalog, write).map(|()| NextEpoch { epoch, first_run })
-}
-
-/// The latest epoch that is installed. Nothing else is installed or erased while the handle is open.
-fn lock_last(folder: &Folder, catalog: &Catalog) -> Result<(File, Identity)> {
-    folder.check()?;
+/// Keeps `epoch` from being superseded while the handle is open. None if it has been already.
+pub(crate) fn hold(folder: &Folder, epoch: &Identity) -> io::Result<Option<File>> {
     let turn = lock(folder)?;
-    let mut last = current(folder, catalog)?;
-    while let Some(later) = next(folder, &last, catalog)? {
-        last = later;
-    }
-    Ok((turn, last))
+    Ok(epoch.is_on_disk()?.then_some(turn))
+}
+
+/// Erases every epoch before `running`, keys first. After a failure it can be called again.
+pub(crate) fn retire_before(folder: &Folder, running: u32) -> Result<()> {
+    let _turn = lock(folder)?;
+    finish_retiring(folder)?;
+    let mut ended = numbers(folder)?;
+    ended.retain(|&epoch| epoch < running);
+    // A station starts in its earliest epoch, which must not be one that it has skipped.
+    ended.sort_by_key(|&epoch| (is_entered(folder, epoch), epoch));
+    Ok(ended.into_iter().try_for_each(|it| discard(folder, it))?)
+}
+
+/// Erases what a crash while an epoch was erased has left.
+pub(crate) fn finish_retiring(folder: &Folder) -> io::Result<()> {
+    erase(&folder.identity().join(OUTGOING))
+}
+
+fn is_entered(folder: &Folder, epoch: u32) -> bool {
+    folder.epoch(epoch).join(USED_SLOTS).exists()
 }
 
 fn lock(folder: &Folder) -> io::Result<File> {
@@ -119,37 +141,11 @@ fn lock(folder: &Folder) -> io::Result<File> {
     handle.lock().map(|()| handle)
 }
 
-/// Has `write` make the epoch after `last`, and puts it in place once it is whole on the disk.
-fn install(
-    folder: &Folder,
-    last: &Identity,
-    catalog: &Catalog,
-    write: impl FnOnce(&Path) -> io::Result<()>,
-) -> Result<()> {
-    let incoming = folder.identity().join(INCOMING);
-    let cannot = || format!("cannot write to {}", folder.identity().display());
-    (erase(&incoming).and_then(|()| write(&incoming))).with_context(cannot)?;
-    let new = Identity::load(&incoming, catalog)?;
-    check_succession(last, &new)?;
-    give_to_owner_of(&folder.identity(), &incoming)
-        .and_then(|()| new.sync())
-        .and_then(|()| fs::rename(&incoming, folder.epoch(new.fleet.epoch())))
-        .and_then(|()| sync(&folder.identity()))
-        .with_context(cannot)
-}
-
-/// Erases an epoch that has ended, keys first. After a failure it can be called again.
-pub(crate) fn retire(folder: &Folder, ended: &Identity) -> io::Result<()> {
-    let _turn = lock(folder)?;
+fn discard(folder: &Folder, epoch: u32) -> io::Result<()> {
     finish_retiring(folder)?;
-    absent_is_fine(fs::rename(&ended.path, folder.identity().join(OUTGOING)))?;
+    fs::rename(folder.epoch(epoch), folder.identity().join(OUTGOING))?;
     sync(&folder.identity())?;
     finish_retiring(folder)
-}
-
-/// Erases what a crash during [`retire`] has left.
-pub(crate) fn finish_retiring(folder: &Folder) -> io::Result<()> {
-    erase(&folder.identity().join(OUTGOING))
 }
 
 fn erase(path: &Path) -> io::Result<()> {
@@ -168,39 +164,6 @@ fn give_to_owner_of(model: &Path, folder: &Path) -> io::Result<()> {
         chown(entry?.path(), owner, None)?;
     }
     chown(folder, owner, None)
-}
-
-fn check_succession(old: &Identity, new: &Identity) -> Result<()> {
-    let path = new.path.display();
-    ensure!(
-        new.fleet_id() == old.fleet_id(),
-        "{path} belongs to another fleet: provision a new epoch with --after"
-    );
-    ensure!(
-        new.id() == old.id(),
-        "{path} is for station {}, but this is station {}",
-        new.id(),
-        old.id()
-    );
-    ensure!(
-        new.role() == old.role(),
-        "{path} is for a station of another role: a decoy must never hold a rover's keys"
-    );
-    ensure!(
-        (old.fleet.fields().iter()).all(|field| new.fleet.fields().contains(field)),
-        "{path} lacks an input field of this station's store"
-    );
-    check_order(old, new.fleet.epoch(), new.first_run())
-}
-
-fn check_order(old: &Identity, epoch: u32, first_run: Run) -> Result<()> {
-    ensure!(
-        epoch > old.fleet.epoch() && first_run > old.first_run(),
-        "epoch {epoch} from run {first_run} does not come after epoch {}, which this station has from run {}",
-        old.fleet.epoch(),
-        old.first_run()
-    );
-    Ok(())
 }
 
 fn numbers(folder: &Folder) -> Result<Vec<u32>> {

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Catalog, Fleet, Keys, Role, Run, Site, StationId, Time, erase_stack};
+use quiet_mesh_core::{
+    Catalog, Fleet, Keys, Role, Run, Serial, Site, StationId, Time, erase_stack,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -16,8 +18,9 @@ use super::announcement::Recipient;
 use super::{KeyFile, Roster};
 use crate::folder::{create_private_file, create_private_folder, sync};
 
-/// The version of an identity's files. Format 1 had no [`RECIPIENT`] and no [`SITE`].
-pub(super) const FORMAT: u32 = 2;
+/// The version of an identity's files. Format 1 had no [`RECIPIENT`] and no [`SITE`], and format 2
+/// no [`FENCE`].
+pub(super) const FORMAT: u32 = 3;
 
 const CARD: &str = "station.json";
 pub(super) const KEYS: &str = "keys";
@@ -26,9 +29,12 @@ pub(super) const RECIPIENT: &str = "announcement-keys";
 /// Only format 1 had planned places.
 const PLACES: &str = "places";
 pub(super) const SITE: &str = "site.json";
+pub(super) const FENCE: &str = "fence.json";
+/// A station makes it when it enters the epoch.
+pub(crate) const USED_SLOTS: &str = "used-slots";
 
 /// The files that only some identities have.
-const EXTRAS: [&str; 4] = [ANNOUNCEMENT, RECIPIENT, PLACES, SITE];
+const EXTRAS: [&str; 5] = [ANNOUNCEMENT, RECIPIENT, FENCE, PLACES, SITE];
 
 /// Some of [`EXTRAS`], by name.
 pub(super) type Extras<T> = BTreeMap<&'static str, T>;
@@ -65,7 +71,7 @@ impl Identity {
     pub fn load(path: &Path, catalog: &Catalog) -> Result<Self> {
         let damaged = |name| move || unusable(&path.join(name));
         let text = fs::read(path.join(CARD)).with_context(damaged(CARD))?;
-        let card: Card = parse_versioned(&text).with_context(damaged(CARD))?;
+        let mut card: Card = parse_versioned(&text).with_context(damaged(CARD))?;
         let mut extras = Extras::new();
         for name in EXTRAS {
             match fs::read(path.join(name)) {
@@ -77,6 +83,8 @@ impl Identity {
         KeyFile::open(&path.join(KEYS), binding).with_context(damaged(KEYS))?;
         erase_stack();
         let site = extras.get(SITE).map(|it| serde_json::from_slice(it));
+        let fence = extras.get(FENCE).map(|it| serde_json::from_slice(it));
+        card.roster.fence = fence.transpose().with_context(damaged(FENCE))?;
         Ok(Identity {
             path: path.into(),
             fleet: (card.roster.fleet(catalog)).with_context(|| {
@@ -109,6 +117,15 @@ impl Identity {
         opened.with_context(|| unusable(&path))
     }
 
+    /// Whether its folder is still there, and holds no other epoch of the same number.
+    pub(super) fn is_on_disk(&self) -> io::Result<bool> {
+        let is_own = |card: Card| card.key_id == self.card.key_id;
+        match fs::read(self.path.join(CARD)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            text => Ok(parse_versioned(&text?).is_ok_and(is_own)),
+        }
+    }
+
     /// Writes the same identity to the new folder `path`.
     pub fn copy_to(&self, path: &Path) -> io::Result<()> {
         create_private_folder(path)?;
@@ -139,6 +156,10 @@ impl Identity {
 
     pub fn fleet_id(&self) -> &str {
         self.card.roster.fleet_id.as_deref().unwrap_or_default()
+    }
+
+    pub fn serial(&self) -> Serial {
+        self.card.roster.serial()
     }
 
     pub fn first_run(&self) -> Run {
@@ -198,6 +219,13 @@ pub(super) fn write(
     }
     let keys = KeyFile::image(keys, &binding(&card, extras));
     create_private_file(&path.join(KEYS), &keys).map(drop)
+}
+
+/// The files that say where a fleet works.
+pub(super) fn place_files(roster: &Roster, site: Option<&Site>) -> Result<Extras<Vec<u8>>> {
+    let site = site.map(|site| Ok((SITE, serde_json::to_vec(site)?)));
+    let fence = (roster.fence.as_ref()).map(|fence| Ok((FENCE, serde_json::to_vec(fence)?)));
+    site.into_iter().chain(fence).collect()
 }
 
 /// Tells `secret` from any other, and gives nothing of it away.

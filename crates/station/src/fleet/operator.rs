@@ -1,6 +1,8 @@
 //! The folder that provisioning fills, less the stations' folders: what the operator keeps.
 
+use std::ffi::OsString;
 use std::fs;
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -10,10 +12,13 @@ use zeroize::Zeroizing;
 
 use super::Roster;
 use super::announcement::OperatorKey;
-use super::identity::{ANNOUNCEMENT, SITE, id_of, parse_versioned};
+use super::identity::{ANNOUNCEMENT, FENCE, SITE, id_of, parse_versioned};
 use crate::folder::ROSTER_FILE;
 
 pub(super) const OPERATOR_KEY: &str = "operator-key";
+
+/// Names the folder of the epoch that was last announced after this one.
+const SUCCESSOR: &str = "successor";
 
 /// The operator's record of one epoch, from which the next one is made.
 pub struct OperatorFolder {
@@ -38,10 +43,14 @@ impl OperatorFolder {
             let json = fs::read(&file)?;
             let had_planned_places =
                 serde_json::from_slice::<Value>(&json)?["class"]["planned"] == true;
-            Ok(Roster {
-                had_planned_places,
-                ..parse_versioned(&json)?
-            })
+            let mut roster: Roster = parse_versioned(&json)?;
+            roster.had_planned_places = had_planned_places;
+            if roster.class.schedule == ScheduleKind::Cells {
+                let fence = fs::read(file.with_file_name(FENCE))
+                    .context("its fence.json is missing. Every station's identity has a copy")?;
+                roster.fence = serde_json::from_slice(&fence).context(FENCE)?;
+            }
+            Ok(roster)
         };
         Ok(OperatorFolder {
             roster: read().with_context(|| format!("cannot read the roster {}", file.display()))?,
@@ -65,6 +74,30 @@ impl OperatorFolder {
     /// The announcement's file, unless the epoch is carried by hand.
     pub fn announcement(&self) -> Option<PathBuf> {
         Some(self.path.join(ANNOUNCEMENT)).filter(|file| file.exists())
+    }
+
+    /// Two announcements after the same epoch share a number, and the later undoes the other's changes.
+    pub(super) fn check_is_latest(&self) -> Result<()> {
+        let path = fs::read(self.path.join(SUCCESSOR)).map(OsString::from_vec);
+        let successor = path.ok().and_then(|it| Self::open(Path::new(&it)).ok());
+        let follows = |it: &Self| {
+            it.roster.lineage == self.roster.lineage && it.roster.epoch > self.roster.epoch
+        };
+        if let Some(Self { path, roster }) = successor.filter(follows) {
+            anyhow::bail!(
+                "epoch {} follows this one already, so say --after {1}: the new epoch supersedes it if it has not begun. To undo its changes as well, erase {1} first",
+                roster.epoch,
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_successor(&self, out: &Path) -> Result<()> {
+        let out = fs::canonicalize(out)?.into_os_string().into_vec();
+        // The note only guards against a slip, so a folder that is kept read-only does without.
+        drop(fs::write(self.path.join(SUCCESSOR), out));
+        Ok(())
     }
 
     pub(super) fn key(&self) -> Result<OperatorKey> {

@@ -4,16 +4,15 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{
-    Catalog, Keys, LEAVES, Role, ScheduleKind, Site, StationId, insecure_secret,
-};
+use quiet_mesh_core::{Keys, LEAVES, Role, ScheduleKind, Site, StationId, insecure_secret};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::announcement::{EpochSecrets, OperatorKey};
-use super::identity::{self, ANNOUNCEMENT, Card, FORMAT, RECIPIENT, SITE};
+use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::operator::OPERATOR_KEY;
+use super::terrain::Terrain;
 use super::{OperatorFolder, Roster, RosterChanges};
 use crate::Folder;
 use crate::folder::{ROSTER_FILE, create_private_file, create_private_folder};
@@ -41,7 +40,7 @@ struct Draft {
     key_id: String,
     is_seeded: bool,
     /// The files that the operator and every station get.
-    shared: Vec<(&'static str, Vec<u8>)>,
+    shared: Extras<Vec<u8>>,
 }
 
 /// Makes an epoch that is carried by hand: a [`Folder::of`] each station that is not retired, and
@@ -62,24 +61,20 @@ pub fn announce(
     roster: &Roster,
     site: Option<&Site>,
     changes: &RosterChanges,
-    catalog: &Catalog,
 ) -> Result<Vec<StationId>> {
-    let ground_secret = site.map(|site| site.secret);
-    let last_site = last
-        .site()?
-        .zip(ground_secret)
-        .map(|(site, secret)| Site { secret, ..site });
-    ensure!(
-        site == last_site.as_ref() && roster.origin == last.roster.origin,
-        "the ground or its settings have changed, and an announcement has no room for those: carry this epoch by hand"
-    );
+    last.check_is_latest()?;
     let mut draft = Draft::new(roster, site, Secret::Random)?;
     draft.operator = last.key()?;
-    let last = &last.roster;
-    let is_new = |&id: &StationId| {
-        let had_keys = last.ids().contains(&id) && last.role(id) != Role::Retired;
-        roster.role(id) != Role::Retired && (!had_keys || changes.replace.contains(&id))
-    };
+    let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
+    let terrain = Terrain::of(roster, site);
+    let last_terrain = Terrain::of(&last.roster, last.site()?.as_ref());
+    let (folder, last) = (last, &last.roster);
+    draft.roster.moved = last.moved.clone().filter(|_| !changes.has_committed);
+    if terrain != last_terrain {
+        let moved = draft.roster.moved.get_or_insert_default();
+        moved.extend(terrain.moved_since(&last_terrain));
+    }
+    let is_new = |id: &StationId| roster.joined.get(id) == Some(&roster.epoch);
     // Whatever hardware had a leaf may be in a rival's hands, so no leaf is given twice.
     let mut unused = last.unused_leaf()..LEAVES;
     let leaf = |id| match last.ids().contains(&id) && !is_new(&id) {
@@ -89,26 +84,26 @@ pub fn announce(
     let leaves: Option<_> = roster.ids().map(leaf).collect();
     draft.roster.leaves = leaves.context("the key tree is full: carry this epoch by hand")?;
     draft.roster.lineage.clone_from(&last.lineage);
-    draft.roster.rule_out_a_split(last, changes, catalog)?;
     let secrets = EpochSecrets {
         keys: draft.keys.clone(),
-        ground_secret,
+        ground_secret: site.map(|site| site.secret),
     };
-    let announcement = (draft.operator).announce(&draft.roster, &draft.key_id, &secrets)?;
-    draft.shared.push((ANNOUNCEMENT, announcement));
+    let announcement =
+        (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, &secrets)?;
+    draft.shared.insert(ANNOUNCEMENT, announcement);
     let new: Vec<_> = roster.ids().filter(is_new).collect();
-    draft.write(out, new.clone()).map(|()| new)
+    draft.write(out, new.clone())?;
+    folder.note_successor(out).map(|()| new)
 }
 
 impl Draft {
     fn new(roster: &Roster, site: Option<&Site>, source: Secret) -> Result<Self> {
         roster.class.validate()?;
-        let mut shared = Vec::new();
-        if roster.class.schedule == ScheduleKind::Apertures {
-            let site = site.context("apertures need a ground")?;
-            site.validate()?;
-            shared.push((SITE, serde_json::to_vec(site)?));
-        }
+        let is_on_apertures = roster.class.schedule == ScheduleKind::Apertures;
+        let site = is_on_apertures.then(|| site.context("apertures need a ground"));
+        let site = site.transpose()?;
+        site.map_or(Ok(()), Site::validate)?;
+        let shared = identity::place_files(roster, site)?;
         let secret = match source {
             Secret::Random => random_secret()?,
             Secret::Insecure { seed } => Zeroizing::new(insecure_secret(seed)),
@@ -119,7 +114,7 @@ impl Draft {
         let mut roster = roster.clone();
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
-        (roster.leaves, roster.earlier) = Default::default();
+        (roster.leaves, roster.moved) = Default::default();
         Ok(Draft {
             // A station follows the clock from the deadline before its first run, to take inputs.
             keys: Keys::new(&secret, roster.first_run.saturating_sub(1)),

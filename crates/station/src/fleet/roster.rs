@@ -1,16 +1,23 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use quiet_mesh_core::{Catalog, Class, Fleet, Leaf, Origin, Role, Run, StationId};
-use serde::de::Error;
+use quiet_mesh_core::{
+    Catalog, Class, Fence, FenceMap, Fleet, Leaf, OldRoster, Origin, Role, Run, ScheduleKind,
+    Serial, StationId,
+};
+use serde::de::{Error, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
 use super::OperatorFolder;
 use super::identity::FORMAT;
-use super::succession::EarlierEpoch;
+use super::succession::Calendar;
+
+/// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
+const ISSUED_BITS: u32 = 44;
+pub(super) const MAX_EPOCH: u32 = (Serial::MAX >> ISSUED_BITS) as u32;
 
 /// Who is in a fleet during one epoch, and what it computes. It holds no key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +33,15 @@ pub struct Roster {
     pub epoch: u32,
     /// The first run that this epoch plays.
     pub first_run: Run,
+    /// When the epoch was made, in ms since 1970, and always later than the one before it.
+    #[serde(default)]
+    pub(crate) issued_ms: u64,
+    /// The season, from 0.
+    #[serde(default)]
+    pub season: u32,
+    /// Run `r` starts `r` periods and this long after the fleet's run 0 did. A new period moves it.
+    #[serde(default)]
+    pub shift_ns: i64,
     /// The public class.
     #[serde(deserialize_with = "class_of_any_release")]
     pub class: Class,
@@ -33,6 +49,18 @@ pub struct Roster {
     pub algorithms: Vec<String>,
     /// The decoys' ids, in ascending order.
     pub decoys: Vec<StationId>,
+    /// The relays' ids, in ascending order.
+    #[serde(default)]
+    pub relays: Vec<StationId>,
+    /// The fence, on cells. It has a file of its own.
+    #[serde(skip)]
+    pub fence: Option<Fence>,
+    /// The epoch in which each station's hardware joined, unless that was the first.
+    #[serde(default)]
+    pub(crate) joined: BTreeMap<StationId, u32>,
+    /// The earlier epochs that may have committed the latest run, each with its quorum.
+    #[serde(default)]
+    pub(crate) old_quorums: Vec<(u32, usize)>,
     /// The ids that no station holds any more, in ascending order.
     pub retired: Vec<StationId>,
     /// Where the ground's x = 0, y = 0 is, for stations that take fixes in degrees.
@@ -43,9 +71,15 @@ pub struct Roster {
     /// The stations' places in the key tree by id, or none while each is at its id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) leaves: Vec<Leaf>,
-    /// The epochs before this one that stations may still be in.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) earlier: Vec<EarlierEpoch>,
+    /// If a station may lack this terrain, the ids whose places in the fence it may lack.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) moved: Option<BTreeSet<StationId>>,
+    /// The calendar until this epoch, if it brings a new one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) old_calendar: Option<Calendar>,
+    /// Format 2 listed epochs here whose quorums all meet this one's.
+    #[serde(default, skip_serializing, rename = "earlier")]
+    pub(super) _earlier: IgnoredAny,
     /// Tells the operator key from any other, and gives nothing of it away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) operator_key_id: Option<String>,
@@ -71,7 +105,16 @@ impl Roster {
             origin: None,
             names: Vec::new(),
             leaves: Vec::new(),
-            earlier: Vec::new(),
+            issued_ms: 0,
+            season: 0,
+            shift_ns: 0,
+            relays: with(Role::Relay).map(|(id, _)| id).collect(),
+            fence: None,
+            joined: BTreeMap::new(),
+            old_quorums: Vec::new(),
+            moved: None,
+            old_calendar: None,
+            _earlier: IgnoredAny,
             operator_key_id: None,
             had_planned_places: false,
         }
@@ -85,6 +128,15 @@ impl Roster {
             self.names.clear();
         }
         self
+    }
+
+    /// Has the fleet play cells inside `fence`.
+    pub fn fenced(mut self, mut fence: Fence) -> Result<Self> {
+        fence.relays.sort_by_key(|relay| relay.id);
+        self.fence = Some(fence);
+        self.class.schedule = ScheduleKind::Cells;
+        self.class.fence = self.map_fence()?.map(|map| map.shape());
+        Ok(self)
     }
 
     /// Reads the `roster.json` that provisioning wrote, at `path` or in the folder `path`.
@@ -131,6 +183,8 @@ impl Roster {
             Role::Retired
         } else if self.decoys.binary_search(&id).is_ok() {
             Role::Decoy
+        } else if self.relays.binary_search(&id).is_ok() {
+            Role::Relay
         } else {
             Role::Rover
         }
@@ -146,9 +200,38 @@ impl Roster {
         let algorithm = catalog.resolve(&self.algorithms)?;
         let mut class = self.class.clone();
         if self.format < FORMAT {
-            class.input_bits = algorithm.input_bits();
+            class.fit(&*algorithm);
         }
-        Ok(Fleet::new(class, self.epoch, self.roles(), algorithm)?)
+        let fleet = match self.map_fence()? {
+            Some(map) => Fleet::fenced(class, self.epoch, self.roles(), algorithm, map.into()),
+            None => Fleet::new(class, self.epoch, self.roles(), algorithm),
+        };
+        let old_roster = |&(epoch, quorum)| OldRoster {
+            epoch,
+            quorum,
+            voters: self.rovers_since(epoch).collect(),
+        };
+        let old_rosters = self.old_quorums.iter().map(old_roster).collect();
+        Ok(fleet?.following(old_rosters, self.season))
+    }
+
+    /// Whether the hardware that is station `id` was that in `epoch` already.
+    pub fn has_stayed_since(&self, epoch: u32, id: StationId) -> bool {
+        self.role(id) != Role::Retired && self.joined.get(&id).is_none_or(|&it| it <= epoch)
+    }
+
+    pub(super) fn rovers_since(&self, epoch: u32) -> impl Iterator<Item = StationId> {
+        (self.ids())
+            .filter(move |&id| self.role(id) == Role::Rover && self.has_stayed_since(epoch, id))
+    }
+
+    pub(super) fn serial(&self) -> Serial {
+        serial(self.epoch, self.issued_ms)
+    }
+
+    fn map_fence(&self) -> Result<Option<FenceMap>> {
+        let map = |fence| FenceMap::new(fence, self.class.radio.turnaround_slots);
+        Ok(self.fence.clone().map(map).transpose()?)
     }
 
     pub(super) fn roles(&self) -> Vec<Role> {
@@ -160,7 +243,8 @@ impl Roster {
         Roster {
             names: Vec::new(),
             leaves: Vec::new(),
-            earlier: Vec::new(),
+            moved: None,
+            old_calendar: None,
             operator_key_id: None,
             ..self.clone()
         }
@@ -183,6 +267,11 @@ impl Roster {
         let given = 0..self.unused_leaf();
         given.filter(|leaf| !held.contains(leaf)).collect()
     }
+}
+
+/// Of two epochs with one number, the one that was made later supersedes.
+pub(super) fn serial(epoch: u32, issued_ms: u64) -> Serial {
+    (Serial::from(epoch) << ISSUED_BITS) | (issued_ms % (1 << ISSUED_BITS))
 }
 
 /// An identity outlives releases, so a key that its class lacks takes the default.

@@ -1,10 +1,13 @@
 //! How one epoch's roster may follow another's.
 
+use std::time::SystemTime;
+
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::{Catalog, Leaf, Role, ScheduleKind, StationId, Timing};
+use quiet_mesh_core::{Role, ScheduleKind, StationId, Timing, quorum_of};
 use serde::{Deserialize, Serialize};
 
 use super::Roster;
+use super::roster::MAX_EPOCH;
 
 /// What the operator says of the next epoch, beyond what its scenario does.
 #[derive(Clone, Debug, Default)]
@@ -17,18 +20,19 @@ pub struct RosterChanges {
     pub replace: Vec<StationId>,
     /// Whether the fleet may change to a schedule that can hide it less well.
     pub change_schedule: bool,
-    /// Whether the last epoch has committed a run, after which no earlier one has a quorum left.
+    /// Whether the last epoch has committed a run, so that no earlier one counts any more.
     pub has_committed: bool,
+    /// Whether the epoch may commit with no quorum of any earlier roster. It can then undo runs.
+    pub without_old_quorum: bool,
+    /// Whether tallies and state start again.
+    pub new_season: bool,
 }
 
-/// What it takes to tell whether an epoch's quorums all meet a later epoch's.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct EarlierEpoch {
-    epoch: u32,
-    /// The most rovers that one of its quorums leaves out.
-    beyond_quorum: usize,
-    /// Hardware from this leaf on was never in it.
-    unused_leaf: Leaf,
+/// When runs start: run `r` at `shift_ns + r * period_ns`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Calendar {
+    period_ns: u64,
+    shift_ns: i64,
 }
 
 impl Roster {
@@ -48,8 +52,14 @@ impl Roster {
         self.retired.extend(kept.chain(&changes.retire));
         self.retired.sort_unstable();
         self.retired.dedup();
-        self.decoys
-            .retain(|id| self.retired.binary_search(id).is_err());
+        let retired = self.retired.clone();
+        let stays = |id: &StationId| retired.binary_search(id).is_err();
+        self.decoys.retain(stays);
+        self.relays.retain(stays);
+        if let Some(mut fence) = self.fence.take() {
+            fence.relays.retain(|relay| stays(&relay.id));
+            self = (self.fenced(fence)).context("the fence does not hold without the retired")?;
+        }
         for &id in &changes.replace {
             let is_retired = [last.role(id), self.role(id)].contains(&Role::Retired);
             let station = last.describe(id);
@@ -59,40 +69,47 @@ impl Roster {
             self.check_station(last, id, changes)?;
         }
         self.fleet_id.clone_from(&last.fleet_id);
-        ensure!(last.epoch < u32::MAX - 1, "no epoch is left");
+        ensure!(last.epoch < MAX_EPOCH, "no epoch is left");
         self.epoch = last.epoch + 1;
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.issued_ms = (now.as_millis() as u64).max(last.issued_ms + 1);
+        self.season = last.season + u32::from(changes.new_season);
+        self.note_new_hardware(last, changes);
+        self.keep_old_quorums(last, changes)?;
+        self.keep_time(last, changes)?;
         Ok(self)
     }
 
-    /// An announcement may reach only some rovers, and a retired one may go on voting. So every
-    /// quorum of this epoch must share a rover with every quorum of one that can still commit.
-    pub(super) fn rule_out_a_split(
-        &mut self,
-        last: &Roster,
-        changes: &RosterChanges,
-        catalog: &Catalog,
-    ) -> Result<()> {
-        let (fleet, quorum) = (last.fleet(catalog)?, self.fleet(catalog)?.quorum());
-        self.earlier = if changes.has_committed {
-            Vec::new()
-        } else {
-            last.earlier.clone()
+    fn note_new_hardware(&mut self, last: &Roster, changes: &RosterChanges) {
+        let joined = |id| {
+            let had_keys = last.ids().contains(&id) && last.role(id) != Role::Retired;
+            match had_keys && !changes.replace.contains(&id) {
+                true => last.joined.get(&id).map(|&epoch| (id, epoch)),
+                false => Some((id, self.epoch)),
+            }
         };
-        self.earlier.push(EarlierEpoch {
-            epoch: last.epoch,
-            beyond_quorum: fleet.rovers() - fleet.quorum(),
-            unused_leaf: last.unused_leaf(),
-        });
-        for earlier in self.earlier.iter().rev() {
-            let is_new = |&id: &StationId| {
-                self.role(id) == Role::Rover && self.leaf(id) >= earlier.unused_leaf
-            };
+        let active = self.ids().filter(|&id| self.role(id) != Role::Retired);
+        self.joined = active.filter_map(joined).collect();
+    }
+
+    /// An epoch may reach only some rovers, and a retired one may go on voting. So it commits its
+    /// first run only with a quorum of each roster that may have committed the run before.
+    fn keep_old_quorums(&mut self, last: &Roster, changes: &RosterChanges) -> Result<()> {
+        if changes.without_old_quorum {
+            return Ok(());
+        }
+        if !changes.has_committed {
+            self.old_quorums.clone_from(&last.old_quorums);
+        }
+        let rovers = last.rovers_since(last.epoch).count();
+        self.old_quorums.push((last.epoch, quorum_of(rovers)));
+        for &(epoch, quorum) in self.old_quorums.iter().rev() {
+            let left = self.rovers_since(epoch).count();
             ensure!(
-                quorum > earlier.beyond_quorum + self.ids().filter(is_new).count(),
-                "so many rovers have been retired, added or replaced since epoch {} that those who have not heard and those who have could each be a quorum: {}",
-                earlier.epoch,
-                match earlier.epoch == last.epoch {
-                    true => "change fewer at a time, or carry this epoch by hand".into(),
+                left >= quorum,
+                "only {left} of the rovers are left since epoch {epoch}, whose quorum was {quorum}, so the new epoch could not tell which run was committed last: {}",
+                match epoch == last.epoch {
+                    true => "change fewer at a time, or carry this epoch by hand with --without-old-quorum".into(),
                     false => format!(
                         "wait until epoch {} has committed a run, and then say --has-committed",
                         last.epoch
@@ -103,6 +120,31 @@ impl Roster {
         Ok(())
     }
 
+    /// Run numbers come from the clock, so a new period counts from the start of the first run.
+    fn keep_time(&mut self, last: &Roster, changes: &RosterChanges) -> Result<()> {
+        let period_ns = |roster: &Roster| -> Result<_> {
+            roster.class.validate().context("the class is not valid")?;
+            Ok(Timing::of(&roster.class).period_ns)
+        };
+        let old = match last.old_calendar.filter(|_| !changes.has_committed) {
+            Some(old) if self.first_run <= last.first_run => old,
+            Some(_) => bail!(
+                "epoch {} changes the period, so the time of a later run depends on whether it begins: supersede it with a --first-run of {} or less, or wait until it has committed a run and say --has-committed",
+                last.epoch,
+                last.first_run
+            ),
+            None => Calendar {
+                period_ns: period_ns(last)?,
+                shift_ns: last.shift_ns,
+            },
+        };
+        let change = i128::from(old.period_ns) - i128::from(period_ns(self)?);
+        let shift_ns = i128::from(old.shift_ns) + i128::from(self.first_run) * change;
+        self.shift_ns = (shift_ns.try_into()).context("the first run is centuries away")?;
+        self.old_calendar = (change != 0).then_some(old);
+        Ok(())
+    }
+
     fn check_class(&self, last: &Roster, changes: &RosterChanges) -> Result<()> {
         let (epoch, had, has) = (last.epoch, last.class.stations, self.class.stations);
         ensure!(
@@ -110,26 +152,24 @@ impl Roster {
             "the scenario has {has} stations, but epoch {epoch} had {had}: keep every row, and retire those that are gone"
         );
         ensure!(
-            self.first_run > last.first_run,
+            self.first_run > 0,
+            "the first run must come after run 0, with which the fleet began"
+        );
+        ensure!(
+            self.first_run > last.first_run || !changes.has_committed,
             "the first run must come after run {}, with which epoch {epoch} began",
             last.first_run
         );
         if let Some(name) = (last.algorithms.iter()).find(|it| !self.algorithms.contains(it)) {
             bail!("epoch {epoch} ran {name:?}: an epoch can add algorithms, but drop none");
         }
-        let period_s = |roster: &Roster| -> Result<_> {
-            let class = &roster.class;
-            class.validate().context("the class is not valid")?;
-            Ok(Timing::of(class).period_ns / 1_000_000_000)
+        let is_better = match self.class.schedule {
+            ScheduleKind::Apertures => last.class.schedule != ScheduleKind::Cells,
+            schedule => schedule == ScheduleKind::Cells,
         };
-        let (was, is) = (period_s(last)?, period_s(self)?);
-        ensure!(
-            was == is,
-            "a run would start every {is} s, but did every {was} s in epoch {epoch}. Run numbers come from the clock, so keep `period_s` at {was}, and a run no longer than that"
-        );
         ensure!(
             (self.class.schedule == last.class.schedule && !last.had_planned_places)
-                || self.class.schedule == ScheduleKind::Apertures
+                || is_better
                 || changes.change_schedule,
             "the scenario's schedule can hide the mesh less well than {} did. Give the scenario its ground, or say --change-schedule",
             match last.had_planned_places {
@@ -143,10 +183,11 @@ impl Roster {
     fn check_station(&self, last: &Roster, id: StationId, changes: &RosterChanges) -> Result<()> {
         let station = last.describe(id);
         let roles = [last.role(id), self.role(id)];
-        if let [Role::Rover, Role::Decoy] | [Role::Decoy, Role::Rover] = roles {
+        if !roles.contains(&Role::Retired) && (roles[0] == Role::Rover) != (roles[1] == Role::Rover)
+        {
             let [was, is] = roles.map(|role| format!("{role:?}").to_lowercase());
             bail!(
-                "{station} was a {was} and is now a {is}: keep the rows in their order, and add new ones last, after any decoys"
+                "{station} was a {was} and is now a {is}: keep the rows in their order, and add new ones last, after any relays"
             );
         }
         let Some(name) = last.name(id).filter(|&name| self.name(id) != Some(name)) else {

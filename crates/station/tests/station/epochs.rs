@@ -1,10 +1,10 @@
 use std::fs;
 use std::path::PathBuf;
 
-use quiet_mesh_client::{NextEpoch, RunStatus};
+use quiet_mesh_client::RunStatus;
 use quiet_mesh_core::{Catalog, Run, StationId};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Folder, Roster, RosterChanges, Secret, install_epoch, provision};
+use quiet_mesh_station::{Folder, Installed, Roster, RosterChanges, Secret, install_epoch, provision};
 
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
@@ -20,6 +20,7 @@ pub fn provision_next(
     next.first_run = first_run;
     let changes = RosterChanges {
         retire: retire.into(),
+        without_old_quorum: 2 * retire.len() + 1 >= site.roster.class.stations,
         ..Default::default()
     };
     site.roster = next.after(&site.roster, &changes).unwrap();
@@ -36,7 +37,7 @@ pub fn provision_next(
     out
 }
 
-pub fn install(site: &Site, id: StationId, from: Folder) -> anyhow::Result<NextEpoch> {
+pub fn install(site: &Site, id: StationId, from: Folder) -> anyhow::Result<Installed> {
     let next = install_epoch(&site.folder(id), &from, &Catalog::default())?;
     if site.stations.contains_key(&id) {
         site.client(id).reload()?;
@@ -59,7 +60,8 @@ fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
     let out = provision_next(&mut site, 5, 2, &[4]);
     for id in 0..4 {
         let next = install(&site, id, Folder::of(&out, id)).unwrap();
-        assert_eq!(site.client(id).status().unwrap().next_epoch, Some(next));
+        let shown = site.client(id).status().unwrap().next_epoch.unwrap();
+assert_eq!((shown.epoch, shown.first_run), (next.epoch, next.first_run));
     }
     // Station 3 sleeps through the changeover, and station 4 is captured.
     site.stop(3);

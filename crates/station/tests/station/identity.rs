@@ -86,8 +86,8 @@ fn a_changed_or_later_identity_is_refused_by_name() {
             "a file beside it has changed",
         ),
         (
-            text.replace("\"format\": 2", "\"format\": 3"),
-            "it has format 3",
+            text.replace("\"format\": 3", "\"format\": 4"),
+            "it has format 4",
         ),
         (text[..100].to_owned(), "station.json"),
     ] {

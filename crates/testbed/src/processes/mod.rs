@@ -20,7 +20,7 @@ use quiet_mesh_client::{Client, Error, RunReport, RunStatus};
 use quiet_mesh_core::{Fate, Input, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
 use quiet_mesh_sim::air::{Medium, TapOptions};
-use quiet_mesh_station::{Roster, Secret, provision};
+use quiet_mesh_station::{Secret, provision};
 use serde_json::{Map, Value, json};
 
 use crate::cluster::ClusterSettings;
@@ -83,9 +83,7 @@ impl Processes {
         let program = Program::new(settings)?;
         let (setup, out) = (&experiment.setup, &path::absolute(out)?);
         let (played, fleet) = (&experiment.scenario, out.join(FLEET));
-        let names = played.stations.iter().map(|it| it.name.clone());
-        let (class, algorithms) = (played.class.clone(), played.algorithms.clone());
-        let roster = Roster::new(class, &played.roles(), algorithms).named(names);
+        let roster = crate::roster_of(played)?;
         let secret = Secret::Insecure { seed: setup.seed };
         provision(&fleet, &roster, played.site().as_ref(), secret)?;
         fs::create_dir(out.join(LOGS))?;
