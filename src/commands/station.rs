@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_radio::{Address, Driver};
 use quiet_mesh_station::{Daemon, Folder};
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 
 use crate::logging::Log;
 
@@ -17,11 +18,28 @@ pub struct Station {
     /// The channel: its folder, its socket, or HOST:PORT
     #[arg(long, value_name = "ADDRESS")]
     channel: Address,
+    /// Also answer clients in this folder, which holds no key. The socket's group may connect
+    #[arg(long, value_name = "DIR")]
+    api: Option<PathBuf>,
+    /// Allow core dumps and debuggers, which see the keys
+    #[arg(long)]
+    debuggable: bool,
+}
+
+/// How a station's process is set up.
+#[derive(Default)]
+struct Setup {
+    api: Option<PathBuf>,
+    is_debuggable: bool,
 }
 
 impl Station {
     pub fn run(self, catalog: &Catalog) -> ExitCode {
-        run_station(self.folder, self.channel, catalog)
+        let setup = Setup {
+            api: self.api,
+            is_debuggable: self.debuggable,
+        };
+        run(self.folder, self.channel, catalog, setup)
     }
 }
 
@@ -32,12 +50,27 @@ pub fn run_station(
     driver: impl Driver + 'static,
     catalog: &Catalog,
 ) -> ExitCode {
+    run(folder.into(), driver, catalog, Setup::default())
+}
+
+fn run(
+    folder: PathBuf,
+    driver: impl Driver + 'static,
+    catalog: &Catalog,
+    setup: Setup,
+) -> ExitCode {
     let log = Log::start();
-    let ran = Daemon::open(&Folder::new(folder), driver, catalog).and_then(|mut daemon| {
+    let serve = || {
+        if !setup.is_debuggable {
+            // A limit on the size of core dumps does not stop one that is piped to a program.
+            set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+        }
+        let mut daemon = Daemon::open(&Folder::new(folder), driver, catalog)?;
+        setup.api.map_or(Ok(()), |api| daemon.share_api(&api))?;
         daemon.stop_on_signals()?;
         daemon.run()
-    });
-    ran.map_or_else(
+    };
+    serve().map_or_else(
         |error| {
             log.print(format!("error: {error:#}\n"));
             ExitCode::from(2)

@@ -24,7 +24,7 @@ impl Process {
     }
 
     pub fn station(dir: &Path, id: usize) -> Self {
-        let line = format!("station fleet/station-{id} --channel air");
+        let line = format!("station fleet/station-{id} --channel air --debuggable");
         let process = Process::start(dir, &line, &format!("{id}.log"));
         let status = format!("status fleet/station-{id}");
         wait_until(|| String::from_utf8_lossy(&run(dir, &status).stdout).contains("attached"));

@@ -5,7 +5,8 @@ use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Run, Time, Tracked};
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Delivery, Error, MAX_WAIT_S, Pending, Problem, RunPage, RunReport, SOCKET, Status, Submission,
+    Delivery, Error, MAX_WAIT_S, Pending, Problem, RosterEntry, RunPage, RunReport, SOCKET, Status,
+    Submission,
 };
 
 /// How long a delivery waits before it tries again.
@@ -184,6 +185,11 @@ impl Client {
     /// [`Self::status`], without waiting for the answer.
     pub fn begin_status(&self) -> Result<Pending<Status>, Error> {
         self.get("/v1/status")
+    }
+
+    /// The fleet's stations, by id.
+    pub fn roster(&self) -> Result<Vec<RosterEntry>, Error> {
+        self.get("/v1/roster")?.finish()
     }
 
     /// The station's metrics, in Prometheus' text format.

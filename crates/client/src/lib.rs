@@ -25,12 +25,18 @@ mod transport;
 pub use client::Client;
 pub use delivery::Delivery;
 pub use error::{Error, Problem};
+pub use jiff::Timestamp;
 pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};
 pub use quiet_mesh_core::{Ack, Decision, Fate, OrderId, Receipt, Run, StationId, Tracked};
 pub use report::{RecoveryReport, RunPage, RunReport, RunStatus, Values};
-pub use status::{FieldValue, NextEpoch, RadioState, RunProgress, StationClock, Status};
+pub use status::{
+    FieldValue, NextEpoch, NextRun, RadioState, RosterEntry, RunProgress, StationClock, Status,
+};
 pub use submission::Submission;
 pub use transport::Pending;
+
+/// The version of this client, and of the station that it was released with.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// The name of the API's socket in a station's folder.
 pub const SOCKET: &str = "api.sock";

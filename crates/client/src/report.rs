@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use jiff::Timestamp;
 use quiet_mesh_core::{Decision, Field, FieldKind, Outcome, Run, Slot, StationId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -28,6 +29,9 @@ pub struct RunReport {
     pub run: Run,
     /// How it stands. `Committed` and `Aborted` never change.
     pub status: RunStatus,
+    /// When it started, by the clock of the station's computer, if the station saw it under way.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub started_at: Option<Timestamp>,
     /// The deadline, if it committed or aborted.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub end_slot: Option<Slot>,
@@ -79,6 +83,7 @@ impl RunReport {
             station,
             run,
             status,
+            started_at: None,
             end_slot: None,
             excluded: None,
             result: None,

@@ -1,9 +1,17 @@
+use jiff::Timestamp;
 use quiet_mesh_core::{FieldKind, Role, Run, Slot, StationId, Time};
 use serde::{Deserialize, Serialize};
 
 /// A station's state. It names no neighbour and holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
+    /// The version of its program. It is empty before 0.2.0.
+    #[serde(default)]
+    pub version: String,
+    /// The clock of its computer.
+    pub time: Option<Timestamp>,
+    /// The next run to start, if it has a time lock.
+    pub next_run: Option<NextRun>,
     /// Its place on the roster.
     pub station: StationId,
     /// What its operator calls it.
@@ -33,7 +41,7 @@ pub struct Status {
     pub last_run: Option<Run>,
     /// Whether runs exclude the station until it has caught up.
     pub recovering: bool,
-    /// Whether the last write failed.
+    /// Whether the last write failed, or the store can take no more.
     pub disk_failing: bool,
     /// The input with every acknowledged change. While recovering it may be behind.
     pub input: Vec<FieldValue>,
@@ -41,6 +49,26 @@ pub struct Status {
     pub progress: RunProgress,
     /// What the operator should act on.
     pub alarms: Vec<String>,
+}
+
+/// A run that has not started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextRun {
+    /// Its number.
+    pub run: Run,
+    /// By [`Status::time`]. None on a virtual clock, and until the station has seen a run of its epoch.
+    pub starts_at: Option<Timestamp>,
+}
+
+/// One station of the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterEntry {
+    /// Its id.
+    pub station: StationId,
+    /// What its operator calls it.
+    pub name: Option<String>,
+    /// What it is for.
+    pub role: Role,
 }
 
 /// A roster epoch that has not begun.

@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Client;
-use quiet_mesh_core::StationId;
+use quiet_mesh_core::{StationId, StoreError};
 use rayon::prelude::*;
+
+use crate::store::Fault;
 
 /// The operator's record of an epoch, beside the stations' folders.
 pub(crate) const ROSTER_FILE: &str = "roster.json";
@@ -36,7 +38,7 @@ impl Folder {
         Client::new(&self.0)
     }
 
-    /// The one file that holds the station's state. It is absent until the first write.
+    /// The one file that holds the station's state. A rover makes it when it first starts.
     pub fn store(&self) -> PathBuf {
         self.0.join("state/store.redb")
     }
@@ -73,6 +75,18 @@ impl Folder {
             "{path} is not a station's folder: it has no `identity`. `quiet-mesh provision` makes one"
         );
         Ok(())
+    }
+
+    /// Says what to do about a store that does not open. Only a damaged one is to be moved.
+    pub(crate) fn unusable_store(&self, error: StoreError) -> anyhow::Error {
+        let advice = match &error {
+            StoreError::Format(_) => " with this version of the program",
+            StoreError::Foreign(_) => " (put this station's own store there, or move it away)",
+            _ => "",
+        };
+        let cause = Fault::behind(&error).map_or(error.into(), anyhow::Error::from);
+        let store = self.store();
+        cause.context(format!("cannot use {}{advice}", store.display()))
     }
 
     /// Keeps any other station out for as long as the handle is open. The kernel drops the lock

@@ -7,12 +7,13 @@ use quiet_mesh_core::{Change, Input, OrderId, Receipt, Run};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 
-use super::http::{Code, Failure, Request, bad_request};
+use super::cause::{Cause, Failure, bad_request};
+use super::http::Request;
 
 pub(super) const MAX_KEY_BYTES: usize = 256;
 
 /// Every method and path.
-pub(super) const ROUTES: [(&str, &str); 10] = [
+pub(super) const ROUTES: [(&str, &str); 11] = [
     ("POST", "/v1/inputs"),
     ("GET", "/v1/fate"),
     ("POST", "/v1/orders"),
@@ -20,6 +21,7 @@ pub(super) const ROUTES: [(&str, &str); 10] = [
     ("GET", "/v1/runs"),
     ("GET", "/v1/runs/{run}"),
     ("GET", "/v1/status"),
+    ("GET", "/v1/roster"),
     ("POST", "/v1/reload"),
     ("GET", "/metrics"),
     ("GET", "/openapi.json"),
@@ -34,6 +36,7 @@ pub(super) enum Call {
     Page(PageQuery),
     Run(WhichRun, Duration),
     Status,
+    Roster,
     Reload,
     Metrics,
     OpenApi,
@@ -85,11 +88,13 @@ impl Call {
         };
         let Some((method, _)) = ROUTES.iter().find(|(_, known)| *known == path) else {
             let message = format!("there is no {path:?}: /openapi.json lists the paths");
-            return Err(Code::NOT_FOUND.because("not-found", message));
+            return Err(Cause::NotFound.because(message));
         };
         if *method != request.method {
-            let message = format!("{path} takes {method}");
-            return Err(Code::WRONG_METHOD.because("wrong-method", message));
+            return Err(Failure {
+                allow: Some(method.to_string()),
+                ..Cause::WrongMethod.because(format!("{path} takes {method}"))
+            });
         }
         let plain = |call| query(request).map(|NoQuery {}| call);
         let wait = || query(request).map(|WaitQuery { wait }| wait);
@@ -101,6 +106,7 @@ impl Call {
             "/v1/fate" => query(request).map(Call::Fate),
             "/v1/runs" => query(request).map(Call::Page),
             "/v1/status" => plain(Call::Status),
+            "/v1/roster" => plain(Call::Roster),
             "/v1/reload" => plain(Call::Reload),
             "/metrics" => plain(Call::Metrics),
             _ => plain(Call::OpenApi),

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use rand::prelude::*;
 use serde_json::Value;
+use strum::VariantArray;
 
 use super::OPENAPI;
 use super::call::{Call, MAX_KEY_BYTES, ROUTES};
+use super::cause::Cause;
 use super::http::Request;
 
 const SEEDS: [(&str, &str); 7] = [
@@ -63,7 +65,7 @@ fn any_request_is_a_call_or_gets_a_refusal() {
             idempotency_key: None,
             body: &parts[1],
         });
-        codes.insert(call.as_ref().map_or_else(|failure| failure.code.0, |_| 200));
+        codes.insert(call.as_ref().map_or_else(|failure| failure.code, |_| 200));
         if let Ok(Call::Submit(input)) = call {
             assert!(input.key.is_none_or(|key| key.len() <= MAX_KEY_BYTES));
         }
@@ -81,4 +83,18 @@ fn the_description_has_every_route_and_no_other() {
     }
     let served = ROUTES.map(|(method, path)| (method.to_owned(), path));
     assert_eq!(described, served.into());
+}
+
+#[test]
+fn the_description_has_every_error_under_its_code() {
+    let description: Value = serde_json::from_str(OPENAPI).unwrap();
+    let names = Vec::from_iter(Cause::VARIANTS.iter().map(Cause::to_string));
+    let components = &description["components"];
+    let listed = &components["schemas"]["Problem"]["properties"]["error"]["enum"];
+    assert_eq!(*listed, Value::from(names));
+    for cause in Cause::VARIANTS {
+        let response = &components["responses"][format!("Status{}", cause.code())];
+        let text = response["description"].as_str().unwrap();
+        assert!(text.contains(&format!("`{cause}`")), "{cause}");
+    }
 }

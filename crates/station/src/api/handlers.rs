@@ -2,34 +2,43 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quiet_mesh_client::{NewOrder, OrderReport, OrderStatus, RunStatus, Status};
-use quiet_mesh_core::{Ack, Event, Fate, Input, OrderId, Refusal, Run, Tracked};
+use quiet_mesh_core::{Ack, Event, Fate, Input, OrderId, Refusal, Run, StoreError, Tracked};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
 use super::call::{Call, FateQuery, WhichRun};
-use super::http::{Code, Failure, Response, bad_request};
+use super::cause::{Cause, Failure, bad_request};
+use super::http::Response;
 use super::journal::Journal;
 use super::lobby::Lobby;
 use super::records::Records;
 use super::waking::Waking;
-use super::{OPENAPI, metrics, orders, status};
+use super::{OPENAPI, alarms, metrics, orders, status};
 use crate::daemon::{Notice, Shared};
+use crate::store::Fault;
 
 /// The most clients that wait for a run to end. Each costs 11 KiB.
 pub(super) const MAX_WAITING: usize = 128;
 
+/// The most inputs that wait for the disk. More would leave no room for those who only read.
+pub(super) const MAX_SAVING: usize = 256;
+
 /// How long a client waits for the disk.
 const SAVE_PATIENCE: Duration = Duration::from_secs(20);
+
+const FATE_KEY: &str = "Fate-Key";
 
 type Answer = Result<Response, Failure>;
 
 pub(super) struct Handlers {
     shared: Arc<Shared>,
     waking: Arc<Waking>,
+    sockets: Vec<PathBuf>,
     journal: RefCell<Journal>,
     last_ticket: Cell<u64>,
     /// The clients that wait for the disk, by ticket.
@@ -39,10 +48,11 @@ pub(super) struct Handlers {
 }
 
 impl Handlers {
-    pub fn new(shared: Arc<Shared>, waking: Arc<Waking>) -> Self {
+    pub fn new(shared: Arc<Shared>, waking: Arc<Waking>, sockets: Vec<PathBuf>) -> Self {
         Handlers {
             shared,
             waking,
+            sockets,
             journal: RefCell::default(),
             last_ticket: Cell::new(0),
             saving: RefCell::default(),
@@ -55,7 +65,7 @@ impl Handlers {
         match call {
             Call::Submit(input) => self.submit(input).await,
             Call::Reload => {
-                let ticket = self.new_ticket();
+                let ticket = self.new_ticket()?;
                 self.shared.update(|state| state.reload(ticket));
                 self.saved(ticket).await
             }
@@ -66,11 +76,14 @@ impl Handlers {
                 .order_unless(id, OrderStatus::Waiting, wait)
                 .await
                 .map(|it| Response::json(&it)),
-            Call::Page(query) => Ok(Response::json(&self.records().page(query.from)?)),
+            Call::Page(query) => Ok(Response::json(&self.read(|it| it.page(query.from))?)),
             Call::Status => Ok(Response::json(&self.status())),
+            Call::Roster => Ok(Response::json(&status::roster(
+                &self.shared.lock().identity,
+            ))),
             Call::Metrics => {
-                let counts = self.shared.lock().counts;
-                let text = metrics::render(&self.status(), &self.journal.borrow(), counts);
+                let (status, journal) = (self.status(), self.journal.borrow());
+                let text = metrics::render(&status, &journal, &self.shared.lock());
                 Ok(Response::text(metrics::CONTENT_TYPE, text))
             }
             Call::OpenApi => Ok(Response::text("application/json", OPENAPI)),
@@ -78,12 +91,25 @@ impl Handlers {
     }
 
     async fn submit(&self, input: Input) -> Answer {
-        let (ticket, has_key) = (self.new_ticket(), input.key.is_some());
-        let input = self.records().screen(input)?;
+        let (ticket, has_key) = (self.new_ticket()?, input.key.is_some());
+        // Otherwise each repeat would replace the one before it, and all would count.
+        let last_run = self.shared.lock().last_run;
+        if let Some(run) = input.replaces.filter(|&run| Some(run) > last_run) {
+            return Err(match self.shared.lock().in_step {
+                true => Cause::NotLost.because(format!(
+                    "`replaces` is {run}, but no input is lost before its first run has ended"
+                )),
+                false => Refusal::NoTimeLock.into(),
+            });
+        }
+        if let Some(fault) = self.shared.store.condemned() {
+            return Err(Cause::NotSaved.because(fault));
+        }
+        let input = self.read(|records| records.screen(input))?;
         (self.shared).update(|state| state.node.submit_screened(ticket, input));
         let response = self.saved(ticket).await?;
         Ok(match has_key {
-            true => response.with_issued_key(None),
+            true => response.with_header(FATE_KEY, None),
             false => response,
         })
     }
@@ -115,7 +141,7 @@ impl Handlers {
             self.waking.caught_up().await;
         }
         let run = self.number(which)?;
-        let look = || Ok(self.records().report(run)?);
+        let look = || self.read(|records| records.report(run));
         let report = self.watch(wait, look, |report| report.status != RunStatus::Pending);
         let mut report = report.await?;
         report.stale = which == WhichRun::Latest && !self.shared.lock().in_step;
@@ -130,7 +156,7 @@ impl Handlers {
         };
         match (query.receipt, query.first_run) {
             (Some(receipt), None) => {
-                let look = || Ok(self.records().track(receipt.clone(), key)?);
+                let look = || self.read(|records| records.track(receipt.clone(), key));
                 let has_news = |it: &Tracked| has_news(&it.fate) || it.receipt != receipt;
                 let tracked = self.watch(query.wait, look, has_news).await?;
                 if tracked.receipt.number.is_some() {
@@ -139,7 +165,7 @@ impl Handlers {
                 Ok(Response::json(&tracked))
             }
             (None, Some(first_run)) => {
-                let look = || Ok(self.records().fate(first_run, key)?);
+                let look = || self.read(|records| records.fate(first_run, key));
                 let fate = self.watch(query.wait, look, has_news).await?;
                 self.note_fate(&fate);
                 Ok(Response::json(&fate))
@@ -165,11 +191,11 @@ impl Handlers {
             WhichRun::Latest if !state.in_step && state.node.status().recovering => {
                 let message = "the station has restarted and has no clock yet, so it cannot tell \
                                which run is the latest: ask for a run by its number";
-                Err(Code::UNAVAILABLE.because("no-time-lock", message))
+                Err(Cause::NoTimeLock.because(message))
             }
-            WhichRun::Latest => state.last_run.ok_or_else(|| {
-                Code::NOT_FOUND.because("no-run-yet", "the station has seen no run end yet")
-            }),
+            WhichRun::Latest => state
+                .last_run
+                .ok_or_else(|| Cause::NoRunYet.because("the station has seen no run end yet")),
             WhichRun::Next if state.in_step => Ok(state.last_run.map_or(0, |run| run + 1)),
             WhichRun::Next => Err(Refusal::NoTimeLock.into()),
         }
@@ -197,15 +223,19 @@ impl Handlers {
             Ok(Some(news)) => news,
             Ok(None) => {
                 let message = format!("{MAX_WAITING} newer clients are waiting");
-                Err(Code::UNAVAILABLE.because("busy", message))
+                Err(Cause::Busy.because(message))
             }
             Err(_) => look(),
         }
     }
 
-    fn new_ticket(&self) -> u64 {
+    fn new_ticket(&self) -> Result<u64, Failure> {
+        if self.saving.borrow().len() >= MAX_SAVING {
+            let message = format!("{MAX_SAVING} clients are waiting for the disk");
+            return Err(Cause::Busy.because(message));
+        }
         self.last_ticket.update(|ticket| ticket + 1);
-        self.last_ticket.get()
+        Ok(self.last_ticket.get())
     }
 
     /// The answer that the disk's thread gives under `ticket`.
@@ -249,18 +279,18 @@ impl Handlers {
         match notice {
             Notice::Event(Event::Answer { ticket, answer }) => {
                 let issued = |ack: &Ack| Some(ack.receipt.to_string());
-                let answer = answer.map(|ack| Response::json(&ack).with_issued_key(issued(&ack)));
+                let answer =
+                    answer.map(|ack| Response::json(&ack).with_header(FATE_KEY, issued(&ack)));
                 self.reply(ticket, answer.map_err(Failure::from));
             }
             Notice::Deadline
             | Notice::Event(Event::Outcome(_) | Event::Learned(_) | Event::OrdersSaved) => {
                 self.new_records.notify_waiters();
-                // A recovery may raise an alarm.
-                return matches!(notice, Notice::Event(Event::Outcome(it)) if it.recovery.is_some());
+                return true;
             }
             Notice::Reloaded(ticket, found) => {
                 let answer = found.map(|()| Response::json(&self.status()));
-                let refuse = |reason| Code::CONFLICT.because("bad-epoch", reason);
+                let refuse = |reason| Cause::BadEpoch.because(reason);
                 self.reply(ticket, answer.map_err(refuse));
                 return true;
             }
@@ -275,15 +305,25 @@ impl Handlers {
     }
 
     fn status(&self) -> Status {
-        status::of(&self.shared.lock(), self.journal.borrow().alarms())
+        let mut status = status::of(&self.shared.lock());
+        status.disk_failing |= self.shared.store.condemned().is_some();
+        status.alarms = alarms::of(&self.shared, &self.sockets);
+        status.alarms.extend(self.journal.borrow().alarms());
+        status
     }
 
-    fn records(&self) -> Records<'_> {
-        Records::of(&self.shared)
+    /// Asks the store. Damage that this brings out is everyone's business.
+    fn read<T>(&self, ask: impl FnOnce(&Records) -> Result<T, StoreError>) -> Result<T, Failure> {
+        let answer = ask(&Records::of(&self.shared));
+        if let Some(fault) = answer.as_ref().err().and_then(Fault::behind) {
+            self.shared.store.report(&fault);
+            self.log_status();
+        }
+        Ok(answer?)
     }
 }
 
 fn slow_disk() -> Failure {
     let message = "the disk is slow, and may yet save this: send it again with its key";
-    Code::UNAVAILABLE.because("not-saved", message)
+    Cause::NotSaved.because(message)
 }

@@ -3,9 +3,9 @@
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::{Body, Bytes, Incoming};
 use hyper::header::{CONTENT_TYPE, HeaderMap};
-use quiet_mesh_client::Problem;
-use quiet_mesh_core::{Refusal, StoreError};
 use serde::Serialize;
+
+use super::cause::{Cause, Failure, bad_request};
 
 pub(super) const MAX_HEAD: usize = 4096;
 pub(super) const MAX_BODY: usize = 8192;
@@ -22,44 +22,10 @@ pub(super) struct Request<'a> {
 
 #[derive(Debug)]
 pub(super) struct Response {
-    code: Code,
+    code: u16,
     content_type: &'static str,
-    issued_key: Option<String>,
+    header: Option<(&'static str, String)>,
     body: Vec<u8>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Code(pub u16);
-
-/// A response that is not a success.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) struct Failure {
-    pub code: Code,
-    pub problem: Problem,
-}
-
-impl Code {
-    const OK: Code = Code(200);
-    pub const BAD_REQUEST: Code = Code(400);
-    pub const NOT_FOUND: Code = Code(404);
-    pub const WRONG_METHOD: Code = Code(405);
-    pub const CONFLICT: Code = Code(409);
-    pub const TOO_LARGE: Code = Code(413);
-    pub const UNPROCESSABLE: Code = Code(422);
-    pub const INTERNAL: Code = Code(500);
-    pub const UNAVAILABLE: Code = Code(503);
-
-    pub fn because(self, error: &str, message: impl ToString) -> Failure {
-        let problem = Problem {
-            error: error.to_owned(),
-            message: message.to_string(),
-            retry: self == Code::UNAVAILABLE,
-        };
-        Failure {
-            code: self,
-            problem,
-        }
-    }
 }
 
 /// Reads a request's body, and has `interpret` say what the whole asks for.
@@ -69,7 +35,7 @@ pub(super) async fn read<T>(
 ) -> Result<T, Failure> {
     let too_large = || {
         let limit = format!("a request's body is at most {MAX_BODY} bytes");
-        Code::TOO_LARGE.because("too-large", limit)
+        Cause::TooLarge.because(limit)
     };
     let (head, body) = request.into_parts();
     if body.size_hint().lower() > MAX_BODY as u64 {
@@ -103,16 +69,12 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<Vec<u8>>, Failure> {
     }
 }
 
-pub(super) fn bad_request(message: impl ToString) -> Failure {
-    Code::BAD_REQUEST.because("bad-request", message)
-}
-
 impl Response {
     pub fn text(content_type: &'static str, body: impl Into<Vec<u8>>) -> Self {
         Response {
-            code: Code::OK,
+            code: 200,
             content_type,
-            issued_key: None,
+            header: None,
             body: body.into(),
         }
     }
@@ -123,14 +85,15 @@ impl Response {
         Response::text("application/json", body)
     }
 
-    pub fn with_issued_key(self, issued_key: Option<String>) -> Self {
-        Response { issued_key, ..self }
+    pub fn with_header(self, name: &'static str, value: Option<String>) -> Self {
+        let header = value.map(|value| (name, value));
+        Response { header, ..self }
     }
 
     pub fn into_http(self) -> hyper::Response<Full<Bytes>> {
-        let mut head = hyper::Response::builder().status(self.code.0);
-        if let Some(key) = self.issued_key {
-            head = head.header("Fate-Key", key);
+        let mut head = hyper::Response::builder().status(self.code);
+        if let Some((name, value)) = self.header {
+            head = head.header(name, value);
         }
         let head = head.header(CONTENT_TYPE, self.content_type);
         head.body(self.body.into()).expect("a valid head")
@@ -138,37 +101,11 @@ impl Response {
 }
 
 impl From<Failure> for Response {
-    fn from(Failure { code, problem }: Failure) -> Self {
+    fn from(failure: Failure) -> Self {
+        let response = Response::json(&failure.problem).with_header("Allow", failure.allow);
         Response {
-            code,
-            ..Response::json(&problem)
-        }
-    }
-}
-
-impl From<Refusal> for Failure {
-    fn from(refusal: Refusal) -> Self {
-        let (code, error) = match refusal {
-            Refusal::NoTimeLock => (Code::UNAVAILABLE, "no-time-lock"),
-            Refusal::Busy => (Code::UNAVAILABLE, "busy"),
-            Refusal::NotSaved => (Code::UNAVAILABLE, "not-saved"),
-            Refusal::NotARover => (Code::CONFLICT, "not-a-rover"),
-            Refusal::Unsettled => (Code::CONFLICT, "unsettled"),
-            Refusal::KeyReused => (Code::CONFLICT, "key-reused"),
-            Refusal::UnknownField { .. } => (Code::UNPROCESSABLE, "unknown-field"),
-            Refusal::WrongChange { .. } => (Code::UNPROCESSABLE, "wrong-change"),
-            Refusal::Overflow { .. } => (Code::UNPROCESSABLE, "overflow"),
-            Refusal::Underflow { .. } => (Code::UNPROCESSABLE, "underflow"),
-        };
-        code.because(error, refusal)
-    }
-}
-
-impl From<StoreError> for Failure {
-    fn from(error: StoreError) -> Self {
-        match error {
-            StoreError::Backend(_) => Code::UNAVAILABLE.because("store-unreadable", error),
-            _ => Code::INTERNAL.because("store-damaged", error),
+            code: failure.code,
+            ..response
         }
     }
 }

@@ -4,6 +4,9 @@ use log::{error, info, warn};
 use quiet_mesh_client::{RadioState, Status};
 use quiet_mesh_core::{Event, Outcome, Recovery, Run};
 
+/// One abort, or two, may be bad luck.
+const ALARMING_ABORTS: u64 = 3;
+
 /// The log names no neighbour, and holds no key, input or result.
 #[derive(Default)]
 pub(super) struct Journal {
@@ -13,6 +16,8 @@ pub(super) struct Journal {
     pub excluded: u64,
     pub aborted: u64,
     pub learned: u64,
+    /// The aborts since the last commit, and the first of them.
+    aborts: Option<(u64, Run)>,
     clone_heard: Option<Run>,
     /// The first run that showed a lost disk.
     loss: Option<Run>,
@@ -36,11 +41,15 @@ impl Journal {
             Event::Answer { .. } => self.refused += 1,
             Event::Outcome(ref outcome) if outcome.decision.is_some() => {
                 self.committed += 1;
+                self.aborts = None;
                 self.algorithm_failed.take_if(|&mut run| run < outcome.run);
                 self.excluded += u64::from(outcome.counted.is_none());
                 self.overflowed.take_if(|_| outcome.recovery.is_some());
             }
-            Event::Outcome(_) => self.aborted += 1,
+            Event::Outcome(ref outcome) => {
+                self.aborted += 1;
+                self.aborts.get_or_insert((0, outcome.run)).0 += 1;
+            }
             Event::Learned(_) => self.learned += 1,
             Event::CloneHeard(run) => self.clone_heard = Some(run),
             Event::RecoveryOverflow(run) => self.overflowed = Some(run),
@@ -66,7 +75,15 @@ impl Journal {
         let loss = self.loss.map(|run| {
             format!("the disk was wiped or rolled back before run {run}: any input that no run had counted is lost until its client sends it again")
         });
-        [clone, loss, overflow, failure].into_iter().flatten()
+        let aborts = self.aborts.filter(|&(count, _)| count >= ALARMING_ABORTS);
+        let aborts = aborts.map(|(_, first)| {
+            format!(
+                "every run since run {first} has aborted here: the latest one's report says why"
+            )
+        });
+        [aborts, clone, loss, overflow, failure]
+            .into_iter()
+            .flatten()
     }
 
     pub fn log_event(event: &Event) {

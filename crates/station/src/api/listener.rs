@@ -1,50 +1,55 @@
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
-use std::path::PathBuf;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use quiet_mesh_radio::with_short_path;
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::{UnixListener, UnixSocket};
 
 use crate::Folder;
 
-/// The API's socket. Only the folder's owner, the station's own user and root get through.
+/// The kernel cuts this to its own limit.
+const BACKLOG: u32 = u16::MAX as u32;
+
+/// A socket of the API. Its mode says who may connect.
 pub(super) struct Listener {
-    socket: UnixListener,
-    path: PathBuf,
-    users: [u32; 3],
+    pub socket: UnixListener,
+    pub path: PathBuf,
+    _lock: Option<File>,
 }
 
 impl Listener {
-    /// The caller holds the folder's lock, which shows that any socket there is stale.
-    pub fn bind(folder: &Folder) -> Result<Self> {
-        let path = folder.socket();
+    /// For the station's own user. The caller holds the folder's lock.
+    pub fn private(folder: &Folder) -> Result<Self> {
+        Self::bind(folder.socket(), 0o600, None)
+    }
+
+    /// For the socket's group too.
+    pub fn shared(path: &Path) -> Result<Self> {
+        let cannot = || format!("cannot make the folder {}", path.display());
+        fs::create_dir_all(path).with_context(cannot)?;
+        let folder = Folder::new(path);
+        Self::bind(folder.socket(), 0o660, Some(folder.lock()?))
+    }
+
+    /// The lock shows that any socket at `path` is stale.
+    fn bind(path: PathBuf, mode: u32, lock: Option<File>) -> Result<Self> {
         let bind = || -> io::Result<UnixListener> {
             if fs::symlink_metadata(&path).is_ok_and(|found| found.file_type().is_socket()) {
                 fs::remove_file(&path)?;
             }
-            let socket = with_short_path(&path, |path| UnixListener::bind(path))?;
-            fs::set_permissions(&path, Permissions::from_mode(0o600))?;
-            Ok(socket)
+            let socket = UnixSocket::new_stream()?;
+            with_short_path(&path, |path| socket.bind(path))?;
+            // Nobody can connect before the socket listens.
+            fs::set_permissions(&path, Permissions::from_mode(mode))?;
+            socket.listen(BACKLOG)
         };
-        let owner = fs::metadata(folder.path())?.uid();
         Ok(Listener {
             socket: bind().with_context(|| format!("cannot listen on {}", path.display()))?,
-            users: [owner, rustix::process::geteuid().as_raw(), 0],
             path,
+            _lock: lock,
         })
-    }
-
-    /// The next client. The socket's mode comes just after its binding, so each client's user is
-    /// checked as well.
-    pub async fn accept(&self) -> io::Result<UnixStream> {
-        loop {
-            let (stream, _) = self.socket.accept().await?;
-            if (stream.peer_cred()).is_ok_and(|peer| self.users.contains(&peer.uid())) {
-                return Ok(stream);
-            }
-        }
     }
 }
 

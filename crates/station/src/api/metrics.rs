@@ -1,14 +1,15 @@
-use prometheus::{IntCounter, IntGauge, Opts, Registry, TextEncoder};
+use prometheus::{Gauge, IntCounter, IntGauge, Opts, Registry, TextEncoder};
 use quiet_mesh_client::{RadioState, Status};
 
 use super::journal::Journal;
-use crate::daemon::Counts;
+use crate::daemon::State;
 
 /// Prometheus' own text format. The textfile collector reads no OpenMetrics.
 pub(super) const CONTENT_TYPE: &str = prometheus::TEXT_FORMAT;
 
 /// The station's health. Metrics travel far, so none shows an input, a result or a neighbour.
-pub(super) fn render(status: &Status, journal: &Journal, counts: Counts) -> String {
+pub(super) fn render(status: &Status, journal: &Journal, state: &State) -> String {
+    let counts = state.counts;
     let attached = status.radio == RadioState::Attached;
     #[rustfmt::skip]
     let gauges = [
@@ -42,6 +43,10 @@ pub(super) fn render(status: &Status, journal: &Journal, counts: Counts) -> Stri
             gauge.set(value);
             registry.register(Box::new(gauge))?;
         }
+        let help = "The longest that a write to the store has taken";
+        let slowest = Gauge::with_opts(named("slowest_save_seconds", help))?;
+        slowest.set(state.saves.slowest.as_secs_f64());
+        registry.register(Box::new(slowest))?;
         for (name, help, value) in counters {
             let counter = IntCounter::with_opts(named(&format!("{name}_total"), help))?;
             counter.inc_by(value);

@@ -2,7 +2,9 @@
 //!
 //! [`server`] is the transport. It makes a [`call`] of each request, which [`handlers`] answers.
 
+mod alarms;
 mod call;
+mod cause;
 #[cfg(test)]
 mod fuzz;
 mod handlers;

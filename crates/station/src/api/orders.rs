@@ -3,7 +3,7 @@
 use quiet_mesh_client::{NewOrder, OrderReport, OrderStatus};
 use quiet_mesh_core::{Node, Order, OrderFate, OrderId, OrderRefusal};
 
-use super::http::{Code, Failure};
+use super::cause::{Cause, Failure};
 
 /// The order that a client asks for. Without a key it is a new one.
 pub(super) fn order(NewOrder { text, to, key }: NewOrder) -> Order {
@@ -24,14 +24,14 @@ pub(super) fn report(node: &Node, id: OrderId) -> OrderReport {
 
 impl From<OrderRefusal> for Failure {
     fn from(refusal: OrderRefusal) -> Self {
-        let (code, error) = match refusal {
-            OrderRefusal::NoTimeLock => (Code::UNAVAILABLE, "no-time-lock"),
-            OrderRefusal::Busy => (Code::UNAVAILABLE, "busy"),
-            OrderRefusal::NoRoom => (Code::CONFLICT, "no-room"),
-            OrderRefusal::NotARover(_) => (Code::CONFLICT, "not-a-rover"),
-            OrderRefusal::KeyReused => (Code::CONFLICT, "key-reused"),
-            OrderRefusal::TooLong { .. } => (Code::UNPROCESSABLE, "too-long"),
+        let cause = match refusal {
+            OrderRefusal::NoTimeLock => Cause::NoTimeLock,
+            OrderRefusal::Busy => Cause::Busy,
+            OrderRefusal::NoRoom => Cause::NoRoom,
+            OrderRefusal::NotARover(_) => Cause::NotARover,
+            OrderRefusal::KeyReused => Cause::KeyReused,
+            OrderRefusal::TooLong { .. } => Cause::TooLong,
         };
-        code.because(error, refusal)
+        cause.because(refusal)
     }
 }

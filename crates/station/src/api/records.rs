@@ -45,6 +45,7 @@ impl<'a> Records<'a> {
         if report.status != RunStatus::Committed {
             report.learned = Decision::learned(run, self.store)?;
         }
+        report.started_at = self.store.last_start(run..=run)?.map(|(_, start)| start);
         Ok(report)
     }
 

@@ -1,8 +1,11 @@
 //! The API's transport: connections, their limits, and HTTP.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -19,7 +22,7 @@ use tokio::task::{self, LocalSet};
 use tokio::time::{sleep, timeout};
 
 use super::call::Call;
-use super::handlers::{Handlers, MAX_WAITING};
+use super::handlers::{Handlers, MAX_SAVING, MAX_WAITING};
 use super::http::{self, MAX_HEAD, MAX_HEADERS, Response};
 use super::listener::Listener;
 use super::lobby::Lobby;
@@ -34,7 +37,7 @@ const MAX_IDLE: usize = 512;
 const MAX_ARRIVING: usize = 32;
 
 /// The most requests under way. Slow and waiting clients cannot fill this.
-const MAX_REQUESTS: usize = MAX_ARRIVING + MAX_WAITING + 64;
+const MAX_REQUESTS: usize = MAX_ARRIVING + MAX_WAITING + MAX_SAVING + 32;
 
 /// How long a client may take to begin its request, again to finish it, and again to read
 /// the response.
@@ -45,7 +48,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Server {
     shared: Arc<Shared>,
-    listener: Listener,
+    listeners: Vec<Listener>,
     runtime: Runtime,
     waking: Arc<Waking>,
 }
@@ -55,11 +58,17 @@ impl Server {
         let mut runtime = runtime::Builder::new_current_thread();
         let runtime = runtime.enable_all().max_io_events_per_tick(64).build()?;
         Ok(Server {
-            listener: runtime.block_on(async { Listener::bind(folder) })?,
+            listeners: vec![runtime.block_on(async { Listener::private(folder) })?],
             shared,
             runtime,
             waking: Arc::default(),
         })
+    }
+
+    pub fn share(&mut self, folder: &Path) -> Result<()> {
+        let _in_runtime = self.runtime.enter();
+        self.listeners.push(Listener::shared(folder)?);
+        Ok(())
     }
 
     pub fn stop_on_signals(&self) -> Result<()> {
@@ -76,7 +85,9 @@ impl Server {
 
     /// Answers clients on this thread until the station stops.
     pub fn serve(&self) {
-        let handlers = Rc::new(Handlers::new(self.shared.clone(), self.waking.clone()));
+        let sockets = self.listeners.iter().map(|it| it.path.clone()).collect();
+        let handlers = Handlers::new(self.shared.clone(), self.waking.clone(), sockets);
+        let handlers = Rc::new(handlers);
         LocalSet::new().block_on(&self.runtime, async {
             tokio::select! {
                 () = handlers.follow_notices() => {}
@@ -95,7 +106,11 @@ impl Server {
         // Further clients wait in the socket's backlog.
         let room = Arc::new(Semaphore::new(MAX_IDLE + MAX_REQUESTS));
         while let Ok(place) = room.clone().acquire_owned().await {
-            let Ok(stream) = self.listener.accept().await else {
+            let next = poll_fn(|context| {
+                let mut polls = (self.listeners.iter()).map(|it| it.socket.poll_accept(context));
+                polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+            });
+            let Ok((stream, _)) = next.await else {
                 sleep(ACCEPT_PAUSE).await;
                 continue;
             };

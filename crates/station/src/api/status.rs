@@ -1,18 +1,26 @@
-use quiet_mesh_client::{FieldValue, NextEpoch, RadioState, RunProgress, Status};
-use quiet_mesh_core::FieldKind;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use quiet_mesh_client::{
+    FieldValue, NextEpoch, NextRun, RadioState, RosterEntry, RunProgress, Status, VERSION,
+};
+use quiet_mesh_core::{FieldKind, Run};
 use quiet_mesh_radio::LinkState;
 
 use crate::daemon::State;
 use crate::fleet::Identity;
 
-/// The station's status. `heard` is the alarms that came as events.
-pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
+/// The station's status, less its alarms.
+pub(super) fn of(state: &State) -> Status {
     let (identity, node) = (&state.identity, state.node.status());
     let fleet = &identity.fleet;
     let filled = fleet.fields().iter().zip(node.input);
     let filled =
         filled.filter(|(field, _)| field.kind != FieldKind::Memo && fleet.is_rover(identity.id()));
     Status {
+        version: VERSION.to_owned(),
+        time: Some(Timestamp::now()),
+        next_run: node.time.map(|now| next_run(state, now.next_run())),
         station: identity.id(),
         name: identity.card.name.clone(),
         role: fleet.roles()[usize::from(identity.id())],
@@ -31,7 +39,7 @@ pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
         clock: node.time.map(Into::into),
         last_run: state.last_run,
         recovering: node.recovering,
-        disk_failing: state.write_error.is_some() || state.keys_error.is_some(),
+        disk_failing: state.saves.error.is_some() || state.keys_error.is_some(),
         input: (filled.map(|(field, value)| FieldValue {
             field: field.name.clone(),
             kind: field.kind,
@@ -44,7 +52,7 @@ pub(super) fn of(state: &State, heard: impl Iterator<Item = String>) -> Status {
             voted: node.voted,
             votes: node.votes,
         },
-        alarms: alarms(state).chain(heard).collect(),
+        alarms: Vec::new(),
     }
 }
 
@@ -62,23 +70,24 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
     }
 }
 
-fn alarms(state: &State) -> impl Iterator<Item = String> {
-    let has_failed = matches!(state.link, LinkState::Down(_) | LinkState::Refused(_));
-    let radio = has_failed.then(|| format!("the radio is {}", state.link));
-    let write = state.write_error.as_ref();
-    let write =
-        write.map(|error| format!("the station cannot save, so it takes no input: {error}"));
-    let keys = state.keys_error.as_ref();
-    let keys = keys.map(|error| format!("old keys could not be erased: {error}"));
-    let silence = state.silence.map(|silence| silence.to_string());
-    [
-        radio,
-        silence,
-        write,
-        keys,
-        state.shut_out.as_ref().map(ToString::to_string),
-        state.announcement_error.clone(),
-    ]
-    .into_iter()
-    .flatten()
+fn next_run(state: &State, run: Run) -> NextRun {
+    let period = Duration::from_nanos(state.identity.fleet.timing().period_ns);
+    // An earlier epoch may have had another period.
+    let is_in_pace = |timed| !state.clock_waits && timed >= state.identity.first_run();
+    let starts_at = (state.run_start).filter(|&(timed, _)| is_in_pace(timed));
+    let starts_at = starts_at.and_then(|(timed, start)| {
+        let periods = run.checked_sub(timed)?.try_into().ok()?;
+        start.checked_add(period.checked_mul(periods)?).ok()
+    });
+    NextRun { run, starts_at }
+}
+
+pub(super) fn roster(identity: &Identity) -> Vec<RosterEntry> {
+    let names = &identity.card.roster.names;
+    let entry = |(station, &role)| RosterEntry {
+        station,
+        name: names.get(usize::from(station)).cloned().flatten(),
+        role,
+    };
+    (0..).zip(identity.fleet.roles()).map(entry).collect()
 }

@@ -185,6 +185,7 @@ impl Host for Air<'_> {
     fn clock(&mut self, waits: bool) {
         self.errands.flush();
         self.errands.clock_waits = waits;
+        self.errands.tell(move |state| state.clock_waits = waits);
     }
 
     fn settle(&mut self) {

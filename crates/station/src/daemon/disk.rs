@@ -1,4 +1,4 @@
-//! The thread that writes.
+//! The thread that keeps the identity: it erases keys, and installs and begins epochs.
 
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, erase_stack};
@@ -22,12 +22,8 @@ impl Disk {
     pub fn serve(&mut self, shared: &Shared) -> Result<()> {
         while let Some(chore) = (shared.wait_for_chores()).and_then(|mut state| state.take_chore())
         {
-            let handles_keys = !matches!(chore, Chore::Write(_) | Chore::NoteLastRun(_));
+            let handles_keys = !matches!(chore, Chore::NoteLastRun(_));
             match chore {
-                Chore::Write(write) => {
-                    let error = shared.store.save(&write).err().map(|it| it.to_string());
-                    shared.update(|state| state.written(error));
-                }
                 Chore::SaveKeys(keys) => {
                     let saved = self.keys.save(&keys).map_err(Into::into);
                     report_erasure(shared, saved.and(self.erase_ended()));

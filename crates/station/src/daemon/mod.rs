@@ -1,4 +1,4 @@
-//! One running station: five threads, around the node's [`State`] and the schedule's [`Gate`].
+//! One running station: six threads, around the node's [`State`] and the schedule's [`Gate`].
 //!
 //! On a real clock the radio's thread holds only the gate, and does no IO but the radio's. So
 //! neither the disk, nor a client, nor an algorithm can delay a plan.
@@ -9,6 +9,7 @@ mod disk;
 mod errands;
 mod gate;
 mod last_run;
+mod saves;
 mod shared;
 mod slot_note;
 mod state;
@@ -17,12 +18,13 @@ mod used_slots;
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use mio::{Poll, Token, Waker};
-use quiet_mesh_core::{Boot, Catalog, Node, erase_stack};
+use quiet_mesh_core::{Boot, Catalog, Node, Run, erase_stack};
 use quiet_mesh_radio::Driver;
 
 use crate::api::Server;
@@ -35,7 +37,7 @@ use errands::Errands;
 use gate::Gate;
 use last_run::LastRun;
 pub(crate) use shared::Shared;
-pub(crate) use state::{Counts, Notice, State};
+pub(crate) use state::{Notice, State};
 
 /// What one thread raises to wake another's event loop.
 const WAKE: Token = Token(0);
@@ -75,19 +77,18 @@ impl Daemon {
         let outlook = Outlook::read(folder, &identity, catalog)?;
         let boot = take_first_start(folder, &identity)?;
         let store = RedbStore::open(volume, identity.fleet_id());
-        let store = store.with_context(|| unusable_store(folder))?;
+        let store = store.map_err(|error| folder.unusable_store(error))?;
         let store = store.with_own_entry(folder.own_entry());
         let (node, keys) = boot_node(folder, &identity, boot, &store)?;
         let is_restart = matches!(boot, Boot::Restart { .. });
-        if is_restart && node.saved_at().is_none() && identity.fleet.is_rover(identity.id()) {
-            let store = folder.store();
-            log::warn!(
-                "found no store at {}, so the station will recover its input from the mesh",
-                store.display()
-            );
-        }
+        let is_rover = identity.fleet.is_rover(identity.id());
+        let has_lost_store = is_rover && is_restart && !folder.store().exists();
+        let save_error = is_rover.then(|| store.prepare().err()).flatten();
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let mut state = State::new(node, identity.clone(), seen_through);
+        state.saves.error = save_error.map(|it| it.to_string());
+        state.has_lost_store = has_lost_store;
+        state.run_start = store.last_start(0..=Run::MAX).ok().flatten();
         state.courier = identity.open_courier(random_salt()?)?;
         let mut gate = Gate::open(
             identity,
@@ -125,6 +126,11 @@ impl Daemon {
         Stopper(self.shared.clone())
     }
 
+    /// Also answers clients in `folder`, which holds no key. Its group may connect.
+    pub fn share_api(&mut self, folder: &Path) -> Result<()> {
+        self.server.share(folder)
+    }
+
     /// Has SIGINT and SIGTERM end [`Self::run`]. Any other death is just as safe.
     pub fn stop_on_signals(&mut self) -> Result<()> {
         self.server.stop_on_signals()
@@ -158,11 +164,16 @@ impl Daemon {
                 let _stop = shared.stop_on_drop();
                 self.disk.serve(shared)
             })?;
+            let saves = named("saves").spawn_scoped(scope, || {
+                let _stop = shared.stop_on_drop();
+                saves::serve(shared);
+                Ok(())
+            })?;
             self.server.serve();
             drop(stop_on_leaving);
             let panicked = |_| Err(anyhow!("a thread of the station panicked"));
-            let ended =
-                [air, protocol, disk, note].map(|thread| thread.join().unwrap_or_else(panicked));
+            let ended = [air, protocol, disk, saves, note]
+                .map(|thread| thread.join().unwrap_or_else(panicked));
             ended.into_iter().collect()
         })
     }
@@ -207,13 +218,5 @@ fn boot_node(
 ) -> Result<(Node, KeyFile)> {
     let (file, keys) = identity.open_keys()?;
     let node = Node::boot(identity.fleet.clone(), identity.id(), keys, boot, store);
-    Ok((node.with_context(|| unusable_store(folder))?, file))
-}
-
-fn unusable_store(folder: &Folder) -> String {
-    format!(
-        "cannot use {} (it is untouched: restore a backup, or move it away and the station will \
-         recover its input from the mesh)",
-        folder.store().display()
-    )
+    Ok((node.map_err(|error| folder.unusable_store(error))?, file))
 }

@@ -20,6 +20,7 @@ pub(crate) struct Shared {
     /// Held while the used slots are noted, so that no earlier marks land on later ones.
     noting: Mutex<()>,
     disk_has_work: Condvar,
+    save_is_due: Condvar,
     disk_has_worked: Condvar,
     air: Waker,
     api: Notify,
@@ -40,6 +41,7 @@ impl Shared {
             gate: Mutex::new(gate),
             noting: Mutex::new(()),
             disk_has_work: Condvar::new(),
+            save_is_due: Condvar::new(),
             disk_has_worked: Condvar::new(),
             air,
             api: Notify::new(),
@@ -66,8 +68,11 @@ impl Shared {
             erase_stack();
         }
         let has_news = state.collect();
-        let has_chores = state.has_chores();
+        let (has_chores, has_save) = (state.has_chores(), state.saves.is_due());
         drop(state);
+        if has_save {
+            self.save_is_due.notify_one();
+        }
         if has_chores {
             self.disk_has_work.notify_one();
         }
@@ -85,9 +90,18 @@ impl Shared {
 
     /// The state, once the disk has something to do. `None` when the station stops.
     pub(super) fn wait_for_chores(&self) -> Option<Locked<'_>> {
+        self.wait_for_work(&self.disk_has_work, State::has_chores)
+    }
+
+    /// The same for a write to the store.
+    pub(super) fn wait_for_save(&self) -> Option<Locked<'_>> {
+        self.wait_for_work(&self.save_is_due, |state| state.saves.is_due())
+    }
+
+    fn wait_for_work(&self, bell: &Condvar, is_due: fn(&State) -> bool) -> Option<Locked<'_>> {
         self.disk_has_worked.notify_one();
-        let idle = |state: &mut State| !state.has_chores() && !self.is_stopping();
-        let state = self.disk_has_work.wait_while(self.lock(), idle);
+        let idle = |state: &mut State| !is_due(state) && !self.is_stopping();
+        let state = bell.wait_while(self.lock(), idle);
         Some(state.expect(NO_PANIC)).filter(|_| !self.is_stopping())
     }
 
@@ -97,7 +111,7 @@ impl Shared {
         let state = self.lock();
         let enough = state.counts.writes + 2;
         let busy = |state: &mut State| {
-            let is_writing = state.is_writing() && state.counts.writes < enough;
+            let is_writing = state.saves.is_under_way() && state.counts.writes < enough;
             (is_writing || state.is_changing_epoch()) && !self.is_stopping()
         };
         drop(self.disk_has_worked.wait_while(state, busy));
@@ -126,6 +140,7 @@ impl Shared {
         self.stopping.store(true, Ordering::Relaxed);
         drop(state);
         self.disk_has_work.notify_all();
+        self.save_is_due.notify_all();
         self.disk_has_worked.notify_all();
         self.wake_air();
         self.api.notify_one();

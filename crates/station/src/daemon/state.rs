@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
-use quiet_mesh_core::{Courier, Event, Keys, Node, Pieces, Run, Slot, Time, Write};
+use jiff::Timestamp;
+use quiet_mesh_core::{Courier, Event, Keys, Node, Pieces, Run, Slot, Time};
 use quiet_mesh_radio::LinkState;
 
 use super::gate::Silence;
+use super::saves::Saves;
 use crate::fleet::{Identity, ShutOut};
 
 /// The most notices that wait for a blocked API thread.
@@ -28,7 +31,13 @@ pub(crate) struct State {
     /// The latest run whose deadline the station has seen pass.
     pub last_run: Option<Run>,
     pub link: LinkState,
-    pub write_error: Option<String>,
+    /// Whether the clock is a virtual one, which keeps no pace.
+    pub clock_waits: bool,
+    /// The latest run that the station has seen under way, and its start by this computer's clock.
+    pub run_start: Option<(Run, Timestamp)>,
+    pub saves: Saves,
+    /// Whether this start found no store, though it was not the first.
+    pub has_lost_store: bool,
     pub keys_error: Option<String>,
     pub counts: Counts,
     chores: Chores,
@@ -48,8 +57,6 @@ pub(crate) struct Counts {
 
 #[derive(Default)]
 struct Chores {
-    write: Option<Write>,
-    writing: bool,
     keys: bool,
     last_run: bool,
     reloads: Vec<u64>,
@@ -59,7 +66,6 @@ struct Chores {
 
 /// One job for the disk's thread.
 pub(super) enum Chore {
-    Write(Write),
     SaveKeys(Keys),
     NoteLastRun(Run),
     Reload(u64),
@@ -91,7 +97,10 @@ impl State {
             in_step: false,
             last_run,
             link: LinkState::Connecting,
-            write_error: None,
+            clock_waits: false,
+            run_start: None,
+            saves: Saves::default(),
+            has_lost_store: false,
             keys_error: None,
             counts: Counts::default(),
             chores: Chores::default(),
@@ -128,6 +137,7 @@ impl State {
             // A reading that the node refuses may be wrong, and must bring no outcome forward.
             if self.in_step {
                 self.pass_deadline(over);
+                self.time_run(now);
             }
         }
         if let (Some(courier), Time::At { slot, .. }) = (&mut self.courier, now)
@@ -136,6 +146,26 @@ impl State {
             self.chores.announcement = courier.take_pieces(slot);
             self.chores.is_taking_announcement = self.chores.announcement.is_some();
         }
+    }
+
+    fn time_run(&mut self, now: Time) {
+        if let Time::At { run, slot } = now
+            && now < self.identity.deadline(run)
+            && self.run_start.is_none_or(|(timed, _)| timed < run)
+        {
+            let timing = self.identity.fleet.timing();
+            let played_ns = if self.clock_waits {
+                0
+            } else {
+                timing.ns_at(slot)
+            };
+            self.run_start = Some((run, Timestamp::now() - Duration::from_nanos(played_ns)));
+        }
+    }
+
+    /// The time that the fleet's class gives a save.
+    pub fn save_time(&self) -> Duration {
+        Duration::from_millis(self.identity.fleet.class().save_ms)
     }
 
     pub(super) fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
@@ -205,13 +235,14 @@ impl State {
     }
 
     pub(super) fn written(&mut self, error: Option<String>) {
-        self.chores.writing = false;
+        let next_run = self.node.status().time.map_or(0, Time::next_run);
+        self.saves.end(self.save_time(), next_run);
         self.counts.writes += 1;
         self.counts.failed_writes += u64::from(error.is_some());
         self.node.written(error.is_none());
         self.chores.keys |= error.is_none() && self.keys_error.is_some();
-        if error != self.write_error {
-            self.write_error = error;
+        if error != self.saves.error {
+            self.saves.error = error;
             self.tell(Notice::Changed);
         }
     }
@@ -230,9 +261,8 @@ impl State {
 
     /// Takes the node's write and events. Returns whether the API's thread has new notices.
     pub(super) fn collect(&mut self) -> bool {
-        if let Some(write) = self.node.poll_write() {
-            (self.chores.write, self.chores.writing) = (Some(write), true);
-        }
+        let write = self.node.poll_write();
+        self.saves.begin(write.map(|it| (it, self.run_start)));
         while let Some(event) = self.node.poll_event() {
             match event {
                 Event::KeysAdvanced => self.chores.keys = true,
@@ -242,27 +272,21 @@ impl State {
         take(&mut self.has_news)
     }
 
-    pub(super) fn is_writing(&self) -> bool {
-        self.chores.writing
-    }
-
     /// Whether the next epoch has begun or may have, and nothing but the disk's work stands in its way.
     pub(super) fn is_changing_epoch(&self) -> bool {
         self.chores.is_taking_announcement
-            || self.begun_epoch().is_some() && self.write_error.is_none()
+            || self.begun_epoch().is_some() && self.saves.error.is_none()
     }
 
     pub(super) fn has_chores(&self) -> bool {
         let chores = &self.chores;
-        chores.write.is_some()
-            || chores.keys
+        chores.keys
             || chores.last_run
             || !chores.reloads.is_empty()
             || chores.announcement.is_some()
             || self.epoch_to_begin().is_some()
     }
 
-    /// Writes come last, since clients could keep them coming for ever.
     pub(super) fn take_chore(&mut self) -> Option<Chore> {
         if take(&mut self.chores.last_run) {
             self.last_run.map(Chore::NoteLastRun)
@@ -272,10 +296,8 @@ impl State {
             Some(Chore::Reload(ticket))
         } else if let Some(pieces) = self.chores.announcement.take() {
             Some(Chore::TakeAnnouncement(pieces))
-        } else if let Some(next) = self.epoch_to_begin() {
-            Some(Chore::ChangeEpoch(next.clone()))
         } else {
-            self.chores.write.take().map(Chore::Write)
+            self.epoch_to_begin().cloned().map(Chore::ChangeEpoch)
         }
     }
 
@@ -285,7 +307,7 @@ impl State {
 
     /// The old node must have saved all that it holds, since the new one starts from the store.
     fn epoch_to_begin(&self) -> Option<&Arc<Identity>> {
-        let is_saved = !self.chores.writing && self.write_error.is_none();
+        let is_saved = !self.saves.is_under_way() && self.saves.error.is_none();
         self.begun_epoch().filter(|_| is_saved)
     }
 }

@@ -199,7 +199,7 @@ impl Identity {
         }
     }
 
-    fn files(&self) -> impl Iterator<Item = &'static str> {
+    pub fn files(&self) -> impl Iterator<Item = &'static str> {
         [CARD, KEYS].into_iter().chain(self.extras.clone())
     }
 }

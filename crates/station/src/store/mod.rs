@@ -1,29 +1,28 @@
 //! The core's records in a redb database.
 
-mod draft;
-mod guard;
+mod fault;
+mod file;
 mod upgrade;
 mod volume;
 
 use std::fs;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::sync::{Mutex, OnceLock, RwLock};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use jiff::Timestamp;
 use quiet_mesh_core::{Receipt, Record, Run, Store, StoreError, Write};
-use redb::backends::InMemoryBackend;
-use redb::{
-    Database, ReadOnlyTable, ReadableDatabase, ReadableTable, StorageBackend, Table,
-    TableDefinition,
-};
+use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, Table, TableDefinition};
 
-use draft::Draft;
-use guard::Guarded;
+pub(crate) use fault::Fault;
+use file::StoreFile;
 pub use volume::{FileVolume, Volume};
 
 type Key = (u8, u64);
+type Snapshot = ReadOnlyTable<Key, &'static [u8]>;
 type Records<'a> = Table<'a, Key, &'static [u8]>;
 
 const RECORDS: TableDefinition<Key, &[u8]> = TableDefinition::new("records");
@@ -31,64 +30,67 @@ const RECORDS: TableDefinition<Key, &[u8]> = TableDefinition::new("records");
 /// Holds the fleet's id, under a kind that no record of the core has.
 const OWNER: Key = (u8::MAX, 0);
 
+/// Holds the number of commits.
+const COMMITS: Key = (u8::MAX, 1);
+
+/// The kind that holds each run's start, in milliseconds of Unix time.
+const STARTS: u8 = 252;
+
 const CACHE_BYTES: usize = 256 << 10;
 
-/// A station's store. It only reads its volume until the first write or upgrade, so a damaged
-/// one stays as it was found. After a failed write it goes on reading, and tries afresh at the next write.
+const NO_PANIC: &str = "no thread has panicked";
+
+/// A station's store. It only reads its volume until the first write, so a damaged one stays as it
+/// was found. A write takes one sync, and reads go on whether it succeeds or not.
 pub struct RedbStore {
     volume: Box<dyn Volume>,
-    fleet_id: String,
-    access: RwLock<Access>,
+    file: StoreFile,
+    /// What the last write that was synced left. None only if redb could not be opened again.
+    snapshot: RwLock<Option<Snapshot>>,
+    writer: Mutex<Writer>,
+    /// A fault that no later write can mend.
+    condemned: OnceLock<Fault>,
     own_entry: Option<PathBuf>,
 }
 
-enum Access {
-    /// Nothing was ever saved, or the store was wiped.
-    Absent,
-    /// Open on a [`Draft`] of the volume, where redb can repair itself on a full disk too.
-    Reading(Database),
-    Writing(Database),
-    /// The volume could not even be read after a failed write.
-    Closed,
+struct Writer {
+    /// None after a failed read, which redb does not get over.
+    database: Option<Database>,
+    commits: u64,
 }
 
 impl RedbStore {
     /// Opens the store of a station of fleet `fleet_id`, and verifies every page of it.
     pub fn open(volume: impl Volume, fleet_id: &str) -> Result<Self, StoreError> {
-        let access = match volume.open().map_err(backend)? {
-            None => Access::Absent,
-            Some(found) => {
-                // A killed process may have left its last write unsynced, and it is about to be
-                // served. If this fails, so will the next write.
-                let _ = found.sync_data();
-                Access::Reading(read_only(found).map_err(backend)?)
-            }
-        };
-        let store = RedbStore {
-            volume: Box::new(volume),
-            fleet_id: fleet_id.to_owned(),
-            access: RwLock::new(access),
-            own_entry: None,
-        };
-        match store.read(|table| {
-            Ok(Some(
-                table
-                    .get(OWNER)?
-                    .context("it has no owner")?
-                    .value()
-                    .to_vec(),
-            ))
-        })? {
-            Some(owner) if owner != fleet_id.as_bytes() => {
-                Err(StoreError::Foreign("another fleet".into()))
-            }
-            _ => {
-                if store.read(|table| upgrade::is_due(table).map(Some))? == Some(true) {
-                    store.change(upgrade::run)?;
-                }
-                Ok(store)
-            }
+        let (file, synced) = StoreFile::open(&volume)?;
+        let is_new = redb::StorageBackend::len(&file).is_ok_and(|len| len == 0);
+        let mut writer = Writer::open(&file).map_err(Fault::from)?;
+        if is_new {
+            writer.commit(|table| Ok(table.insert(OWNER, fleet_id.as_bytes()).map(drop)?))?;
         }
+        if writer.commits < synced {
+            return Err(Fault::Damaged("its last write is gone".into()).into());
+        }
+        let inspect = |table: Snapshot| -> Result<_> {
+            let owner = table.get(OWNER)?.context("it has no owner")?;
+            Ok((
+                owner.value() == fleet_id.as_bytes(),
+                upgrade::is_due(&table)?,
+            ))
+        };
+        match inspect(writer.snapshot()?).map_err(Fault::from)? {
+            (false, _) => return Err(StoreError::Foreign("another fleet".into())),
+            (true, true) => writer.commit(upgrade::run)?,
+            (true, false) => {}
+        }
+        Ok(RedbStore {
+            volume: Box::new(volume),
+            file,
+            snapshot: RwLock::new(Some(writer.snapshot()?)),
+            writer: Mutex::new(writer),
+            condemned: OnceLock::new(),
+            own_entry: None,
+        })
     }
 
     /// Keeps [`Record::OwnEntry`] in the file at `path`, which no backup of the store replaces.
@@ -99,9 +101,21 @@ impl RedbStore {
 
     /// [`Store::put`] for a store that other threads read meanwhile. One thread writes at a time.
     pub fn save(&self, write: &Write) -> Result<(), StoreError> {
+        self.save_timed(write, None)
+    }
+
+    /// Keeps a run's `start` too, if the write has its outcome.
+    pub(crate) fn save_timed(
+        &self,
+        write: &Write,
+        start: Option<(Run, Timestamp)>,
+    ) -> Result<(), StoreError> {
         self.change(|table| {
             for (record, bytes) in write {
                 table.insert(record.key(), &**bytes)?;
+                if let Some((run, start)) = start.filter(|it| *record == Record::Outcome(it.0)) {
+                    table.insert((STARTS, run), &start.as_millisecond().to_le_bytes()[..])?;
+                }
             }
             // Faster than keys arrive, and never so many that a write is slow.
             if let Some(expired) = write.iter().find_map(|(record, _)| record.outdates()) {
@@ -121,17 +135,46 @@ impl RedbStore {
         Ok(())
     }
 
-    fn change(&self, edit: impl FnOnce(&mut Records) -> Result<()>) -> Result<(), StoreError> {
-        let saved = self
-            .open_for_writing()
-            .and_then(|()| match &*self.access() {
-                Access::Writing(database) => commit(database, edit),
-                _ => unreachable!("only the writing thread changes the access"),
-            });
-        if saved.is_err() {
-            self.fall_back_to_reading();
+    /// Saves what opening has repaired or upgraded, which takes several syncs, ahead of any write.
+    pub(crate) fn prepare(&self) -> Result<(), Fault> {
+        self.flush(&self.writer.lock().expect(NO_PANIC))
+    }
+
+    /// Takes no more writes, unless `fault` may pass.
+    pub(crate) fn report(&self, fault: &Fault) {
+        if !matches!(fault, Fault::Disk(_)) {
+            self.condemned.get_or_init(|| fault.clone());
         }
-        saved.map_err(backend)
+    }
+
+    pub(crate) fn condemned(&self) -> Option<&Fault> {
+        self.condemned.get()
+    }
+
+    fn change(&self, edit: impl FnOnce(&mut Records) -> Result<()>) -> Result<(), StoreError> {
+        let mut writer = self.writer.lock().expect(NO_PANIC);
+        let change = || {
+            // So that no more than one failed write waits in memory.
+            self.flush(&writer)?;
+            if writer.database.is_none() {
+                let mut snapshot = self.snapshot.write().expect(NO_PANIC);
+                *snapshot = None;
+                *writer = Writer::open(&self.file)?;
+                *snapshot = Some(writer.snapshot()?);
+            }
+            writer.commit(edit)?;
+            self.flush(&writer)?;
+            *self.snapshot.write().expect(NO_PANIC) = Some(writer.snapshot()?);
+            Ok(())
+        };
+        Ok(change().inspect_err(|fault| self.report(fault))?)
+    }
+
+    fn flush(&self, writer: &Writer) -> Result<(), Fault> {
+        match self.condemned() {
+            Some(fault) => Err(fault.clone()),
+            None => self.file.flush(&*self.volume, writer.commits),
+        }
     }
 
     pub(crate) fn volume(&self) -> &dyn Volume {
@@ -143,6 +186,21 @@ impl RedbStore {
         self.read(|table| upgrade::receipt(table, run, key))
     }
 
+    /// The last of `runs` whose start the station has saved, and that start.
+    pub(crate) fn last_start(
+        &self,
+        runs: RangeInclusive<Run>,
+    ) -> Result<Option<(Run, Timestamp)>, StoreError> {
+        self.read(|table| {
+            let mut starts = table.range((STARTS, *runs.start())..=(STARTS, *runs.end()))?;
+            let Some((key, bytes)) = starts.next_back().transpose()? else {
+                return Ok(None);
+            };
+            let start = Timestamp::from_millisecond(i64::from_le_bytes(bytes.value().try_into()?))?;
+            Ok(Some((key.value().1, start)))
+        })
+    }
+
     /// The first run from `from` on that has a record of the kind that `kind` makes.
     fn first_run(&self, kind: fn(Run) -> Record, from: Run) -> Result<Option<Run>, StoreError> {
         self.read(|table| {
@@ -151,50 +209,55 @@ impl RedbStore {
         })
     }
 
-    fn access(&self) -> RwLockReadGuard<'_, Access> {
-        self.access.read().expect("no thread has panicked")
-    }
-
     fn read<T>(
         &self,
-        query: impl FnOnce(&ReadOnlyTable<Key, &[u8]>) -> Result<Option<T>>,
+        query: impl FnOnce(&Snapshot) -> Result<Option<T>>,
     ) -> Result<Option<T>, StoreError> {
-        let read = || match &*self.access() {
-            Access::Absent => Ok(None),
-            Access::Reading(database) | Access::Writing(database) => {
-                query(&database.begin_read()?.open_table(RECORDS)?)
-            }
-            Access::Closed => anyhow::bail!("the store cannot be read since a write failed"),
+        let snapshot = self.snapshot.read().expect(NO_PANIC);
+        Ok(query(snapshot.as_ref().ok_or_else(unreadable)?).map_err(Fault::from)?)
+    }
+}
+
+impl Writer {
+    fn open(file: &StoreFile) -> Result<Self> {
+        let mut builder = Database::builder();
+        builder.set_cache_size(CACHE_BYTES);
+        builder.set_check_integrity_on_open(true);
+        let database = builder.create_with_backend(file.clone())?;
+        let commits = match database.begin_read()?.open_table(RECORDS) {
+            Err(redb::TableError::TableDoesNotExist(_)) => None,
+            table => (table?.get(COMMITS)?).and_then(|it| it.value().first_chunk().copied()),
         };
-        read().map_err(backend)
+        Ok(Writer {
+            database: Some(database),
+            commits: commits.map_or(0, u64::from_le_bytes),
+        })
     }
 
-    fn open_for_writing(&self) -> Result<()> {
-        let is_absent = match *self.access() {
-            Access::Writing(_) => return Ok(()),
-            Access::Absent => true,
-            Access::Reading(_) | Access::Closed => false,
+    fn commit(&mut self, edit: impl FnOnce(&mut Records) -> Result<()>) -> Result<(), Fault> {
+        let database = self.database.take().ok_or_else(unreadable)?;
+        let commit = || -> Result<()> {
+            let transaction = database.begin_write()?;
+            let mut table = transaction.open_table(RECORDS)?;
+            edit(&mut table)?;
+            table.insert(COMMITS, &(self.commits + 1).to_le_bytes()[..])?;
+            drop(table);
+            Ok(transaction.commit()?)
         };
-        if is_absent {
-            self.volume.create(&empty_image(&self.fleet_id)?)?;
-        }
-        self.reopen(|found| Ok(Access::Writing(database(found)?)))
-    }
-
-    fn fall_back_to_reading(&self) {
-        if !matches!(*self.access(), Access::Absent) {
-            // The write's own error is the one to report.
-            let _ = self.reopen(|found| Ok(Access::Reading(read_only(found)?)));
-        }
-    }
-
-    /// redb refuses all work after one IO error, until it is opened again.
-    fn reopen(&self, open: impl FnOnce(Arc<dyn StorageBackend>) -> Result<Access>) -> Result<()> {
-        let mut access = self.access.write().expect("no thread has panicked");
-        *access = Access::Closed;
-        *access = open(self.volume.open()?.context("the store has been removed")?)?;
+        commit()?;
+        (self.database, self.commits) = (Some(database), self.commits + 1);
         Ok(())
     }
+
+    fn snapshot(&self) -> Result<Snapshot, Fault> {
+        let database = self.database.as_ref().ok_or_else(unreadable)?;
+        let open = || anyhow::Ok(database.begin_read()?.open_table(RECORDS)?);
+        Ok(open()?)
+    }
+}
+
+fn unreadable() -> Fault {
+    Fault::Disk("the disk has failed a read".into())
 }
 
 impl Store for RedbStore {
@@ -222,42 +285,4 @@ fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let file = options.write(true).create(true).mode(0o600).open(path)?;
     file.write_all_at(bytes, 0)?;
     file.set_len(bytes.len() as u64)
-}
-
-fn database(backend: Arc<dyn StorageBackend>) -> Result<Database> {
-    // redb would make a new database of an empty file, but a store is never created empty.
-    ensure!(backend.len()? > 0, "it is empty");
-    let mut builder = Database::builder();
-    builder.set_cache_size(CACHE_BYTES);
-    builder.set_check_integrity_on_open(true);
-    Ok(builder.create_with_backend(Guarded(backend))?)
-}
-
-fn read_only(backend: Arc<dyn StorageBackend>) -> Result<Database> {
-    database(Arc::new(Draft::over(backend)?))
-}
-
-fn commit(database: &Database, edit: impl FnOnce(&mut Records) -> Result<()>) -> Result<()> {
-    let mut transaction = database.begin_write()?;
-    // In one phase, redb takes a damaged last commit for a torn one and silently drops it.
-    transaction.set_two_phase_commit(true);
-    edit(&mut transaction.open_table(RECORDS)?)?;
-    Ok(transaction.commit()?)
-}
-
-/// The bytes of a store with no record.
-fn empty_image(fleet_id: &str) -> Result<Vec<u8>> {
-    let memory = Arc::new(InMemoryBackend::new());
-    let database = Database::builder().create_with_backend(Guarded(memory.clone()))?;
-    commit(&database, |table| {
-        Ok(table.insert(OWNER, fleet_id.as_bytes()).map(drop)?)
-    })?;
-    database.close()?;
-    let mut image = vec![0; memory.len()? as usize];
-    memory.read(0, &mut image)?;
-    Ok(image)
-}
-
-fn backend(error: impl Into<anyhow::Error>) -> StoreError {
-    StoreError::Backend(error.into().to_string().into())
 }

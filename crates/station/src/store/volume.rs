@@ -4,14 +4,14 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use redb::StorageBackend;
 use redb::backends::FileBackend;
+use redb::{BackendError, StorageBackend};
 
 use crate::folder::{create_private_file, create_private_folder, remove_if_present, sync};
 
 /// Where a [`RedbStore`](crate::RedbStore) keeps its bytes: a file, or a test's failing disk.
 pub trait Volume: Send + Sync + 'static {
-    /// The store's bytes, or `None` if there is no store. It is called again after each failure.
+    /// The store's bytes, or `None` if there is no store. It is called again for each write.
     fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>>;
 
     /// Makes a store that holds `image`, durably, and either whole or not at all.
@@ -30,8 +30,12 @@ pub struct FileVolume(pub PathBuf);
 impl Volume for FileVolume {
     fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
         match OpenOptions::new().read(true).write(true).open(&self.0) {
+            Ok(file) => Ok(Some(Arc::new(FileBackend::new(file)))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            file => Ok(Some(Arc::new(FileBackend::new(file?)))),
+            Err(error) => {
+                let file = FileBackend::new(File::open(&self.0)?);
+                Ok(Some(Arc::new(ReadOnly(file, error))))
+            }
         }
     }
 
@@ -43,5 +47,31 @@ impl Volume for FileVolume {
         fs::rename(&draft, &self.0)?;
         // The store's folder may be new as well.
         self.0.ancestors().skip(1).take(2).try_for_each(sync)
+    }
+}
+
+/// A file that can be read, and why it cannot be written.
+#[derive(Debug)]
+struct ReadOnly(FileBackend, io::Error);
+
+impl StorageBackend for ReadOnly {
+    fn len(&self) -> Result<u64, BackendError> {
+        self.0.len()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.0.read(offset, out)
+    }
+
+    fn set_len(&self, _: u64) -> Result<(), BackendError> {
+        self.sync_data()
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Err(io::Error::new(self.1.kind(), self.1.to_string()).into())
+    }
+
+    fn write(&self, _: u64, _: &[u8]) -> Result<(), BackendError> {
+        self.sync_data()
     }
 }

@@ -1,7 +1,10 @@
 use std::io::{Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
 
-use quiet_mesh_client::{Problem, RunStatus, Submission};
+use quiet_mesh_client::{Client, Problem, RunStatus, SOCKET, Submission};
+use quiet_mesh_radio::control::Clock;
 
 use crate::fixture::*;
 
@@ -18,6 +21,13 @@ fn a_bad_request_is_told_its_fault_and_changes_nothing() {
         (submit, r#"{"add":1,"add":2}"#, 400, "duplicate field `add`"),
         (submit, r#"{"add":1} {"add":2}"#, 400, "trailing"),
         (submit, r#"{"add":-1}"#, 400, "`add`"),
+        (submit, r#"{"add":-1,"key":"a"}"#, 422, "holds only 0"),
+        (
+            submit,
+            r#"{"add":5,"key":"a","replaces":0}"#,
+            422,
+            "no input is lost",
+        ),
         (submit, r#"{"add":1.5}"#, 400, "`add`"),
         (submit, r#"{"add":4294967296}"#, 400, "`add`"),
         (submit, r#"{"add":1,"kye":"a"}"#, 400, "`kye`"),
@@ -193,4 +203,87 @@ fn many_clients_at_once_are_each_counted_once_while_runs_go_on() {
     }
     site.client(1).wait_for_run(last_run, LONG).unwrap();
     assert_eq!(site.census(1, last_run), (3, 10 * 190));
+}
+
+#[test]
+fn a_wrong_method_is_told_the_right_one() {
+    let site = Site::start(&rovers(3));
+    let (mut stream, mut answer) = (site.connect(0), String::new());
+    write!(stream, "PUT /v1/inputs HTTP/1.1\r\n\r\n").unwrap();
+    stream.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains("\r\nAllow: POST\r\n"), "{answer}");
+}
+
+#[test]
+fn a_correction_counts_once_and_a_cleared_reading_no_more_even_after_a_wipe() {
+    let mut roster = rovers(4);
+    roster.algorithms.push("max".into());
+    let mut site = Site::start(&roster);
+    let offer = |site: &Site, id, it: &Submission| site.client(id).submit(it);
+    site.add(0, 40, "work");
+    site.add(0, 4_294_967_000, "glitch");
+    offer(&site, 0, &Submission::set("reading", 900)).unwrap();
+    offer(&site, 1, &Submission::set("reading", 10)).unwrap();
+    site.play_through(0);
+    let correction = Submission::subtract(4_294_967_000).key("fix");
+    let repeats = [(); 2].map(|()| offer(&site, 0, &correction).unwrap().repeat);
+    assert_eq!(repeats, [false, true]);
+    site.add(0, 300, "more work");
+    offer(&site, 0, &Submission::clear("reading")).unwrap();
+    site.play_through(1);
+    site.stop(0);
+    site.folder(0).wipe().unwrap();
+    site.start_stations([0]);
+    // An empty disk cannot tell whether this fits.
+    let early = Submission::subtract(1).key("early");
+    assert_eq!(problem(offer(&site, 0, &early)), "busy");
+    site.play_through(4);
+    for run in [1, 4] {
+        let result = site.report(1, run).result.unwrap();
+        let values = [
+            &result["sum"],
+            &result["season_sum"],
+            &result["max"]["value"],
+        ];
+        assert_eq!(values, [340, 340, 10], "{result}");
+    }
+}
+
+#[test]
+fn a_shared_socket_lies_apart_from_the_keys_and_serves_one_station() {
+    let mut site = Site::provision(&rovers(3));
+    let (shared, mut daemon) = (site.path("api"), site.open(&site.folder(0)).unwrap());
+    daemon.share_api(&shared).unwrap();
+    site.stations.insert(0, Running::start(daemon));
+    assert_eq!(Client::new(&shared).status().unwrap().station, 0);
+    let mode = |folder: &Path| folder.join(SOCKET).metadata().unwrap().mode() & 0o777;
+    assert_eq!([mode(&shared), mode(site.folder(0).path())], [0o660, 0o600]);
+    assert_eq!(shared.read_dir().unwrap().count(), 1);
+    assert!(
+        site.open(&site.folder(1))
+            .unwrap()
+            .share_api(&shared)
+            .is_err()
+    );
+
+    for file in [SOCKET, "identity/epoch-0/station.json"] {
+        std::fs::remove_file(site.folder(0).path().join(file)).unwrap();
+        await_alarm(&Client::new(&shared), &format!("{file} is missing"));
+    }
+}
+
+#[test]
+fn the_status_tells_when_the_next_run_starts_even_after_a_restart() {
+    let mut site = Site::provision(&rovers(3));
+    site.start_air(Clock::Real);
+    site.start_stations(0..3);
+    site.play_through(0);
+    let started = site.client(0).wait_for_run(0, LONG).unwrap().started_at;
+    site.start_stations([0]);
+    let next = site.client(0).status().unwrap().next_run.unwrap();
+    let period = Duration::from_nanos(site.timing().period_ns);
+    assert_eq!(
+        (next.run, next.starts_at),
+        (1, Some(started.unwrap() + period))
+    );
 }

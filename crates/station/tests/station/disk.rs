@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
 
 use quiet_mesh_client::{RunStatus, Submission};
-use quiet_mesh_core::{LEARNABLE_RUNS, Record};
+use quiet_mesh_core::{LEARNABLE_RUNS, Record, Store};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_station::redb::{BackendError, StorageBackend};
-use quiet_mesh_station::{FileVolume, RedbStore, Volume};
+use quiet_mesh_station::{Daemon, FileVolume, RedbStore, Volume};
 
 use crate::fixture::*;
 
@@ -18,6 +18,8 @@ struct Faults {
     /// A test holds this to stall every read and sync.
     gate: RwLock<()>,
     arrivals: AtomicUsize,
+    syncs: AtomicUsize,
+    fails_reads: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -62,6 +64,9 @@ impl StorageBackend for Faulty<Arc<dyn StorageBackend>> {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         self.1.pass_gate();
+        if self.1.fails_reads.load(Ordering::SeqCst) {
+            return Err(io::Error::other("a bad sector").into());
+        }
         self.0.read(offset, out)
     }
 
@@ -72,6 +77,7 @@ impl StorageBackend for Faulty<Arc<dyn StorageBackend>> {
 
     fn sync_data(&self) -> Result<(), BackendError> {
         self.1.pass_gate();
+        self.1.syncs.fetch_add(1, Ordering::SeqCst);
         self.0.sync_data()
     }
 
@@ -176,4 +182,103 @@ fn a_stalled_read_does_not_stop_the_radio_and_a_damaged_record_is_reported() {
     site.play_to(run, site.timing().block_slots);
     drop(stall);
     assert_eq!(problem(asked.finish()), "store-damaged");
+    await_alarm(&client, "is damaged");
+    assert_eq!(problem(client.submit(&Submission::add(1))), "not-saved");
+    assert!(client.status().unwrap().disk_failing);
+}
+
+#[test]
+fn inputs_that_wait_for_the_disk_hold_up_no_status_and_the_disk_is_named() {
+    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    let client = site.client(0);
+    let stall = faults.gate.write().unwrap();
+    let offer = || client.begin_submit(&Submission::add(1)).unwrap();
+    let offers = Vec::from_iter((0..600).map(|_| offer()));
+    await_alarm(&client, "the disk of state/store.redb is slow");
+    drop(stall);
+    let answers = offers.into_iter().map(|offer| offer.finish());
+    let (taken, refused): (Vec<_>, Vec<_>) = answers.partition(Result::is_ok);
+    assert!(refused.into_iter().all(|it| problem(it) == "busy"));
+    site.play_through(0);
+    assert_eq!(site.census(0, 0), (4, taken.len() as u64));
+    assert!(taken.len() >= 256);
+}
+
+#[test]
+fn a_run_takes_two_syncs() {
+    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    site.play_through(0);
+    let before = faults.syncs.load(Ordering::SeqCst);
+    site.play_through(100);
+    // One more each time that the file doubles.
+    let syncs = faults.syncs.load(Ordering::SeqCst) - before;
+    assert!((200..=304).contains(&syncs), "{syncs}");
+}
+
+#[test]
+fn a_failed_write_is_not_shown_and_does_not_have_the_store_read_again() {
+    let (dir, faults) = (tempfile::TempDir::new().unwrap(), Arc::<Faults>::default());
+    let volume = || Faulty(FileVolume(dir.path().join("store.redb")), faults.clone());
+    let write = |runs: std::ops::Range<u64>| {
+        Vec::from_iter(runs.map(|run| (Record::Outcome(run), vec![1; 2000])))
+    };
+    let holds = |store: &RedbStore, run| store.get(Record::Outcome(run)).map(|it| it.is_some());
+    let store = RedbStore::open(volume(), "fleet").unwrap();
+    store.save(&write(0..2000)).unwrap();
+    let arrivals = || faults.arrivals.load(Ordering::SeqCst);
+    let before = arrivals();
+    faults.is_full.store(true, Ordering::SeqCst);
+    (0..10).for_each(|_| assert!(store.save(&write(2000..2001)).is_err()));
+    assert!(holds(&store, 7).unwrap() && !holds(&store, 2000).unwrap());
+    faults.is_full.store(false, Ordering::SeqCst);
+    store.save(&write(2000..2001)).unwrap();
+    assert!(arrivals() - before < 50, "{}", arrivals() - before);
+
+    // Only a failed read calls for that, and the store gets over it too.
+    faults.fails_reads.store(true, Ordering::SeqCst);
+    assert!(holds(&store, 1000).is_err());
+    faults.fails_reads.store(false, Ordering::SeqCst);
+    (0..2).for_each(|_| drop(store.save(&write(2001..2002))));
+    assert!(holds(&store, 1000).unwrap() && holds(&store, 2001).unwrap());
+    assert!(arrivals() - before > 1000);
+}
+
+#[test]
+fn a_store_that_is_removed_or_replaced_under_its_station_acknowledges_nothing() {
+    let mut site = Site::start(&rovers(4));
+    let backup = |id| site.path(&format!("backup-{id}"));
+    let backups = [0, 1].map(backup);
+    (0..2).for_each(|id| site.folder(id).back_up(&backups[usize::from(id)]).unwrap());
+    site.play_through(0);
+    std::fs::rename(&backups[0], site.folder(0).store()).unwrap();
+    std::fs::copy(&backups[1], site.folder(1).store()).unwrap();
+    std::fs::remove_file(site.folder(2).store()).unwrap();
+    for client in (0..3).map(|id| site.client(id)) {
+        assert_eq!(problem(client.submit(&Submission::add(7))), "not-saved");
+        await_alarm(&client, "removed or replaced");
+    }
+    let [copied, backup] = [site.folder(1).store(), backups[1].clone()].map(std::fs::read);
+    assert!(copied.unwrap() == backup.unwrap());
+    site.start_stations(0..3);
+    await_alarm(&site.client(2), "was missing");
+    (0..4).for_each(|id| _ = site.add(id, 1, "a"));
+    site.play_through(3);
+    assert_eq!(site.census(0, 3), (4, 4));
+}
+
+#[test]
+fn a_store_that_cannot_be_read_is_not_called_damaged() {
+    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    site.stop(0);
+    faults.fails_reads.store(true, Ordering::SeqCst);
+    let (volume, catalog) = (
+        Faulty(FileVolume(site.folder(0).store()), faults),
+        Default::default(),
+    );
+    let refusal = Daemon::open_on(volume, &site.folder(0), site.address(), &catalog).err();
+    let refusal = format!("{:#}", refusal.unwrap());
+    assert!(
+        refusal.contains("a bad sector") && !refusal.contains("move it"),
+        "{refusal}"
+    );
 }

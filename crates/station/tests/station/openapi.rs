@@ -57,8 +57,13 @@ impl Description {
             assert_eq!(fits.is_ok(), code != 400, "{body}");
         }
         let response = match code {
-            400 => "/components/responses/Problem".to_owned(),
-            _ => format!("{operation}/responses/{code}"),
+            200 => format!("{operation}/responses/{code}"),
+            _ => {
+                let listed = self
+                    .0
+                    .pointer(&format!("{operation}/responses/{code}/$ref"));
+                listed.unwrap().as_str().unwrap()[1..].to_owned()
+            }
         };
         self.check(&format!("{response}/{json}"), &answer).unwrap();
         answer
@@ -74,10 +79,13 @@ fn every_kind_of_answer_fits_the_description() {
     let submit = "POST /v1/inputs";
     api.ask(&site, 0, submit, r#"{"add":5,"key":"a"}"#, 200);
     api.ask(&site, 0, submit, r#"{"field":"priority","set":9}"#, 200);
-    api.ask(&site, 0, submit, r#"{"add":6,"key":"a"}"#, 409);
+    api.ask(&site, 0, submit, r#"{"add":6,"key":"a"}"#, 422);
     api.ask(&site, 4, submit, r#"{"add":6}"#, 409);
     api.ask(&site, 0, submit, r#"{"add":4294967295}"#, 422);
-    api.ask(&site, 0, submit, r#"{"add":1,"set":1}"#, 400);
+    api.ask(&site, 0, submit, r#"{"add":"1"}"#, 400);
+    api.ask(&site, 0, submit, r#"{"add":-6,"key":"b"}"#, 422);
+    api.ask(&site, 0, submit, r#"{"field":"priority","set":null}"#, 200);
+    api.ask(&site, 0, "GET /v1/roster", "", 200);
     api.ask(&site, 0, "GET /v1/runs/latest", "", 404);
     api.ask(&site, 0, "GET /v1/runs/next?wait=0.001", "", 200);
     api.ask(
@@ -92,7 +100,7 @@ fn every_kind_of_answer_fits_the_description() {
     let order = "POST /v1/orders";
     let sent = api.ask(&site, 0, order, r#"{"text":"go","to":1,"key":"a"}"#, 200);
     let ask_after = format!("GET /v1/orders/{}?wait=0", sent["id"].as_str().unwrap());
-    api.ask(&site, 0, order, r#"{"text":"stay","key":"a"}"#, 409);
+    api.ask(&site, 0, order, r#"{"text":"stay","key":"a"}"#, 422);
     api.ask(
         &site,
         0,
@@ -115,6 +123,11 @@ fn every_kind_of_answer_fits_the_description() {
     assert!(page["runs"][0]["learned"].is_object() && page["runs"][1]["recovery"].is_object());
     api.ask(&site, 0, "GET /v1/runs/latest", "", 200);
     api.ask(&site, 0, "GET /v1/fate?first_run=0", "", 200);
+    let unanswered = r#"{"add":5,"key":"k","unanswered":0}"#;
+    assert_eq!(
+        api.ask(&site, 1, submit, unanswered, 409)["error"],
+        "unsettled"
+    );
     api.ask(&site, 4, "GET /v1/status", "", 200);
     site.air = None;
     await_alarm(&site.client(0), "the radio is down");

@@ -10,6 +10,9 @@ use crate::fixture::*;
 
 const RUNS: u64 = 40;
 
+/// Where redb's part of the file starts.
+const HEAD: usize = 4096;
+
 fn open(file: &Path) -> Result<RedbStore, StoreError> {
     RedbStore::open(FileVolume(file.into()), "fleet")
 }
@@ -39,13 +42,14 @@ fn a_damaged_store_is_whole_or_reported_and_is_never_changed() {
     let mut reported = 0;
     for image in images(&file) {
         let in_use: Vec<usize> = (0..image.len()).filter(|&at| image[at] != 0).collect();
-        for case in 0..1400 {
+        for case in 0..1656 {
             let mut damaged = image.clone();
             let at = *in_use.choose(&mut rng).unwrap();
             match case {
-                // Every bit before the two commit slots, and one of each byte in them.
-                0..512 => damaged[case / 8] ^= 1 << (case % 8),
-                512..768 => damaged[case - 448] ^= 1 << rng.random_range(0..8),
+                // Every bit before the two commit slots, one of each byte in them, and the head.
+                0..512 => damaged[HEAD + case / 8] ^= 1 << (case % 8),
+                512..768 => damaged[HEAD + case - 448] ^= 1 << rng.random_range(0..8),
+                1400.. => damaged[(case - 1400) / 8] ^= 1 << (case % 8),
                 768 => damaged.clear(),
                 769..800 => damaged.truncate(at),
                 800..850 => damaged[at / 4096 * 4096..][..4096].fill(0),
@@ -63,6 +67,22 @@ fn a_damaged_store_is_whole_or_reported_and_is_never_changed() {
         }
     }
     assert!(reported > 300, "{reported}");
+}
+
+#[test]
+fn only_the_head_tells_a_damaged_last_write_from_a_torn_one() {
+    let dir = TempDir::new().unwrap();
+    let file = dir.path().join("store.redb");
+    let ([mut image, _], last) = (images(&file), value(RUNS - 1));
+    let at = image.windows(last.len()).position(|it| it == last).unwrap();
+    image[at] ^= 1;
+    fs::write(&file, &image).unwrap();
+    assert!(open(&file).is_err());
+    image[..HEAD].fill(0);
+    fs::write(&file, &image).unwrap();
+    let torn = open(&file).unwrap();
+    let holds = |run| torn.get(Record::Outcome(run)).unwrap().is_some();
+    assert!(holds(RUNS - 2) && !holds(RUNS - 1));
 }
 
 #[test]

@@ -131,7 +131,7 @@ impl Bench {
 struct Faults {
     note_fails: AtomicBool,
     note_writer: OnceLock<Thread>,
-    /// A test holds these to stall the note's writes, and the store's first.
+    /// A test holds these to stall the note's writes, and the store's.
     note_gate: RwLock<()>,
     store_gate: RwLock<()>,
     store_was_written: AtomicBool,
@@ -141,12 +141,12 @@ struct Faulty(FileVolume, Arc<Faults>);
 
 impl Volume for Faulty {
     fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
+        self.1.store_was_written.store(true, Ordering::SeqCst);
+        drop(self.1.store_gate.read());
         self.0.open()
     }
 
     fn create(&self, image: &[u8]) -> io::Result<()> {
-        self.1.store_was_written.store(true, Ordering::SeqCst);
-        drop(self.1.store_gate.read());
         self.0.create(image)
     }
 
@@ -441,6 +441,7 @@ fn the_note_does_not_wait_for_a_stalled_store() {
     let mut bench = Bench::start(Clock::Real);
     let faults = bench.restart_on_faulty_disk();
     let _stall = faults.store_gate.write();
+    faults.store_was_written.store(false, Ordering::SeqCst);
     let mut attached = bench.ask(5, 1);
     assert_eq!(answers(&mut attached, 2), Some(vec![true, true]));
     let _offer = bench.site.client(0).begin_submit(&Submission::add(1));

@@ -1,0 +1,58 @@
+//! What is wrong with a station as it stands. The [journal](super::journal) adds what has happened.
+
+use std::path::PathBuf;
+
+use quiet_mesh_radio::LinkState;
+
+use crate::daemon::{Shared, State};
+
+/// `sockets` are where the API listens.
+pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
+    let state = shared.lock();
+    let has_failed = matches!(state.link, LinkState::Down(_) | LinkState::Refused(_));
+    let condemned = shared.store.condemned().map(ToString::to_string);
+    let alarms = [
+        has_failed.then(|| format!("the radio is {}", state.link)),
+        state.silence.map(|silence| silence.to_string()),
+        (condemned.or(state.saves.error.clone()))
+            .map(|error| format!("the station cannot save, so it takes no input: {error}")),
+        slow_disk(&state),
+        (state.has_lost_store && state.node.status().recovering).then(|| {
+            "state/store.redb was missing when the station started: it will recover from the mesh \
+             what runs have counted"
+                .to_owned()
+        }),
+        (state.keys_error.as_ref()).map(|error| format!("old keys could not be erased: {error}")),
+        state.shut_out.as_ref().map(ToString::to_string),
+        state.announcement_error.clone(),
+    ];
+    // An epoch's files are erased when it ends.
+    let is_ending = state.next.iter().any(|next| next.has_begun(state.last_run));
+    let identity = state.identity.clone();
+    drop(state);
+    let files = identity.files().map(|name| identity.path.join(name));
+    let is_missing = |file: &PathBuf| file.try_exists().is_ok_and(|exists| !exists);
+    let lost_files = files
+        .filter(|file| !is_ending && is_missing(file))
+        .map(|file| {
+            let file = file.display();
+            format!("{file} is missing, so the station cannot start again: give it a new epoch")
+        });
+    let lost_sockets = (sockets.iter().filter(|it| is_missing(it))).map(|socket| {
+        let socket = socket.display();
+        format!("{socket} is missing, so clients cannot connect: restart the station")
+    });
+    let alarms = alarms.into_iter().flatten();
+    alarms.chain(lost_files).chain(lost_sockets).collect()
+}
+
+fn slow_disk(state: &State) -> Option<String> {
+    let allowed = state.save_time();
+    state.saves.are_late(allowed, state.last_run).then(|| {
+        format!(
+            "the disk of state/store.redb is slow: a save took more than the class's `save_ms` of \
+             {}, so the station may miss its vote",
+            allowed.as_millis()
+        )
+    })
+}

@@ -1,0 +1,105 @@
+//! Every way in which a request can fail.
+
+use quiet_mesh_client::Problem;
+use quiet_mesh_core::{Refusal, StoreError};
+
+use crate::store::Fault;
+
+/// A [`Problem`]'s `error`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::VariantArray)]
+#[strum(serialize_all = "kebab-case")]
+pub(super) enum Cause {
+    BadRequest,
+    NotFound,
+    NoRunYet,
+    WrongMethod,
+    NotARover,
+    Unsettled,
+    NoRoom,
+    BadEpoch,
+    TooLarge,
+    KeyReused,
+    UnknownField,
+    WrongChange,
+    Overflow,
+    Underflow,
+    NotLost,
+    TooLong,
+    StoreDamaged,
+    NoTimeLock,
+    Busy,
+    NotSaved,
+    StoreUnreadable,
+}
+
+/// A response that is not a success.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Failure {
+    pub code: u16,
+    pub problem: Problem,
+    /// The methods that the path takes, if the request had another.
+    pub allow: Option<String>,
+}
+
+impl Cause {
+    pub fn code(self) -> u16 {
+        use Cause::*;
+        match self {
+            BadRequest => 400,
+            NotFound | NoRunYet => 404,
+            WrongMethod => 405,
+            NotARover | Unsettled | NoRoom | BadEpoch => 409,
+            TooLarge => 413,
+            KeyReused | UnknownField | WrongChange | Overflow | Underflow | NotLost | TooLong => {
+                422
+            }
+            StoreDamaged => 500,
+            NoTimeLock | Busy | NotSaved | StoreUnreadable => 503,
+        }
+    }
+
+    pub fn because(self, message: impl ToString) -> Failure {
+        let problem = Problem {
+            error: self.to_string(),
+            message: message.to_string(),
+            retry: self.code() == 503,
+        };
+        Failure {
+            code: self.code(),
+            problem,
+            allow: None,
+        }
+    }
+}
+
+pub(super) fn bad_request(message: impl ToString) -> Failure {
+    Cause::BadRequest.because(message)
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        let cause = match refusal {
+            Refusal::NoTimeLock => Cause::NoTimeLock,
+            Refusal::Busy => Cause::Busy,
+            Refusal::NotSaved => Cause::NotSaved,
+            Refusal::NotARover => Cause::NotARover,
+            Refusal::Unsettled => Cause::Unsettled,
+            Refusal::KeyReused => Cause::KeyReused,
+            Refusal::UnknownField { .. } => Cause::UnknownField,
+            Refusal::WrongChange { .. } => Cause::WrongChange,
+            Refusal::Overflow { .. } => Cause::Overflow,
+            Refusal::Underflow { .. } => Cause::Underflow,
+        };
+        cause.because(refusal)
+    }
+}
+
+impl From<StoreError> for Failure {
+    fn from(error: StoreError) -> Self {
+        match Fault::behind(&error) {
+            Some(Fault::Disk(_)) => Cause::StoreUnreadable.because(error),
+            Some(fault) => Cause::StoreDamaged.because(fault),
+            None => Cause::StoreDamaged.because(error),
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The writes to the store. They have a thread to themselves, so that no vote waits for the keys
+//! to be erased or for an epoch to be installed.
+
+use std::time::{Duration, Instant};
+
+use jiff::Timestamp;
+use quiet_mesh_core::{Run, Write};
+
+use super::Shared;
+
+/// A write, and when the run under way began by this computer's clock.
+pub(super) type Save = (Write, Option<(Run, Timestamp)>);
+
+#[derive(Default)]
+pub(crate) struct Saves {
+    /// Why the last one failed.
+    pub error: Option<String>,
+    /// The longest that one has taken, with its wait for the one before it.
+    pub slowest: Duration,
+    due: Option<Save>,
+    /// When the one under way was asked for.
+    began: Option<Instant>,
+    /// How long the one before it took, if it may have waited for that.
+    waited: Duration,
+    /// The run after the last one in which a save was late.
+    late_until: Option<Run>,
+}
+
+impl Saves {
+    pub(super) fn begin(&mut self, save: Option<Save>) {
+        if save.is_some() {
+            (self.due, self.began) = (save, Some(Instant::now()));
+        } else if self.began.is_none() {
+            self.waited = Duration::ZERO;
+        }
+    }
+
+    /// Ends the one under way, before `next_run` has started.
+    pub(super) fn end(&mut self, allowed: Duration, next_run: Run) {
+        let taken = self.taken();
+        self.slowest = self.slowest.max(taken);
+        self.late_until = (taken > allowed).then_some(next_run).or(self.late_until);
+        (self.began, self.waited) = (None, taken - self.waited);
+    }
+
+    /// Whether a save has taken more than `allowed`, with no whole run since.
+    pub fn are_late(&self, allowed: Duration, last_run: Option<Run>) -> bool {
+        self.taken() > allowed || self.late_until > last_run
+    }
+
+    pub(super) fn is_under_way(&self) -> bool {
+        self.began.is_some()
+    }
+
+    pub(super) fn is_due(&self) -> bool {
+        self.due.is_some()
+    }
+
+    fn taken(&self) -> Duration {
+        (self.began).map_or(Duration::ZERO, |began| began.elapsed() + self.waited)
+    }
+}
+
+/// The body of the thread.
+pub(super) fn serve(shared: &Shared) {
+    while let Some((write, start)) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take())
+    {
+        let error = shared.store.save_timed(&write, start).err();
+        shared.update(|state| state.written(error.map(|it| it.to_string())));
+    }
+}
