@@ -9,7 +9,7 @@ use super::cell::{Cell, Guards};
 use super::colours::colours;
 use super::grid::Grid;
 use super::ladder::{Ladder, Rung};
-use super::{Fence, FenceError};
+use super::{Fence, FenceError, MAX_LINKS};
 use crate::Place;
 use crate::vector::{Disc, Vector};
 
@@ -50,10 +50,16 @@ impl FenceCells {
         let relays = 0..fence.relays.len();
         let places = fence.relays.iter().map(|it| it.place.into()).collect();
         let grid = Grid::new(places, 2.0 * fence.relay_range_m);
-        let colours = colours(&fence, &grid);
+        let is_crowded = |&at: &usize| grid.around(at, fence.relay_range_m).len() > MAX_LINKS;
+        if let Some(at) = relays.clone().find(is_crowded) {
+            return Err(FenceError::Crowded(fence.relays[at].id));
+        }
+        let ladder = Ladder::new(&fence, fence.relay_range_m);
+        let rung_under = |reach_m| ladder.short_of(reach_m).unwrap_or(ladder.lowest());
+        let call = rung_under(CALL * fence.range_m);
+        let colours = colours(&fence, &grid, call.at_most_m + fence.survey_error_m);
         let colour_count = colours.iter().flatten().max().map_or(0, |last| last + 1);
 
-        let ladder = Ladder::new(&fence, fence.relay_range_m);
         let guard_m = fence.relay_range_m + GUARDED * fence.range_m;
         let near_m = fence.relay_range_m + fence.range_m + guard_m;
         let near: Vec<_> = grid
@@ -77,7 +83,6 @@ impl FenceCells {
         let covers: Vec<Vec<_>> = (relays.clone())
             .map(|at| (0..colour_count).map(|colour| cover(at, colour)).collect())
             .collect();
-        let rung_under = |reach_m| ladder.short_of(reach_m).unwrap_or(ladder.lowest());
         let listener = |at: usize, colour: usize| {
             let mut guards = near[at].clone();
             guards.retain(|&it| covers[it][colour].is_some() && grid.distance_m(at, it) <= guard_m);
@@ -92,7 +97,7 @@ impl FenceCells {
         };
         let listeners = relays.map(|at| Some(listener(at, colours[at]?))).collect();
         Ok(FenceCells {
-            call: rung_under(CALL * fence.range_m),
+            call,
             rover_ladder: Ladder::new(&fence, fence.range_m),
             fence,
             grid,

@@ -55,6 +55,11 @@ impl Grid {
         (self.places[a] - self.places[b]).length()
     }
 
+    /// The same as a whole number, which is never 0.
+    pub fn millimetres(&self, a: usize, b: usize) -> u64 {
+        (self.distance_m(a, b) * 1e3) as u64 + 1
+    }
+
     fn row(&self, y_m: f64) -> i64 {
         libm::floor(y_m / self.row_height_m) as i64
     }

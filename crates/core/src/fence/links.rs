@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use super::grid::Grid;
-use super::{Fence, FenceError, MAX_LINKS};
+use super::{Fence, FenceError};
 
 pub(super) struct Links {
     /// The relays that each one hears, however the survey is off.
@@ -22,21 +22,11 @@ impl Links {
     pub fn new(fence: &Fence, grid: &Grid) -> Result<Links, FenceError> {
         let (relays, slack_m) = (0..fence.relays.len(), 2.0 * fence.survey_error_m);
         let id = |index: usize| fence.relays[index].id;
-        let around = |at, reach_m| match grid.around(at, reach_m) {
-            found if found.len() > MAX_LINKS => Err(FenceError::Crowded(id(at))),
-            found => Ok(found),
-        };
-        let all = |reach_m| {
-            relays
-                .clone()
-                .map(|at| around(at, reach_m))
-                .collect::<Result<Vec<_>, _>>()
-        };
-        let possible = all(fence.relay_range_m + slack_m)?;
-        let sure = all(fence.relay_range_m - slack_m)?;
+        let all = |reach_m| Vec::from_iter(relays.clone().map(|at| grid.around(at, reach_m)));
+        let possible = all(fence.relay_range_m + slack_m);
+        let sure = all(fence.relay_range_m - slack_m);
 
-        let millimetres = |a, b| (grid.distance_m(a, b) * 1e3) as u64 + 1;
-        let paths = |from| earliest(&sure, from, |a, b, length| length + millimetres(a, b));
+        let paths = |from| earliest(&sure, from, |a, b, length| length + grid.millimetres(a, b));
         let farthest = |lengths: &[u64]| relays.clone().max_by_key(|&it| lengths[it]).unwrap_or(0);
         let from_first = paths(0);
         let end = farthest(&from_first);

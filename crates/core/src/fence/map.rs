@@ -41,7 +41,7 @@ impl FenceMap {
         for (rank, &relay) in links.by_rank.iter().enumerate() {
             ranks[relay] = rank;
         }
-        let turns = Turns::new(&links, turnaround_slots as usize);
+        let turns = Turns::new(&links, turnaround_slots.clamp(1, 64) as u32);
         Ok(FenceMap {
             shape: FenceShape {
                 relays: fence.relays.len(),
@@ -74,9 +74,9 @@ impl FenceMap {
         self.indices.get(&id).copied()
     }
 
-    /// The relays that `relay` hears, ascending.
+    /// The relays that `relay` hears in their turns, and that hear it in its own, ascending.
     pub fn links(&self, relay: usize) -> &[usize] {
-        &self.links.sure[relay]
+        &self.turns.clear[relay]
     }
 
     /// Its hops from the centre.

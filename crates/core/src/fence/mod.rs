@@ -1,5 +1,6 @@
 //! The fence: fixed relays whose places are public, and all that follows from those places.
 
+mod beam;
 mod cell;
 mod cells;
 mod colours;
@@ -98,7 +99,7 @@ pub enum FenceError {
 }
 
 /// The most relays in range of one relay.
-const MAX_LINKS: usize = 100;
+const MAX_LINKS: usize = 64;
 
 impl Fence {
     /// A fence of no relays yet, for the reference radio with this range: steps of 1 dB over
