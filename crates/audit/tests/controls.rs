@@ -4,7 +4,7 @@ use quiet_mesh_audit::{
     Conditions, Deployment, Finding, LIMIT, Pooling, Population, Recorder, Recordings, RunCounts,
     Subject, Tournament,
 };
-use quiet_mesh_core::{Catalog, FenceKind, ScheduleKind};
+use quiet_mesh_core::{Catalog, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_scenario::generate::CanyonRecipe;
 
@@ -28,10 +28,8 @@ fn with_recorder<T>(work: impl FnOnce(Recorder) -> T) -> T {
 }
 
 /// The median accuracy for degree 6 against degree 30 on apertures.
-fn accuracy(fence: FenceKind, deployment: Deployment, settings: &str) -> f64 {
-    let mut template = canyon(CanyonRecipe::new(400), ScheduleKind::Apertures);
-    template.fence = fence;
-    template.add_decoys(&template.missing_fence());
+fn accuracy(deployment: Deployment, settings: &str) -> f64 {
+    let template = canyon(CanyonRecipe::new(400), ScheduleKind::Apertures);
     let tournament = Tournament {
         templates: &[template],
         population: Population::Degrees,
@@ -51,13 +49,12 @@ fn accuracy(fence: FenceKind, deployment: Deployment, settings: &str) -> f64 {
 
 #[test]
 fn flaws_in_the_aperture_schedule_raise_the_score() {
-    let flaws = [
-        ("control=fixed-cover", FenceKind::Floor, Deployment::Random),
-        ("control=shared-level", FenceKind::None, Deployment::Spaced),
-        ("keys=captured", FenceKind::None, Deployment::Spaced),
-    ];
-    for (flaw, fence, deployment) in flaws {
-        let [sound, flawed] = ["", flaw].map(|settings| accuracy(fence, deployment, settings));
+    for flaw in [
+        "control=fixed-cover",
+        "control=shared-level",
+        "keys=captured",
+    ] {
+        let [sound, flawed] = ["", flaw].map(|settings| accuracy(Deployment::Spaced, settings));
         assert!(
             flawed > sound.max(LIMIT) + 0.05,
             "{flaw}: {flawed} against {sound}"

@@ -1,8 +1,8 @@
 //! The aperture schedule's geometry, and what listeners hear of it.
 
 use quiet_mesh_core::{
-    ApertureRules, ApertureTuning, Class, FULL_RANGE, FenceKind, FleetPlanner, Ground, GroundError,
-    GroundPoint, Place, Plan, Planner, Role, ScheduleKind, Site, SiteError, Timing, fence_places,
+    ApertureRules, ApertureTuning, Class, FULL_RANGE, FleetPlanner, Ground, GroundError,
+    GroundPoint, Place, Plan, Planner, Role, ScheduleKind, Site, SiteError, Timing,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -23,7 +23,6 @@ fn site(lines: Vec<Vec<GroundPoint>>) -> Site {
         ground: Ground { lines },
         range_m: RANGE_M,
         secret: [1; 32],
-        fence: FenceKind::None,
         cover_backoff: 1.0,
     }
 }
@@ -134,7 +133,7 @@ fn posts_hear_as_many_frames_of_a_sparse_mesh_as_of_a_dense_one() {
         heard.iter().flatten().flatten().count() as f64
     };
     let ratio = |tuning| (frames(tuning, 70) / frames(tuning, 200)).ln().abs();
-    let tuning = ApertureTuning::of(FenceKind::None);
+    let tuning = ApertureTuning::default();
     assert!(ratio(tuning) < 0.04);
     let fixed_cover = Some(0.4);
     assert!(
@@ -143,42 +142,6 @@ fn posts_hear_as_many_frames_of_a_sparse_mesh_as_of_a_dense_one() {
             ..tuning
         }) > 0.04
     );
-}
-
-#[test]
-fn a_fence_draws_the_same_edge_for_every_mesh() {
-    let posts: [Place; 40] = std::array::from_fn(|it| at(75.0 * it as f64, [50.0, -50.0][it % 2]));
-    let hearing = |fence, count| {
-        let site = Site {
-            fence,
-            ..straight(100.0)
-        };
-        let rules = ApertureRules::new(&class(count), &site);
-        let run = rules.run(&[2; 32]);
-        let decoys = fence_places(&site.ground, RANGE_M, fence)
-            .into_iter()
-            .map(|it| (Role::Decoy, it));
-        let mut states = vec![[(false, false); 40]; rules.tuning().packings];
-        for (role, place) in rovers(&scatter(&site, count, 0.0, 6))
-            .into_iter()
-            .chain(decoys)
-        {
-            let duties = rules.duties(&run, &rules.standpoint(role, place).unwrap());
-            for (duty, states) in duties.iter().zip(&mut states) {
-                for (&post, (reached, covered)) in posts.iter().zip(states) {
-                    *reached |= duty.contends.is_some() && reaches(FULL_RANGE, place, post);
-                    *covered |= reaches(duty.cover, place, post);
-                }
-            }
-        }
-        let hears = states
-            .iter()
-            .flatten()
-            .map(|&(reached, covered)| reached && !covered);
-        hears.collect::<Vec<bool>>()
-    };
-    assert!(hearing(FenceKind::Floor, 40) == hearing(FenceKind::Floor, 200));
-    assert!(hearing(FenceKind::None, 40) != hearing(FenceKind::None, 200));
 }
 
 #[test]

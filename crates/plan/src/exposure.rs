@@ -1,6 +1,6 @@
 //! What a fleet's schedule does not hide, and from which of a scenario's posts.
 
-use quiet_mesh_core::{FenceKind, Role, ScheduleKind, StationId};
+use quiet_mesh_core::{Role, ScheduleKind, StationId};
 use quiet_mesh_scenario::Scenario;
 use serde::Serialize;
 
@@ -53,7 +53,7 @@ impl ExposedPosts {
             .site()
             .filter(|_| schedule == ScheduleKind::Apertures);
         let is_beside = |place| {
-            let unfenced = site.iter().filter(|it| it.fence != FenceKind::Sides);
+            let unfenced = site.iter();
             unfenced
                 .map(|it| it.ground.distance_m(place))
                 .any(|off_m| off_m > RIM * scenario.range_m)

@@ -263,7 +263,6 @@ impl Scenario {
             range_m: self.range_m,
             // Inverted, so that `--seed 0` does not give the keys the same secret.
             secret: insecure_secret(!self.ground_seed),
-            fence: self.fence,
             cover_backoff: self.cover_backoff,
         })
     }

@@ -8,8 +8,8 @@ use modem::Port;
 use modem::line::{self, FromModem, ToModem};
 use quiet_mesh_client::{Client, RunStatus, Submission};
 use quiet_mesh_core::{
-    Catalog, Class, FenceKind, Ground, GroundPoint, Origin, Place, Plan, Role, Run, ScheduleKind,
-    Site, Time, Timing,
+    Catalog, Class, Ground, GroundPoint, Origin, Place, Plan, Role, Run, ScheduleKind, Site, Time,
+    Timing,
 };
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::Medium;
@@ -155,7 +155,6 @@ fn provision_fleet(out: &Path) -> Timing {
         },
         range_m: RANGE_M,
         secret: [1; 32],
-        fence: FenceKind::None,
         cover_backoff: 1.0,
     };
     provision(out, &roster, Some(&site), Secret::Insecure { seed: 1 }).unwrap();

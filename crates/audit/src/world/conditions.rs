@@ -1,5 +1,5 @@
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{ApertureTuning, FenceKind, StationId};
+use quiet_mesh_core::{ApertureTuning, StationId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -141,7 +141,7 @@ These play the protocol, with real frames, and take far longer:
         for setting in settings.iter().map(AsRef::as_ref) {
             let context = || format!("the condition {setting:?}");
             if let Some(setting) = setting.strip_prefix("tuning.") {
-                set(&ApertureTuning::of(FenceKind::None), setting).with_context(context)?;
+                set(&ApertureTuning::default(), setting).with_context(context)?;
                 tuning.push(setting.to_owned());
             } else {
                 conditions = set(&conditions, setting).with_context(context)?;
@@ -164,8 +164,8 @@ These play the protocol, with real frames, and take far longer:
     }
 
     /// The stations' tuning, with these conditions' changes.
-    pub(crate) fn tuning(&self, fence: FenceKind) -> Result<ApertureTuning> {
-        let mut tuning = ApertureTuning::of(fence);
+    pub(crate) fn tuning(&self) -> Result<ApertureTuning> {
+        let mut tuning = ApertureTuning::default();
         for setting in &self.tuning {
             tuning = set(&tuning, setting)?;
         }

@@ -65,7 +65,7 @@ impl Subject {
             let site = scenario
                 .site()
                 .context("apertures need a ground; `quiet-mesh plan` proposes one")?;
-            apertures = Some((site.clone(), conditions.tuning(site.fence)?));
+            apertures = Some((site.clone(), conditions.tuning()?));
         }
         let mut sections = Vec::new();
         if scenario.ground.is_some() && conditions.drift > 0.0 {
@@ -185,12 +185,7 @@ impl Subject {
     /// Refuses conditions that would have no effect.
     fn check(&self) -> Result<()> {
         let (conditions, schedule) = (&self.conditions, self.scenario.class.schedule);
-        let fence = self
-            .apertures
-            .as_ref()
-            .map(|it| it.0.fence)
-            .unwrap_or_default();
-        let is_tuned = conditions.tuning(fence)? != ApertureTuning::of(fence);
+        let is_tuned = conditions.tuning()? != ApertureTuning::default();
         ensure!(
             !is_tuned || schedule == ScheduleKind::Apertures,
             "that tuning or control is for the apertures schedule"

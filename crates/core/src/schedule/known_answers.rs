@@ -4,9 +4,7 @@
 use std::vec;
 
 use crate::wire::golden::pin;
-use crate::{
-    Class, FenceKind, FleetPlanner, Ground, GroundPoint, Place, Plan, Role, ScheduleKind, Site,
-};
+use crate::{Class, FleetPlanner, Ground, GroundPoint, Place, Plan, Role, ScheduleKind, Site};
 
 const STATIONS: usize = 24;
 
@@ -62,25 +60,17 @@ fn apertures() {
         point(1700.0, -50.0, 300.0),
     ];
     let branch = vec![point(400.0, 45.0, 60.0), point(700.0, 700.0, 60.0)];
-    let roles: [Role; STATIONS] =
-        core::array::from_fn(|id| [Role::Rover, Role::Rover, Role::Decoy][id % 3]);
-    for (name, fence) in [
-        ("plans-apertures", FenceKind::None),
-        ("plans-floor-fence", FenceKind::Floor),
-        ("plans-sides-fence", FenceKind::Sides),
-    ] {
-        let site = Site {
-            ground: Ground {
-                lines: vec![main.clone(), branch.clone()],
-            },
-            range_m: 250.0,
-            secret: [2; 32],
-            fence,
-            cover_backoff: 0.9,
-        };
-        pin_plans(
-            name,
-            FleetPlanner::apertures(&class(ScheduleKind::Apertures), &roles, &site),
-        );
-    }
+    let site = Site {
+        ground: Ground {
+            lines: vec![main, branch],
+        },
+        range_m: 250.0,
+        secret: [2; 32],
+        cover_backoff: 0.9,
+    };
+    let (class, roles) = (class(ScheduleKind::Apertures), [Role::Rover; STATIONS]);
+    pin_plans(
+        "plans-apertures",
+        FleetPlanner::apertures(&class, &roles, &site),
+    );
 }

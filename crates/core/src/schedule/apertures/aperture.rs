@@ -22,8 +22,6 @@ pub struct Aperture {
     /// The direction across it, and how far that way the bent floor lies from the middle.
     across: Vector,
     half_width_m: f64,
-    /// How much further out the rims are, on a floor that is wider than the aperture.
-    pub(super) to_rim_m: f64,
     ends: [End; 2],
 }
 
@@ -66,13 +64,12 @@ impl Aperture {
         });
         let chord = ends[1].centre - ends[0].centre;
         let (start, across) = (ends[0].centre, chord.unit().left());
-        let (mut right_m, mut left_m, mut floor_m) = (0f64, 0f64, 0f64);
+        let (mut right_m, mut left_m) = (0f64, 0f64);
         for share in [0.0, 0.25, 0.5, 0.75, 1.0] {
             let along_m = (cuts[0].along + share * (cuts[1].along - cuts[0].along)) * range_m;
             let (centre, width_m) = line.at(along_m);
             let (aside_m, half_m) = ((centre - start).dot(across), taken_m(width_m) / 2.0);
             (right_m, left_m) = (right_m.min(aside_m - half_m), left_m.max(aside_m + half_m));
-            floor_m = floor_m.max(width_m);
         }
         Aperture {
             id,
@@ -82,7 +79,6 @@ impl Aperture {
             across,
             // The samples above can miss a little of a bend.
             half_width_m: (left_m - right_m) * 0.51,
-            to_rim_m: (floor_m - taken_m(floor_m)) / 2.0,
             ends,
         }
     }
@@ -95,20 +91,20 @@ impl Aperture {
         })
     }
 
-    /// A disc that holds it, out to the rims.
+    /// A disc that holds it.
     pub(super) fn disc(&self) -> Disc {
         Disc {
             centre: self.middle,
-            radius_m: self.half_length_m + self.half_width_m + self.to_rim_m,
+            radius_m: self.half_length_m + self.half_width_m,
         }
     }
 
-    /// The distance from `place` to the aperture, once that is `widen_m` wider on each side and
-    /// `inset_m` shorter at each end. It is 0 inside.
-    pub(super) fn distance_m(&self, place: Vector, widen_m: f64, inset_m: f64) -> f64 {
+    /// The distance from `place` to the aperture, once that is `widen_m` wider on each side. It is
+    /// 0 inside.
+    pub(super) fn distance_m(&self, place: Vector, widen_m: f64) -> f64 {
         let past_ends = self.ends.iter().filter_map(|end| {
             let offset = place - end.centre;
-            let out_m = offset.dot(end.outward) + inset_m;
+            let out_m = offset.dot(end.outward);
             let aside_m = offset.dot(end.outward.left()).abs() - end.half_width_m - widen_m;
             (out_m > 0.0).then(|| Vector(out_m, aside_m.max(0.0)).length())
         });

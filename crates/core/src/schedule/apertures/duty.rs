@@ -2,7 +2,6 @@
 
 use super::ApertureRules;
 use super::aperture::Aperture;
-use super::fence::FenceKind;
 use super::site::{Site, VERGE};
 use super::tuning::ApertureTuning;
 use crate::vector::Vector;
@@ -36,7 +35,7 @@ impl ApertureDuty {
     }
 }
 
-/// A station's role and place, as the schedule sees them.
+/// A station's place, as the schedule sees it.
 ///
 /// Apertures lie along the middle of the floor. A station that is off it contends and listens as
 /// if it stood at the nearest point, its anchor, so no aperture need be spent on the verges.
@@ -45,32 +44,22 @@ pub struct Standpoint {
     place: Vector,
     pub(super) anchor: Vector,
     off_m: f64,
-    /// The fence that it is a decoy of.
-    fence: FenceKind,
 }
 
 impl Standpoint {
     /// None if the station keeps off the air.
     pub(super) fn new(rules: &ApertureRules, role: Role, place: Place) -> Option<Self> {
         let (site, place) = (&rules.site, Vector::from(place));
-        let fence = match role {
-            Role::Rover => FenceKind::None,
-            Role::Decoy | Role::Relay => site.fence,
-            Role::Retired => return None,
-        };
-        let (floor, taken) = (&rules.stretches, |floor_m| {
-            rules.tuning.width_m(floor_m, site.range_m)
-        });
-        let (_, off_floor_m) = floor.nearest(place, &|floor_m| floor_m, VERGE * site.range_m)?;
-        let (anchor, off_m) = match fence {
-            FenceKind::Sides if off_floor_m > 0.0 => (place, 0.0),
-            _ => floor.nearest(place, &taken, f64::INFINITY)?,
-        };
+        if role == Role::Retired {
+            return None;
+        }
+        let taken = |floor_m| rules.tuning.width_m(floor_m, site.range_m);
+        (rules.stretches).nearest(place, &|floor_m| floor_m, VERGE * site.range_m)?;
+        let (anchor, off_m) = rules.stretches.nearest(place, &taken, f64::INFINITY)?;
         Some(Standpoint {
             place,
             anchor,
             off_m,
-            fence,
         })
     }
 
@@ -81,15 +70,10 @@ impl Standpoint {
         site: &Site,
         tuning: &ApertureTuning,
     ) -> ApertureDuty {
-        let (inset_m, widen_m) = match self.fence {
-            FenceKind::None => (0.0, 0.0),
-            FenceKind::Floor => (tuning.fence_inset * site.range_m, 0.0),
-            FenceKind::Sides => (tuning.fence_inset * site.range_m, aperture.to_rim_m),
-        };
-        let mut near_m = aperture.distance_m(self.anchor, widen_m, inset_m);
+        let mut near_m = aperture.distance_m(self.anchor, 0.0);
         if self.off_m > 0.0 && near_m > 0.0 {
             // Other stations off the floor listen beside the aperture, so the cover stops there.
-            near_m = aperture.distance_m(self.place, self.off_m, inset_m);
+            near_m = aperture.distance_m(self.place, self.off_m);
         }
         let near = near_m / site.range_m;
         if near > tuning.cover_zone {
@@ -104,11 +88,7 @@ impl Standpoint {
         // Inside a bend, two neighbours' anchors lie farther apart than they do. Near the floor
         // that is little, and allowing for it would show the speaker's edge.
         let stretch_m = (self.off_m - NEAR_FLOOR * site.range_m).max(0.0);
-        let reaches = match self.fence {
-            FenceKind::None => aperture.is_within(throw_m + stretch_m, self.anchor),
-            // A fence's decoy has nothing to say, so it never leaves its cover to speak.
-            _ => near == 0.0 && aperture.is_within(throw_m, self.place),
-        };
+        let reaches = aperture.is_within(throw_m + stretch_m, self.anchor);
         ApertureDuty {
             contends: reaches.then_some(aperture.id),
             cover: (cover * f64::from(FULL_RANGE)) as u16,

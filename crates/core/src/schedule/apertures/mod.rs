@@ -63,7 +63,7 @@ pub struct ApertureRun {
 impl ApertureRules {
     /// The rules that a fleet of this class follows on a valid site.
     pub fn new(class: &Class, site: &Site) -> Self {
-        Self::tuned(class, site, ApertureTuning::of(site.fence))
+        Self::tuned(class, site, ApertureTuning::default())
     }
 
     /// The rules under another tuning, for controls and experiments.

@@ -4,7 +4,6 @@ use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::fence::FenceKind;
 use super::ground::{Ground, GroundError};
 use crate::Place;
 
@@ -28,8 +27,6 @@ pub struct Site {
     /// Draws the lasting mask. It must be random, and outlive epochs: a rival who hears one mesh
     /// under many secrets averages the mask away.
     pub secret: [u8; 32],
-    /// The fence that the fleet's decoys stand in.
-    pub fence: FenceKind,
     /// What every cover's range is multiplied by: 1 on open ground. See [`advised_cover_backoff`].
     pub cover_backoff: f64,
 }
@@ -75,8 +72,7 @@ impl Site {
 
 impl fmt::Debug for Site {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let mut site = formatter.debug_struct("Site");
-        site.field("fence", &self.fence).finish_non_exhaustive()
+        formatter.debug_struct("Site").finish_non_exhaustive()
     }
 }
 

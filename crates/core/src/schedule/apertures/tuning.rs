@@ -2,14 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::fence::FenceKind;
-
 /// In ranges: the floor from which apertures keep to a strip, and that strip's width.
 const VERY_WIDE: f64 = 0.7;
 const STRIP: f64 = 0.1;
 
 /// Lengths are in ranges. Every station of a fleet must use the same tuning, so stations only ever
-/// use [`ApertureTuning::of`]. Other values are for the audit's controls and experiments.
+/// use the default. Other values are for the audit's controls and experiments.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ApertureTuning {
     /// The mean step between the cuts where apertures start, and between those where they end.
@@ -46,18 +44,15 @@ pub struct ApertureTuning {
     pub throw: f64,
     /// A station covers if it is at most this far from an open aperture.
     pub cover_zone: f64,
-    /// How far into an aperture's ends a fence's covers reach.
-    pub fence_inset: f64,
     /// A control that leaks: every cover has this range, and stations nearer than that keep quiet.
     pub fixed_cover: Option<f64>,
     /// A control that leaks: all the open apertures of a slot have one level.
     pub shared_level: bool,
 }
 
-impl ApertureTuning {
-    /// The tuning that stations use.
-    pub fn of(fence: FenceKind) -> Self {
-        let unfenced = ApertureTuning {
+impl Default for ApertureTuning {
+    fn default() -> Self {
+        ApertureTuning {
             spacing: 0.12,
             shortest: 0.72,
             longest: 1.28,
@@ -75,27 +70,13 @@ impl ApertureTuning {
             gap: 2.0,
             throw: 1.0,
             cover_zone: 1.4,
-            fence_inset: 0.0,
             fixed_cover: None,
             shared_level: false,
-        };
-        match fence {
-            FenceKind::None => unfenced,
-            // Less is left to mask, and the inset costs links, so more goes to the light apertures.
-            FenceKind::Floor | FenceKind::Sides => ApertureTuning {
-                spacing: 0.08,
-                shortest: 0.8,
-                own_mask: 1.3,
-                run_mask: 0.4,
-                lasting_mask: 0.0,
-                lasting_length: 0.0,
-                tickets: [0, 1, 1, 2, 3, 4, 6, 10],
-                fence_inset: 0.06,
-                ..unfenced
-            },
         }
     }
+}
 
+impl ApertureTuning {
     /// How much of a floor this wide apertures take. On a very wide one a speaker's own edge shows
     /// whatever they take, so they keep to a strip whose corners long links can reach.
     pub(super) fn width_m(&self, floor_m: f64, range_m: f64) -> f64 {
