@@ -90,7 +90,7 @@ impl Radio for Modem {
 impl Modem {
     /// Answers all that the modem has sent, and returns the line if it is sound.
     fn exchange(&mut self, host: &mut dyn Host) -> io::Result<Line> {
-        let mut line = self.line.take().map_or_else(|| self.open_line(), Ok)?;
+        let mut line = self.line.take().map_or_else(|| self.open_line(host), Ok)?;
         let mut chunk = [0; 4096];
         while let Some(count) = unless_blocked(line.port.read(&mut chunk))? {
             line.input.extend(&chunk[..count]);
@@ -111,13 +111,13 @@ impl Modem {
         }
     }
 
-    fn open_line(&mut self) -> io::Result<Line> {
+    fn open_line(&mut self, host: &dyn Host) -> io::Result<Line> {
         let mut port = SerialStream::open(&mio_serial::new(&self.path, BAUD))?;
         let both = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut port, self.token, both)?;
         self.deadline = Instant::now() + SILENCE;
         // A modem that was on already may have an earlier epoch's.
-        let output = line::encode(&ToModem::Timing(self.timing));
+        let output = line::encode(&ToModem::Timing(self.timing.into(), host.planning()));
         let input = Vec::new();
         Ok(Line {
             port,
@@ -128,7 +128,9 @@ impl Modem {
 
     fn answer(&mut self, message: FromModem, host: &mut dyn Host) -> Option<ToModem> {
         match message {
-            FromModem::WantTiming => return Some(ToModem::Timing(self.timing)),
+            FromModem::WantTiming => {
+                return Some(ToModem::Timing(self.timing.into(), host.planning()));
+            }
             FromModem::WantPlan(run, block, fix) => {
                 let fix = fix.map(|(lat, lon)| Fix::Degrees { lat, lon });
                 return Some(ToModem::Plan(run, block, host.plan(run, block, fix)));

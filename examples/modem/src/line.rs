@@ -5,6 +5,7 @@
 
 use crc::{CRC_32_ISCSI, Crc};
 use quiet_mesh_core::{Plan, Run, Slot, Time, Timing};
+use quiet_mesh_radio::Planning;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,19 +19,19 @@ pub enum FromModem {
     /// The block or the deadline that the clock has reached, or `None` without GPS time. It is
     /// repeated every second.
     Clock(Option<Time>),
-    /// Asks for the plan of a run's block, 2 s ahead, with the latitude and longitude if known.
+    /// Asks for the plan of a run's block, when [`Planning`] says, with the latitude and longitude if known.
     WantPlan(Run, u64, Option<(f64, f64)>),
     /// Asks for the frame of a slot of this block.
     WantFrame(Slot),
-    /// A frame was received in a slot of this block.
+    /// A frame was received in a slot of this block, or within the turnaround before it.
     Heard(Slot, Vec<u8>),
 }
 
 /// A message to the modem.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToModem {
-    /// The lengths of the fleet's frames, slots, blocks and runs.
-    Timing(Timing),
+    /// The lengths of the fleet's frames, slots, blocks and runs, and when to ask for plans.
+    Timing(Box<Timing>, Planning),
     /// The plan of a run's block, or silence.
     Plan(Run, u64, Option<Plan>),
     /// The frame of a slot, or a request for random filler.

@@ -45,7 +45,7 @@ impl Modem {
             input: Vec::new(),
             fix,
         };
-        assert!(matches!(modem.receive(), ToModem::Timing(_)));
+        assert!(matches!(modem.receive(), ToModem::Timing(..)));
         modem
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_check::check_folder;
-use quiet_mesh_core::{Catalog, FenceKind, Run};
+use quiet_mesh_core::{Catalog, Run};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_scenario::generate::{self, CanyonRecipe, PostLayout};
 use quiet_mesh_sim::air::TapOptions;
@@ -15,6 +15,7 @@ use serde_json::json;
 use super::cluster::ProcessOptions;
 use super::console::Console;
 use super::out;
+use crate::commands::arguments::FenceChoice;
 use quiet_mesh_sim::player::Experiment;
 use quiet_mesh_testbed::ClusterSettings;
 use quiet_mesh_testbed::layout::{CHANNEL, FLEET, LOGS};
@@ -22,14 +23,19 @@ use quiet_mesh_testbed::layout::{CHANNEL, FLEET, LOGS};
 const SCENARIO: &str = "scenario";
 const POSTS: usize = 50;
 const STRUCK_SHARE: f64 = 0.05;
+
+/// How far rovers with no fence drive between runs, since they must stay in reach of each other.
 const DRIVE_M: f64 = 300.0;
 
 /// The demo's canyon.
 #[derive(Debug, clap::Args)]
 pub struct DemoOptions {
-    /// How many rovers the canyon has. Its fence adds about one decoy for every four
-    #[arg(long, value_name = "N", default_value_t = 800, value_parser = clap::value_parser!(u16).range(20..=7_500))]
+    /// How many rovers the canyon has. Its fence adds about two relays for every three
+    #[arg(long, value_name = "N", default_value_t = 800, value_parser = clap::value_parser!(u16).range(20..=10_000))]
     stations: u16,
+    /// The fence round it
+    #[arg(long, default_value = "sides")]
+    fence: FenceChoice,
     /// How many censuses to run
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(Run).range(1..=1_000))]
     runs: Run,
@@ -66,9 +72,13 @@ impl DemoOptions {
         experiment.scenario.save(&saved)?;
 
         let console = Console::introduce(&experiment, self.json)?;
+        let (drive, struck) = match self.fence {
+            FenceChoice::None => (format!("up to {DRIVE_M} m"), "them"),
+            _ => ("anywhere".to_owned(), "them and of the relays"),
+        };
         console.say(format!(
-            "the rovers drive up to {DRIVE_M} m between runs, and in each run {}% are killed or \
-             stopped; a killed one is excluded until it has caught up",
+            "the rovers drive {drive} between runs, and in each run {}% of {struck} are killed or \
+             stopped; a killed rover is excluded until it has caught up",
             100.0 * STRUCK_SHARE
         ))?;
         let tap = TapOptions::default();
@@ -90,13 +100,17 @@ impl DemoOptions {
             ..CanyonRecipe::new(self.stations.into())
         };
         let mut scenario = recipe.generate(self.seed)?.scenario;
+        if let Some(layout) = self.fence.layout() {
+            scenario.lay_fence(layout)?;
+        }
         scenario.runs = self.runs;
         scenario.posts = generate::posts(&scenario, PostLayout::Random, POSTS, self.seed);
         scenario.inputs = generate::inputs(&scenario, self.seed);
         scenario.faults = generate::faults(&scenario, STRUCK_SHARE, 0..self.runs, self.seed);
-        scenario.moves = generate::reliable_moves(&scenario, 1.0, DRIVE_M, self.seed);
-        scenario.fence = FenceKind::Floor;
-        scenario.add_decoys(&scenario.missing_fence());
+        scenario.moves = match self.fence {
+            FenceChoice::None => generate::reliable_moves(&scenario, 1.0, DRIVE_M, self.seed),
+            _ => generate::moves(&scenario, 1.0, f64::INFINITY, self.seed),
+        };
         Ok(scenario)
     }
 }

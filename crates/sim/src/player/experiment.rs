@@ -14,8 +14,16 @@ pub fn setup(scenario: &Scenario, algorithm: Arc<dyn Algorithm>, seed: u64) -> R
         scenario.class.schedule != ScheduleKind::Apertures || scenario.ground.is_some(),
         "apertures need a ground: add ground.csv, or have `plan --out` propose one"
     );
+    ensure!(
+        scenario.class.schedule != ScheduleKind::Cells || scenario.has_fence(),
+        "cells need a fence: have `plan --out` lay one"
+    );
+    let (class, roles) = (scenario.class.clone(), scenario.roles());
     Ok(Setup {
-        fleet: Fleet::new(scenario.class.clone(), 0, scenario.roles(), algorithm)?,
+        fleet: match scenario.fence_map()? {
+            Some(map) => Fleet::fenced(class, 0, roles, algorithm, map)?,
+            None => Fleet::new(class, 0, roles, algorithm)?,
+        },
         mesh: scenario.mesh(),
         site: scenario.site(),
         seed,
@@ -46,11 +54,14 @@ impl Experiment {
 impl fmt::Display for Experiment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let timing = self.timing();
+        let fleet = &self.setup.fleet;
+        write!(f, "seed {}: {} rovers", self.setup.seed, fleet.rovers())?;
+        if let Some(fence) = fleet.fence() {
+            write!(f, " in a fence of {} relays", fence.shape().relays)?;
+        }
         write!(
             f,
-            "seed {}: {} stations; a run is {} slots, or {:.2} s of air, and its deadline is {:.2} s in",
-            self.setup.seed,
-            timing.stations,
+            "; a run is {} slots, or {:.2} s of air, and its deadline is {:.2} s in",
             timing.slots_per_run,
             timing.air_seconds(),
             timing.deadline_seconds()

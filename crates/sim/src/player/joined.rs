@@ -1,9 +1,14 @@
 //! Who was owed a commit.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Result;
+use petgraph::unionfind::UnionFind;
 use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
-use quiet_mesh_core::{FULL_RANGE, RELIABLE_LINK, Run, ScheduleKind, Site, StationId};
-use quiet_mesh_scenario::RadioPath;
+use quiet_mesh_core::{
+    FULL_RANGE, FenceMap, RELIABLE_LINK, Role, Run, ScheduleKind, Site, StationId,
+};
+use quiet_mesh_scenario::{Mesh, RadioPath};
 
 use super::Player;
 use super::backend::Backend;
@@ -15,6 +20,7 @@ const MAX_LOSS: f64 = 0.5;
 /// The faults in force at one moment of a run.
 pub(super) struct Moment {
     up: Vec<StationId>,
+    relays_down: Vec<StationId>,
     cuts: Vec<Vec<StationId>>,
 }
 
@@ -23,12 +29,22 @@ impl<S: Backend> Player<'_, S> {
     pub(super) fn note_moment(&mut self) {
         let (up, mut cuts) = (self.rovers_up(), self.sides());
         cuts.iter_mut().for_each(|side| side.sort_unstable());
-        self.moments.push(Moment { up, cuts });
+        let mut relays_down = self.experiment.scenario.ids_of(Role::Relay);
+        relays_down.retain(|&id| !self.conditions[usize::from(id)].is_up());
+        self.moments.push(Moment {
+            up,
+            relays_down,
+            cuts,
+        });
     }
 
     /// Records who was owed a commit, and who else would be if long links could be relied on.
     pub(super) fn record_joined(&self, run: Run) -> Result<()> {
         let Setup { fleet, site, .. } = &self.experiment.setup;
+        if let Some(map) = fleet.fence() {
+            let stations = self.served(run, map);
+            return self.history.event(RecordedEvent::Joined { run, stations });
+        }
         let site = site
             .as_ref()
             .filter(|_| fleet.class().schedule == ScheduleKind::Apertures);
@@ -50,11 +66,7 @@ impl<S: Backend> Player<'_, S> {
     /// that need at most the `longest` share of the range.
     fn joined(&self, run: Run, site: Option<&Site>, longest: f64) -> Vec<StationId> {
         let fleet = &self.experiment.setup.fleet;
-        let mut mesh = self.experiment.scenario.mesh_at(run);
-        if let Some(links) = &mut mesh.links {
-            links.retain(|link| link.loss <= MAX_LOSS);
-        }
-        let has = |ids: &[StationId], id| ids.binary_search(&id).is_ok();
+        let mesh = self.sound_mesh(run);
         let on_air = |id| site.is_none_or(|it| it.is_on_ground(mesh.fix(id, run)));
         let is_short = |path: &RadioPath| f64::from(path.needs) / f64::from(FULL_RANGE) <= longest;
         let ends = |paths: Vec<RadioPath>| paths.into_iter().filter(is_short).map(|it| it.station);
@@ -67,7 +79,7 @@ impl<S: Backend> Player<'_, S> {
             .collect();
 
         let mut joined = self.experiment.scenario.rovers();
-        for Moment { up, cuts } in &self.moments {
+        for Moment { up, cuts, .. } in &self.moments {
             let uncut = |&(a, b): &_| cuts.iter().all(|side| has(side, a) == has(side, b));
             let part = joined_to_quorum(fleet.rovers(), up, links.iter().copied().filter(uncut));
             joined.retain(|&id| has(&part, id) && on_air(id));
@@ -77,4 +89,60 @@ impl<S: Backend> Player<'_, S> {
         }
         joined
     }
+
+    /// The rovers that were up for all of `run`, and that one piece of the fence served together
+    /// with a quorum. A piece is made of the relays that were up and uncut for all of it.
+    fn served(&self, run: Run, map: &FenceMap) -> Vec<StationId> {
+        let (fleet, mesh) = (&self.experiment.setup.fleet, self.sound_mesh(run));
+        let hearers = mesh.hearers();
+        let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
+        let is_uncut = |a, b| cuts.iter().all(|side| has(side, a) == has(side, b));
+        let hears = |a: StationId, b| has(&hearers[usize::from(a)], b);
+        let are_linked = |a, b| hears(a, b) && hears(b, a) && is_uncut(a, b);
+        let stayed_up = |id| {
+            self.moments.iter().all(|it| match fleet.is_rover(id) {
+                true => has(&it.up, id),
+                false => !has(&it.relays_down, id),
+            })
+        };
+        let ids = Vec::from_iter(map.fence().relays.iter().map(|relay| relay.id));
+        let is_up = Vec::from_iter(ids.iter().map(|&id| stayed_up(id)));
+        let mut pieces = UnionFind::new(ids.len());
+        for a in (0..ids.len()).filter(|&a| is_up[a]) {
+            for &b in map.links(a) {
+                if is_up[b] && are_linked(ids[a], ids[b]) {
+                    pieces.union(a, b);
+                }
+            }
+        }
+        let mut served: BTreeMap<usize, BTreeSet<StationId>> = BTreeMap::new();
+        for rover in self.experiment.scenario.rovers() {
+            let fix = mesh.fix(rover, run);
+            let is_known = |relay: usize| is_up[relay] && is_uncut(rover, ids[relay]);
+            let mut relays = map.listeners_for(fix);
+            relays.retain(|&it| {
+                are_linked(rover, ids[it]) && map.speaking_range(it, fix, is_known).is_some()
+            });
+            let relays = map.index_of(rover).map_or(relays, |parked| vec![parked]);
+            for relay in relays.into_iter().filter(|_| stayed_up(rover)) {
+                served.entry(pieces.find(relay)).or_default().insert(rover);
+            }
+        }
+        let most = served.into_values().max_by_key(BTreeSet::len);
+        let quorum = most.filter(|it| it.len() >= fleet.quorum() && !self.air_lost);
+        quorum.into_iter().flatten().collect()
+    }
+
+    /// The mesh of `run`, without the links that lose too much.
+    fn sound_mesh(&self, run: Run) -> Mesh {
+        let mut mesh = self.experiment.scenario.mesh_at(run);
+        if let Some(links) = &mut mesh.links {
+            links.retain(|link| link.loss <= MAX_LOSS);
+        }
+        mesh
+    }
+}
+
+fn has(ids: &[StationId], id: StationId) -> bool {
+    ids.binary_search(&id).is_ok()
 }

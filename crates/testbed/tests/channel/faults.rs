@@ -7,9 +7,6 @@ use quiet_mesh_testbed::channel::Channel;
 
 use crate::fixture::*;
 
-/// The hex of [`crate::toy::MAGIC`].
-const MAGIC_HEX: &str = "746f796672616d65";
-
 /// Checks at post 0 that station 0 played each block whole or not at all, and that no frame
 /// repeats. Returns the number of silent blocks and of filler frames.
 fn whole_or_silent(rows: &[Row], faultless: &[Row]) -> (usize, usize) {

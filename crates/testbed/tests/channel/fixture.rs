@@ -1,7 +1,8 @@
+use std::collections::VecDeque;
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 
-use quiet_mesh_core::{Class, Place, Run, StationId, Time, Timing};
+use quiet_mesh_core::{Class, Place, Run, Slot, StationId, Time, Timing};
 use quiet_mesh_radio::control::Control;
 use quiet_mesh_radio::{Address, PublicFleet};
 use quiet_mesh_scenario::Mesh;
@@ -80,8 +81,14 @@ impl Running {
 
     /// Starts a channel, and attaches every station to its Unix socket.
     pub fn with_stations(config: &Config) -> (Self, Vec<Station>) {
+        Running::with_fleet(config, toy_fleet())
+    }
+
+    pub fn with_fleet(config: &Config, fleet: PublicFleet) -> (Self, Vec<Station>) {
         let mut running = Running::start(config);
-        let stations = (0..STATIONS).map(|id| station(config, id)).collect();
+        let stations = (0..STATIONS)
+            .map(|id| station_of(fleet, config, id))
+            .collect();
         running.await_stations(&everyone());
         (running, stations)
     }
@@ -102,8 +109,12 @@ impl Running {
 }
 
 pub fn station(config: &Config, id: StationId) -> Station {
+    station_of(toy_fleet(), config, id)
+}
+
+pub fn station_of(fleet: PublicFleet, config: &Config, id: StationId) -> Station {
     let address = Address::of_channel(&config.dir);
-    Station::start(address, id, toy_fleet(), Time::BeforeFirstRun)
+    Station::start(address, id, fleet, Time::BeforeFirstRun)
 }
 
 /// Plays `runs` in the simulator's order with no sockets, and writes the tap to `tap_dir`.
@@ -114,34 +125,58 @@ pub fn reference(
     tap_dir: &Path,
     before_block: impl Fn(Time, &mut Medium),
 ) -> Vec<Toy> {
-    let timing = toy_fleet().timing;
+    reference_for(toy_fleet().timing, config, runs, tap_dir, before_block)
+}
+
+pub fn reference_for(
+    timing: Timing,
+    config: &Config,
+    runs: Run,
+    tap_dir: &Path,
+    before_block: impl Fn(Time, &mut Medium),
+) -> Vec<Toy> {
     let mut medium = Medium::with_loss_key(config.mesh.clone(), config.loss_key);
     let mut toys: Vec<Toy> = (0..STATIONS).map(|id| Toy::new(id, timing)).collect();
     let tell = |toys: &mut [Toy], time| toys.iter_mut().for_each(|toy| toy.advance(time));
     tell(&mut toys, Time::BeforeFirstRun);
     for run in 0..runs {
         let mut tap = Tap::open(tap_dir, config.tap, &timing, &config.post_ids, run).unwrap();
+        let mut unheard: VecDeque<(Slot, StationId, Vec<u8>)> = VecDeque::new();
+        let pass_on = |toys: &mut [Toy], unheard: &mut VecDeque<_>, slot| {
+            let is_silent = timing.frame_len_at(slot) == 0;
+            let is_due =
+                |it: &mut (Slot, _, _)| is_silent || it.0 + timing.turnaround_slots <= slot;
+            while let Some((slot, id, frame)) = unheard.pop_front_if(is_due) {
+                toys[usize::from(id)].hear(slot, Vec::as_slice(&frame));
+            }
+        };
         for block in 0..timing.blocks_per_run() {
-            tell(&mut toys, at(run, block));
-            before_block(at(run, block), &mut medium);
+            let slot = timing.block(block).first_slot;
+            pass_on(&mut toys, &mut unheard, slot);
+            tell(&mut toys, Time::At { run, slot });
+            before_block(Time::At { run, slot }, &mut medium);
             let plan = |(id, toy): (_, &mut Toy)| toy.plan(run, block, medium.fix(id, run));
             let plans: Vec<_> = (0..).zip(&mut toys).map(plan).collect();
             let plans: Vec<_> = plans.iter().map(Option::as_ref).collect();
-            let first_slot = block * timing.block_slots;
-            for delivery in medium.resolve(run, first_slot, &plans).iter() {
+            for delivery in medium.resolve(run, slot, &plans).iter() {
+                pass_on(&mut toys, &mut unheard, delivery.slot);
                 let speaker = &mut toys[usize::from(delivery.speaker)];
                 let frame = speaker.frame(delivery.slot).unwrap();
-                for &id in delivery.listeners {
-                    toys[usize::from(id)].hear(delivery.slot, &frame);
-                }
+                let listeners = delivery.listeners.iter();
+                unheard.extend(listeners.map(|&id| (delivery.slot, id, frame.clone())));
                 tap.record(delivery.slot, delivery.posts, &frame).unwrap();
             }
         }
-        tell(&mut toys, deadline(run));
+        let slot = timing.slots_per_run;
+        pass_on(&mut toys, &mut unheard, slot);
+        tell(&mut toys, Time::At { run, slot });
         tap.flush().unwrap();
     }
     toys
 }
+
+/// The hex of [`crate::toy::MAGIC`].
+pub const MAGIC_HEX: &str = "746f796672616d65";
 
 /// A row of a tap.
 #[derive(Clone, Debug, PartialEq)]

@@ -2,6 +2,7 @@
 
 mod admission;
 mod faults;
+mod fence;
 mod fixture;
 mod playing;
 mod toy;

@@ -4,15 +4,16 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use quiet_mesh_core::{Place, Plan, Run, Slot, StationId, Time, Timing};
-use quiet_mesh_radio::{Address, Driver, Fix, Host, LinkState, PublicFleet};
+use quiet_mesh_core::{PhaseKind, Place, Plan, Run, Slot, StationId, Time, Timing};
+use quiet_mesh_radio::{Address, Driver, Fix, Host, LinkState, Planning, PublicFleet};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 /// Starts every frame of a toy, which tells it from filler.
 pub const MAGIC: &[u8; 8] = b"toyframe";
 
-/// A station whose every frame depends on all that it has been told and has heard, in order.
+/// A station whose every frame depends on all that it has been told and has heard, in order. On a
+/// fence those with even ids are relays, and the others' plans depend on all that too.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Toy {
     id: StationId,
@@ -45,13 +46,24 @@ impl Toy {
         self.absorb(now);
     }
 
+    pub fn planning(&self) -> Planning {
+        match (self.timing.timetable, self.id % 2) {
+            (None, _) => Planning::Ahead,
+            (_, 0) => Planning::Pledged,
+            _ => Planning::Cued,
+        }
+    }
+
     pub fn plan(&mut self, run: Run, block: u64, place: Place) -> Option<Plan> {
         let seed = [run, block, self.id.into(), place.x_m.to_bits()].map(u64::to_le_bytes);
-        let mut rng = StdRng::from_seed(seed.as_flattened().try_into().unwrap());
-        let words = self.timing.block_slots / 64;
+        let mut rng = StdRng::from_seed(match self.planning() {
+            Planning::Cued => self.digest,
+            _ => seed.as_flattened().try_into().unwrap(),
+        });
+        let block = Some(self.timing.block(block)).filter(|it| it.kind != PhaseKind::Silence)?;
         let sparse = |_| rng.random::<u64>() & rng.random::<u64>() & rng.random::<u64>();
-        let transmit: Vec<u64> = (0..words).map(sparse).collect();
-        let speak = (0..self.timing.block_slots as u32)
+        let transmit: Vec<u64> = (0..block.slots.div_ceil(64)).map(sparse).collect();
+        let speak = (0..block.slots as u32)
             .filter(|slot| transmit[*slot as usize / 64] >> (slot % 64) & 1 == 1)
             .filter(|_| rng.random_ratio(1, 2));
         Some(Plan {
@@ -64,8 +76,13 @@ impl Toy {
 
     pub fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
         self.spoken.push((*self.times.last().unwrap(), slot));
-        let body = blake3::keyed_hash(&self.digest, &slot.to_le_bytes());
-        Some([MAGIC, &body.as_bytes()[..self.timing.frame_len - 8]].concat())
+        let mut frame = vec![0; self.timing.frame_len_at(slot)];
+        let mut body = blake3::Hasher::new_keyed(&self.digest);
+        body.update(&slot.to_le_bytes())
+            .finalize_xof()
+            .fill(&mut frame);
+        frame[..8].copy_from_slice(MAGIC);
+        Some(frame)
     }
 
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
@@ -174,6 +191,10 @@ impl Host for &Shared {
 
     fn lose_time(&mut self) {
         self.lost_time.store(true, Ordering::Relaxed);
+    }
+
+    fn planning(&self) -> Planning {
+        self.toy.lock().unwrap().planning()
     }
 
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan> {

@@ -1,0 +1,147 @@
+//! Runs with phases: cued plans, pledges, the turnaround and the real clock's lateness.
+
+use std::ops::Range;
+
+use quiet_mesh_core::{Class, FenceShape, PhaseKind, RadioRate, ScheduleKind, Slot, Time, Timing};
+use quiet_mesh_radio::PublicFleet;
+use quiet_mesh_radio::control::Clock;
+
+use crate::fixture::*;
+
+fn fleet(radio: RadioRate) -> PublicFleet {
+    let class = Class {
+        schedule: ScheduleKind::Cells,
+        fence: Some(FenceShape {
+            relays: 6,
+            period: 11,
+            sweep: 20,
+            colours: 4,
+            roll_len: 6,
+        }),
+        save_ms: 100,
+        radio,
+        ..Class::new(STATIONS.into(), 6, 2, 4)
+    };
+    PublicFleet {
+        timing: Timing::of(&class),
+        fingerprint: [1; 32],
+    }
+}
+
+fn in_run_0(slot: Slot) -> Time {
+    Time::At { run: 0, slot }
+}
+
+/// The slots of the first roll call, and of the cells that it binds a relay to.
+fn first_pledge(timing: &Timing) -> [Range<Slot>; 2] {
+    let blocks = || (0..timing.blocks_per_run()).map(|index| timing.block(index));
+    let first = blocks().find(|it| it.kind == PhaseKind::RollCall).unwrap();
+    let last = blocks().rfind(|it| it.pledged_at == Some(first.index));
+    [
+        first.first_slot..first.end_slot(),
+        first.end_slot()..last.unwrap().end_slot(),
+    ]
+}
+
+#[test]
+fn plans_follow_cues_and_frames_keep_the_turnaround() {
+    for turnaround_slots in [1, 5] {
+        let fleet = fleet(RadioRate {
+            turnaround_slots,
+            ..RadioRate::REFERENCE
+        });
+        let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let config = config(dir.path());
+        let (mut channel, stations) = Running::with_fleet(&config, fleet);
+        let slot = fleet.timing.slots_per_run;
+        channel.play_to(Time::At { run: 1, slot });
+
+        let toys = reference_for(fleet.timing, &config, 2, expected.path(), |_, _| {});
+        for (station, toy) in stations.iter().zip(&toys) {
+            assert!(toy.heard > 100 && *station.toy() == *toy);
+        }
+        let rows = tap_rows(&config.tap_dir, 1);
+        assert!(rows == tap_rows(expected.path(), 1));
+        let has_its_length = |row: &Row| row.frame.len() == 2 * fleet.timing.frame_len_at(row.slot);
+        assert!(rows.iter().all(has_its_length));
+        channel.stop();
+    }
+}
+
+/// Kills relay 0 at the slot `dies`, and starts it again at `returns`. Gives the frames that the post
+/// beside it heard in `slots`, and the slots in which it would have heard any with no fault.
+fn relay_is_away(dies: Slot, returns: Slot, slots: &Range<Slot>) -> (Vec<Row>, Vec<Slot>) {
+    let fleet = fleet(RadioRate::REFERENCE);
+    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let config = config(dir.path());
+    let (mut channel, mut stations) = Running::with_fleet(&config, fleet);
+    channel.play_to(in_run_0(dies));
+    stations.remove(0);
+    channel.play_to(in_run_0(returns));
+    let _reborn = station_of(fleet, &config, 0);
+    channel.await_stations(&everyone());
+    channel.play_to(in_run_0(fleet.timing.slots_per_run));
+    channel.stop();
+    reference_for(fleet.timing, &config, 1, expected.path(), |_, _| {});
+    let heard = |dir| {
+        let mut rows = tap_rows(dir, 0);
+        rows.retain(|row| row.post == 0 && slots.contains(&row.slot));
+        rows
+    };
+    let faultless = heard(expected.path()).into_iter().map(|row| row.slot);
+    (heard(&config.tap_dir), faultless.collect())
+}
+
+#[test]
+fn a_relay_plays_the_cells_if_and_only_if_it_began_their_roll_call() {
+    let timing = fleet(RadioRate::REFERENCE).timing;
+    let [roll_call, cells] = first_pledge(&timing);
+
+    let (heard, faultless) = relay_is_away(cells.start, timing.guard_slot, &cells);
+    assert!(faultless.len() > 10 && heard.iter().map(|row| row.slot).eq(faultless));
+    assert!(heard.iter().all(|row| !row.frame.starts_with(MAGIC_HEX)));
+    let rest = cells.end..timing.slots_per_run;
+    assert_eq!(relay_is_away(cells.start, timing.guard_slot, &rest).0, []);
+
+    assert_eq!(relay_is_away(roll_call.start, cells.start, &cells).0, []);
+    let (heard, faultless) = relay_is_away(roll_call.start, cells.start, &rest);
+    assert!(heard.iter().map(|row| row.slot).eq(faultless));
+}
+
+#[test]
+fn a_restarted_channel_skips_the_pledges_that_it_lost() {
+    let (fleet, dir) = (fleet(RadioRate::REFERENCE), tempfile::tempdir().unwrap());
+    let (config, [_, cells]) = (config(dir.path()), first_pledge(&fleet.timing));
+    let (mut channel, _stations) = Running::with_fleet(&config, fleet);
+    channel.play_to(in_run_0(cells.start));
+    channel.stop();
+    let mut channel = Running::start(&config);
+    assert_eq!(channel.control.status().unwrap().time, in_run_0(cells.end));
+    channel.stop();
+}
+
+#[test]
+fn the_real_clock_counts_what_it_cannot_keep_and_ends_the_run_all_the_same() {
+    let fleet = fleet(RadioRate {
+        bits_per_s: 10_000_000_000,
+        overhead_us: 0,
+        ..RadioRate::REFERENCE
+    });
+    let counts = |clock| {
+        let dir = tempfile::tempdir().unwrap();
+        let mut config = config(dir.path());
+        config.clock = clock;
+        let (mut channel, stations) = Running::with_fleet(&config, fleet);
+        let deadline = in_run_0(fleet.timing.slots_per_run);
+        channel.play_to(deadline);
+        let has_ended = |it: &crate::toy::Station| it.toy().times.last() == Some(&deadline);
+        eventually(|| stations.iter().all(has_ended).then_some(()));
+        let counts = channel.control.status().unwrap().counts;
+        channel.stop();
+        counts
+    };
+    // No process answers within a slot of under a microsecond.
+    let real = counts(Clock::Real);
+    assert!(real.frames > 100 && real.late_frames == real.frames);
+    assert_eq!(counts(Clock::Virtual).late_frames, 0);
+}
