@@ -30,7 +30,10 @@ fn start_fleet(dir: &Path) -> Vec<Process> {
     fs::write(dir.join("mesh/scenario.toml"), settings).unwrap();
     let roster = "id,x_m,y_m,name\n0,0,0,Ada\n1,1,0,Bo\n2,2,0,Cy\n3,3,0,Di\n";
     fs::write(dir.join("mesh/stations.csv"), roster).unwrap();
-    assert_eq!(json(dir, "provision mesh --out fleet --unfenced")["rovers"], STATIONS);
+    assert_eq!(
+        json(dir, "provision mesh --out fleet --unfenced")["rovers"],
+        STATIONS
+    );
     let channel = Process::start(
         dir,
         "channel mesh --dir air --hold --clock virtual",

@@ -71,6 +71,11 @@ fn an_epoch_crosses_the_mesh(schedule: &str, may_abort: usize) {
             .to_string()
             .contains("retired or replaced")
     );
+    let submit = run(
+        fleet.dir(),
+        &format!("submit fleet/station-{CAPTURED} --add 3"),
+    );
+    assert!(String::from_utf8_lossy(&submit.stderr).starts_with("error: refused"));
     let identity = format!("fleet/station-{CAPTURED}/identity/epoch-1");
     assert!(!fleet.dir().join(identity).exists());
 }

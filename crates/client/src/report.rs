@@ -50,7 +50,7 @@ pub struct RunReport {
     /// What the others decided in a run that this station did not commit, if it has heard since.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub learned: Option<Decision>,
-    /// Whether it was asked for as the latest, of a station with no clock. Later runs may have ended.
+    /// Whether it was asked for as the latest, of a station that could not confirm the time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale: bool,
 }

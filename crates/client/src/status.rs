@@ -12,6 +12,9 @@ pub struct Status {
     pub time: Option<Timestamp>,
     /// The next run to start, if it has a time lock.
     pub next_run: Option<NextRun>,
+    /// Names its fleet through all epochs.
+    #[serde(default)]
+    pub fleet: String,
     /// Its place on the roster.
     pub station: StationId,
     /// What its operator calls it.

@@ -130,11 +130,12 @@ impl Radio for ChannelRadio {
         }
     }
 
-    fn ask_time(&mut self) {
+    fn ask_time(&mut self) -> bool {
         if let Some(connection) = &mut self.connection {
             wire::encode(&FromStation::AskTime, &mut connection.output);
             self.wake = Some(Instant::now());
         }
+        self.connection.is_some()
     }
 
     fn timeout(&self) -> Option<Duration> {

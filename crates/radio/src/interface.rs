@@ -103,8 +103,11 @@ pub trait Radio {
     fn serve(&mut self, host: &mut dyn Host);
 
     /// Has the clock read afresh, for a station that may have been frozen. The answer comes in a
-    /// later [`Self::serve`], as [`Host::told_time`].
-    fn ask_time(&mut self) {}
+    /// later [`Self::serve`], as [`Host::told_time`]. Returns whether one will: a radio need not
+    /// answer if [`Self::serve`] always finds the present time.
+    fn ask_time(&mut self) -> bool {
+        false
+    }
 
     /// The longest that the event loop may sleep.
     fn timeout(&self) -> Option<Duration>;

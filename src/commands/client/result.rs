@@ -100,7 +100,7 @@ fn describe(report: &RunReport, rovers: usize) -> String {
         }
     };
     if report.stale {
-        text += "\n  the station has no clock, so later runs may have ended";
+        text += "\n  the station cannot confirm the time, so later runs may have ended";
     }
     if let Some(learned) = &report.learned {
         let learned = decision(&learned.result, &learned.excluded);

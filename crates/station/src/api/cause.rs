@@ -14,6 +14,7 @@ pub(super) enum Cause {
     NoRunYet,
     WrongMethod,
     NotARover,
+    ShutOut,
     Unsettled,
     NoRoom,
     BadEpoch,
@@ -48,7 +49,7 @@ impl Cause {
             BadRequest => 400,
             NotFound | NoRunYet => 404,
             WrongMethod => 405,
-            NotARover | Unsettled | NoRoom | BadEpoch => 409,
+            NotARover | ShutOut | Unsettled | NoRoom | BadEpoch => 409,
             TooLarge => 413,
             KeyReused | UnknownField | WrongChange | Overflow | Underflow | NotLost | TooLong => {
                 422

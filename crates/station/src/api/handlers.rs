@@ -17,7 +17,6 @@ use super::http::Response;
 use super::journal::Journal;
 use super::lobby::Lobby;
 use super::records::Records;
-use super::waking::Waking;
 use super::{OPENAPI, alarms, metrics, orders, status};
 use crate::daemon::{Notice, Shared};
 use crate::store::Fault;
@@ -31,13 +30,15 @@ pub(super) const MAX_SAVING: usize = 256;
 /// How long a client waits for the disk.
 const SAVE_PATIENCE: Duration = Duration::from_secs(20);
 
+/// How long a client waits for the radio to tell the time.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
+
 const FATE_KEY: &str = "Fate-Key";
 
 type Answer = Result<Response, Failure>;
 
 pub(super) struct Handlers {
     shared: Arc<Shared>,
-    waking: Arc<Waking>,
     sockets: Vec<PathBuf>,
     journal: RefCell<Journal>,
     last_ticket: Cell<u64>,
@@ -48,10 +49,9 @@ pub(super) struct Handlers {
 }
 
 impl Handlers {
-    pub fn new(shared: Arc<Shared>, waking: Arc<Waking>, sockets: Vec<PathBuf>) -> Self {
+    pub fn new(shared: Arc<Shared>, sockets: Vec<PathBuf>) -> Self {
         Handlers {
             shared,
-            waking,
             sockets,
             journal: RefCell::default(),
             last_ticket: Cell::new(0),
@@ -92,6 +92,7 @@ impl Handlers {
 
     async fn submit(&self, input: Input) -> Answer {
         let (ticket, has_key) = (self.new_ticket()?, input.key.is_some());
+        self.check_use()?;
         // Otherwise each repeat would replace the one before it, and all would count.
         let last_run = self.shared.lock().last_run;
         if let Some(run) = input.replaces.filter(|&run| Some(run) > last_run) {
@@ -102,9 +103,6 @@ impl Handlers {
                 false => Refusal::NoTimeLock.into(),
             });
         }
-        if let Some(fault) = self.shared.store.condemned() {
-            return Err(Cause::NotSaved.because(fault));
-        }
         let input = self.read(|records| records.screen(input))?;
         (self.shared).update(|state| state.node.submit_screened(ticket, input));
         let response = self.saved(ticket).await?;
@@ -114,7 +112,17 @@ impl Handlers {
         })
     }
 
+    /// Refuses what no run would ever count or carry.
+    fn check_use(&self) -> Result<(), Failure> {
+        if let Some(fault) = self.shared.store.condemned() {
+            return Err(Cause::NotSaved.because(fault));
+        }
+        let state = self.shared.lock();
+        (state.shut_out_of_next_run()).map_or(Ok(()), |it| Err(Cause::ShutOut.because(it)))
+    }
+
     async fn order(&self, order: NewOrder) -> Answer {
+        self.check_use()?;
         let order = orders::order(order);
         let id = order.id;
         self.shared.update(|state| state.node.order(order))?;
@@ -137,15 +145,25 @@ impl Handlers {
     }
 
     async fn run(&self, which: WhichRun, wait: Duration) -> Answer {
-        if !matches!(which, WhichRun::Number(_)) {
-            self.waking.caught_up().await;
-        }
-        let run = self.number(which)?;
+        let is_current = matches!(which, WhichRun::Number(_)) || self.catch_up().await;
+        let run = self.number(which, is_current)?;
         let look = || self.read(|records| records.report(run));
         let report = self.watch(wait, look, |report| report.status != RunStatus::Pending);
         let mut report = report.await?;
-        report.stale = which == WhichRun::Latest && !self.shared.lock().in_step;
+        report.stale = which == WhichRun::Latest && !is_current;
         Ok(Response::json(&report))
+    }
+
+    /// Whether the station knows the present time. It cannot tell by itself that it has been
+    /// frozen or cut off, so it asks the radio.
+    async fn catch_up(&self) -> bool {
+        let caught_up = async {
+            let ended = self.shared.ask_last_run().await;
+            while self.shared.lock().last_run < ended {
+                self.new_records.notified().await;
+            }
+        };
+        timeout(CLOCK_PATIENCE, caught_up).await.is_ok() && self.shared.lock().in_step
     }
 
     async fn fate(&self, query: FateQuery) -> Answer {
@@ -184,7 +202,7 @@ impl Handlers {
         }
     }
 
-    fn number(&self, which: WhichRun) -> Result<Run, Failure> {
+    fn number(&self, which: WhichRun, is_current: bool) -> Result<Run, Failure> {
         let state = self.shared.lock();
         match which {
             WhichRun::Number(run) => Ok(run),
@@ -196,7 +214,7 @@ impl Handlers {
             WhichRun::Latest => state
                 .last_run
                 .ok_or_else(|| Cause::NoRunYet.because("the station has seen no run end yet")),
-            WhichRun::Next if state.in_step => Ok(state.last_run.map_or(0, |run| run + 1)),
+            WhichRun::Next if is_current => Ok(state.last_run.map_or(0, |run| run + 1)),
             WhichRun::Next => Err(Refusal::NoTimeLock.into()),
         }
     }

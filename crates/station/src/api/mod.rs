@@ -17,7 +17,6 @@ mod orders;
 mod records;
 mod server;
 mod status;
-mod waking;
 
 pub(crate) use server::Server;
 

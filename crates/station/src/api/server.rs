@@ -26,7 +26,6 @@ use super::handlers::{Handlers, MAX_SAVING, MAX_WAITING};
 use super::http::{self, MAX_HEAD, MAX_HEADERS, Response};
 use super::listener::Listener;
 use super::lobby::Lobby;
-use super::waking::Waking;
 use crate::Folder;
 use crate::daemon::Shared;
 
@@ -50,7 +49,6 @@ pub(crate) struct Server {
     shared: Arc<Shared>,
     listeners: Vec<Listener>,
     runtime: Runtime,
-    waking: Arc<Waking>,
 }
 
 impl Server {
@@ -61,7 +59,6 @@ impl Server {
             listeners: vec![runtime.block_on(async { Listener::private(folder) })?],
             shared,
             runtime,
-            waking: Arc::default(),
         })
     }
 
@@ -80,13 +77,13 @@ impl Server {
                 shared.stop();
             });
         }
-        Ok(self.waking.clone().watch()?)
+        Ok(())
     }
 
     /// Answers clients on this thread until the station stops.
     pub fn serve(&self) {
         let sockets = self.listeners.iter().map(|it| it.path.clone()).collect();
-        let handlers = Handlers::new(self.shared.clone(), self.waking.clone(), sockets);
+        let handlers = Handlers::new(self.shared.clone(), sockets);
         let handlers = Rc::new(handlers);
         LocalSet::new().block_on(&self.runtime, async {
             tokio::select! {

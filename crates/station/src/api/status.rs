@@ -21,6 +21,7 @@ pub(super) fn of(state: &State) -> Status {
         version: VERSION.to_owned(),
         time: Some(Timestamp::now()),
         next_run: node.time.map(|now| next_run(state, now.next_run())),
+        fleet: identity.fleet_id().to_owned(),
         station: identity.id(),
         name: identity.card.name.clone(),
         role: fleet.roles()[usize::from(identity.id())],

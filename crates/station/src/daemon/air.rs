@@ -1,7 +1,7 @@
 //! The thread that serves the radio. On a real clock it never takes the node's lock.
 
 use std::io::ErrorKind;
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, Radio};
 
 use super::errands::Errands;
 use super::gate::{Gate, Silence, planning, within_run};
+use super::shared::Question;
 use super::{Notice, Shared, State};
 use crate::fleet::Identity;
 
@@ -25,13 +26,15 @@ const RETUNE_PAUSE: Duration = Duration::from_millis(200);
 pub(super) struct Air<'a> {
     shared: &'a Shared,
     errands: Errands<'a>,
-    /// Wakes the thread that notes the used slots.
+    /// Wakes the thread that notes the used slots, and takes the gate into a new epoch.
     note_bell: SyncSender<()>,
     /// The epoch that the radio was opened for. It is the next one for a station that slept through
     /// the changeover, which only listens for the time that tells it so.
     tuned: Arc<Identity>,
     /// The radio's last reading, and the epoch that was given it.
     reading: Option<(Time, u32)>,
+    /// Those that the radio has yet to answer.
+    questions: Vec<Question>,
     /// What the status shows.
     link: LinkState,
     silence: Option<Silence>,
@@ -46,6 +49,7 @@ impl<'a> Air<'a> {
             note_bell,
             tuned,
             reading: None,
+            questions: Vec::new(),
             link: LinkState::Connecting,
             silence: None,
         }
@@ -67,7 +71,10 @@ impl<'a> Air<'a> {
         while !self.shared.is_stopping() {
             let run = |air: &Self| air.reading.map(|(now, epoch)| (now.run(), epoch));
             let before = run(self);
+            // Taken first, so that no answer which is already here passes for theirs.
+            let questions = take(&mut *self.shared.questions());
             radio.serve(self);
+            self.ask_time(&mut *radio, questions);
             if run(self) != before {
                 erase_stack();
             }
@@ -93,6 +100,16 @@ impl<'a> Air<'a> {
             }
         }
         Ok(())
+    }
+
+    fn ask_time(&mut self, radio: &mut dyn Radio, questions: Vec<Question>) {
+        if !questions.is_empty() {
+            self.questions.retain(|it| !it.is_closed());
+            self.questions.extend(questions);
+            if !radio.ask_time() {
+                self.told_time(self.reading.map_or(Time::BeforeFirstRun, |(now, _)| now));
+            }
+        }
     }
 
     fn is_tuned_to(&self, epoch: &Arc<Identity>) -> bool {
@@ -132,6 +149,7 @@ impl<'a> Air<'a> {
         let mut gate = self.shared.gate();
         let result = act(self, &mut gate);
         let (silence, is_unnoted) = (gate.silence(), gate.used.is_unnoted());
+        let has_ended = gate.begun_epoch().is_some();
         drop(gate);
         if replace(&mut self.silence, silence) != silence {
             self.errands.tell(move |state| {
@@ -141,7 +159,7 @@ impl<'a> Air<'a> {
         }
         if is_unnoted && self.errands.clock_waits {
             self.shared.note_used_slots();
-        } else if is_unnoted {
+        } else if is_unnoted || has_ended && !self.errands.clock_waits {
             // A ring that is not answered yet serves for this one too.
             let _ = self.note_bell.try_send(());
         }
@@ -199,6 +217,13 @@ impl Host for Air<'_> {
         self.reading = None;
         self.with_gate(|_, gate| gate.lose_time());
         self.errands.tell(State::lose_time);
+    }
+
+    fn told_time(&mut self, now: Time) {
+        for question in self.questions.drain(..) {
+            // The client may have hung up.
+            let _ = question.send(self.tuned.last_run_at(now));
+        }
     }
 
     fn planning(&self) -> Planning {

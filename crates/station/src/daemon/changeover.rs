@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Fountain, Pieces};
+use quiet_mesh_core::{Fountain, Keys, Pieces, Run, erase_stack};
 
 use super::disk::{Disk, report_erasure};
 use super::gate::Gate;
 use super::{Shared, State, boot_node, random_salt, restart};
 use crate::fleet::{Identity, Outlook, ShutOut, epochs, signed_serial};
-use crate::install_announcement;
+use crate::{Folder, install_announcement};
 
 impl Disk {
     /// Pieces that give nothing are no fault: others follow.
@@ -58,17 +58,16 @@ impl Disk {
         let (node, keys) = boot_node(&self.folder, &next, restart()?, &shared.store)?;
         self.keys = keys;
         let last_run = shared.lock().last_run;
-        let latest = last_run.map_or(next.begins(), |run| next.deadline(run));
-        let gate = Gate::open(next.clone(), node.keys(), latest, true);
+        move_gate(shared, &next, node.keys(), last_run);
         let courier = next.open_courier(random_salt()?)?;
         drop(turn);
         self.unerased_before = Some(next.fleet.epoch());
         let erased = self.erase_ended();
         shared.update(|state| {
             state.begin_epoch(node, courier, next);
-            *shared.gate() = gate;
+            let now = shared.gate().clock.now();
+            now.into_iter().for_each(|now| state.advance(now));
         });
-        shared.wake_air();
         report_erasure(shared, erased);
         self.find_next_epoch(shared)
     }
@@ -82,6 +81,32 @@ impl Disk {
     }
 }
 
+/// Takes the gate into an epoch that has begun, ahead of the node. The air must not show how long
+/// an algorithm or a disk takes over the last run of the old one.
+pub(super) fn move_gate_if_due(folder: &Folder, shared: &Shared) -> Result<()> {
+    let gate = shared.gate();
+    let last_run = gate.identity.last_run_at(gate.clock.latest());
+    let Some(next) = gate.begun_epoch().cloned() else {
+        return Ok(());
+    };
+    drop(gate);
+    if let Some(_turn) = epochs::hold(folder, &next)? {
+        move_gate(shared, &next, &next.open_keys()?.1, last_run);
+        erase_stack();
+    }
+    Ok(())
+}
+
+fn move_gate(shared: &Shared, next: &Arc<Identity>, keys: &Keys, last_run: Option<Run>) {
+    let _turn = shared.noting();
+    if shared.gate().identity.fleet.epoch() < next.fleet.epoch() {
+        let latest = last_run.map_or(next.begins(), |run| next.deadline(run));
+        let gate = Gate::open(next.clone(), keys, latest, true);
+        *shared.gate() = gate;
+        shared.wake_air();
+    }
+}
+
 /// Has the station expect what its folder holds.
 pub(super) fn follow(outlook: Outlook, state: &mut State, gate: &mut Gate) {
     if let Some(courier) = &mut state.courier {
@@ -91,7 +116,7 @@ pub(super) fn follow(outlook: Outlook, state: &mut State, gate: &mut Gate) {
         }
     }
     (state.next, state.shut_out) = (outlook.next.map(Arc::new), outlook.shut_out);
-    gate.next.clone_from(&state.next);
+    gate.next = (state.next.clone()).filter(|it| it.fleet.epoch() > gate.identity.fleet.epoch());
     gate.shut_out_from = state.shut_out.as_ref().map(|it| it.first_run);
 }
 

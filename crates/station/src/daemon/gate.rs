@@ -8,7 +8,7 @@ use quiet_mesh_core::{
 };
 use quiet_mesh_radio::{Fix, Planning};
 
-use super::timekeeper::{BadReading, Timekeeper};
+use super::timekeeper::{BadReading, Pace, Timekeeper};
 use super::used_slots::UsedSlots;
 use crate::fleet::Identity;
 
@@ -89,7 +89,8 @@ impl Gate {
 
     /// Takes a reading, and returns whether it is believed.
     pub fn advance(&mut self, now: Time, clock_waits: bool) -> bool {
-        self.bad_reading = self.clock.read(now, self.keys.run()).err();
+        let pace = Pace::now(clock_waits);
+        self.bad_reading = (self.clock.read(now, self.keys.run(), pace)).err();
         if self.is_in_epoch() {
             self.keys.advance_to(now.run().unwrap_or(0));
             self.used.follow(now, clock_waits);
@@ -155,11 +156,14 @@ impl Gate {
         (early.or(self.used.sits_out(now).map(Silence::SitsOut))).or(self.bad_fix)
     }
 
+    /// The next epoch, once this one has ended.
+    pub fn begun_epoch(&self) -> Option<&Arc<Identity>> {
+        let over = self.identity.last_run_at(self.clock.now()?);
+        self.next.as_ref().filter(|next| next.has_begun(over))
+    }
+
     fn is_in_epoch(&self) -> bool {
-        self.clock.now().is_some_and(|now| {
-            let over = self.identity.last_run_at(now);
-            now >= self.identity.begins() && !self.next.iter().any(|next| next.has_begun(over))
-        })
+        self.clock.now() >= Some(self.identity.begins()) && self.begun_epoch().is_none()
     }
 
     /// Why a station at `place` may not go on the air.

@@ -139,7 +139,7 @@ impl Daemon {
     /// Runs until it is stopped, or until one of its threads fails.
     pub fn run(mut self) -> Result<()> {
         erase_stack();
-        let shared = &*self.shared;
+        let (shared, folder) = (&*self.shared, &self.disk.folder.clone());
         thread::scope(|scope| {
             let named = |name: &str| thread::Builder::new().name(name.into());
             let stop_on_leaving = shared.stop_on_drop();
@@ -147,7 +147,11 @@ impl Daemon {
             let (note_bell, rings) = mpsc::sync_channel(1);
             let note = named("note").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();
-                rings.into_iter().for_each(|()| shared.note_used_slots());
+                for () in rings {
+                    shared.note_used_slots();
+                    // The change of epoch will meet the same fault, and report it.
+                    let _ = changeover::move_gate_if_due(folder, shared);
+                }
                 Ok(())
             })?;
             let (errands, run_errands) = Errands::new(shared);

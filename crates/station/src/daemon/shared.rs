@@ -3,8 +3,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 
 use mio::Waker;
-use quiet_mesh_core::erase_stack;
-use tokio::sync::Notify;
+use quiet_mesh_core::{Run, erase_stack};
+use tokio::sync::{Notify, oneshot};
 
 use super::gate::Gate;
 use super::{Notice, State};
@@ -23,11 +23,15 @@ pub(crate) struct Shared {
     save_is_due: Condvar,
     disk_has_worked: Condvar,
     air: Waker,
+    questions: Mutex<Vec<Question>>,
     api: Notify,
     stopping: AtomicBool,
 }
 
 pub(super) struct StopOnDrop<'a>(&'a Shared);
+
+/// Takes the latest run to have ended, by a fresh reading of the clock.
+pub(super) type Question = oneshot::Sender<Option<Run>>;
 
 type Locked<'a> = MutexGuard<'a, State>;
 
@@ -44,6 +48,7 @@ impl Shared {
             save_is_due: Condvar::new(),
             disk_has_worked: Condvar::new(),
             air,
+            questions: Mutex::default(),
             api: Notify::new(),
             stopping: AtomicBool::new(false),
         }
@@ -119,11 +124,29 @@ impl Shared {
 
     /// Brings the note of the used slots up to date. It may wait for the disk.
     pub(super) fn note_used_slots(&self) {
-        let _turn = self.noting.lock().expect(NO_PANIC);
+        let _turn = self.noting();
         let unnoted = self.gate().used.take_unnoted();
         if let Some((note, marks)) = unnoted {
             note.write(marks, self.store.volume());
         }
+    }
+
+    /// The latest run to have ended. It waits for as long as the radio does not answer.
+    pub async fn ask_last_run(&self) -> Option<Run> {
+        let (question, answer) = oneshot::channel();
+        self.questions().retain(|it| !it.is_closed());
+        self.questions().push(question);
+        self.wake_air();
+        answer.await.ok()?
+    }
+
+    pub(super) fn questions(&self) -> MutexGuard<'_, Vec<Question>> {
+        self.questions.lock().expect(NO_PANIC)
+    }
+
+    /// Held while the used slots are noted, or the gate is changed for another.
+    pub(super) fn noting(&self) -> MutexGuard<'_, ()> {
+        self.noting.lock().expect(NO_PANIC)
     }
 
     pub(super) fn wake_air(&self) {

@@ -1,9 +1,13 @@
 //! Which of a radio's readings a station believes, and what it may do under them.
 
-use quiet_mesh_core::{Block, MAX_RUN_JUMP, Run, Slot, Time, Timing};
+use std::time::Duration;
 
-/// A longer step forward is doubted, since following it erases the keys of every run before. At
-/// the usual period this is just under a week, so a wrong week number from GPS is caught.
+use quiet_mesh_core::{Block, MAX_RUN_JUMP, Run, Slot, Time, Timing};
+use rustix::time::{ClockId, clock_gettime};
+
+/// A step forward erases the keys of every run before, so it is doubted unless time has passed to
+/// match. Where the station cannot tell, as after a restart, it trusts this many runs. At the usual
+/// period that is just under a week, so a wrong week number from GPS is caught.
 const TRUSTED_STEP: Run = 1000;
 
 /// A doubted clock is believed once it has counted on through this many starts of a run.
@@ -24,11 +28,31 @@ pub(crate) enum BadReading {
     Misaligned,
 }
 
+/// What a reading is held against.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pace {
+    /// The computer's own clock, which counts its sleep too.
+    uptime: Duration,
+    /// A virtual clock may run at any speed while it is not heard.
+    is_virtual: bool,
+}
+
+impl Pace {
+    pub fn now(is_virtual: bool) -> Self {
+        let uptime = clock_gettime(ClockId::Boottime)
+            .try_into()
+            .unwrap_or_default();
+        Pace { uptime, is_virtual }
+    }
+}
+
 pub(super) struct Timekeeper {
     timing: Timing,
     latest: Time,
     /// Whether the radio's last reading was `latest`.
     is_current: bool,
+    /// The pace at `latest`, unless any time may have passed since.
+    pace: Option<Pace>,
     /// The first and the last run of a series of doubted readings.
     doubted: Option<(Run, Run)>,
     /// Frames before this slot of the current block are not built again.
@@ -41,6 +65,7 @@ impl Timekeeper {
             timing,
             latest,
             is_current: false,
+            pace: None,
             doubted: None,
             next_frame: 0,
         }
@@ -57,10 +82,11 @@ impl Timekeeper {
 
     pub fn lose_time(&mut self) {
         self.is_current = false;
+        self.pace.take_if(|pace| pace.is_virtual);
     }
 
     /// Takes a reading. `keys_run` is the run that the station's keys are at.
-    pub fn read(&mut self, now: Time, keys_run: Run) -> Result<(), BadReading> {
+    pub fn read(&mut self, now: Time, keys_run: Run, pace: Pace) -> Result<(), BadReading> {
         self.is_current = false;
         if now < self.latest {
             return Err(BadReading::Behind(self.latest.run().unwrap_or(0)));
@@ -74,12 +100,12 @@ impl Timekeeper {
             {
                 return Err(BadReading::Misaligned);
             }
-            self.check_step(run, keys_run)?;
+            self.check_step(run, keys_run, pace)?;
         }
         if now > self.latest {
             self.next_frame = 0;
         }
-        (self.latest, self.is_current) = (now, true);
+        (self.latest, self.is_current, self.pace) = (now, true, Some(pace));
         Ok(())
     }
 
@@ -117,15 +143,21 @@ impl Timekeeper {
         }
     }
 
-    fn check_step(&mut self, run: Run, keys_run: Run) -> Result<(), BadReading> {
-        let first = match self.doubted.take() {
-            Some((first, last)) if (last..=last + 1).contains(&run) => first,
-            _ => run,
+    fn check_step(&mut self, run: Run, keys_run: Run, pace: Pace) -> Result<(), BadReading> {
+        // Runs have gone by while the clock was wrong.
+        let (first, unseen) = match self.doubted.take() {
+            Some((first, last)) if (last..=last + 1).contains(&run) => (first, 0),
+            Some((first, last)) => (run, last - first + 1),
+            None => (run, 0),
         };
+        let trusted = self.pace.map_or(TRUSTED_STEP, |before| {
+            let passed_ns = pace.uptime.saturating_sub(before.uptime).as_nanos() as u64;
+            passed_ns / self.timing.period_ns + unseen + 1
+        });
         let step = run.saturating_sub(keys_run.max(self.latest.run().unwrap_or(0)));
         if run.saturating_sub(keys_run) > MAX_RUN_JUMP {
             Err(BadReading::Absurd(run))
-        } else if step > TRUSTED_STEP && run - first < RUNS_OF_PROOF {
+        } else if step > trusted && run - first < RUNS_OF_PROOF {
             self.doubted = Some((first, run));
             Err(BadReading::Doubted(first))
         } else {
@@ -142,6 +174,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_step_is_followed_only_if_time_has_passed_to_match() {
+        let timing = Timing::of(&Class::new(3, 1, 2, 3));
+        let mut keeper = Timekeeper::new(timing, Time::BeforeFirstRun);
+        // The run that the clock reads, how many periods have really passed, and the verdict.
+        #[rustfmt::skip]
+        let readings = [
+            (2, 2, true), (23, 3, false), (4, 4, true), (40, 40, true),
+            (42, 40, false), (43, 41, false), (44, 42, true),
+        ];
+        for (run, periods, is_believed) in readings {
+            let uptime = Duration::from_nanos(periods * timing.period_ns);
+            let pace = Pace {
+                uptime,
+                is_virtual: false,
+            };
+            keeper.lose_time();
+            let read = keeper.read(Time::At { run, slot: 0 }, 0, pace);
+            assert_eq!(read.is_ok(), is_believed, "run {run}");
+        }
+    }
+
+    #[test]
     fn no_radio_can_turn_time_back_or_have_a_frame_built_twice() {
         let timing = Timing::of(&Class::new(3, 1, 2, 3));
         let (blocks, block_slots) = (timing.blocks_per_run(), timing.block_slots);
@@ -155,7 +209,7 @@ mod tests {
                 let run = rng.random_range(0..4);
                 let slot = block * block_slots + rng.random_range(0..3);
                 let time = Time::At { run, slot };
-                if rng.random_ratio(1, 5) && keeper.read(time, 0).is_ok() {
+                if rng.random_ratio(1, 5) && keeper.read(time, 0, Pace::default()).is_ok() {
                     assert!(time >= now && slot == block * block_slots && block <= blocks);
                     now = time;
                 } else if keeper.take_slot(slot) {

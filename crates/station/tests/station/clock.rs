@@ -1,13 +1,16 @@
 //! A station on a scripted radio, whose clock does what no sound channel's would.
 
+use std::io::Write;
+
 use quiet_mesh_client::{RunStatus, Submission};
 use quiet_mesh_core::{MAX_RUN_JUMP, Run, Time};
+use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
 use quiet_mesh_station::Folder;
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
-use crate::script::Script;
+use crate::script::{Script, answers, encoded};
 
 #[test]
 fn a_clock_that_steps_back_means_silence_even_after_a_wipe() {
@@ -118,4 +121,47 @@ fn runs_past_32_bits_are_kept_apart() {
     let runs = site.client(0).runs(0).unwrap();
     let runs: Vec<Run> = runs.iter().map(|report| report.run).collect();
     assert_eq!(runs, [roster.first_run, roster.first_run + 1]);
+}
+
+#[test]
+fn a_clock_that_is_wrong_for_one_run_costs_that_run() {
+    let mut site = Site::provision(&rovers(3));
+    let script = Script::of(&site);
+    site.start_stations([0]);
+    let mut messages = vec![ToStation::Welcome(Clock::Virtual)];
+    for run in [2, 903, 4] {
+        let (block, place) = (0, Default::default());
+        messages.push(ToStation::Time(Time::At { run, slot: 0 }));
+        messages.push(ToStation::AskPlan { run, block, place });
+    }
+    let plays = answers(&mut script.attach(&messages), 3);
+    assert_eq!(plays, Some(vec![true, false, true]));
+}
+
+#[test]
+fn the_latest_run_is_flagged_unless_the_radio_confirms_the_time() {
+    let mut site = Site::provision(&rovers(3));
+    let script = Script::of(&site);
+    site.start_stations([0]);
+    let (mut radio, client) = (script.start_run(5).unwrap(), site.client(0));
+    let start = |run| Time::At { run, slot: 0 };
+    let mut latest = |answer: &[ToStation]| {
+        std::thread::scope(|scope| {
+            let report = scope.spawn(|| client.latest_run().unwrap());
+            assert_eq!(answers(&mut radio, 1), Some(vec![true]));
+            radio.write_all(&encoded(answer)).unwrap();
+            let report = report.join().unwrap();
+            (report.run, report.stale)
+        })
+    };
+    assert_eq!(latest(&[ToStation::Now(start(5))]), (4, false));
+    // Cut off, left behind, and woken.
+    assert_eq!(latest(&[]), (4, true));
+    assert_eq!(latest(&[ToStation::Now(start(9))]), (4, true));
+    let woken = [
+        ToStation::Now(start(9)),
+        ToStation::Missed,
+        ToStation::Time(start(9)),
+    ];
+    assert_eq!(latest(&woken), (8, false));
 }

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use quiet_mesh_client::RunStatus;
 use quiet_mesh_core::{Catalog, Run, StationId};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Folder, Installed, Roster, RosterChanges, Secret, install_epoch, provision};
+use quiet_mesh_station::{
+    Folder, Installed, Roster, RosterChanges, Secret, install_epoch, provision,
+};
 
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
@@ -17,7 +19,7 @@ pub fn provision_next(
     retire: &[StationId],
 ) -> PathBuf {
     let mut next = rovers(stations);
-    next.first_run = first_run;
+    (next.first_run, next.algorithms) = (first_run, site.roster.algorithms.clone());
     let changes = RosterChanges {
         retire: retire.into(),
         without_old_quorum: 2 * retire.len() + 1 >= site.roster.class.stations,
@@ -61,7 +63,7 @@ fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
     for id in 0..4 {
         let next = install(&site, id, Folder::of(&out, id)).unwrap();
         let shown = site.client(id).status().unwrap().next_epoch.unwrap();
-assert_eq!((shown.epoch, shown.first_run), (next.epoch, next.first_run));
+        assert_eq!((shown.epoch, shown.first_run), (next.epoch, next.first_run));
     }
     // Station 3 sleeps through the changeover, and station 4 is captured.
     site.stop(3);

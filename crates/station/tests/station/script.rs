@@ -36,10 +36,7 @@ impl Script {
 
     /// Takes the station's next attachment, and sends it `messages`.
     pub fn attach(&self, messages: &[ToStation]) -> UnixStream {
-        let mut script = Vec::new();
-        for message in messages {
-            wire::encode(message, &mut script);
-        }
+        let script = encoded(messages);
         loop {
             let (mut stream, _) = self.0.accept().unwrap();
             // An attachment of a station that has since stopped takes no bytes.
@@ -49,6 +46,12 @@ impl Script {
             }
         }
     }
+}
+
+pub fn encoded(messages: &[ToStation]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    (messages.iter()).for_each(|message| wire::encode(message, &mut bytes));
+    bytes
 }
 
 /// Whether each of the next `count` answers is other than silence or filler. `None` if the station
@@ -64,8 +67,8 @@ pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
         match message {
             FromStation::Plan(plan) => answers.push(plan.is_some()),
             FromStation::Frame(frame) => answers.push(frame.is_some()),
-            FromStation::Done => answers.push(true),
-            FromStation::Hello(..) | FromStation::AskTime => {}
+            FromStation::Done | FromStation::AskTime => answers.push(true),
+            FromStation::Hello(..) => {}
         }
         input.drain(..used);
     }

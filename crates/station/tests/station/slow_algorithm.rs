@@ -1,14 +1,16 @@
 //! An algorithm's time depends on the inputs, so the air must not show it.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
-use quiet_mesh_core::{Algorithm, Catalog, Field, Member};
+use quiet_mesh_core::{Algorithm, Catalog, Field, Member, Run};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::Daemon;
+use quiet_mesh_station::{Daemon, Folder, install_epoch};
 use quiet_mesh_testing::wait_until;
 use serde_json::{Value, json};
 
+use crate::epochs::provision_next;
 use crate::fixture::*;
 
 #[derive(Default)]
@@ -52,8 +54,8 @@ fn start(clock: Clock) -> (Site, Arc<Stall>) {
     (site, stalls[0].clone())
 }
 
-fn slots_heard(site: &Site) -> Vec<u64> {
-    let taps = (0..5).flat_map(|run| site.tap(run));
+fn slots_heard(site: &Site, runs: Range<Run>) -> Vec<u64> {
+    let taps = runs.flat_map(|run| site.tap(run));
     taps.map(|(slot, _)| slot).collect()
 }
 
@@ -70,5 +72,31 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
 
     let (mut quick, _) = start(Clock::Virtual);
     quick.play_through(4);
-    assert_eq!(slots_heard(&site), slots_heard(&quick));
+    assert_eq!(slots_heard(&site, 0..5), slots_heard(&quick, 0..5));
+}
+
+#[test]
+fn it_keeps_it_through_a_change_of_epoch_too() {
+    let [(mut site, stall), (mut quick, _)] = [Clock::Real, Clock::Virtual].map(|clock| {
+        let (mut site, stall) = start(clock);
+        let catalog = Catalog::default().with(Slow(Arc::default()));
+        let out = provision_next(&mut site, 3, 1, &[]);
+        for id in 0..3 {
+            install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
+            site.client(id).reload().unwrap();
+        }
+        (site, stall)
+    });
+    let held = stall.gate.write();
+    site.play_through(4);
+    assert!(stall.has_begun.load(Ordering::SeqCst));
+    drop(held);
+    wait_until(|| {
+        site.client(0)
+            .status()
+            .is_ok_and(|it| it.epoch == 1 && it.clock.is_some())
+    });
+    quick.play_through(4);
+    // These runs follow each other so closely that two are planned before the epoch begins.
+    assert_eq!(slots_heard(&site, 4..5), slots_heard(&quick, 4..5));
 }
