@@ -6,12 +6,15 @@ use std::fs;
 use std::path::Path;
 
 use common::{assert_refused, json, printed, run};
+use quiet_mesh_core::Catalog;
+use quiet_mesh_station::Roster;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const HEADER: &str = "id,x_m,y_m,name,role\n";
 /// Each rover's name is another's id.
-const ROWS: &str = "0,0,0,1,rover\n1,1,0,2,rover\n2,2,0,3,rover\n3,3,0,4,rover\n4,4,0,,decoy\n";
+const ROWS: &str = "0,0,0,1,rover\n1,1,0,2,rover\n2,2,0,3,rover\n3,3,0,4,rover\n4,4,0,,rover\n\
+    5,5,0,,rover\n6,6,0,,rover\n";
 const NEXT: &str = "provision mesh --out next --after fleet --first-run 5";
 
 fn write_mesh(dir: &Path, rows: &str, settings: &str, class: &str) {
@@ -19,7 +22,7 @@ fn write_mesh(dir: &Path, rows: &str, settings: &str, class: &str) {
     let stations = rows.lines().count();
     let settings = format!(
         "range_m = 100\nruns = 1\n{settings}\n[class]\nstations = {stations}\nmax_diameter = 1\n\
-         min_degree = 3\nmax_degree = 5\n{class}"
+         min_degree = 3\nmax_degree = 12\n{class}"
     );
     fs::write(dir.join("mesh/scenario.toml"), settings).unwrap();
     fs::write(dir.join("mesh/stations.csv"), [HEADER, rows].concat()).unwrap();
@@ -40,9 +43,9 @@ fn stations_in(folder: &Path) -> Vec<usize> {
 #[test]
 fn a_number_that_is_both_an_id_and_a_name_retires_nobody_until_it_is_spelled_out() {
     for (station, said, left) in [
-        ("id:3", "retired: station 3 (named \"4\")", [0, 1, 2, 4]),
-        ("name:3", "retired: station 2 (named \"3\")", [0, 1, 3, 4]),
-        ("0", "retired: station 0 (named \"1\")", [1, 2, 3, 4]),
+        ("id:3", "retired: station 3 (named \"4\")", [0, 1, 2, 4, 5, 6]),
+        ("name:3", "retired: station 2 (named \"3\")", [0, 1, 3, 4, 5, 6]),
+        ("0", "retired: station 0 (named \"1\")", [1, 2, 3, 4, 5, 6]),
     ] {
         let dir = provisioned();
         let dir = dir.path();
@@ -55,68 +58,172 @@ fn a_number_that_is_both_an_id_and_a_name_retires_nobody_until_it_is_spelled_out
 }
 
 #[test]
-fn an_epoch_that_would_change_what_an_id_or_a_run_number_means_is_refused() {
+fn an_epoch_that_would_change_what_an_id_means_is_refused() {
     let dir = provisioned();
     let dir = dir.path();
-    let rover_before_decoy = ROWS.replace("4,4,0,,decoy", "4,4,0,5,rover\n5,5,0,,decoy");
     let renamed = ROWS.replace(",4,rover", ",Eve,rover");
     for (rows, settings, class, words) in [
-        (
-            &*rover_before_decoy,
-            "",
-            "",
-            "was a decoy and is now a rover",
-        ),
-        (&renamed, "", "", "--replace id:3"),
-        (ROWS, "", "period_s = 60", "keep `period_s` at 600"),
+        (&*renamed, "", "", "--replace id:3"),
         (ROWS, "", "schedule = \"aloha\"", "--change-schedule"),
         (ROWS, "algorithms = [\"min\"]", "", "drop none"),
     ] {
         write_mesh(dir, rows, settings, class);
         assert_refused(dir, NEXT, words);
     }
-    let doubled: String = (5..9).map(|id| format!("{id},{id},0,,rover\n")).collect();
-    write_mesh(dir, &[ROWS, &doubled].concat(), "", "");
-    assert_refused(dir, &format!("{NEXT} --over-the-air"), "each be a quorum");
     write_mesh(dir, ROWS, "", "");
-    assert_refused(
-        dir,
-        &format!("{NEXT} --over-the-air --retire 0,id:1,id:2"),
-        "each be a quorum",
-    );
     assert_refused(dir, &format!("{NEXT} --retire 0 --replace 0"), "both");
     assert_refused(dir, &format!("{NEXT} --reinstate 0"), "is not retired");
     assert!(!dir.join("next").exists());
 }
 
 #[test]
-fn a_fence_is_given_up_only_on_purpose() {
+fn an_epoch_that_leaves_no_quorum_of_the_old_roster_goes_by_hand_and_says_what_it_may_undo() {
+    let dir = provisioned();
+    let dir = dir.path();
+    let line = format!("{NEXT} --retire 0,id:1 --replace id:2");
+    for way in ["", " --over-the-air"] {
+        assert_refused(dir, &format!("{line}{way}"), "only 4 of the rovers are left");
+    }
+    let line = format!("{line} --without-old-quorum");
+    assert!(!run(dir, &format!("{line} --over-the-air")).status.success());
+    assert!(printed(dir, &line).contains("is undone"));
+    let fleet = Roster::load(&dir.join("next")).unwrap().fleet(&Catalog::default());
+    assert_eq!(fleet.unwrap().old_rosters(), []);
+}
+
+#[test]
+fn only_hardware_that_had_a_vote_counts_towards_an_old_quorum() {
+    let dir = provisioned();
+    let dir = dir.path();
+    let added: String = (7..12).map(|id| format!("{id},{id},0,,rover\n")).collect();
+    write_mesh(dir, &[ROWS, &added].concat(), "", "");
+    printed(dir, &format!("{NEXT} --over-the-air --replace 0"));
+    let line = "provision mesh --out last --after next --first-run 9 --over-the-air";
+    printed(dir, &format!("{line} --retire id:2"));
+    let fleet = Roster::load(&dir.join("last")).unwrap().fleet(&Catalog::default());
+    let old = fleet.unwrap().old_rosters().to_vec();
+    let old = Vec::from_iter(old.iter().map(|it| (it.epoch, it.quorum, &it.voters[..])));
+    assert_eq!(old, [(0, 5, &[1, 3, 4, 5, 6][..]), (1, 7, &[0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11])]);
+}
+
+#[test]
+fn a_fence_is_done_without_only_on_purpose() {
     let dir = TempDir::new().unwrap();
     let dir = dir.path();
-    printed(dir, "generate canyon --stations 20 --out open");
-    printed(dir, "plan open --fence floor --runs 0 --out mesh");
+    printed(dir, "generate canyon --stations 20 --fence none --out open");
+    assert_refused(dir, "provision open --out fleet", "posts can tell");
+    assert!(!dir.join("fleet").exists());
+    printed(dir, "generate canyon --stations 20 --fence floor --out mesh");
+    let relays = json(dir, "provision mesh --out fleet")["relays"].take();
+    assert!(relays.as_u64() > Some(0));
+    let rows = fs::read_to_string(dir.join("mesh/stations.csv")).unwrap();
+    let rows = rows.replace("relay", "retired").replace("listener", "").replace("guard", "");
+    fs::write(dir.join("mesh/stations.csv"), rows).unwrap();
+    assert_refused(dir, &format!("{NEXT} --change-schedule"), "--unfenced");
+    printed(dir, &format!("{NEXT} --unfenced"));
+}
+
+/// The epochs in a station's folder, each with its first run.
+fn epochs_of(dir: &Path, station: &str) -> Vec<(u64, u64)> {
+    let read = |epoch| {
+        let card = fs::read(dir.join(format!("{station}/identity/epoch-{epoch}/station.json")));
+        let card: Value = serde_json::from_slice(&card.ok()?).unwrap();
+        Some((epoch, card["roster"]["first_run"].as_u64()?))
+    };
+    (0..10).filter_map(read).collect()
+}
+
+#[test]
+fn a_later_epoch_supersedes_one_that_has_not_begun() {
+    let dir = provisioned();
+    let dir = dir.path();
+    let make = |out: &str, options: &str| {
+        printed(dir, &format!("provision mesh --out {out} {options}"));
+    };
+    make("far", "--after fleet --first-run 50000 --over-the-air");
+    for id in 0..5 {
+        printed(dir, &format!("rekey fleet/station-{id} --from far"));
+    }
+    make("a", "--after far --first-run 500 --over-the-air");
+    make("b", "--after far --first-run 501");
+    make("c", "--after fleet --first-run 502");
+    let sibling = "--after fleet --first-run 503 --over-the-air";
+    assert_refused(dir, &format!("provision mesh --out d {sibling}"), "far");
+    fs::copy(dir.join("far/announcement"), dir.join("kept")).unwrap();
+    fs::remove_dir_all(dir.join("far")).unwrap();
+    make("d", sibling);
+    for (id, from, epoch) in [(0, "a", 2), (1, "b", 2), (2, "c", 1), (3, "d", 1)] {
+        let station = format!("fleet/station-{id}");
+        printed(dir, &format!("rekey {station} --from {from}"));
+        assert!(!run(dir, &format!("rekey {station} --from kept")).status.success());
+        assert_eq!(epochs_of(dir, &station), [(0, 0), (epoch, 500 + id)]);
+    }
+    printed(dir, "rekey fleet/station-0 --from c");
+    assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0), (1, 502)]);
+}
+
+#[test]
+fn an_announcement_with_no_time_to_spread_is_refused_unless_it_has_spread() {
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    printed(dir, "generate ladder --stations 100 --out mesh");
     printed(dir, "provision mesh --out fleet --unfenced");
-    let path = dir.join("mesh/scenario.toml");
-    let settings = fs::read_to_string(&path).unwrap();
-    fs::write(path, settings.replace("fence = \"floor\"", "")).unwrap();
-    assert_refused(dir, NEXT, "less of a fence");
-    printed(dir, &format!("{NEXT} --change-schedule"));
+    let line = "provision mesh --over-the-air --out";
+    printed(dir, &format!("{line} soon --after fleet --first-run 2"));
+    printed(dir, &format!("{line} later --after soon --first-run 50"));
+    assert_refused(dir, "rekey fleet/station-0 --from soon", "too soon");
+    assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0)]);
+    printed(dir, "rekey fleet/station-0 --from later");
+    printed(dir, "rekey fleet/station-1 --from soon --catch-up");
+    assert_refused(dir, "rekey fleet/station-1 --from later", "overtake");
+}
+
+#[test]
+fn a_new_period_counts_from_the_start_of_its_first_run() {
+    let dir = provisioned();
+    let dir = dir.path();
+    let starts_s = |out: &str, period_s: i64, run: i64| {
+        run * period_s + Roster::load(&dir.join(out)).unwrap().shift_ns / 1_000_000_000
+    };
+    write_mesh(dir, ROWS, "", "period_s = 60");
+    printed(dir, &format!("{NEXT} --over-the-air"));
+    assert_eq!(starts_s("next", 60, 5), 5 * 600);
+    write_mesh(dir, ROWS, "", "period_s = 900");
+    let line = "provision mesh --after next --first-run";
+    assert_refused(dir, &format!("{line} 7 --out a"), "whether it begins");
+    printed(dir, &format!("{line} 7 --out a --has-committed"));
+    assert_eq!(starts_s("a", 900, 7), 5 * 600 + 2 * 60);
+    printed(dir, &format!("{line} 4 --out b"));
+    assert_eq!(starts_s("b", 900, 4), 4 * 600);
+}
+
+#[test]
+fn a_cluster_that_was_planned_in_degrees_keeps_its_ground() {
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    let row = |id| format!("{id},40.1,{}\n", -109.5 + 0.0005 * f64::from(id));
+    let rows: String = (0..4).map(row).collect();
+    fs::write(dir.join("survey.csv"), format!("id,lat,lon\n{rows}")).unwrap();
+    printed(dir, "plan survey.csv --range 250 --fence none --out mesh");
+    printed(dir, "cluster mesh --runs 1 --out played");
+    let line = "provision mesh --out next --after played/fleet --first-run 9 --over-the-air";
+    assert_eq!(json(dir, line)["changes"]["settings"], json!([]));
 }
 
 #[test]
 fn every_change_and_the_readers_warnings_are_shown() {
     let dir = provisioned();
     let dir = dir.path();
-    let rows = ROWS.replace(",4,rover", ",Eve,rover") + "5,5,0,Fay,rover\n";
+    let rows = ROWS.replace(",4,rover", ",Eve,rover") + "7,7,0,Fay,rover\n";
     write_mesh(dir, &rows, "algorithms = [\"census\", \"min\"]", "");
     fs::write(dir.join("mesh/posts.csv"), "id,x_m,y_m,height\n0,0,0,2\n").unwrap();
     let output = run(dir, &format!("{NEXT} --retire 0 --replace id:3"));
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     for words in [
         "retired: station 0",
-        "added: station 5 (named \"Fay\"), a rover",
+        "added: station 7 (named \"Fay\"), a rover",
         "replaced: station 3 (named \"Eve\")",
-        "changed: `stations` was 5 and is 6",
+        "changed: `stations` was 7 and is 8",
         "changed: algorithm \"min\" is new",
         "height",
     ] {
@@ -142,15 +249,14 @@ fn an_announcement_opens_for_the_hardware_that_stays_and_for_no_other() {
         let file = format!("{folder}/identity/epoch-{epoch}/keys");
         fs::read(dir.join(file)).unwrap()[..66].to_vec()
     };
-    let [new, rover, decoy] =
+    let [new, rover, other] =
         ["next/station-1", "fleet/station-2", "fleet/station-4"].map(|it| keys(it, 1));
     assert_eq!(rover, new);
-    assert_eq!((&decoy[..33], &decoy[33..]), (&rover[..33], &[0; 33][..]));
+    assert_eq!(other, new);
 
     // Station 3 skips an epoch, and station 0's id comes back on new hardware.
     let line = "provision mesh --out last --after next --first-run 9 --over-the-air --reinstate 0";
-    assert_refused(dir, line, "since epoch 0");
-    printed(dir, &format!("{line} --has-committed"));
+    printed(dir, line);
     for stays in ["next/station-1", "fleet/station-2", "fleet/station-3"] {
         printed(dir, &rekey(stays, "last"));
         assert_eq!(keys(stays, 2), keys("last/station-0", 2));
@@ -208,11 +314,13 @@ fn each_fleet_draws_its_own_ground_secret_and_keeps_it_until_a_station_is_shut_o
     printed(dir, "provision mesh --out fleet --unfenced");
     printed(dir, "provision mesh --out other --unfenced");
     fs::write(dir.join("mesh/ground.csv"), ground(2000)).unwrap();
-    assert_refused(dir, &format!("{NEXT} --over-the-air"), "by hand");
-    assert!(printed(dir, NEXT).contains("changed: the ground"));
+    assert!(printed(dir, &format!("{NEXT} --over-the-air")).contains("changed: the ground"));
     let line = "provision mesh --out last --after next --first-run 9 --over-the-air";
     printed(dir, line);
-    printed(dir, "rekey next/station-0 --from last");
+    // The later announcement brings the new ground too.
+    printed(dir, "rekey fleet/station-0 --from last");
+    let site = fs::read_to_string(dir.join("fleet/station-0/identity/epoch-2/site.json"));
+    assert_eq!(site.unwrap(), fs::read_to_string(dir.join("next/site.json")).unwrap());
     let secret = |out: &str, epoch: u32| {
         let file = format!("{out}/station-0/identity/epoch-{epoch}/site.json");
         let site: Value = serde_json::from_slice(&fs::read(dir.join(file)).unwrap()).unwrap();
@@ -221,18 +329,17 @@ fn each_fleet_draws_its_own_ground_secret_and_keeps_it_until_a_station_is_shut_o
     let keys = |file: &str| fs::read(dir.join(file).join("keys")).unwrap()[1..66].to_vec();
     let first = keys("fleet/station-0/identity/epoch-0");
     assert_ne!(first, keys("other/station-0/identity/epoch-0"));
-    assert_ne!(first, keys("next/station-0/identity/epoch-1"));
+    assert_ne!(first, keys("fleet/station-0/identity/epoch-2"));
     assert_ne!(secret("fleet", 0), secret("other", 0));
-    assert_eq!(secret("fleet", 0), secret("next", 1));
-    assert_eq!(secret("fleet", 0), secret("next", 2));
+    assert_eq!(secret("fleet", 0), secret("fleet", 2));
 
     let line = "provision mesh --out shut --after last --first-run 12 --over-the-air";
     printed(dir, &format!("{line} --replace id:1"));
-    printed(dir, "rekey next/station-0 --from shut");
+    printed(dir, "rekey fleet/station-0 --from shut");
     let file = dir.join("shut/station-1/identity/epoch-3/site.json");
     let new_hardware: Value = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
-    assert_ne!(secret("next", 3), secret("next", 2));
-    assert_eq!(json!(secret("next", 3)), new_hardware["secret"]);
+    assert_ne!(secret("fleet", 3), secret("fleet", 0));
+    assert_eq!(json!(secret("fleet", 3)), new_hardware["secret"]);
 
     fs::remove_file(dir.join("other/site.json")).unwrap();
     let line = "provision mesh --out lost --after other --first-run 5";
