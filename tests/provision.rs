@@ -43,8 +43,16 @@ fn stations_in(folder: &Path) -> Vec<usize> {
 #[test]
 fn a_number_that_is_both_an_id_and_a_name_retires_nobody_until_it_is_spelled_out() {
     for (station, said, left) in [
-        ("id:3", "retired: station 3 (named \"4\")", [0, 1, 2, 4, 5, 6]),
-        ("name:3", "retired: station 2 (named \"3\")", [0, 1, 3, 4, 5, 6]),
+        (
+            "id:3",
+            "retired: station 3 (named \"4\")",
+            [0, 1, 2, 4, 5, 6],
+        ),
+        (
+            "name:3",
+            "retired: station 2 (named \"3\")",
+            [0, 1, 3, 4, 5, 6],
+        ),
         ("0", "retired: station 0 (named \"1\")", [1, 2, 3, 4, 5, 6]),
     ] {
         let dir = provisioned();
@@ -82,12 +90,18 @@ fn an_epoch_that_leaves_no_quorum_of_the_old_roster_goes_by_hand_and_says_what_i
     let dir = dir.path();
     let line = format!("{NEXT} --retire 0,id:1 --replace id:2");
     for way in ["", " --over-the-air"] {
-        assert_refused(dir, &format!("{line}{way}"), "only 4 of the rovers are left");
+        assert_refused(
+            dir,
+            &format!("{line}{way}"),
+            "only 4 of the rovers are left",
+        );
     }
     let line = format!("{line} --without-old-quorum");
     assert!(!run(dir, &format!("{line} --over-the-air")).status.success());
     assert!(printed(dir, &line).contains("is undone"));
-    let fleet = Roster::load(&dir.join("next")).unwrap().fleet(&Catalog::default());
+    let fleet = Roster::load(&dir.join("next"))
+        .unwrap()
+        .fleet(&Catalog::default());
     assert_eq!(fleet.unwrap().old_rosters(), []);
 }
 
@@ -100,25 +114,43 @@ fn only_hardware_that_had_a_vote_counts_towards_an_old_quorum() {
     printed(dir, &format!("{NEXT} --over-the-air --replace 0"));
     let line = "provision mesh --out last --after next --first-run 9 --over-the-air";
     printed(dir, &format!("{line} --retire id:2"));
-    let fleet = Roster::load(&dir.join("last")).unwrap().fleet(&Catalog::default());
+    let fleet = Roster::load(&dir.join("last"))
+        .unwrap()
+        .fleet(&Catalog::default());
     let old = fleet.unwrap().old_rosters().to_vec();
     let old = Vec::from_iter(old.iter().map(|it| (it.epoch, it.quorum, &it.voters[..])));
-    assert_eq!(old, [(0, 5, &[1, 3, 4, 5, 6][..]), (1, 7, &[0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11])]);
+    assert_eq!(
+        old,
+        [
+            (0, 5, &[1, 3, 4, 5, 6][..]),
+            (1, 7, &[0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11])
+        ]
+    );
 }
 
 #[test]
 fn a_fence_is_done_without_only_on_purpose() {
     let dir = TempDir::new().unwrap();
     let dir = dir.path();
-    printed(dir, "generate canyon --stations 20 --fence none --out open");
-    assert_refused(dir, "provision open --out fleet", "posts can tell");
+    write_mesh(dir, ROWS, "", "");
+    assert_refused(dir, "provision mesh --out fleet", "posts can tell");
     assert!(!dir.join("fleet").exists());
-    printed(dir, "generate canyon --stations 20 --fence floor --out mesh");
+    fs::remove_dir_all(dir.join("mesh")).unwrap();
+    printed(
+        dir,
+        "generate canyon --stations 20 --fence floor --out mesh",
+    );
     let relays = json(dir, "provision mesh --out fleet")["relays"].take();
     assert!(relays.as_u64() > Some(0));
     let rows = fs::read_to_string(dir.join("mesh/stations.csv")).unwrap();
-    let rows = rows.replace("relay", "retired").replace("listener", "").replace("guard", "");
+    let rows = rows
+        .replace("relay", "retired")
+        .replace("listener", "")
+        .replace("guard", "");
     fs::write(dir.join("mesh/stations.csv"), rows).unwrap();
+    let settings = fs::read_to_string(dir.join("mesh/scenario.toml")).unwrap();
+    let settings = settings.replace("\"cells\"", "\"apertures\"");
+    fs::write(dir.join("mesh/scenario.toml"), settings).unwrap();
     assert_refused(dir, &format!("{NEXT} --change-schedule"), "--unfenced");
     printed(dir, &format!("{NEXT} --unfenced"));
 }
@@ -155,7 +187,11 @@ fn a_later_epoch_supersedes_one_that_has_not_begun() {
     for (id, from, epoch) in [(0, "a", 2), (1, "b", 2), (2, "c", 1), (3, "d", 1)] {
         let station = format!("fleet/station-{id}");
         printed(dir, &format!("rekey {station} --from {from}"));
-        assert!(!run(dir, &format!("rekey {station} --from kept")).status.success());
+        assert!(
+            !run(dir, &format!("rekey {station} --from kept"))
+                .status
+                .success()
+        );
         assert_eq!(epochs_of(dir, &station), [(0, 0), (epoch, 500 + id)]);
     }
     printed(dir, "rekey fleet/station-0 --from c");
@@ -320,7 +356,10 @@ fn each_fleet_draws_its_own_ground_secret_and_keeps_it_until_a_station_is_shut_o
     // The later announcement brings the new ground too.
     printed(dir, "rekey fleet/station-0 --from last");
     let site = fs::read_to_string(dir.join("fleet/station-0/identity/epoch-2/site.json"));
-    assert_eq!(site.unwrap(), fs::read_to_string(dir.join("next/site.json")).unwrap());
+    assert_eq!(
+        site.unwrap(),
+        fs::read_to_string(dir.join("next/site.json")).unwrap()
+    );
     let secret = |out: &str, epoch: u32| {
         let file = format!("{out}/station-0/identity/epoch-{epoch}/site.json");
         let site: Value = serde_json::from_slice(&fs::read(dir.join(file)).unwrap()).unwrap();

@@ -12,8 +12,6 @@ use crate::common::{json, printed};
 
 /// They stand in a row, and each hears two on either side.
 pub const ROVERS: usize = 8;
-/// It stands among the last rovers.
-pub const DECOY: usize = ROVERS;
 
 pub fn copy_folder(from: &Path, to: &Path) {
     let status = Command::new("cp").arg("-a").args([from, to]).status();
@@ -32,11 +30,12 @@ impl Fleet {
         let write = |name: &str, text: &str| fs::write(dir.path().join("mesh").join(name), text);
         fs::create_dir(dir.path().join("mesh")).unwrap();
         let settings = format!(
-            "range_m = 250\nruns = 1\n[class]\nschedule = \"{schedule}\"\nstations = 9\n\
+            "range_m = 250\nruns = 1\n[class]\nschedule = \"{schedule}\"\nstations = 8\n\
              max_diameter = 7\nmin_degree = 1\nmax_degree = 5\nperiod_s = 1\n"
         );
-        let rovers = (0..ROVERS).map(|id| format!("{id},{},0,rover\n", 90 * id));
-        let rows: String = rovers.chain([format!("{DECOY},500,9,decoy\n")]).collect();
+        let rows: String = (0..ROVERS)
+            .map(|id| format!("{id},{},0,rover\n", 90 * id))
+            .collect();
         write("scenario.toml", &settings).unwrap();
         write("stations.csv", &format!("id,x_m,y_m,role\n{rows}")).unwrap();
         write("posts.csv", "id,x_m,y_m\n0,50,0\n1,600,0\n").unwrap();
@@ -57,7 +56,7 @@ impl Fleet {
     pub fn start(&mut self, clock: &str) {
         let line = format!("channel mesh --dir air --hold --clock {clock} --tap csv");
         self.channel = Some(Process::start(self.dir(), &line, "air.log"));
-        (0..=DECOY).for_each(|id| self.start_station(id));
+        (0..ROVERS).for_each(|id| self.start_station(id));
     }
 
     pub fn start_station(&mut self, id: usize) {

@@ -1,9 +1,10 @@
 use std::fs;
 
 use crate::common::{printed, run};
-use crate::fleet::{DECOY, Fleet, ROVERS, copy_folder};
+use crate::fleet::{Fleet, ROVERS, copy_folder};
 
 const CAPTURED: usize = 3;
+const RESTARTED: usize = 5;
 const AWAY: usize = 6;
 const FIRST_RUN: u64 = 6;
 
@@ -37,11 +38,14 @@ fn an_epoch_crosses_the_mesh(schedule: &str, may_abort: usize) {
 
     (1..FIRST_RUN - 1).for_each(|run| fleet.play_through(run));
     // What a station has heard outlives a crash.
-    fleet.stations.remove(&DECOY);
-    fleet.start_station(DECOY);
-    assert_eq!(fleet.status(DECOY)["next_epoch"]["first_run"], FIRST_RUN);
+    fleet.stations.remove(&RESTARTED);
+    fleet.start_station(RESTARTED);
+    assert_eq!(
+        fleet.status(RESTARTED)["next_epoch"]["first_run"],
+        FIRST_RUN
+    );
     fleet.play_through(FIRST_RUN - 1);
-    for id in (0..=DECOY).filter(|id| ![CAPTURED, AWAY].contains(id)) {
+    for id in (0..ROVERS).filter(|id| ![CAPTURED, AWAY].contains(id)) {
         fleet.await_epoch(id, 1);
     }
     fleet.play_through(FIRST_RUN + 2);
@@ -116,7 +120,7 @@ fn an_announced_epoch_adds_an_algorithm_and_keeps_the_tallies() {
     fleet.announce(FIRST_RUN, "");
     printed(fleet.dir(), "submit fleet/station-7 --add 20");
     fleet.play_through(FIRST_RUN - 1);
-    (0..=DECOY).for_each(|id| fleet.await_epoch(id, 1));
+    (0..ROVERS).for_each(|id| fleet.await_epoch(id, 1));
     printed(
         fleet.dir(),
         "submit fleet/station-2 --field reading --set 9",

@@ -1,4 +1,4 @@
-//! A fleet with planned places, as release 0.1.2 left it after two runs.
+//! Fleets that earlier releases hid in ways that this one does not have.
 
 use std::fs;
 use std::path::Path;
@@ -10,6 +10,7 @@ use crate::common::process::Process;
 use crate::common::{assert_refused, json, printed, run};
 use crate::fleet::copy_folder;
 
+/// As release 0.1.2 left it after two runs.
 #[test]
 fn a_planned_fleet_is_silent_until_it_has_a_ground_and_loses_nothing() {
     let dir = TempDir::new().unwrap();
@@ -48,9 +49,9 @@ fn a_planned_fleet_is_silent_until_it_has_a_ground_and_loses_nothing() {
     assert!(status(0).contains("planned places"), "{}", status(0));
 
     let line = "provision mesh --out next --after fleet --first-run 5";
-    assert_refused(dir, line, "less well than planned places");
+    assert_refused(dir, line, "--unfenced");
     write("ground.csv", "line,x_m,y_m,width_m\n0,0,0,50\n0,600,0,50\n");
-    printed(dir, line);
+    printed(dir, &format!("{line} --unfenced"));
     for id in 0..3 {
         printed(dir, &format!("rekey fleet/station-{id} --from next"));
     }
@@ -58,4 +59,23 @@ fn a_planned_fleet_is_silent_until_it_has_a_ground_and_loses_nothing() {
     printed(dir, "steer air hold 7 --wait");
     assert!(frames_heard(7) > 0);
     assert_eq!([0, 1, 7].map(sum), [21, 321, 4321]);
+}
+
+/// As release 0.1.3 provisioned it: three rovers and a decoy.
+#[test]
+fn a_fleet_with_decoys_is_silent_until_it_has_relays() {
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/decoy-fleet");
+    copy_folder(&old, &dir.join("fleet"));
+    let _station = Process::start(dir, "station fleet/station-0 --channel air", "0.log");
+    let status = || String::from_utf8(run(dir, "status fleet/station-0").stdout).unwrap();
+    wait_until(|| status().contains("rests on decoys"));
+
+    printed(dir, "plan fleet/mesh --runs 0 --out fenced");
+    let line = "provision fenced --out next --after fleet --first-run 5";
+    assert_refused(dir, &format!("{line} --over-the-air"), "by hand");
+    assert!(json(dir, line)["relays"].as_u64() > Some(0));
+    printed(dir, "rekey fleet/station-0 --from next");
+    assert!(status().contains("then 1 from run 5"), "{}", status());
 }

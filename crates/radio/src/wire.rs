@@ -23,6 +23,8 @@ const LENGTH_BYTES: usize = 4;
 pub struct PublicFleet {
     /// The sizes and times of a run.
     pub timing: Timing,
+    /// Run `r` starts `r` periods and this long after the moment that the fleet counts from.
+    pub shift_ns: i64,
     /// A hash of the class, the algorithm and the roster's epoch.
     pub fingerprint: [u8; 32],
 }

@@ -19,6 +19,7 @@ fn toy_fleet() -> PublicFleet {
             period_ns: 256,
             ..Timing::of(&Class::new(4, 2, 1, 3))
         },
+        shift_ns: 0,
         fingerprint: [9; 32],
     }
 }

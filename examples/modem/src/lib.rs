@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::time::{Duration, Instant};
 
 use mio_serial::SerialStream;
-use quiet_mesh_core::{StationId, Timing};
+use quiet_mesh_core::StationId;
 use quiet_mesh_radio::mio::{Interest, Registry, Token};
 use quiet_mesh_radio::{Driver, Fix, Host, LinkState, PublicFleet, Radio};
 
@@ -29,7 +29,7 @@ pub struct Port(pub String);
 
 struct Modem {
     path: String,
-    timing: Timing,
+    fleet: PublicFleet,
     registry: Registry,
     token: Token,
     line: Option<Line>,
@@ -54,7 +54,7 @@ impl Driver for Port {
     ) -> io::Result<Box<dyn Radio>> {
         Ok(Box::new(Modem {
             path: self.0.clone(),
-            timing: fleet.timing,
+            fleet,
             registry: registry.try_clone()?,
             token,
             line: None,
@@ -117,7 +117,7 @@ impl Modem {
         self.registry.register(&mut port, self.token, both)?;
         self.deadline = Instant::now() + SILENCE;
         // A modem that was on already may have an earlier epoch's.
-        let output = line::encode(&ToModem::Timing(self.timing.into(), host.planning()));
+        let output = line::encode(&ToModem::Timing(self.fleet.into(), host.planning()));
         let input = Vec::new();
         Ok(Line {
             port,
@@ -129,7 +129,7 @@ impl Modem {
     fn answer(&mut self, message: FromModem, host: &mut dyn Host) -> Option<ToModem> {
         match message {
             FromModem::WantTiming => {
-                return Some(ToModem::Timing(self.timing.into(), host.planning()));
+                return Some(ToModem::Timing(self.fleet.into(), host.planning()));
             }
             FromModem::WantPlan(run, block, fix) => {
                 let fix = fix.map(|(lat, lon)| Fix::Degrees { lat, lon });

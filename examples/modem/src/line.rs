@@ -4,8 +4,8 @@
 //! names its question, so a damaged message costs one block or one frame.
 
 use crc::{CRC_32_ISCSI, Crc};
-use quiet_mesh_core::{Plan, Run, Slot, Time, Timing};
-use quiet_mesh_radio::Planning;
+use quiet_mesh_core::{Plan, Run, Slot, Time};
+use quiet_mesh_radio::{Planning, PublicFleet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ pub enum FromModem {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToModem {
     /// The lengths of the fleet's frames, slots, blocks and runs, and when to ask for plans.
-    Timing(Box<Timing>, Planning),
+    Timing(Box<PublicFleet>, Planning),
     /// The plan of a run's block, or silence.
     Plan(Run, u64, Option<Plan>),
     /// The frame of a slot, or a request for random filler.

@@ -41,7 +41,7 @@ fn lines(status: &Status) -> Vec<(&'static str, String)> {
         (Role::Rover, false) => "a rover",
         (Role::Rover, true) => "a rover, recovering: runs exclude it until it has caught up",
         (Role::Relay, _) => "a relay",
-        _ => "a decoy",
+        _ => "retired",
     };
     let Status {
         station,

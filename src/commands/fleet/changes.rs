@@ -54,7 +54,6 @@ impl EpochDifference {
 
     pub fn lines(&self, last: &Roster, next: &Roster) -> Vec<String> {
         let role = |id| match next.role(id) {
-            Role::Decoy => "decoy",
             Role::Relay => "relay",
             _ => "rover",
         };

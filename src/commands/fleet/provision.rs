@@ -93,7 +93,14 @@ impl Provision {
         let fleet = roster.fleet(catalog)?;
         let (out, site) = (&self.out, site.as_ref());
         let new_hardware = match &last {
-            Some(last) if self.over_the_air => Some(announce(out, last, &roster, site, &changes)?),
+            Some(last) if self.over_the_air => Some(announce(
+                out,
+                last,
+                &roster,
+                site,
+                Secret::Random,
+                &changes,
+            )?),
             _ => provision(out, &roster, site, Secret::Random).map(|()| None)?,
         };
         sync_tree(out).context("cannot sync the new folders")?;
@@ -207,9 +214,8 @@ impl Provision {
     }
 }
 
-/// Decoys made the fence of earlier releases.
 fn is_fenced(roster: &Roster) -> bool {
-    roster.fence.is_some() || !roster.decoys.is_empty()
+    roster.fence.is_some() || roster.lost_cover().is_some()
 }
 
 /// The scenario's own ground secret is for the stand-in. A fleet keeps its secret until a rival

@@ -241,6 +241,7 @@ impl Courier {
             }
             PhaseKind::Gossip => Some(Lane::Gossip),
             PhaseKind::Gather | PhaseKind::Spread => Some(Lane::Turn),
+            PhaseKind::Notice => Some(Lane::Public),
             PhaseKind::Parcels => Some(Lane::Parcel),
             _ => None,
         }

@@ -45,10 +45,10 @@ pub(crate) enum Silence {
     #[error("the relay is silent: its fix is not at its surveyed place")]
     Moved,
     #[error(
-        "the station is silent, and keeps its inputs: its hiding rests on planned places, which \
-         this release does not have. Provision a new epoch with a ground, and `rekey` the station"
+        "the station is silent, and keeps its inputs: its hiding rests on {0}, which this release \
+         does not have. Provision a new epoch with a fence, and `rekey` the station"
     )]
-    PlannedPlaces,
+    LostCover(&'static str),
 }
 
 /// One epoch's schedule, and the clock that it runs on.
@@ -121,7 +121,7 @@ impl Gate {
         let first = layout.pledged_at.filter(|_| planning == Planning::Pledged);
         let first = first.unwrap_or(block);
         let plays = self.clock.may_plan(run, first)
-            && !self.identity.has_planned_places()
+            && self.identity.card.roster.lost_cover().is_none()
             && self.used.may_plan(run, first)
             && run >= self.identity.first_run()
             && self.shut_out_from.is_none_or(|first| run < first)
@@ -145,8 +145,8 @@ impl Gate {
     }
 
     pub fn silence(&self) -> Option<Silence> {
-        if self.identity.has_planned_places() {
-            return Some(Silence::PlannedPlaces);
+        if let Some(cover) = self.identity.card.roster.lost_cover() {
+            return Some(Silence::LostCover(cover));
         }
         let Some(now) = self.clock.now() else {
             return self.bad_reading.map(Silence::Clock);

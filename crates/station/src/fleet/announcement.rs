@@ -42,8 +42,7 @@ pub(super) struct Announcement {
     old_quorums: Vec<(u32, usize)>,
     terrain_id: [u8; 8],
     terrain_patch: Option<TerrainPatch>,
-    for_rovers: Broadcast,
-    for_decoys: Broadcast,
+    secrets: Broadcast,
 }
 
 /// The encrypted part of an announcement.
@@ -55,16 +54,16 @@ pub(super) struct EpochSecrets {
 }
 
 impl OperatorKey {
-    /// What the station of `role` at `leaf` is given during `epoch`.
-    pub fn recipient(&self, role: Role, leaf: Leaf, epoch: u32) -> Recipient {
+    /// What the station at `leaf` is given during `epoch`.
+    pub fn recipient(&self, leaf: Leaf, epoch: u32) -> Recipient {
         Recipient {
             operator: self.signing_key().verifying_key().to_bytes(),
             courier_key: self.derive("quiet-mesh relay"),
-            path: self.tree(role).path_keys(leaf, epoch + 1),
+            path: self.tree().path_keys(leaf, epoch + 1),
         }
     }
 
-    /// The signed announcement of `roster`'s epoch, with the rovers' `secrets`.
+    /// The signed announcement of `roster`'s epoch, with its `secrets`.
     pub fn announce(
         &self,
         roster: &Roster,
@@ -73,15 +72,8 @@ impl OperatorKey {
         secrets: &EpochSecrets,
     ) -> Result<Vec<u8>> {
         let revoked = roster.revoked_leaves();
-        let encrypt = |roles: &[Role], secrets: &EpochSecrets| {
-            let ids = roster.ids().filter(|&id| roles.contains(&roster.role(id)));
-            let readers: Vec<_> = ids.map(|id| roster.leaf(id)).collect();
-            (self.tree(roles[0])).encrypt(roster.epoch, &readers, &revoked, &secret_bytes(secrets))
-        };
-        let for_decoys = EpochSecrets {
-            keys: secrets.keys.for_decoy(),
-            ..*secrets
-        };
+        let active = roster.ids().filter(|&id| roster.role(id) != Role::Retired);
+        let readers: Vec<_> = active.map(|id| roster.leaf(id)).collect();
         let station = |id| {
             (
                 roster.role(id),
@@ -103,8 +95,12 @@ impl OperatorKey {
             old_quorums: roster.old_quorums.clone(),
             terrain_id: terrain.id(),
             terrain_patch: roster.moved.as_ref().map(|moved| terrain.patch(moved)),
-            for_rovers: encrypt(&[Role::Rover, Role::Relay], secrets),
-            for_decoys: encrypt(&[Role::Decoy], &for_decoys),
+            secrets: (self.tree()).encrypt(
+                roster.epoch,
+                &readers,
+                &revoked,
+                &secret_bytes(secrets),
+            ),
         };
         let mut bytes = postcard::to_extend(&announcement, vec![LAYOUT])?;
         bytes.extend(self.signing_key().sign(&bytes).to_bytes());
@@ -120,12 +116,8 @@ impl OperatorKey {
         SigningKey::from_bytes(&self.derive("quiet-mesh operator's signature"))
     }
 
-    /// Decoys have a tree of their own, so that none holds a key that opens the rovers' keys.
-    fn tree(&self, role: Role) -> KeyTree {
-        KeyTree::new(&self.derive(match role {
-            Role::Rover | Role::Relay => "quiet-mesh rovers' tree",
-            Role::Decoy | Role::Retired => "quiet-mesh decoys' tree",
-        }))
+    fn tree(&self) -> KeyTree {
+        KeyTree::new(&self.derive("quiet-mesh rovers' tree"))
     }
 
     fn derive(&self, context: &str) -> [u8; 32] {
@@ -152,8 +144,7 @@ impl Recipient {
     /// The announced secrets, unless this station is shut out. It can never open them again.
     pub fn open(&mut self, announcement: &Announcement) -> Option<EpochSecrets> {
         self.path.advance_to(announcement.epoch);
-        let parts = [&announcement.for_rovers, &announcement.for_decoys];
-        let bytes = parts.into_iter().find_map(|part| self.path.decrypt(part));
+        let bytes = self.path.decrypt(&announcement.secrets);
         self.path.advance_to(announcement.epoch + 1);
         postcard::from_bytes(&bytes?).ok()
     }
@@ -194,7 +185,7 @@ mod tests {
 
     #[test]
     fn a_change_of_the_bytes_needs_a_new_layout() {
-        let roles = [Role::Rover, Role::Retired, Role::Rover, Role::Decoy];
+        let roles = [Role::Rover, Role::Retired, Role::Rover, Role::Relay];
         let mut roster = Roster::new(Class::new(4, 3, 1, 2), &roles, vec!["census".into()]);
         (roster.epoch, roster.first_run, roster.class.input_bits) = (5, 6, 7);
         let secrets = EpochSecrets {

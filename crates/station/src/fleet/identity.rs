@@ -83,6 +83,7 @@ impl Identity {
         KeyFile::open(&path.join(KEYS), binding).with_context(damaged(KEYS))?;
         erase_stack();
         let site = extras.get(SITE).map(|it| serde_json::from_slice(it));
+        card.roster.had_planned_places = extras.contains_key(PLACES);
         let fence = extras.get(FENCE).map(|it| serde_json::from_slice(it));
         card.roster.fence = fence.transpose().with_context(damaged(FENCE))?;
         Ok(Identity {
@@ -145,11 +146,6 @@ impl Identity {
         self.card.station
     }
 
-    /// Whether its hiding rests on a schedule that this program does not have.
-    pub fn has_planned_places(&self) -> bool {
-        self.extras.contains(&PLACES)
-    }
-
     pub fn role(&self) -> Role {
         self.card.roster.role(self.id())
     }
@@ -195,6 +191,7 @@ impl Identity {
         let lineage = lineage.unwrap_or(&self.card.key_id);
         quiet_mesh_radio::PublicFleet {
             timing: *self.fleet.timing(),
+            shift_ns: self.card.roster.shift_ns,
             fingerprint: blake3::hash(lineage.as_bytes()).into(),
         }
     }

@@ -60,10 +60,15 @@ pub fn announce(
     last: &OperatorFolder,
     roster: &Roster,
     site: Option<&Site>,
+    secret: Secret,
     changes: &RosterChanges,
 ) -> Result<Vec<StationId>> {
+    ensure!(
+        last.roster.lost_cover().is_none(),
+        "this fleet's stations are silent, so they cannot pass an announcement on: carry this epoch by hand"
+    );
     last.check_is_latest()?;
-    let mut draft = Draft::new(roster, site, Secret::Random)?;
+    let mut draft = Draft::new(roster, site, secret)?;
     draft.operator = last.key()?;
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
     let terrain = Terrain::of(roster, site);
@@ -154,12 +159,10 @@ impl Draft {
     }
 
     fn write_station(&self, folder: &Folder, id: StationId, for_stations: &Roster) -> Result<()> {
-        let (roster, role) = (&self.roster, self.roster.role(id));
-        let keys = match role {
-            Role::Rover | Role::Relay => self.keys.clone(),
-            Role::Decoy => self.keys.for_decoy(),
-            Role::Retired => return Ok(()),
-        };
+        let roster = &self.roster;
+        if roster.role(id) == Role::Retired {
+            return Ok(());
+        }
         let card = Card {
             format: FORMAT,
             station: id,
@@ -167,11 +170,11 @@ impl Draft {
             key_id: self.key_id.clone(),
             roster: for_stations.clone(),
         };
-        let recipient = self.operator.recipient(role, roster.leaf(id), roster.epoch);
+        let recipient = self.operator.recipient(roster.leaf(id), roster.epoch);
         let recipient = secret_bytes(&recipient);
         let files = (self.shared.iter()).map(|(name, content)| (*name, &content[..]));
         let files = files.chain([(RECIPIENT, &recipient[..])]).collect();
-        identity::write(&folder.epoch(roster.epoch), &card, &files, &keys)?;
+        identity::write(&folder.epoch(roster.epoch), &card, &files, &self.keys)?;
         if roster.epoch == 0 {
             let mark = if self.is_seeded { SEEDED } else { "" };
             create_private_file(&folder.never_started(), mark.as_bytes())?;

@@ -47,8 +47,9 @@ pub struct Roster {
     pub class: Class,
     /// The names of the algorithms that every run computes.
     pub algorithms: Vec<String>,
-    /// The decoys' ids, in ascending order.
-    pub decoys: Vec<StationId>,
+    /// Formats 1 and 2 had decoys, whose ids these are. They count as retired.
+    #[serde(default, skip_serializing)]
+    pub(crate) decoys: Vec<StationId>,
     /// The relays' ids, in ascending order.
     #[serde(default)]
     pub relays: Vec<StationId>,
@@ -83,7 +84,7 @@ pub struct Roster {
     /// Tells the operator key from any other, and gives nothing of it away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) operator_key_id: Option<String>,
-    /// Whether this is the operator's roster of format 1, for a fleet with planned places.
+    /// Whether this roster is of format 1, for a fleet with planned places.
     #[serde(skip)]
     pub(crate) had_planned_places: bool,
 }
@@ -100,7 +101,7 @@ impl Roster {
             first_run: 0,
             class,
             algorithms,
-            decoys: with(Role::Decoy).map(|(id, _)| id).collect(),
+            decoys: Vec::new(),
             retired: with(Role::Retired).map(|(id, _)| id).collect(),
             origin: None,
             names: Vec::new(),
@@ -179,10 +180,8 @@ impl Roster {
 
     /// What `id` is for.
     pub fn role(&self, id: StationId) -> Role {
-        if self.retired.binary_search(&id).is_ok() {
+        if self.retired.binary_search(&id).is_ok() || self.decoys.binary_search(&id).is_ok() {
             Role::Retired
-        } else if self.decoys.binary_search(&id).is_ok() {
-            Role::Decoy
         } else if self.relays.binary_search(&id).is_ok() {
             Role::Relay
         } else {
@@ -213,6 +212,12 @@ impl Roster {
         };
         let old_rosters = self.old_quorums.iter().map(old_roster).collect();
         Ok(fleet?.following(old_rosters, self.season))
+    }
+
+    /// What an earlier release hid this fleet with, if this one no longer has it.
+    pub fn lost_cover(&self) -> Option<&'static str> {
+        let decoys = (!self.decoys.is_empty()).then_some("decoys");
+        decoys.or(self.had_planned_places.then_some("planned places"))
     }
 
     /// Whether the hardware that is station `id` was that in `epoch` already.

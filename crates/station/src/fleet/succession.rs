@@ -54,7 +54,6 @@ impl Roster {
         self.retired.dedup();
         let retired = self.retired.clone();
         let stays = |id: &StationId| retired.binary_search(id).is_err();
-        self.decoys.retain(stays);
         self.relays.retain(stays);
         if let Some(mut fence) = self.fence.take() {
             fence.relays.retain(|relay| stays(&relay.id));
@@ -163,19 +162,15 @@ impl Roster {
         if let Some(name) = (last.algorithms.iter()).find(|it| !self.algorithms.contains(it)) {
             bail!("epoch {epoch} ran {name:?}: an epoch can add algorithms, but drop none");
         }
-        let is_better = match self.class.schedule {
+        let is_as_good = match self.class.schedule {
+            ScheduleKind::Cells => true,
+            _ if last.lost_cover().is_some() => false,
             ScheduleKind::Apertures => last.class.schedule != ScheduleKind::Cells,
-            schedule => schedule == ScheduleKind::Cells,
+            schedule => schedule == last.class.schedule,
         };
         ensure!(
-            (self.class.schedule == last.class.schedule && !last.had_planned_places)
-                || is_better
-                || changes.change_schedule,
-            "the scenario's schedule can hide the mesh less well than {} did. Give the scenario its ground, or say --change-schedule",
-            match last.had_planned_places {
-                true => "planned places",
-                false => "the last epoch's",
-            }
+            is_as_good || changes.change_schedule,
+            "the scenario's schedule can hide the mesh less well than the last epoch's did. Give the scenario its ground, or say --change-schedule"
         );
         Ok(())
     }

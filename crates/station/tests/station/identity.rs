@@ -42,14 +42,6 @@ fn keys_move_forward_and_leave_nothing_behind() {
 }
 
 #[test]
-fn a_decoy_gets_no_key_to_any_frame() {
-    use quiet_mesh_core::Role::{Decoy, Retired, Rover};
-    let site = Site::provision(&roster(&[Rover, Decoy, Retired]));
-    assert_eq!(holds_keys_of(&site.folder(1), 0), [true, false]);
-    assert!(!site.folder(2).path().exists());
-}
-
-#[test]
 fn a_power_cut_while_the_keys_are_saved_costs_nothing() {
     let mut site = Site::start(&rovers(3));
     let file = site.folder(0).path().join("identity/epoch-0/keys");

@@ -73,7 +73,7 @@ impl Description {
 #[test]
 fn every_kind_of_answer_fits_the_description() {
     let mut roles = [Role::Rover; 5];
-    roles[4] = Role::Decoy;
+    roles[4] = Role::Relay;
     let mut site = Site::start(&with_orders(roster(&roles)));
     let api = Description(serde_json::from_str(&site.http(0, "GET /openapi.json", "").1).unwrap());
     let submit = "POST /v1/inputs";

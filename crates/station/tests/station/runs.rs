@@ -9,7 +9,7 @@ use crate::fixture::*;
 #[test]
 fn an_outcome_shows_at_the_deadline_and_not_before() {
     let mut roles = [Role::Rover; 5];
-    roles[4] = Role::Decoy;
+    roles[4] = Role::Relay;
     let mut site = Site::start(&roster(&roles));
     assert_eq!(site.add(0, 5, "a"), 0);
     assert_eq!(site.add(3, u32::MAX, "a"), 0);

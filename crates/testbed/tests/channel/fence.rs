@@ -24,6 +24,7 @@ fn fleet(radio: RadioRate) -> PublicFleet {
     };
     PublicFleet {
         timing: Timing::of(&class),
+        shift_ns: 0,
         fingerprint: [1; 32],
     }
 }

@@ -28,6 +28,7 @@ pub fn toy_fleet() -> PublicFleet {
             period_ns: 1_500_000_000,
             ..Timing::of(&Class::new(4, 2, 1, 3))
         },
+        shift_ns: 0,
         fingerprint: [1; 32],
     }
 }
