@@ -20,7 +20,7 @@ mod proposal;
 mod radios;
 mod scenario;
 
-pub use fence::{FenceDuty, FenceLayout, RelaySettings, Stop, Unserved};
+pub use fence::{FenceDuty, FenceLayout, RelaySettings, Resilience, Stop, Unserved};
 pub use files::{Survey, create_private, degrees};
 pub use floor::Floor;
 pub use impairments::Impairments;

@@ -12,6 +12,17 @@ use super::walk::walking_order;
 use super::{FenceLayout, Stop};
 use crate::{Scenario, Station};
 
+impl Terrain<'_> {
+    fn completed(&self, mut stops: Vec<Stop>, layout: FenceLayout) -> Result<Vec<Stop>> {
+        self.scenario.check_room(stops.len())?;
+        self.mend(&mut stops)?;
+        if layout == FenceLayout::Sides {
+            self.reinforce(&mut stops)?;
+        }
+        Ok(stops)
+    }
+}
+
 impl Scenario {
     /// Lays a whole fence and puts the scenario on `cells`. Its places follow from the floor, the
     /// ranges and the radio alone.
@@ -21,11 +32,9 @@ impl Scenario {
     /// end in walking order, and those left over retire.
     pub fn lay_fence(&mut self, layout: FenceLayout) -> Result<()> {
         let terrain = self.terrain()?;
-        let mut stops = rows(self, layout, &terrain.keep_out.polygons);
-        self.check_room(stops.len())?;
-        terrain.mend(&mut stops)?;
-        self.relays.layout = Some(layout);
-        self.staff(stops)
+        let stops = rows(self, layout, &terrain.keep_out.polygons);
+        let stops = terrain.completed(stops, layout)?;
+        self.put_up(stops, layout)
     }
 
     /// As [`Self::lay_fence`], but no relay moves that still stands by the floor. A fence that
@@ -51,10 +60,8 @@ impl Scenario {
             !near.any(|it| standing[it.data].duty == stop.duty)
         });
         stops.extend(new);
-        self.check_room(stops.len())?;
-        terrain.mend(&mut stops)?;
-        self.relays.layout = Some(layout);
-        self.staff(stops)
+        let stops = terrain.completed(stops, layout)?;
+        self.put_up(stops, layout)
     }
 
     /// The relays to add to the fence as it stands, so that it is whole and serves the floor.
@@ -101,8 +108,19 @@ impl Scenario {
         Ok(())
     }
 
+    /// Staffs the stops and checks the fence once more, since relays that stay are a little off.
+    fn put_up(&mut self, stops: Vec<Stop>, layout: FenceLayout) -> Result<()> {
+        self.relays.layout = Some(layout);
+        self.staff(&stops)?;
+        for Stop { place, duty } in self.missing_relays()? {
+            self.add_stations(Role::Relay, &[place]);
+            self.stations.last_mut().expect("one was added").duty = Some(duty);
+        }
+        self.fit_fence()
+    }
+
     /// Gives each stop a station.
-    fn staff(&mut self, stops: Vec<Stop>) -> Result<()> {
+    fn staff(&mut self, stops: &[Stop]) -> Result<()> {
         self.check_room(stops.len())?;
         let places: Vec<Place> = stops.iter().map(|it| it.place).collect();
         let mut open = index(places.iter().copied().enumerate());
@@ -136,6 +154,6 @@ impl Scenario {
         spare.for_each(|id| self.stations[id].leave_fence());
         let is_parked = |id: StationId| self.stations[usize::from(id)].is_in_fence();
         self.moves.retain(|step| !is_parked(step.station));
-        self.fit_fence()
+        Ok(())
     }
 }

@@ -1,24 +1,50 @@
 //! The relays that join a fence's pieces, and serve what its rows miss.
 
+use std::cmp::Reverse;
 use std::f64::consts::TAU;
 
 use anyhow::{Context, Result};
-use petgraph::unionfind::UnionFind;
-use quiet_mesh_core::Place;
+use geo::Coord;
+use quiet_mesh_core::{FenceCells, Place};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rayon::prelude::*;
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use super::outline::{Outline, coord};
+use super::failures::{links, parts};
+use super::outline::{Outline, coord, place};
 use super::rows::{CROWD, SPACING};
-use super::service::{serves, unserved};
+use super::service::{needed_at, serves, unserved};
 use super::{FenceDuty, Stop, Unserved};
 use crate::Scenario;
 
 /// Each round adds a relay to every gap that is far from the others.
 const MAX_ROUNDS: usize = 16;
 /// The most places of one gap at which a new relay is judged.
-const JUDGED: usize = 200;
+const JUDGED: usize = 100;
+/// The floor that may hang on one relay of a sturdy fence, in square ranges.
+const FRAIL: f64 = 0.06;
+/// The places drawn from a square range of floor to find what hangs on each relay.
+const DRAWS: f64 = 400.0;
+
+/// Floor that one new relay might serve.
+struct Gap {
+    places: Vec<Unserved>,
+    /// The relay whose failure opens it, unless it is open with all up.
+    without: Option<Place>,
+}
+
+impl Gap {
+    /// The place in it that is nearest its centre.
+    fn middle(&self) -> Place {
+        let all = self.places.iter().map(|it| it.place);
+        let sum = all.clone().fold(Coord::zero(), |sum, it| sum + coord(it));
+        let centre = place(sum / self.places.len() as f64);
+        let nearest = all.min_by(|a, b| a.distance(centre).total_cmp(&b.distance(centre)));
+        nearest.expect("a gap has a place")
+    }
+}
 
 /// A scenario's floor, and where no relay may stand.
 pub(super) struct Terrain<'a> {
@@ -31,33 +57,77 @@ impl Terrain<'_> {
     /// Appends the stops that make a fence whole, and serve as much of the floor as can be.
     pub(super) fn mend(&self, stops: &mut Vec<Stop>) -> Result<()> {
         self.join(stops)?;
-        let apart_m = self.scenario.range_m;
-        for _ in 0..MAX_ROUNDS {
-            let mut left = unserved(&self.scenario.cells_of(stops)?, &self.floor);
-            let mut gaps: Vec<Vec<Unserved>> = Vec::new();
+        self.patch(stops, |cells| {
+            let mut left = unserved(cells, &self.floor);
+            let mut gaps = Vec::new();
             while let Some(first) = left.first().map(|it| it.place) {
-                let within = |it: &Unserved, share: f64| it.place.distance(first) < share * apart_m;
-                gaps.push(left.extract_if(.., |it| within(it, 1.0)).collect());
-                left.retain(|it| !within(it, 2.0));
+                let is_near = |it: &mut Unserved| it.place.distance(first) < self.scenario.range_m;
+                let places = left.extract_if(.., is_near).collect();
+                gaps.push(Gap {
+                    places,
+                    without: None,
+                });
             }
-            let patches: Vec<Stop> = (gaps.par_iter())
-                .filter_map(|gap| self.best_patch(stops, gap))
+            gaps
+        })
+    }
+
+    /// Appends stops until little floor hangs on any one relay, as it does in bends and forks.
+    pub(super) fn reinforce(&self, stops: &mut Vec<Stop>) -> Result<()> {
+        let area_m2 = self.scenario.range_m.powi(2) / DRAWS;
+        let count = (self.floor.area_m2() / area_m2) as usize;
+        let drawn = self.floor.draw(count, &mut StdRng::seed_from_u64(0));
+        self.patch(stops, |cells| {
+            let needs = |&place: &Place| {
+                let needed = needed_at(cells, place).into_iter();
+                needed.map(move |relay| (relay, Unserved { place, area_m2 }))
+            };
+            let mut hanging: Vec<_> = drawn.par_iter().flat_map_iter(needs).collect();
+            hanging.sort_by_key(|it| it.0);
+            let gap = |all: &[(usize, Unserved)]| Gap {
+                places: all.iter().map(|it| it.1).collect(),
+                without: Some(cells.place(all[0].0)),
+            };
+            let by_relay = hanging.chunk_by(|a, b| a.0 == b.0);
+            let mut gaps: Vec<Gap> = by_relay
+                .filter(|it| it.len() as f64 > FRAIL * DRAWS)
+                .map(gap)
                 .collect();
-            if patches.is_empty() {
+            gaps.sort_by_key(|it| Reverse(it.places.len()));
+            gaps
+        })
+    }
+
+    /// Adds the best relay for each gap, until no gap is left that one helps.
+    fn patch(&self, stops: &mut Vec<Stop>, gaps: impl Fn(&FenceCells) -> Vec<Gap>) -> Result<()> {
+        for _ in 0..MAX_ROUNDS {
+            let gaps = gaps(&self.scenario.cells_of(stops)?);
+            let best = gaps
+                .par_iter()
+                .filter_map(|gap| self.best_patch(stops, gap));
+            let before = stops.len();
+            for new in best.collect::<Vec<_>>() {
+                // One that is close to another of this round may not be needed any more.
+                let is_far = |it: &Stop| it.place.distance(new.place) > 1.5 * self.scenario.range_m;
+                if stops[before..].iter().all(is_far) {
+                    stops.push(new);
+                }
+            }
+            if stops.len() == before {
                 break;
             }
-            stops.extend(patches);
         }
         Ok(())
     }
 
-    /// The new relay that serves most of a gap, if any serves some. A guard wins a tie, since each
-    /// listener can cost a colour.
-    fn best_patch(&self, stops: &[Stop], gap: &[Unserved]) -> Option<Stop> {
+    /// The new relay that serves most of a gap, if any serves some. A listener in its middle wins
+    /// a tie, since the colours here need not be those of the whole fence.
+    fn best_patch(&self, stops: &[Stop], gap: &Gap) -> Option<Stop> {
         let scenario = self.scenario;
-        let (range_m, middle) = (scenario.range_m, gap[gap.len() / 2].place);
+        let (range_m, middle) = (scenario.range_m, gap.middle());
         let mut local = stops.to_vec();
         local.retain(|it| it.place.distance(middle) < 2.0 * (range_m + scenario.relay_range_m()));
+        let down = local.iter().position(|it| Some(it.place) == gap.without);
 
         let round = |share: f64, duty| {
             (0..12).map(move |nth| {
@@ -69,21 +139,30 @@ impl Terrain<'_> {
                 Stop::new(at, duty)
             })
         };
-        let listeners =
-            round(0.3, FenceDuty::Listener).chain([Stop::new(middle, FenceDuty::Listener)]);
-        let candidates = listeners.chain(
-            [0.4, 0.7]
-                .into_iter()
-                .flat_map(|it| round(it, FenceDuty::Guard)),
-        );
+        let guards = [0.7, 0.4]
+            .into_iter()
+            .flat_map(|it| round(it, FenceDuty::Guard));
+        let listeners = [0.3, 0.15]
+            .into_iter()
+            .flat_map(|it| round(it, FenceDuty::Listener));
+        let candidates = guards
+            .chain(listeners)
+            .chain([Stop::new(middle, FenceDuty::Listener)]);
         let is_free = |new: &Stop| {
+            let is_linked =
+                |it: &&Stop| it.place.distance(new.place) < SPACING * scenario.relay_range_m();
             !self.keep_out.contains(new.place)
+                && local.iter().filter(is_linked).count() >= local.len().min(3)
                 && (local.iter()).all(|it| it.place.distance(new.place) > CROWD * range_m)
         };
         let served = |new: Stop| {
             let cells = scenario.cells_of(&[&local[..], &[new]].concat()).ok()?;
-            let judged = gap.iter().step_by(gap.len().div_ceil(JUDGED));
-            let count = judged.filter(|it| serves(&cells, it.place, it.area_m2.sqrt() / 2.0));
+            let judged = gap.places.iter().step_by(gap.places.len().div_ceil(JUDGED));
+            let count = judged.filter(|it| {
+                serves(&cells, it.place, it.area_m2.sqrt() / 2.0, |it| {
+                    Some(it) != down
+                })
+            });
             Some((count.count(), new)).filter(|it| it.0 > 0)
         };
         let best = candidates
@@ -97,7 +176,10 @@ impl Terrain<'_> {
     fn join(&self, stops: &mut Vec<Stop>) -> Result<()> {
         let stride_m = SPACING * self.scenario.relay_range_m() / 2.0;
         loop {
-            let parts = self.parts(stops);
+            let parts = parts(
+                &links(&self.scenario.fence_at(stops)),
+                &vec![true; stops.len()],
+            );
             let (ours, others): (Vec<usize>, Vec<usize>) =
                 (0..stops.len()).partition(|&it| parts.equiv(0, it));
             let Some(&stranded) = others.first() else {
@@ -115,7 +197,7 @@ impl Terrain<'_> {
                 let strides = (from.distance(to) / stride_m).ceil();
                 let guard = |nth: usize| {
                     let at = coord(from) + (coord(to) - coord(from)) * (nth as f64 / strides);
-                    Stop::new(super::outline::place(at), FenceDuty::Guard)
+                    Stop::new(place(at), FenceDuty::Guard)
                 };
                 let guards: Vec<Stop> = (1..strides as usize).map(guard).collect();
                 let is_clear = guards.iter().all(|it| !self.keep_out.contains(it.place));
@@ -130,26 +212,12 @@ impl Terrain<'_> {
             })?);
         }
     }
-
-    /// Which stops a chain of links joins.
-    fn parts(&self, stops: &[Stop]) -> UnionFind<usize> {
-        let fence = self.scenario.fence_of([]);
-        let reach_m = fence.relay_range_m - 2.0 * fence.survey_error_m;
-        let all = index(stops.iter().map(|it| it.place).enumerate());
-        let mut parts = UnionFind::new(stops.len());
-        for from in all.iter() {
-            for to in all.locate_within_distance(*from.geom(), reach_m * reach_m) {
-                parts.union(from.data, to.data);
-            }
-        }
-        parts
-    }
 }
 
 /// Numbered places, for finding the nearest.
 pub(super) fn index(
     places: impl Iterator<Item = (usize, Place)>,
-) -> RTree<GeomWithData<geo::Coord, usize>> {
+) -> RTree<GeomWithData<Coord, usize>> {
     RTree::bulk_load(
         places
             .map(|(at, it)| GeomWithData::new(coord(it), at))

@@ -1,5 +1,6 @@
 //! A scenario's fence: the stations that stand in it, and where they should stand.
 
+mod failures;
 mod laying;
 mod mending;
 mod outline;
@@ -15,6 +16,7 @@ use quiet_mesh_core::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::failures::Resilience;
 use self::outline::{Outline, polygons};
 pub use self::service::Unserved;
 use crate::{RadioProfile, Scenario};
@@ -167,10 +169,13 @@ impl Scenario {
         }
     }
 
-    /// The cells of stops that have no ids yet.
+    /// The fence of stops that have no ids yet.
+    fn fence_at(&self, stops: &[Stop]) -> Fence {
+        self.fence_of((0..=StationId::MAX).zip(stops.iter().copied()))
+    }
+
     fn cells_of(&self, stops: &[Stop]) -> Result<FenceCells> {
-        let numbered = (0..=StationId::MAX).zip(stops.iter().copied());
-        Ok(FenceCells::new(self.fence_of(numbered))?)
+        Ok(FenceCells::new(self.fence_at(stops))?)
     }
 
     /// The ground's floor and the areas together.

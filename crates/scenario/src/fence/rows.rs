@@ -1,21 +1,29 @@
 //! The rows of a fence, which follow the contours of the floor.
 
-use geo::{BooleanOps, Buffer, Coord, Densify, Euclidean, LineString, MultiPolygon, Simplify};
+use geo::{
+    BooleanOps, Buffer, Coord, Densify, Euclidean, LineString, MultiLineString, MultiPolygon,
+    Simplify,
+};
 use quiet_mesh_core::Place;
+use rayon::prelude::*;
 use rstar::RTree;
 
+use super::failures::{break_chance, links};
 use super::outline::{coord, place, polygons};
 use super::{FenceDuty, FenceLayout, Stop};
 use crate::Scenario;
 
 /// Relays of a row are at most this share of their range apart. The rest is for the crew's errors.
-pub(super) const SPACING: f64 = 0.94;
+pub(super) const SPACING: f64 = 0.952;
 /// A relay adds too little within this many ranges of another.
 pub(super) const CROWD: f64 = 0.3;
 /// A row is walked in steps of this many ranges.
 const STEP: f64 = 0.004;
 /// How many starts are tried for a ring of relays.
-const PHASES: usize = 8;
+const PHASES: usize = 12;
+/// Layings are compared with many relays down, so that few draws tell them apart.
+const TRIAL_DOWN_SHARE: f64 = 0.1;
+const TRIAL_DRAWS: usize = 1_000;
 
 /// The distances of a layout, in metres.
 struct Pattern {
@@ -40,8 +48,7 @@ impl Pattern {
         let (first_inset, listener_spacing, outside, guard_spacing) = match (layout, on_masts) {
             (FenceLayout::Sides, false) => (0.0, SPACING, 0.44, SPACING * reach),
             (FenceLayout::Floor, false) => (0.3, 0.9, 0.4, 0.9 * reach),
-            (FenceLayout::Sides, true) => (0.3, 0.72, 0.4 * reach, SPACING * reach),
-            (FenceLayout::Floor, true) => (0.3, 0.9, 0.4 * reach, SPACING * reach),
+            (_, true) => (0.3, 0.82, 0.5 * reach, SPACING * reach),
         };
         Pattern {
             first_inset_m: first_inset * range_m,
@@ -71,66 +78,88 @@ pub(super) fn rows(scenario: &Scenario, layout: FenceLayout, keep_out: &MultiPol
             .flat_map(|(outer, holes)| [outer].into_iter().chain(holes))
             .collect()
     };
-    let mut laid = Laid {
-        step_m,
-        crowd_m: CROWD * range_m,
-        stops: Vec::new(),
-        index: RTree::new(),
-    };
     let insets = (0..).map(|nth| pattern.first_inset_m + f64::from(nth) * pattern.inward_m);
     let rings = insets
         .map(|it| contour(-it))
         .take_while(|it| !it.is_empty());
-    for ring in rings.flatten() {
-        laid.add_row(&ring, pattern.listener_spacing_m, FenceDuty::Listener);
-    }
+    let mut listeners: Vec<LineString> = rings.flatten().collect();
     if let Some(ground) = ground.filter(|_| pattern.down_the_middle) {
         let lines = ground.lines.iter();
         let lines = lines.map(|line| line.iter().map(|it| coord(it.place)).collect());
-        for line in keep_out.clip(&joined(lines.collect(), step_m).into_iter().collect(), true) {
-            laid.add_row(&line, pattern.listener_spacing_m, FenceDuty::Listener);
+        listeners.extend(keep_out.clip(&MultiLineString(joined(lines.collect(), step_m)), true));
+    }
+    let guards = contour(pattern.outside_m);
+    let kinds = [
+        (listeners, pattern.listener_spacing_m, FenceDuty::Listener),
+        (guards, pattern.guard_spacing_m, FenceDuty::Guard),
+    ];
+    let rows: Vec<(Vec<Vec<Coord>>, FenceDuty)> = (kinds.iter())
+        .flat_map(|(lines, spacing_m, duty)| {
+            lines
+                .iter()
+                .map(|it| (ways_to_lay(it, *spacing_m, step_m), *duty))
+        })
+        .collect();
+
+    let first_ring = rows.iter().position(|it| it.0.len() == PHASES);
+    // Rows drift against each other in bends, and long stretches in step break most easily.
+    let layings = (0..PHASES).into_par_iter().map(|phase| {
+        let mut laid = Laid {
+            range_m,
+            stops: Vec::new(),
+            index: RTree::new(),
+        };
+        for (nth, (ways, duty)) in rows.iter().enumerate() {
+            let is_free = Some(nth) == first_ring;
+            laid.add_best_of(if is_free { &ways[phase..=phase] } else { ways }, *duty);
         }
+        let fence = scenario.fence_at(&laid.stops);
+        (
+            break_chance(&fence, &links(&fence), TRIAL_DOWN_SHARE, TRIAL_DRAWS),
+            laid.stops,
+        )
+    });
+    let layings: Vec<_> = layings.collect();
+    let best = layings.into_iter().min_by(|a, b| a.0.total_cmp(&b.0));
+    best.expect("there are phases").1
+}
+
+/// The stops of a row along a line, or those of a ring from each of several starts.
+fn ways_to_lay(line: &LineString, spacing_m: f64, step_m: f64) -> Vec<Vec<Coord>> {
+    let mut steps = Euclidean.densify(line, step_m).0;
+    if !line.is_closed() {
+        return vec![even_stops(&steps, spacing_m)];
     }
-    for ring in contour(pattern.outside_m) {
-        laid.add_row(&ring, pattern.guard_spacing_m, FenceDuty::Guard);
-    }
-    laid.stops
+    steps.pop();
+    // A start that does not depend on how the ground was cut into pieces.
+    let corner = |at: &usize| steps[*at].x + steps[*at].y / 7.0;
+    let first = (0..steps.len()).min_by(|a, b| corner(a).total_cmp(&corner(b)));
+    let way = |phase: usize| {
+        let shift = (spacing_m / step_m) as usize * phase / PHASES;
+        let start = (first.unwrap_or(0) + shift) % steps.len();
+        let mut row = even_stops(&[&steps[start..], &steps[..=start]].concat(), spacing_m);
+        row.truncate((row.len() - 1).max(1));
+        row
+    };
+    (0..PHASES).into_par_iter().map(way).collect()
 }
 
 /// The rows so far.
 struct Laid {
-    step_m: f64,
-    crowd_m: f64,
+    range_m: f64,
     stops: Vec<Stop>,
     index: RTree<Coord>,
 }
 
 impl Laid {
     /// Of the ways to lay a row, takes the one that stands best in the gaps of the others.
-    fn add_row(&mut self, line: &LineString, spacing_m: f64, duty: FenceDuty) {
-        let mut steps = Euclidean.densify(line, self.step_m).0;
-        let row = if line.is_closed() {
-            steps.pop();
-            // A start that does not depend on how the ground was cut into pieces.
-            let corner = |at: &usize| steps[*at].x + steps[*at].y / 7.0;
-            let start = (0..steps.len()).min_by(|a, b| corner(a).total_cmp(&corner(b)));
-            steps.rotate_left(start.unwrap_or(0));
-            let shift = (spacing_m / self.step_m) as usize / PHASES % steps.len().max(1);
-            let phases = (0..PHASES).map(|_| {
-                steps.rotate_left(shift);
-                let mut row = even_stops(&[&steps[..], &steps[..1]].concat(), spacing_m);
-                row.truncate((row.len() - 1).max(1));
-                (self.room(&row, spacing_m), row)
-            });
-            let best = phases.max_by(|a, b| a.0.total_cmp(&b.0));
-            best.expect("there are phases").1
-        } else {
-            even_stops(&steps, spacing_m)
-        };
-        for stop in row {
+    fn add_best_of(&mut self, ways: &[Vec<Coord>], duty: FenceDuty) {
+        let rooms = ways.iter().map(|row| (self.room(row), row));
+        let best = rooms.max_by(|a, b| a.0.total_cmp(&b.0));
+        for &stop in best.expect("a row can be laid").1 {
             let crowd = self
                 .index
-                .locate_within_distance(stop, self.crowd_m.powi(2));
+                .locate_within_distance(stop, (CROWD * self.range_m).powi(2));
             if crowd.count() == 0 {
                 self.index.insert(stop);
                 self.stops.push(Stop::new(place(stop), duty));
@@ -139,13 +168,13 @@ impl Laid {
     }
 
     /// The mean distance from a stop of `row` to the nearest other relay.
-    fn room(&self, row: &[Coord], most_m: f64) -> f64 {
+    fn room(&self, row: &[Coord]) -> f64 {
         let own = RTree::bulk_load(row.to_vec());
         let room = |&stop: &Coord| {
             let others = own.nearest_neighbor_iter(stop).nth(1).into_iter();
             (others.chain(self.index.nearest_neighbor(stop)))
                 .map(|&it| distance_m(it, stop))
-                .fold(most_m, f64::min)
+                .fold(self.range_m, f64::min)
         };
         row.iter().map(room).sum::<f64>() / row.len() as f64
     }

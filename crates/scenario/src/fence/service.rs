@@ -25,9 +25,28 @@ pub struct Unserved {
 }
 
 /// Whether every fix within `radius_m` of `centre` may speak to some one listener.
-pub(super) fn serves(cells: &FenceCells, centre: Place, radius_m: f64) -> bool {
+pub(super) fn serves(
+    cells: &FenceCells,
+    centre: Place,
+    radius_m: f64,
+    is_up: impl Fn(usize) -> bool,
+) -> bool {
     let mut listeners = cells.listeners_for(centre).into_iter();
-    listeners.any(|it| cells.serves(it, centre, radius_m, |_| true))
+    listeners.any(|it| cells.serves(it, centre, radius_m, &is_up))
+}
+
+/// The relays without any one of which a rover at `place` could no longer speak.
+pub(super) fn needed_at(cells: &FenceCells, place: Place) -> Vec<usize> {
+    let mut listeners = cells.listeners_for(place);
+    listeners.retain(|&it| cells.serves(it, place, 0.0, |_| true));
+    let cell = listeners
+        .iter()
+        .take(1)
+        .flat_map(|&it| cells.guards(it).iter().copied().chain([it]));
+    let is_needed = |&down: &usize| {
+        !(listeners.iter()).any(|&listener| cells.serves(listener, place, 0.0, |it| it != down))
+    };
+    cell.filter(is_needed).collect()
 }
 
 /// Cuts the floor into squares until the gate's own rule proves each one served, for every fix
@@ -47,11 +66,11 @@ fn unserved_in(cells: &FenceCells, floor: &Outline, centre: Place, side_m: f64) 
         return Vec::new();
     };
     let side = side_m / fence.range_m;
-    if side < 0.5 && serves(cells, centre, radius_m) {
+    if side < 0.5 && serves(cells, centre, radius_m, |_| true) {
         return Vec::new();
     }
     let is_fix = place.distance(centre) <= fence.fix_error_m;
-    if side < FINEST || (side < PATCH && is_fix && !serves(cells, centre, 0.0)) {
+    if side < FINEST || (side < PATCH && is_fix && !serves(cells, centre, 0.0, |_| true)) {
         let area_m2 = side_m * side_m;
         return vec![Unserved {
             place: centre,
@@ -84,7 +103,7 @@ impl Scenario {
         let starts = (0..).zip(&self.stations).map(|(id, it)| (0, id, it.place));
         let moves = self.moves.iter().map(|it| (it.run, it.station, it.place));
         let is_unserved = |&(_, id, place): &(Run, StationId, Place)| {
-            self.stations[usize::from(id)].is_free_rover() && !serves(&cells, place, 0.0)
+            self.stations[usize::from(id)].is_free_rover() && !serves(&cells, place, 0.0, |_| true)
         };
         let found = starts.chain(moves).filter(is_unserved);
         found.map(|(run, id, _)| (run, id)).collect()

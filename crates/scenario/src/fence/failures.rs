@@ -1,0 +1,98 @@
+//! What failures of relays do to a fence.
+
+use petgraph::unionfind::UnionFind;
+use quiet_mesh_core::{Fence, FenceMap};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::mending::index;
+use super::service::serves;
+use crate::Scenario;
+
+/// The places of the floor that are judged in each draw of who is down.
+const PLACES: usize = 20;
+
+/// How a fence bears a share of its relays being down, each by chance.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Resilience {
+    /// That share.
+    pub down_share: f64,
+    /// The mean share of the floor from which a rover may speak.
+    pub served_share: f64,
+    /// The chance that some live listener is cut off from another.
+    pub break_chance: f64,
+}
+
+impl Scenario {
+    /// Draws who is down `draws` times. With no floor, the rovers' places stand in for it.
+    pub fn resilience(&self, map: &FenceMap, down_share: f64, draws: usize) -> Resilience {
+        let mut places = self.draw_from_floor(draws * PLACES, &mut SmallRng::seed_from_u64(0));
+        if places.is_empty() {
+            let rovers = self.stations.iter().filter(|it| it.is_free_rover());
+            places.extend(rovers.map(|it| it.place).cycle().take(draws * PLACES));
+        }
+        let fence = map.fence();
+        let links: Vec<[usize; 2]> = (0..fence.relays.len())
+            .flat_map(|a| {
+                map.links(a)
+                    .iter()
+                    .filter(move |&&b| a < b)
+                    .map(move |&b| [a, b])
+            })
+            .collect();
+        let served = places.par_chunks(PLACES).enumerate().map(|(draw, places)| {
+            let up = who_is_up(fence, down_share, draw);
+            (places.iter())
+                .filter(|&&place| serves(map, place, 0.0, |it| up[it]))
+                .count()
+        });
+        Resilience {
+            down_share,
+            served_share: served.sum::<usize>() as f64 / places.len().max(1) as f64,
+            break_chance: break_chance(fence, &links, down_share, draws),
+        }
+    }
+}
+
+fn who_is_up(fence: &Fence, down_share: f64, draw: usize) -> Vec<bool> {
+    let mut rng = SmallRng::seed_from_u64(draw as u64);
+    (fence.relays.iter().map(|_| !rng.random_bool(down_share))).collect()
+}
+
+pub(super) fn break_chance(
+    fence: &Fence,
+    links: &[[usize; 2]],
+    down_share: f64,
+    draws: usize,
+) -> f64 {
+    let breaks = |&draw: &usize| {
+        let up = who_is_up(fence, down_share, draw);
+        let parts = parts(links, &up);
+        let live = (0..up.len()).filter(|&it| up[it] && fence.relays[it].listens);
+        let mut found = live.map(|it| parts.find(it));
+        found.next().is_none_or(|first| found.any(|it| it != first))
+    };
+    (0..draws).into_par_iter().filter(breaks).count() as f64 / draws as f64
+}
+
+/// The pairs of relays that surely hear each other, in a fence that need not be whole.
+pub(super) fn links(fence: &Fence) -> Vec<[usize; 2]> {
+    let reach_m = fence.relay_range_m - 2.0 * fence.survey_error_m;
+    let all = index(fence.relays.iter().map(|it| it.place).enumerate());
+    let pairs = all.iter().flat_map(|from| {
+        let near = all.locate_within_distance(*from.geom(), reach_m * reach_m);
+        near.map(|to| [from.data, to.data])
+    });
+    pairs.filter(|[a, b]| a < b).collect()
+}
+
+/// Which of the relays that are `up` a chain of links joins.
+pub(super) fn parts(links: &[[usize; 2]], up: &[bool]) -> UnionFind<usize> {
+    let mut parts = UnionFind::new(up.len());
+    for &[a, b] in links.iter().filter(|&&[a, b]| up[a] && up[b]) {
+        parts.union(a, b);
+    }
+    parts
+}
