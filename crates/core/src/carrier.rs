@@ -69,6 +69,19 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     fn progress(&self) -> Progress;
 
+    /// What a rover's plan for this block follows from, on the fence.
+    fn cues(&self) -> Option<crate::Cues> {
+        None
+    }
+
+    /// Whether the station has an announcement to pass on, from the next run on.
+    fn ask_for_parcels(&mut self, _has_notice: bool) {}
+
+    /// How far the last run got, on the fence.
+    fn last_report(&self) -> Option<&crate::RunReport> {
+        None
+    }
+
     /// Hashes all that bears on entries, motions and votes, for a model checker.
     fn fingerprint(&self, state: &mut dyn Hasher);
 }

@@ -19,6 +19,7 @@ mod carrier;
 mod catch_up;
 mod crypto;
 mod fence;
+mod fenced;
 mod fleet;
 mod gossip;
 mod node;
@@ -43,6 +44,7 @@ pub use crypto::seal::{Seal, TAG_LEN};
 pub use fence::{
     Direction, Fence, FenceCells, FenceError, FenceMap, FenceRelay, FenceShape, PATH_LOSS_EXPONENT,
 };
+pub use fenced::report::{RunReport, Stall};
 pub use fleet::class::{
     Class, ClassError, MAX_STATIONS, Place, RadioRate, Role, ScheduleKind, StationId,
 };

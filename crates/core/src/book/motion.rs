@@ -102,6 +102,16 @@ impl Motion {
         &self.book
     }
 
+    /// How many rovers it counts or grants a claim.
+    pub fn entrants(&self, fleet: &Fleet) -> usize {
+        let is_member = |&id: &StationId| self.book.row(id).stamped.run == self.book.run();
+        super::settle::rovers(fleet).filter(is_member).count() + self.claims.len()
+    }
+
+    pub fn relays_down(&self) -> &[StationId] {
+        &self.relays_down
+    }
+
     /// The salt of the claim that it grants to rover `id`.
     pub fn claim(&self, id: StationId) -> Option<Salt> {
         let place = self.claims.binary_search_by_key(&id, |it| it.0).ok()?;

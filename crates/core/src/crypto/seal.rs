@@ -40,6 +40,20 @@ impl Seal {
     pub fn open<'a>(&self, slot: Slot, frame: &'a mut [u8]) -> Option<&'a [u8]> {
         self.cipher.open(slot, frame)
     }
+
+    /// Seals a frame that opens only for a station with the same `binding`.
+    pub(crate) fn seal_bound(&self, slot: Slot, binding: u64, frame: &mut [u8]) {
+        self.cipher.seal_with(slot, &binding.to_le_bytes(), frame);
+    }
+
+    pub(crate) fn open_bound<'a>(
+        &self,
+        slot: Slot,
+        binding: u64,
+        frame: &'a mut [u8],
+    ) -> Option<&'a [u8]> {
+        self.cipher.open_with(slot, &binding.to_le_bytes(), frame)
+    }
 }
 
 /// AES-128-GCM-SIV in place, with the tag last. It is on the heap, so that a move leaves no key
@@ -60,15 +74,23 @@ impl Cipher {
     }
 
     pub fn seal(&self, nonce: u64, bytes: &mut [u8]) {
-        let (body, tag) = bytes.split_at_mut(bytes.len() - TAG_LEN);
-        let sealed = self.0[0].encrypt_in_place_detached(&widen(nonce), &[], body);
-        tag.copy_from_slice(&sealed.expect("far below the cipher's limit"));
+        self.seal_with(nonce, &[], bytes);
     }
 
     pub fn open<'a>(&self, nonce: u64, bytes: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.open_with(nonce, &[], bytes)
+    }
+
+    fn seal_with(&self, nonce: u64, context: &[u8], bytes: &mut [u8]) {
+        let (body, tag) = bytes.split_at_mut(bytes.len() - TAG_LEN);
+        let sealed = self.0[0].encrypt_in_place_detached(&widen(nonce), context, body);
+        tag.copy_from_slice(&sealed.expect("far below the cipher's limit"));
+    }
+
+    fn open_with<'a>(&self, nonce: u64, context: &[u8], bytes: &'a mut [u8]) -> Option<&'a [u8]> {
         let (body, tag) = bytes.split_last_chunk_mut::<TAG_LEN>()?;
         self.0[0]
-            .decrypt_in_place_detached(&widen(nonce), &[], body, &Tag::from(*tag))
+            .decrypt_in_place_detached(&widen(nonce), context, body, &Tag::from(*tag))
             .ok()?;
         Some(body)
     }

@@ -1,5 +1,6 @@
 use serde::{Deserialize, Serialize};
 
+use crate::book::Entry;
 use crate::{FenceShape, Timing};
 
 /// A station's place on the roster, from 0.
@@ -125,6 +126,9 @@ pub struct Class {
     pub input_bits: usize,
     /// The room for orders in each run, whether or not there are any.
     pub order_bytes: usize,
+    /// The most bits of one entry, with what it says of the book.
+    #[serde(default)]
+    pub entry_bits: usize,
     /// The room for the algorithms' state in each run.
     #[serde(default)]
     pub state_bytes: usize,
@@ -169,6 +173,7 @@ impl Class {
             schedule: ScheduleKind::default(),
             input_bits: crate::Census.input_bits(),
             order_bytes: 0,
+            entry_bits: Entry::max_bits(&crate::Census.fields()),
             state_bytes: 0,
             save_ms: usual_save_ms(),
             fence: None,
@@ -178,6 +183,7 @@ impl Class {
     /// Makes room for what `algorithm` puts into a run.
     pub fn fit(&mut self, algorithm: &dyn crate::Algorithm) {
         self.input_bits = algorithm.input_bits();
+        self.entry_bits = Entry::max_bits(&algorithm.fields());
         self.order_bytes = algorithm.needs().order_bytes;
         let relays = self.fence.map_or(0, |fence| fence.relays);
         self.state_bytes = algorithm.state_bytes(self.stations.saturating_sub(relays));

@@ -1,13 +1,14 @@
-//! How long each phase of a run on the fence is, and what each of its slots is for.
+//! What each slot of a run on the fence is for.
 
 use serde::{Deserialize, Serialize};
 
+use crate::fenced::lengths::phases;
 use crate::{Block, Class, Direction, FenceShape, Phase, PhaseKind, TAG_LEN};
 
-const ROLL_CALL_PERIODS: usize = 4;
+pub(crate) const ROLL_CALL_PERIODS: usize = 4;
 
 /// The rounds of contention between two echoes.
-const ROUNDS: usize = 16;
+pub(crate) const ROUNDS: usize = 16;
 
 /// The phases of a run on the fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,53 +31,24 @@ pub(crate) enum CellSlot {
 
 impl Timetable {
     pub(crate) fn of(class: &Class, fence: &FenceShape) -> Self {
-        let (period, sweep, colours) = (fence.period, fence.sweep, fence.colours);
-        let phase = |kind, blocks: usize, block_slots: usize, body_len: usize| {
-            let frame_len = (body_len + TAG_LEN).min(class.radio.max_frame_len);
-            Phase {
-                kind,
-                blocks: blocks as u64,
-                block_slots: block_slots as u64,
-                frame_len,
-                slot_ns: class.radio.slot_ns(frame_len),
-            }
-        };
-        let silence = |ms: u64| Phase {
-            kind: PhaseKind::Silence,
-            blocks: 1,
-            block_slots: 1,
-            frame_len: 0,
-            slot_ns: ms * 1_000_000,
-        };
-        let crossing = sweep.div_ceil(period) + 4;
-        // A rover's next plan waits for the last frame of these blocks.
-        let pause = class.radio.turnaround_slots as usize - 1;
-        let roll_call = phase(
-            PhaseKind::RollCall,
-            1,
-            ROLL_CALL_PERIODS * period + pause,
-            8 + fence.roll_len.div_ceil(8),
-        );
         Timetable {
-            phases: [
-                silence(class.save_ms.div_ceil(2)),
-                phase(PhaseKind::Naming, 1, crossing * period, 16),
-                roll_call,
-                phase(PhaseKind::Entries, 12, (ROUNDS + 1) * colours + pause, 24),
-                phase(PhaseKind::Parcels, 1, 2 * colours, 200),
-                phase(PhaseKind::Gather, 1, (crossing + 20) * period, 200),
-                phase(PhaseKind::Spread, crossing + 4, 2 * period, 200),
-                silence(class.save_ms),
-                roll_call,
-                phase(PhaseKind::Votes, 1, 32 * colours, 8),
-                phase(PhaseKind::Count, 1, crossing * period, 110),
-                phase(PhaseKind::Decision, 1, crossing * period, 12),
-                phase(PhaseKind::Notice, 1, period, 200),
-                silence(class.save_ms),
-            ],
-            period,
-            colours,
+            phases: phases(class, fence),
+            period: fence.period,
+            colours: fence.colours,
         }
+    }
+
+    /// The bytes before the tag in a frame of this phase.
+    pub(crate) fn body_len(&self, kind: PhaseKind) -> usize {
+        let phase = self.phases.iter().find(|it| it.kind == kind);
+        phase.map_or(0, |it| it.frame_len - TAG_LEN)
+    }
+
+    /// The index of the last block of the first phase of this kind.
+    pub(crate) fn last_block(&self, kind: PhaseKind) -> u64 {
+        let place = self.phases.iter().position(|it| it.kind == kind);
+        let through = &self.phases[..=place.expect("a phase of a run on the fence")];
+        through.iter().map(|it| it.blocks).sum::<u64>() - 1
     }
 
     /// The order in which relays take turns at `offset` in `block`, and whose turn it is there.

@@ -17,7 +17,7 @@ pub struct ContentionLevel {
 }
 
 /// The law for up to about `crowd` contenders.
-pub(super) fn law(crowd: usize) -> Vec<ContentionLevel> {
+pub(crate) fn law(crowd: usize) -> Vec<ContentionLevel> {
     let nodes = (crowd * 3 / 2).isqrt().max(7) + 1;
     let mut levels: Vec<_> = (0..nodes).map(|root| node(nodes, root)).collect();
     let total: f64 = levels.iter().map(|level| level.share).sum();

@@ -51,6 +51,13 @@ impl<'a> BitWriter<'a> {
         self.position += bits as usize;
     }
 
+    /// Writes `bytes` from the next whole byte on.
+    pub fn put_bytes(&mut self, bytes: &[u8]) {
+        let start = self.position.div_ceil(8);
+        self.bytes[start..][..bytes.len()].copy_from_slice(bytes);
+        self.position = 8 * (start + bytes.len());
+    }
+
     /// Writes `value` zeros and a one.
     #[inline]
     pub fn put_unary(&mut self, value: u64) {
@@ -124,6 +131,12 @@ impl<'a> BitReader<'a> {
         let value = word >> (self.position % 8) & mask(bits);
         self.position += bits as usize;
         value
+    }
+
+    pub fn take_bytes(&mut self, len: usize) -> Option<&'a [u8]> {
+        let start = self.position.div_ceil(8);
+        self.position = 8 * (start + len);
+        self.bytes.get(start..start + len)
     }
 
     #[inline]

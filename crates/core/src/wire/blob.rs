@@ -12,6 +12,9 @@ use serde::de::DeserializeOwned;
 
 const HASH_LEN: usize = 8;
 
+/// What a blob adds to bytes of any length that it can hold.
+pub(crate) const OVERHEAD: usize = HASH_LEN + 4;
+
 /// The pieces in a generation.
 pub(crate) const GENERATION: usize = u32::BITS as usize;
 
@@ -91,6 +94,26 @@ impl Blob {
         let bytes: Vec<u8> = rows.into_iter().flat_map(|row| row.bytes).collect();
         let (sum, rest) = bytes.split_first_chunk()?;
         (*sum == hash(label, rest)).then(|| postcard::from_bytes(rest).ok())?
+    }
+
+    /// The pieces of the whole blob, or 0 until one has arrived.
+    pub fn pieces(&self) -> usize {
+        self.count
+    }
+
+    /// How many pieces' worth it holds.
+    pub fn rank(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// One of the rows that it holds. All of them together are as good as the blob.
+    pub fn piece(&self, index: usize) -> Option<Share> {
+        Some(Share {
+            count: self.count,
+            is_whole: self.is_whole(),
+            generation: index / GENERATION,
+            combination: self.rows.get(&index)?.clone(),
+        })
     }
 
     pub fn is_whole(&self) -> bool {

@@ -1,0 +1,305 @@
+//! What each phase's frames hold, bit by bit.
+
+use alloc::vec::Vec;
+
+use super::library::{Label, Recent};
+use super::naming::{Name, Standing};
+use super::seats::{Echo, Request, Want};
+use super::spread::Proposal;
+use crate::book::Entry;
+use crate::wire::bits::{BitReader, BitWriter, width_of};
+use crate::wire::blob::{Combination, GENERATION, MAX_PIECES, Share};
+use crate::wire::mix::mix;
+use crate::{Field, LEARNABLE_RUNS, MAX_STATIONS, Run, StationId};
+
+const SIGN_BITS: u32 = 24;
+const ID_BITS: u32 = width_of(MAX_STATIONS as u64);
+pub(super) const SEAT_BITS: u32 = 7;
+const AGE_BITS: u32 = width_of(LEARNABLE_RUNS);
+const PIECE_BITS: u32 = width_of(MAX_PIECES as u64);
+const GENERATION_BITS: u32 = width_of((MAX_PIECES / GENERATION - 1) as u64);
+pub(super) const COMMITTEE: usize = 5;
+
+/// Neighbours' distances from the root differ by little, so the low bits tell who is nearer.
+const NEARNESS_BITS: u32 = 4;
+
+const SHARE_BITS: u32 = 1 + PIECE_BITS + GENERATION_BITS + GENERATION as u32;
+const STANDING_BITS: u32 = SIGN_BITS + u64::BITS + ID_BITS + 2;
+
+/// The bytes of a frame that has nothing but its sender.
+pub(super) const BARE_LEN: usize = bytes(SIGN_BITS);
+pub(super) const NAMING_LEN: usize = bytes(STANDING_BITS);
+
+/// The bytes before a piece of a blob, in any frame that has one.
+pub(super) const PIECE_HEADER_LEN: usize =
+    bytes(SIGN_BITS + u64::BITS + 1 + COMMITTEE as u32 + PIECE_BITS + SHARE_BITS);
+
+/// The bytes before the votes in a frame of the count.
+pub(super) const COUNT_HEADER_LEN: usize = bytes(SIGN_BITS + u16::BITS);
+
+const fn bytes(bits: u32) -> usize {
+    bits.div_ceil(8) as usize
+}
+
+pub(super) fn roll_call_len(reported: usize) -> usize {
+    bytes(STANDING_BITS + Recent::BITS + 1 + reported as u32)
+}
+
+/// A frame of the entries' phase holds an entry, or an echo of at least two rovers.
+pub(super) fn entry_len(entry_bits: usize) -> usize {
+    let echo = SEAT_BITS + 2 * (SIGN_BITS + SEAT_BITS);
+    bytes(SIGN_BITS + echo.max(2 + AGE_BITS + entry_bits as u32))
+}
+
+/// The rovers that one echo names.
+pub(super) fn echo_room(body_len: usize) -> usize {
+    (8 * body_len - (SIGN_BITS + SEAT_BITS) as usize) / (SIGN_BITS + SEAT_BITS) as usize
+}
+
+/// Starts every frame: the sender's id, and some bits of its start's salt. The slot is the nonce, so
+/// without it two senders in one slot could be seen to say the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Sign {
+    pub id: StationId,
+    salt: u32,
+}
+
+/// An entry on its way to the root, or word that a relay is down. Its key is the rover's id, or the
+/// roster's size plus the relay's index.
+pub(super) type Item = (usize, Option<Entry>);
+
+pub(super) struct RollCall {
+    pub standing: Standing,
+    /// The decisions that the sender can pass on.
+    pub holds: Recent,
+    pub has_notice: bool,
+    /// For each relay near the sender, whether it is known to be up.
+    pub up: Vec<bool>,
+}
+
+pub(super) enum Load {
+    Items(Vec<Item>),
+    Share(Label, Share),
+}
+
+/// Reads and writes the frames of one run.
+#[derive(Clone, Copy)]
+pub(super) struct Codec<'a> {
+    pub stations: usize,
+    pub keys: usize,
+    pub fields: &'a [Field],
+    pub run: Run,
+    pub piece_len: usize,
+}
+
+impl Codec<'_> {
+    fn id_bits(&self) -> u32 {
+        width_of(self.stations as u64)
+    }
+
+    pub fn sign(&self, id: StationId, salt: u64) -> Sign {
+        let salt = (mix(salt, 0) >> (u64::BITS - SIGN_BITS + self.id_bits())) as u32;
+        Sign { id, salt }
+    }
+
+    pub fn put_sign(&self, bits: &mut BitWriter, sign: Sign) {
+        bits.put(sign.id.into(), self.id_bits());
+        bits.put(sign.salt.into(), SIGN_BITS - self.id_bits());
+    }
+
+    pub fn take_sign(&self, bits: &mut BitReader) -> Option<Sign> {
+        let id = bits.take(self.id_bits()) as StationId;
+        let salt = bits.take(SIGN_BITS - self.id_bits()) as u32;
+        (usize::from(id) < self.stations).then_some(Sign { id, salt })
+    }
+
+    pub fn put_request(&self, bits: &mut BitWriter, request: &Request) {
+        bits.put(request.want.map_or(0, |it| it as u64), 2);
+        bits.put(request.missed, AGE_BITS);
+        request.entry.write(self.fields, self.run, bits);
+    }
+
+    pub fn take_request(&self, bits: &mut BitReader) -> Option<Request> {
+        Some(Request {
+            want: [None, Some(Want::Idle), Some(Want::Orders), Some(Want::Book)]
+                [bits.take(2) as usize],
+            missed: bits.take(AGE_BITS),
+            entry: Entry::read(self.fields, self.run, bits)?,
+        })
+    }
+
+    pub fn put_echo(&self, bits: &mut BitWriter, echo: &Echo) {
+        let put_seat = |bits: &mut BitWriter, seat: Option<usize>| {
+            bits.put(seat.map_or(0, |seat| seat as u64 + 1), SEAT_BITS);
+        };
+        put_seat(bits, echo.parcels);
+        for &(sign, seat) in &echo.seated {
+            put_seat(bits, Some(seat));
+            self.put_sign(bits, sign);
+        }
+    }
+
+    pub fn take_echo(&self, bits: &mut BitReader) -> Echo {
+        let take_seat = |bits: &mut BitReader| (bits.take(SEAT_BITS) as usize).checked_sub(1);
+        let parcels = take_seat(bits);
+        let seated = core::iter::from_fn(|| {
+            let seat = take_seat(bits)?;
+            Some((self.take_sign(bits)?, seat))
+        });
+        let seated = seated.collect();
+        Echo { parcels, seated }
+    }
+
+    /// The first of `items` that fit in a frame, in order of their keys.
+    pub fn fitting(&self, items: impl Iterator<Item = Item>) -> Vec<Item> {
+        let head = SIGN_BITS + NEARNESS_BITS + 1 + u8::BITS;
+        let room = 8 * (PIECE_HEADER_LEN + self.piece_len) - head as usize;
+        let (mut chosen, mut entry_bits) = (Vec::new(), 0);
+        for item in items.take(u8::MAX.into()) {
+            entry_bits += item.1.map_or(0, |it| it.bits(self.fields, self.run));
+            let (count, low) = (chosen.len() + 1, self.gap_bits(chosen.len() + 1));
+            if entry_bits + count * (1 + low as usize) + (self.keys >> low) > room {
+                break;
+            }
+            chosen.push(item);
+        }
+        chosen.sort_unstable_by_key(|it| it.0);
+        chosen
+    }
+
+    fn gap_bits(&self, count: usize) -> u32 {
+        width_of((self.keys / count.max(1) / 2) as u64)
+    }
+
+    pub fn put_load(&self, bits: &mut BitWriter, hops: u16, load: &Load) {
+        bits.put(hops.into(), NEARNESS_BITS);
+        bits.put(matches!(load, Load::Share(..)).into(), 1);
+        match load {
+            Load::Share(label, share) => {
+                let (kind, number, from) = match *label {
+                    Label::Book(run) => (0, run as u32, 0),
+                    Label::Decision(run) => (1, run as u32, 0),
+                    Label::Orders { bid, from } => (2, bid, from),
+                };
+                bits.put(kind, 2);
+                bits.put(number.into(), u32::BITS);
+                bits.put(from.into(), ID_BITS);
+                put_share(bits, share);
+            }
+            Load::Items(items) => {
+                bits.put(items.len() as u64, u8::BITS);
+                let (low, mut next) = (self.gap_bits(items.len()), 0);
+                for &(key, entry) in items {
+                    bits.put_rice((key - next) as u64, low);
+                    entry.inspect(|it| it.write(self.fields, self.run, bits));
+                    next = key + 1;
+                }
+            }
+        }
+    }
+
+    /// The load, and how much nearer to the root than `own_hops` its sender is.
+    pub fn take_load(&self, bits: &mut BitReader, own_hops: u16) -> Option<(i8, Load)> {
+        let nearer = (own_hops as u8).wrapping_sub(bits.take(NEARNESS_BITS) as u8);
+        let nearer = (nearer << (8 - NEARNESS_BITS)) as i8 >> (8 - NEARNESS_BITS);
+        if bits.take_flag() {
+            let (kind, number, from) = (bits.take(2), bits.take(u32::BITS), bits.take(ID_BITS));
+            let label = match kind {
+                0 => Label::Book(number),
+                1 => Label::Decision(number),
+                _ => Label::Orders {
+                    bid: number as u32,
+                    from: from as StationId,
+                },
+            };
+            return Some((nearer, Load::Share(label, self.take_share(bits)?)));
+        }
+        let count = bits.take(u8::BITS) as usize;
+        let (low, mut next) = (self.gap_bits(count), 0);
+        let mut items = Vec::with_capacity(count);
+        for _ in 0..count {
+            let key = Some(next + bits.take_rice(low) as usize).filter(|&it| it < self.keys)?;
+            items.push(match key < self.stations {
+                true => (key, Some(Entry::read(self.fields, self.run, bits)?)),
+                false => (key, None),
+            });
+            next = key + 1;
+        }
+        Some((nearer, Load::Items(items)))
+    }
+
+    pub fn put_spread(&self, bits: &mut BitWriter, of: Proposal, progress: usize, share: &Share) {
+        bits.put(of.digest, u64::BITS);
+        bits.put(of.is_motion.into(), 1);
+        bits.put(of.endorsers.into(), COMMITTEE as u32);
+        bits.put(progress as u64, PIECE_BITS);
+        put_share(bits, share);
+    }
+
+    pub fn take_spread(&self, bits: &mut BitReader) -> Option<(Proposal, usize, Share)> {
+        let proposal = Proposal {
+            digest: bits.take(u64::BITS),
+            is_motion: bits.take_flag(),
+            endorsers: bits.take(COMMITTEE as u32) as u8,
+        };
+        let progress = bits.take(PIECE_BITS) as usize;
+        Some((proposal, progress, self.take_share(bits)?))
+    }
+
+    fn take_share(&self, bits: &mut BitReader) -> Option<Share> {
+        let share = Share {
+            is_whole: bits.take_flag(),
+            count: bits.take(PIECE_BITS) as usize,
+            generation: bits.take(GENERATION_BITS) as usize,
+            combination: Combination {
+                pieces: bits.take(GENERATION as u32) as u32,
+                bytes: bits.take_bytes(self.piece_len)?.to_vec(),
+            },
+        };
+        (1..=MAX_PIECES).contains(&share.count).then_some(share)
+    }
+}
+
+fn put_share(bits: &mut BitWriter, share: &Share) {
+    bits.put(share.is_whole.into(), 1);
+    bits.put(share.count as u64, PIECE_BITS);
+    bits.put(share.generation as u64, GENERATION_BITS);
+    bits.put(share.combination.pieces.into(), GENERATION as u32);
+    bits.put_bytes(&share.combination.bytes);
+}
+
+impl Standing {
+    pub fn write(&self, bits: &mut BitWriter) {
+        bits.put(self.name.is_some().into(), 1);
+        bits.put(self.is_greeting.into(), 1);
+        bits.put(self.name.map_or(0, Name::binding), u64::BITS);
+        bits.put(self.hops.into(), ID_BITS);
+    }
+
+    pub fn read(bits: &mut BitReader) -> Self {
+        let (is_named, is_greeting) = (bits.take_flag(), bits.take_flag());
+        Standing {
+            name: Some(Name::of_binding(bits.take(u64::BITS))).filter(|_| is_named),
+            hops: bits.take(ID_BITS) as u16,
+            is_greeting,
+        }
+    }
+}
+
+impl RollCall {
+    pub fn write(&self, bits: &mut BitWriter) {
+        self.standing.write(bits);
+        bits.put(self.holds.into(), Recent::BITS);
+        bits.put(self.has_notice.into(), 1);
+        self.up.iter().for_each(|&it| bits.put(it.into(), 1));
+    }
+
+    pub fn read(bits: &mut BitReader, reported: usize) -> Self {
+        RollCall {
+            standing: Standing::read(bits),
+            holds: bits.take(Recent::BITS) as Recent,
+            has_notice: bits.take_flag(),
+            up: (0..reported).map(|_| bits.take_flag()).collect(),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! What one roll call has told a station.
+
+use alloc::vec::Vec;
+
+use super::frames::RollCall;
+use super::library::Recent;
+use crate::FenceMap;
+
+#[derive(Clone, Default)]
+pub(super) struct Roll {
+    /// The roll call's block.
+    pub block: Option<u64>,
+    /// The relays that have answered, as far as the station knows. Ascending.
+    pub up: Vec<usize>,
+    /// Those that it heard itself. Ascending.
+    pub heard: Vec<usize>,
+    /// The decisions that some listener in range can pass on, and those that some listener cannot.
+    pub held: Recent,
+    pub lacked: Recent,
+    /// Whether a relay in range has an announcement to pass on.
+    pub has_notice: bool,
+}
+
+impl Roll {
+    /// Nothing of an earlier roll call may stay: a relay is pledged only by the one that it began.
+    pub fn new(block: u64, own: Option<usize>) -> Self {
+        Roll {
+            block: Some(block),
+            up: own.into_iter().collect(),
+            ..Roll::default()
+        }
+    }
+
+    pub fn is_up(&self, relay: usize) -> bool {
+        self.up.binary_search(&relay).is_ok()
+    }
+
+    pub fn hear(&mut self, map: &FenceMap, from: usize, frame: &RollCall) {
+        insert(&mut self.heard, from);
+        let reported = map.near(from).iter().zip(&frame.up);
+        (reported.filter(|it| *it.1)).for_each(|(&relay, _)| insert(&mut self.up, relay));
+        self.has_notice |= frame.has_notice;
+        if map.colour(from).is_some() {
+            self.held |= frame.holds;
+            self.lacked |= !frame.holds;
+        }
+    }
+}
+
+fn insert(relays: &mut Vec<usize>, relay: usize) {
+    if let Err(place) = relays.binary_search(&relay) {
+        relays.insert(place, relay);
+    }
+}
