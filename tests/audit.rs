@@ -129,10 +129,11 @@ fn one_mesh_gets_a_verdict_a_place_and_a_remedy() {
     assert_eq!(report["verdict"], "leak");
     assert!(number(&report["deployments"][0]["median"]) > 0.9);
     assert!(report["hotspots"][0]["x_m"].is_number());
-    assert_eq!(report["remedies"][1]["fence"], "sides");
-    let fenced = report["remedies"][1]["deployments"].as_array().unwrap();
-    let random = fenced.iter().find(|it| it["deployment"] == "random");
-    assert!(number(&random.unwrap()["median"]) < 0.7, "{report}");
+    assert_eq!(report["cause"], "no-fence");
+    assert!(
+        number(&report["remedy"]["deployments"][0]["median"]) < 0.7,
+        "{report}"
+    );
     let page = fs::read_to_string(folder.join("out/audit.html")).unwrap();
     assert!(page.contains("On one-speaker") && page.contains("leak 1"));
 }
@@ -173,7 +174,7 @@ fn a_bias_of_one_percent_is_caught_and_its_absence_passes() {
         ),
         (
             "stations.csv",
-            "id,x_m,y_m,role\n0,0,0,rover\n1,1000,0,decoy\n".to_owned(),
+            "id,x_m,y_m,role\n0,0,0,rover\n1,1000,0,rover\n".to_owned(),
         ),
         ("posts.csv", "id,x_m,y_m\n7,0,0\n9,1000,0\n".to_owned()),
         ("inputs.csv", "run,station,add\n".to_owned()),

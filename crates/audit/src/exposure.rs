@@ -1,15 +1,15 @@
 //! What the best-placed posts learn of one mesh.
 
 use anyhow::Result;
-use quiet_mesh_core::{Catalog, FenceKind, Place, Role, ScheduleKind};
-use quiet_mesh_scenario::Scenario;
-use rayon::prelude::*;
+use quiet_mesh_core::{Catalog, Place, Role, ScheduleKind};
+use quiet_mesh_scenario::{FenceLayout, Scenario, degrees};
 use serde::Serialize;
 
+use crate::advice::Cause;
 use crate::pooled::{PooledScore, Pooling};
 use crate::record::Recorder;
 use crate::two_meshes::{DeploymentScore, Finding, LIMIT, RunCounts, Tournament};
-use crate::world::{Conditions, Deployment, Population, Terrain};
+use crate::world::{Conditions, Deployment, Population, Subject, Terrain};
 
 /// The runs from which the rival names a chokepoint.
 const POOLED_RUNS: usize = 300;
@@ -33,13 +33,14 @@ pub struct Effort {
 /// What an audit of one mesh found.
 #[derive(Clone, Debug, Serialize)]
 pub struct Exposure {
-    /// [`Finding::Leak`] if the best posts pass the limit against the median rival mesh, or name
-    /// chokepoints. Otherwise [`Finding::Pass`].
+    /// [`Finding::Leak`] if any posts tell it from a rival mesh, or name chokepoints.
     pub verdict: Finding,
     /// The mesh's schedule.
     pub schedule: ScheduleKind,
-    /// Its fence.
-    pub fence: FenceKind,
+    /// The stations of its fence.
+    pub relays: usize,
+    /// What was done to its runs.
+    pub conditions: String,
     /// [`LIMIT`].
     pub limit: f64,
     /// The work that was done.
@@ -49,10 +50,12 @@ pub struct Exposure {
     pub deployments: Vec<DeploymentScore>,
     /// What 300 runs told of meshes on this ground that the rival had never heard.
     pub pooled: Vec<PooledScore>,
-    /// Where posts learn most, if they pass the limit.
+    /// Where the best-placed posts learn most, if it leaks.
     pub hotspots: Vec<Hotspot>,
-    /// The same mesh under the other defences, if it leaks.
-    pub remedies: Vec<Remedy>,
+    /// Why it leaks, if that is known.
+    pub cause: Option<Cause>,
+    /// The same mesh with a fence, if it leaks for want of one.
+    pub remedy: Option<Remedy>,
 }
 
 /// A place at which posts learn much.
@@ -61,19 +64,21 @@ pub struct Hotspot {
     /// The middle of its most telling cluster of posts.
     #[serde(flatten)]
     pub place: Place,
+    /// Its latitude and longitude, if the scenario has an origin.
+    pub degrees: Option<(f64, f64)>,
     /// The share of all the evidence that came from within two ranges of it.
     pub share: f64,
     /// The mesh's rovers within a range of it.
     pub rovers: usize,
 }
 
-/// Another defence for a mesh, and what it leaves.
+/// What a fence leaves of a leak.
 #[derive(Clone, Debug, Serialize)]
 pub struct Remedy {
-    /// The fence, on apertures.
-    pub fence: FenceKind,
-    /// The decoys in it.
-    pub decoys: usize,
+    /// The relays in it.
+    pub relays: usize,
+    /// The verdict on the mesh inside it.
+    pub verdict: Finding,
     /// How well each deployment then tells the mesh from its rivals, the best first.
     pub deployments: Vec<DeploymentScore>,
 }
@@ -100,7 +105,7 @@ pub fn glance(scenario: &Scenario, seed: u64) -> Result<Glance> {
     let deployments = vec![Deployment::Spaced, Deployment::Random];
     let recorder = Recorder {
         catalog: &Catalog::default(),
-        progress: &|| (),
+        progress: &|_| (),
     };
     let scores =
         tournament(scenario, &Conditions::default(), deployments, effort, seed).play(recorder)?;
@@ -111,7 +116,7 @@ pub fn glance(scenario: &Scenario, seed: u64) -> Result<Glance> {
 }
 
 impl Exposure {
-    /// Audits a scenario, with its own ground, decoys and moves, against meshes of its class.
+    /// Audits a scenario, with its own ground, fence and moves, against meshes of its class.
     pub fn of(
         scenario: &Scenario,
         conditions: &Conditions,
@@ -124,78 +129,75 @@ impl Exposure {
             population: Population::Canyons,
             meshes: effort.pooled_meshes,
             repeats: 2,
-            deployments: vec![Deployment::Random, Deployment::Rims],
+            deployments: match scenario.class.schedule {
+                ScheduleKind::Cells => vec![Deployment::Holes, Deployment::Slivers],
+                _ => vec![Deployment::Random, Deployment::Rims],
+            },
             gap_m: None,
             conditions: conditions.clone(),
             runs: vec![POOLED_RUNS],
             seed,
         };
         let is_long = Terrain::of(scenario).length_m() >= LEAST_POOLED_RANGES * scenario.range_m;
-        let (deployments, pooled) = rayon::join(
+        let (searched, pooled) = rayon::join(
             || search(scenario, conditions, effort, seed, recorder),
             || match is_long && effort.pooled_meshes > 0 {
                 true => pooling.play(recorder),
                 false => Ok(Vec::new()),
             },
         );
-        let (deployments, pooled) = (deployments?, pooled?);
-        let told_apart = deployments[0].median > LIMIT;
-        let leaks = told_apart
-            || pooled
-                .iter()
-                .filter_map(|it| it.chokepoint)
-                .any(|it| it.is_learned());
-        let fences = [FenceKind::Floor, FenceKind::Sides]
-            .into_par_iter()
-            .filter(|_| leaks);
-        let remedies = fences
-            .filter_map(|fence| fenced(scenario, fence))
-            .map(|scenario| {
-                let effort = Effort {
-                    rivals: effort.rivals.div_ceil(2),
-                    ..effort
-                };
-                Ok(Remedy {
-                    fence: scenario.fence,
-                    decoys: scenario
-                        .stations
-                        .iter()
-                        .filter(|it| it.role == Role::Decoy)
-                        .count(),
-                    deployments: search(&scenario, conditions, effort, seed, recorder)?,
-                })
-            });
+        let ((mut verdict, deployments), pooled) = (searched?, pooled?);
+        let mut hotspots = hotspots(scenario, &deployments[0]);
+        hotspots.retain(|_| verdict == Finding::Leak);
+        if (pooled.iter().filter_map(|it| it.chokepoint)).any(|it| it.is_learned()) {
+            verdict = Finding::Leak;
+        }
+        let subject = Subject::new(scenario.clone(), conditions.clone(), seed, 0)?;
+        let cause = Cause::of(&[&subject]).filter(|_| verdict == Finding::Leak);
+        let remedy = (cause == Some(Cause::NoFence)).then(|| {
+            let effort = Effort {
+                rivals: effort.rivals.div_ceil(2),
+                ..effort
+            };
+            let fenced = fenced(scenario)?;
+            let (verdict, deployments) =
+                search(&fenced, conditions, effort, seed, recorder).ok()?;
+            Some(Remedy {
+                relays: relays(&fenced),
+                verdict,
+                deployments,
+            })
+        });
         Ok(Exposure {
-            verdict: if leaks { Finding::Leak } else { Finding::Pass },
+            verdict,
             schedule: scenario.class.schedule,
-            fence: scenario.fence,
+            relays: relays(scenario),
+            conditions: subject.describe(),
             limit: LIMIT,
             effort,
-            hotspots: if told_apart {
-                hotspots(scenario, &deployments)
-            } else {
-                Vec::new()
-            },
-            remedies: remedies.collect::<Result<_>>()?,
+            hotspots,
+            cause,
+            remedy: remedy.flatten(),
             deployments,
             pooled,
         })
     }
 }
 
-/// Every deployment's score against a scenario, the best first.
+/// The verdict on a scenario, and every deployment's score against it, the best first.
 fn search(
     scenario: &Scenario,
     conditions: &Conditions,
     effort: Effort,
     seed: u64,
     recorder: Recorder,
-) -> Result<Vec<DeploymentScore>> {
+) -> Result<(Finding, Vec<DeploymentScore>)> {
     let mut all = Deployment::ALL.to_vec();
-    all.retain(|&it| it != Deployment::Own || !scenario.posts.is_empty());
-    let mut scores = tournament(scenario, conditions, all, effort, seed).play(recorder)?;
-    scores.sort_by(|a, b| b.median.total_cmp(&a.median));
-    Ok(scores)
+    all.retain(|it| it.suits(scenario));
+    let tournament = tournament(scenario, conditions, all, effort, seed);
+    let mut scores = tournament.play(recorder)?;
+    scores.sort_by(|a, b| b.together.accuracy.total_cmp(&a.together.accuracy));
+    Ok((tournament.verdict(&scores), scores))
 }
 
 fn tournament<'a>(
@@ -218,36 +220,24 @@ fn tournament<'a>(
     }
 }
 
-/// The mesh on apertures with `fence`, if it can have a ground and has not got that fence already.
-fn fenced(scenario: &Scenario, fence: FenceKind) -> Option<Scenario> {
-    let has_it = scenario.class.schedule == ScheduleKind::Apertures
-        && [fence, FenceKind::Sides].contains(&scenario.fence);
-    let ground = scenario
-        .ground
-        .clone()
-        .or_else(|| scenario.proposed_ground())
-        .filter(|_| !has_it)?;
-    let mut fenced = Scenario {
-        ground: Some(ground),
-        fence,
-        ..scenario.clone()
-    };
-    fenced.class.schedule = ScheduleKind::Apertures;
-    fenced.add_decoys(&fenced.missing_fence());
+/// The mesh inside the fence that `plan` would lay, if it can have one.
+fn fenced(scenario: &Scenario) -> Option<Scenario> {
+    let mut fenced = scenario.clone();
+    if !fenced.has_floor() {
+        fenced.ground = scenario.proposed_ground();
+    }
+    fenced.lay_fence(FenceLayout::Sides).ok()?;
     Some(fenced)
 }
 
-/// The places around which most of the evidence lies, over all deployments and rivals.
-fn hotspots(scenario: &Scenario, deployments: &[DeploymentScore]) -> Vec<Hotspot> {
-    use Deployment::{Beside, Clusters, Far, Pairs, Random, Rims, Spaced};
-    // These are spread along all of the ground, so they favour no place.
-    let spread = [Spaced, Random, Pairs, Clusters, Rims, Beside, Far];
-    let laid = deployments
-        .iter()
-        .filter(|it| spread.contains(&it.deployment));
+fn relays(scenario: &Scenario) -> usize {
+    scenario.fence().map_or(0, |it| it.relays.len())
+}
+
+/// The places around which most of a deployment's evidence lies, over all the rivals.
+fn hotspots(scenario: &Scenario, best: &DeploymentScore) -> Vec<Hotspot> {
     // Beyond certainty, more evidence is no worse.
-    let mut clusters: Vec<(Place, f64)> = laid
-        .flat_map(|it| &it.clusters)
+    let mut clusters: Vec<(Place, f64)> = (best.clusters.iter())
         .map(|it| (it.0[0], it.1.clamp(0.0, 5.0)))
         .collect();
     let total: f64 = clusters.iter().map(|it| it.1).sum();
@@ -278,6 +268,7 @@ fn hotspots(scenario: &Scenario, deployments: &[DeploymentScore]) -> Vec<Hotspot
             .filter(|it| it.role == Role::Rover && near(it.place, place, 1.0));
         hotspots.push(Hotspot {
             place,
+            degrees: scenario.origin.map(|origin| degrees(origin, place)),
             share: evidence / total,
             rovers: rovers.count(),
         });

@@ -11,6 +11,7 @@
 
 #![warn(missing_docs)]
 
+mod advice;
 mod exposure;
 mod features;
 mod learn;
@@ -21,13 +22,16 @@ mod two_meshes;
 mod wording;
 mod world;
 
+pub use advice::Cause;
 pub use exposure::{Effort, Exposure, Glance, Hotspot, Remedy, glance};
 pub use learn::Score;
 pub use pooled::{Located, PooledScore, Pooling};
-pub use record::Recorder;
+pub use record::{Progress, Recorder};
 pub use two_meshes::{
     Attempt, Clue, Comparison, DeploymentScore, Finding, LIMIT, MeshSummary, PoolScore, Recordings,
     RunCounts, Tournament,
 };
 pub use wording::{Explanation, Listing};
-pub use world::{Conditions, Deployment, MAX_POSTS, POSTS, Population, Subject};
+pub use world::{
+    Conditions, Deployment, MAX_POSTS, POSTS, Population, Subject, share_fence_faults,
+};

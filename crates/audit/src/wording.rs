@@ -1,11 +1,11 @@
 //! An audit's findings in words, for a terminal and for its page alike.
 
-use quiet_mesh_core::ScheduleKind;
 use serde::Serialize;
 
-use crate::exposure::{Exposure, Remedy};
+use crate::advice::Cause;
+use crate::exposure::Exposure;
 use crate::pooled::{Located, PooledScore};
-use crate::two_meshes::{Clue, Comparison, DeploymentScore, Finding, LIMIT};
+use crate::two_meshes::{Clue, Comparison, DeploymentScore, Finding, LIMIT, RunCounts};
 
 /// A report in words.
 #[derive(Clone, Debug, Serialize)]
@@ -14,6 +14,8 @@ pub struct Explanation {
     pub verdict: Finding,
     /// What follows it: the figure beside chance, the schedule and the top clue.
     pub conclusion: String,
+    /// Shell commands that close a leak.
+    pub commands: Vec<String>,
     /// The details.
     pub listings: Vec<Listing>,
 }
@@ -47,6 +49,25 @@ impl Listing {
                 .map(|row| used.iter().map(|&at| row[at].clone()).collect())
                 .collect(),
         }
+    }
+
+    fn of_conditions<'a>(
+        runs: RunCounts,
+        meshes: impl Iterator<Item = (&'a str, &'a String)>,
+    ) -> Self {
+        let row = |(name, conditions): (&str, &String)| {
+            [
+                name.to_owned(),
+                runs.train.to_string(),
+                runs.test.to_string(),
+                conditions.clone(),
+            ]
+        };
+        Listing::new(
+            "What was played",
+            ["Mesh", "Runs to train on", "Runs scored", "Conditions"],
+            meshes.map(row),
+        )
     }
 
     /// How well each deployment told pairs of meshes apart.
@@ -110,10 +131,10 @@ impl Listing {
 }
 
 impl Comparison {
-    /// The report in words.
-    pub fn explain(&self) -> Explanation {
+    /// The report in words, given the scenarios' folders.
+    pub fn explain(&self, paths: [&str; 2]) -> Explanation {
         let finding = match self.verdict {
-            Finding::Pass => "The meshes were not told apart.",
+            Finding::Pass => "These posts did not tell the meshes apart.",
             Finding::Faint => {
                 "The promise is kept, but the meshes differ, and pooling runs can tell them apart."
             }
@@ -122,7 +143,9 @@ impl Comparison {
             Finding::Inconclusive if !self.clues.is_empty() => {
                 "The meshes differ, by too near the limit to call from these runs."
             }
-            Finding::Inconclusive => "No difference is shown, and no pass either: score more runs.",
+            Finding::Inconclusive => {
+                "No difference is shown, and no pass either: that takes 100 runs of each mesh to train on, and more to score."
+            }
         };
         let mut conclusion = format!(
             "{finding} On {}, the best classifier is right on {} of {} unseen runs, and at most {} with 95% \
@@ -159,11 +182,7 @@ impl Comparison {
         } else {
             "played from the schedule"
         };
-        let title = format!(
-            "The rival, trained on {} runs of each mesh at {} posts, {frames}",
-            self.runs.train,
-            self.posts.len()
-        );
+        let title = format!("The rival at {} posts, {frames}", self.posts.len());
         let secrets = [
             ("A fresh one for each run", self.fresh_secrets),
             (
@@ -189,7 +208,14 @@ impl Comparison {
         Explanation::new(
             self.verdict,
             conclusion,
+            self.cause.map(|it| (it, &paths[..])),
             [
+                Listing::of_conditions(
+                    self.runs,
+                    ["A", "B"]
+                        .into_iter()
+                        .zip(self.meshes.iter().map(|it| &it.conditions)),
+                ),
                 Listing::new(
                     title,
                     ["Classifier", "Accuracy", "Upper 95%", "Pooled"],
@@ -211,23 +237,33 @@ impl Comparison {
 }
 
 impl Exposure {
-    /// The report in words.
-    pub fn explain(&self) -> Explanation {
+    /// The report in words, given the scenario's folder.
+    pub fn explain(&self, path: &str) -> Explanation {
         let best = &self.deployments[0];
-        let fence = match name(self.fence).as_str() {
-            "none" => "no fence".to_owned(),
-            fence => format!("the {fence} fence"),
+        let fence = match self.relays {
+            0 => "no fence".to_owned(),
+            relays => format!("a fence of {relays} relays"),
         };
         let mut conclusion = format!(
-            "On {} with {fence}, posts {} tell this mesh from another of its class in {} of runs, and \
-             the best on the floor in {}. Chance is 50%, and the limit is {:.0}%.",
+            "On {} with {fence}, the best-placed posts ({}) tell this mesh from another of its class in \
+             {} of {} unseen runs, and at most {} with 95% confidence. Chance is 50%, and the limit is {:.0}%.",
             name(self.schedule),
             best.deployment.meaning(),
-            percent(best.median),
-            percent(on_floor(&self.deployments)),
+            percent(best.together.accuracy),
+            best.together.trials,
+            percent(best.together.upper),
             100.0 * LIMIT,
         );
-        if let Some(clue) = best.clue {
+        match self.verdict {
+            Finding::Inconclusive => {
+                conclusion += " These runs are too few to call it: raise --train and --test."
+            }
+            Finding::Leak | Finding::Faint if best.together.lower <= LIMIT => {
+                conclusion += " The meshes do differ, and that adds up over many runs."
+            }
+            _ => {}
+        }
+        if let Some(clue) = best.clue.filter(|_| self.verdict != Finding::Pass) {
             conclusion += &format!(" The top clue is {clue}.");
         }
         let chokepoints = self
@@ -242,100 +278,67 @@ impl Exposure {
                 " From {runs} runs, posts name a chokepoint on this ground {score} of the time, where chance is {chance}."
             );
         }
-        if self.verdict == Finding::Leak {
-            conclusion += &self.advice();
+        let mut cause = self.cause;
+        if cause == Some(Cause::NoFence) && self.remedy.is_none() {
+            conclusion += " No fence could be laid: draw the floor that the rovers work, and `quiet-mesh plan` lays one.";
+            cause = None;
         }
         let hotspots = (1..).zip(&self.hotspots).map(|(mark, it)| {
             [
                 mark.to_string(),
-                format!("{:.0}, {:.0}", it.place.x_m, it.place.y_m),
+                match it.degrees {
+                    Some((lat, lon)) => format!("{lat:.5}°, {lon:.5}°"),
+                    None => format!("x {:.0} m, y {:.0} m", it.place.x_m, it.place.y_m),
+                },
                 it.rovers.to_string(),
                 percent(it.share),
             ]
         });
-        let remedies = self.remedies.iter().map(|it| {
+        let remedy = self.remedy.iter().map(|it| {
             [
-                name(it.fence),
-                it.decoys.to_string(),
-                percent(on_floor(&it.deployments)),
-                percent(it.deployments[0].median),
+                it.relays.to_string(),
+                percent(it.deployments[0].together.accuracy),
+                it.verdict.to_string(),
             ]
         });
         Explanation::new(
             self.verdict,
             conclusion,
+            cause.map(|it| (it, std::slice::from_ref(&path))),
             [
+                Listing::of_conditions(self.effort.runs, [("Each", &self.conditions)].into_iter()),
                 Listing::of_deployments(&self.deployments),
                 Listing::of_pools(&self.pooled),
                 Listing::new(
-                    "Where posts learn most",
-                    [
-                        "Mark",
-                        "x, y in metres",
-                        "Rovers in range",
-                        "Share of the evidence",
-                    ],
+                    "Where the best-placed posts learn most",
+                    ["Mark", "Place", "Rovers in range", "Share of the evidence"],
                     hotspots,
                 ),
                 Listing::new(
-                    "The same mesh on apertures with a fence",
-                    [
-                        "Fence",
-                        "Decoys",
-                        "Best posts on the floor",
-                        "Best posts anywhere",
-                    ],
-                    remedies,
+                    "The same mesh with the fence of `--fence sides`",
+                    ["Relays", "Best posts anywhere", "Verdict"],
+                    remedy,
                 ),
             ],
         )
     }
-
-    fn advice(&self) -> String {
-        let closes = |score: fn(&Remedy) -> f64| self.remedies.iter().find(|it| score(it) <= LIMIT);
-        let anywhere = closes(|it| it.deployments[0].median).map(|it| (it, "wherever they stand"));
-        let floor = closes(|it| on_floor(&it.deployments)).map(|it| (it, "on the floor"));
-        let floor = floor.filter(|_| on_floor(&self.deployments) > LIMIT);
-        let score = |it: &Remedy| it.deployments[0].median;
-        let least = self
-            .remedies
-            .iter()
-            .min_by(|a, b| score(a).total_cmp(&score(b)));
-        let command = |it: &Remedy| {
-            format!(
-                " `quiet-mesh plan --fence {}`, with {} decoys,",
-                name(it.fence),
-                it.decoys
-            )
-        };
-        match (anywhere.or(floor), least) {
-            (Some((remedy, place)), _) => format!("{} would close it for posts {place}.", command(remedy)),
-            (None, Some(it)) if score(it) < self.deployments[0].median => {
-                format!("{} would bring it down to {}, but no fence closes it.", command(it), percent(score(it)))
-            }
-            (None, None) if self.schedule != ScheduleKind::Apertures => {
-                " Apertures and a fence need a ground, and these rovers follow no canyon. One-speaker is \
-                 exact only for posts that share no station and each have one in range."
-                    .to_owned()
-            }
-            _ => " No fence closes it. Only one-speaker is exact, for posts that share no station and \
-                  each have one in range."
-                .to_owned(),
-        }
-    }
-}
-
-/// The best median among the deployments on the floor.
-fn on_floor(scores: &[DeploymentScore]) -> f64 {
-    let on_floor = scores.iter().filter(|it| it.deployment.is_on_floor());
-    on_floor.map(|it| it.median).fold(0.0, f64::max)
 }
 
 impl Explanation {
-    fn new<const N: usize>(verdict: Finding, conclusion: String, listings: [Listing; N]) -> Self {
+    /// `leak` is its cause, with the folders of the scenarios that have it.
+    fn new<const N: usize>(
+        verdict: Finding,
+        mut conclusion: String,
+        leak: Option<(Cause, &[&str])>,
+        listings: [Listing; N],
+    ) -> Self {
+        if let Some((cause, _)) = leak {
+            conclusion += &format!(" {}", cause.advice());
+        }
         Explanation {
             verdict,
             conclusion,
+            commands: leak.map_or_else(Vec::new, |(cause, paths)| cause.commands(paths)),
             listings: listings
                 .into_iter()
                 .filter(|it| !it.rows.is_empty())
@@ -348,7 +351,7 @@ fn percent(share: f64) -> String {
     format!("{:.1}%", 100.0 * share)
 }
 
-/// What a scenario calls a schedule or a fence.
+/// What a scenario calls a schedule.
 fn name(kind: impl Serialize) -> String {
     let name = serde_json::to_value(kind).unwrap_or_default();
     name.as_str().unwrap_or_default().to_owned()

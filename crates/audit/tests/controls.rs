@@ -23,7 +23,7 @@ fn conditions(settings: &str) -> Conditions {
 fn with_recorder<T>(work: impl FnOnce(Recorder) -> T) -> T {
     work(Recorder {
         catalog: &Catalog::default(),
-        progress: &|| (),
+        progress: &|_| (),
     })
 }
 
@@ -49,11 +49,7 @@ fn accuracy(deployment: Deployment, settings: &str) -> f64 {
 
 #[test]
 fn flaws_in_the_aperture_schedule_raise_the_score() {
-    for flaw in [
-        "control=fixed-cover",
-        "control=shared-level",
-        "keys=captured",
-    ] {
+    for flaw in ["control=fixed-cover", "control=shared-level"] {
         let [sound, flawed] = ["", flaw].map(|settings| accuracy(Deployment::Spaced, settings));
         assert!(
             flawed > sound.max(LIMIT) + 0.05,
@@ -114,7 +110,7 @@ fn an_audit_plays_on_until_it_can_decide() {
         let mut recordings = Recordings::play(
             [&a, &b],
             RunCounts {
-                train: 20,
+                train: 100,
                 test: 20,
             },
             recorder,

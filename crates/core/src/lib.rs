@@ -52,7 +52,7 @@ pub use fleet::origin::{FarFromOrigin, Origin};
 pub use fleet::past::OldRoster;
 pub use fleet::phase::{Block, Phase, PhaseKind};
 pub use fleet::time::{Run, Slot, Time};
-pub use fleet::timetable::Timetable;
+pub use fleet::timetable::{CellSlot, Timetable};
 pub use fleet::timing::{HOPS_PER_RANGE, Timing};
 pub use fleet::{Fleet, FleetError, quorum_of};
 pub use node::{Boot, Event, Node, NodeStatus};
@@ -62,6 +62,7 @@ pub use schedule::apertures::{
     Ground, GroundError, GroundPoint, RELIABLE_LINK, Site, SiteError, Standpoint,
     advised_cover_backoff, fence_places,
 };
+pub use schedule::cells::cell_levels;
 pub use schedule::cells::cues::{Cues, Gate, Seat};
 pub use schedule::plan::{FULL_RANGE, Plan};
 pub use schedule::radio_use::{FleetUse, RadioUse};

@@ -3,16 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use quiet_mesh_audit::{Conditions, Deployment, LIMIT, Listing, Pooling, Population, Tournament};
-use quiet_mesh_core::{Catalog, FenceKind, ScheduleKind, advised_cover_backoff};
+use quiet_mesh_audit::{Conditions, Deployment, Listing, Pooling, Population, Tournament};
+use quiet_mesh_core::{Catalog, ScheduleKind, advised_cover_backoff};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{Impairments, Scenario};
 use serde::Serialize;
 
 use super::output::{recording, show};
 use super::{Playing, Runs, count};
-use crate::commands::arguments::{metres, schedule_parser, share};
+use crate::commands::arguments::{FenceChoice, metres, schedule_parser, share};
 use crate::commands::terminal::{open_scenario, print};
 
 /// The generated grounds that the meshes stand on, each in turn.
@@ -23,11 +22,11 @@ const MOVES: [&str; 2] = ["moving=20", "drift=50"];
 
 #[derive(Debug, clap::Args)]
 struct Canyons {
-    /// Take the ground, class, decoys and radio from this scenario, and not from the options below
+    /// Take the ground, class, fence and radio from this scenario, and not from the options below
     #[arg(long, value_name = "SCENARIO")]
     on: Option<PathBuf>,
     /// The rovers in each winding canyon
-    #[arg(long, value_name = "N", default_value_t = 800, value_parser = count(16).range(16..=4000))]
+    #[arg(long, value_name = "N", default_value_t = 800, value_parser = count(16).range(16..=10_000))]
     stations: usize,
     /// The floor's width
     #[arg(long, value_name = "METRES", default_value_t = 100.0, value_parser = metres)]
@@ -35,17 +34,19 @@ struct Canyons {
     /// The side branches
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = count(0).range(0..=5))]
     branches: usize,
-    /// Who transmits when
-    #[arg(long, value_parser = schedule_parser(), default_value = "apertures")]
-    schedule: ScheduleKind,
-    /// The fence of decoys
-    #[arg(long, default_value = "none", value_parser = PossibleValuesParser::new(["none", "floor", "sides"])
-        .try_map(|name| serde_json::from_value::<FenceKind>(name.into())))]
-    fence: FenceKind,
-    /// Transmit power is rounded down to steps of this size
+    /// Fold the canyon into hairpins
+    #[arg(long)]
+    hairpins: bool,
+    /// Who transmits when, with no fence [default: apertures]
+    #[arg(long, value_parser = schedule_parser(), conflicts_with = "fence")]
+    schedule: Option<ScheduleKind>,
+    /// The fence of relays [default: sides, or none with --schedule]
+    #[arg(long)]
+    fence: Option<FenceChoice>,
+    /// Transmit power is rounded down to steps of this size [default: the radio's]
     #[arg(long, value_name = "DB", value_parser = metres)]
     power_step: Option<f64>,
-    /// The deviation of each station's fix
+    /// A fix is at most this far out [default: 5]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     position_error: Option<f64>,
     /// The deviation of the logarithm of each path's range, such as 0.15
@@ -54,11 +55,12 @@ struct Canyons {
     /// What every cover's range is multiplied by [default: what `plan` advises]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     backoff: Option<f64>,
-    /// What the meshes are like: canyons, degrees (6 against 30), stretches or depths
+    /// What the meshes are like: canyons, degrees (6 against 30), stretches, depths, camps or depots
     #[arg(long, value_name = "KIND", default_value = "canyons")]
     population: Population,
     /// Where the posts stand: spaced, random, pairs, clusters, chain, rims, beside, far, beyond, own,
-    /// or for pairs of meshes, the best places of those listed: searched, or searched-floor
+    /// thin, on a fence holes, corners or slivers, or for pairs of meshes, the best places of those
+    /// listed: searched, or searched-floor
     #[arg(
         long,
         value_name = "LIST",
@@ -113,9 +115,9 @@ impl Pairs {
             runs: self.runs.counts(false),
             seed: canyons.playing.seed,
         };
-        let scores = recording(catalog, None, |recorder| tournament.play(recorder))?;
+        let scores = recording(catalog, |recorder| tournament.play(recorder))?;
         canyons.report(&scores, &Listing::of_deployments(&scores))?;
-        Ok(scores.iter().all(|it| it.median <= LIMIT))
+        Ok(tournament.verdict(&scores).keeps_promise())
     }
 }
 
@@ -134,7 +136,7 @@ impl Pooled {
             runs: self.runs,
             seed: canyons.playing.seed,
         };
-        let scores = recording(catalog, None, |recorder| pooling.play(recorder))?;
+        let scores = recording(catalog, |recorder| pooling.play(recorder))?;
         canyons.report(&scores, &Listing::of_pools(&scores))?;
         Ok(!scores
             .iter()
@@ -156,11 +158,11 @@ impl Canyons {
                 floor_m: self.floor,
                 winding: true,
                 branches: self.branches,
+                hairpins: self.hairpins,
                 ..CanyonRecipe::new(self.stations)
             };
             let mut scenario = recipe.generate(ground_seed)?.scenario;
-            (scenario.class.schedule, scenario.fence) = (self.schedule, self.fence);
-            scenario.add_decoys(&scenario.missing_fence());
+            scenario.class.schedule = self.schedule.unwrap_or(ScheduleKind::Apertures);
             scenario.cover_backoff = self
                 .backoff
                 .unwrap_or(advised_cover_backoff(self.shadowing));
@@ -170,6 +172,10 @@ impl Canyons {
                 shadowing: self.shadowing,
                 seed: ground_seed,
             };
+            let fence = self.fence.unwrap_or(FenceChoice::Sides).layout();
+            if let Some(layout) = fence.filter(|_| self.schedule.is_none()) {
+                scenario.lay_fence(layout)?;
+            }
             Ok(scenario)
         };
         (0..GROUNDS).map(template).collect()

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
-use quiet_mesh_audit::{Explanation, Listing, Recorder};
+use quiet_mesh_audit::{Explanation, Listing, Progress, Recorder};
 use quiet_mesh_core::Catalog;
 use serde::Serialize;
 
@@ -53,6 +53,7 @@ impl Output {
                 &format!("{}: {}", words.verdict, words.conclusion),
                 100,
             ))?;
+            (words.commands.iter()).try_for_each(|it| print(format!("    {it}")))?;
         }
         eprintln!("The full report is {}", self.0.join(PAGE).display());
         Ok(words.verdict.keeps_promise())
@@ -90,27 +91,16 @@ pub fn show(listing: &Listing) -> Result<()> {
     Ok(print(format!("{}\n{}\n", listing.title, table.trim_fmt()))?)
 }
 
-/// Does some work with a recorder that shows its progress, out of `runs` if they are known.
-pub fn recording<T>(
-    catalog: &Catalog,
-    runs: Option<usize>,
-    work: impl FnOnce(Recorder) -> Result<T>,
-) -> Result<T> {
-    let (bar, style) = match runs {
-        Some(runs) => (
-            ProgressBar::new(runs as u64),
-            "{bar:40} {human_pos} of {human_len} runs, {eta} left",
-        ),
-        None => (
-            ProgressBar::no_length(),
-            "{spinner} {human_pos} runs heard in {elapsed}",
-        ),
+/// Does some work with a recorder that shows its progress.
+pub fn recording<T>(catalog: &Catalog, work: impl FnOnce(Recorder) -> Result<T>) -> Result<T> {
+    let style =
+        ProgressStyle::with_template("{bar:40} {human_pos} of {human_len} runs, {eta} left")?;
+    let bar = ProgressBar::new(0).with_style(style);
+    let progress = &|progress| match progress {
+        Progress::Planned(runs) => bar.inc_length(runs as u64),
+        Progress::Played => bar.inc(1),
     };
-    bar.set_style(ProgressStyle::with_template(style)?);
-    let result = work(Recorder {
-        catalog,
-        progress: &|| bar.inc(1),
-    });
+    let result = work(Recorder { catalog, progress });
     bar.finish_and_clear();
     result
 }

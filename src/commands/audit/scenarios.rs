@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_audit::{
     Comparison, Conditions, Deployment, Effort, Exposure, MAX_POSTS, POSTS, Recordings, Subject,
+    share_fence_faults,
 };
 use quiet_mesh_core::{Catalog, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
@@ -42,7 +43,8 @@ pub struct Meshes {
     /// A condition for the second mesh alone
     #[arg(long, value_name = "KEY=VALUE", requires = "other")]
     with_b: Vec<String>,
-    /// Replace both meshes' posts: spaced, random, pairs, clusters, chain, rims, beside, far or beyond
+    /// Replace both meshes' posts: spaced, random, pairs, clusters, chain, rims, beside, far, beyond,
+    /// or those found from the geometry: thin, and on a fence holes, corners or slivers
     #[arg(long, value_name = "DEPLOYMENT", requires = "other")]
     posts: Option<Deployment>,
     /// The posts in that deployment [default: one for 16 stations, and at most 50]
@@ -80,13 +82,15 @@ impl Meshes {
                 pooled_meshes: self.meshes,
                 runs,
             };
-            let report = recording(catalog, None, |it| {
+            let report = recording(catalog, |it| {
                 Exposure::of(&a, &conditions, effort, playing.seed, it)
             })?;
-            let page = report.page(&self.scenario.to_string_lossy(), &a)?;
-            return output.publish(&report, &report.explain(), &page, playing.json);
+            let name = self.scenario.to_string_lossy();
+            let page = report.page(&name, &a)?;
+            return output.publish(&report, &report.explain(&name), &page, playing.json);
         };
         let mut b = open(other)?;
+        share_fence_faults(&mut a, &mut b);
         let subject = |at: usize, scenario: &Scenario| {
             let conditions =
                 Conditions::parse(&[&playing.with[..], [&self.with_a, &self.with_b][at]].concat())?;
@@ -94,6 +98,7 @@ impl Meshes {
                 .with_context(|| [&self.scenario, other][at].display().to_string())
         };
         if let Some(deployment) = self.posts {
+            Deployment::check(&[deployment], std::slice::from_ref(&a))?;
             let count = self
                 .post_count
                 .unwrap_or((a.class.stations / 16).clamp(2, POSTS));
@@ -105,10 +110,8 @@ impl Meshes {
         let subjects = [&subject(0, &a)?, &subject(1, &b)?];
         Recordings::check(subjects)?;
         let output = Output::claim(&self.out)?;
-        let mut recordings = recording(catalog, Some(2 * (runs.train + runs.test)), |it| {
-            Recordings::play(subjects, runs, it)
-        })?;
-        let report = recording(catalog, None, |it| {
+        let mut recordings = recording(catalog, |it| Recordings::play(subjects, runs, it))?;
+        let report = recording(catalog, |it| {
             recordings.play_until_decided(most_tests, it)?;
             recordings.compare_under_all_secrets(it)
         })?;
@@ -182,5 +185,5 @@ fn conclude(
     }
     let names = meshes.map(|mesh| mesh.0.to_string_lossy());
     let page = report.page([0, 1].map(|at| (&*names[at], meshes[at].1)))?;
-    output.publish(report, &report.explain(), &page, json)
+    output.publish(report, &report.explain([&names[0], &names[1]]), &page, json)
 }

@@ -2,8 +2,8 @@ use std::ops::{BitAnd, BitOr, Not};
 
 use super::Groups;
 
-/// The equal parts of a run that are counted apart. The masks stay the same within a run, so a
-/// change from part to part shows through them.
+/// The parts of a run that are counted apart: its quarters, or on cells its phases. Masks stay the
+/// same within a run, so a change from part to part shows through them.
 pub(crate) const PARTS: usize = 4;
 
 /// A bit for each part.

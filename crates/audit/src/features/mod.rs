@@ -21,11 +21,11 @@ pub(crate) struct Heard {
     pub failures: Vec<Failure>,
 }
 
-/// A fixed station that is in a post's range, and fails in a run.
+/// A relay that is in a post's range, and fails in a run.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Failure {
     pub post: usize,
     pub station: StationId,
-    /// A bit for each part of the run in which it is off the air.
+    /// A bit for each part of the run throughout which it is off the air.
     pub parts: u8,
 }

@@ -60,7 +60,7 @@ impl Comparison {
         ];
         render(
             "Can these two meshes be told apart?",
-            &self.explain(),
+            &self.explain(meshes.map(|it| it.0)),
             &charts,
             &[map(0), map(1)],
         )
@@ -90,7 +90,7 @@ impl Exposure {
         let caption = format!("{name}, with the best-placed posts against the first rival mesh");
         render(
             "What do the best-placed posts learn of this mesh?",
-            &self.explain(),
+            &self.explain(name),
             &[],
             &[figure(&caption, map.svg(), &[])],
         )

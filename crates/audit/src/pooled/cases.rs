@@ -2,14 +2,14 @@
 
 use anyhow::Result;
 use quiet_mesh_core::Place;
-use quiet_mesh_scenario::{Fault, FaultKind, Measures, Mesh, Scenario};
+use quiet_mesh_scenario::{Fault, FaultKind, Measures, Mesh};
 use rand::prelude::*;
 
 use super::moments::Moments;
 use crate::features::PARTS;
 use crate::features::readings::MEANINGS;
 use crate::record::Posts;
-use crate::world::{Conditions, Population, Section, Subject, Terrain, nearest_rovers};
+use crate::world::{Population, Section, Subject, Terrain, nearest_rovers};
 
 /// A place is found when the guess is within this many ranges of it.
 const NEAR: f64 = 2.0;
@@ -48,16 +48,19 @@ pub(super) struct Witness {
 impl World {
     pub fn new(
         population: Population,
-        template: &Scenario,
+        template: &Subject,
         terrain: &Terrain,
-        conditions: &Conditions,
-        [seed, number]: [u64; 2],
+        number: u64,
         rng: &mut SmallRng,
     ) -> Result<Self> {
-        let mesh = population.mesh(template, terrain, number as usize, rng);
+        let mesh = population.mesh(&template.scenario, terrain, number as usize, rng);
         let (mut scenario, chokepoints) = (mesh.scenario, mesh.chokepoints);
         let crash = terrain.place(rng.random_range(0.0..terrain.length_m()), 0.0);
-        let at = rng.random_range(0..PARTS) as f64 / PARTS as f64;
+        let mut at = rng.random_range(0..PARTS) as f64 / PARTS as f64;
+        if let Some(cells) = &template.cells {
+            // A quarter of the time may hold no slot of theirs, so they crash as they enter.
+            at = cells.early_in_entries();
+        }
         let stations = nearest_rovers(&scenario, crash)
             .into_iter()
             .take(CRASHED)
@@ -71,7 +74,7 @@ impl World {
         }];
         Ok(World {
             hops: (population == Population::Depths).then(|| Measures::of(&scenario).diameter),
-            subject: Subject::new(scenario, conditions.clone(), seed, number)?,
+            subject: template.peer(scenario, number)?,
             chokepoints,
             crash,
         })

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::learn::{Score, correlation, mean};
-use crate::record::{Posts, Recorder};
+use crate::record::{Posts, Progress, Recorder};
 use crate::world::{Conditions, Deployment, POSTS, Population, Subject, Terrain, draws};
 use cases::{Truth, Witness, World};
 use moments::Moments;
@@ -31,7 +31,7 @@ const MARGIN: f64 = 0.05;
 /// it has not met.
 #[derive(Clone)]
 pub struct Pooling<'a> {
-    /// The scenarios whose ground, class, decoys and radio the meshes have, each in turn.
+    /// The scenarios whose ground, class, fence and radio the meshes have, each in turn.
     pub templates: &'a [Scenario],
     /// What the meshes are like.
     pub population: Population,
@@ -107,12 +107,15 @@ impl Pooling<'_> {
             !self.deployments.iter().any(|it| it.is_searched()),
             "posts are searched only for a pair of meshes"
         );
+        Deployment::check(&self.deployments, self.templates)?;
         let terrains: Vec<Terrain> = self.templates.iter().map(Terrain::of).collect();
         let spots: Vec<Vec<Place>> = terrains
             .iter()
             .map(|it| it.sections.iter().step_by(2).map(|it| it.centre).collect())
             .collect();
         let secrets = 2 * self.meshes.div_ceil(MESHES_PER_SECRET);
+        let each = self.runs.last().map_or(0, |runs| runs * MESHES_PER_SECRET);
+        (recorder.progress)(Progress::Planned(secrets * each));
         let play = |secret: usize| {
             let template = secret % self.templates.len();
             self.play_secret(
@@ -169,28 +172,19 @@ impl Pooling<'_> {
         let seed = rng.random();
         // The rival has never heard the mesh, so it scouts with another.
         let other = Subject::new(scenario.clone(), self.conditions.clone(), seed, 0)?;
+        let lay = |deployment: Deployment, rng: &mut _| {
+            let places = deployment.places(&[&other], terrain, POSTS, self.gap_m, rng);
+            Posts::new(places, &other)
+        };
+        let deployments = || (self.deployments.iter()).flat_map(|&it| repeat_n(it, self.repeats));
+        let scouted = deployments().map(|it| it.is_scouted().then(|| lay(it, rng)));
+        let scouted: Vec<Option<Posts>> = scouted.collect();
         let mut worlds: Vec<(World, Vec<Posts>)> = Vec::new();
         for number in 0..MESHES_PER_SECRET as u64 {
-            let world = World::new(
-                self.population,
-                scenario,
-                terrain,
-                &self.conditions,
-                [seed, number],
-                rng,
-            )?;
-            let deployments = self
-                .deployments
-                .iter()
-                .flat_map(|it| repeat_n(it, self.repeats));
-            let posts = deployments.map(|it| {
-                Posts::new(
-                    it.places(&[&other], terrain, POSTS, self.gap_m, rng),
-                    &world.subject,
-                )
-            });
-            let posts = posts.collect();
-            worlds.push((world, posts));
+            let world = World::new(self.population, &other, terrain, number, rng)?;
+            let posts = deployments().zip(&scouted);
+            let posts = posts.map(|(it, scouted)| scouted.clone().unwrap_or_else(|| lay(it, rng)));
+            worlds.push((world, posts.collect()));
         }
         let subjects: Vec<(&Subject, &[Posts])> =
             worlds.iter().map(|it| (&it.0.subject, &it.1[..])).collect();

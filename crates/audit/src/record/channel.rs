@@ -1,36 +1,52 @@
 //! The channel's rule at the posts, for the stations that they can hear, one packing at a time.
 
 use quiet_mesh_core::Run;
-use quiet_mesh_scenario::{Fault, FaultKind, RadioPath};
+use quiet_mesh_scenario::{Fault, FaultKind, Mesh, RadioPath};
 
 use super::coins::Coins;
 use super::key::{Coin, Duties, RunKey};
-use super::{Posts, failures};
-use crate::features::{ALL_PARTS, Counts, Groups, Heard, PARTS, Slots};
+use crate::features::{ALL_PARTS, Counts, Groups, PARTS, Slots};
 use crate::world::{Receiver, Subject, Trial};
 
 /// A frame is captured if it is 6 dB the stronger. Power falls with the cube of the distance.
-const CAPTURE_RANGE_RATIO: f32 = 1.587;
+pub(super) const CAPTURE_RANGE_RATIO: f32 = 1.587;
 
 /// Marks a packing in which some frame can reach a post.
 const AUDIBLE: u8 = 1 << PARTS;
 
-/// Plays one run of a subject to each deployment.
-pub(super) fn play(
-    subject: &Subject,
-    deployments: &[Posts],
+/// One run of a mesh with no cells.
+pub(super) struct PackedRun<'a> {
+    subject: &'a Subject,
     run: Run,
-    key: &mut RunKey,
-) -> Vec<Heard> {
-    let Trial { mut mesh, faults } = subject.trial(run);
-    mesh.range_m *= subject.conditions.reach;
-    let up = parts_up(&faults, mesh.stations.len());
-    let mut duties: Vec<Option<Duties>> = vec![None; up.len()];
-    let listen = |posts: &Posts| {
-        let paths = subject.earshots(&mut mesh, &posts.places);
+    key: &'a mut RunKey,
+    up: Vec<u8>,
+    /// Worked out when a post first hears the station.
+    duties: Vec<Option<Duties>>,
+}
+
+impl<'a> PackedRun<'a> {
+    pub fn new(subject: &'a Subject, trial: &Trial, run: Run, key: &'a mut RunKey) -> Self {
+        let up = parts_up(&trial.faults, trial.mesh.stations.len());
+        PackedRun {
+            duties: vec![None; up.len()],
+            subject,
+            run,
+            key,
+            up,
+        }
+    }
+
+    pub fn listen(&mut self, mesh: &Mesh, groups: &Groups, paths: &[Vec<RadioPath>]) -> Counts {
+        let PackedRun {
+            subject,
+            run,
+            key,
+            up,
+            duties,
+        } = self;
         for path in paths.iter().flatten() {
             let id = usize::from(path.station);
-            duties[id].get_or_insert_with(|| key.duties(subject, id, mesh.fix(path.station, run)));
+            duties[id].get_or_insert_with(|| key.duties(subject, id, mesh.fix(path.station, *run)));
         }
         let source = |path: &RadioPath| {
             let id = usize::from(path.station);
@@ -48,12 +64,7 @@ pub(super) fn play(
             .iter()
             .map(|it| it.iter().filter_map(source).collect())
             .collect();
-        let mut air = Air::new(
-            &posts.groups,
-            &earshots,
-            up.len(),
-            subject.conditions.receiver,
-        );
+        let mut air = Air::new(groups, &earshots, up.len(), subject.conditions.receiver);
         let mut word = 0;
         for (packing, slots) in key.slots.iter().enumerate() {
             air.open(packing, key.coins.columns());
@@ -62,17 +73,12 @@ pub(super) fn play(
             }
             word += slots.len();
         }
-        Heard {
-            counts: air.counts,
-            details: Vec::new(),
-            failures: failures(subject, &faults, &paths),
-        }
-    };
-    deployments.iter().map(listen).collect()
+        air.counts
+    }
 }
 
 /// For each station, the parts in whose middle it is on the air. Posts hear across a cut.
-pub(super) fn parts_up(faults: &[Fault], stations: usize) -> Vec<u8> {
+fn parts_up(faults: &[Fault], stations: usize) -> Vec<u8> {
     let mut up = vec![ALL_PARTS; stations];
     for fault in faults.iter().filter(|it| it.kind != FaultKind::Cut) {
         let span = fault.at..fault.until.unwrap_or(1.0);

@@ -136,9 +136,8 @@ impl RunKey {
             }
             Rule::Aloha => all(Coin::SHARED, FULL_RANGE, 0),
             Rule::Apertures(rules, run) => {
-                let duties = subject
-                    .standpoint(rules, id, fix)
-                    .map(|at| rules.duties(run, &at));
+                let standpoint = rules.standpoint(subject.scenario.stations[id].role, fix);
+                let duties = standpoint.map(|at| rules.duties(run, &at));
                 let (duties, shared) = (duties.unwrap_or_default(), rules.tuning().shared_level);
                 let coin = |id| if shared { Coin::SHARED } else { Coin(id) };
                 Duties {

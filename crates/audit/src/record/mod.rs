@@ -1,8 +1,9 @@
 //! Runs as the posts hear them.
 //!
-//! Transmissions do not depend on the protocol, so most runs are played from the schedule alone.
-//! Others are played by the `protocol` in the simulator, or read from recorded `taps`.
+//! Most are played from the schedule alone, in the `cells` of a fence or on the `channel` of rovers
+//! alone. Others are played by the `protocol` in the simulator, or read from recorded `taps`.
 
+mod cells;
 mod channel;
 mod coins;
 mod controls;
@@ -16,11 +17,12 @@ use std::ops::Range;
 
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, Place, Run};
-use quiet_mesh_scenario::{Fault, RadioPath};
+use quiet_mesh_scenario::{Fault, Mesh, RadioPath};
 use rayon::prelude::*;
 
-use crate::features::{ALL_PARTS, Failure, Groups, Heard};
-use crate::world::Subject;
+use crate::features::{Counts, Failure, Groups, Heard};
+use crate::world::{CellRun, Lives, Subject};
+use channel::PackedRun;
 use key::RunKey;
 
 /// Some posts, and how the rival groups them.
@@ -45,23 +47,67 @@ pub(crate) fn reach_m(subject: &Subject) -> f64 {
     subject.scenario.range_m * subject.conditions.reach
 }
 
-/// The failures of the fixed stations in each post's earshot, given a run's faults.
+/// The failures of the relays in each post's earshot, given a run's faults.
 fn failures(subject: &Subject, faults: &[Fault], earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
-    let up = channel::parts_up(faults, subject.is_fixed.len());
+    let Some(cells) = &subject.cells else {
+        return Vec::new();
+    };
+    let lives = Lives::of(cells, faults, subject.conditions.sudden);
     let mut failures = Vec::new();
     for (post, earshot) in earshots.iter().enumerate() {
-        for &RadioPath { station, .. } in earshot {
-            let parts = ALL_PARTS & !up[usize::from(station)];
-            if subject.is_fixed[usize::from(station)] && parts != 0 {
-                failures.push(Failure {
-                    post,
-                    station,
-                    parts,
-                });
-            }
+        let stations = earshot.iter().map(|it| it.station);
+        for station in stations.filter(|&it| cells.relays[usize::from(it)].is_some()) {
+            let silence = lives.silence(cells, station.into());
+            failures.extend(silence.map(|parts| Failure {
+                post,
+                station,
+                parts,
+            }));
         }
     }
     failures
+}
+
+/// Plays one run of a subject to each deployment, from the schedule alone.
+fn play(
+    subject: &Subject,
+    deployments: &[Posts],
+    run: Run,
+    key: &mut Option<RunKey>,
+) -> Vec<Heard> {
+    let mut trial = subject.trial(run);
+    let mut listen: Box<Listen> = match &subject.cells {
+        Some(fence) => {
+            let run = CellRun::play(fence, subject, &trial, run);
+            Box::new(move |_, groups, paths| {
+                cells::listen(&run, groups, paths, subject.conditions.receiver)
+            })
+        }
+        None => {
+            let mut run = PackedRun::new(subject, &trial, run, RunKey::of(subject, run, key));
+            Box::new(move |mesh, groups, paths| run.listen(mesh, groups, paths))
+        }
+    };
+    let heard = |posts: &Posts| {
+        let paths = subject.earshots(&mut trial.mesh, &posts.places);
+        Heard {
+            counts: listen(&trial.mesh, &posts.groups, &paths),
+            details: Vec::new(),
+            failures: failures(subject, &trial.faults, &paths),
+        }
+    };
+    deployments.iter().map(heard).collect()
+}
+
+type Listen<'a> = dyn FnMut(&Mesh, &Groups, &[Vec<RadioPath>]) -> Counts + 'a;
+
+/// How far an audit has got.
+#[derive(Clone, Copy, Debug)]
+pub enum Progress {
+    /// So many more runs are to be played.
+    Planned(usize),
+    /// One was.
+    Played,
 }
 
 /// What every audit needs besides its meshes.
@@ -69,8 +115,8 @@ fn failures(subject: &Subject, faults: &[Fault], earshots: &[Vec<RadioPath>]) ->
 pub struct Recorder<'a> {
     /// The algorithms that a scenario may name, for runs that play the protocol.
     pub catalog: &'a Catalog,
-    /// Called after each run of each mesh.
-    pub progress: &'a (dyn Fn() + Sync),
+    /// Told of the runs of each mesh.
+    pub progress: &'a (dyn Fn(Progress) + Sync),
 }
 
 impl Recorder<'_> {
@@ -83,7 +129,7 @@ impl Recorder<'_> {
     ) -> Result<Vec<Vec<Heard>>> {
         // Only the protocol's runs have details, so if one subject needs it all do.
         let protocol = subjects.iter().any(|it| it.0.conditions.plays_protocol());
-        let play = |run: Run| -> Result<Vec<Heard>> {
+        let play_all = |run: Run| -> Result<Vec<Heard>> {
             let (mut heard, mut key) = (Vec::new(), None);
             for &(subject, deployments) in subjects.iter().filter(|it| !it.1.is_empty()) {
                 if protocol {
@@ -91,19 +137,18 @@ impl Recorder<'_> {
                         heard.push(protocol::play(subject, posts, run, self.catalog)?);
                     }
                 } else {
-                    heard.extend(channel::play(
-                        subject,
-                        deployments,
-                        run,
-                        RunKey::of(subject, run, &mut key),
-                    ));
+                    heard.extend(play(subject, deployments, run, &mut key));
                 }
-                (self.progress)();
+                (self.progress)(Progress::Played);
             }
             Ok(heard)
         };
         let mut recordings = vec![Vec::new(); subjects.iter().map(|it| it.1.len()).sum()];
-        for run in runs.into_par_iter().map(play).collect::<Result<Vec<_>>>()? {
+        for run in runs
+            .into_par_iter()
+            .map(play_all)
+            .collect::<Result<Vec<_>>>()?
+        {
             recordings
                 .iter_mut()
                 .zip(run)

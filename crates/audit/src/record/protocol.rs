@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Catalog, Change, Field, FieldKind, Run, StationId, Timing};
+use quiet_mesh_core::{Catalog, Change, Field, FieldKind, Run, StationId};
 use quiet_mesh_scenario::{Post, Scenario, ScriptedInput};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::player::{rehearse, setup};
@@ -51,7 +51,7 @@ pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog
     };
     let mut rival = Rival {
         planted: subject.conditions.control.map(plant),
-        tap: TapReader::new(&posts.groups, Timing::of(&scenario.class)),
+        tap: TapReader::new(&posts.groups, subject),
     };
     rehearse(scenario, setup, &mut rival).with_context(|| format!("playing run {run}"))?;
     Ok(rival.tap.finish(failures))

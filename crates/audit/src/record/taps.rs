@@ -18,6 +18,8 @@ use crate::world::{Subject, scripted_faults};
 pub(super) struct TapReader<'a> {
     groups: &'a Groups,
     slots_per_run: Slot,
+    /// On cells, the part that each slot counts in. A run with none is cut in quarters.
+    parts: Option<Vec<Option<usize>>>,
     counts: Counts,
     details: Details,
     hasher: RandomState,
@@ -29,8 +31,10 @@ pub(super) struct TapReader<'a> {
 }
 
 impl<'a> TapReader<'a> {
-    pub fn new(groups: &'a Groups, timing: Timing) -> Self {
+    pub fn new(groups: &'a Groups, subject: &Subject) -> Self {
+        let timing = Timing::of(&subject.scenario.class);
         TapReader {
+            parts: subject.cells.as_ref().map(|it| it.parts()),
             groups,
             slots_per_run: timing.slots_per_run,
             counts: Counts::new(groups),
@@ -50,7 +54,10 @@ impl<'a> TapReader<'a> {
         }
         self.slot = slot;
         self.hearing.push(post);
-        self.heard[post].0[(slot * PARTS as Slot / self.slots_per_run) as usize] = 1;
+        let quarter = Some((slot * PARTS as Slot / self.slots_per_run) as usize);
+        if let Some(part) = self.parts.as_ref().map_or(quarter, |it| it[slot as usize]) {
+            self.heard[post].0[part] = 1;
+        }
         self.digests[post] = self.hasher.hash_one(frame);
         self.details.hear(slot, post, len, frame);
     }
@@ -135,7 +142,7 @@ fn files(folder: &Path) -> Result<Vec<(Run, PathBuf)>> {
 
 fn read(path: &Path, run: Run, subject: &Subject, groups: &Groups) -> Result<Heard> {
     let scenario = &subject.scenario;
-    let mut tap = TapReader::new(groups, Timing::of(&scenario.class));
+    let mut tap = TapReader::new(groups, subject);
     let mut reader = csv::Reader::from_path(path)?;
     let (header, mut record) = (reader.headers()?.clone(), csv::StringRecord::new());
     while reader.read_record(&mut record)? {

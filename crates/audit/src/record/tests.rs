@@ -1,6 +1,6 @@
 //! The runs that are played from the schedule alone, against the simulator's taps.
 
-use quiet_mesh_core::{FenceKind, ScheduleKind};
+use quiet_mesh_core::ScheduleKind;
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{Impairments, Scenario};
 
@@ -31,7 +31,7 @@ fn largest_difference(scenario: &Scenario, flaw: &[&str]) -> f64 {
     let places: Vec<Place> = places.iter().flatten().map(|post| post.place).collect();
     let recorder = Recorder {
         catalog: &Catalog::default(),
-        progress: &|| (),
+        progress: &|_| (),
     };
     let totals = |settings: &[&str]| {
         let conditions = Conditions::parse(&[&["drift=50", "down=10"], settings].concat()).unwrap();
@@ -74,10 +74,8 @@ fn every_schedule_is_heard_as_in_the_simulator() {
 }
 
 #[test]
-fn so_is_a_fence_with_a_poor_radio() {
+fn so_is_a_poor_radio() {
     let mut scenario = canyon(ScheduleKind::Apertures);
-    scenario.fence = FenceKind::Sides;
-    scenario.add_decoys(&scenario.missing_fence());
     scenario.impairments = Impairments {
         power_step_db: 1.0,
         position_error_m: 3.0,

@@ -12,13 +12,17 @@ use serde::Serialize;
 
 use super::judge::{Attempt, Clue, RunCounts, judge};
 use super::table::{Table, features};
+use crate::advice::Cause;
 use crate::features::{Groups, Heard};
 use crate::learn::Score;
-use crate::record::{Posts, Recorder, reach_m, taps};
+use crate::record::{Posts, Progress, Recorder, reach_m, taps};
 use crate::world::{MAX_POSTS, Secret, Subject};
 
 /// The accuracy that promise 4 allows.
 pub const LIMIT: f64 = 0.55;
+
+/// A rival that is trained on fewer runs of each mesh than this is too weak to show a pass.
+pub(crate) const LEAST_TRAINING: usize = 100;
 
 /// The most runs of each mesh that are scored under the secrets that decide no verdict.
 const OTHER_SECRETS_RUNS: usize = 1000;
@@ -33,7 +37,7 @@ pub enum Finding {
     Faint,
     /// The rival is shown to pass the limit, or something differs on a schedule that should be exact.
     Leak,
-    /// Too few runs were scored to show the rival either within the limit or past it.
+    /// Too few runs were played to show the rival either within the limit or past it.
     Inconclusive,
 }
 
@@ -80,11 +84,15 @@ pub struct Comparison {
     pub classifiers: Vec<Attempt>,
     /// What differs, strongest first.
     pub clues: Vec<Clue>,
+    /// Why a fence leaks, if that is known.
+    pub cause: Option<Cause>,
 }
 
 /// The truth about one mesh, beside what the posts heard of it.
 #[derive(Clone, Debug, Serialize)]
 pub struct MeshSummary {
+    /// What was done to its runs.
+    pub conditions: String,
     /// For each post, the stations in its range.
     pub earshots: Vec<usize>,
     /// For each post, the mean frames heard in a run.
@@ -97,6 +105,7 @@ pub struct Recordings<'a> {
     groups: Groups,
     heard: Vec<Vec<Heard>>,
     runs: RunCounts,
+    is_recorded: bool,
 }
 
 impl<'a> Recordings<'a> {
@@ -112,6 +121,7 @@ impl<'a> Recordings<'a> {
             groups: common_groups(subjects)?,
             heard: vec![Vec::new(); 2],
             runs,
+            is_recorded: false,
         };
         recordings.play_missing(recorder)?;
         Ok(recordings)
@@ -120,7 +130,11 @@ impl<'a> Recordings<'a> {
     /// While the verdict is inconclusive, plays on to four times as many runs to score, up to
     /// `most` of each mesh.
     pub fn play_until_decided(&mut self, most: usize, recorder: Recorder) -> Result<()> {
-        while 4 * self.runs.test <= most && self.compare()?.verdict == Finding::Inconclusive {
+        let can_pass = self.runs.train >= LEAST_TRAINING;
+        while can_pass
+            && 4 * self.runs.test <= most
+            && self.compare()?.verdict == Finding::Inconclusive
+        {
             self.runs.test *= 4;
             self.play_missing(recorder)?;
         }
@@ -136,6 +150,7 @@ impl<'a> Recordings<'a> {
             }]
         };
         let runs = self.heard[0].len() as u64..(self.runs.train + self.runs.test) as u64;
+        (recorder.progress)(Progress::Planned(2 * runs.clone().count()));
         let more = recorder.record(&[(a, &posts(a)), (b, &posts(b))], runs)?;
         self.heard
             .iter_mut()
@@ -169,6 +184,7 @@ impl<'a> Recordings<'a> {
             subjects,
             groups,
             heard,
+            is_recorded: true,
             runs: RunCounts {
                 train,
                 test: all.saturating_sub(train),
@@ -197,7 +213,10 @@ impl<'a> Recordings<'a> {
         let differs = !clues.is_empty() || attempts.iter().any(|it| it.significant);
         let schedule = scenario.class.schedule;
         let is_exact = schedule != ScheduleKind::Apertures;
-        let verdict = match (differs, best.score.upper <= LIMIT) {
+        let verdict = match (
+            differs,
+            best.score.upper <= LIMIT && self.runs.train >= LEAST_TRAINING,
+        ) {
             (true, _) if is_exact || best.score.lower > LIMIT => Finding::Leak,
             (true, true) => Finding::Faint,
             (false, true) => Finding::Pass,
@@ -217,6 +236,7 @@ impl<'a> Recordings<'a> {
             meshes: [0, 1].map(|mesh| self.summary(mesh)),
             classifiers: attempts,
             clues,
+            cause: Cause::of(&self.subjects).filter(|_| verdict == Finding::Leak),
         })
     }
 
@@ -283,6 +303,10 @@ impl<'a> Recordings<'a> {
                 / runs.len() as f64
         };
         MeshSummary {
+            conditions: match self.is_recorded {
+                true => "As recorded".to_owned(),
+                false => self.subjects[mesh].describe(),
+            },
             earshots: self.subjects[mesh]
                 .scenario
                 .mesh_at(0)

@@ -1,25 +1,29 @@
 //! Many pairs of meshes, each against many deployments of posts.
 
 use anyhow::{Result, ensure};
-use quiet_mesh_core::Place;
+use quiet_mesh_core::{Place, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
 
 use super::classifiers::CLASSIFIERS;
+use super::comparison::{Finding, LEAST_TRAINING, LIMIT};
 use super::judge::{Judgement, RunCounts, judge};
-use crate::learn::{mean, median};
-use crate::record::{Posts, Recorder};
+use crate::learn::{Score, mean, median};
+use crate::record::{Posts, Progress, Recorder};
 use crate::world::{
     Conditions, Deployment, POSTS, Population, Prospect, Subject, Terrain, best_places, draws,
 };
+
+/// Luck takes none of a hundred scores this many deviations up in one audit of a thousand.
+const LUCK: f64 = 4.3;
 
 /// Promise 4's test on pairs of meshes that are laid out on a ground. Each pair has a ground secret
 /// and posts of its own.
 #[derive(Clone)]
 pub struct Tournament<'a> {
-    /// The scenarios whose ground, class, decoys and radio the pairs have, each in turn.
+    /// The scenarios whose ground, class, fence and radio the pairs have, each in turn.
     pub templates: &'a [Scenario],
     /// What the meshes are like.
     pub population: Population,
@@ -52,6 +56,12 @@ pub struct DeploymentScore {
     pub worst: f64,
     /// Its accuracy on each pair.
     pub accuracies: Vec<f64>,
+    /// Its score on all the pairs together, and on the worst.
+    pub together: Score,
+    /// See [`Self::together`].
+    pub on_worst: Score,
+    /// By how many deviations the odds of any classifier lean the right way, over all the pairs.
+    pub z: f64,
     /// The strongest clue in the worst pair, if anything differs there.
     pub clue: Option<&'static str>,
     /// Each cluster's posts in each pair, with the log-odds that they add for the right mesh.
@@ -62,6 +72,10 @@ pub struct DeploymentScore {
 impl Tournament<'_> {
     /// A score for each deployment, in order.
     pub fn play(&self, recorder: Recorder) -> Result<Vec<DeploymentScore>> {
+        Deployment::check(&self.deployments, self.templates)?;
+        let rounds = 1 + usize::from(self.deployments.iter().any(|it| it.is_searched()));
+        let runs = 2 * self.pairs * rounds * (self.runs.train + self.runs.test);
+        (recorder.progress)(Progress::Planned(runs));
         let pairs = (0..self.pairs)
             .into_par_iter()
             .map(|pair| self.pair(pair, recorder));
@@ -75,6 +89,23 @@ impl Tournament<'_> {
         Ok(self.deployments.iter().enumerate().map(score).collect())
     }
 
+    /// What the scores of [`Self::play`] show.
+    pub fn verdict(&self, scores: &[DeploymentScore]) -> Finding {
+        let is_exact = self.templates[0].class.schedule != ScheduleKind::Apertures;
+        let is_over = |it: &DeploymentScore| it.together.lower.max(it.on_worst.lower) > LIMIT;
+        let is_within = |it: &DeploymentScore| it.together.upper <= LIMIT;
+        let differs = scores.iter().any(|it| it.z > LUCK);
+        if scores.iter().any(is_over) || (differs && is_exact) {
+            Finding::Leak
+        } else if self.runs.train < LEAST_TRAINING || !scores.iter().all(is_within) {
+            Finding::Inconclusive
+        } else if differs {
+            Finding::Faint
+        } else {
+            Finding::Pass
+        }
+    }
+
     fn pair(&self, pair: usize, recorder: Recorder) -> Result<Vec<(Posts, Judgement)>> {
         let template = &self.templates[pair % self.templates.len()];
         let (terrain, rng) = (
@@ -82,6 +113,7 @@ impl Tournament<'_> {
             &mut draws("pair", &[self.seed, pair as u64]),
         );
         let seed = rng.random();
+        let own = Subject::new(template.clone(), self.conditions.clone(), seed, 0)?;
         let mut subject = |number: usize| {
             let scenario = match self.own_mesh && number == 0 {
                 true => template.clone(),
@@ -91,14 +123,14 @@ impl Tournament<'_> {
                         .scenario
                 }
             };
-            Subject::new(scenario, self.conditions.clone(), seed, number as u64)
+            own.peer(scenario, number as u64)
         };
         let (a, b) = (subject(0)?, subject(1)?);
         let each = (self.runs.train + self.runs.test) as u64;
         let judge_all = |deployments: Vec<Posts>, first: u64| -> Result<Vec<(Posts, Judgement)>> {
             ensure!(
                 deployments.iter().all(|it| !it.places.is_empty()),
-                "a deployment has no posts: `own` needs a scenario with some, and a search needs others to choose from"
+                "a search needs other deployments to choose from"
             );
             let heard = recorder.record(
                 &[(&a, &deployments), (&b, &deployments)],
@@ -122,7 +154,7 @@ impl Tournament<'_> {
         };
         let (searched, laid): (Vec<_>, Vec<_>) =
             self.deployments.iter().partition(|it| it.is_searched());
-        let judged = judge_all(laid.iter().map(posts).collect(), 0)?;
+        let judged = judge_all(laid.par_iter().map(posts).collect(), 0)?;
         let search = |&search: &Deployment| {
             let allowed = judged
                 .iter()
@@ -159,25 +191,24 @@ fn best_clusters(all: impl Iterator<Item = (Vec<Place>, f64)>) -> Vec<Place> {
 }
 
 fn score(deployment: Deployment, pairs: &[&(Posts, Judgement)]) -> DeploymentScore {
-    let accuracies = |at: usize| {
-        pairs
-            .iter()
-            .map(|it| it.1.attempts[at].score.accuracy)
-            .collect::<Vec<_>>()
-    };
-    let all = CLASSIFIERS.into_iter().zip((0..).map(accuracies));
-    let best = all.max_by(|a, b| mean(&a.1).total_cmp(&mean(&b.1)));
-    let (classifier, accuracies) = best.expect("there are classifiers");
-    let worst = accuracies
-        .iter()
-        .zip(pairs)
-        .max_by(|a, b| a.0.total_cmp(b.0));
-    let (&worst, (_, judgement)) = worst.expect("there are pairs");
+    let attempts = |at: usize| pairs.iter().map(move |it| &it.1.attempts[at]);
+    let accuracies = |at| Vec::from_iter(attempts(at).map(|it| it.score.accuracy));
+    let all = || 0..CLASSIFIERS.len();
+    let best = all().max_by(|&a, &b| mean(&accuracies(a)).total_cmp(&mean(&accuracies(b))));
+    let best = best.expect("there are classifiers");
+    let worst = attempts(best).zip(pairs).max_by_key(|it| it.0.score.right);
+    let (worst, (_, judgement)) = worst.expect("there are pairs");
+    let z = |at| attempts(at).map(|it| it.z).sum::<f64>() / (pairs.len() as f64).sqrt();
+    let guesses = |it: Score| (0..it.trials).map(move |trial| trial < it.right);
+    let accuracies = accuracies(best);
     DeploymentScore {
         deployment,
-        classifier,
+        classifier: CLASSIFIERS[best],
         median: median(&accuracies),
-        worst,
+        worst: worst.score.accuracy,
+        together: Score::of(attempts(best).flat_map(|it| guesses(it.score))),
+        on_worst: worst.score,
+        z: all().map(z).fold(f64::MIN, f64::max),
         clue: judgement.clues.first().map(|it| it.feature),
         clusters: pairs.iter().flat_map(|it| clusters(it)).collect(),
         accuracies,

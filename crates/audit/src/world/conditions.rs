@@ -13,7 +13,8 @@ pub struct Conditions {
     pub(crate) drift: f64,
     pub(crate) moving: f64,
     pub(crate) secret: Secret,
-    pub(crate) keys: Keys,
+    pub(crate) ideal: bool,
+    pub(crate) sudden: bool,
     pub(crate) receiver: Receiver,
     pub(crate) reach: f64,
     pub(crate) rockfall: usize,
@@ -53,15 +54,6 @@ pub(crate) enum Secret {
     Own,
 }
 
-/// Whether the rival has the schedule's keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub(crate) enum Keys {
-    Hidden,
-    /// As from a captured decoy. The rival then trains under the very key that it is scored on.
-    Captured,
-}
-
 /// The posts' receiver. The stations keep their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -93,8 +85,18 @@ pub(crate) enum Control {
     FixedCover,
     /// All apertures weigh the same, in every run.
     NoMasks,
-    /// All the open apertures of a slot have one level.
+    /// All the open apertures or cells of a slot have one level.
     SharedLevel,
+    /// Rovers take every guard to be up.
+    NoRollCall,
+    /// Rovers speak to a listener that did not answer the roll call.
+    DeadListener,
+    /// Fixes are up to three times as far out as the gate allows for.
+    WideFixes,
+    /// Rovers speak one power step lower than the gate says.
+    TooQuiet,
+    /// The law of levels is sized for a camp of 40, and not for the roster.
+    FewLevels,
     /// A shared probability for each slot gives every post one rate, with several speakers.
     Mixture,
     /// Every station speaks exactly once a lap.
@@ -122,11 +124,13 @@ Conditions, for --with:
   moving=PERCENT    The rovers that drift [default: 100]
   rockfall=COUNT    The rovers nearest the middle post fail half way through each run
   secret=KIND       The ground secret is `shared` [default], `fresh` in each run, or each mesh's `own`
-  keys=captured     The rival has the schedule's keys, as from a captured decoy
+  sudden=on         On cells, a radio falls silent in the very slot, and does not play out its phase
+  ideal=on          Where the scenario states none, play no power steps and no error in fixes
   receiver=KIND     The posts have a `packet` [default], `energy` or `capture` receiver
   reach=FACTOR      The posts hear this many times as far as the stations do
   tuning.NAME=VALUE Change one number of the aperture schedule
-  control=KIND      Plant a leak: `aloha`, `fixed-cover`, `no-masks` or `shared-level`
+  control=KIND      Plant a leak: `aloha`, `fixed-cover`, `no-masks` or `shared-level`, or on cells
+                    `no-roll-call`, `dead-listener`, `wide-fixes`, `too-quiet`, `shared-level` or `few-levels`
 These play the protocol, with real frames, and take far longer:
   protocol=on       With nothing else changed
   inputs=KIND       Fresh inputs are `random` [default], `zero` or `huge`
@@ -154,13 +158,37 @@ These play the protocol, with real frames, and take far longer:
 
     /// Whether the runs need the protocol. The schedule reads nothing of it, so most do not.
     pub fn plays_protocol(&self) -> bool {
-        use Control::{Aloha, FixedCover, NoMasks, SharedLevel};
-        let in_schedule = matches!(
+        use Control::{Bias, ClearByte, Late, Mixture, Quiet, Reacts, Turns};
+        let in_frames = matches!(
             self.control,
-            None | Some(Aloha | FixedCover | NoMasks | SharedLevel)
+            Some(Mixture | Turns | Late | Bias | Quiet | ClearByte | Reacts)
         );
         let changes_data = self.inputs != Inputs::Random || self.top.is_some() || self.split;
-        self.protocol || changes_data || !in_schedule
+        self.protocol || changes_data || in_frames
+    }
+
+    /// Whether they make sense only on a fence.
+    pub(crate) fn need_cells(&self) -> bool {
+        use Control::{DeadListener, FewLevels, NoRollCall, TooQuiet, WideFixes};
+        let in_gate = matches!(
+            self.control,
+            Some(NoRollCall | DeadListener | WideFixes | TooQuiet | FewLevels)
+        );
+        self.sudden || in_gate
+    }
+
+    /// The settings that are not at their defaults, as `--with` takes them.
+    pub(crate) fn changes(&self) -> Vec<String> {
+        let [all, usual] = [self, &Conditions::default()].map(|it| serde_json::json!(it));
+        let fields = all.as_object().into_iter().flatten();
+        let setting = |(key, value): (&String, &Value)| match value {
+            Value::Bool(on) => format!("{key}={}", if *on { "on" } else { "off" }),
+            Value::String(text) => format!("{key}={text}"),
+            number => format!("{key}={number}"),
+        };
+        let tuning = self.tuning.iter().map(|it| format!("tuning.{it}"));
+        let changed = fields.filter(|(key, value)| usual[key] != **value);
+        changed.map(setting).chain(tuning).collect()
     }
 
     /// The stations' tuning, with these conditions' changes.
@@ -208,7 +236,8 @@ impl Default for Conditions {
             drift: 0.0,
             moving: 100.0,
             secret: Secret::Shared,
-            keys: Keys::Hidden,
+            ideal: false,
+            sudden: false,
             receiver: Receiver::Packet,
             reach: 1.0,
             rockfall: 0,

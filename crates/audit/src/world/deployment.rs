@@ -1,10 +1,12 @@
 use std::str::FromStr;
 
-use quiet_mesh_core::Place;
-use quiet_mesh_scenario::Post;
+use anyhow::{Result, ensure};
+use quiet_mesh_core::{Place, ScheduleKind};
+use quiet_mesh_scenario::{Post, Scenario};
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::cells::{Spot, prospects};
 use super::scouting::thin_places;
 use super::{Subject, Terrain, best_places, draws};
 
@@ -37,6 +39,12 @@ pub enum Deployment {
     Beyond,
     /// Where the fewest fixed stations are in range, and the meshes differ most.
     Thin,
+    /// On cells, beside the listeners whose crowds differ most.
+    Holes,
+    /// On cells, in pairs: beside a listener, and at a corner of its hole that a rover may miss.
+    Corners,
+    /// On cells, at the edges of covers, where one mesh's rovers reach and no guard or only one does.
+    Slivers,
     /// The scenario's own posts.
     Own,
     /// The clusters of the other deployments that told the rival most about this pair of meshes.
@@ -48,17 +56,48 @@ pub enum Deployment {
 impl Deployment {
     /// Every deployment.
     #[rustfmt::skip]
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 16] = [
         Self::Spaced, Self::Random, Self::Pairs, Self::Clusters, Self::Chain, Self::Rims,
-        Self::Beside, Self::Far, Self::Beyond, Self::Thin, Self::Own, Self::Searched, Self::SearchedFloor,
+        Self::Beside, Self::Far, Self::Beyond, Self::Thin, Self::Holes, Self::Corners,
+        Self::Slivers, Self::Own, Self::Searched, Self::SearchedFloor,
     ];
 
     /// Whether its posts are sure to stand on the floor.
     pub fn is_on_floor(self) -> bool {
-        !matches!(
+        use Deployment::{Chain, Clusters, Pairs, Random, Rims, SearchedFloor, Spaced};
+        matches!(
             self,
-            Self::Beside | Self::Far | Self::Beyond | Self::Thin | Self::Own | Self::Searched
+            Spaced | Random | Pairs | Clusters | Chain | Rims | SearchedFloor
         )
+    }
+
+    /// Whether it finds its places from the meshes, which takes a while.
+    pub(crate) fn is_scouted(self) -> bool {
+        matches!(
+            self,
+            Self::Thin | Self::Holes | Self::Corners | Self::Slivers
+        )
+    }
+
+    /// Whether it has any places in a scenario.
+    pub fn suits(self, scenario: &Scenario) -> bool {
+        match self {
+            Self::Own => !scenario.posts.is_empty(),
+            Self::Holes | Self::Corners | Self::Slivers => {
+                scenario.class.schedule == ScheduleKind::Cells
+            }
+            _ => true,
+        }
+    }
+
+    /// Refuses a deployment that has no places in one of `scenarios`.
+    pub fn check(deployments: &[Self], scenarios: &[Scenario]) -> Result<()> {
+        let suit = |scenario| deployments.iter().all(|it| it.suits(scenario));
+        ensure!(
+            scenarios.iter().all(suit),
+            "`own` needs a scenario with posts, and `holes`, `corners` and `slivers` one with a fence"
+        );
+        Ok(())
     }
 
     /// Whether it is made from what other deployments heard, and so has no places beforehand.
@@ -78,7 +117,10 @@ impl Deployment {
             Self::Beside => "just beside the floor",
             Self::Far => "well beside the floor",
             Self::Beyond => "beyond the ground's ends",
-            Self::Thin => "where the fewest fixed stations reach",
+            Self::Thin => "where the fewest relays reach",
+            Self::Holes => "beside listeners",
+            Self::Corners => "at the corners of holes",
+            Self::Slivers => "at the edges of covers",
             Self::Own => "where posts.csv has them",
             Self::Searched => "at the best places found",
             Self::SearchedFloor => "at the best places found on the floor",
@@ -172,6 +214,14 @@ impl Deployment {
                 }
             }
             Self::Thin => places = best_places(thin_places(meshes, terrain, rng), count, gap(0.6)),
+            Self::Holes | Self::Corners | Self::Slivers => {
+                let spot = match self {
+                    Self::Holes => Spot::Hole,
+                    Self::Corners => Spot::Corner,
+                    _ => Spot::Sliver,
+                };
+                places = best_places(prospects(meshes, spot, rng), count, gap(0.3));
+            }
             Self::Own => {
                 return meshes[0]
                     .scenario

@@ -52,8 +52,8 @@ impl Subject {
             draws("the fence's faults", &[self.seed, run]),
         ];
         let mut faults = Vec::new();
-        for (id, &is_fixed) in (0..).zip(&self.is_fixed) {
-            let rng = &mut rngs[usize::from(is_fixed)];
+        for (id, station) in (0..).zip(&self.scenario.stations) {
+            let rng = &mut rngs[usize::from(station.is_in_fence())];
             let luck = rng.random::<f64>() * (1.0 - for_good);
             let span = if lasting.random_bool(for_good) || luck < whole {
                 [0.0, 1.0]
@@ -69,6 +69,11 @@ impl Subject {
     }
 
     fn random_span(&self, rng: &mut SmallRng) -> [f64; 2] {
+        if let Some(cells) = &self.cells {
+            // Most of a run's time is silence, in which a failure would test little.
+            let at = cells.share_at(rng.random_range(0..cells.timing.slots_per_run));
+            return [at, at + rng.random::<f64>()];
+        }
         let at = rng.random_range(0..PARTS);
         [at, rng.random_range(at + 1..=PARTS)].map(|part| part as f64 / PARTS as f64)
     }
@@ -99,10 +104,32 @@ pub(crate) fn scripted_faults(scenario: &Scenario, run: Run) -> impl Iterator<It
     })
 }
 
-/// The rovers, nearest to `place` first.
+/// Gives two meshes inside one fence the scripted faults of the fence that either has. Posts can
+/// hear which relays are down, and that says nothing of the rovers.
+pub fn share_fence_faults(a: &mut Scenario, b: &mut Scenario) {
+    if !a.has_fence() || a.fence() != b.fence() {
+        return;
+    }
+    let [of_a, of_b] = [&*a, &*b].map(fence_faults);
+    a.faults.extend(of_b);
+    b.faults.extend(of_a);
+    (a.runs, b.runs) = (a.runs.max(b.runs), a.runs.max(b.runs));
+}
+
+/// A scenario's faults, as far as they strike its fence.
+pub(super) fn fence_faults(scenario: &Scenario) -> Vec<Fault> {
+    let mut faults = scenario.faults.clone();
+    for fault in &mut faults {
+        (fault.stations).retain(|&id| scenario.stations[usize::from(id)].is_in_fence());
+    }
+    faults
+}
+
+/// The rovers that drive, nearest to `place` first.
 pub(crate) fn nearest_rovers(scenario: &Scenario, place: Place) -> Vec<StationId> {
     let distance = |&id: &StationId| scenario.stations[usize::from(id)].place.distance(place);
     let mut rovers = scenario.rovers();
+    rovers.retain(|&id| scenario.stations[usize::from(id)].is_free_rover());
     rovers.sort_by(|a, b| distance(a).total_cmp(&distance(b)));
     rovers
 }

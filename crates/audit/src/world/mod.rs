@@ -1,5 +1,6 @@
 //! What is audited: a mesh under some conditions, its rivals, and where the posts stand.
 
+mod cells;
 mod conditions;
 mod deployment;
 mod faults;
@@ -8,9 +9,11 @@ mod scouting;
 mod subject;
 mod terrain;
 
+pub(crate) use cells::{CellRun, Lives};
 pub use conditions::Conditions;
-pub(crate) use conditions::{Control, Inputs, Keys, Receiver, Secret};
+pub(crate) use conditions::{Control, Inputs, Receiver, Secret};
 pub use deployment::{Deployment, MAX_POSTS, POSTS};
+pub use faults::share_fence_faults;
 pub(crate) use faults::{nearest_rovers, scripted_faults};
 pub use population::Population;
 pub(crate) use scouting::{Prospect, best_places};

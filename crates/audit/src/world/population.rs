@@ -7,7 +7,7 @@ use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Terrain;
-use super::subject::fixed_stations;
+use super::faults::fence_faults;
 
 /// Densities are set for cells of this many ranges.
 const CELL: f64 = 0.04;
@@ -25,6 +25,10 @@ pub enum Population {
     Stretches,
     /// Sparse over none to three quarters of the ground, so that their depths differ.
     Depths,
+    /// In camps of 40, each on one spot.
+    Camps,
+    /// All in three camps.
+    Depots,
 }
 
 /// A mesh of a [`Population`], with the truth that a rival is after.
@@ -48,13 +52,12 @@ impl Population {
         // A rover has those within a range either way as neighbours.
         let per_cell = |degree: f64| degree * CELL / 2.0;
         let even = |degree| (per_cell(degree) * cells as f64) as usize;
-        let is_fixed = fixed_stations(template);
         let mut ids: Vec<usize> = template.rovers().into_iter().map(usize::from).collect();
-        ids.retain(|&id| !is_fixed[id]);
+        ids.retain(|&id| template.stations[id].is_free_rover());
         let mut scenario = template.clone();
         let rovers = match self {
             Self::Degrees => {
-                ids.extend((is_fixed.len()..).take(even(30.0).saturating_sub(ids.len())));
+                ids.extend((template.stations.len()..).take(even(30.0).saturating_sub(ids.len())));
                 even([6.0, 30.0][index % 2])
             }
             _ => ids.len(),
@@ -65,7 +68,7 @@ impl Population {
         let mut densities: Vec<Option<f64>> = vec![None; cells];
         let mut chokepoints = Vec::new();
         match self {
-            Self::Degrees => {}
+            Self::Degrees | Self::Camps | Self::Depots => {}
             Self::Depths => {
                 let share = rng.random_range(0.0..0.75);
                 let stretches = densities.chunks_mut((4.0 / CELL) as usize);
@@ -84,28 +87,31 @@ impl Population {
                 }
             }
         }
-        let stops = spread(&densities, rovers, rng);
-        let spare = Station {
-            place: terrain.place(0.0, 0.0),
-            role: Role::Retired,
-            name: None,
-            duty: None,
+        let camp = match self {
+            Self::Camps => 40,
+            Self::Depots => rovers.div_ceil(3),
+            _ => 1,
         };
-        let roster = ids.last().map_or(0, |id| id + 1).max(is_fixed.len());
+        let stops = spread(&densities, rovers.div_ceil(camp), rng).into_iter();
+        let spot = |along: f64| terrain.place(along * cell_m, rng.random_range(-1.0..1.0));
+        let spots: Vec<Place> = stops.map(spot).collect();
+        let spare = Station::new(terrain.place(0.0, 0.0), Role::Retired);
+        let roster = ids
+            .last()
+            .map_or(0, |id| id + 1)
+            .max(template.stations.len());
         scenario.stations.resize(roster, spare.clone());
         scenario.class.stations = roster;
         for (rank, id) in ids.into_iter().enumerate() {
             let station = &mut scenario.stations[id];
             *station = spare.clone();
-            if let Some(along) = stops.get(rank) {
-                station.place = terrain.place(along * cell_m, rng.random_range(-1.0..1.0));
+            if let Some(&spot) = spots.get(rank / camp) {
+                station.place = spot;
                 station.role = Role::Rover;
             }
         }
         (scenario.links, scenario.inputs, scenario.moves) = Default::default();
-        for fault in &mut scenario.faults {
-            fault.stations.retain(|&id| is_fixed[usize::from(id)]);
-        }
+        scenario.faults = fence_faults(template);
         Populated {
             scenario,
             chokepoints,

@@ -9,7 +9,7 @@ use super::{Subject, Terrain};
 /// The places that are tried beside each cross-section of the floor.
 const TRIES: usize = 60;
 /// A place is worth this share for each fixed station that must fail to lay it bare.
-pub(crate) const FAILING: f64 = 0.05;
+const FAILING: f64 = 0.05;
 
 /// A few posts that work together, and how much they promise.
 pub(crate) struct Prospect {
@@ -33,11 +33,13 @@ pub(super) fn thin_places(
     let count = |subject: &&Subject| {
         let count = |earshot: Vec<RadioPath>| {
             let ids = || earshot.iter().map(|path| usize::from(path.station));
-            let fixed = ids().filter(|&id| subject.is_fixed[id]).count();
+            let fixed = ids()
+                .filter(|&id| subject.scenario.stations[id].is_in_fence())
+                .count();
             let on_air = ids().filter(|&id| subject.scenario.stations[id].role != Role::Retired);
             [fixed, on_air.count() - fixed].map(|count| count as f64)
         };
-        let earshots = subject.earshots(&mut subject.scenario.mesh(), &places);
+        let earshots = subject.earshots(&mut subject.trial(0).mesh, &places);
         earshots.into_iter().map(count).collect()
     };
     let counts: Vec<Vec<[f64; 2]>> = meshes.iter().map(count).collect();

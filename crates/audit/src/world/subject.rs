@@ -1,15 +1,14 @@
 use std::f64::consts::TAU;
-use std::sync::OnceLock;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{
-    ApertureRules, ApertureTuning, Place, Role, Run, ScheduleKind, Site, Standpoint,
-};
-use quiet_mesh_scenario::{Fault, Mesh, RadioPath, Scenario};
+use quiet_mesh_core::{ApertureTuning, Fence, FenceMap, Place, Run, ScheduleKind, Site, Timing};
+use quiet_mesh_scenario::{Fault, Mesh, RadioPath, RadioProfile, Scenario};
 use rand::prelude::*;
 
+use super::cells::{Cells, shifted};
 use super::terrain::Section;
-use super::{Conditions, Control, Keys, Receiver, Secret, Terrain, derive, draws};
+use super::{Conditions, Control, Receiver, Secret, Terrain, derive, draws};
 
 /// One mesh under some conditions: a source of runs.
 ///
@@ -23,10 +22,8 @@ pub struct Subject {
     apertures: Option<(Site, ApertureTuning)>,
     /// The floor beside each station, if there is a ground and rovers drift.
     sections: Vec<Section>,
-    /// Each station's standpoint at its own place, where most stay.
-    homes: Vec<OnceLock<Option<Standpoint>>>,
-    /// For each station, whether it is one of the fence, whose place is public.
-    pub(crate) is_fixed: Vec<bool>,
+    /// The fence and its slots, on cells.
+    pub(crate) cells: Option<Arc<Cells>>,
     pub(super) seed: u64,
     /// Sets its faults and moves apart from those of the other subjects with its seed.
     number: u64,
@@ -34,7 +31,7 @@ pub struct Subject {
 
 /// The state of a mesh in one run.
 pub(crate) struct Trial {
-    /// It has no posts.
+    /// It has no posts, and its ranges are those at which posts hear.
     pub mesh: Mesh,
     /// In shares of the run, from 0 to 1.
     pub faults: Vec<Fault>,
@@ -42,11 +39,22 @@ pub(crate) struct Trial {
 
 impl Subject {
     /// Every key, fault and move follows from `seed` and the subject's `number` among its peers.
-    pub fn new(
+    pub fn new(scenario: Scenario, conditions: Conditions, seed: u64, number: u64) -> Result<Self> {
+        let map = scenario.fence_map()?;
+        Self::inside(map, scenario, conditions, [seed, number])
+    }
+
+    /// Another mesh inside the same fence, under the same conditions and seed.
+    pub(crate) fn peer(&self, scenario: Scenario, number: u64) -> Result<Self> {
+        let map = self.cells.as_ref().map(|it| it.map.clone());
+        Self::inside(map, scenario, self.conditions.clone(), [self.seed, number])
+    }
+
+    fn inside(
+        map: Option<Arc<FenceMap>>,
         mut scenario: Scenario,
         conditions: Conditions,
-        seed: u64,
-        number: u64,
+        [seed, number]: [u64; 2],
     ) -> Result<Self> {
         if let Some(top) = conditions.top {
             ensure!(
@@ -67,14 +75,27 @@ impl Subject {
                 .context("apertures need a ground; `quiet-mesh plan` proposes one")?;
             apertures = Some((site.clone(), conditions.tuning()?));
         }
+        impair(
+            &mut scenario,
+            &conditions,
+            map.as_ref().map(|it| it.fence()),
+        );
+        let map = map.filter(|_| scenario.class.schedule == ScheduleKind::Cells);
+        let cells = map.map(|map| {
+            let crowd = match conditions.control {
+                Some(Control::FewLevels) => 40,
+                _ => scenario.rovers().len(),
+            };
+            let timing = Timing::of(&scenario.class);
+            Arc::new(Cells::new(map, timing, scenario.stations.len(), crowd))
+        });
         let mut sections = Vec::new();
         if scenario.ground.is_some() && conditions.drift > 0.0 {
             let terrain = Terrain::of(&scenario);
             sections.extend(scenario.stations.iter().map(|it| terrain.nearest(it.place)));
         }
         let subject = Subject {
-            homes: vec![OnceLock::new(); scenario.stations.len()],
-            is_fixed: fixed_stations(&scenario),
+            cells,
             scenario,
             conditions,
             apertures,
@@ -104,31 +125,32 @@ impl Subject {
         Some((site, tuning))
     }
 
-    /// As [`ApertureRules::standpoint`], under this subject's rules for any run.
-    pub(crate) fn standpoint(
-        &self,
-        rules: &ApertureRules,
-        id: usize,
-        fix: Place,
-    ) -> Option<Standpoint> {
-        let station = &self.scenario.stations[id];
-        let find = || rules.standpoint(station.role, fix);
-        if fix == station.place {
-            *self.homes[id].get_or_init(find)
-        } else {
-            find()
+    /// The same mesh standing still, in runs that are never scored.
+    pub(super) fn rehearsing(&self) -> Self {
+        let mut subject = self.clone();
+        (subject.conditions.drift, subject.seed) = (0.0, !self.seed);
+        subject.scenario.moves.clear();
+        subject
+    }
+
+    /// What is done to its runs, in words.
+    pub(crate) fn describe(&self) -> String {
+        let radio = self.scenario.impairments;
+        let mut words = format!(
+            "{}% of all stations fail, power has steps of {} dB, fixes are up to {} m out, and shadowing is {}",
+            self.conditions.down, radio.power_step_db, radio.position_error_m, radio.shadowing,
+        );
+        let changes = self.conditions.changes();
+        if !changes.is_empty() {
+            words += &format!(", with {}", changes.join(" "));
         }
+        words
     }
 
     /// The seed of a run's keys, and that of the draws which the keys decide slot by slot.
     pub(crate) fn key_seeds(&self, run: Run) -> [u64; 2] {
-        let key = if self.conditions.keys == Keys::Captured {
-            0
-        } else {
-            run
-        };
         [
-            draws("keys", &[self.seed, key]).random(),
+            draws("keys", &[self.seed, run]).random(),
             draws("slots", &[self.seed, run]).random(),
         ]
     }
@@ -148,9 +170,10 @@ impl Subject {
         let rng = &mut self.draws("trial", run);
         let mut mesh = self.scenario.mesh_at(self.scripted(run));
         mesh.posts.clear();
+        let ranges_m = mesh.ranges_m.iter_mut().chain([&mut mesh.range_m]);
+        ranges_m.for_each(|range_m| *range_m *= self.conditions.reach);
         for (id, place) in mesh.stations.iter_mut().enumerate() {
-            let drifts =
-                self.conditions.drift > 0.0 && self.scenario.stations[id].role == Role::Rover;
+            let drifts = self.conditions.drift > 0.0 && self.scenario.stations[id].is_free_rover();
             if drifts && rng.random_bool(self.conditions.moving / 100.0) {
                 *place = self.drifted(id, *place, rng);
             }
@@ -170,11 +193,7 @@ impl Subject {
     /// A place within the drift of `from`, and no farther off the floor.
     fn drifted(&self, id: usize, from: Place, rng: &mut SmallRng) -> Place {
         let distance_m = self.conditions.drift * rng.random::<f64>().sqrt();
-        let (north, east) = rng.random_range(0.0..TAU).sin_cos();
-        let to = Place {
-            x_m: from.x_m + distance_m * east,
-            y_m: from.y_m + distance_m * north,
-        };
+        let to = shifted(from, distance_m, rng.random_range(0.0..TAU));
         self.sections.get(id).map_or(to, |section| {
             let ([ahead_m, left_m], rim_m) = (section.offsets(to), section.offsets(from)[1].abs());
             let rim_m = rim_m.max(section.half_width_m);
@@ -186,9 +205,16 @@ impl Subject {
     fn check(&self) -> Result<()> {
         let (conditions, schedule) = (&self.conditions, self.scenario.class.schedule);
         let is_tuned = conditions.tuning()? != ApertureTuning::default();
+        let shares_levels = conditions.control == Some(Control::SharedLevel);
         ensure!(
-            !is_tuned || schedule == ScheduleKind::Apertures,
+            !is_tuned
+                || schedule == ScheduleKind::Apertures
+                || (shares_levels && self.cells.is_some()),
             "that tuning or control is for the apertures schedule"
+        );
+        ensure!(
+            !conditions.need_cells() || self.cells.is_some(),
+            "that condition is for a scenario with a fence"
         );
         ensure!(
             !matches!(conditions.control, Some(Control::Mixture | Control::Turns))
@@ -197,17 +223,29 @@ impl Subject {
         );
         let usual_posts = conditions.receiver == Receiver::Packet && conditions.reach == 1.0;
         ensure!(
-            !conditions.plays_protocol()
-                || (usual_posts && !is_tuned && conditions.keys == Keys::Hidden),
-            "the protocol is played only with the stations' own tuning, receiver and reach, and hidden keys"
+            !conditions.plays_protocol() || (usual_posts && !is_tuned && !conditions.need_cells()),
+            "the protocol is played only with the stations' own tuning, gate, radio, receiver and reach"
         );
         Ok(())
     }
 }
 
-pub(super) fn fixed_stations(scenario: &Scenario) -> Vec<bool> {
-    let roles = scenario.roles().into_iter();
-    roles
-        .map(|it| matches!(it, Role::Decoy | Role::Relay))
-        .collect()
+/// Where a scenario states no power step or error, gives it those that its radio is planned with.
+fn impair(scenario: &mut Scenario, conditions: &Conditions, fence: Option<&Fence>) {
+    let usual = Fence::empty(scenario.range_m);
+    let radio = RadioProfile::of(scenario.class.radio);
+    let step_db = radio.map_or(usual.power_step_db, |it| it.power_step_db);
+    let error_m = fence.unwrap_or(&usual).fix_error_m;
+    let stated = &mut scenario.impairments;
+    for (stated, planned) in [
+        (&mut stated.power_step_db, step_db),
+        (&mut stated.position_error_m, error_m),
+    ] {
+        if *stated == 0.0 && !conditions.ideal {
+            *stated = planned;
+        }
+    }
+    if conditions.control == Some(Control::WideFixes) {
+        stated.position_error_m = 3.0 * error_m;
+    }
 }

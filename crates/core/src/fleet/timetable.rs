@@ -20,13 +20,21 @@ pub struct Timetable {
 
 /// What a slot is for in the cells that are open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum CellSlot {
+pub enum CellSlot {
     /// Everyone in the cell speaks with one probability.
-    Contest { round: usize },
+    Contest {
+        /// Its place in the block.
+        round: usize,
+    },
     /// The listener names the rovers that it has heard.
     Echo,
     /// One rover speaks in both halves of a pair, and the listener in one.
-    Poll { pair: usize, half: u32 },
+    Poll {
+        /// Its place in the block.
+        pair: usize,
+        /// 0 or 1.
+        half: u32,
+    },
 }
 
 impl Timetable {
@@ -79,11 +87,8 @@ impl Timetable {
         Some((offset % self.colours, slot))
     }
 
-    /// Every offset of a block of cells that is used, with its [`Self::cell_slot`].
-    pub(crate) fn cell_slots(
-        &self,
-        block: &Block,
-    ) -> impl Iterator<Item = (usize, usize, CellSlot)> {
+    /// Every offset of a block of cells that is used, with the colour that is open and what for.
+    pub fn cell_slots(&self, block: &Block) -> impl Iterator<Item = (usize, usize, CellSlot)> {
         (0..block.slots as usize).map_while(|offset| {
             let (colour, slot) = self.cell_slot(block, offset)?;
             Some((offset, colour, slot))

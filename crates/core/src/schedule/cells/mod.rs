@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 
 use self::cues::{Cues, Gate};
 use super::draws::{Bits, Draws, Purpose, Stream, WORD_VALUES};
-use super::levels::law;
+use super::levels::{ContentionLevel, law};
 use super::{Schedule, Senses};
 use crate::fleet::timetable::{CellSlot, Timetable};
 use crate::{Block, FULL_RANGE, FenceMap, Fleet, PhaseKind, Place, Plan, Role, StationId};
@@ -35,11 +35,16 @@ struct Draft<'a> {
     plan: &'a mut Plan,
 }
 
+/// The law of a cell's levels, in a fleet of so many rovers.
+pub fn cell_levels(rovers: usize) -> Vec<ContentionLevel> {
+    // A depot may hold every rover. The law for twice as many is off by a millionth for them.
+    law(2 * (rovers + 1))
+}
+
 impl CellSchedule {
     pub(super) fn new(fleet: &Arc<Fleet>, first: StationId, stations: usize) -> Self {
-        // A depot may hold every rover. The law for twice as many is off by a millionth for them.
         let mut below = 0.0;
-        let levels = law(2 * (fleet.rovers() + 1)).into_iter().map(|level| {
+        let levels = cell_levels(fleet.rovers()).into_iter().map(|level| {
             below += level.share;
             [below, level.probability]
                 .map(|it| (it * WORD_VALUES) as u32)
