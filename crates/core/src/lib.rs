@@ -11,10 +11,9 @@ extern crate alloc;
 #[cfg(feature = "std")]
 extern crate std;
 
+mod account;
 mod algorithms;
-#[allow(dead_code, unused_imports)]
 mod book;
-#[allow(dead_code)]
 mod carrier;
 mod catch_up;
 mod crypto;
@@ -25,7 +24,6 @@ mod gossip;
 mod node;
 mod rekey;
 mod schedule;
-mod season;
 mod set;
 mod storage;
 mod table;
@@ -38,6 +36,7 @@ pub use algorithms::{
     RunContext, Stateful,
 };
 pub use book::decision::{Decision, LEARNABLE_RUNS};
+pub use book::order_id::OrderId;
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};
 pub use crypto::seal::{Seal, TAG_LEN};
@@ -67,11 +66,11 @@ pub use schedule::cells::cues::{Cues, Gate, Seat};
 pub use schedule::plan::{FULL_RANGE, Plan};
 pub use schedule::radio_use::{FleetUse, RadioUse};
 pub use schedule::{FleetPlanner, Planner, aloha_share};
-pub use season::outbox::{Order, OrderFate, OrderId, OrderRefusal};
 pub use storage::fate::{Fate, Inquiry, Tracked};
 pub use storage::index::KEYS_KEPT;
 pub use storage::input::{Ack, Change, Input, Refusal};
 pub use storage::intake::Screened;
+pub use storage::outbox::{Order, OrderFate, OrderRefusal};
 pub use storage::outcome::{Outcome, Recovery};
 pub use storage::receipt::{BadReceipt, InputNumber, Receipt};
 pub use storage::store::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};

@@ -1,3 +1,4 @@
+use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -5,15 +6,18 @@ use core::hash::{Hash, Hasher};
 
 use serde::Serialize;
 
+use crate::account::{Account, Decided};
 use crate::algorithms::shown;
+use crate::carrier::Carrier;
 use crate::crypto::seal::fill;
-use crate::storage::account::Account;
+use crate::fenced::Fenced;
 use crate::storage::intake::Request;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
-use crate::vote::round::Round;
+use crate::vote::Gossiper;
 use crate::{
-    Ack, Decision, Fate, Fleet, Input, Inquiry, Keys, MemoryStore, Order, OrderFate, OrderId,
-    OrderRefusal, Outcome, Refusal, Run, Screened, Slot, StationId, Store, StoreError, Time, Write,
+    Ack, Decision, Fate, Fleet, Input, Inquiry, Keys, LEARNABLE_RUNS, Order, OrderFate, OrderId,
+    OrderRefusal, Outcome, Refusal, Role, Run, RunReport, Screened, Slot, StationId, Store,
+    StoreError, Time, Write,
 };
 
 /// How a station came to be running.
@@ -75,12 +79,14 @@ pub struct NodeStatus {
     pub input: Vec<u64>,
     /// The entries known in the run under way.
     pub entries: usize,
-    /// The votes known for that run's leading table.
+    /// The votes known for that run's motion.
     pub votes: usize,
     /// Whether the station has voted in it.
     pub voted: bool,
-    /// Whether it holds a table that a quorum voted for. This is no outcome: only the deadline is.
+    /// Whether it holds a motion that a quorum voted for. This is no outcome: only the deadline is.
     pub decided: bool,
+    /// How far the last run got, on the fence.
+    pub last_run: Option<RunReport>,
 }
 
 /// One station's protocol. Its driver owns the clock, the radio and the disk.
@@ -98,7 +104,15 @@ pub struct Node {
     now: Option<Time>,
     in_step: bool,
     account: Account,
-    round: Option<Round>,
+    /// None for a station that only sends filler.
+    carrier: Option<Box<dyn Carrier>>,
+    /// The run that the carrier is in.
+    playing: Option<Run>,
+    /// The last run whose motion has gone to the disk.
+    motion_saved: Option<Run>,
+    /// The decision of the book that the station holds, unless it has committed or learned it. It
+    /// stands once a decided run follows that book.
+    unproven: Option<(Run, Decision)>,
     /// Saved, and waiting for their deadline.
     unpublished: VecDeque<Outcome>,
     events: VecDeque<Event>,
@@ -109,7 +123,11 @@ pub struct Node {
 impl Hash for Node {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (self.id, self.now, self.in_step).hash(state);
-        (&self.account, &self.round, &self.unpublished).hash(state);
+        (&self.account, self.playing, &self.unpublished).hash(state);
+        (self.motion_saved == self.playing).hash(state);
+        if let Some(carrier) = self.active() {
+            carrier.fingerprint(state);
+        }
     }
 }
 
@@ -123,15 +141,30 @@ impl Node {
         store: &(impl Store + ?Sized),
     ) -> Result<Self, StoreError> {
         let (Boot::First { salt } | Boot::Restart { salt }) = boot;
+        let has_run = matches!(boot, Boot::Restart { .. });
+        let account = Account::load(fleet.clone(), id, salt, has_run, store)?;
+        let mut carrier = carrier_of(&fleet, id, salt);
+        if let Some(carrier) = &mut carrier {
+            carrier.hold_book(account.book.clone());
+            let latest = account.saved_at().and_then(Time::run).into_iter();
+            for run in latest.flat_map(|run| run.saturating_sub(LEARNABLE_RUNS)..=run) {
+                if let Some(decision) = Decision::known(run, store)? {
+                    carrier.hold_decision(run, &decision);
+                }
+            }
+        }
         Ok(Node {
-            account: Account::load(fleet.clone(), id, boot, store)?,
+            account,
+            carrier,
             fleet,
             id,
             keys,
             salt,
             now: None,
             in_step: false,
-            round: None,
+            playing: None,
+            motion_saved: None,
+            unproven: None,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
         })
@@ -146,6 +179,9 @@ impl Node {
             let slot = self.fleet.timing().slots_per_run;
             self.now = Some(Time::At { run, slot });
             self.account.succeed(&previous.account, run + 1);
+            if let Some(carrier) = &mut self.carrier {
+                carrier.hold_book(self.account.book.clone());
+            }
         }
     }
 
@@ -174,7 +210,8 @@ impl Node {
             }
             self.play(slot);
         }
-        self.account.save_learned();
+        let learned = self.carrier.as_mut().map(|carrier| carrier.take_learned());
+        (learned.into_iter().flatten()).for_each(|(run, decision)| self.learn(run, decision));
         self.account.saver.allow_retry();
         self.publish();
         true
@@ -189,36 +226,42 @@ impl Node {
     /// Takes what the radio received in `slot` of the current run. Anything but a frame that was
     /// sealed for that slot changes nothing.
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        if let Some(round) = self.round.as_mut().filter(|_| self.in_step) {
-            let Account {
-                durable, season, ..
-            } = &mut self.account;
-            round.hear(slot, frame, &durable.archive, &mut season.catch_up);
+        let is_listening = self.in_step && self.playing.is_some();
+        if let Some(carrier) = self.carrier.as_mut().filter(|_| is_listening) {
+            carrier.hear(slot, frame);
         }
     }
 
     /// Whether [`hear`](Self::hear) would look at a frame in `slot`, as things stand.
     #[inline]
     pub fn opens(&self, slot: Slot) -> bool {
-        self.in_step && self.round.as_ref().is_some_and(|round| round.opens(slot))
+        self.in_step && self.active().is_some_and(|carrier| carrier.opens(slot))
     }
 
     /// What a rover's plan follows from on cells, in the block that the station has advanced to.
     pub fn cues(&self) -> Option<crate::Cues> {
-        None
+        self.active()?.cues()
+    }
+
+    /// Says whether the station has an announcement to pass on, for which a rover on cells needs
+    /// slots.
+    pub fn ask_for_parcels(&mut self, has_notice: bool) {
+        if let Some(carrier) = &mut self.carrier {
+            carrier.ask_for_parcels(has_notice);
+        }
     }
 
     /// Whether the run can do without this station's frame in `slot`.
     pub fn spares(&self, slot: Slot) -> bool {
-        self.round.as_ref().is_none_or(|round| round.spares(slot))
+        self.active().is_none_or(|carrier| carrier.spares(slot))
     }
 
     /// Writes to `frame`, which is [`Timing::frame_len`](crate::Timing) long, what the station
     /// says in `slot` of the current run. It changes nothing, so a driver may skip the frames that
     /// nobody hears.
     pub fn frame(&self, slot: Slot, frame: &mut [u8]) {
-        match &self.round {
-            Some(round) => round.frame(slot, self.salt, &self.account.season.catch_up, frame),
+        match self.active() {
+            Some(carrier) => carrier.frame(slot, self.salt, frame),
             None => fill(
                 &self.keys.filler_key(),
                 [slot, self.id.into(), self.salt],
@@ -254,20 +297,23 @@ impl Node {
 
     /// Offers an order. It is acknowledged once it has a [fate](Self::order_fate).
     pub fn order(&mut self, order: Order) -> Result<(), OrderRefusal> {
-        let now = self.now.filter(|_| self.in_step);
-        self.account
-            .season
-            .take_order(order, now.map(Time::next_run))?;
-        self.account.save_season();
+        let first_run = self.now.filter(|_| self.in_step).map(Time::next_run);
+        if (self.account.outbox).take(&self.fleet, self.id, order, first_run)? {
+            self.account.save_outbox();
+        }
         Ok(())
+    }
+
+    /// Stops offering an order. Its [fate](Self::order_fate) says so once the disk has that. A run
+    /// that has started may still carry it.
+    pub fn withdraw(&mut self, id: OrderId) {
+        self.account.outbox.withdraw(id);
+        self.account.save_outbox();
     }
 
     /// What has become of an order. None unless the disk has it.
     pub fn order_fate(&self, id: OrderId) -> Option<OrderFate> {
-        Some(match self.account.season.order_fate(id)? {
-            OrderFate::Carried(run) if !self.is_over(run) => OrderFate::Waiting,
-            fate => fate,
-        })
+        self.account.saved_outbox.fate(id, |run| self.is_over(run))
     }
 
     /// The next write for [`Store::put`]. No other follows until [`written`](Self::written).
@@ -278,25 +324,24 @@ impl Node {
 
     /// Reports whether the last write was synced.
     pub fn written(&mut self, synced: bool) {
-        let Account { saver, durable, .. } = &mut self.account;
-        let Some(saved) = saver.finish(durable, synced) else {
+        let Some((saved, has_orders)) = self.account.written(synced) else {
             return;
         };
         for (ticket, answer) in saved.answers {
             self.events.push_back(Event::Answer { ticket, answer });
         }
-        if self.account.season.saved(&MemoryStore(saved.cargo.records)) {
+        if has_orders {
             self.events.push_back(Event::OrdersSaved);
         }
         let learned = saved.cargo.learned.iter();
         self.events
             .extend(learned.map(|&(run, _)| Event::Learned(run)));
-        if let Some(round) = &mut self.round {
-            if saved.cargo.vote == Some(round.run()) {
-                round.cast_vote();
-            }
-            self.account.enter(round);
+        if let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing)
+            && saved.cargo.vote == Some(run)
+        {
+            carrier.cast_vote();
         }
+        self.take_part();
         self.unpublished.extend(saved.cargo.outcomes);
         self.publish();
     }
@@ -363,7 +408,11 @@ impl Node {
         let by_clock = latest.map(|run| run + Run::from(self.is_over(run)));
         let under_way = by_clock.max(ended.map(|run| run + 1)).unwrap_or(0);
         let unsaved = self.account.saver.unsaved().map(|outcome| outcome.run);
-        Inquiry::new(self.id, &self.account, unsaved.fold(under_way, Run::min))
+        let (intake, open_run) = (
+            &self.account.durable.intake,
+            unsaved.fold(under_way, Run::min),
+        );
+        Inquiry::new(self.id, intake, self.account.is_recovering(), open_run)
     }
 
     /// The clock at the last write.
@@ -373,7 +422,7 @@ impl Node {
 
     /// The station's state.
     pub fn status(&self) -> NodeStatus {
-        let (entries, votes, voted) = self.round.as_ref().map(Round::progress).unwrap_or_default();
+        let progress = self.active().map(Carrier::progress).unwrap_or_default();
         let totals = self
             .account
             .durable
@@ -386,27 +435,29 @@ impl Node {
             recovering: self.account.is_recovering(),
             disk_failing: self.account.saver.has_failed(),
             input: shown(self.fleet.fields(), totals).map(u64::from).collect(),
-            entries,
-            votes,
-            voted,
-            decided: self.round.as_ref().is_some_and(Round::is_decided),
+            entries: progress.entries,
+            votes: progress.votes,
+            voted: progress.voted,
+            decided: self.active().is_some_and(Carrier::is_decided),
+            last_run: self
+                .carrier
+                .as_ref()
+                .and_then(|it| it.last_report().cloned()),
         }
     }
 
+    /// The carrier, while it is in a run.
+    fn active(&self) -> Option<&dyn Carrier> {
+        self.carrier.as_deref().filter(|_| self.playing.is_some())
+    }
+
     fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
-        if !self.fleet.is_rover(self.id) {
-            return;
-        }
         self.close();
-        self.account.start_run(run);
-        if let Some(before) = before {
+        if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {
             let missed = before.next_run()..run;
-            for run in missed
-                .start
-                .max(run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2))
-                ..run
-            {
-                self.account.abort(run);
+            let recent = run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2);
+            for run in missed.start.max(recent)..run {
+                self.account.close(run, None, false);
             }
             // Two runs are enough for a copy, or for the machine that this is a snapshot of, to be counted.
             if missed.end - missed.start >= 2 {
@@ -417,26 +468,85 @@ impl Node {
         // An earlier start may have entered this run, voted in it, or saved its outcome.
         let under_way_at_boot = before.is_none();
         let may_have_outcome = under_way_at_boot && slot >= self.fleet.timing().guard_slot;
-        self.round = Round::new(self.fleet.clone(), self.id, &self.keys, !under_way_at_boot)
-            .filter(|_| !may_have_outcome);
+        if let Some(carrier) = self.carrier.as_mut().filter(|_| !may_have_outcome) {
+            carrier.start_run(&self.keys, under_way_at_boot);
+            self.playing = Some(run);
+        }
     }
 
     fn play(&mut self, slot: Slot) {
         if slot >= self.fleet.timing().guard_slot {
-            return self.close();
-        }
-        if let Some(round) = &mut self.round {
-            let run = round.run();
-            round.advance(slot, |table| self.account.season.late_senders(table, run));
-            self.account.enter(round);
-            self.account.vote(round);
-            (self.account.season).follow(round.table(), run, round.is_decided());
+            self.close();
+        } else if let Some((carrier, _)) = self.carrier.as_mut().zip(self.playing) {
+            carrier.advance(slot);
+            self.take_part();
         }
     }
 
+    /// Enters a rover, and saves the run's motion, as each falls due.
+    fn take_part(&mut self) {
+        let playing = self.playing.filter(|_| self.fleet.is_rover(self.id));
+        let Some((carrier, run)) = self.carrier.as_mut().zip(playing) else {
+            return;
+        };
+        if carrier.takes_own_entry()
+            && let Some((entry, bundle)) = self.account.enter(run)
+        {
+            carrier.enter(entry, bundle);
+        }
+        if let Some(motion) = carrier.motion().filter(|_| self.motion_saved != playing) {
+            self.motion_saved = playing;
+            self.account.save_motion(motion);
+        }
+    }
+
+    /// Freezes the run, settles its motion, and saves a rover's outcome.
     fn close(&mut self) {
-        if let Some(round) = self.round.take() {
-            self.events.extend(self.account.close(&round));
+        let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
+            return;
+        };
+        let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
+        let heard_copy = carrier.has_foreign_own_entry();
+        carrier.end_run();
+        let settled = motion.as_ref().map(|motion| motion.settle(&self.fleet));
+        let (book, decision) = settled.map(|it| (Arc::new(it.0), it.1)).unzip();
+        let decision = decision.flatten();
+        match &book {
+            Some(book) => {
+                carrier.hold_book(book.clone());
+                self.account.take_book(book.clone());
+            }
+            None => self.account.book.rehearse(&self.fleet),
+        }
+        if let Some(decision) = decision.as_ref().filter(|_| is_decided) {
+            carrier.hold_decision(run, decision);
+        }
+        if !self.fleet.is_rover(self.id) {
+            return;
+        }
+        let mut decided = None;
+        if let Some(motion) = &motion {
+            match (is_decided, self.unproven.take()) {
+                (false, _) => self.unproven = decision.map(|decision| (run, decision)),
+                (true, earlier) => {
+                    if let Some((run, it)) = earlier.filter(|it| Some(it.0) == motion.follows()) {
+                        carrier.hold_decision(run, &it);
+                        self.learn(run, it);
+                    }
+                    (self.events).extend(decision.is_none().then_some(Event::AlgorithmFailed(run)));
+                    decided = Some(Decided { motion, decision });
+                }
+            }
+        }
+        let closed = self.account.close(run, decided, heard_copy);
+        (self.events).extend(closed.clone_heard.then_some(Event::CloneHeard(run)));
+        (self.events).extend(closed.overflows.then_some(Event::RecoveryOverflow(run)));
+    }
+
+    fn learn(&mut self, run: Run, decision: Decision) {
+        self.unproven.take_if(|it| it.0 == run);
+        if self.fleet.is_rover(self.id) {
+            self.account.saver.save_learned(run, decision);
         }
     }
 
@@ -449,5 +559,15 @@ impl Node {
             self.events
                 .extend(self.unpublished.pop_front().map(Event::Outcome));
         }
+    }
+}
+
+fn carrier_of(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Option<Box<dyn Carrier>> {
+    match (fleet.roles().get(usize::from(id))?, fleet.fence()) {
+        (Role::Rover | Role::Relay, Some(_)) => {
+            Some(Box::new(Fenced::new(fleet.clone(), id, salt)))
+        }
+        (Role::Rover, None) => Some(Box::new(Gossiper::new(fleet.clone(), id))),
+        _ => None,
     }
 }

@@ -157,7 +157,7 @@ fn a_bad_choice_says_what_is_wrong() {
         ("median", "is unknown: this program has census, min[:FIELD]"),
         ("minimum", ", mine, "),
         ("min max min", "\"min\" is listed twice"),
-        ("top:0", "from 1 to 10000"),
+        ("top:0", "from 1 to 20000"),
         ("top:3:a:b", "must be top[:K][:FIELD]"),
         ("top:-1", "must be top[:K][:FIELD]"),
         ("min:", "must be min[:FIELD]"),

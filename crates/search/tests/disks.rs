@@ -82,20 +82,27 @@ fn an_input_taken_on_an_old_disk_is_laid_on_the_meshs_tally() {
     });
 }
 
+/// Plays a run in which only Y hears anything from so many `blocks` after the vote slot. All endorse
+/// in the first block, and vote in the next.
+fn let_only_y_hear(world: &mut World, blocks: Slot) -> Run {
+    let timing = *world.sim().fleet().timing();
+    play_to(world, timing.vote_slot + blocks * timing.block_slots);
+    world.act(Deafen(ROVERS.into_iter().filter(|&id| id != Y).collect()));
+    let run = world.play_run();
+    world.act(Deafen(Vec::new()));
+    run
+}
+
 #[test]
 fn a_tally_that_one_station_committed_outlives_that_stations_absence() {
-    // Votes that are all cast at one slot are the ones that a single station can be left to hear.
     from_ten(|world| {
         add(world, 5);
-        play_to(world, world.sim().fleet().timing().vote_slot);
-        world.act(Deafen(ROVERS.into_iter().filter(|&id| id != Y).collect()));
-        let run = world.play_run();
+        let run = let_only_y_hear(world, 1);
         let committed = |&id: &StationId| outcome(world, id, run).decision.is_some();
         assert_eq!(
             ROVERS.into_iter().filter(committed).collect::<Vec<_>>(),
             [Y]
         );
-        world.act(Deafen(Vec::new()));
         world.act(Crash(Y));
         come_back_from_backup(world);
         assert_eq!(counted_in_next_run(world), None);
@@ -106,10 +113,7 @@ fn a_tally_that_one_station_committed_outlives_that_stations_absence() {
 /// Y alone saves X at 15, and stays away while X recovers at 10.
 fn recover_without_a_minority(world: &mut World) {
     add(world, 5);
-    let others = ROVERS.into_iter().filter(|id| ![X, Y].contains(id));
-    world.act(Deafen(others.collect()));
-    world.play_run();
-    world.act(Deafen(Vec::new()));
+    let_only_y_hear(world, 0);
     world.act(Cut(vec![vec![Y]]));
     come_back_from_backup(world);
     assert_eq!(counted_in_next_run(world), None);
@@ -135,13 +139,36 @@ fn a_minoritys_uncounted_tally_does_not_displace_a_later_one() {
 }
 
 #[test]
-fn a_minoritys_tally_may_bring_back_an_input_that_was_not_yet_called_lost() {
+fn a_book_that_a_committed_run_has_passed_over_never_comes_back() {
     from_ten(|world| {
         recover_without_a_minority(world);
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Waiting { .. }));
         restart_and_meet_the_minority(world);
-        assert_eq!(counted_in_next_run(world), Some(18));
+        assert_eq!(counted_in_next_run(world), Some(13));
+        assert!(matches!(fate(world, SECOND_OFFER), Fate::Lost { .. }));
+    });
+}
+
+#[test]
+fn a_book_that_one_station_saved_and_none_committed_may_be_followed() {
+    from_ten(|world| {
+        add(world, 5);
+        let saved = let_only_y_hear(world, 0);
+        assert!(
+            ROVERS
+                .iter()
+                .all(|&id| outcome(world, id, saved).decision.is_none())
+        );
+        come_back_from_backup(world);
+        assert_eq!(counted_in_next_run(world), None);
+        assert_eq!(counted_in_next_run(world), Some(15));
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Counted { .. }));
+        let learned = world
+            .sim()
+            .node(X)
+            .unwrap()
+            .learned(saved, world.sim().store(X));
+        assert_eq!(learned.unwrap().unwrap().result["sum"], 15);
     });
 }
 
@@ -185,6 +212,7 @@ fn a_key_that_was_never_sent_is_not_called_counted() {
 #[test]
 fn a_crash_before_the_vote_leaves_the_mesh_nothing_to_correct() {
     from_ten(|world| {
+        add(world, 5);
         world.step();
         world.act(Crash(X));
         let entered = world.play_run();

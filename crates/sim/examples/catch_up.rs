@@ -72,7 +72,15 @@ fn main() -> anyhow::Result<()> {
         for &sender in &rovers[..options.senders] {
             let id = OrderId::of_key(&index.to_string());
             let text = "x".repeat(options.order_bytes);
-            sim.order(sender, Order { id, to: None, text })?;
+            sim.order(
+                sender,
+                Order {
+                    id,
+                    to: None,
+                    text,
+                    last_run: None,
+                },
+            )?;
         }
         (1..timing.guard_slot / timing.block_slots).for_each(|_| sim.step(&mut ()));
         let is_decided = |&&id: &&StationId| sim.node(id).is_some_and(|it| it.status().decided);

@@ -10,7 +10,8 @@ use quiet_mesh_core::{
     Catalog, Change, Event, Field, Fleet, Input, Member, MemoryStore, Order, OrderFate, OrderId,
     OrderRefusal, Role, Run, Slot, Stateful, StationId,
 };
-use quiet_mesh_sim::air::Reception;
+use quiet_mesh_scenario::Link;
+use quiet_mesh_sim::air::{Medium, Reception};
 use quiet_mesh_sim::{Disk, Power, Probe, Sim, WriteFault};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -81,18 +82,28 @@ fn restart_with(sim: &mut Sim, id: StationId, store: MemoryStore) {
 fn order(key: &str, to: Option<StationId>, len: usize) -> Order {
     let text = key.chars().cycle().take(len).collect();
     let id = OrderId::of_key(key);
-    Order { id, to, text }
+    Order {
+        id,
+        to,
+        text,
+        last_run: None,
+    }
 }
 
 fn fate(sim: &Sim, id: StationId, key: &str) -> Option<OrderFate> {
     sim.node(id).unwrap().order_fate(OrderId::of_key(key))
 }
 
+fn delivered(run: Run, unconfirmed: u16) -> Option<OrderFate> {
+    Some(OrderFate::Delivered { run, unconfirmed })
+}
+
 /// Plays the next run to just before its guard slot, by when a small fleet has decided.
 fn play_until_decided(sim: &mut Sim) {
     let timing = *sim.fleet().timing();
     (1..timing.guard_slot / timing.block_slots).for_each(|_| sim.step(&mut ()));
-    assert!(rovers(sim).all(|id| sim.node(id).unwrap().status().decided));
+    let mut nodes = rovers(sim).filter_map(|id| sim.node(id));
+    assert!(nodes.all(|node| node.status().decided));
 }
 
 #[test]
@@ -152,22 +163,103 @@ fn a_brief_crash_or_a_lost_disk_costs_no_site_and_a_long_absence_does() {
     assert_eq!(play(&mut sim)["sites:3"], json!({}));
 }
 
+/// Plays a run that `survivor` alone commits: the others lose power just before its guard slot.
+fn commit_alone(sim: &mut Sim, survivor: StationId) -> Value {
+    play_until_decided(sim);
+    let others = Vec::from_iter(rovers(sim).filter(|&id| sim.power(id) == Power::Up));
+    let others = || others.iter().filter(|&&id| id != survivor);
+    others().for_each(|&id| sim.crash(id));
+    let run = sim.play_run(&mut ());
+    others().for_each(|&id| sim.restart(id).unwrap());
+    committed(sim, survivor, run).unwrap().result
+}
+
 #[test]
-fn a_run_that_one_station_committed_is_followed_unless_that_station_is_missing() {
-    for (apart, follows, sites) in [(0..0, 0, json!({ "4": 9 })), (0..1, -1, json!({ "4": 2 }))] {
+fn a_run_that_one_station_committed_is_never_undone() {
+    for apart in [0..0, 5..6] {
         let mut sim = fleet(&ALL);
-        ask_for_site(&mut sim, 9, 4);
-        play_until_decided(&mut sim);
-        ask_for_site(&mut sim, 2, 4);
-        (1..24).for_each(|id| sim.crash(id));
-        sim.play_run(&mut ());
-        assert!(committed(&sim, 0, 0).is_some());
-        (1..24).for_each(|id| sim.restart(id).unwrap());
-        let result = play_without(&mut sim, apart);
-        assert_eq!(result["follows"].as_i64().unwrap_or(-1), follows);
+        sim.submit(5, 0, &Input::add(100));
         play(&mut sim);
-        assert_eq!(play(&mut sim)["sites:3"], sites);
+        sim.submit(5, 0, &Input::add(900));
+        [5, 9].map(|id| ask_for_site(&mut sim, id, 4));
+        assert_eq!(commit_alone(&mut sim, 5)["season_sum"], 1000);
+        for follows in 1..4 {
+            let result = play_without(&mut sim, apart.clone());
+            assert_eq!(result["follows"], follows);
+            assert_eq!(result["season_sum"], 1000);
+            assert_eq!(result["sites:3"], json!({ "4": 5 }));
+        }
     }
+}
+
+/// Lets station 0 be heard, and hear nothing.
+fn deafen_first(sim: &mut Sim) {
+    let near =
+        |from: StationId| (from.saturating_sub(3)..(from + 4).min(24)).map(move |to| (from, to));
+    let pairs = (0..24)
+        .flat_map(near)
+        .filter(|&(from, to)| from != to && to != 0);
+    let mut mesh = sim.medium().mesh().clone();
+    mesh.links = Some(
+        pairs
+            .map(|(a, b)| Link {
+                a,
+                b,
+                loss: 0.0,
+                one_way: true,
+            })
+            .collect(),
+    );
+    *sim.medium() = Medium::new(mesh, 1);
+}
+
+#[test]
+fn no_run_waits_for_a_deaf_rover_that_alone_committed_the_last() {
+    let mut sim = fleet(&["census"]);
+    add_to_all(&mut sim, 1);
+    play(&mut sim);
+    sim.crash(23);
+    commit_alone(&mut sim, 0);
+    deafen_first(&mut sim);
+    for run in 2..8 {
+        sim.play_run(&mut ());
+        for id in 1..23 {
+            assert_eq!(committed(&sim, id, run).unwrap().result["season_sum"], 24);
+        }
+    }
+}
+
+#[test]
+fn no_run_waits_for_a_deaf_rover_that_alone_saved_the_newest_book() {
+    let mut sim = fleet(&ALL);
+    play(&mut sim);
+    let older = Vec::from_iter(rovers(&sim).map(|id| sim.store(id).clone()));
+    play(&mut sim);
+    (1..24).for_each(|id| restart_with(&mut sim, id, older[usize::from(id)].clone()));
+    deafen_first(&mut sim);
+    let run = sim.play_run(&mut ());
+    for id in 1..24 {
+        assert_eq!(committed(&sim, id, run).unwrap().result["follows"], 0);
+    }
+}
+
+#[test]
+fn after_many_orders_a_rover_that_missed_a_run_commits_the_next() {
+    let mut sim = fleet_of(40, &Catalog::default(), &["census", "orders"]);
+    for (id, index) in rovers(&sim).flat_map(|id| (0..29).map(move |index| (id, index))) {
+        sim.order(id, order(&index.to_string(), Some(0), 2))
+            .unwrap();
+    }
+    let mut carried = 0;
+    while carried < 40 * 29 {
+        carried += play(&mut sim)["orders"].as_array().unwrap().len();
+    }
+    assert_eq!(carried, 40 * 29);
+    play_without(&mut sim, 0..1);
+    play(&mut sim);
+    commit_alone(&mut sim, 20);
+    assert_eq!(play(&mut sim)["count"], 1);
+    assert_eq!(play(&mut sim)["count"], 40);
 }
 
 /// Keeps every member's reading, and panics on a 13.
@@ -207,7 +299,7 @@ fn a_step_that_panics_or_outgrows_the_limit_aborts_and_leaves_the_state_as_it_wa
         );
     }
     ask_for_site(&mut sim, 0, 2);
-    assert_eq!(play(&mut sim), json!({ "diary": 2, "follows": 0 }));
+    assert_eq!(play(&mut sim), json!({ "diary": 2, "follows": 2 }));
 }
 
 #[test]
@@ -218,11 +310,12 @@ fn an_order_that_fills_the_room_crosses_the_mesh_in_one_run_and_is_told_at_the_d
     play_until_decided(&mut sim);
     (0..2).for_each(|_| sim.step(&mut ()));
     assert_eq!(fate(&sim, 0, "waypoint"), Some(OrderFate::Waiting));
-    let carried = json!([{ "id": sent.id, "from": 0, "to": 89, "text": sent.text }]);
+    let carried = json!([{ "id": sent.id, "from": 0, "to": 89, "text": sent.text, "given": 0, "last_run": null }]);
     assert_eq!(play(&mut sim)["orders"], carried);
     assert_eq!(fate(&sim, 0, "waypoint"), Some(OrderFate::Carried(0)));
     sim.order(0, sent).unwrap();
     assert_eq!(play(&mut sim)["orders"], json!([]));
+    assert_eq!(fate(&sim, 0, "waypoint"), delivered(0, 0));
 }
 
 #[test]
@@ -247,7 +340,7 @@ fn every_order_of_many_senders_is_carried_once_and_in_its_senders_order() {
                 .iter()
                 .position(|it| it.1 == json!(OrderId::of_key(&key)));
             let run = carried[place.unwrap()].0;
-            assert_eq!(fate(&sim, id, &key), Some(OrderFate::Carried(run)));
+            assert_eq!(fate(&sim, id, &key), delivered(run, 0));
             place
         });
         assert!(places.is_sorted());
@@ -267,7 +360,7 @@ fn a_sender_that_missed_the_run_is_told_of_it_and_repeats_nothing() {
         assert_eq!(fate(&sim, 0, "a").is_none(), is_wiped);
         sim.order(0, order("a", None, 100)).unwrap();
         (0..3).for_each(|_| assert_eq!(play(&mut sim)["orders"], json!([])));
-        assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(0)));
+        assert_eq!(fate(&sim, 0, "a"), delivered(0, 1));
     }
 }
 
@@ -284,6 +377,12 @@ impl Probe for Fading {
 
 #[test]
 fn a_sender_that_falls_silent_at_any_time_costs_the_others_no_commit() {
+    let is_out = |fate| {
+        matches!(
+            fate,
+            Some(OrderFate::Carried(_) | OrderFate::Delivered { .. })
+        )
+    };
     let mut fates = BTreeSet::new();
     for blocks in 1..12 {
         let mut sim = fleet(&ALL);
@@ -295,27 +394,95 @@ fn a_sender_that_falls_silent_at_any_time_costs_the_others_no_commit() {
             let commits = (1..24).filter_map(|id| committed(&sim, id, run));
             assert_eq!(commits.count(), 23, "silent after {blocks} blocks");
         }
-        assert!(matches!(fate(&sim, 20, "b"), Some(OrderFate::Carried(_))));
+        assert!(is_out(fate(&sim, 20, "b")));
         fates.insert(fate(&sim, 0, "a") == Some(OrderFate::Waiting));
         (0..2).for_each(|_| _ = play(&mut sim));
-        assert!(matches!(fate(&sim, 0, "a"), Some(OrderFate::Carried(_))));
+        assert!(matches!(
+            fate(&sim, 0, "a"),
+            Some(OrderFate::Delivered { .. })
+        ));
     }
     assert_eq!(fates.len(), 2, "some orders were out in time, and some not");
 }
 
+/// The texts of the orders in the runs that `id` has committed, with their runs.
+fn inbox(sim: &Sim, id: StationId) -> Vec<(Run, String)> {
+    let results =
+        (0..sim.time().next_run()).filter_map(|run| Some((run, committed(sim, id, run)?)));
+    let orders = results.flat_map(|(run, it)| {
+        let orders = it.result["orders"].as_array().unwrap().clone().into_iter();
+        orders.map(move |order| (run, order["text"].as_str().unwrap().to_owned()))
+    });
+    orders.collect()
+}
+
 #[test]
-fn an_order_whose_run_is_skipped_is_carried_again() {
-    let mut sim = fleet(&ALL);
-    sim.order(0, order("a", None, 10)).unwrap();
+fn an_order_that_only_its_sender_committed_is_carried_again() {
+    for to in [None, Some(9)] {
+        let mut sim = fleet(&ALL);
+        sim.order(0, order("a", to, 1)).unwrap();
+        commit_alone(&mut sim, 0);
+        assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(0)));
+        (0..3).for_each(|_| _ = play(&mut sim));
+        assert_eq!(inbox(&sim, 9), [(2, "a".to_owned())]);
+        assert_eq!(fate(&sim, 0, "a"), delivered(2, 0));
+    }
+}
+
+#[test]
+fn an_order_reaches_a_rover_that_died_in_its_run_however_long_that_is_away() {
+    let mut sim = fleet_of(12, &Catalog::default(), &ALL);
+    sim.order(0, order("a", Some(7), 1)).unwrap();
     play_until_decided(&mut sim);
-    (1..24).for_each(|id| sim.crash(id));
-    sim.play_run(&mut ());
+    sim.crash(7);
+    (0..40).for_each(|_| _ = play(&mut sim));
     assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(0)));
-    (1..24).for_each(|id| sim.restart(id).unwrap());
-    assert_eq!(play_without(&mut sim, 0..1)["follows"], Value::Null);
+    assert_eq!(inbox(&sim, 0).len(), 1);
+    sim.restart(7).unwrap();
+    (0..3).for_each(|_| _ = play(&mut sim));
+    assert_eq!(inbox(&sim, 7), [(41, "a".to_owned())]);
+    assert_eq!(fate(&sim, 0, "a"), delivered(41, 0));
+}
+
+#[test]
+fn a_wiped_sender_that_uses_a_key_again_is_not_told_of_the_first_order() {
+    let mut sim = fleet(&ALL);
+    sim.order(0, order("a", Some(9), 1)).unwrap();
     play(&mut sim);
-    assert_eq!(play(&mut sim)["orders"].as_array().unwrap().len(), 1);
-    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(3)));
+    restart_with(&mut sim, 0, MemoryStore::default());
+    sim.order(0, order("a", Some(9), 2)).unwrap();
+    play(&mut sim);
+    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Waiting));
+    (0..2).for_each(|_| _ = play(&mut sim));
+    assert_eq!(inbox(&sim, 9), [(0, "a".to_owned()), (2, "aa".to_owned())]);
+    assert_eq!(fate(&sim, 0, "a"), delivered(2, 0));
+}
+
+#[test]
+fn an_order_that_waited_shows_its_age_unless_it_has_expired_or_was_withdrawn() {
+    let mut sim = fleet(&ALL);
+    let until = |run, order| Order {
+        last_run: Some(run),
+        ..order
+    };
+    sim.order(0, order("old", Some(3), 1)).unwrap();
+    sim.order(0, until(2, order("expired", Some(3), 1)))
+        .unwrap();
+    sim.order(0, until(4, order("in time", Some(3), 1)))
+        .unwrap();
+    sim.order(0, order("withdrawn", Some(3), 1)).unwrap();
+    (0..4).for_each(|_| _ = play_without(&mut sim, 0..1));
+    assert_eq!(fate(&sim, 0, "expired"), Some(OrderFate::Expired));
+    let late = sim.order(0, until(3, order("late", None, 1)));
+    assert_eq!(late, Err(OrderRefusal::TooLate(4)));
+    sim.withdraw(0, OrderId::of_key("withdrawn"));
+    let orders = play(&mut sim)["orders"].take();
+    let ages = orders.as_array().unwrap().iter();
+    let ages = Value::from_iter(ages.map(|it| json!([it["text"], it["given"], it["last_run"]])));
+    assert_eq!(ages, json!([["o", 0, null], ["i", 0, 4]]));
+    assert_eq!(play(&mut sim)["orders"], json!([]));
+    assert_eq!(fate(&sim, 0, "in time"), delivered(4, 0));
+    assert_eq!(fate(&sim, 0, "withdrawn"), Some(OrderFate::Withdrawn));
 }
 
 #[test]
@@ -327,7 +494,7 @@ fn an_order_waits_out_a_cut_and_one_from_an_old_disk_is_never_carried_again() {
     play(&mut sim);
     assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(1)));
     sim.order(0, order("b", None, 10)).unwrap();
-    play(&mut sim);
+    (0..2).for_each(|_| _ = play(&mut sim));
     restart_with(&mut sim, 0, backup);
     (0..3).for_each(|_| assert_eq!(play(&mut sim)["orders"], json!([])));
     assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Unknown));
@@ -449,17 +616,17 @@ fn under_random_faults_every_order_is_carried_once_or_said_not_to_be() {
             let chain = successors(last, |it| results.get(&it["follows"].as_u64()?));
             assert!(chain.filter(|it| has(it, order)).count() <= 1, "{seed}");
             match sim.node(*sender).unwrap().order_fate(order.id) {
-                Some(OrderFate::Carried(run)) => {
+                Some(OrderFate::Delivered { run, .. }) => {
                     let result = committed(&sim, *sender, run).map(|it| it.result);
                     let result = result.as_ref().or(results.get(&run));
                     assert!(has(result.unwrap(), order), "{seed}");
                     carried += 1;
                 }
-                Some(OrderFate::Waiting) => panic!("seed {seed}: {order:?} still waits"),
                 Some(OrderFate::Unknown) | None => {
                     assert!(lost_disk, "{seed}");
                     missing += 1;
                 }
+                open => panic!("seed {seed}: {order:?} is {open:?}"),
             }
         }
     }

@@ -8,6 +8,7 @@ mod bytes;
 pub(crate) mod decision;
 pub(crate) mod entry;
 mod motion;
+pub(crate) mod order_id;
 pub(crate) mod orders;
 pub(crate) mod rows;
 mod settle;

@@ -21,7 +21,7 @@ const HEAD_LEN: usize = 96;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Motion {
     /// With this run's rows, and with the states that the run starts from.
-    pub(super) book: Book,
+    pub book: Book,
     pub(super) follows: Option<Run>,
     /// This run's claims, in ascending order of rover.
     pub(super) claims: Vec<(StationId, Salt)>,
@@ -95,11 +95,6 @@ impl Motion {
     /// The run whose book it builds on.
     pub fn follows(&self) -> Option<Run> {
         self.follows
-    }
-
-    /// The book that it leaves, but for the states and this run's orders.
-    pub fn book(&self) -> &Book {
-        &self.book
     }
 
     /// How many rovers it counts or grants a claim.

@@ -59,8 +59,7 @@ pub(crate) struct Dispatch {
 impl Letter {
     /// Tells apart two orders with one id, which a sender with a lost disk may take.
     pub fn content(&self) -> [u8; 8] {
-        let order = hash(&(self.to, &self.text));
-        (order ^ hash(&self.id)).to_le_bytes()
+        (hash(&(self.to, &self.text)) ^ u64::from_le_bytes(self.id.0)).to_le_bytes()
     }
 
     fn size(&self) -> usize {

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use crate::LEARNABLE_RUNS;
-use crate::table::Digest;
+use crate::book::Digest;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 use crate::wire::blob::{Combination, GENERATION, MAX_PIECES, Share};
 use crate::{MAX_STATIONS, Run, StationId, TAG_LEN};
@@ -15,7 +15,7 @@ const INDEX_BITS: u32 = MAX_PIECES.ilog2();
 const GENERATION_BITS: u32 = (MAX_PIECES / GENERATION).ilog2();
 
 /// The bytes of a frame's body that are no piece: the header and the rest of the message.
-const OVERHEAD: usize = 28;
+const OVERHEAD: usize = 30;
 
 pub(crate) fn piece_len(frame_len: usize) -> usize {
     frame_len - TAG_LEN - OVERHEAD
@@ -26,8 +26,8 @@ pub(crate) fn piece_len(frame_len: usize) -> usize {
 pub(crate) enum Topic {
     /// What an earlier run decided.
     Decision(Run),
-    /// What a table takes over from the run that it follows, under a few bits of its digest.
-    Inheritance(u16),
+    /// What a motion has beyond its table, under a few bits of the table's digest.
+    Motion(u16),
     /// The orders that one station has put into the run under way.
     Orders(StationId),
 }
@@ -51,14 +51,14 @@ pub(crate) struct Message {
 }
 
 impl Topic {
-    pub fn inheritance(table: Digest) -> Self {
-        Topic::Inheritance((table % (1 << TAG_BITS)) as u16)
+    pub fn motion(table: Digest) -> Self {
+        Topic::Motion((table % (1 << TAG_BITS)) as u16)
     }
 
     fn write(self, bits: &mut BitWriter<'_>, now: Run) {
         let (kind, value, width) = match self {
             Topic::Decision(run) => (0, now - 1 - run, AGE_BITS),
-            Topic::Inheritance(tag) => (1, tag.into(), TAG_BITS),
+            Topic::Motion(tag) => (1, tag.into(), TAG_BITS),
             Topic::Orders(sender) => (2, sender.into(), TAG_BITS),
         };
         bits.put(kind | value << KIND_BITS, KIND_BITS + width);
@@ -69,7 +69,7 @@ impl Topic {
             0 => now
                 .checked_sub(1 + bits.take(AGE_BITS))
                 .map(Topic::Decision),
-            1 => Some(Topic::Inheritance(bits.take(TAG_BITS) as u16)),
+            1 => Some(Topic::Motion(bits.take(TAG_BITS) as u16)),
             2 => Some(Topic::Orders(bits.take(TAG_BITS) as StationId)),
             _ => None,
         }
@@ -133,7 +133,7 @@ impl Message {
 mod tests {
     use super::*;
     use crate::wire::frame::{FrameReader, FrameWriter};
-    use crate::wire::header::{CallSign, Header, Progress};
+    use crate::wire::header::{CallSign, Header, Name, Progress};
     use crate::wire::layout::Layout;
     use crate::{Class, Timing};
 
@@ -154,7 +154,7 @@ mod tests {
     fn golden_messages() {
         let cases = [
             ("decision", Ask::Decisions(0x8000_1234), Topic::Decision(8)),
-            ("inheritance", Ask::Nothing, Topic::Inheritance(0x1234)),
+            ("motion", Ask::Nothing, Topic::Motion(0x1234)),
             (
                 "orders",
                 Ask::Rest(Topic::Orders(77), 0x123),
@@ -183,7 +183,10 @@ mod tests {
             let frame_len = Timing::of(&Class::new(stations, 10, 5, 40)).frame_len;
             let (run, share) = (40, share(topic, vec![0xA5; piece_len(frame_len)]));
             let message = Message { run, ask, share };
-            let header = Header::CatchUp(Progress::Decided(1, stations));
+            let header = Header::CatchUp(Progress::Decided(Name {
+                digest: 1,
+                table: (stations, 2),
+            }));
             let (mut body, layout) = (vec![0; frame_len - TAG_LEN], Layout::new(stations, &[]));
             let mut writer = FrameWriter::new(&mut body, layout, CallSign(7));
             writer.header(header);

@@ -16,11 +16,10 @@ use serde::de::DeserializeOwned;
 use self::message::{Ask, Message};
 pub(crate) use self::message::{Topic, piece_len};
 use crate::book::decision::PackedDecision;
-use crate::storage::store::load;
 use crate::wire::bits::BitReader;
 use crate::wire::blob::{Blob, GENERATION, Share};
 use crate::wire::header::CallSign;
-use crate::{Decision, Fleet, LEARNABLE_RUNS, Outcome, Record, Run, Slot, Store, StoreError};
+use crate::{Decision, Fleet, LEARNABLE_RUNS, Run, Slot};
 
 /// The most neighbours that a station answers at a time.
 const MAX_ASKERS: usize = 8;
@@ -55,6 +54,8 @@ pub(crate) struct CatchUp {
     lacking: u32,
     /// What the run under way needs and is not whole.
     needed: Vec<Topic>,
+    /// How many such blobs have arrived.
+    arrivals: usize,
     /// The generation of that which last grew, and until when it is news.
     news: Option<(Topic, usize, Slot)>,
     askers: Vec<Asker>,
@@ -64,13 +65,8 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
-    /// Reads the decisions up to `latest`, the last run in which the store was written.
-    pub fn load(
-        fleet: &Fleet,
-        latest: Option<Run>,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Self, StoreError> {
-        let mut catch_up = CatchUp {
+    pub fn new(fleet: &Fleet) -> Self {
+        CatchUp {
             stations: fleet.class().stations,
             piece_len: piece_len(fleet.timing().frame_len),
             patience: (fleet.class().max_degree as Slot + 8) * fleet.timing().lap_slots,
@@ -78,23 +74,12 @@ impl CatchUp {
             blobs: BTreeMap::new(),
             lacking: 0,
             needed: Vec::new(),
+            arrivals: 0,
             news: None,
             askers: Vec::new(),
             learned: Vec::new(),
             known: Vec::new(),
-        };
-        let recent = |latest: Run| latest.saturating_sub(LEARNABLE_RUNS)..=latest;
-        for run in latest.into_iter().flat_map(recent) {
-            let outcome: Option<Outcome> = load(store, Record::Outcome(run))?;
-            let decision = match outcome.and_then(|outcome| outcome.decision) {
-                Some(committed) => Some(committed),
-                None => load(store, Record::Learned(run))?,
-            };
-            if let Some(decision) = decision {
-                catch_up.keep(run, &decision);
-            }
         }
-        Ok(catch_up)
     }
 
     pub fn start_run(&mut self, run: Run) {
@@ -125,6 +110,10 @@ impl CatchUp {
     pub fn hold(&mut self, topic: Topic, value: &impl Serialize) {
         let blob = Blob::pack(&self.label(topic), value, self.piece_len);
         self.blobs.extend(blob.map(|blob| (topic, blob)));
+    }
+
+    pub fn arrivals(&self) -> usize {
+        self.arrivals
     }
 
     pub fn has(&self, topic: Topic) -> bool {
@@ -159,13 +148,13 @@ impl CatchUp {
         });
         let is_urgent = urgent.is_some();
         let share = urgent.or_else(|| self.answer(slot, false, which, part));
-        let lacks_inheritance = (self.needed.iter()).any(|it| matches!(it, Topic::Inheritance(_)));
+        let lacks_motion = (self.needed.iter()).any(|it| matches!(it, Topic::Motion(_)));
         let eighths = match (spare, &share) {
             (Spare::Voting, _) if is_urgent => 4,
             // A blob moves as fast as its share of frames, and is past all the sooner.
             _ if is_urgent => 7,
             // A thin link passes few frames in a run, and this is asked only once the table stands.
-            _ if lacks_inheritance && spare != Spare::Voting => 4,
+            _ if lacks_motion => 4,
             (Spare::Voting | Spare::None, _) => u64::from(!self.needed.is_empty()),
             (_, None) if self.lacking == 0 && self.needed.is_empty() => 0,
             (Spare::Few, _) if self.needed.is_empty() => 1,
@@ -228,7 +217,10 @@ impl CatchUp {
                 self.learned.push((run, decision));
             }
             _ if blob.unpack::<()>(&label).is_none() => blob.reject(),
-            _ => self.needed.retain(|&it| it != topic),
+            _ => {
+                self.needed.retain(|&it| it != topic);
+                self.arrivals += 1;
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use crate::{Fleet, Keys, Slot};
 pub const TAG_LEN: usize = 16;
 
 /// Part of the frames' key, so that a program never reads a frame of another layout as its own.
-pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 10";
+pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 11";
 
 /// Seals and opens the frames of one run. The slot is the nonce, so a frame is ciphertext and tag
 /// alone, and opens in no other slot, run or fleet.

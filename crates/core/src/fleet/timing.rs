@@ -8,8 +8,8 @@ const MIN_BODY_LEN: usize = 66;
 
 const BLOCK_LAPS: u64 = 8;
 
-/// The time that a station gets to evaluate a run and sync its outcome.
-const SAVING_NS: u64 = 1_000_000_000;
+/// The second vote, as a share of the time that entries and the first take.
+const SECOND_VOTE_PERCENT: u64 = 20;
 
 /// A lap on apertures, where the roster's size plays no part.
 const APERTURE_LAP_SLOTS: Slot = 128;
@@ -114,17 +114,23 @@ impl Timing {
             ScheduleKind::Apertures => (42, 57),
             _ => (38, 50),
         };
-        let (vote_slot, guard_slot) = (share(vote), (blocks - 1) * block_slots);
-        // A fleet so small that its run takes moments has little to evaluate and to save.
-        let saving_slots = SAVING_NS.div_ceil(slot_ns).min(guard_slot / 4);
-        let slots_per_run = guard_slot + saving_slots.next_multiple_of(block_slots);
+        // Inputs on their way to the disk hold up an entry, the motion the vote, and the outcome the
+        // deadline.
+        let save = (class.save_ms * 1_000_000)
+            .div_ceil(slot_ns)
+            .next_multiple_of(block_slots);
+        let entry_slot = save.max(2 * block_slots);
+        let at = |percent| entry_slot - 2 * block_slots + share(percent);
+        let vote_slot = at(vote);
+        let guard_slot = at(100 + SECOND_VOTE_PERCENT) + save - block_slots;
+        let slots_per_run = guard_slot + save;
         Timing {
             stations: class.stations,
             frame_len,
             lap_slots,
             block_slots,
-            entry_slot: 2 * block_slots,
-            rank_slot: share(rank),
+            entry_slot,
+            rank_slot: at(rank),
             deputy_slot: vote_slot + share(5),
             vote_slot,
             guard_slot,

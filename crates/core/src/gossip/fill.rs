@@ -46,7 +46,6 @@ impl Gossip {
         let (airing, own) = (mix(seed, AIRING_DRAW), (table.len(), hint(table.digest())));
         if airing & 1 == 0 && live.iter().any(|it| it.table.0 == own.0 && it.table != own) {
             packer.pack_any(&self.disputed, sample_bits);
-            packer.pack_any(&table.flagged(), room / 2);
         }
         let coded_behind = CODED_BEHIND * if self.is_crowded() { 1 } else { 3 };
         // The cube favours the one neighbour across a bridge over the many that are level.

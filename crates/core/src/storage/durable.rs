@@ -4,12 +4,11 @@ use core::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 
 use crate::algorithms::places;
-use crate::storage::archive::Archive;
 use crate::storage::index::Index;
 use crate::storage::intake::{Intake, Request, Staged};
 use crate::storage::ledger::Ledger;
 use crate::storage::store::{encode, load, require};
-use crate::{Field, FieldKind, Fleet, Record, StationId, Store, StoreError, Time, Write};
+use crate::{Field, FieldKind, Fleet, Record, Run, StationId, Store, StoreError, Time, Write};
 
 /// The value of [`Record::Ledger`], which is part of every write.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -19,21 +18,22 @@ pub(crate) struct Head {
     /// The clock at the last write. An earlier reading is a clock that has stepped back.
     pub saved_at: Option<Time>,
     pub ledger: Ledger,
-    has_archive: bool,
+    /// The last run that the station knows to be decided.
+    pub committed: Option<Run>,
+    pub has_book: bool,
 }
 
-/// What a station keeps on its disk, outcomes aside.
+/// A station's own inputs, as its disk keeps them.
 #[derive(Clone)]
 pub(crate) struct Durable {
     pub head: Head,
-    pub archive: Archive,
     pub intake: Intake,
 }
 
 /// Numbers and keys bear on no entry, vote or outcome.
 impl Hash for Durable {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.head, &self.archive).hash(state);
+        self.head.hash(state);
     }
 }
 
@@ -52,17 +52,8 @@ impl Durable {
             return Err(StoreError::Foreign(format!("station {}", head.station)));
         }
         head.adopt(fleet.fields())?;
-        let mut archive = match head.has_archive {
-            true => require(store, Record::Archive)?,
-            false => Archive::default(),
-        };
-        archive.adopt(fleet.fields(), fleet.class().stations);
-        if let Ok(Some(part)) = load(store, Record::OwnEntry) {
-            archive.restore(station, part);
-        }
         Ok(Durable {
             head,
-            archive,
             intake: Intake::new(fleet, index, salt),
         })
     }
@@ -72,19 +63,13 @@ impl Durable {
         &mut self,
         now: Time,
         requests: impl IntoIterator<Item = Request>,
-        with_archive: bool,
     ) -> (Staged, Write) {
         self.head.saved_at = Some(now);
-        self.head.has_archive |= with_archive;
         let mut head = self.head.clone();
         let (staged, mut write) =
             (self.intake).stage(requests, now.next_run(), (&head.ledger, &head.fields));
         head.apply(&staged);
         write.push(encode(Record::Ledger, &head));
-        if with_archive {
-            write.push(encode(Record::Archive, &self.archive));
-            write.push(encode(Record::OwnEntry, &self.archive.part(head.station)));
-        }
         (staged, write)
     }
 
@@ -102,7 +87,8 @@ impl Head {
             fields: Vec::new(),
             saved_at: None,
             ledger: Ledger::default(),
-            has_archive: false,
+            committed: None,
+            has_book: false,
         }
     }
 

@@ -9,8 +9,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::account::Account;
 use crate::storage::index::{Index, Keyed, hash_name};
+use crate::storage::intake::Intake;
 use crate::{
     Decision, Input, Outcome, Receipt, Recovery, Run, Screened, StationId, Store, StoreError,
 };
@@ -80,13 +80,17 @@ struct Subject {
 }
 
 impl Inquiry {
-    pub(crate) fn new(station: StationId, account: &Account, open_run: Run) -> Self {
-        let intake = &account.durable.intake;
+    pub(crate) fn new(
+        station: StationId,
+        intake: &Intake,
+        is_recovering: bool,
+        open_run: Run,
+    ) -> Self {
         Inquiry {
             station,
             index: intake.index.clone(),
             sole_from: intake.sole_from,
-            is_recovering: account.is_recovering(),
+            is_recovering,
             open_run,
         }
     }

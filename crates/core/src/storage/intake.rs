@@ -7,12 +7,14 @@ use core::hash::{Hash, Hasher};
 
 use crate::storage::index::{Index, Keyed, Session, hash_name};
 use crate::storage::ledger::{Ledger, changed};
-use crate::storage::saver::MAX_REQUESTS;
 use crate::storage::store::encode;
 use crate::wire::mix::mix;
 use crate::{
     Ack, Change, Field, FieldKind, Fleet, Input, InputNumber, Receipt, Record, Refusal, Run, Write,
 };
+
+/// The most inputs that wait for the disk.
+pub(crate) const MAX_REQUESTS: usize = 1024;
 
 /// The keys that can reach the disk between an input's lookup and its own write.
 const RECENT_KEYS: usize = 2 * MAX_REQUESTS;

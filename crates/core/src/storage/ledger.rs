@@ -2,9 +2,10 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::algorithms::rearranged;
-use crate::table::entry::{Stamped, Term, Values};
-use crate::{Change, MAX_FIELDS, Run};
+use crate::algorithms::{Values, rearranged};
+use crate::book::count;
+use crate::book::rows::Stamped;
+use crate::{Change, Field, FieldKind, MAX_FIELDS, Run};
 
 /// A station that is down at the start of a run, and has not recovered, needs one more batch: a
 /// lost disk may have entered that run. Past this many it takes no input until it has recovered.
@@ -17,9 +18,8 @@ const MAX_BATCHES: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     anchor: Stamped,
-    /// Whether the anchor's run ended without ending its term. An abort on the disk does not show
-    /// that: a start that never entered the run may have saved it.
-    term_goes_on: bool,
+    /// The first run of the anchor's season, unless that is the fleet's first.
+    season_from: Option<Run>,
     /// In ascending order of first run.
     batches: Vec<Batch>,
 }
@@ -29,7 +29,7 @@ pub(crate) struct Ledger {
 struct Batch {
     first_run: Run,
     /// The station was a member of no run from `first_run` to this one.
-    flagged_through: Option<Run>,
+    claimed_through: Option<Run>,
     #[serde(with = "crate::algorithms::by_field")]
     changes: [Option<Change>; MAX_FIELDS],
 }
@@ -58,6 +58,10 @@ impl Ledger {
         totals
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.batches.is_empty()
+    }
+
     pub fn has_room(&self, first_run: Run) -> bool {
         self.batches.len() < MAX_BATCHES || self.ends_with(first_run)
     }
@@ -71,7 +75,7 @@ impl Ledger {
         if !self.ends_with(first_run) {
             self.batches.push(Batch {
                 first_run,
-                flagged_through: None,
+                claimed_through: None,
                 changes: Default::default(),
             });
         }
@@ -97,45 +101,55 @@ impl Ledger {
         }
     }
 
-    pub fn start_run(&mut self, run: Run) {
-        self.term_goes_on &= self.anchor.keeps_term(run);
-        self.anchor = self.anchor.seen_from(run);
-    }
-
-    /// Notes that the station has come out of `run` in `term`.
-    pub fn end_run(&mut self, term: Term, run: Run) {
-        self.term_goes_on |= (self.anchor.term, self.anchor.run) == (term, Some(run));
+    /// Takes off the tallies that an earlier season has `counted`, once. Any inputs since then go on
+    /// into the season that began with the run `from`.
+    pub fn enter_season(&mut self, from: Option<Run>, counted: Stamped, fields: &[Field]) {
+        if counted.run < from && self.season_from <= counted.run {
+            for ((own, old), field) in self
+                .anchor
+                .values
+                .iter_mut()
+                .zip(counted.values)
+                .zip(fields)
+            {
+                if field.kind == FieldKind::Tally {
+                    *own = own.saturating_sub(old);
+                }
+            }
+        }
+        self.season_from = from;
     }
 
     /// Anchors the ledger at the start of `run`, and returns the input that the run counts.
-    pub fn fold(&mut self, term: Term, run: Run) -> Values {
+    pub fn fold(&mut self, term: Run, run: Run) -> Values {
         let values = self.totals_through(run).map(|total| total as u32);
         let run = Some(run);
         self.set_anchor(Stamped { term, run, values });
         values
     }
 
-    /// Takes `anchor` if it is the greater one.
-    pub fn rebase(&mut self, anchor: Stamped) {
-        if anchor > self.anchor {
+    /// Takes the book's `anchor`, unless the ledger's own goes on from it.
+    pub fn rebase(&mut self, anchor: Stamped, season_from: Option<Run>) {
+        if !self.anchor.extends(&anchor) {
+            self.season_from = season_from.filter(|_| anchor.run >= season_from);
             self.set_anchor(anchor);
         }
     }
 
     /// Drops the changes that `anchor` holds, or that it may hold if a copy made it.
     fn set_anchor(&mut self, anchor: Stamped) {
-        (self.anchor, self.term_goes_on) = (anchor, false);
+        self.anchor = anchor;
         self.batches
             .retain(|batch| Some(batch.first_run) > anchor.run);
     }
 
     /// Whether the ledger shows that a copy of the station made `stamped`.
     pub fn is_foreign(&self, stamped: Stamped) -> bool {
-        let was_flagged_then =
-            |batch: &Batch| (Some(batch.first_run)..=batch.flagged_through).contains(&stamped.run);
-        let run = (self.anchor.run).map(|run| run + Run::from(self.term_goes_on));
-        let known_term = Stamped { run, ..self.anchor };
-        known_term.forks_from(stamped) || self.batches.iter().any(was_flagged_then)
+        let was_claiming =
+            |batch: &Batch| (Some(batch.first_run)..=batch.claimed_through).contains(&stamped.run);
+        // Its claim was granted in a run that this ledger's owner entered.
+        let forks = (self.anchor.term + 1..=count(self.anchor.run)).contains(&stamped.term);
+        forks || self.batches.iter().any(was_claiming)
     }
 
     /// Merges the batches of the runs after `since` and up to `run`, in which the station was
@@ -143,19 +157,19 @@ impl Ledger {
     /// the ledger. They keep the earliest first run, so that a copy's anchor never doubles one.
     pub fn merge(&mut self, since: Option<Run>, run: Run) {
         let next = since.map_or(0, |since| since + 1);
-        // A restart within a run that the station entered flagged does not end the stretch.
-        let goes_on = |batch: &&Batch| batch.flagged_through.is_some_and(|last| last + 1 >= next);
+        // A restart within a run that the station claimed in does not end the stretch.
+        let goes_on = |batch: &&Batch| batch.claimed_through.is_some_and(|last| last + 1 >= next);
         let begun = self.batches.iter().find(goes_on);
         let first = begun.map_or(next, |batch| batch.first_run.min(next));
         for batch in core::mem::take(&mut self.batches) {
             let is_merged = (first..=run).contains(&batch.first_run);
-            let (first_run, flagged_through) = match is_merged {
+            let (first_run, claimed_through) = match is_merged {
                 true => (first, Some(run)),
-                false => (batch.first_run, batch.flagged_through),
+                false => (batch.first_run, batch.claimed_through),
             };
             self.push_all(first_run, batch.changes);
             let pushed = self.batches.last_mut().expect("no batch is empty");
-            pushed.flagged_through = flagged_through;
+            pushed.claimed_through = claimed_through;
         }
     }
 }

@@ -67,6 +67,17 @@ impl Outcome {
 }
 
 impl Decision {
+    /// The decision of `run`, if `store` holds it as committed or as learned.
+    pub(crate) fn known(
+        run: Run,
+        store: &(impl Store + ?Sized),
+    ) -> Result<Option<Self>, StoreError> {
+        match Outcome::load(run, store)?.and_then(|outcome| outcome.decision) {
+            None => Decision::learned(run, store),
+            committed => Ok(committed),
+        }
+    }
+
     /// The decision of `run`, if `store` holds it as learned.
     pub fn learned(run: Run, store: &(impl Store + ?Sized)) -> Result<Option<Self>, StoreError> {
         load(store, Record::Learned(run))

@@ -3,13 +3,10 @@ use alloc::vec::Vec;
 use core::mem::take;
 
 use crate::storage::durable::Durable;
-use crate::storage::intake::{Request, Staged};
+use crate::storage::intake::{MAX_REQUESTS, Request, Staged};
 use crate::storage::ledger::Totals;
 use crate::storage::store::encode;
 use crate::{Ack, Change, Decision, Outcome, Record, Refusal, Run, Time, Write};
-
-/// The most inputs that wait for the disk.
-pub(crate) const MAX_REQUESTS: usize = 1024;
 
 /// The most outcomes that wait for the disk. Of any earlier run the station has no record.
 pub(crate) const MAX_UNSAVED_OUTCOMES: usize = 256;
@@ -29,9 +26,10 @@ pub(crate) struct Saver {
 #[derive(Clone, Default, Hash)]
 pub(crate) struct Cargo {
     ledger: bool,
-    archive: bool,
-    /// The run whose vote waits for the archive.
+    /// The run whose vote waits for the book.
     pub vote: Option<Run>,
+    /// The latest run among the outcomes that was decided.
+    pub commit: Option<Run>,
     pub outcomes: VecDeque<Outcome>,
     pub learned: Vec<(Run, Decision)>,
     pub records: BTreeMap<Record, Vec<u8>>,
@@ -56,9 +54,12 @@ impl Saver {
         self.waiting.ledger = true;
     }
 
-    pub fn save_archive(&mut self, vote: Option<Run>) {
-        self.waiting.archive = true;
-        self.waiting.vote = self.waiting.vote.max(vote);
+    pub fn vote_after(&mut self, run: Run) {
+        self.waiting.vote = Some(run);
+    }
+
+    pub fn save_commit(&mut self, run: Run) {
+        self.waiting.commit = Some(run);
     }
 
     pub fn save_outcome(&mut self, outcome: Outcome) {
@@ -126,7 +127,6 @@ impl Saver {
     pub fn start(&mut self, durable: &mut Durable, now: Time) -> Option<Write> {
         let Cargo {
             ledger,
-            archive,
             outcomes,
             learned,
             ..
@@ -134,13 +134,13 @@ impl Saver {
         let due = if self.failed {
             self.retry
         } else {
-            *ledger || *archive || !outcomes.is_empty() || !learned.is_empty()
+            *ledger || !outcomes.is_empty() || !learned.is_empty()
         };
         if self.in_flight.is_some() || (!due && self.requests.is_empty()) {
             return None;
         }
         self.retry = false;
-        let (staged, mut write) = durable.write(now, self.requests.drain(..), *archive);
+        let (staged, mut write) = durable.write(now, self.requests.drain(..));
         write.extend((outcomes.iter()).map(|it| encode(Record::Outcome(it.run), it)));
         write.extend(
             learned
@@ -163,7 +163,7 @@ impl Saver {
                 *answer = Err(Refusal::NotSaved);
             }
             let newer = core::mem::replace(&mut self.waiting, take(&mut cargo));
-            self.waiting.archive |= newer.archive;
+            self.waiting.commit = self.waiting.commit.max(newer.commit);
             self.waiting.vote = self.waiting.vote.max(newer.vote);
             self.waiting.records.extend(newer.records);
             for outcome in newer.outcomes {

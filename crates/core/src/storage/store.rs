@@ -9,8 +9,8 @@ use serde::de::DeserializeOwned;
 
 use crate::Run;
 
-/// The version that records are written with, and the only one that the core reads.
-pub const FORMAT_VERSION: u8 = 4;
+/// The version that records are written with. An older store must be upgraded.
+pub const FORMAT_VERSION: u8 = 5;
 
 /// Keys are in the newest two generations. The third is being erased.
 pub(crate) const KEY_GENERATIONS: u8 = 3;
@@ -22,9 +22,9 @@ const CHECKSUM_LEN: usize = 8;
 pub enum Record {
     /// The station's own input.
     Ledger,
-    /// The latest entry of every station that this one has voted for.
-    Archive,
-    /// The station's own part of that. A driver keeps it apart from the rest, so that it outlives
+    /// The newest book that the station holds.
+    Book,
+    /// The station's own row of that. A driver keeps it apart from the rest, so that it outlives
     /// a store that is put back from a backup. It is a hint, and may be old or damaged.
     OwnEntry,
     /// How a run ended here.
@@ -37,8 +37,6 @@ pub enum Record {
     Session(u64),
     /// An idempotency key, by its generation and its hash.
     Key(u8, u64),
-    /// What the newest committed run left for the next.
-    Season,
     /// The orders that wait for a run.
     Outbox,
 }
@@ -48,14 +46,13 @@ impl Record {
     pub fn key(self) -> (u8, u64) {
         match self {
             Record::Ledger => (0, 0),
-            Record::Archive => (1, 0),
+            Record::Book => (1, 0),
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
             Record::OwnEntry => (12, 0),
             Record::Index => (7, 0),
             Record::Session(id) => (8, id),
             Record::Key(generation, hash) => (9 + generation, hash),
-            Record::Season => (16, 0),
             Record::Outbox => (17, 0),
         }
     }
@@ -68,6 +65,14 @@ impl Record {
         };
         let expired = (generation + 1) % KEY_GENERATIONS;
         Some(Record::Key(expired, 0)..=Record::Key(expired, u64::MAX))
+    }
+
+    /// The first format that laid the record out as it is now, so that an upgrade can leave it.
+    fn oldest_format(self) -> u8 {
+        match self {
+            Record::Ledger | Record::Book | Record::OwnEntry | Record::Outbox => 5,
+            _ => 4,
+        }
     }
 
     /// `value` as this record holds it. It is for a driver that upgrades an older store.
@@ -150,7 +155,7 @@ pub(crate) fn load<T: DeserializeOwned>(
     };
     let value = match bytes.split_last_chunk() {
         Some((content @ [version, value @ ..], &sum)) if checksum(record, content) == sum => {
-            if *version != FORMAT_VERSION {
+            if !(record.oldest_format()..=FORMAT_VERSION).contains(version) {
                 return Err(StoreError::Format(*version));
             } else if is_json(record) {
                 serde_json::from_slice(value).ok()

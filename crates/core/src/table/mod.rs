@@ -1,16 +1,13 @@
-pub(crate) mod entry;
+pub(crate) mod row;
 
 use alloc::vec::Vec;
 
+use crate::book::{Digest, Entry};
 use crate::crypto::keys::Key;
 use crate::set::StationSet;
-use crate::table::entry::{Entry, FIRST_VALUE, Row};
+use crate::table::row::{FIRST_VALUE, Row};
 use crate::wire::bits::width_of;
 use crate::{Fleet, Run, StationId};
-
-/// Names a table: the sum of a keyed hash of each entry. Two tables of one run share a digest
-/// with probability 2^-64, and nobody without the key can do better.
-pub(crate) type Digest = u64;
 
 /// The entries that a station knows in one run.
 #[derive(Clone)]
@@ -19,7 +16,6 @@ pub(crate) struct Table {
     run: Run,
     stations: usize,
     present: StationSet,
-    flagged: StationSet,
     len: usize,
     rows: Vec<u32>,
     hashes: Vec<Digest>,
@@ -27,6 +23,7 @@ pub(crate) struct Table {
     planes: Vec<Vec<StationSet>>,
     /// For each column, how many rows have each width in it.
     widths: Vec<[u16; 33]>,
+    /// The sum of a keyed hash of each entry.
     digest: Digest,
 }
 
@@ -38,7 +35,6 @@ impl Table {
             run,
             stations,
             present: StationSet::new(stations),
-            flagged: StationSet::new(stations),
             len: 0,
             rows: vec![0; stations * columns],
             hashes: vec![0; stations],
@@ -101,10 +97,6 @@ impl Table {
             .filter_map(|id| Some((id, self.get(id)?)))
     }
 
-    pub fn flagged(&self) -> StationSet {
-        self.flagged.clone()
-    }
-
     /// The mark that most rows have, or 0 if there is none.
     pub fn common_mark(&self) -> u32 {
         let is_most = |set: &StationSet| 2 * set.len() > self.len;
@@ -136,9 +128,6 @@ impl Table {
             }
         }
         self.present.insert(id);
-        if entry.counted().is_none() {
-            self.flagged.insert(id);
-        }
         self.len += 1;
         self.hashes[usize::from(id)] = self.hash(id, &row);
         self.digest = self.digest.wrapping_add(self.share(id));
@@ -148,7 +137,6 @@ impl Table {
         if self.present.contains(id) {
             self.digest = self.digest.wrapping_sub(self.share(id));
             self.present.remove(id);
-            self.flagged.remove(id);
             self.len -= 1;
             for column in 0..self.widths.len() {
                 let width = width_of(self.row(id)[column].into());

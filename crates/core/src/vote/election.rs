@@ -31,10 +31,12 @@ impl Election {
         self.earliness += timing.rank_slot.saturating_sub(slot);
     }
 
-    /// Enters this station's own rank, at the rank slot.
-    pub fn stand(&mut self, fleet: &Fleet) {
+    /// Enters this station's own rank, at the rank slot. One that `lacks_book` gives way to those
+    /// that have it.
+    pub fn stand(&mut self, fleet: &Fleet, lacks_book: bool) {
         let timing = fleet.timing();
-        let most = u128::from(timing.rank_slot) * fleet.rovers() as u128;
+        let most =
+            u128::from(timing.rank_slot) * fleet.rovers() as u128 * (1 + u128::from(lacks_book));
         let rank = u128::from(self.earliness) * u128::from(MAX_RANK) / most;
         let rank = Some(rank.min(MAX_RANK.into()) as Rank);
         if rank > self.best {

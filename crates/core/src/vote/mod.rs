@@ -1,6 +1,125 @@
-//! One run at one station: gather, vote, decide.
+//! The carrier of a fleet with no fence: gather by gossip, endorse one motion, and vote for it.
 
-pub(crate) mod ballots;
-pub(crate) mod election;
-pub(crate) mod round;
-pub(crate) mod spreading;
+mod ballots;
+mod election;
+mod round;
+mod spreading;
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use self::round::Round;
+use crate::book::{Book, Bundle, Entry, Motion};
+use crate::carrier::{Carrier, Progress};
+use crate::catch_up::{CatchUp, Topic};
+use crate::{Decision, Fleet, Keys, Run, Slot, StationId};
+
+#[derive(Clone)]
+pub(crate) struct Gossiper {
+    fleet: Arc<Fleet>,
+    id: StationId,
+    book: Arc<Book>,
+    catch_up: CatchUp,
+    round: Option<Round>,
+}
+
+impl Gossiper {
+    pub fn new(fleet: Arc<Fleet>, id: StationId) -> Self {
+        Gossiper {
+            book: Arc::default(),
+            catch_up: CatchUp::new(&fleet),
+            round: None,
+            fleet,
+            id,
+        }
+    }
+}
+
+impl Carrier for Gossiper {
+    fn start_run(&mut self, keys: &Keys, under_way_at_boot: bool) {
+        self.catch_up.start_run(keys.run());
+        self.round = Round::new(self.fleet.clone(), self.id, keys, under_way_at_boot);
+    }
+
+    fn end_run(&mut self) {
+        self.round = None;
+    }
+
+    fn hold_book(&mut self, book: Arc<Book>) {
+        self.book = book;
+    }
+
+    fn hold_decision(&mut self, run: Run, decision: &Decision) {
+        self.catch_up.keep(run, decision);
+    }
+
+    fn take_learned(&mut self) -> Vec<(Run, Decision)> {
+        self.catch_up.take_learned()
+    }
+
+    fn advance(&mut self, slot: Slot) {
+        if let Some(round) = &mut self.round {
+            round.advance(slot, &self.book, &mut self.catch_up);
+        }
+    }
+
+    fn takes_own_entry(&self) -> bool {
+        self.round.as_ref().is_some_and(Round::takes_own_entry)
+    }
+
+    fn enter(&mut self, entry: Entry, bundle: Option<Bundle>) {
+        if let Some(round) = &mut self.round {
+            round.enter(entry);
+        }
+        if let Some(bundle) = bundle {
+            self.catch_up.hold(Topic::Orders(self.id), &bundle);
+        }
+    }
+
+    fn motion(&self) -> Option<&Arc<Motion>> {
+        self.round.as_ref()?.motion()
+    }
+
+    fn cast_vote(&mut self) {
+        if let Some(round) = &mut self.round {
+            round.cast_vote();
+        }
+    }
+
+    fn is_decided(&self) -> bool {
+        self.round.as_ref().is_some_and(Round::is_decided)
+    }
+
+    fn has_foreign_own_entry(&self) -> bool {
+        (self.round.as_ref()).is_some_and(Round::has_foreign_own_entry)
+    }
+
+    fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        if let Some(round) = &mut self.round {
+            round.hear(slot, frame, &mut self.catch_up);
+        }
+    }
+
+    fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]) {
+        if let Some(round) = &self.round {
+            round.frame(slot, salt, &self.catch_up, frame);
+        }
+    }
+
+    fn opens(&self, slot: Slot) -> bool {
+        self.round.as_ref().is_some_and(|round| round.opens(slot))
+    }
+
+    fn spares(&self, slot: Slot) -> bool {
+        self.round.as_ref().is_none_or(|round| round.spares(slot))
+    }
+
+    fn progress(&self) -> Progress {
+        self.round.as_ref().map(Round::progress).unwrap_or_default()
+    }
+
+    fn fingerprint(&self, mut state: &mut dyn Hasher) {
+        self.round.hash(&mut state);
+    }
+}

@@ -3,7 +3,7 @@
 use crate::StationId;
 use crate::set::StationSet;
 use crate::table::Table;
-use crate::table::entry::Row;
+use crate::table::row::Row;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 use crate::wire::header::{CallSign, Header};
 use crate::wire::layout::{Layout, PARITY_COUNT_BITS, Parts};
@@ -221,7 +221,7 @@ impl<'a> FrameReader<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::header::Proposal;
+    use crate::wire::header::{Name, Proposal, Stage};
     use crate::wire::layout::PARTS;
     use crate::{Class, MAX_STATIONS, TAG_LEN, Timing};
 
@@ -272,14 +272,13 @@ mod tests {
                 StationSet::new(stations).complement(),
             );
             let mut writer = FrameWriter::new(&mut body, layout, CallSign(7));
-            writer.header(Header::Votes(Proposal {
-                digest: 0,
-                len: stations,
-                support: 0,
-                rank: 0,
-                decided: false,
-                held: true,
-            }));
+            writer.header(Header::Votes(Proposal::new(
+                Name {
+                    digest: 0,
+                    table: (stations, 0),
+                },
+                Stage::Proposed,
+            )));
             writer.excerpt(&voters, core::iter::empty());
             writer.set(&voters, || 0..1);
             let mut reader = FrameReader::new(&body, layout);

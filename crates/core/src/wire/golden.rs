@@ -8,17 +8,18 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use super::frame::{FrameReader, FrameWriter};
-use super::header::{CallSign, Header, Progress, Proposal, Report, hint};
+use super::header::{CallSign, Header, Name, Progress, Proposal, Report, Stage, hint};
 use super::layout::Layout;
 use super::parity::Parities;
 use super::rows::RowCode;
 use super::sample::Sample;
 use super::widths::choose_widths;
+use crate::algorithms::Values;
+use crate::book::Entry;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, FRAME_LAYOUT};
 use crate::set::StationSet;
 use crate::table::Table;
-use crate::table::entry::{Entry, Stamped, Values};
 use crate::{Census, Class, Fleet, Role, Run, StationId};
 
 /// Fails unless `bytes` are those recorded under `name` for this [`FRAME_LAYOUT`].
@@ -45,11 +46,13 @@ const RUN: Run = 70;
 
 /// No two neighbouring fields are alike, so that a swap shows.
 const PROPOSAL: Proposal = Proposal {
-    digest: 0x0123_4567_89AB_CDEF,
-    len: 771,
+    name: Name {
+        digest: 0x0123_4567_89AB_CDEF,
+        table: (771, 0x65_4321),
+    },
     support: 338,
     rank: 0x9_ABCD,
-    decided: false,
+    stage: Stage::Proposed,
     held: true,
 };
 
@@ -83,32 +86,25 @@ fn set_of(ids: impl IntoIterator<Item = StationId>) -> StationSet {
     set
 }
 
-/// Members whose terms lag by `lag`, and then one entry of each other kind.
+/// Members whose books lag by `lag`, and then one entry of each other kind.
 fn table(lag: Run) -> Table {
     let values = |tally, priority| {
         let mut values = Values::default();
         (values[0], values[1]) = (tally, priority);
         values
     };
-    let stamped = |term, run| Stamped {
-        term,
-        run,
-        values: values(9, 0),
-    };
     let mut table = Table::new(&fleet(), RUN, Key([1; 32]));
     for id in (0..STATIONS).step_by(7) {
         let values = values(u32::from(id % 23), 0);
-        table.put(id, Entry::of_member(RUN - lag, RUN, values));
+        table.put(id, Entry::of_member(RUN, lag, values));
     }
-    table.put(1, Entry::of_member(RUN - 3, RUN, values(u32::MAX, 100)));
-    table.put(2, Entry::flagged(stamped(0, None)));
-    table.put(3, Entry::flagged(stamped(RUN - 2, Some(RUN - 2))));
-    let archived = Entry {
-        streak: 4,
-        recall: 5,
-        ..Entry::flagged(stamped(RUN - 9, Some(RUN - 6)))
-    };
-    table.put(799, archived);
+    table.put(1, Entry::of_member(RUN, 3, values(u32::MAX, 100)));
+    for (id, lags, salt) in [(2, [70, 0], 0), (3, [0, 2], 0x1234), (799, [5, 4], 0xFFFF)] {
+        table.put(
+            id,
+            Entry::of_lags(RUN, lags, Some(salt), values(0, 0)).unwrap(),
+        );
+    }
     table
 }
 
@@ -186,9 +182,8 @@ fn votes_and_absent_stations() {
         assert_eq!(reader.set(), set_of(many.iter().filter(in_parts)));
     });
     let decided = Header::Absent(Proposal {
-        decided: true,
         held: false,
-        ..PROPOSAL
+        ..Proposal::new(PROPOSAL.name, Stage::Decided)
     });
     let write = |writer: &mut FrameWriter<'_>| writer.set(&few, parts);
     pin_frame("absent", decided, write, |it| assert_eq!(it.set(), few));
@@ -196,7 +191,7 @@ fn votes_and_absent_stations() {
 
 #[test]
 fn the_header_of_a_frame_that_is_lent() {
-    let decided = Progress::Decided(PROPOSAL.digest, PROPOSAL.len);
+    let decided = Progress::Decided(PROPOSAL.name);
     let undecided = Progress::Undecided(report(&table(0), Some(0x1_2345)));
     for (name, progress) in [("lent-decided", decided), ("lent-undecided", undecided)] {
         pin_frame(name, Header::CatchUp(progress), |_| {}, |_| {});

@@ -1,6 +1,6 @@
 //! The start of every frame: its kind, its sender, and how the sender stands in the run.
 
-use crate::table::Digest;
+use crate::book::Digest;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::mix::mix;
 use crate::{Run, Slot, StationId};
@@ -39,7 +39,7 @@ pub(crate) fn hint(digest: Digest) -> u32 {
 /// How the sender's table stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Report {
-    /// Whether this is the table that the sender votes for or knows to be decided.
+    /// Whether this is the table of the motion that the sender follows.
     pub settled: bool,
     pub len: usize,
     pub hint: u32,
@@ -47,17 +47,33 @@ pub(crate) struct Report {
     pub best: Option<Rank>,
 }
 
-/// One proposed table.
+/// A proposed motion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Name {
+    pub digest: Digest,
+    /// The size and the hint of the table that it was drafted from.
+    pub table: (usize, u32),
+}
+
+/// How far a motion has come. A quorum of backers moves it on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Stage {
+    /// Its backers endorse no other in this run.
+    Proposed,
+    /// It is the run's one motion. Its backers have saved it.
+    Endorsed,
+    Decided,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Proposal {
-    pub digest: Digest,
-    pub len: usize,
-    /// The most votes that anyone is known to have counted. It steers, and decides nothing.
+    pub name: Name,
+    pub stage: Stage,
+    /// The most backers that anyone is known to have counted. It steers, and decides nothing.
     pub support: usize,
     /// The best rank that its proposer knew.
     pub rank: Rank,
-    pub decided: bool,
-    /// Whether the sender holds this table.
+    /// Whether the sender holds its table.
     pub held: bool,
 }
 
@@ -65,15 +81,15 @@ pub(crate) struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Progress {
     Undecided(Report),
-    /// It holds the decided table, which has this digest and size.
-    Decided(Digest, usize),
+    /// It holds the decided motion.
+    Decided(Name),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Header {
     /// A list of entries and a sample follow.
     Entries(Report),
-    /// Two sets follow: some of the latest stations to vote for the table, and then all.
+    /// Two sets follow: some of the latest stations to back the motion at its stage, and then all.
     Votes(Proposal),
     /// A set follows: the stations that have no entry in the table.
     Absent(Proposal),
@@ -98,10 +114,9 @@ impl Header {
                 bits.put(0, 1);
                 report.write(bits, id_bits);
             }
-            Header::CatchUp(Progress::Decided(digest, len)) => {
+            Header::CatchUp(Progress::Decided(name)) => {
                 bits.put(1, 1);
-                bits.put(digest, Digest::BITS);
-                bits.put(len as u64, id_bits);
+                name.write(bits, id_bits);
             }
         }
     }
@@ -115,7 +130,7 @@ impl Header {
             2 => Header::Absent(Proposal::read(bits, id_bits)),
             _ => Header::CatchUp(match bits.take_flag() {
                 false => Progress::Undecided(Report::read(bits, id_bits)),
-                true => Progress::Decided(bits.take(Digest::BITS), bits.take(id_bits) as usize),
+                true => Progress::Decided(Name::read(bits, id_bits)),
             }),
         };
         (sender, header)
@@ -143,24 +158,54 @@ impl Report {
     }
 }
 
-impl Proposal {
+impl Name {
     fn write(self, bits: &mut BitWriter<'_>, id_bits: u32) {
         bits.put(self.digest, Digest::BITS);
-        bits.put(self.len as u64, id_bits);
-        bits.put(self.support as u64, id_bits);
-        bits.put(self.decided.into(), 1);
-        bits.put(self.held.into(), 1);
-        bits.put(self.rank.into(), RANK_BITS);
+        bits.put(self.table.0 as u64, id_bits);
+        bits.put(self.table.1.into(), HINT_BITS);
     }
 
     fn read(bits: &mut BitReader<'_>, id_bits: u32) -> Self {
-        Proposal {
+        Name {
             digest: bits.take(Digest::BITS),
-            len: bits.take(id_bits) as usize,
-            support: bits.take(id_bits) as usize,
-            decided: bits.take_flag(),
-            held: bits.take_flag(),
-            rank: bits.take(RANK_BITS) as Rank,
+            table: (bits.take(id_bits) as usize, bits.take(HINT_BITS) as u32),
         }
+    }
+}
+
+impl Proposal {
+    /// A motion that the sender holds, with nothing said of its backers or its rank.
+    pub fn new(name: Name, stage: Stage) -> Self {
+        Proposal {
+            name,
+            stage,
+            support: 0,
+            rank: 0,
+            held: true,
+        }
+    }
+
+    /// Only a motion that may have rivals needs its support and its rank.
+    fn write(self, bits: &mut BitWriter<'_>, id_bits: u32) {
+        self.name.write(bits, id_bits);
+        bits.put_unary(self.stage as u64);
+        bits.put(self.held.into(), 1);
+        if self.stage == Stage::Proposed {
+            bits.put(self.support as u64, id_bits);
+            bits.put(self.rank.into(), RANK_BITS);
+        }
+    }
+
+    fn read(bits: &mut BitReader<'_>, id_bits: u32) -> Self {
+        let name = Name::read(bits, id_bits);
+        let stages = [Stage::Proposed, Stage::Endorsed, Stage::Decided];
+        let stage = stages.get(bits.take_unary() as usize).unwrap_or(&stages[0]);
+        let mut proposal = Proposal::new(name, *stage);
+        proposal.held = bits.take_flag();
+        if proposal.stage == Stage::Proposed {
+            proposal.support = bits.take(id_bits) as usize;
+            proposal.rank = bits.take(RANK_BITS) as Rank;
+        }
+        proposal
     }
 }

@@ -3,7 +3,7 @@
 use core::ops::Range;
 
 use crate::Field;
-use crate::table::entry::{COLUMNS, FIRST_VALUE};
+use crate::table::row::{COLUMNS, FIRST_VALUE};
 use crate::wire::bits::{number_len, width_of};
 use crate::wire::parity::MAX_PARITIES;
 use crate::wire::widths::Widths;

@@ -7,9 +7,10 @@
 use alloc::vec::Vec;
 
 use crate::StationId;
+use crate::book::Digest;
 use crate::set::StationSet;
-use crate::table::entry::{COLUMNS, Row};
-use crate::table::{Digest, Table};
+use crate::table::Table;
+use crate::table::row::{COLUMNS, Row};
 use crate::wire::mix::mix;
 use crate::wire::widths::Widths;
 
@@ -150,8 +151,8 @@ mod tests {
     use alloc::sync::Arc;
 
     use super::*;
+    use crate::book::Entry;
     use crate::crypto::keys::Key;
-    use crate::table::entry::Entry;
     use crate::wire::widths::choose_widths;
     use crate::{Census, Class, Fleet, Role};
 
@@ -161,7 +162,7 @@ mod tests {
         let draw = mix(seed, id.into());
         let mut values = [0; crate::MAX_FIELDS];
         (values[0], values[1]) = (draw as u32 >> 12, (draw >> 57) as u32);
-        Entry::of_member(7, 7, values)
+        Entry::of_member(7, 0, values)
     }
 
     /// A full table, its parities, and a copy that lacks every `stride`-th entry.

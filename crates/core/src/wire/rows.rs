@@ -7,7 +7,7 @@
 //! once, and each row's mark is XORed with it, so that aborts do not make the next run slower.
 
 use crate::table::Table;
-use crate::table::entry::{COLUMNS, Row};
+use crate::table::row::{COLUMNS, Row};
 use crate::wire::bits::{BitReader, BitWriter, number_len, width_of};
 use crate::wire::widths::Widths;
 
@@ -184,14 +184,14 @@ mod tests {
     use alloc::sync::Arc;
 
     use super::*;
+    use crate::book::Entry;
     use crate::crypto::keys::Key;
-    use crate::table::entry::Entry;
     use crate::wire::mix::mix;
     use crate::{Census, Class, Fleet, Role, Run};
 
     const RUN: Run = 1 << 30;
 
-    /// Twenty members, whose terms lag by `lag` of a random number.
+    /// Twenty members, whose books lag by `lag` of a random number.
     fn table_of(seed: u64, lag: impl Fn(u64) -> Run) -> Table {
         let class = Class::new(20, 10, 5, 40);
         let fleet = Fleet::new(class, 0, vec![Role::Rover; 20], Arc::new(Census)).unwrap();
@@ -202,7 +202,7 @@ mod tests {
             let rare = u32::from(draw.is_multiple_of(31));
             let mut values = [0; crate::MAX_FIELDS];
             (values[0], values[1]) = (tally, 100 * rare);
-            table.put(id, Entry::of_member(RUN - lag(draw), RUN, values));
+            table.put(id, Entry::of_member(RUN, lag(draw), values));
         }
         table
     }
@@ -214,7 +214,7 @@ mod tests {
             let rows = (0..20).map(|id| table.row(id));
             rows.fold(RowCode::of(&table), RowCode::with).bits()
         };
-        assert_eq!([1, 5000].map(|lag| bits(lag) - bits(0)), [16, 28]);
+        assert_eq!([1, 5000].map(|lag| bits(lag) - bits(0)), [15, 27]);
     }
 
     #[test]

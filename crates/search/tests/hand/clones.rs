@@ -206,7 +206,6 @@ fn a_restarted_station_reports_a_copy_whose_term_follows_a_run_that_it_aborted()
 
 #[test]
 fn a_disk_from_during_or_after_any_run_is_not_taken_for_a_copy() {
-    // The last is more than a flagged row can tell, so terms are forgotten.
     for (later_runs, idle_runs) in [(0, 0), (1, 0), (2, 0), (3, 0), (1, 60_000)] {
         for (cut_off, is_mid_run) in [(&[][..], true), (&[], false), (&[X], true), (&[X], false)] {
             let mut turns = Turns::from_ten();
@@ -304,16 +303,22 @@ fn copies_that_alternate_twice_each_build_on_the_others_tally() {
 }
 
 #[test]
-fn copies_that_recover_in_one_run_are_told_apart_once_one_is_counted_twice() {
-    let mut turns = Turns::from_ten();
-    turns.restart(X);
-    turns.copy(X);
-    turns.add(COPY, 5);
-    assert_eq!(turns.play(&[]), None);
-    assert_eq!(turns.play(&[X]), Some(15));
-    assert_eq!(turns.play(&[X]), Some(15));
-    turns.stop(COPY);
-    assert_eq!(come_back(&mut turns), Some(15));
+fn of_copies_that_claim_in_one_run_only_one_gets_the_row() {
+    for unheard in [&[][..], &[X]] {
+        let mut turns = Turns::from_ten();
+        turns.restart(X);
+        turns.copy(X);
+        turns.add(COPY, 5);
+        assert_eq!(turns.play(unheard), None);
+        // Where the two hear of each other, both are reported at once, and must claim again.
+        assert_eq!(turns.has_reported(X), unheard.is_empty());
+        turns.play(&[X]);
+        assert_eq!(turns.play(&[X]), Some(15));
+        turns.stop(COPY);
+        assert_eq!(turns.play(&[]), None);
+        assert!(turns.has_reported(X));
+        assert_eq!(turns.play(&[]), Some(15));
+    }
 }
 
 #[test]
@@ -330,7 +335,7 @@ fn a_station_with_no_copy_is_a_member_of_the_first_run_that_hears_it() {
 }
 
 #[test]
-fn a_fleet_that_has_aborted_more_runs_than_a_flagged_row_can_tell_sees_no_copy() {
+fn a_fleet_that_has_aborted_for_a_year_sees_no_copy() {
     let mut turns = Turns::from_ten();
     turns.abort_runs(60_000);
     turns.add(X, 1);

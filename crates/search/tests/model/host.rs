@@ -182,7 +182,7 @@ impl Host {
     /// Outcomes of earlier runs never act on a station again, so they do not tell two stores apart.
     fn store_hash(&self) -> u64 {
         let outcome = Record::Outcome(self.run());
-        let records = [Record::Ledger, Record::Archive, Record::Season, outcome];
+        let records = [Record::Ledger, Record::Book, Record::Outbox, outcome];
         hash_of(records.map(|record| self.store.0.get(&record)))
     }
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use crate::air::Medium;
 use quiet_mesh_core::{
-    Boot, Event, Fleet, FleetPlanner, Input, Keys, MemoryStore, Node, Order, OrderRefusal, Outcome,
-    Plan, Role, Run, ScheduleKind, Site, Slot, StationId, Store, StoreError, Time, insecure_secret,
+    Boot, Event, Fleet, FleetPlanner, Input, Keys, MemoryStore, Node, Order, OrderId, OrderRefusal,
+    Outcome, Plan, Role, Run, ScheduleKind, Site, Slot, StationId, Store, StoreError, Time,
+    insecure_secret,
 };
 use quiet_mesh_scenario::Mesh;
 
@@ -177,6 +178,15 @@ impl<S: Store> Sim<S> {
         let answer = node.ok_or(OrderRefusal::NoTimeLock)?.order(order);
         host.serve(&mut self.events);
         answer
+    }
+
+    /// Withdraws an order at a station that is up.
+    pub fn withdraw(&mut self, id: StationId, order: OrderId) {
+        let host = &mut self.hosts[usize::from(id)];
+        if let Some(node) = host.running() {
+            node.withdraw(order);
+        }
+        host.serve(&mut self.events);
     }
 
     /// What the stations have reported since the last call.

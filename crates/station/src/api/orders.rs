@@ -9,14 +9,23 @@ use super::cause::{Cause, Failure};
 pub(super) fn order(NewOrder { text, to, key }: NewOrder) -> Order {
     let key = key.or_else(|| NewOrder::new("", None).key);
     let id = OrderId::of_key(&key.expect("a new order has a key"));
-    Order { id, to, text }
+    Order {
+        id,
+        to,
+        text,
+        last_run: None,
+    }
 }
 
 pub(super) fn report(node: &Node, id: OrderId) -> OrderReport {
     let status = match node.order_fate(id) {
         Some(OrderFate::Waiting) => OrderStatus::Waiting,
-        Some(OrderFate::Carried(run)) => OrderStatus::Carried { run },
-        Some(OrderFate::Unknown) => OrderStatus::Unknown,
+        Some(OrderFate::Carried(run) | OrderFate::Delivered { run, .. }) => {
+            OrderStatus::Carried { run }
+        }
+        Some(OrderFate::Unknown | OrderFate::Expired | OrderFate::Withdrawn) => {
+            OrderStatus::Unknown
+        }
         None => OrderStatus::NoRecord,
     };
     OrderReport { id, status }
@@ -30,7 +39,7 @@ impl From<OrderRefusal> for Failure {
             OrderRefusal::NoRoom => Cause::NoRoom,
             OrderRefusal::NotARover(_) => Cause::NotARover,
             OrderRefusal::KeyReused => Cause::KeyReused,
-            OrderRefusal::TooLong { .. } => Cause::TooLong,
+            OrderRefusal::TooLong { .. } | OrderRefusal::TooLate(_) => Cause::TooLong,
         };
         cause.because(refusal)
     }

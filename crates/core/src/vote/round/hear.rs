@@ -1,12 +1,11 @@
 use super::Round;
+use crate::book::Entry;
 use crate::catch_up::CatchUp;
 use crate::set::StationSet;
-use crate::storage::archive::Archive;
-use crate::table::Digest;
-use crate::table::entry::{Entry, Row};
+use crate::table::row::Row;
 use crate::vote::ballots::Ballot;
 use crate::wire::frame::FrameReader;
-use crate::wire::header::{Header, Proposal, hint};
+use crate::wire::header::{Header, Name, Proposal, Stage, hint};
 use crate::{Slot, StationId};
 use alloc::borrow::ToOwned;
 
@@ -19,7 +18,7 @@ const RESTING_STRIDE: u64 = 4;
 struct Source {
     neighbour: usize,
     slot: Slot,
-    target: Option<Digest>,
+    target: Option<Name>,
     /// Whether the table may still change.
     is_open: bool,
     /// Whether the sender holds the target table, so that its entries are the right ones.
@@ -32,7 +31,7 @@ impl Round {
         slot < self.rests_from || slot.is_multiple_of(RESTING_STRIDE)
     }
 
-    pub fn hear(&mut self, slot: Slot, frame: &[u8], archive: &Archive, catch_up: &mut CatchUp) {
+    pub fn hear(&mut self, slot: Slot, frame: &[u8], catch_up: &mut CatchUp) {
         let timing = self.fleet.timing();
         if !self.opens(slot) || frame.len() != timing.frame_len || slot >= timing.guard_slot {
             return;
@@ -40,16 +39,16 @@ impl Round {
         let mut scratch = core::mem::take(&mut self.scratch);
         frame.clone_into(&mut scratch);
         if let Some(body) = self.seal.open(slot, &mut scratch) {
-            self.read(slot, body, archive, catch_up);
+            self.read(slot, body, catch_up);
         }
         self.scratch = scratch;
     }
 
-    fn read(&mut self, slot: Slot, body: &[u8], archive: &Archive, catch_up: &mut CatchUp) {
+    fn read(&mut self, slot: Slot, body: &[u8], catch_up: &mut CatchUp) {
         let mut reader = FrameReader::new(body, self.layout);
         let (sender, header) = reader.header();
         let is_idle_talk = match header {
-            Header::Absent(it) => it.decided && it.digest == self.table.digest(),
+            Header::Absent(it) => it.stage == Stage::Decided && self.has_table_of(it.name),
             Header::Entries(it) => it.settled && it.hint == hint(self.table.digest()),
             Header::Votes(_) | Header::CatchUp(_) => false,
         };
@@ -72,27 +71,25 @@ impl Round {
                         neighbour,
                         slot,
                         target,
-                        is_open: target != Some(self.table.digest()),
-                        from_holder: report.settled && target.map(hint) == Some(report.hint),
+                        is_open: !self.is_settled(),
+                        from_holder: report.settled
+                            && target.is_some_and(|it| it.table == (report.len, report.hint)),
                     };
-                    self.read_entries(
-                        &mut reader,
-                        source,
-                        sender.frame_seed(self.run, slot),
-                        archive,
-                    );
+                    self.read_entries(&mut reader, source, sender.frame_seed(self.run, slot));
                 }
                 self.note_table(neighbour, (report.len, report.hint), slot);
             }
             Header::Votes(proposal) => {
                 self.weigh(proposal, slot, |ballot| {
-                    ballot.voters.set |= &reader.set();
-                    ballot.voters.set |= &reader.set();
+                    if let Some(backers) = ballot.backers(proposal.stage) {
+                        *backers |= &reader.set();
+                        *backers |= &reader.set();
+                    }
                 });
                 self.note_proposal(neighbour, proposal, slot);
             }
             Header::Absent(proposal) => {
-                let is_news = proposal.digest != self.table.digest();
+                let is_news = !self.has_table_of(proposal.name);
                 self.weigh(proposal, slot, |ballot| {
                     if is_news {
                         ballot.note_absent(&reader.set(), slot);
@@ -111,7 +108,7 @@ impl Round {
     fn weigh(&mut self, proposal: Proposal, slot: Slot, change: impl FnOnce(&mut Ballot)) {
         self.election
             .hear(self.fleet.timing(), Some(proposal.rank), slot);
-        self.ballots.update(proposal, slot, change);
+        self.tally(proposal, slot, change);
     }
 
     pub(super) fn note_table(&mut self, neighbour: usize, theirs: (usize, u32), slot: Slot) {
@@ -123,7 +120,7 @@ impl Round {
 
     fn note_proposal(&mut self, neighbour: usize, proposal: Proposal, slot: Slot) {
         if proposal.held {
-            self.note_table(neighbour, (proposal.len, hint(proposal.digest)), slot);
+            self.note_table(neighbour, proposal.name.table, slot);
         }
         if !self.is_settled() {
             let ballot = self.target().and_then(|target| self.ballots.get(target));
@@ -141,14 +138,8 @@ impl Round {
         }
     }
 
-    fn read_entries(
-        &mut self,
-        reader: &mut FrameReader<'_>,
-        source: Source,
-        seed: u64,
-        archive: &Archive,
-    ) {
-        reader.entries(|id, row| self.take(id, row, source, archive));
+    fn read_entries(&mut self, reader: &mut FrameReader<'_>, source: Source, seed: u64) {
+        reader.entries(|id, row| self.take(id, row, source));
         let Some(sample) = reader.sample(seed) else {
             return;
         };
@@ -157,7 +148,7 @@ impl Round {
                 .parities()
                 .and_then(|it| it.solve(&self.table, &sample.held, seed));
             for (id, row) in solved.into_iter().flatten() {
-                self.take(id, &row, source, archive);
+                self.take(id, &row, source);
             }
         }
         if source.is_open && source.from_holder {
@@ -168,22 +159,22 @@ impl Round {
     }
 
     #[inline]
-    fn take(&mut self, id: StationId, row: &Row, source: Source, archive: &Archive) {
+    fn take(&mut self, id: StationId, row: &Row, source: Source) {
         if self.fleet.is_rover(id) {
             self.gossip.note_entry(source.neighbour, id);
             if !self.table.holds(id, row)
                 && let Some(entry) = Entry::from_row(row, self.run)
             {
-                self.merge(id, entry, source, archive);
+                self.merge(id, entry, source);
             }
         }
     }
 
     /// Takes an entry that differs from the table's, if it is the better one.
-    fn merge(&mut self, id: StationId, entry: Entry, source: Source, archive: &Archive) {
+    fn merge(&mut self, id: StationId, entry: Entry, source: Source) {
         let held = self.table.get(id);
         if id == self.id {
-            self.foreign_own_entry |= self.is_foreign(entry);
+            self.foreign_own_entry |= self.entered.map_or(!self.is_barred, |own| own != entry);
         }
         let wanted = match source.target {
             _ if !source.is_open => None,
@@ -195,9 +186,9 @@ impl Round {
                     .is_none_or(|it| !it.absent.set.contains(id));
                 Some(entry).filter(|_| held.is_none() && belongs)
             }
-            None => Some(archive.update(id, entry)).filter(|&new| Some(new) > held),
+            None => Some(entry).filter(|&new| Some(new) > held),
         };
-        if held.is_some() || wanted.is_some_and(|wanted| wanted != entry) {
+        if held.is_some() {
             self.gossip.dispute(id);
         }
         if let Some(wanted) = wanted {

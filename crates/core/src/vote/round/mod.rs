@@ -1,33 +1,26 @@
-//! One station's part in one run: gather the entries, vote for a table, learn the winner.
+//! One station's part in one run: gather the entries, endorse a motion, and vote for the one that a
+//! quorum has endorsed.
 
-mod copies;
-mod hash;
+mod draft;
 mod hear;
 mod spare;
 mod speak;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 
+use self::draft::{Draft, Occasion};
+use crate::book::{Book, Entry, Motion};
+use crate::carrier::Progress;
+use crate::catch_up::CatchUp;
 use crate::gossip::Gossip;
-use crate::storage::archive::Archive;
-use crate::table::entry::Entry;
-use crate::table::{Digest, Table};
+use crate::table::Table;
 use crate::vote::ballots::{Ballot, Ballots};
 use crate::vote::election::Election;
-use crate::wire::header::Proposal;
+use crate::wire::header::{Name, Proposal, Stage, hint};
 use crate::wire::layout::Layout;
 use crate::{Fleet, Keys, Run, Seal, Slot, StationId};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Vote {
-    /// The run was under way at boot, so an earlier start may have voted.
-    Barred,
-    Open,
-    /// The table is on its way to the disk.
-    Saving(Proposal),
-    Cast(Proposal),
-}
 
 #[derive(Clone)]
 pub(crate) struct Round {
@@ -41,8 +34,14 @@ pub(crate) struct Round {
     table: Table,
     gossip: Gossip,
     ballots: Ballots,
-    vote: Vote,
+    /// Whether the run was under way at boot, so that an earlier start may have entered or endorsed.
+    is_barred: bool,
     entered: Option<Entry>,
+    /// A motion of the table as it was at the start of the block.
+    draft: Option<Draft>,
+    occasion: Option<Occasion>,
+    /// A station endorses one motion in a run.
+    endorsed: Option<Name>,
     /// Whether an entry under this station's id has come from someone else.
     foreign_own_entry: bool,
     table_changed_at: Slot,
@@ -56,9 +55,18 @@ pub(crate) struct Round {
     scratch: Vec<u8>,
 }
 
+impl Hash for Round {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let draft = self.draft.as_ref().map(|draft| draft.digest);
+        (self.table.digest(), self.target(), &self.ballots, draft).hash(state);
+        (self.is_barred, self.endorsed).hash(state);
+        (self.entered, self.foreign_own_entry).hash(state);
+    }
+}
+
 impl Round {
     /// None without the key to frames.
-    pub fn new(fleet: Arc<Fleet>, id: StationId, keys: &Keys, may_vote: bool) -> Option<Self> {
+    pub fn new(fleet: Arc<Fleet>, id: StationId, keys: &Keys, is_barred: bool) -> Option<Self> {
         let seal = Seal::new(&fleet, keys)?;
         let stations = fleet.class().stations;
         Some(Round {
@@ -70,8 +78,11 @@ impl Round {
             seal,
             gossip: Gossip::new(&fleet),
             ballots: Ballots::new(&fleet),
-            vote: if may_vote { Vote::Open } else { Vote::Barred },
+            is_barred,
             entered: None,
+            draft: None,
+            occasion: None,
+            endorsed: None,
             foreign_own_entry: false,
             table_changed_at: 0,
             election: Election::default(),
@@ -83,125 +94,127 @@ impl Round {
         })
     }
 
-    pub fn run(&self) -> Run {
-        self.run
+    /// The motion that a quorum has endorsed, if the station holds it.
+    pub fn motion(&self) -> Option<&Arc<Motion>> {
+        self.held_at(Stage::Endorsed)
     }
 
-    pub fn table(&self) -> &Table {
-        &self.table
-    }
-
-    /// Whether the table is the one that a quorum voted for.
     pub fn is_decided(&self) -> bool {
-        let leader = self.ballots.leader();
-        leader.is_some_and(|ballot| ballot.decided && ballot.digest == self.table.digest())
-    }
-
-    pub fn has_saved_table(&self) -> bool {
-        self.chosen() == Some(self.table.digest())
+        self.held_at(Stage::Decided).is_some()
     }
 
     pub fn has_foreign_own_entry(&self) -> bool {
         self.foreign_own_entry
     }
 
-    /// The entries known, the leading table's votes, and whether this station has voted.
-    pub fn progress(&self) -> (usize, usize, bool) {
-        let votes = self.ballots.leader().map_or(0, |ballot| ballot.votes);
-        (self.table.len(), votes, matches!(self.vote, Vote::Cast(_)))
+    pub fn progress(&self) -> Progress {
+        Progress {
+            entries: self.table.len(),
+            votes: self.ballots.leader().map_or(0, |ballot| ballot.votes),
+            voted: self.endorsed.is_some(),
+        }
     }
 
-    /// `unfit` names the entries that a proposal should do without, if a quorum remains.
-    pub fn advance(&mut self, slot: Slot, unfit: impl FnOnce(&Table) -> Vec<StationId>) {
+    pub fn advance(&mut self, slot: Slot, book: &Book, catch_up: &mut CatchUp) {
         let timing = *self.fleet.timing();
         let before = self.slot.replace(slot);
         self.ballots.start_block();
         if before < Some(timing.rank_slot) && slot >= timing.rank_slot {
-            self.election.stand(&self.fleet);
+            self.election.stand(&self.fleet, self.lacks_book(book));
         }
         let expected = before.map_or(0, |before| before + timing.block_slots);
         (self.election).note_pause(slot.saturating_sub(expected.max(timing.rank_slot)));
+        self.follow(book, catch_up);
         // A smaller table is from the small side of a cut, whose votes may be needed when it heals.
         if self.election.is_my_turn(slot)
             && self.target().is_none()
             && self.table.len() >= self.fleet.quorum()
         {
-            let spare = self.table.len() - self.fleet.quorum();
-            for id in unfit(&self.table).into_iter().take(spare) {
-                self.table.remove(id);
-                self.has_trimmed = true;
+            self.draft_now(book, catch_up);
+            if let Some(name) = self.own_name() {
+                let rank = self.election.best().unwrap_or(0);
+                let proposal = Proposal::new(name, Stage::Proposed);
+                self.tally(Proposal { rank, ..proposal }, slot, |_| {});
             }
-            self.ballots.update(self.own_proposal(), slot, |_| {});
+        }
+        if !self.is_barred && self.endorsed.is_none() && self.own_name() == self.target() {
+            self.endorsed = self.own_name();
+            self.back(Stage::Proposed);
         }
     }
 
     pub fn takes_own_entry(&self) -> bool {
-        self.vote == Vote::Open
-            && self.entered.is_none()
-            && self
-                .slot
-                .is_some_and(|slot| slot <= self.fleet.timing().entry_slot)
+        let is_early = |slot| slot <= self.fleet.timing().entry_slot;
+        !self.is_barred && self.entered.is_none() && self.slot.is_some_and(is_early)
     }
 
     pub fn enter(&mut self, entry: Entry) {
-        self.entered = Some(entry);
-        self.put(self.id, entry, self.slot.unwrap_or(0));
+        let now = self.slot.unwrap_or(0);
+        self.entered = Entry::from_row(&entry.to_row(self.run), self.run);
+        self.put(self.id, entry, now);
     }
 
-    /// Settles on the table as it stands, if it is time to. Returns whether it did so just now.
-    pub fn choose(&mut self, archive: &Archive) -> bool {
-        let chosen = self.vote == Vote::Open && self.is_settled() && archive.approves(&self.table);
-        if chosen {
-            // The vote adds nothing to the rank of a table that was followed for its support.
-            let rank = 0;
-            self.vote = Vote::Saving(Proposal {
-                rank,
-                ..self.own_proposal()
-            });
-        }
-        chosen
-    }
-
-    /// Votes for the chosen table, now that it is on the disk.
+    /// Votes for the endorsed motion, now that it is on the disk.
     pub fn cast_vote(&mut self) {
-        if let Vote::Saving(proposal) = self.vote {
-            self.vote = Vote::Cast(proposal);
-            let (id, slot) = (self.id, self.slot.unwrap_or(0));
-            self.ballots.update(proposal, slot, |ballot| {
-                ballot.voters.set.insert(id);
+        if self.motion().is_some() {
+            self.back(Stage::Endorsed);
+        }
+    }
+
+    /// Adds this station to the backers of its motion, at `stage`.
+    fn back(&mut self, stage: Stage) {
+        let (id, slot) = (self.id, self.slot.unwrap_or(0));
+        if let Some(name) = self.own_name() {
+            let proposal = Proposal::new(name, stage);
+            self.tally(proposal, slot, |ballot| {
+                if let Some(backers) = ballot.backers(stage) {
+                    backers.insert(id);
+                }
             });
         }
     }
 
-    fn chosen(&self) -> Option<Digest> {
-        match self.vote {
-            Vote::Saving(proposal) | Vote::Cast(proposal) => Some(proposal.digest),
-            Vote::Barred | Vote::Open => None,
-        }
+    /// Only a holder of a motion knows whose votes it needs.
+    fn tally(&mut self, proposal: Proposal, slot: Slot, change: impl FnOnce(&mut Ballot)) {
+        let own = self.draft.as_ref();
+        let own = own.filter(|draft| draft.digest == proposal.name.digest);
+        let is_quorum = |voters: &_| own.is_some_and(|it| it.motion.is_quorum(&self.fleet, voters));
+        self.ballots.update(proposal, slot, change, is_quorum);
     }
 
-    /// The table that this station wants to hold, once there is one.
-    fn target(&self) -> Option<Digest> {
-        let decided = self.ballots.leader().filter(|ballot| ballot.decided);
-        let digest = |ballot: &Ballot| ballot.digest;
-        (decided.map(digest).or(self.chosen()))
-            .or_else(|| self.ballots.followed(self.election.best()).map(digest))
+    fn held_at(&self, stage: Stage) -> Option<&Arc<Motion>> {
+        let (leader, draft) = (self.ballots.leader()?, self.draft.as_ref()?);
+        (leader.stage >= stage && Some(leader.name) == self.own_name()).then_some(&draft.motion)
     }
 
-    /// The table as it stands, with nothing known of its votes.
-    fn own_proposal(&self) -> Proposal {
-        Proposal {
-            digest: self.table.digest(),
-            len: self.table.len(),
-            support: 0,
-            rank: self.election.best().unwrap_or(0),
-            decided: self.is_decided(),
-            held: true,
-        }
+    /// The motion that this station wants to hold, once there is one.
+    fn target(&self) -> Option<Name> {
+        let chosen = (self.ballots.leader()).filter(|it| it.stage >= Stage::Endorsed);
+        let name = |ballot: &Ballot| ballot.name;
+        (chosen.map(name).or(self.endorsed))
+            .or_else(|| self.ballots.followed(self.election.best()).map(name))
+    }
+
+    /// The name of the motion that it holds, unless the table has changed since.
+    fn own_name(&self) -> Option<Name> {
+        let is_current = self.occasion?.0 == self.table.digest();
+        Some(Name {
+            digest: self.draft.as_ref().filter(|_| is_current)?.digest,
+            table: self.table_name(),
+        })
+    }
+
+    fn table_name(&self) -> (usize, u32) {
+        (self.table.len(), hint(self.table.digest()))
+    }
+
+    /// Whether the table is the one that `name` was drafted from.
+    fn has_table_of(&self, name: Name) -> bool {
+        name.table == self.table_name()
     }
 
     fn is_settled(&self) -> bool {
-        self.target() == Some(self.table.digest())
+        self.target().is_some_and(|it| self.has_table_of(it))
     }
 
     fn put(&mut self, id: StationId, entry: Entry, slot: Slot) {

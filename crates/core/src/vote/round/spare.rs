@@ -4,7 +4,7 @@ use super::Round;
 use crate::Slot;
 use crate::catch_up::{CatchUp, Spare};
 use crate::wire::frame::FrameWriter;
-use crate::wire::header::{Header, Progress, Proposal, hint};
+use crate::wire::header::{Header, Progress, Proposal, Stage};
 use crate::wire::mix::mix;
 
 impl Round {
@@ -23,9 +23,9 @@ impl Round {
             return false;
         };
         // The header still carries the election, or tells a neighbour that the table is decided.
-        writer.header(Header::CatchUp(match self.is_decided() {
-            true => Progress::Decided(self.table.digest(), self.table.len()),
-            false => Progress::Undecided(self.report()),
+        writer.header(Header::CatchUp(match self.own_name() {
+            Some(name) if self.is_decided() => Progress::Decided(name),
+            _ => Progress::Undecided(self.report()),
         }));
         message.write(&mut writer.bits);
         true
@@ -38,15 +38,9 @@ impl Round {
                 self.election.hear(self.fleet.timing(), report.best, slot);
                 (report.len, report.hint)
             }
-            Progress::Decided(digest, len) => {
-                let decided = Proposal {
-                    digest,
-                    len,
-                    decided: true,
-                    ..self.own_proposal()
-                };
-                self.ballots.update(decided, slot, |_| {});
-                (len, hint(digest))
+            Progress::Decided(name) => {
+                self.tally(Proposal::new(name, Stage::Decided), slot, |_| {});
+                name.table
             }
         };
         self.note_table(neighbour, table, slot);

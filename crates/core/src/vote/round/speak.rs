@@ -3,7 +3,7 @@ use crate::catch_up::CatchUp;
 use crate::gossip::Neighbour;
 use crate::vote::ballots::Ballot;
 use crate::wire::frame::FrameWriter;
-use crate::wire::header::{CallSign, Header, Proposal, Report, hint};
+use crate::wire::header::{CallSign, Header, Proposal, Report, Stage, hint};
 use crate::{Slot, TAG_LEN};
 
 /// Votes that changed within this many laps are still on their way to the neighbours.
@@ -49,7 +49,7 @@ impl Round {
             Topic::Absent(ballot) => {
                 writer.header(Header::Absent(self.proposal(ballot)));
                 let order = || ballot.absent.parts_by_news(&self.layout, seed);
-                match ballot.digest == self.table.digest() {
+                match self.has_table_of(ballot.name) {
                     true => writer.set(&self.table.absent(), order),
                     false => writer.set(&ballot.absent.set, order),
                 }
@@ -69,27 +69,28 @@ impl Round {
         let lap = self.fleet.timing().lap_slots;
         let is_passing_on = self.is_passing_on(self.table_changed_at, slot);
         if leader.news_at + URGENT_LAPS * lap > slot {
-            if leader.decided {
+            if leader.stage == Stage::Decided {
                 return Topic::Absent(leader);
-            } else if self.target() == Some(leader.digest)
-                && leader.digest == self.table.digest()
+            } else if self.target() == Some(leader.name)
+                && self.has_table_of(leader.name)
                 && !is_passing_on
             {
                 return Topic::Votes(leader);
             }
         }
-        let own = self.chosen().and_then(|digest| self.ballots.get(digest));
+        let own = self.endorsed.and_then(|name| self.ballots.get(name));
         let ballot = own
-            .filter(|_| !leader.decided && draw & 8 == 0)
+            .filter(|_| leader.stage == Stage::Proposed && draw & 8 == 0)
             .unwrap_or(leader);
         let is_fresh = ballot.changed_at + FRESH_VOTE_LAPS * lap > slot;
-        let is_held = ballot.digest == self.table.digest();
+        let is_held = self.has_table_of(ballot.name);
+        let is_decided = ballot.stage == Stage::Decided;
         let (lacking, surplus) = if is_held {
             self.differing_neighbours(slot)
         } else {
             (false, false)
         };
-        let is_old_news = ballot.decided && ballot.changed_at + self.gossip.memory() < slot;
+        let is_old_news = is_decided && ballot.changed_at + self.gossip.memory() < slot;
         // The frames in eight that go to the ballot. Entries come first, since votes wait for them.
         let eighths = match (lacking || surplus, is_fresh) {
             _ if !is_held => 1 + u64::from(is_fresh && self.target().is_some()),
@@ -101,7 +102,7 @@ impl Round {
             (false, _) => 8,
         };
         match draw % 8 < eighths {
-            true if is_held && ballot.decided => Topic::Absent(ballot),
+            true if is_held && is_decided => Topic::Absent(ballot),
             true => Topic::Votes(ballot),
             false if surplus && draw & 16 == 0 => Topic::Absent(ballot),
             false => Topic::Entries,
@@ -111,8 +112,8 @@ impl Round {
     /// The frames in eight that say what the leading table lacks, if some stations hold more. Its
     /// followers pass that on before they hold the table themselves, or a rival would outrun it.
     fn absent_eighths(&self, leader: &Ballot, slot: Slot) -> u64 {
-        let holds_more = |neighbour: &Neighbour| neighbour.table.0 > leader.len;
-        if self.target() != Some(leader.digest) {
+        let holds_more = |neighbour: &Neighbour| neighbour.table.0 > leader.name.table.0;
+        if self.target() != Some(leader.name) {
             0
         } else if self.has_trimmed && self.is_passing_on(leader.news_at, slot) {
             7
@@ -138,7 +139,7 @@ impl Round {
     /// Whether a neighbour heard since the table last changed may lack some of its entries, and
     /// whether one may have entries that it does not.
     pub(super) fn differing_neighbours(&self, slot: Slot) -> (bool, bool) {
-        let own = (self.table.len(), hint(self.table.digest()));
+        let own = self.table_name();
         let (mut lacking, mut surplus) = (false, false);
         if self
             .differed_at
@@ -169,12 +170,11 @@ impl Round {
 
     fn proposal(&self, ballot: &Ballot) -> Proposal {
         Proposal {
-            digest: ballot.digest,
-            len: ballot.len,
+            name: ballot.name,
+            stage: ballot.stage,
             support: ballot.support,
             rank: ballot.rank,
-            decided: ballot.decided,
-            held: ballot.digest == self.table.digest(),
+            held: self.has_table_of(ballot.name),
         }
     }
 }

@@ -1,7 +1,8 @@
-//! Rewrites a store of formats 1 to 3 in format 4, once and in one transaction.
+//! Rewrites a store of formats 1 to 4 in format 5, once and in one transaction.
 //!
-//! Postcard writes a struct as the tuple of its fields, so the tuples here are format 4's records.
+//! Postcard writes a struct as the tuple of its fields, so the tuples here are format 5's records.
 
+mod book;
 mod old;
 
 use std::ops::{Range, RangeInclusive};
@@ -10,7 +11,6 @@ use anyhow::{Context, Result};
 use quiet_mesh_core::{InputNumber, Receipt, Record, Run, Time};
 use redb::{ReadOnlyTable, ReadableTable};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::{Key, Records};
@@ -32,32 +32,19 @@ struct Upgrade<'a, 'b> {
 
 pub(super) fn is_due(table: &ReadOnlyTable<Key, &[u8]>) -> Result<bool> {
     let ledger = table.get((old::LEDGER, 0))?;
-    Ok(ledger.is_some_and(|it| matches!(it.value(), [1..=3, ..])))
+    Ok(ledger.is_some_and(|it| matches!(it.value(), [1..=4, ..])))
 }
 
 pub(super) fn run(table: &mut Records) -> Result<()> {
     let mut upgrade = Upgrade { table };
-    let head = upgrade.ledger()?;
-    let mut lists = upgrade.outcomes(&head)?;
-    let keys_from = upgrade.keys(&head)?;
-    let listed_from = match upgrade.take((old::INPUT_LISTS, 0))? {
-        Some((_, bytes)) => {
-            let kept: old::InputLists = postcard::from_bytes(&bytes)?;
-            lists.extend(kept.finished.into_iter().chain([kept.open]));
-            kept.complete_from
-        }
-        None => {
-            lists.push(old::InputList {
-                first: 0,
-                last: head.saved_at.map_or(0, Time::next_run),
-                pages: 0..0,
-                rest: Vec::new(),
-            });
-            keys_from
-        }
+    let (format, bytes) = upgrade.require((old::LEDGER, 0))?;
+    let head: old::Head<old::Ledger> = match format {
+        1 | 2 => postcard::from_bytes::<old::Head<old::LedgerWithoutTerms>>(&bytes)?.into(),
+        3 => postcard::from_bytes(&bytes)?,
+        _ => return upgrade.format_4(postcard::from_bytes(&bytes)?),
     };
-    upgrade.list(&lists, listed_from)?;
-    upgrade.index(&lists, keys_from)
+    upgrade.inputs(&head)?;
+    upgrade.format_3(head)
 }
 
 /// A receipt for an input of an older format, if that format listed the inputs of its run.
@@ -80,26 +67,28 @@ pub(super) fn receipt(
 }
 
 impl Upgrade<'_, '_> {
-    /// Rewrites the ledger and the archive.
-    fn ledger(&mut self) -> Result<old::Head<old::Ledger>> {
-        let head: old::Head<old::Ledger> =
-            self.take_either::<old::Head<old::LedgerWithoutTerms>, _>(old::LEDGER)?;
-        let (ledger, width) = (&head.ledger, head.fields.len());
-        let (term, run, values) = &ledger.anchor;
-        let batches = ledger.batches.iter();
-        let batches = Vec::from_iter(batches.map(|(first, last, it)| (first, last, &it[..width])));
-        let ledger = ((term, run, &values[..width]), ledger.term_goes_on, batches);
-        let whose = (head.station, &head.fields, head.saved_at);
-        self.put(Record::Ledger, &(whose, ledger, head.has_archive))?;
-        if head.has_archive {
-            let archive: old::Archive =
-                self.take_either::<old::ArchiveWithoutTerms, _>(old::ARCHIVE)?;
-            let rows = (archive.stamps.iter()).zip(archive.values.chunks(archive.width));
-            let rows = rows.zip(&archive.least_terms);
-            let rows = rows.map(|((stamp, values), least)| (stamp, values, stamp.0, false, least));
-            self.put(Record::Archive, &(&head.fields, Vec::from_iter(rows)))?;
-        }
-        Ok(head)
+    /// Rewrites the outcomes, and the keys and lists of inputs, of formats 1 to 3.
+    fn inputs(&mut self, head: &old::Head<old::Ledger>) -> Result<()> {
+        let mut lists = self.outcomes(head)?;
+        let keys_from = self.keys(head)?;
+        let listed_from = match self.take((old::INPUT_LISTS, 0))? {
+            Some((_, bytes)) => {
+                let kept: old::InputLists = postcard::from_bytes(&bytes)?;
+                lists.extend(kept.finished.into_iter().chain([kept.open]));
+                kept.complete_from
+            }
+            None => {
+                lists.push(old::InputList {
+                    first: 0,
+                    last: head.saved_at.map_or(0, Time::next_run),
+                    pages: 0..0,
+                    rest: Vec::new(),
+                });
+                keys_from
+            }
+        };
+        self.list(&lists, listed_from)?;
+        self.index(&lists, keys_from)
     }
 
     /// Rewrites the outcomes and the learned results. Returns the lists that were filed in them.
@@ -223,18 +212,6 @@ impl Upgrade<'_, '_> {
 
     fn require(&mut self, key: Key) -> Result<(u8, Vec<u8>)> {
         (self.take(key)?).with_context(|| format!("the store lacks record {key:?}"))
-    }
-
-    /// Takes a record that was laid out as `Early` before format 3.
-    fn take_either<Early, T>(&mut self, kind: u8) -> Result<T>
-    where
-        Early: DeserializeOwned + Into<T>,
-        T: DeserializeOwned,
-    {
-        Ok(match self.require((kind, 0))? {
-            (3, bytes) => postcard::from_bytes(&bytes)?,
-            (_, bytes) => postcard::from_bytes::<Early>(&bytes)?.into(),
-        })
     }
 
     fn put(&mut self, record: Record, value: &impl Serialize) -> Result<()> {

@@ -1,4 +1,4 @@
-//! The records of formats 1 to 3.
+//! The records of formats 1 to 3, and the kinds that format 5 has dropped.
 
 use std::ops::Range;
 
@@ -12,6 +12,7 @@ pub const OUTCOME: u8 = 3;
 pub const LEARNED: u8 = 4;
 pub const INPUT_LISTS: u8 = 5;
 pub const PAGE: u8 = 6;
+pub const SEASON: u8 = 16;
 
 /// The places in the ring of keys.
 pub const KEYS: u64 = 4096;
@@ -32,7 +33,7 @@ pub struct Head<L> {
 #[derive(Deserialize)]
 pub struct Ledger {
     pub anchor: (Run, Option<Run>, Values),
-    pub term_goes_on: bool,
+    _term_goes_on: bool,
     pub batches: Vec<(Run, Option<Run>, Changes)>,
 }
 
@@ -41,7 +42,7 @@ pub struct Archive {
     pub width: usize,
     pub stamps: Vec<(Run, Option<Run>)>,
     pub values: Vec<u32>,
-    pub least_terms: Vec<Run>,
+    _least_terms: Vec<Run>,
 }
 
 /// Formats 1 and 2 have no terms, so each stamp takes its run as its term.
@@ -86,7 +87,7 @@ impl From<Head<LedgerWithoutTerms>> for Head<Ledger> {
             saved_at: old.saved_at,
             ledger: Ledger {
                 anchor: (run.unwrap_or(0), run, values),
-                term_goes_on: false,
+                _term_goes_on: false,
                 batches: batches.map(|(run, it)| (run, None, it)).collect(),
             },
             keys: old.keys,
@@ -101,7 +102,7 @@ impl From<ArchiveWithoutTerms> for Archive {
             width,
             stamps: runs.iter().map(|&run| (run.unwrap_or(0), run)).collect(),
             values,
-            least_terms: vec![0; runs.len()],
+            _least_terms: Vec::new(),
         }
     }
 }

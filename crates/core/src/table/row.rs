@@ -1,0 +1,42 @@
+//! An entry as numbers, which is how tables and frames hold it.
+
+use crate::algorithms::Values;
+use crate::book::Entry;
+use crate::book::entry::Salt;
+use crate::{MAX_FIELDS, Run};
+
+/// The column of a [`Row`] in which the values begin.
+pub(crate) const FIRST_VALUE: usize = 3;
+
+/// The most numbers in a [`Row`].
+pub(crate) const COLUMNS: usize = FIRST_VALUE + MAX_FIELDS;
+
+/// The entry's two lags, its claim's salt plus 1, and its values. The first three are mostly 0. The
+/// first is the *mark*, which all rows share after an abort.
+pub(crate) type Row = [u32; COLUMNS];
+
+impl Entry {
+    pub fn to_row(self, now: Run) -> Row {
+        let ([book, commit], mut row) = (self.lags(now), Row::default());
+        let claim = self.claim.map_or(0, |salt| u32::from(salt) + 1);
+        row[..FIRST_VALUE].copy_from_slice(&[book, commit, claim]);
+        row[FIRST_VALUE..].copy_from_slice(&self.values);
+        row
+    }
+
+    pub fn from_row(row: &[u32], now: Run) -> Option<Self> {
+        let (&[book, commit, claim], row) = row.split_first_chunk()?;
+        let mut values = Values::default();
+        values[..row.len()].copy_from_slice(row);
+        let claim = claim.checked_sub(1).map(|salt| salt as Salt);
+        Entry::of_lags(now, [book, commit], claim, values)
+    }
+}
+
+#[cfg(test)]
+impl Entry {
+    /// The entry of a rover whose book and last commit are `lag` runs older than they might be.
+    pub fn of_member(run: Run, lag: Run, values: Values) -> Self {
+        Entry::of_lags(run, [lag as u32, 0], None, values).unwrap()
+    }
+}

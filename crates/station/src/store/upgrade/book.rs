@@ -1,0 +1,161 @@
+//! Makes a book of an archive and of what the last commit left, and rewrites the ledger and the outbox.
+//!
+//! Archives differ a little from rover to rover, and so do the books made of them. The first run
+//! after the upgrade takes one, and every rover's own ledger then goes before an older row.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use quiet_mesh_core::{Change, Field, OrderFate, Outcome, Record, Run, StationId, Time};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use super::{Key, Upgrade, old};
+
+/// A term, a run and the values, less any zeros at their end.
+type Stamp = (Run, Option<Run>, Vec<u32>);
+type Batch = (Run, Option<Run>, Vec<Option<Change>>);
+type OrderId = [u8; 8];
+
+/// Format 4's ledger record.
+#[derive(Deserialize)]
+pub struct Head {
+    station: StationId,
+    fields: Vec<Field>,
+    saved_at: Option<Time>,
+    ledger: (Stamp, bool, Vec<Batch>),
+    has_archive: bool,
+}
+
+/// Each row is a stamp, the run from which its rover has not recovered, and two notes on copies.
+#[derive(Default, Deserialize)]
+struct Archive {
+    fields: Vec<Field>,
+    rows: Vec<(Stamp, Run, bool, Run)>,
+}
+
+/// The log of orders follows these, and is dropped.
+#[derive(Default, Deserialize)]
+struct Season {
+    run: Option<Run>,
+    tallies: BTreeMap<StationId, u32>,
+    states: BTreeMap<String, Vec<u8>>,
+}
+
+#[derive(Deserialize)]
+struct Outbox {
+    _taken: u32,
+    open: Vec<(OpenOrder, Option<Run>)>,
+    settled: Vec<(OrderId, [u8; 8], OrderFate)>,
+}
+
+#[derive(Deserialize)]
+struct OpenOrder {
+    id: OrderId,
+    stamp: (Run, u32),
+    to: Option<StationId>,
+    text: String,
+}
+
+impl Upgrade<'_, '_> {
+    pub(super) fn format_4(&mut self, head: Head) -> Result<()> {
+        let archive = match head.has_archive {
+            true => postcard::from_bytes(&self.require((old::ARCHIVE, 0))?.1)?,
+            false => Archive::default(),
+        };
+        self.outbox()?;
+        self.book(head, archive)
+    }
+
+    pub(super) fn format_3(&mut self, head: old::Head<old::Ledger>) -> Result<()> {
+        let mut archive = Archive::default();
+        if head.has_archive {
+            let old: old::Archive = match self.require((old::ARCHIVE, 0))? {
+                (3, bytes) => postcard::from_bytes(&bytes)?,
+                (_, bytes) => postcard::from_bytes::<old::ArchiveWithoutTerms>(&bytes)?.into(),
+            };
+            let rows = old.stamps.iter().zip(old.values.chunks(old.width));
+            let rows = rows.map(|(&(term, run), it)| ((term, run, it.to_vec()), term, false, 0));
+            (archive.fields, archive.rows) = (head.fields.clone(), rows.collect());
+        }
+        let (term, run, values) = head.ledger.anchor;
+        let batches = head.ledger.batches.into_iter();
+        let batches = batches.map(|(first, last, changes)| (first, last, changes.to_vec()));
+        let head = Head {
+            station: head.station,
+            fields: head.fields,
+            saved_at: head.saved_at,
+            ledger: ((term, run, values.to_vec()), false, batches.collect()),
+            has_archive: head.has_archive,
+        };
+        self.book(head, archive)
+    }
+
+    fn book(&mut self, head: Head, Archive { fields, rows }: Archive) -> Result<()> {
+        let season: Season = self.take_value((old::SEASON, 0))?.unwrap_or_default();
+        let committed = season.run.max(self.last_commit()?);
+        let (anchor, _, batches) = head.ledger;
+        let whose = (head.station, head.fields, head.saved_at);
+        let ledger = (anchor, None::<Run>, batches);
+        self.put(
+            Record::Ledger,
+            &(whose, ledger, committed, head.has_archive),
+        )?;
+        if !head.has_archive {
+            return Ok(());
+        }
+        let tally = fields.iter().position(|field| field.name == "tally");
+        let mut numbers = Vec::new();
+        for (id, ((_, run, mut values), term, ..)) in (0..).zip(rows) {
+            values.resize(fields.len(), 0);
+            // The archive of a rover that missed some runs may be behind.
+            if let Some((field, &counted)) = tally.zip(season.tallies.get(&id)) {
+                values[field] = values[field].max(counted);
+            }
+            numbers.extend([term as u32, run.map_or(0, |run| run as u32 + 1), 0]);
+            numbers.extend(values);
+        }
+        let (epochs, first_season) = ((0u32, 0u32), (0u32, None::<Run>));
+        let (rows, dispatches) = ((3 + fields.len(), numbers), Vec::<()>::new());
+        let book = (
+            (committed, epochs, first_season),
+            rows,
+            season.states,
+            dispatches,
+        );
+        let is_motion = 0u32;
+        self.put(Record::Book, &(fields, is_motion, book))
+    }
+
+    fn outbox(&mut self) -> Result<()> {
+        let Some(Outbox { open, settled, .. }) = self.take_value(Record::Outbox.key())? else {
+            return Ok(());
+        };
+        let open = open.into_iter();
+        let open = open.map(|(it, run)| ((it.id, it.stamp.0, None::<Run>, it.to, it.text), run));
+        let ended = settled.into_iter().map(|(id, content, fate)| {
+            let content = u64::from_le_bytes(content) ^ u64::from_le_bytes(id);
+            (id, content.to_le_bytes(), fate)
+        });
+        self.put(
+            Record::Outbox,
+            &(Vec::from_iter(open), Vec::from_iter(ended)),
+        )
+    }
+
+    fn last_commit(&mut self) -> Result<Option<Run>> {
+        for run in self.indices(old::OUTCOME)?.into_iter().rev() {
+            let outcome: Outcome = serde_json::from_slice(&self.require((old::OUTCOME, run))?.1)?;
+            self.put(Record::Outcome(run), &outcome)?;
+            if outcome.decision.is_some() {
+                return Ok(Some(run));
+            }
+        }
+        Ok(None)
+    }
+
+    fn take_value<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>> {
+        let value = self.take(key)?.map(|it| postcard::from_bytes(&it.1));
+        Ok(value.transpose()?)
+    }
+}
