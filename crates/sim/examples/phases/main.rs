@@ -1,0 +1,168 @@
+//! Plays runs on the fence, and prints each phase beside its floor, and what the runs achieved.
+//!
+//! `cargo run --release -p quiet-mesh-sim --example phases -- --help`
+
+mod floor;
+mod play;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow};
+use clap::{Parser, ValueEnum};
+use quiet_mesh_core::{Census, PhaseKind, Timing};
+use quiet_mesh_scenario::generate::CanyonRecipe;
+use quiet_mesh_scenario::{FenceLayout, RadioProfile, Scenario};
+use rayon::prelude::*;
+
+use self::play::{Sample, play};
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value = "winding")]
+    ground: Ground,
+    #[arg(long, default_value_t = 800)]
+    rovers: usize,
+    #[arg(long, default_value_t = 30.0)]
+    km: f64,
+    /// One row of listeners, down the middle.
+    #[arg(long)]
+    floor_fence: bool,
+    /// The relays' own range, in metres.
+    #[arg(long)]
+    masts: Option<f64>,
+    #[arg(long, default_value = "reference")]
+    radio: String,
+    /// The rovers on each spot. They drive to new spots before every run.
+    #[arg(long, default_value_t = 1)]
+    camps: usize,
+    /// Keeps the rovers to the western fifth of the ground.
+    #[arg(long)]
+    one_end: bool,
+    /// The share of all stations that is down in each run.
+    #[arg(long, default_value_t = 0.05)]
+    down: f64,
+    /// They fail at any moment from the first slot to the deadline, not before the run.
+    #[arg(long)]
+    mid_run: bool,
+    /// The relay nearest the centre fails in every run, at any moment.
+    #[arg(long)]
+    root: bool,
+    /// A rockfall takes all relays within half as many metres of one, in each run.
+    #[arg(long, default_value_t = 0.0)]
+    rockfall: f64,
+    /// The share of frames lost on each link.
+    #[arg(long, default_value_t = 0.0)]
+    loss: f64,
+    /// Fleets, each on a ground of its own.
+    #[arg(long, default_value_t = 16)]
+    fleets: u64,
+    /// The runs of each fleet.
+    #[arg(long, default_value_t = 16)]
+    runs: u64,
+    /// The seed of the first fleet. Each later one takes the next.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Prints the first fleet's phases too.
+    #[arg(long)]
+    phases: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Ground {
+    Straight,
+    Winding,
+    Hairpins,
+    Junction,
+    /// A winding floor of 300 m.
+    Wide,
+}
+
+fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
+    let recipe = CanyonRecipe {
+        ground_seed: seed,
+        length_m: options.km * 1e3,
+        winding: !matches!(options.ground, Ground::Straight | Ground::Hairpins),
+        hairpins: options.ground == Ground::Hairpins,
+        branches: (options.ground == Ground::Junction).into(),
+        floor_m: if options.ground == Ground::Wide {
+            300.0
+        } else {
+            100.0
+        },
+        ..CanyonRecipe::new(options.rovers)
+    };
+    let class = quiet_mesh_scenario::generate::class(options.rovers);
+    let mut scenario = Scenario::new(class, 250.0, vec![Default::default(); options.rovers]);
+    scenario.set_ground(Some(recipe.ground()));
+    scenario.class.radio = RadioProfile::named(&options.radio)
+        .map_err(|it| anyhow!(it))?
+        .radio;
+    scenario.relays.relay_range_m = options.masts;
+    scenario.impairments.position_error_m = 5.0;
+    scenario.lay_fence(match options.floor_fence {
+        true => FenceLayout::Floor,
+        false => FenceLayout::Sides,
+    })?;
+    Ok(scenario)
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let census = Arc::new(Census);
+    let fleet = |seed| {
+        let scenario = scenario(&options, seed)?;
+        let samples = play(&scenario, census.clone(), &options, seed)?;
+        Ok((scenario.class, samples))
+    };
+    let seeds = options.seed..options.seed + options.fleets;
+    let fleets: Vec<_> = seeds.into_par_iter().map(fleet).collect::<Result<_>>()?;
+    let samples = Vec::from_iter(fleets.iter().flat_map(|it| &it.1));
+    if options.phases {
+        floor::print(&fleets[0].0);
+    }
+    let timings = Vec::from_iter(fleets.iter().map(|it| Timing::of(&it.0)));
+    let span = |figure: fn(&Timing) -> f64| {
+        let figures = timings.iter().map(figure);
+        let (least, most) = (
+            figures.clone().fold(f64::MAX, f64::min),
+            figures.fold(0.0, f64::max),
+        );
+        format!("{least:.3} to {most:.3}")
+    };
+    let total = |figure: fn(&Sample) -> f64| samples.iter().map(|it| figure(it)).sum::<f64>();
+    let share = |figure| 100.0 * total(figure) / total(|it| it.up as f64);
+    println!(
+        "air {} s, deadline {} s; of the rovers up in {} runs, {:.2}% commit, {:.2}% were echoed, {:.2}% are members",
+        span(Timing::air_seconds),
+        span(Timing::deadline_seconds),
+        samples.len(),
+        share(|it| it.commits as f64),
+        share(|it| it.echoed as f64),
+        share(|it| it.members as f64),
+    );
+    let mut stalls = BTreeMap::new();
+    for stall in samples.iter().flat_map(|it| &it.stalls) {
+        *stalls.entry(format!("{stall:?}")).or_insert(0) += 1;
+    }
+    let mean_ms = |figure| 1e3 * total(figure) / samples.len() as f64;
+    let used = |phase| {
+        let mut shares = Vec::from_iter(samples.iter().filter_map(|it| it.used(phase)));
+        shares.sort_by(f64::total_cmp);
+        let at = |percent: usize| {
+            shares
+                .get(shares.len() * percent / 100)
+                .map_or(0.0, |it| 100.0 * it)
+        };
+        format!("{phase:?} {:.0}/{:.0}%", at(50), at(99))
+    };
+    println!(
+        "  a rover sends for {:.1} ms and listens for {:.0} ms; used by the median and the slowest 1%: {}, {}; {} runs lost; {stalls:?}",
+        mean_ms(|it| it.transmit_s),
+        mean_ms(|it| it.listen_s),
+        used(PhaseKind::Entries),
+        used(PhaseKind::Spread),
+        samples.iter().filter(|it| it.commits == 0).count(),
+    );
+    Ok(())
+}

@@ -1,0 +1,201 @@
+//! One fleet's runs, with every answer checked.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use quiet_mesh_core::{
+    Algorithm, Change, Event, Input, PhaseKind, Place, RadioUse, Role, Stall, StationId, Time,
+};
+use quiet_mesh_scenario::{Link, Mesh, Scenario};
+use quiet_mesh_sim::air::{Medium, Reception};
+use quiet_mesh_sim::{Block, Power, Probe, Sim, player};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::Options;
+
+/// What one run achieved. Counts are of the rovers that were up throughout and had their rows.
+#[derive(Default)]
+pub struct Sample {
+    pub up: usize,
+    pub commits: usize,
+    pub echoed: usize,
+    pub members: usize,
+    pub stalls: Vec<Stall>,
+    /// A rover's mean.
+    pub transmit_s: f64,
+    pub listen_s: f64,
+    /// For each block: its phase, and the rovers that still waited for something of it.
+    waiting: Vec<(PhaseKind, Vec<StationId>)>,
+    radios: RadioUse,
+}
+
+impl Sample {
+    /// The share of a phase's blocks after which nothing more was gained.
+    pub fn used(&self, phase: PhaseKind) -> Option<f64> {
+        let blocks = self.waiting.iter().filter(|it| it.0 == phase);
+        let counts = Vec::from_iter(blocks.map(|it| it.1.len()));
+        let settled = counts.iter().position(|it| Some(it) == counts.last())?;
+        (self.commits > 0).then(|| settled as f64 / (counts.len() - 1) as f64)
+    }
+}
+
+impl Probe for Sample {
+    fn plans(&mut self, block: Block<'_>) {
+        let (phase, mut waiting) = (block.layout.kind, Vec::new());
+        for (id, node) in block
+            .nodes
+            .iter()
+            .enumerate()
+            .filter(|it| !block.in_fence[it.0])
+        {
+            self.radios += RadioUse::of(&block.plans[id], &block.layout);
+            let cues = node.and_then(|node| node.cues());
+            waiting.extend(
+                cues.filter(|it| it.contends || it.listens)
+                    .map(|_| id as StationId),
+            );
+        }
+        self.waiting.push((phase, waiting));
+    }
+
+    fn needs(&self, _: Reception<'_>) -> bool {
+        false
+    }
+}
+
+pub fn play(
+    scenario: &Scenario,
+    census: Arc<dyn Algorithm>,
+    options: &Options,
+    seed: u64,
+) -> Result<Vec<Sample>> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut sim = Sim::new(&player::setup(scenario, census, seed)?);
+    let (rovers, fleet) = (scenario.rovers(), sim.fleet().clone());
+    let tallies = Vec::from_iter(rovers.iter().map(|_| rng.random::<u32>()));
+    for (&id, &tally) in rovers.iter().zip(&tallies) {
+        sim.submit(id, 0, &Input::new("tally", Change::Add(tally)));
+        sim.submit(
+            id,
+            1,
+            &Input::new("priority", Change::Set(rng.random_range(0..=100))),
+        );
+    }
+    let mut play_run = |run| {
+        *sim.medium() = Medium::new(mesh(scenario, options, rng), rng.random());
+        let (mut sample, failures) = (Sample::default(), failures(&sim, options, rng));
+        let is_up = |&id: &StationId| {
+            failures.iter().all(|it| it.0 != id)
+                && sim.node(id).is_some_and(|it| !it.status().recovering)
+        };
+        let up = Vec::from_iter(rovers.iter().copied().filter(is_up));
+        for block in 0..fleet.timing().blocks_per_run() {
+            let end_ns = fleet.timing().ns_at(fleet.timing().block(block).end_slot());
+            for &(id, _) in failures.iter().filter(|it| it.1 < end_ns) {
+                match fleet.roles()[usize::from(id)] {
+                    Role::Relay => sim.crash(id),
+                    _ => sim.pause(id),
+                }
+            }
+            sim.step(&mut sample);
+        }
+        ensure!(
+            matches!(sim.time(), Time::At { run: at, .. } if at == run),
+            "the run is over"
+        );
+        let mut agreed = None;
+        for (id, event) in sim.take_events() {
+            if let Event::Outcome(outcome) = event
+                && outcome.run == run
+                && let Some(decision) = outcome.decision
+            {
+                sample.commits += usize::from(up.binary_search(&id).is_ok());
+                ensure!(
+                    *agreed.get_or_insert_with(|| decision.clone()) == decision,
+                    "two results"
+                );
+            }
+        }
+        if let Some(decision) = agreed {
+            let is_member = |id: &StationId| decision.excluded.binary_search(id).is_err();
+            let counted = rovers.iter().zip(&tallies).filter(|it| is_member(it.0));
+            let sum: u64 = counted.map(|it| u64::from(*it.1)).sum();
+            ensure!(decision.result["sum"] == sum, "a wrong sum");
+            sample.members = up.iter().filter(|id| is_member(id)).count();
+        }
+        let last_contest = sample.waiting.iter().rfind(|it| it.0 == PhaseKind::Entries);
+        let unheard = &last_contest.expect("a run has entries").1;
+        sample.echoed = up.iter().filter(|id| !unheard.contains(id)).count();
+        sample.stalls = (up.iter())
+            .filter_map(|&id| sim.node(id)?.status().last_run?.stall)
+            .collect();
+        sample.up = up.len();
+        sample.transmit_s = sample.radios.transmit.as_secs_f64() / up.len() as f64;
+        sample.listen_s = sample.radios.listen.as_secs_f64() / up.len() as f64;
+        for &(id, _) in &failures {
+            match sim.power(id) {
+                Power::Down => sim.restart(id)?,
+                _ => sim.resume(id),
+            }
+        }
+        Ok(sample)
+    };
+    (0..options.runs).map(&mut play_run).collect()
+}
+
+/// The rovers at new places, and the links with their loss.
+fn mesh(scenario: &Scenario, options: &Options, rng: &mut StdRng) -> Mesh {
+    let (mut mesh, rovers) = (scenario.mesh(), scenario.rovers());
+    let camps = rovers.len().div_ceil(options.camps);
+    let mut spots = scenario.draw_from_floor(5 * camps, rng);
+    if options.one_end {
+        spots.sort_by(|a, b| a.x_m.total_cmp(&b.x_m));
+    }
+    for (&id, place) in rovers.iter().zip(spots[..camps].iter().cycle()) {
+        mesh.stations[usize::from(id)] = *place;
+    }
+    if options.loss > 0.0 {
+        let link = |a, b| Link {
+            a,
+            b,
+            loss: options.loss,
+            one_way: true,
+        };
+        let links = (0..)
+            .zip(mesh.hearers())
+            .flat_map(|(a, all)| all.into_iter().map(move |b| link(a, b)));
+        mesh.links = Some(links.collect());
+    }
+    mesh
+}
+
+/// Who fails in the next run, and when.
+fn failures(sim: &Sim, options: &Options, rng: &mut StdRng) -> Vec<(StationId, u64)> {
+    let (fleet, timing) = (sim.fleet(), sim.fleet().timing());
+    let map = fleet.fence().expect("the scenario has a fence");
+    let (relays, deadline_ns) = (&map.fence().relays, timing.ns_at(timing.slots_per_run));
+    let stations = Vec::from_iter(0..timing.stations as StationId);
+    let count = (options.down * stations.len() as f64).round() as usize;
+    let struck = Vec::from_iter(stations.choose_multiple(rng, count));
+    let when = |id: &StationId| {
+        (
+            *id,
+            u64::from(options.mid_run) * rng.random_range(0..deadline_ns),
+        )
+    };
+    let mut failures = Vec::from_iter(struck.into_iter().map(when));
+    if options.root {
+        failures.push((
+            relays[map.by_rank()[0]].id,
+            rng.random_range(0..deadline_ns),
+        ));
+    }
+    let rock: Place = relays.choose(rng).expect("a fence has relays").place;
+    let buried = relays
+        .iter()
+        .filter(|it| it.place.distance(rock) < options.rockfall / 2.0);
+    failures.extend(buried.map(|it| (it.id, 0)));
+    failures
+}
