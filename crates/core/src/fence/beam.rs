@@ -198,27 +198,28 @@ impl Walk {
 }
 
 fn branch_by_branch(by_rank: &[usize], rivals: &Rivals) -> Vec<usize> {
-    // From the ends inward, each relay takes in the branches that it touches.
+    // From the ends inward, each relay becomes the parent of the branches that it touches.
     let mut heads: Vec<Option<usize>> = vec![None; rivals.len()];
-    let mut branches = vec![Vec::new(); rivals.len()];
+    let mut parents = heads.clone();
     for &relay in by_rank.iter().rev() {
         heads[relay] = Some(relay);
         for &(mut at, _) in &rivals[relay] {
             while let Some(head) = heads[at].filter(|&head| head != relay) {
-                heads[at] = Some(relay);
-                if head == at {
-                    branches[relay].push(at);
-                }
-                at = head;
+                parents[at].get_or_insert(relay);
+                (heads[at], at) = (Some(relay), head);
             }
         }
     }
-    let mut open: Vec<usize> = by_rank.to_vec();
-    open.retain(|&it| heads[it] == Some(it));
+    let (mut open, mut children) = (Vec::new(), vec![Vec::new(); rivals.len()]);
+    for &relay in by_rank {
+        parents[relay]
+            .map_or(&mut open, |it| &mut children[it])
+            .push(relay);
+    }
     let mut order = Vec::new();
     while let Some(relay) = open.pop() {
         order.push(relay);
-        open.extend(&branches[relay]);
+        open.extend(&children[relay]);
     }
     order
 }

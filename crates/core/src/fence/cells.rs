@@ -14,7 +14,7 @@ use crate::Place;
 use crate::vector::{Disc, Vector};
 
 /// How far a listener's call reaches, in rovers' ranges.
-const CALL: f64 = 0.34;
+const CALL: f64 = 0.45;
 
 /// A relay guards a cell if it could cover ground this near the listener, in rovers' ranges.
 const GUARDED: f64 = 0.76;

@@ -10,13 +10,13 @@ use super::beam::{Rivals, Search, Walk};
 use super::grid::Grid;
 use super::links::earliest;
 
-/// Cells this far apart are as large as a rover's range lets them be, in rovers' ranges.
+/// Cells this far apart take nothing from each other's guards, in relays' ranges.
 const FAR: f64 = 2.0;
 
-/// Open listeners are never nearer each other than this.
+/// Open listeners are never nearer each other than this, in rovers' ranges.
 const LEAST_APART: f64 = 1.2;
 
-/// On average the nearest is this far off, with any distance over [`FAR`] counted as that.
+/// On average the nearest is this far off, in relays' ranges and counting no more than [`FAR`].
 const MEAN_APART: f64 = 1.65;
 
 /// With two colours, no echo reaches the place of the next listener, should that one be down.
@@ -27,7 +27,9 @@ const WIDTH: usize = 32;
 /// Each listener's colour, out of as few as keep them apart. No two calls of `call_m` overlap.
 pub(super) fn colours(fence: &Fence, grid: &Grid, call_m: f64) -> Vec<Option<usize>> {
     let least_m = (LEAST_APART * fence.range_m).max(2.0 * call_m);
-    let far_m = (FAR * fence.range_m).max(least_m);
+    // Guards stand no further out for a range of over twice a rover's.
+    let scale_m = fence.relay_range_m.min(2.0 * fence.range_m);
+    let far_m = (FAR * scale_m).max(least_m);
     let listens = |relay: &usize| fence.relays[*relay].listens;
     let near = |at: usize| match listens(&at) {
         true => grid.around(at, far_m).into_iter().filter(listens).collect(),
@@ -58,7 +60,7 @@ pub(super) fn colours(fence: &Fence, grid: &Grid, call_m: f64) -> Vec<Option<usi
         });
         let total_m: f64 = nearest.clone().map(|it| it.unwrap_or(far_m)).sum();
         nearest.flatten().all(|it| it > least_m)
-            && total_m >= MEAN_APART * fence.range_m * listeners.len() as f64
+            && total_m >= MEAN_APART * scale_m * listeners.len() as f64
     };
     let search = |labels| {
         walk.label(Search {
@@ -79,6 +81,11 @@ pub(super) fn colours(fence: &Fence, grid: &Grid, call_m: f64) -> Vec<Option<usi
 
 /// Sorts listeners by their distance from the first of their piece of fence, along it.
 fn along_the_fence(grid: &Grid, near: &[Vec<usize>], mut listeners: Vec<usize>) -> Vec<usize> {
+    // By place, so that the relays' order in the list changes nothing.
+    listeners.sort_by(|&a, &b| {
+        let (a, b) = (grid.places[a], grid.places[b]);
+        a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1))
+    });
     let mut sorted = Vec::new();
     while let Some(&first) = listeners.first() {
         let along = earliest(near, first, |a, b, mm| mm + grid.millimetres(a, b));

@@ -7,13 +7,20 @@ use core::cmp::Reverse;
 use super::grid::Grid;
 use super::{Fence, FenceError};
 
+/// No rover on the floor is much further than this from a relay, in its own ranges.
+const BESIDE: f64 = 0.6;
+
 pub(super) struct Links {
     /// The relays that each one hears, however the survey is off.
     pub sure: Vec<Vec<usize>>,
     /// The relays that each one may hear.
     pub possible: Vec<Vec<usize>>,
+    /// The relays that a rover near each one may hear.
+    pub overheard: Vec<Vec<usize>>,
     /// All relays, by the length of their shortest path from the centre.
     pub by_rank: Vec<usize>,
+    /// Each relay's place in that order.
+    pub rank: Vec<usize>,
     /// Each relay's hops from the centre.
     pub depth: Vec<u64>,
 }
@@ -40,13 +47,17 @@ impl Links {
         let centre = centre.ok_or(FenceError::NoListener)?;
 
         let from_centre = paths(centre);
-        let mut by_rank: Vec<usize> = relays.collect();
+        let mut by_rank: Vec<usize> = relays.clone().collect();
         by_rank.sort_by_key(|&it| from_centre[it]);
+        let mut rank = vec![0; by_rank.len()];
+        (0..).zip(&by_rank).for_each(|(nth, &it)| rank[it] = nth);
         let depth = earliest(&sure, centre, |_, _, hops| hops + 1);
         Ok(Links {
             sure,
             possible,
+            overheard: all(fence.relay_range_m + BESIDE * fence.range_m),
             by_rank,
+            rank,
             depth,
         })
     }

@@ -20,7 +20,6 @@ pub struct FenceMap {
     indices: BTreeMap<StationId, usize>,
     cells: FenceCells,
     links: Links,
-    ranks: Vec<usize>,
     turns: Turns,
 }
 
@@ -37,10 +36,6 @@ impl FenceMap {
         }
         let relays = 0..fence.relays.len();
         let links = Links::new(fence, &cells.grid)?;
-        let mut ranks = vec![0; relays.len()];
-        for (rank, &relay) in links.by_rank.iter().enumerate() {
-            ranks[relay] = rank;
-        }
         let turns = Turns::new(&links, turnaround_slots.clamp(1, 64) as u32);
         Ok(FenceMap {
             shape: FenceShape {
@@ -54,7 +49,6 @@ impl FenceMap {
             indices,
             cells,
             links,
-            ranks,
             turns,
         })
     }
@@ -86,7 +80,7 @@ impl FenceMap {
 
     /// Its place in [`Self::by_rank`].
     pub fn rank(&self, relay: usize) -> usize {
-        self.ranks[relay]
+        self.links.rank[relay]
     }
 
     /// All relays, by the length of their path from the centre, which is the first.

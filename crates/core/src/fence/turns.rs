@@ -21,6 +21,12 @@ pub enum Direction {
 const NARROW: usize = 24;
 const WIDE: usize = 128;
 
+/// The links of a listener in a straight fence.
+const USUAL_LINKS: usize = 7;
+
+/// Each relay keeps this many of its links toward the centre, so that no one failure cuts it off.
+const WAYS_IN: usize = 2;
+
 /// What a slot's delay costs, in the units of [`frailty`].
 const LATENESS: u64 = 16;
 
@@ -38,7 +44,7 @@ pub(super) struct Turns {
 impl Turns {
     /// Finds the shortest period that leaves the fence about as hard to break as it was.
     pub fn new(links: &Links, turnaround: u32) -> Turns {
-        let rivals: Rivals = (0..links.sure.len()).map(|at| rivals(links, at)).collect();
+        let rivals = rivals(links);
         let walk = Walk::new(&links.by_rank, &rivals, |at| &links.sure[at]);
         let attempt = |labels: u32, width| {
             // With a turn for every rival, a search that does not hurry has no collision.
@@ -53,7 +59,8 @@ impl Turns {
             Turns::judge(links, outward, labels as usize, turnaround as usize)
         };
         let mean_links = links.sure.iter().map(Vec::len).sum::<usize>() / links.sure.len();
-        let found = (mean_links as u32 + 1..).find_map(|period| attempt(period, NARROW));
+        let found =
+            (mean_links.min(USUAL_LINKS) as u32 + 1..).find_map(|period| attempt(period, NARROW));
         let found = found.expect("some period is long enough");
         let quicker = attempt(found.period as u32, WIDE);
         quicker
@@ -78,6 +85,9 @@ impl Turns {
             clear.retain(|&it| hears(at, it));
             added += frailty(clear.len()) - frailty(links.sure[at].len());
             clear.retain(|&it| hears(it, at));
+            if ways_in(links, at, clear) < ways_in(links, at, &links.sure[at]).min(WAYS_IN) {
+                return None;
+            }
         }
         let next_turn = |_, at: usize, heard: u64| {
             let ready = heard as usize + turnaround;
@@ -86,7 +96,7 @@ impl Turns {
         let last = earliest(&clear, links.by_rank[0], next_turn)
             .into_iter()
             .max()?;
-        let is_sound = last != u64::MAX && added <= TOLERANCE * relays.len() as u64;
+        let is_sound = added <= TOLERANCE * relays.len() as u64;
         is_sound.then(|| Turns {
             period,
             sweep: last as usize + 1,
@@ -109,17 +119,39 @@ fn frailty(links: usize) -> u64 {
     4_096 >> links.min(12)
 }
 
-/// The relays whose frames would collide with those of `at`. It costs more, the more relays would
-/// lose them and the fewer links those have.
-fn rivals(links: &Links, at: usize) -> Vec<(usize, u64)> {
-    let through = |&by: &usize| {
-        let cost = frailty(links.sure[by].len());
-        links.possible[by]
-            .iter()
-            .map(move |&it| (if it == at { by } else { it }, cost))
+/// How many of `others` are nearer the centre than `at`, up to one more than it must keep.
+fn ways_in(links: &Links, at: usize, others: &[usize]) -> usize {
+    let nearer = others.iter().filter(|&&it| links.rank[it] < links.rank[at]);
+    nearer.take(WAYS_IN + 1).count()
+}
+
+/// For each relay, those whose frames would collide with its own. It costs more, the more
+/// stations would lose them and the fewer links those have.
+fn rivals(links: &Links) -> Rivals {
+    let relays = 0..links.sure.len();
+    let has_spare: Vec<bool> = relays
+        .clone()
+        .map(|at| ways_in(links, at, &links.sure[at]) > WAYS_IN)
+        .collect();
+    let loss = |from: usize, at: usize| {
+        let outer = core::cmp::max_by_key(from, at, |&it| links.rank[it]);
+        // Where links abound, collisions would otherwise be free, and pile up.
+        let spare = links.sure[at].len().min(USUAL_LINKS);
+        frailty(if has_spare[outer] { spare } else { WAYS_IN }) / 2
     };
-    let mut rivals: Vec<(usize, u64)> = links.possible[at].iter().flat_map(through).collect();
-    rivals.sort_unstable();
-    let total = |same: &[(usize, u64)]| (same[0].0, same.iter().map(|it| it.1).sum());
-    rivals.chunk_by(|a, b| a.0 == b.0).map(total).collect()
+    let of = |at: usize| {
+        let at_rovers = links.overheard[at]
+            .iter()
+            .map(|&it| (it, frailty(USUAL_LINKS)));
+        let mut rivals = Vec::from_iter(at_rovers);
+        for &by in &links.possible[at] {
+            rivals.push((by, loss(at, by) + loss(by, at)));
+            let others = links.possible[by].iter().filter(|&&it| it != at);
+            rivals.extend(others.map(|&it| (it, loss(at, by) + loss(it, by))));
+        }
+        rivals.sort_unstable();
+        let total = |same: &[(usize, u64)]| (same[0].0, same.iter().map(|it| it.1).sum());
+        rivals.chunk_by(|a, b| a.0 == b.0).map(total).collect()
+    };
+    relays.map(of).collect()
 }
