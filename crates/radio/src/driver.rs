@@ -81,7 +81,7 @@ impl ChannelRadio {
                 self.session.hello.latest = host.latest();
                 self.session.hello.planning = host.planning();
                 self.session.heard.clear();
-                let hello = FromStation::Hello(wire::VERSION, self.session.hello);
+                let hello = FromStation::Hello(wire::VERSION, self.session.hello.into());
                 wire::encode(&hello, &mut connection.output);
                 vacant.insert(connection)
             }

@@ -87,7 +87,7 @@ pub enum ToStation<'a> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromStation<'a> {
     /// The first message. The version stays first in every version, so that it can be read.
-    Hello(u32, Hello),
+    Hello(u32, Box<Hello>),
     /// A plan, or silence.
     Plan(Option<PackedPlan>),
     /// A frame, or a request for filler.

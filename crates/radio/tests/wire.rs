@@ -94,7 +94,7 @@ fn mutated_messages_parse_or_fail_cleanly() {
         latest: Time::At { run: 9, slot: 64 },
     };
     let samples = [
-        bytes(&FromStation::Hello(wire::VERSION, hello)),
+        bytes(&FromStation::Hello(wire::VERSION, hello.into())),
         bytes(&FromStation::Plan(Some(plan(&[1, 3]).into()))),
         bytes(&FromStation::Frame(Some(&[1; 8]))),
         bytes(&ToStation::Refused("no")),

@@ -216,7 +216,7 @@ impl Channel {
                     is_resuming: conductor.flow.counts.planned_slots == 0,
                 };
                 admission::check(&hello, playing, &mut conductor.seats, may_wait)
-                    .map(|admission| (admission, hello, length))
+                    .map(|admission| (admission, *hello, length))
                     .map_err(|reason| (Some(hello.station), reason))
             }
             (Ok(Some(_)), _) => Err(stranger(WireError::Invalid("no hello"))),

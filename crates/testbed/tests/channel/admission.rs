@@ -25,7 +25,7 @@ fn hello(station: u16, boot: u64, returning: bool) -> Vec<u8> {
         latest: Time::BeforeFirstRun,
     };
     let mut bytes = Vec::new();
-    wire::encode(&FromStation::Hello(wire::VERSION, hello), &mut bytes);
+    wire::encode(&FromStation::Hello(wire::VERSION, hello.into()), &mut bytes);
     bytes
 }
 
