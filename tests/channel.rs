@@ -136,3 +136,47 @@ fn signals_cost_time_and_nothing_else() {
     }
     assert!(frames.len() > 100);
 }
+
+#[test]
+fn a_dead_trunk_costs_runs_and_no_input() {
+    let dir = tempfile::tempdir().unwrap();
+    let shell = Shell(dir.path());
+    shell.run(&format!("generate basin --stations {STATIONS} --out mesh"));
+    shell.run("provision mesh --out fleet --unfenced");
+    let _channel = shell.spawn("channel mesh --dir air --clock virtual --hold");
+    let tcp = shell.status_when(Value::is_object)["tcp"].clone();
+    let start_trunk = |n| {
+        shell.spawn(&format!(
+            "trunk --dir trunk-{n} --channel {}",
+            tcp.as_str().unwrap()
+        ))
+    };
+    let mut trunks = vec![start_trunk(0), start_trunk(1)];
+    let start = |id| {
+        shell.spawn(&format!(
+            "station fleet/station-{id} --channel trunk-{}",
+            id % 2
+        ))
+    };
+    let _stations: Vec<Process> = (0..STATIONS).map(start).collect();
+    shell.await_everyone();
+    shell.run("submit fleet/station-2 --add 5");
+    shell.run("submit fleet/station-3 --add 7");
+    let outcome = |run| {
+        shell.run(&format!("steer air hold {run} --wait"));
+        let result = format!("result fleet/station-0 --run {run} --json");
+        serde_json::from_slice::<Value>(&shell.command(&result).output().unwrap().stdout).unwrap()
+    };
+    assert_eq!(outcome(0)["result"]["sum"], 12);
+
+    trunks.pop();
+    shell.status_when(|status| status["attached"] == STATIONS / 2);
+    assert_eq!(outcome(1)["status"], "aborted");
+    trunks.push(start_trunk(1));
+    shell.await_everyone();
+    let result = &outcome(4)["result"];
+    assert!(
+        result["sum"] == 12 && result["count"] == STATIONS,
+        "{result}"
+    );
+}

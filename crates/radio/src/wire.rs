@@ -96,6 +96,8 @@ pub enum FromStation<'a> {
     Done,
     /// Asks for [`ToStation::Now`].
     AskTime,
+    /// In place of a hello, with the version: this connection carries many stations.
+    Trunk(u32),
 }
 
 /// A [`Plan`] with its masks as plain bytes, since postcard would spend a varint on each word.

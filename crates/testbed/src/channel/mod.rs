@@ -4,7 +4,8 @@
 //! rule, carries the frames that somebody hears, and writes the tap. It holds no key.
 //!
 //! The `conductor` moves the clock, the `flow` carries each block's frames in causal order, and
-//! the `seats` talk to the stations. The `server` owns the sockets.
+//! the `seats` talk to the stations. The `server` owns the sockets. A [`Trunk`] brings it the
+//! stations of another machine.
 
 mod admission;
 mod block;
@@ -20,7 +21,10 @@ mod seats;
 mod senders;
 mod server;
 mod steering;
+mod trunk;
+mod trunks;
 
 pub use config::Config;
 pub use process::raise_descriptor_limit;
 pub use server::Channel;
+pub use trunk::Trunk;

@@ -5,9 +5,10 @@ use std::time::Instant;
 
 use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
-use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
+use quiet_mesh_radio::{Outlet, Planning, PublicFleet};
 
 use crate::channel::calendar::Serial;
+use crate::channel::trunks::Link;
 
 /// Output that nothing waits on is kept for the next question, up to this much.
 const LAZY_BYTES: usize = 16 * 1024;
@@ -47,7 +48,7 @@ pub(crate) enum Presence {
 /// The channel's view of one place on the roster.
 #[derive(Default)]
 pub(crate) struct Seat {
-    pub connection: Option<Connection>,
+    pub connection: Option<Link>,
     pub presence: Presence,
     pub planning: Planning,
     /// The process that attached last.
@@ -144,8 +145,9 @@ impl Seats {
     /// Queues a message, to go out with the station's next flush.
     pub fn send(&mut self, id: StationId, message: &ToStation) {
         if let Some(connection) = &mut self[id].connection {
-            wire::encode(message, &mut connection.output);
-            if connection.output.len() > LAZY_BYTES {
+            let (_, output) = connection.buffers();
+            wire::encode(message, output);
+            if output.len() > LAZY_BYTES {
                 self.flush_soon(id);
             }
         }
@@ -185,7 +187,7 @@ impl Seats {
         let stage = |id: StationId| {
             let seat = &mut self.seats[usize::from(id)];
             seat.queued = false;
-            Some(seat.connection.as_mut()?.stage().clone())
+            seat.connection.as_mut()?.stage().cloned()
         };
         self.to_flush.drain(..).filter_map(stage).collect()
     }

@@ -18,6 +18,7 @@ use crate::channel::conductor::Conductor;
 use crate::channel::folder::Folder;
 use crate::channel::senders::Senders;
 use crate::channel::steering::Controller;
+use crate::channel::trunks::{Link, News, TrunkEnd};
 use crate::channel::{Config, process};
 
 /// A station's token is its id. The listeners share the next, and other connections follow.
@@ -31,11 +32,22 @@ const HELLO_WITHIN: Duration = Duration::from_secs(30);
 
 /// A connection that has no seat yet.
 struct Newcomer {
-    connection: Connection,
+    connection: Link,
     pid: Option<i32>,
     since: Instant,
     /// The fleet that was playing when it was left to wait.
     waits_behind: Option<PublicFleet>,
+}
+
+impl Newcomer {
+    fn new(connection: Link, pid: Option<i32>) -> Self {
+        Newcomer {
+            connection,
+            pid,
+            since: Instant::now(),
+            waits_behind: None,
+        }
+    }
 }
 
 /// A channel that is listening.
@@ -49,6 +61,7 @@ pub struct Channel {
     may_accept: bool,
     newcomers: BTreeMap<Token, Newcomer>,
     controllers: BTreeMap<Token, Controller>,
+    trunks: BTreeMap<Token, TrunkEnd>,
     last_token: Token,
     senders: Senders,
     conductor: Conductor,
@@ -90,6 +103,7 @@ impl Channel {
             may_accept: false,
             newcomers: BTreeMap::new(),
             controllers: BTreeMap::new(),
+            trunks: BTreeMap::new(),
             last_token: LISTENERS,
             conductor: Conductor::new(config, folder),
         })
@@ -121,6 +135,7 @@ impl Channel {
             for event in events.iter().filter(|event| event.token() >= LISTENERS) {
                 self.may_accept |= event.token() == LISTENERS;
                 self.greet(event.token())?;
+                self.read_trunk(event.token())?;
                 self.read_controller(event.token());
             }
             if self.may_accept {
@@ -148,12 +163,7 @@ impl Channel {
             self.last_token.0 += 1;
             self.last_token
         };
-        let newcomer = |connection, pid| Newcomer {
-            connection,
-            pid,
-            since: Instant::now(),
-            waits_behind: None,
-        };
+        let newcomer = |connection, pid| Newcomer::new(Link::Socket(connection), pid);
         while let Some((stream, _)) = unless_blocked(self.control.accept())? {
             let token = next_token();
             let connection = Connection::new(stream, registry, token)?;
@@ -219,6 +229,13 @@ impl Channel {
                     .map(|admission| (admission, *hello, length))
                     .map_err(|reason| (Some(hello.station), reason))
             }
+            (Ok(Some((FromStation::Trunk(wire::VERSION), length))), _) => {
+                if let Link::Socket(mut connection) = newcomer.connection {
+                    connection.consume(length);
+                    self.trunks.insert(token, TrunkEnd::new(connection));
+                }
+                return Ok(());
+            }
             (Ok(Some(_)), _) => Err(stranger(WireError::Invalid("no hello"))),
             (Err(error), _) => Err(stranger(error)),
         };
@@ -237,9 +254,9 @@ impl Channel {
             Err((station, reason)) => {
                 let mut connection = newcomer.connection;
                 conductor.refusals.note(station, &reason);
-                wire::encode(&ToStation::Refused(&reason), &mut connection.output);
+                wire::encode(&ToStation::Refused(&reason), connection.buffers().1);
                 // It is closed whether or not the reason gets through.
-                let _ = connection.flush(registry);
+                let _ = connection.stage().map(|outlet| outlet.drain(registry));
             }
         }
         Ok(())
@@ -262,9 +279,43 @@ impl Channel {
         }
     }
 
+    fn read_trunk(&mut self, token: Token) -> Result<()> {
+        let Some(trunk) = self.trunks.get_mut(&token) else {
+            return Ok(());
+        };
+        let (conductor, newcomers) = (&mut self.conductor, &mut self.newcomers);
+        let mut to_greet = Vec::new();
+        let is_open = trunk.receive(&mut self.last_token, |token, news| {
+            let id = (token < LISTENERS).then_some(token.0 as StationId);
+            match (news, id) {
+                (News::Opened(link), _) => drop(newcomers.insert(token, Newcomer::new(link, None))),
+                (News::Bytes(bytes), Some(id)) => {
+                    let link = conductor.seats[id].connection.as_mut();
+                    link.expect("a branch is where its token says").feed(bytes);
+                    conductor.read_answers(id);
+                }
+                (News::Bytes(bytes), None) => {
+                    let newcomer = newcomers.get_mut(&token).expect("as above");
+                    newcomer.connection.feed(bytes);
+                    to_greet.push(token);
+                }
+                (News::Closed, Some(id)) => conductor.detach(id),
+                (News::Closed, None) => drop(newcomers.remove(&token)),
+            }
+        });
+        if !is_open {
+            self.trunks.remove(&token);
+        }
+        to_greet.into_iter().try_for_each(|token| self.greet(token))
+    }
+
     fn flush_stations(&mut self) {
         let outlets = self.conductor.seats.take_flushes();
         self.senders.send(&outlets);
+        for trunk in self.trunks.values_mut() {
+            // A broken socket raises an event of its own.
+            let _ = trunk.connection.flush(self.poll.registry());
+        }
     }
 
     fn read_controller(&mut self, token: Token) {
@@ -300,7 +351,7 @@ impl Channel {
     }
 }
 
-fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
         other => other.map(Some),
