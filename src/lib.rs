@@ -95,7 +95,7 @@ fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
         Cli::Generate(command) => command.run(),
         Cli::Fleet(command) => command.run(catalog),
         Cli::Station(command) => Ok(command.run(catalog)),
-        Cli::Client(command) => command.run(),
+        Cli::Client(command) => command.run(catalog),
         Cli::Completions { shell } => help::completions(shell, command_line()),
     }
 }

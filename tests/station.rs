@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::os::fd::OwnedFd;
@@ -11,6 +12,7 @@ use std::process::Command;
 
 use common::process::Process;
 use common::{assert_refused, json, printed, run};
+use quiet_mesh_client::Timestamp;
 use quiet_mesh_testing::{eventually, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -180,6 +182,45 @@ fn submit_and_the_python_client_send_again_what_a_wipe_lost() {
         assert!(client.0.wait().unwrap().success());
     }
     await_log(dir, "0.log", "wiped or rolled back");
+}
+
+#[test]
+fn an_export_marks_the_runs_that_it_lacks_and_fills_them_from_a_stopped_station() {
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    let mut processes = start_fleet(dir);
+    play_through(dir, 1);
+    drop(processes.remove(0));
+    play_through(dir, 45);
+    processes.push(Process::station(dir, 0));
+    play_through(dir, 48);
+    let export = |folders| {
+        let output = run(dir, &format!("result {folders} --all --csv"));
+        let rows = csv::Reader::from_reader(&output.stdout[..]).into_deserialize();
+        let rows: Vec<BTreeMap<String, String>> = rows.map(Result::unwrap).collect();
+        assert_eq!(rows.len(), 49);
+        (rows, String::from_utf8(output.stderr).unwrap())
+    };
+    let (rows, warnings) = export("fleet/station-0");
+    assert_eq!([&rows[2]["status"], &rows[2]["sum"]], ["no-record", ""]);
+    assert!(warnings.contains("no record of runs 2 to"), "{warnings}");
+
+    drop(processes.remove(0));
+    let (rows, warnings) = export("fleet/station-0 fleet/station-1");
+    assert!(warnings.is_empty() && rows.iter().all(|it| it["status"] == "committed"));
+    assert_eq!(
+        [&rows[2]["station"], &rows[2]["excluded_names"]],
+        ["1", "Ada"]
+    );
+    assert!(["Bo", "Cy", "Di"].contains(&&*rows[2]["coordinator_name"]));
+    assert!(rows.is_sorted_by_key(|it| it["started_at"].parse::<Timestamp>().unwrap()));
+
+    printed(dir, "provision mesh --out other --unfenced");
+    assert_refused(
+        dir,
+        "result fleet/station-0 other/station-1 --all",
+        "another fleet",
+    );
 }
 
 #[test]

@@ -5,8 +5,8 @@ use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Run, Time, Tracked};
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Delivery, Error, MAX_WAIT_S, Pending, Problem, RosterEntry, RunPage, RunReport, SOCKET, Status,
-    Submission,
+    Delivery, Error, MAX_WAIT_S, Pending, Problem, RosterEntry, RunHistory, RunPage, RunReport,
+    SOCKET, Status, Submission,
 };
 
 /// How long a delivery waits before it tries again.
@@ -133,6 +133,18 @@ impl Client {
         Ok(runs)
     }
 
+    /// [`Self::runs`], with what it takes to export them.
+    pub fn history(&self, from: Run) -> Result<RunHistory, Error> {
+        let status = self.status()?;
+        Ok(RunHistory {
+            fleet: status.fleet,
+            station: status.station,
+            roster: self.roster()?,
+            last_run: status.last_run,
+            runs: self.runs(from)?,
+        })
+    }
+
     /// What has become of the input that was acknowledged with `first_run` and had `key`.
     pub fn fate(&self, first_run: Run, key: Option<&str>) -> Result<Fate, Error> {
         self.wait_for_fate(first_run, key, 0, Duration::ZERO)
@@ -200,11 +212,15 @@ impl Client {
 
     /// Has the station take up a roster epoch that was installed in its folder while it ran.
     pub fn reload(&self) -> Result<Status, Error> {
-        Pending::send(&self.socket, "POST /v1/reload", "", self.timeout)?.finish()
+        self.send("POST /v1/reload")?.finish()
     }
 
     fn get<T>(&self, target: &str) -> Result<Pending<T>, Error> {
-        Pending::send(&self.socket, &format!("GET {target}"), "", self.timeout)
+        self.send(&format!("GET {target}"))
+    }
+
+    pub(crate) fn send<T>(&self, method_and_target: &str) -> Result<Pending<T>, Error> {
+        Pending::send(&self.socket, method_and_target, "", self.timeout)
     }
 
     pub(crate) fn post<T>(

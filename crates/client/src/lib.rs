@@ -28,7 +28,7 @@ pub use error::{Error, Problem};
 pub use jiff::Timestamp;
 pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};
 pub use quiet_mesh_core::{Ack, Decision, Fate, OrderId, Receipt, Run, StationId, Tracked};
-pub use report::{RecoveryReport, RunPage, RunReport, RunStatus, Values};
+pub use report::{RecoveryReport, RunHistory, RunPage, RunReport, RunStatus, Values};
 pub use status::{
     FieldValue, NextEpoch, NextRun, RadioState, RosterEntry, RunProgress, StationClock, Status,
 };

@@ -17,6 +17,9 @@ pub struct NewOrder {
     /// The rover that it is for, or none for all.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub to: Option<StationId>,
+    /// No later run carries it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_run: Option<Run>,
     /// An idempotency key: the same order again is then carried once.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
@@ -38,11 +41,22 @@ pub struct OrderReport {
 pub enum OrderStatus {
     /// It is on the station's disk, which offers it to every run.
     Waiting,
-    /// It is in a run's result.
+    /// It is in a run's result, and is offered again unless a later run shows that it arrived.
     Carried {
         /// The run.
         run: Run,
     },
+    /// Its addressee has it on its disk. An order for all, a quorum has.
+    Delivered {
+        /// The run that carried it.
+        run: Run,
+        /// For an order to all, the rovers that did not say so. They may learn the run later.
+        unconfirmed: u16,
+    },
+    /// Its last run has passed, and it is not known to have arrived.
+    Expired,
+    /// No run that starts from now on carries it, and it is not known to have arrived.
+    Withdrawn,
     /// It came back with an old disk, and may have been carried. It is not offered again.
     Unknown,
     /// The disk does not hold it. Send it again with its key.
@@ -50,7 +64,7 @@ pub enum OrderStatus {
 }
 
 /// An order in a run's result.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CarriedOrder {
     /// The run.
     #[serde(default)]
@@ -63,24 +77,71 @@ pub struct CarriedOrder {
     pub to: Option<StationId>,
     /// The message.
     pub text: String,
+    /// The first run that could have carried it. Results from before 0.2.0 lack it.
+    pub given: Option<Run>,
+    /// The last run that could.
+    pub last_run: Option<Run>,
+    /// In an inbox, the runs that have ended since it was given.
+    pub age: Option<Run>,
+    /// In an inbox, whether a run after its last has ended.
+    #[serde(default)]
+    pub expired: bool,
+}
+
+impl OrderStatus {
+    /// Whether the sender still works on it.
+    pub fn is_open(self) -> bool {
+        matches!(self, OrderStatus::Waiting | OrderStatus::Carried { .. })
+    }
+}
+
+impl CarriedOrder {
+    /// What is the same each time that a run carries it.
+    pub fn identity(&self) -> Self {
+        CarriedOrder {
+            run: 0,
+            given: None,
+            ..self.clone().aged(None)
+        }
+    }
+
+    /// With its age once `last_run` has ended.
+    pub fn aged(self, last_run: Option<Run>) -> Self {
+        let age = self.given.zip(last_run);
+        CarriedOrder {
+            age: age.map(|(given, last)| (last + 1).saturating_sub(given)),
+            expired: self.last_run.is_some() && self.last_run < last_run,
+            ..self
+        }
+    }
 }
 
 impl NewOrder {
     /// An order with a random key.
     pub fn new(text: impl Into<String>, to: Option<StationId>) -> Self {
         let (text, key) = (text.into(), Some(uuid::Uuid::new_v4().simple().to_string()));
-        NewOrder { text, to, key }
+        NewOrder {
+            text,
+            to,
+            last_run: None,
+            key,
+        }
     }
 }
 
 impl RunReport {
     /// The orders that the run carried, if the station committed it or has learned it.
     pub fn orders(&self) -> Vec<CarriedOrder> {
-        let learned = self.learned.as_ref().map(|it| &it.result);
-        let result = self.result.as_ref().or(learned).unwrap_or_default();
+        let result = self.decision().map(|it| it.1).unwrap_or_default();
         let mut orders = Vec::<CarriedOrder>::deserialize(&result["orders"]).unwrap_or_default();
         orders.iter_mut().for_each(|order| order.run = self.run);
         orders
+    }
+
+    /// Those that are for this station, or for all.
+    pub fn inbox(&self) -> impl Iterator<Item = CarriedOrder> {
+        let is_mine = |order: &CarriedOrder| order.to.is_none_or(|to| to == self.station);
+        self.orders().into_iter().filter(is_mine)
     }
 }
 
@@ -90,20 +151,26 @@ impl Client {
         self.post("/v1/orders", order)?.finish()
     }
 
-    /// How an order stands as soon as it is no longer waiting, or after `wait`.
+    /// How an order stands as soon as it is no longer [open](OrderStatus::is_open), or after `wait`.
     pub fn wait_for_order(&self, id: OrderId, wait: Duration) -> Result<OrderReport, Error> {
         self.get_waiting(&format!("/v1/orders/{id}?"), wait)?
             .finish()
     }
 
-    /// Sends an order that has a key and waits for a run to carry it, at most for `wait`. It sends
+    /// Stops offering an order, and returns once the disk holds that. A run that has started may
+    /// still carry it.
+    pub fn withdraw(&self, id: OrderId) -> Result<OrderReport, Error> {
+        self.send(&format!("DELETE /v1/orders/{id}"))?.finish()
+    }
+
+    /// Sends an order that has a key and waits for it to arrive, at most for `wait`. It sends
     /// it again if the station's disk has lost it. After a temporary error, call it again.
     pub fn deliver_order(&self, order: &NewOrder, wait: Duration) -> Result<OrderReport, Error> {
         let start = Instant::now();
         loop {
             let id = self.order(order)?.id;
             let report = self.wait_for_order(id, wait.saturating_sub(start.elapsed()))?;
-            let is_open = matches!(report.status, OrderStatus::Waiting | OrderStatus::NoRecord);
+            let is_open = report.status.is_open() || report.status == OrderStatus::NoRecord;
             if !is_open || start.elapsed() >= wait {
                 return Ok(report);
             }
@@ -112,13 +179,10 @@ impl Client {
 
     /// The orders for this station or for all, each once, in its records from run `from` on.
     pub fn inbox(&self, from: Run) -> Result<Vec<CarriedOrder>, Error> {
+        let (reports, last_run) = (self.runs(from)?, self.status()?.last_run);
         let mut seen = HashSet::new();
-        let mut inbox = Vec::new();
-        for report in self.runs(from)? {
-            let is_mine = |order: &CarriedOrder| order.to.is_none_or(|to| to == report.station);
-            let orders = report.orders().into_iter().filter(is_mine);
-            inbox.extend(orders.filter(|order| seen.insert((order.from, order.id))));
-        }
-        Ok(inbox)
+        let orders = reports.iter().flat_map(RunReport::inbox);
+        let orders = orders.filter(|order| seen.insert(order.identity()));
+        Ok(orders.map(|order| order.aged(last_run)).collect())
     }
 }

@@ -6,6 +6,8 @@ use quiet_mesh_core::{Decision, Field, FieldKind, Outcome, Run, Slot, StationId}
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::RosterEntry;
+
 /// How a run stands at one station.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -76,7 +78,29 @@ pub struct RunPage {
     pub next: Option<Run>,
 }
 
+/// All that one station knows of past runs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RunHistory {
+    /// Names the fleet.
+    pub fleet: String,
+    /// The station.
+    pub station: StationId,
+    /// The fleet's stations.
+    pub roster: Vec<RosterEntry>,
+    /// The latest run whose deadline the station has seen pass.
+    pub last_run: Option<Run>,
+    /// The runs that it has an outcome of or has learned, in ascending order.
+    pub runs: Vec<RunReport>,
+}
+
 impl RunReport {
+    /// The excluded rovers and the result, if the station committed the run or has learned it.
+    pub fn decision(&self) -> Option<(&[StationId], &Value)> {
+        let learned = (self.learned.as_ref()).map(|it| (&it.excluded[..], &it.result));
+        let result = self.result.as_ref().unwrap_or_default();
+        (self.excluded.as_deref().map(|it| (it, result))).or(learned)
+    }
+
     /// The report of a run that has no outcome.
     pub fn without_outcome(station: StationId, run: Run, status: RunStatus) -> Self {
         RunReport {

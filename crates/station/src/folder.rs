@@ -13,6 +13,9 @@ use crate::store::Fault;
 /// The operator's record of an epoch, beside the stations' folders.
 pub(crate) const ROSTER_FILE: &str = "roster.json";
 
+/// The stations' names by id, beside that record and in each rover's folder. No key depends on it.
+pub(crate) const NAMES_FILE: &str = "names.json";
+
 /// One station's folder. Its identity is kept apart from its state, which may be lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Folder(PathBuf);
@@ -87,6 +90,17 @@ impl Folder {
         let cause = Fault::behind(&error).map_or(error.into(), anyhow::Error::from);
         let store = self.store();
         cause.context(format!("cannot use {}{advice}", store.display()))
+    }
+
+    /// Takes any names that the folder `from` has: a later epoch's, or this station's in it.
+    pub fn take_names(&self, from: &Path) -> io::Result<()> {
+        absent_is_fine(fs::copy(from.join(NAMES_FILE), self.0.join(NAMES_FILE)).map(drop))
+    }
+
+    /// The stations' names by id, if the fleet has any.
+    pub(crate) fn names(&self) -> Vec<Option<String>> {
+        let read = |json: Vec<u8>| serde_json::from_slice(&json).ok();
+        (fs::read(self.0.join(NAMES_FILE)).ok().and_then(read)).unwrap_or_default()
     }
 
     /// Keeps any other station out for as long as the handle is open. The kernel drops the lock

@@ -12,6 +12,7 @@ mod fleet;
 mod folder;
 mod store;
 
+pub use api::read_history;
 pub use daemon::{Daemon, Stopper};
 pub use fleet::{
     Installed, OperatorFolder, Roster, RosterChanges, Secret, announce, check_time_to_spread,

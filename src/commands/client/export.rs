@@ -3,45 +3,109 @@
 use anyhow::Result;
 use quiet_mesh_client::RunReport;
 use quiet_mesh_core::StationId;
+use serde::Deserialize;
 use serde_json::Value;
+
+use super::names::Names;
+use super::print;
 
 const FIXED: [&str; 6] = [
     "station", "run", "status", "learned", "end_slot", "excluded",
 ];
 
+/// These follow the results' columns, and the names only if the roster has any.
+const STARTED_AT: &str = "started_at";
+const EXCLUDED_NAMES: &str = "excluded_names";
+
+pub(super) fn print_csv(reports: &[RunReport], names: &Names) -> Result<()> {
+    Ok(print(csv(reports, names)?.trim_end_matches('\n'))?)
+}
+
 /// One row a run, with a column for each value of the results. A learned result fills the same
 /// columns as a committed one, and says so in `learned`.
-pub(super) fn csv(reports: &[RunReport]) -> Result<String> {
-    let decisions: Vec<_> = reports.iter().map(decision).collect();
-    let mut names: Vec<&str> = Vec::new();
-    for (name, _) in decisions.iter().flat_map(|(_, values)| values) {
-        if !names.contains(&&**name) {
-            names.push(name);
+fn csv(reports: &[RunReport], names: &Names) -> Result<String> {
+    let rows = Vec::from_iter(reports.iter().map(|report| cells(report, names)));
+    let mut header: Vec<(Group, &str)> = FIXED.map(|name| (Group::Fixed, name)).into();
+    for (group, name, _) in rows.iter().flatten() {
+        if !header.contains(&(*group, name)) {
+            header.push((*group, name));
         }
     }
+    header.sort_by_key(|(group, _)| *group);
     let mut table = csv::Writer::from_writer(Vec::new());
-    let header = |name: &&str| match FIXED.contains(name) {
-        true => format!("result.{name}"),
-        false => as_text(name),
-    };
-    table.write_record((FIXED.map(str::to_owned).into_iter()).chain(names.iter().map(header)))?;
-    for (report, (excluded, values)) in reports.iter().zip(&decisions) {
-        let fixed = [
-            report.station.to_string(),
-            report.run.to_string(),
-            report.status.to_string(),
-            report.learned.is_some().to_string(),
-            report.end_slot.map(|it| it.to_string()).unwrap_or_default(),
-            ids(excluded),
-        ];
-        let cell = |name: &&str| match values.iter().find(|(it, _)| it == name) {
-            None | Some((_, Value::Null)) => String::new(),
-            Some((_, Value::String(text))) => as_text(text),
-            Some((_, value)) => value.to_string(),
-        };
-        table.write_record(fixed.into_iter().chain(names.iter().map(cell)))?;
+    table.write_record(header.iter().map(|(_, name)| as_text(name)))?;
+    for row in &rows {
+        table.write_record(header.iter().map(|&column| {
+            let cell = row.iter().find(|it| (it.0, &*it.1) == column);
+            cell.map_or("", |it| &it.2)
+        }))?;
     }
     Ok(String::from_utf8(table.into_inner()?)?)
+}
+
+/// Columns, from left to right.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Group {
+    Fixed,
+    Result,
+    Time,
+    Names,
+}
+
+fn cells(report: &RunReport, names: &Names) -> Vec<(Group, String, String)> {
+    let (excluded, result) = report.decision().unzip();
+    let excluded = excluded.unwrap_or_default();
+    let fixed = [
+        report.station.to_string(),
+        report.run.to_string(),
+        report.status.to_string(),
+        report.learned.is_some().to_string(),
+        report.end_slot.map(|it| it.to_string()).unwrap_or_default(),
+        ids(excluded),
+    ];
+    let fixed = FIXED.into_iter().zip(fixed);
+    let mut cells = Vec::from_iter(fixed.map(|(name, text)| (Group::Fixed, name.to_owned(), text)));
+    let started_at = report.started_at.map(|it| format!("{it:.3}"));
+    cells.push((
+        Group::Time,
+        STARTED_AT.into(),
+        started_at.unwrap_or_default(),
+    ));
+    let mut name = |column: String, ids: &[StationId]| {
+        let each = |&id: &StationId| names.of(id).map_or(format!("#{id}"), str::to_owned);
+        let text = Vec::from_iter(ids.iter().map(each)).join("; ");
+        cells.extend(
+            names
+                .are_given()
+                .then(|| (Group::Names, column, as_text(&text))),
+        );
+    };
+    name(EXCLUDED_NAMES.into(), excluded);
+    let values = result.map(columns).unwrap_or_default();
+    for (column, value) in &values {
+        if column == "coordinator" || column.ends_with(".station") || column.starts_with("sites") {
+            name(
+                format!("{column}_name"),
+                StationId::deserialize(*value).ok().as_slice(),
+            );
+        }
+    }
+    for (column, value) in values {
+        let is_taken =
+            FIXED.contains(&&*column) || [STARTED_AT, EXCLUDED_NAMES].contains(&&*column);
+        let column = if is_taken {
+            format!("result.{column}")
+        } else {
+            column
+        };
+        let text = match value {
+            Value::Null => String::new(),
+            Value::String(text) => as_text(text),
+            value => value.to_string(),
+        };
+        cells.push((Group::Result, column, text));
+    }
+    cells
 }
 
 /// A result's values, with nested objects' names joined by dots.
@@ -65,14 +129,6 @@ pub(super) fn columns(result: &Value) -> Vec<(String, &Value)> {
 pub(super) fn ids(ids: &[StationId]) -> String {
     let ids: Vec<String> = ids.iter().map(StationId::to_string).collect();
     ids.join(" ")
-}
-
-fn decision(report: &RunReport) -> (&[StationId], Vec<(String, &Value)>) {
-    match (&report.excluded, &report.result, &report.learned) {
-        (Some(excluded), result, _) => (excluded, result.iter().flat_map(columns).collect()),
-        (None, _, Some(learned)) => (&learned.excluded, columns(&learned.result)),
-        _ => (&[], Vec::new()),
-    }
 }
 
 /// Keeps a spreadsheet from running text as a formula.
@@ -110,10 +166,10 @@ mod tests {
             ..report(1, RunStatus::NoRecord)
         };
         assert_eq!(
-            csv(&[committed, missed]).unwrap(),
-            "station,run,status,learned,end_slot,excluded,'=note,mean.depth,result.run,top,min\n\
-             3,0,committed,false,9,7 9,'=1+1,2.5,-1,\"[1,2]\",\n\
-             3,1,no-record,true,,3,,,4,,\n"
+            csv(&[committed, missed], &Names(Vec::new())).unwrap(),
+            "station,run,status,learned,end_slot,excluded,'=note,mean.depth,result.run,top,min,started_at\n\
+             3,0,committed,false,9,7 9,'=1+1,2.5,-1,\"[1,2]\",,\n\
+             3,1,no-record,true,,3,,,4,,,\n"
         );
     }
 }

@@ -1,8 +1,10 @@
 //! The commands that talk to a running station.
 
 mod export;
+mod names;
 mod order;
 mod result;
+mod season;
 mod status;
 mod submit;
 
@@ -11,8 +13,9 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
-use quiet_mesh_client::{Client, Error};
+use anyhow::{Result, bail};
+use quiet_mesh_client::{Client, Error, Status, VERSION};
+use quiet_mesh_core::Catalog;
 use quiet_mesh_station::Folder;
 
 use crate::commands::terminal::print;
@@ -31,40 +34,56 @@ pub enum Command {
     Order(order::SendOrder),
     /// List the orders that have reached a running station
     Inbox(order::Inbox),
-    /// Show, wait for or export a running station's outcomes
+    /// Show, wait for or export a station's outcomes
     Result(result::Outcomes),
     /// Show a running station's state
     Status(status::ShowStatus),
 }
 
 impl Command {
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(self, catalog: &Catalog) -> Result<ExitCode> {
         match self {
             Command::Submit(command) => command.run(),
             Command::Order(command) => command.run(),
             Command::Inbox(command) => command.run(),
-            Command::Result(command) => command.run(),
+            Command::Result(command) => command.run(catalog),
             Command::Status(command) => command.run(),
         }
     }
 }
 
 /// A client of the station in `folder`, which has just answered.
-fn connect(folder: &Path) -> Result<(Client, quiet_mesh_client::Status)> {
-    let client = Client::new(folder);
-    match client.status() {
-        Ok(status) => Ok((client, status)),
-        Err(Error::Unreachable { cause, .. })
-            if matches!(
-                cause.kind(),
-                ErrorKind::NotFound | ErrorKind::ConnectionRefused
-            ) =>
-        {
+fn connect(folder: &Path) -> Result<(Client, Status)> {
+    let Some(connected) = try_connect(folder)? else {
+        // An empty one may be where a station shares its API.
+        if !folder.read_dir().is_ok_and(|it| it.count() <= 1) {
             Folder::new(folder).check()?;
-            Err(anyhow!("no station is running in {}", folder.display()))
         }
-        Err(error) => Err(error.into()),
+        bail!("no station is running in {}", folder.display());
+    };
+    Ok(connected)
+}
+
+/// None if no station is running there.
+fn try_connect(folder: &Path) -> Result<Option<(Client, Status)>> {
+    use ErrorKind::{ConnectionRefused, NotFound};
+
+    let client = Client::new(folder);
+    let status = match client.status() {
+        Err(Error::Unreachable { cause, .. })
+            if [NotFound, ConnectionRefused].contains(&cause.kind()) =>
+        {
+            return Ok(None);
+        }
+        status => status?,
+    };
+    if status.version != VERSION {
+        eprintln!(
+            "warning: the station is of {}, and this program of {VERSION}",
+            status::version(&status)
+        );
     }
+    Ok(Some((client, status)))
 }
 
 /// The end of a `--timeout`, if there is one.

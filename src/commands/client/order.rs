@@ -2,27 +2,36 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use quiet_mesh_client::{Client, NewOrder, OrderStatus};
-use quiet_mesh_core::{LEARNABLE_RUNS, Run, StationId};
+use quiet_mesh_client::{CarriedOrder, Error, NewOrder, OrderId, OrderStatus};
+use quiet_mesh_core::Run;
 
+use super::names::Names;
 use super::{Limit, OFFER_S, connect, print, print_json, verdict};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "With --wait, the exit code is 1 unless a committed run has carried the order."
+    after_help = "With --wait, the exit code is 1 unless the order has arrived. With \
+                        --withdraw, it is 1 if the order had arrived or is not known."
 )]
 pub struct SendOrder {
     /// The sending station's folder
     folder: PathBuf,
     /// The message
-    text: String,
-    /// The station id of the rover that it is for [default: all]
-    #[arg(long, value_name = "ID")]
-    to: Option<StationId>,
+    #[arg(required_unless_present = "withdraw")]
+    text: Option<String>,
+    /// The rover that it is for, by name or id [default: all]
+    #[arg(long, value_name = "ROVER")]
+    to: Option<String>,
+    /// The last run that may carry it [default: no limit]
+    #[arg(long, value_name = "RUN")]
+    last_run: Option<Run>,
     /// An idempotency key: the same command again then sends nothing more [default: random]
     #[arg(long)]
     key: Option<String>,
-    /// Wait until a committed run carries the order, and send it again if the disk loses it
+    /// Stop offering the order that has --key
+    #[arg(long, requires = "key", conflicts_with_all = ["text", "to", "last_run", "wait"])]
+    withdraw: bool,
+    /// Wait until its addressee has the order, and send it again if the disk loses it
     #[arg(long)]
     wait: bool,
     /// Give up after this long [default: 30 for the acknowledgement, and no limit on --wait]
@@ -48,19 +57,27 @@ pub struct Inbox {
 impl SendOrder {
     pub(super) fn run(self) -> Result<ExitCode> {
         let (client, status) = connect(&self.folder)?;
-        let mut order = NewOrder::new(self.text, self.to);
-        order.key = self.key.or(order.key);
+        let to = self.to.map(|to| Names(client.roster()?).find(&to));
+        let mut order = NewOrder::new(self.text.unwrap_or_default(), to.transpose()?);
+        (order.key, order.last_run) = (self.key.or(order.key), self.last_run);
         let key = order.key.as_deref().unwrap_or_default();
-        let again = || format!("it is safe to send again with --key {key:?}");
         let limit = Limit::after(self.timeout);
         let offering = Limit::after(self.timeout.or(Some(OFFER_S)));
-        let explain = |answer: Result<_, quiet_mesh_client::Error>| match answer {
-            Err(error) if error.is_temporary() => Err(error).with_context(again),
+        let explain = |answer: Result<_, Error>| match answer {
+            Err(error) if error.is_temporary() => {
+                Err(error).context(format!("it is safe to try again with --key {key:?}"))
+            }
             answer => Ok(answer?),
         };
-        let mut report = explain(offering.persist(|| client.order(&order)))?;
-        if self.wait && report.status == OrderStatus::Waiting {
-            eprintln!("station {} saved order {}", status.station, report.id);
+        let mut report = explain(offering.persist(|| match self.withdraw {
+            true => client.withdraw(OrderId::of_key(key)),
+            false => client.order(&order),
+        }))?;
+        if self.wait && report.status.is_open() {
+            eprintln!(
+                "station {} saved order {} with --key {key:?}",
+                status.station, report.id
+            );
             report = explain(limit.persist(|| client.deliver_order(&order, limit.left())))?;
         }
         if self.json {
@@ -68,52 +85,70 @@ impl SendOrder {
             fields["key"] = key.into();
             print_json(&fields)?;
         } else {
-            let fate = match report.status {
-                OrderStatus::Carried { run } => carried(&client, run, order.to),
-                OrderStatus::Waiting => {
-                    format!("is saved and waits for a run; to ask again, add --key {key:?}")
-                }
-                OrderStatus::NoRecord => format!("went with the station's disk: {}", again()),
-                OrderStatus::Unknown => "came back with an old disk, and may have been carried. \
-                                         It is not sent again under this key"
-                    .to_owned(),
-            };
-            print(format!("order {} {fate}", report.id))?;
+            print(format!(
+                "order {} {}",
+                report.id,
+                describe(report.status, key)
+            ))?;
         }
         Ok(verdict(match report.status {
-            OrderStatus::Carried { .. } => true,
-            OrderStatus::Waiting => !self.wait,
-            OrderStatus::NoRecord | OrderStatus::Unknown => false,
+            OrderStatus::Delivered { .. } => !self.withdraw,
+            OrderStatus::Withdrawn | OrderStatus::Expired => self.withdraw,
+            status => status.is_open() && !self.wait,
         }))
     }
 }
 
-fn carried(client: &Client, run: Run, to: Option<StationId>) -> String {
-    let report = client.run(run).ok();
-    let excluded = report.and_then(|it| it.excluded.or(it.learned.map(|it| it.excluded)));
-    match to.filter(|to| excluded.is_some_and(|excluded| excluded.contains(to))) {
-        Some(to) => format!(
-            "was carried by run {run}, which excluded rover {to}: it gets the order only if it \
-             learns that result within {LEARNABLE_RUNS} runs"
-        ),
-        None => format!("was carried by run {run}"),
+fn describe(status: OrderStatus, key: &str) -> String {
+    let again = format!("to ask again, add --key {key:?}");
+    match status {
+        OrderStatus::Waiting => format!("is saved and waits for a run; {again}"),
+        OrderStatus::Carried { run } => {
+            format!("is in the result of run {run}, but is not known to have arrived; {again}")
+        }
+        OrderStatus::Delivered {
+            run,
+            unconfirmed: 0,
+        } => format!("was delivered by run {run}"),
+        OrderStatus::Delivered { run, unconfirmed } => {
+            format!(
+                "was delivered by run {run}, but {unconfirmed} of the rovers did not confirm it"
+            )
+        }
+        OrderStatus::Expired => "has passed its last run, and is not known to have arrived".into(),
+        OrderStatus::Withdrawn => "is withdrawn, and is not known to have arrived".into(),
+        OrderStatus::NoRecord => format!("is not on the station's disk under --key {key:?}"),
+        OrderStatus::Unknown => "came back with an old disk, and may have arrived. It is not sent \
+                                 again under this key"
+            .into(),
     }
 }
 
 impl Inbox {
     pub(super) fn run(self) -> Result<ExitCode> {
-        let orders = connect(&self.folder)?.0.inbox(self.from)?;
+        let client = connect(&self.folder)?.0;
+        let orders = client.inbox(self.from)?;
         if self.json {
             print_json(&orders)?;
         } else if orders.is_empty() {
             print("no orders")?;
         } else {
-            for order in orders {
-                let (run, from, text) = (order.run, order.from, order.text);
-                let to = order.to.map_or("all".to_owned(), |to| to.to_string());
-                print(format!("run {run}, from {from} to {to}: {text:?}"))?;
-            }
+            let names = Names(client.roster()?);
+            (orders.iter()).try_for_each(|order| print(line(order, &names)))?;
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn line(order: &CarriedOrder, names: &Names) -> String {
+    let (run, from, text) = (order.run, names.label(order.from), &order.text);
+    let to = order.to.map_or("all".to_owned(), |to| names.label(to));
+    let age = (order.given.zip(order.age))
+        .map(|(given, age)| format!(" (given before run {given}, {age} ended since)"));
+    let end = order.last_run.map(|last| match order.expired {
+        true => format!(" EXPIRED after run {last}"),
+        false => format!(" until run {last}"),
+    });
+    let (age, end) = (age.unwrap_or_default(), end.unwrap_or_default());
+    format!("run {run}, from {from} to {to}: {text:?}{age}{end}")
 }

@@ -1,11 +1,13 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quiet_mesh_client::{Client, RunReport, RunStatus};
-use quiet_mesh_core::{Run, StationId};
+use quiet_mesh_core::{Catalog, Run, StationId};
 use serde_json::Value;
 
+use super::names::Names;
+use super::season::Season;
 use super::{Limit, connect, export, print, print_json, verdict};
 
 /// The most excluded stations that the text names.
@@ -16,8 +18,9 @@ const SHOWN_IDS: usize = 20;
     after_help = "The exit code is 1 if the run is pending or the station has no record of it."
 )]
 pub struct Outcomes {
-    /// The station's folder
-    folder: PathBuf,
+    /// The station's folder. With --all, one or more, whose stations may be stopped
+    #[arg(required = true, value_name = "FOLDER")]
+    folders: Vec<PathBuf>,
     /// The run [default: the latest to have ended, or with --wait the next]
     #[arg(long)]
     run: Option<Run>,
@@ -27,7 +30,7 @@ pub struct Outcomes {
     /// Give up waiting after this long
     #[arg(long, value_name = "SECONDS", requires = "wait")]
     timeout: Option<u64>,
-    /// Every run that the station has a record of, from --run on
+    /// Every run from --run on, from whichever folder knows the most of it
     #[arg(long, conflicts_with = "wait")]
     all: bool,
     /// Print JSON
@@ -39,29 +42,51 @@ pub struct Outcomes {
 }
 
 impl Outcomes {
-    pub(super) fn run(self) -> Result<ExitCode> {
-        let (client, status) = connect(&self.folder)?;
-        let reports = match self.run {
-            from if self.all => client.runs(from.unwrap_or(0))?,
-            _ if self.wait => vec![self.wait(&client)?],
-            Some(run) => vec![client.run(run)?],
-            None => vec![client.latest_run()?],
+    pub(super) fn run(self, catalog: &Catalog) -> Result<ExitCode> {
+        if self.all {
+            self.export(&Season::read(
+                &self.folders,
+                catalog,
+                self.run.unwrap_or(0),
+            )?)?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        ensure!(self.folders.len() == 1, "several folders need --all");
+        let (client, status) = connect(&self.folders[0])?;
+        let report = match self.run {
+            _ if self.wait => self.wait(&client)?,
+            Some(run) => client.run(run)?,
+            None => client.latest_run()?,
         };
         if self.csv {
-            print(export::csv(&reports)?.trim_end_matches('\n'))?;
-        } else if self.json && self.all {
-            print_json(&reports)?;
+            export::print_csv(std::slice::from_ref(&report), &Names(client.roster()?))?;
         } else if self.json {
-            print_json(&reports[0])?;
-        } else if reports.is_empty() {
-            print("the station has no record of any such run")?;
+            print_json(&report)?;
         } else {
-            reports
-                .iter()
-                .map(|it| describe(it, status.rovers))
-                .try_for_each(print)?;
+            print(describe(&report, status.rovers))?;
         }
-        Ok(verdict(self.all || reports[0].outcome().is_some()))
+        Ok(verdict(report.outcome().is_some()))
+    }
+
+    fn export(&self, season: &Season) -> Result<()> {
+        for (first, last) in season.gaps().into_iter().map(|it| it.into_inner()) {
+            let runs = match first == last {
+                true => format!("run {first}"),
+                false => format!("runs {first} to {last}"),
+            };
+            eprintln!("warning: no record of {runs}: add the folder of a station that was up then");
+        }
+        if self.csv {
+            return export::print_csv(&season.every_run(), &season.names);
+        }
+        match season.records() {
+            reports if self.json => print_json(&reports),
+            reports if reports.is_empty() => Ok(print("there is no record of any such run")?),
+            reports => {
+                let rovers = season.names.rovers();
+                Ok((reports.iter()).try_for_each(|it| print(describe(it, rovers)))?)
+            }
+        }
     }
 
     fn wait(&self, client: &Client) -> Result<RunReport> {

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use quiet_mesh_client::{NextEpoch, RadioState, StationClock, Status};
+use quiet_mesh_client::{NextEpoch, NextRun, RadioState, StationClock, Status};
 use quiet_mesh_core::Role;
 
 use super::{connect, print, print_json};
@@ -67,9 +67,25 @@ fn lines(status: &Status) -> Vec<(&'static str, String)> {
             format!("{algorithm} on {rovers} rovers, with a quorum of {quorum}"),
         ),
         ("epoch", format!("{epoch}{}", next.unwrap_or_default())),
+        ("version", version(status).to_owned()),
         ("radio", radio.to_owned()),
         ("clock", clock(status)),
     ];
+    lines.extend(status.time.map(|time| ("time", format!("{time:.0}"))));
+    if let Some((
+        NextRun {
+            run,
+            starts_at: Some(start),
+        },
+        now,
+    )) = status.next_run.zip(status.time)
+    {
+        let left = start.duration_since(now).as_secs();
+        lines.push((
+            "next",
+            format!("run {run} starts at {start:.0}, in {left} s"),
+        ));
+    }
     if status.role == Role::Rover {
         let values = (status.input.iter()).map(|it| match it.value {
             Some(value) => format!("{} {value}", it.field),
@@ -91,6 +107,13 @@ fn lines(status: &Status) -> Vec<(&'static str, String)> {
     }
     lines.extend(status.alarms.iter().map(|alarm| ("alarm", alarm.clone())));
     lines
+}
+
+pub(super) fn version(status: &Status) -> &str {
+    match &*status.version {
+        "" => "0.1.3 or earlier",
+        version => version,
+    }
 }
 
 fn next_epoch(next: &NextEpoch) -> String {

@@ -41,6 +41,9 @@ impl Rekey {
             (next, format!("Erase {} now", from.display()))
         };
         tell_station(&folder, &next)?;
+        let beside = from.parent().filter(|_| from.is_file());
+        (folder.take_names(beside.unwrap_or(&from)))
+            .context("the epoch is installed, but not its names")?;
         let Installed { epoch, first_run } = next;
         Ok(match self.json {
             true => print(json!(next)),

@@ -8,16 +8,19 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 
 use super::cause::{Cause, Failure, bad_request};
+use super::events::Cursor;
 use super::http::Request;
 
 pub(super) const MAX_KEY_BYTES: usize = 256;
 
 /// Every method and path.
-pub(super) const ROUTES: [(&str, &str); 11] = [
+pub(super) const ROUTES: [(&str, &str); 13] = [
     ("POST", "/v1/inputs"),
     ("GET", "/v1/fate"),
     ("POST", "/v1/orders"),
     ("GET", "/v1/orders/{id}"),
+    ("DELETE", "/v1/orders/{id}"),
+    ("GET", "/v1/events"),
     ("GET", "/v1/runs"),
     ("GET", "/v1/runs/{run}"),
     ("GET", "/v1/status"),
@@ -33,6 +36,8 @@ pub(super) enum Call {
     Fate(FateQuery),
     Order(NewOrder),
     OrderFate(OrderId, Duration),
+    Withdraw(OrderId),
+    Events(Option<Cursor>),
     Page(PageQuery),
     Run(WhichRun, Duration),
     Status,
@@ -77,6 +82,12 @@ struct WaitQuery {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct EventQuery {
+    from: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct NoQuery {}
 
 impl Call {
@@ -86,14 +97,15 @@ impl Call {
             Some(("/v1/orders", id)) => ("/v1/orders/{id}", id),
             _ => (request.path, ""),
         };
-        let Some((method, _)) = ROUTES.iter().find(|(_, known)| *known == path) else {
+        let methods = Vec::from_iter(ROUTES.iter().filter(|it| it.1 == path).map(|it| it.0));
+        if methods.is_empty() {
             let message = format!("there is no {path:?}: /openapi.json lists the paths");
             return Err(Cause::NotFound.because(message));
-        };
-        if *method != request.method {
+        } else if !methods.contains(&request.method) {
+            let methods = methods.join(", ");
             return Err(Failure {
-                allow: Some(method.to_string()),
-                ..Cause::WrongMethod.because(format!("{path} takes {method}"))
+                allow: Some(methods.clone()),
+                ..Cause::WrongMethod.because(format!("{path} takes {methods}"))
             });
         }
         let plain = |call| query(request).map(|NoQuery {}| call);
@@ -101,6 +113,10 @@ impl Call {
         match path {
             "/v1/runs/{run}" => Ok(Call::Run(which(last)?, wait()?)),
             "/v1/orders" => plain(Call::Order(order(request)?)),
+            "/v1/orders/{id}" if request.method == "DELETE" => {
+                plain(Call::Withdraw(order_id(last)?))
+            }
+            "/v1/events" => cursor(request).map(Call::Events),
             "/v1/orders/{id}" => Ok(Call::OrderFate(order_id(last)?, wait()?)),
             "/v1/inputs" => plain(Call::Submit(input(request)?)),
             "/v1/fate" => query(request).map(Call::Fate),
@@ -124,6 +140,15 @@ fn which(run: &str) -> Result<WhichRun, Failure> {
             ))
         }),
     }
+}
+
+/// A client that reconnects by itself repeats its first query, and adds the header.
+fn cursor(request: &Request) -> Result<Option<Cursor>, Failure> {
+    let EventQuery { from } = query(request)?;
+    let parse = |text: &str| {
+        (text.parse()).map_err(|_| bad_request(format!("{text:?} is not a run or an event's id")))
+    };
+    (request.last_event_id.or(from.as_deref()).map(parse)).transpose()
 }
 
 fn input(request: &Request) -> Result<Input, Failure> {

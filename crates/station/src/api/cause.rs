@@ -26,6 +26,7 @@ pub(super) enum Cause {
     Underflow,
     NotLost,
     TooLong,
+    TooLate,
     StoreDamaged,
     NoTimeLock,
     Busy,
@@ -51,9 +52,8 @@ impl Cause {
             WrongMethod => 405,
             NotARover | ShutOut | Unsettled | NoRoom | BadEpoch => 409,
             TooLarge => 413,
-            KeyReused | UnknownField | WrongChange | Overflow | Underflow | NotLost | TooLong => {
-                422
-            }
+            KeyReused | UnknownField | WrongChange | Overflow | Underflow | NotLost | TooLong
+            | TooLate => 422,
             StoreDamaged => 500,
             NoTimeLock | Busy | NotSaved | StoreUnreadable => 503,
         }

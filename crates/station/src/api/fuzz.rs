@@ -11,7 +11,7 @@ use super::call::{Call, MAX_KEY_BYTES, ROUTES};
 use super::cause::Cause;
 use super::http::Request;
 
-const SEEDS: [(&str, &str); 7] = [
+const SEEDS: [(&str, &str); 8] = [
     ("POST /v1/inputs", r#"{"add":5,"key":"sample-17"}"#),
     (
         "POST /v1/inputs",
@@ -23,6 +23,7 @@ const SEEDS: [(&str, &str); 7] = [
     ),
     ("GET /v1/runs/18446744073709551615?wait=86400", ""),
     ("GET /v1/runs?from=7", ""),
+    ("GET /v1/events?from=7-1f", ""),
     ("GET /v1/status", ""),
     ("POST /v1/reload", ""),
 ];
@@ -63,6 +64,7 @@ fn any_request_is_a_call_or_gets_a_refusal() {
             path,
             query,
             idempotency_key: None,
+            last_event_id: None,
             body: &parts[1],
         });
         codes.insert(call.as_ref().map_or_else(|failure| failure.code, |_| 200));

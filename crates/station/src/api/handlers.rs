@@ -13,16 +13,24 @@ use tokio::time::timeout;
 
 use super::call::{Call, FateQuery, WhichRun};
 use super::cause::{Cause, Failure, bad_request};
-use super::http::Response;
+use super::events::{Cursor, Events};
+use super::http::{Feed, Response};
 use super::journal::Journal;
 use super::lobby::Lobby;
 use super::records::Records;
 use super::{OPENAPI, alarms, metrics, orders, status};
+use crate::Folder;
 use crate::daemon::{Notice, Shared};
 use crate::store::Fault;
 
 /// The most clients that wait for a run to end. Each costs 11 KiB.
 pub(super) const MAX_WAITING: usize = 128;
+
+/// The most clients that follow the events.
+pub(super) const MAX_STREAMS: usize = 16;
+
+/// The longest silence in a stream. Only a write shows that a client has gone.
+const HEARTBEAT: Duration = Duration::from_secs(30);
 
 /// The most inputs that wait for the disk. More would leave no room for those who only read.
 pub(super) const MAX_SAVING: usize = 256;
@@ -39,25 +47,29 @@ type Answer = Result<Response, Failure>;
 
 pub(super) struct Handlers {
     shared: Arc<Shared>,
+    folder: Folder,
     sockets: Vec<PathBuf>,
     journal: RefCell<Journal>,
     last_ticket: Cell<u64>,
     /// The clients that wait for the disk, by ticket.
     saving: RefCell<HashMap<u64, oneshot::Sender<Answer>>>,
     waiting: Lobby,
-    new_records: Notify,
+    streams: Lobby,
+    news: Notify,
 }
 
 impl Handlers {
-    pub fn new(shared: Arc<Shared>, sockets: Vec<PathBuf>) -> Self {
+    pub fn new(shared: Arc<Shared>, folder: Folder, sockets: Vec<PathBuf>) -> Self {
         Handlers {
             shared,
+            folder,
             sockets,
             journal: RefCell::default(),
             last_ticket: Cell::new(0),
             saving: RefCell::default(),
             waiting: Lobby::new(MAX_WAITING),
-            new_records: Notify::new(),
+            streams: Lobby::new(MAX_STREAMS),
+            news: Notify::new(),
         }
     }
 
@@ -72,15 +84,24 @@ impl Handlers {
             Call::Run(which, wait) => self.run(which, wait).await,
             Call::Fate(query) => self.fate(query).await,
             Call::Order(order) => self.order(order).await,
-            Call::OrderFate(id, wait) => self
-                .order_unless(id, OrderStatus::Waiting, wait)
-                .await
-                .map(|it| Response::json(&it)),
+            Call::OrderFate(id, wait) => {
+                let report = self.order_unless(id, OrderStatus::is_open, wait).await?;
+                Ok(Response::json(&report))
+            }
+            Call::Withdraw(id) => {
+                self.shared.update(|state| state.node.withdraw(id));
+                self.saved_order(id, OrderStatus::is_open).await
+            }
+            Call::Events(from) => {
+                let next = self.shared.lock().last_run.map_or(0, |run| run + 1);
+                Ok(Response::events(from.unwrap_or(Cursor::at(next))))
+            }
             Call::Page(query) => Ok(Response::json(&self.read(|it| it.page(query.from))?)),
             Call::Status => Ok(Response::json(&self.status())),
-            Call::Roster => Ok(Response::json(&status::roster(
-                &self.shared.lock().identity,
-            ))),
+            Call::Roster => {
+                let identity = self.shared.lock().identity.clone();
+                Ok(Response::json(&status::roster(&self.folder, &identity)))
+            }
             Call::Metrics => {
                 let (status, journal) = (self.status(), self.journal.borrow());
                 let text = metrics::render(&status, &journal, &self.shared.lock());
@@ -88,6 +109,26 @@ impl Handlers {
             }
             Call::OpenApi => Ok(Response::text("application/json", OPENAPI)),
         }
+    }
+
+    /// Writes events until the client has gone, or has had to make way for a newer one.
+    pub async fn stream(&self, (from, mut client): Feed) {
+        let mut events = Events::from(from);
+        let write = async {
+            loop {
+                let news = self.news.notified();
+                let text = match events.of_alarms(self.status().alarms) {
+                    None => self.read(|records| events.of_next_run(records)).ok()?,
+                    text => text,
+                };
+                let text = match text {
+                    None if timeout(HEARTBEAT, news).await.is_ok() => continue,
+                    text => text.unwrap_or(":\n\n".to_owned()),
+                };
+                client.send_data(text.into()).await.ok()?;
+            }
+        };
+        let _: Option<Option<()>> = self.streams.wait(write).await;
     }
 
     async fn submit(&self, input: Input) -> Answer {
@@ -126,22 +167,25 @@ impl Handlers {
         let order = orders::order(order);
         let id = order.id;
         self.shared.update(|state| state.node.order(order))?;
-        let report = self.order_unless(id, OrderStatus::NoRecord, SAVE_PATIENCE);
-        match report.await? {
-            report if report.status == OrderStatus::NoRecord => Err(slow_disk()),
+        self.saved_order(id, |it| it == OrderStatus::NoRecord).await
+    }
+
+    async fn saved_order(&self, id: OrderId, is_unsaved: fn(OrderStatus) -> bool) -> Answer {
+        match self.order_unless(id, is_unsaved, SAVE_PATIENCE).await? {
+            report if is_unsaved(report.status) => Err(slow_disk()),
             report => Ok(Response::json(&report)),
         }
     }
 
-    /// How an order stands as soon as that is not `status`, or after `wait`.
+    /// How an order stands as soon as that `is_old` no longer, or after `wait`.
     async fn order_unless(
         &self,
         id: OrderId,
-        status: OrderStatus,
+        is_old: fn(OrderStatus) -> bool,
         wait: Duration,
     ) -> Result<OrderReport, Failure> {
         let look = || Ok(orders::report(&self.shared.lock().node, id));
-        self.watch(wait, look, |it| it.status != status).await
+        self.watch(wait, look, |it| !is_old(it.status)).await
     }
 
     async fn run(&self, which: WhichRun, wait: Duration) -> Answer {
@@ -160,7 +204,7 @@ impl Handlers {
         let caught_up = async {
             let ended = self.shared.ask_last_run().await;
             while self.shared.lock().last_run < ended {
-                self.new_records.notified().await;
+                self.news.notified().await;
             }
         };
         timeout(CLOCK_PATIENCE, caught_up).await.is_ok() && self.shared.lock().in_step
@@ -198,7 +242,7 @@ impl Handlers {
     fn note_fate(&self, fate: &Fate) {
         if let Fate::Lost { run } = *fate {
             self.journal.borrow_mut().note_loss(run);
-            self.log_status();
+            self.publish();
         }
     }
 
@@ -231,7 +275,7 @@ impl Handlers {
                 if let Some(news) = look().map(|it| Some(it).filter(&has_news)).transpose() {
                     return news;
                 }
-                self.new_records.notified().await;
+                self.news.notified().await;
             }
         };
         if wait.is_zero() {
@@ -276,14 +320,14 @@ impl Handlers {
 
     /// Passes what the other threads report to the clients and the log, until the station stops.
     pub async fn follow_notices(&self) {
-        self.log_status();
+        self.publish();
         while let Some(notices) = self.shared.next_notices().await {
             let mut has_changed = false;
             for notice in notices {
                 has_changed |= self.take_notice(notice);
             }
             if has_changed {
-                self.log_status();
+                self.publish();
             }
         }
     }
@@ -301,25 +345,22 @@ impl Handlers {
                     answer.map(|ack| Response::json(&ack).with_header(FATE_KEY, issued(&ack)));
                 self.reply(ticket, answer.map_err(Failure::from));
             }
-            Notice::Deadline
-            | Notice::Event(Event::Outcome(_) | Event::Learned(_) | Event::OrdersSaved) => {
-                self.new_records.notify_waiters();
-                return true;
-            }
             Notice::Reloaded(ticket, found) => {
                 let answer = found.map(|()| Response::json(&self.status()));
                 let refuse = |reason| Cause::BadEpoch.because(reason);
                 self.reply(ticket, answer.map_err(refuse));
                 return true;
             }
-            Notice::Event(_) | Notice::Changed => return true,
+            Notice::Event(_) | Notice::Deadline | Notice::Changed => return true,
         }
         false
     }
 
-    fn log_status(&self) {
+    /// Tells the log and the clients that wait.
+    fn publish(&self) {
         let status = self.status();
         self.journal.borrow_mut().log_status(status);
+        self.news.notify_waiters();
     }
 
     fn status(&self) -> Status {
@@ -335,7 +376,7 @@ impl Handlers {
         let answer = ask(&Records::of(&self.shared));
         if let Some(fault) = answer.as_ref().err().and_then(Fault::behind) {
             self.shared.store.report(&fault);
-            self.log_status();
+            self.publish();
         }
         Ok(answer?)
     }

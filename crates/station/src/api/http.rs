@@ -1,11 +1,13 @@
 //! Requests and responses, between hyper's types and the API's.
 
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use http_body_util::channel::{Channel, Sender};
+use http_body_util::{BodyExt, Either, Full, LengthLimitError, Limited};
 use hyper::body::{Body, Bytes, Incoming};
 use hyper::header::{CONTENT_TYPE, HeaderMap};
 use serde::Serialize;
 
 use super::cause::{Cause, Failure, bad_request};
+use super::events::Cursor;
 
 pub(super) const MAX_HEAD: usize = 4096;
 pub(super) const MAX_BODY: usize = 8192;
@@ -17,6 +19,7 @@ pub(super) struct Request<'a> {
     pub path: &'a str,
     pub query: &'a str,
     pub idempotency_key: Option<&'a [u8]>,
+    pub last_event_id: Option<&'a str>,
     pub body: &'a [u8],
 }
 
@@ -26,7 +29,14 @@ pub(super) struct Response {
     content_type: &'static str,
     header: Option<(&'static str, String)>,
     body: Vec<u8>,
+    /// If the body is a stream of events instead, where it starts.
+    events: Option<Cursor>,
 }
+
+/// A stream of events that is yet to be written.
+pub(super) type Feed = (Cursor, Sender<Bytes>);
+
+type ResponseBody = Either<Full<Bytes>, Channel<Bytes>>;
 
 /// Reads a request's body, and has `interpret` say what the whole asks for.
 pub(super) async fn read<T>(
@@ -50,6 +60,7 @@ pub(super) async fn read<T>(
         path: head.uri.path(),
         query: head.uri.query().unwrap_or_default(),
         idempotency_key: idempotency_key(&head.headers)?.as_deref(),
+        last_event_id: (head.headers.get("Last-Event-ID")).map(|it| it.to_str().unwrap_or("?")),
         body: &body,
     })
 }
@@ -76,6 +87,14 @@ impl Response {
             content_type,
             header: None,
             body: body.into(),
+            events: None,
+        }
+    }
+
+    pub fn events(from: Cursor) -> Self {
+        Response {
+            events: Some(from),
+            ..Response::text("text/event-stream", "")
         }
     }
 
@@ -90,13 +109,20 @@ impl Response {
         Response { header, ..self }
     }
 
-    pub fn into_http(self) -> hyper::Response<Full<Bytes>> {
+    pub fn into_http(self) -> (hyper::Response<ResponseBody>, Option<Feed>) {
         let mut head = hyper::Response::builder().status(self.code);
         if let Some((name, value)) = self.header {
             head = head.header(name, value);
         }
         let head = head.header(CONTENT_TYPE, self.content_type);
-        head.body(self.body.into()).expect("a valid head")
+        let (body, feed) = match self.events {
+            None => (Either::Left(self.body.into()), None),
+            Some(from) => {
+                let (sender, body) = Channel::new(1);
+                (Either::Right(body), Some((from, sender)))
+            }
+        };
+        (head.body(body).expect("a valid head"), feed)
     }
 }
 

@@ -5,6 +5,7 @@
 mod alarms;
 mod call;
 mod cause;
+mod events;
 #[cfg(test)]
 mod fuzz;
 mod handlers;
@@ -17,7 +18,9 @@ mod orders;
 mod records;
 mod server;
 mod status;
+mod stopped;
 
 pub(crate) use server::Server;
+pub use stopped::read_history;
 
 const OPENAPI: &str = include_str!("../../openapi.json");

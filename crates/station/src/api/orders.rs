@@ -6,26 +6,26 @@ use quiet_mesh_core::{Node, Order, OrderFate, OrderId, OrderRefusal};
 use super::cause::{Cause, Failure};
 
 /// The order that a client asks for. Without a key it is a new one.
-pub(super) fn order(NewOrder { text, to, key }: NewOrder) -> Order {
-    let key = key.or_else(|| NewOrder::new("", None).key);
-    let id = OrderId::of_key(&key.expect("a new order has a key"));
+pub(super) fn order(order: NewOrder) -> Order {
+    let key = order.key.or_else(|| NewOrder::new("", None).key);
     Order {
-        id,
-        to,
-        text,
-        last_run: None,
+        id: OrderId::of_key(&key.expect("a new order has a key")),
+        to: order.to,
+        text: order.text,
+        last_run: order.last_run,
     }
 }
 
 pub(super) fn report(node: &Node, id: OrderId) -> OrderReport {
     let status = match node.order_fate(id) {
         Some(OrderFate::Waiting) => OrderStatus::Waiting,
-        Some(OrderFate::Carried(run) | OrderFate::Delivered { run, .. }) => {
-            OrderStatus::Carried { run }
+        Some(OrderFate::Carried(run)) => OrderStatus::Carried { run },
+        Some(OrderFate::Delivered { run, unconfirmed }) => {
+            OrderStatus::Delivered { run, unconfirmed }
         }
-        Some(OrderFate::Unknown | OrderFate::Expired | OrderFate::Withdrawn) => {
-            OrderStatus::Unknown
-        }
+        Some(OrderFate::Expired) => OrderStatus::Expired,
+        Some(OrderFate::Withdrawn) => OrderStatus::Withdrawn,
+        Some(OrderFate::Unknown) => OrderStatus::Unknown,
         None => OrderStatus::NoRecord,
     };
     OrderReport { id, status }
@@ -39,7 +39,8 @@ impl From<OrderRefusal> for Failure {
             OrderRefusal::NoRoom => Cause::NoRoom,
             OrderRefusal::NotARover(_) => Cause::NotARover,
             OrderRefusal::KeyReused => Cause::KeyReused,
-            OrderRefusal::TooLong { .. } | OrderRefusal::TooLate(_) => Cause::TooLong,
+            OrderRefusal::TooLong { .. } => Cause::TooLong,
+            OrderRefusal::TooLate(_) => Cause::TooLate,
         };
         cause.because(refusal)
     }

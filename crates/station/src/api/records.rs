@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use quiet_mesh_client::{RunPage, RunReport, RunStatus};
 use quiet_mesh_core::{
-    Decision, Fate, Fleet, Input, Inquiry, Outcome, Receipt, Run, Screened, StationId, Store,
-    StoreError, Tracked,
+    Decision, Fate, Input, Inquiry, Outcome, Receipt, Run, Screened, Store, StoreError, Tracked,
 };
 
 use crate::RedbStore;
 use crate::daemon::{Shared, State};
+use crate::fleet::Identity;
 
 /// A page ends with the report that takes it past this. It then fits a socket's buffer, so a slow
 /// reader costs the station no memory.
@@ -18,44 +18,42 @@ const PAGE_BYTES: usize = 64 << 10;
 pub(super) struct Records<'a> {
     shared: &'a Shared,
     store: &'a RedbStore,
-    station: StationId,
-    fleet: Arc<Fleet>,
+    identity: Arc<Identity>,
 }
 
 impl<'a> Records<'a> {
     pub fn of(shared: &'a Shared) -> Self {
-        let identity = shared.lock().identity.clone();
         Records {
             shared,
             store: &shared.store,
-            station: identity.id(),
-            fleet: identity.fleet.clone(),
+            identity: shared.lock().identity.clone(),
         }
     }
 
     pub fn report(&self, run: Run) -> Result<RunReport, StoreError> {
-        let without = |status| RunReport::without_outcome(self.station, run, status);
         if !is_settled(&self.shared.lock(), run) {
-            return Ok(without(RunStatus::Pending));
+            let station = self.identity.id();
+            return Ok(RunReport::without_outcome(station, run, RunStatus::Pending));
         }
-        let mut report = match Outcome::load(run, self.store)? {
-            Some(outcome) => RunReport::of(self.station, outcome, self.fleet.fields()),
-            None => without(RunStatus::NoRecord),
-        };
-        if report.status != RunStatus::Committed {
-            report.learned = Decision::learned(run, self.store)?;
-        }
-        report.started_at = self.store.last_start(run..=run)?.map(|(_, start)| start);
-        Ok(report)
+        saved_report(self.store, &self.identity, run)
+    }
+
+    /// The report of the first run from `from` on that the station has a record of.
+    pub fn first_from(&self, from: Run) -> Result<Option<RunReport>, StoreError> {
+        (self.store.next_run(from)?.map(|run| self.report(run))).transpose()
+    }
+
+    pub fn last_run(&self) -> Option<Run> {
+        self.shared.lock().last_run
     }
 
     pub fn page(&self, mut from: Run) -> Result<RunPage, StoreError> {
         let (mut runs, mut bytes) = (Vec::new(), 0);
         let next = loop {
-            let Some(run) = self.store.next_run(from)? else {
+            let Some(report) = self.first_from(from)? else {
                 break None;
             };
-            let report = self.report(run)?;
+            let run = report.run;
             if report.status == RunStatus::Pending {
                 break None;
             } else if bytes > PAGE_BYTES {
@@ -98,6 +96,23 @@ impl<'a> Records<'a> {
         let state = self.shared.lock();
         state.node.inquiry(state.last_run)
     }
+}
+
+/// What `store` holds of a run that is over.
+pub(super) fn saved_report(
+    store: &RedbStore,
+    identity: &Identity,
+    run: Run,
+) -> Result<RunReport, StoreError> {
+    let mut report = match Outcome::load(run, store)? {
+        Some(outcome) => RunReport::of(identity.id(), outcome, identity.fleet.fields()),
+        None => RunReport::without_outcome(identity.id(), run, RunStatus::NoRecord),
+    };
+    if report.status != RunStatus::Committed {
+        report.learned = Decision::learned(run, store)?;
+    }
+    report.started_at = store.last_start(run..=run)?.map(|(_, start)| start);
+    Ok(report)
 }
 
 /// Whether the store has the last word on `run`.

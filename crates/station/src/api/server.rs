@@ -1,5 +1,6 @@
 //! The API's transport: connections, their limits, and HTTP.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::path::Path;
@@ -22,7 +23,7 @@ use tokio::task::{self, LocalSet};
 use tokio::time::{sleep, timeout};
 
 use super::call::Call;
-use super::handlers::{Handlers, MAX_SAVING, MAX_WAITING};
+use super::handlers::{Handlers, MAX_SAVING, MAX_STREAMS, MAX_WAITING};
 use super::http::{self, MAX_HEAD, MAX_HEADERS, Response};
 use super::listener::Listener;
 use super::lobby::Lobby;
@@ -36,7 +37,7 @@ const MAX_IDLE: usize = 512;
 const MAX_ARRIVING: usize = 32;
 
 /// The most requests under way. Slow and waiting clients cannot fill this.
-const MAX_REQUESTS: usize = MAX_ARRIVING + MAX_WAITING + MAX_SAVING + 32;
+const MAX_REQUESTS: usize = MAX_ARRIVING + MAX_WAITING + MAX_SAVING + MAX_STREAMS + 16;
 
 /// How long a client may take to begin its request, again to finish it, and again to read
 /// the response.
@@ -47,6 +48,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Server {
     shared: Arc<Shared>,
+    folder: Folder,
     listeners: Vec<Listener>,
     runtime: Runtime,
 }
@@ -57,6 +59,7 @@ impl Server {
         let runtime = runtime.enable_all().max_io_events_per_tick(64).build()?;
         Ok(Server {
             listeners: vec![runtime.block_on(async { Listener::private(folder) })?],
+            folder: folder.clone(),
             shared,
             runtime,
         })
@@ -83,7 +86,7 @@ impl Server {
     /// Answers clients on this thread until the station stops.
     pub fn serve(&self) {
         let sockets = self.listeners.iter().map(|it| it.path.clone()).collect();
-        let handlers = Handlers::new(self.shared.clone(), sockets);
+        let handlers = Handlers::new(self.shared.clone(), self.folder.clone(), sockets);
         let handlers = Rc::new(handlers);
         LocalSet::new().block_on(&self.runtime, async {
             tokio::select! {
@@ -143,13 +146,15 @@ impl Clients {
 
 /// Answers one request, and hangs up early on a client that is slow.
 async fn exchange(stream: UnixStream, handlers: &Handlers, arriving: &Lobby) {
-    let (arrived, answered) = (Notify::new(), Notify::new());
+    let (arrived, answered, feed) = (Notify::new(), Notify::new(), Cell::new(None));
     let service = service_fn(|request| async {
         let call = http::read(request, Call::of).await;
         arrived.notify_one();
         let answer = async { handlers.answer(call?).await }.await;
+        let (response, events) = answer.unwrap_or_else(Response::from).into_http();
+        feed.set(events);
         answered.notify_one();
-        Ok::<_, Infallible>(answer.unwrap_or_else(Response::from).into_http())
+        Ok::<_, Infallible>(response)
     });
     let connection = http1::Builder::new()
         .keep_alive(false)
@@ -163,6 +168,9 @@ async fn exchange(stream: UnixStream, handlers: &Handlers, arriving: &Lobby) {
     let patience = async {
         if let Ok(Some(())) = timeout(PATIENCE, arriving.wait(arrived.notified())).await {
             answered.notified().await;
+            if let Some(feed) = feed.take() {
+                handlers.stream(feed).await;
+            }
             sleep(PATIENCE).await;
         }
     };

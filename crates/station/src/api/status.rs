@@ -7,6 +7,7 @@ use quiet_mesh_client::{
 use quiet_mesh_core::{FieldKind, Run};
 use quiet_mesh_radio::LinkState;
 
+use crate::Folder;
 use crate::daemon::State;
 use crate::fleet::Identity;
 
@@ -83,8 +84,8 @@ fn next_run(state: &State, run: Run) -> NextRun {
     NextRun { run, starts_at }
 }
 
-pub(super) fn roster(identity: &Identity) -> Vec<RosterEntry> {
-    let names = &identity.card.roster.names;
+pub(super) fn roster(folder: &Folder, identity: &Identity) -> Vec<RosterEntry> {
+    let names = folder.names();
     let entry = |(station, &role)| RosterEntry {
         station,
         name: names.get(usize::from(station)).cloned().flatten(),

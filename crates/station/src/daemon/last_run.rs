@@ -12,7 +12,7 @@ use crate::folder::create_private_folder;
 /// An outcome is synced before its deadline, so the store cannot tell whether it may be shown. This
 /// lets a station that restarts without a clock show it. It is a hint: it is never synced, and
 /// counts for nothing if it is damaged.
-pub(super) struct LastRun {
+pub(crate) struct LastRun {
     path: PathBuf,
     key: [u8; 32],
 }

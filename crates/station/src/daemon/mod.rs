@@ -35,7 +35,7 @@ use air::Air;
 use disk::Disk;
 use errands::Errands;
 use gate::Gate;
-use last_run::LastRun;
+pub(crate) use last_run::LastRun;
 pub(crate) use shared::Shared;
 pub(crate) use state::{Notice, State};
 

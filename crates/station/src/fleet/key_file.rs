@@ -37,7 +37,9 @@ impl KeyFile {
 
     /// Reads the later of the whole copies.
     pub fn open(path: &Path, binding: [u8; 32]) -> Result<(Self, Keys)> {
-        let file = OpenOptions::new().read(true).write(true).open(path)?;
+        // On a disk that has turned read-only, it is the saving that fails.
+        let file = OpenOptions::new().read(true).write(true).open(path);
+        let file = file.or_else(|_| File::open(path))?;
         let read = |copy: usize| {
             let mut bytes = Zeroizing::new([0; CONTENT_LEN + blake3::OUT_LEN]);
             let offset = (copy * COPY_LEN) as u64;

@@ -15,7 +15,7 @@ use super::operator::OPERATOR_KEY;
 use super::terrain::Terrain;
 use super::{OperatorFolder, Roster, RosterChanges};
 use crate::Folder;
-use crate::folder::{ROSTER_FILE, create_private_file, create_private_folder};
+use crate::folder::{NAMES_FILE, ROSTER_FILE, create_private_file, create_private_folder};
 
 /// In the mark of a station that has never started: its first start draws no randomness.
 pub(crate) const SEEDED: &str = "seeded";
@@ -142,8 +142,16 @@ impl Draft {
         );
         let write = || -> Result<()> {
             let for_stations = self.roster.for_stations();
-            (stations.into_par_iter())
-                .try_for_each(|id| self.write_station(&Folder::of(out, id), id, &for_stations))?;
+            if !self.roster.names.is_empty() {
+                let names = serde_json::to_vec(&self.roster.names)?;
+                create_private_file(&out.join(NAMES_FILE), &names)?;
+            }
+            stations.into_par_iter().try_for_each(|id| {
+                let folder = Folder::of(out, id);
+                self.write_station(&folder, id, &for_stations)?;
+                let is_rover = self.roster.role(id) == Role::Rover;
+                anyhow::Ok(is_rover.then(|| folder.take_names(out)).unwrap_or(Ok(()))?)
+            })?;
             for (name, content) in &self.shared {
                 create_private_file(&out.join(name), content)?;
             }

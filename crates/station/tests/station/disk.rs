@@ -212,7 +212,7 @@ fn a_run_takes_two_syncs() {
     site.play_through(100);
     // One more each time that the file doubles.
     let syncs = faults.syncs.load(Ordering::SeqCst) - before;
-    assert!((200..=304).contains(&syncs), "{syncs}");
+    assert!((200..=204).contains(&syncs), "{syncs}");
 }
 
 #[test]

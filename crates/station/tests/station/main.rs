@@ -4,6 +4,7 @@ mod api;
 mod clock;
 mod disk;
 mod epochs;
+mod events;
 mod fates;
 mod fixture;
 mod golden;

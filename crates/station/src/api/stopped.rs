@@ -1,0 +1,34 @@
+//! What a station that is not running would answer.
+
+use anyhow::Result;
+use quiet_mesh_client::RunHistory;
+use quiet_mesh_core::{Catalog, Run, Store};
+
+use super::records::saved_report;
+use super::status::roster;
+use crate::daemon::LastRun;
+use crate::fleet::epochs;
+use crate::{FileVolume, Folder, RedbStore};
+
+/// The records from run `from` on of the stopped station in `folder`. It writes nothing.
+pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<RunHistory> {
+    let identity = epochs::current(folder, catalog)?;
+    let store = RedbStore::open(FileVolume(folder.store()), identity.fleet_id());
+    let store = store.map_err(|error| folder.unusable_store(error))?;
+    let (_, noted) = LastRun::open(folder.last_run(), identity.fleet_id());
+    let (mut runs, mut next) = (Vec::new(), store.next_run(from)?);
+    while let Some(run) = next {
+        next = store.next_run(run + 1)?;
+        // An outcome is saved before its deadline, and may not be shown until then.
+        if next.is_some() || Some(run) <= noted {
+            runs.push(saved_report(&store, &identity, run)?);
+        }
+    }
+    Ok(RunHistory {
+        fleet: identity.fleet_id().to_owned(),
+        station: identity.id(),
+        roster: roster(folder, &identity),
+        last_run: noted.max(runs.last().map(|it| it.run)),
+        runs,
+    })
+}

@@ -1,0 +1,111 @@
+//! A season's runs, from the records of one station or several.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use quiet_mesh_client::{RunHistory, RunReport, RunStatus};
+use quiet_mesh_core::{Catalog, Run, StationId};
+use quiet_mesh_station::{Folder, read_history};
+
+use super::names::Names;
+use super::try_connect;
+
+pub(super) struct Season {
+    pub names: Names,
+    /// For each run, the report that says the most.
+    reports: BTreeMap<Run, RunReport>,
+    /// The first folder's.
+    station: StationId,
+    from: Run,
+    last_run: Option<Run>,
+}
+
+impl Season {
+    /// Reads at least one folder. Their stations may be running or stopped.
+    pub fn read(folders: &[PathBuf], catalog: &Catalog, from: Run) -> Result<Self> {
+        let first = history(&folders[0], catalog, from)?;
+        let fleet = first.fleet.clone();
+        let mut season = Season {
+            names: Names(Vec::new()),
+            reports: BTreeMap::new(),
+            station: first.station,
+            from,
+            last_run: None,
+        };
+        season.merge(first)?;
+        for folder in &folders[1..] {
+            let history = history(folder, catalog, from)?;
+            ensure!(
+                history.fleet == fleet,
+                "{} is of another fleet",
+                folder.display()
+            );
+            season.merge(history)?;
+        }
+        Ok(season)
+    }
+
+    /// The stretches of runs that have ended, and that no folder has a record of.
+    pub fn gaps(&self) -> Vec<RangeInclusive<Run>> {
+        let starts = [self.from]
+            .into_iter()
+            .chain(self.reports.keys().map(|run| run + 1));
+        let ends = (self.reports.keys().map(|run| run.checked_sub(1))).chain([self.last_run]);
+        let gaps = starts
+            .zip(ends)
+            .filter_map(|(start, end)| Some(start..=end?));
+        gaps.filter(|gap| !gap.is_empty()).collect()
+    }
+
+    pub fn records(&self) -> Vec<RunReport> {
+        self.reports.values().cloned().collect()
+    }
+
+    /// The records, and a report for each gap's runs. A fleet may begin at any run, so those before
+    /// the first record are left out if they are more than a station could have missed.
+    pub fn every_run(&self) -> Vec<RunReport> {
+        let gaps = self.gaps().into_iter();
+        let missed = gaps.filter(|gap| gap.end() - gap.start() < quiet_mesh_core::MAX_RUN_JUMP);
+        let missing = |run| RunReport::without_outcome(self.station, run, RunStatus::NoRecord);
+        let mut reports = self.records();
+        reports.extend(missed.flatten().map(missing));
+        reports.sort_by_key(|report| report.run);
+        reports
+    }
+
+    fn merge(&mut self, history: RunHistory) -> Result<()> {
+        if history.last_run > self.last_run || self.names.0.is_empty() {
+            (self.names, self.last_run) = (Names(history.roster), history.last_run);
+        }
+        for report in history.runs {
+            let known = self
+                .reports
+                .entry(report.run)
+                .or_insert_with(|| report.clone());
+            let decisions = known.decision().zip(report.decision());
+            ensure!(
+                decisions.is_none_or(|(known, new)| known == new),
+                "stations {} and {} have different results of run {}",
+                known.station,
+                report.station,
+                report.run
+            );
+            let started_at = known.started_at.or(report.started_at);
+            let worth = |it: &RunReport| (it.result.is_some(), it.learned.is_some());
+            if worth(&report) > worth(known) {
+                *known = report;
+            }
+            known.started_at = started_at;
+        }
+        Ok(())
+    }
+}
+
+fn history(folder: &Path, catalog: &Catalog, from: Run) -> Result<RunHistory> {
+    match try_connect(folder)? {
+        Some((client, _)) => Ok(client.history(from)?),
+        None => read_history(&Folder::new(folder), catalog, from),
+    }
+}
