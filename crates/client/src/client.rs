@@ -5,8 +5,8 @@ use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Run, Time, Tracked};
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Delivery, Error, MAX_WAIT_S, Pending, Problem, RosterEntry, RunHistory, RunPage, RunReport,
-    SOCKET, Status, Submission,
+    Delivery, Error, FenceReport, MAX_WAIT_S, Pending, Problem, RosterEntry, RunHistory, RunPage,
+    RunReport, SOCKET, Status, Submission,
 };
 
 /// How long a delivery waits before it tries again.
@@ -202,6 +202,18 @@ impl Client {
     /// The fleet's stations, by id.
     pub fn roster(&self) -> Result<Vec<RosterEntry>, Error> {
         self.get("/v1/roster")?.finish()
+    }
+
+    /// How the fence stands. None without a fence, and until a run has brought word of it.
+    pub fn fence(&self) -> Result<Option<FenceReport>, Error> {
+        match self.get("/v1/fence")?.finish() {
+            Err(Error::Refused(problem))
+                if ["not-found", "no-run-yet"].contains(&&*problem.error) =>
+            {
+                Ok(None)
+            }
+            report => report.map(Some),
+        }
     }
 
     /// The station's metrics, in Prometheus' text format.

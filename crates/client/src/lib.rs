@@ -28,9 +28,10 @@ pub use error::{Error, Problem};
 pub use jiff::Timestamp;
 pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};
 pub use quiet_mesh_core::{Ack, Decision, Fate, OrderId, Receipt, Run, StationId, Tracked};
-pub use report::{RecoveryReport, RunHistory, RunPage, RunReport, RunStatus, Values};
+pub use report::{AbortReport, RecoveryReport, RunHistory, RunPage, RunReport, RunStatus, Values};
 pub use status::{
-    FieldValue, NextEpoch, NextRun, RadioState, RosterEntry, RunProgress, StationClock, Status,
+    FenceReport, FieldValue, NextEpoch, NextRun, RadioState, RosterEntry, RunProgress,
+    StationClock, Status,
 };
 pub use submission::Submission;
 pub use transport::Pending;

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use jiff::Timestamp;
-use quiet_mesh_core::{Decision, Field, FieldKind, Outcome, Run, Slot, StationId};
+use quiet_mesh_core::{Decision, Field, FieldKind, Outcome, Run, Slot, Stall, StationId, Stretch};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -37,6 +37,9 @@ pub struct RunReport {
     /// The deadline, if it committed or aborted.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub end_slot: Option<Slot>,
+    /// Why it aborted, if the station was in it to the end.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub abort: Option<AbortReport>,
     /// The rovers that are not members, if it committed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub excluded: Option<Vec<StationId>>,
@@ -59,6 +62,19 @@ pub struct RunReport {
 
 /// A station's input by field. A reading that has never been set has no value.
 pub type Values = BTreeMap<String, Option<u32>>;
+
+/// Why a run aborted at one station.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AbortReport {
+    /// How far it got.
+    pub reason: Stall,
+    /// The rovers that the station heard of, if it knows.
+    pub rovers_heard: Option<usize>,
+    /// The rovers that a run needs.
+    pub rovers_needed: usize,
+    /// The part of the fence that it heard of, if word of that arrived.
+    pub fence_heard: Option<Stretch>,
+}
 
 /// What a restarted station came back with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +125,7 @@ impl RunReport {
             status,
             started_at: None,
             end_slot: None,
+            abort: None,
             excluded: None,
             result: None,
             counted: None,

@@ -1,5 +1,5 @@
 use jiff::Timestamp;
-use quiet_mesh_core::{FieldKind, Role, Run, Slot, StationId, Time};
+use quiet_mesh_core::{FieldKind, Role, Run, Slot, StationId, Time, Upkeep};
 use serde::{Deserialize, Serialize};
 
 /// A station's state. It names no neighbour and holds no secret.
@@ -61,6 +61,16 @@ pub struct NextRun {
     pub run: Run,
     /// By [`Status::time`]. None on a virtual clock, and until the station has seen a run of its epoch.
     pub starts_at: Option<Timestamp>,
+}
+
+/// How the fence stands.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FenceReport {
+    /// The last run in which word of the fence reached the station.
+    pub run: Run,
+    /// What follows from the relays that it did not hear of.
+    #[serde(flatten)]
+    pub upkeep: Upkeep,
 }
 
 /// One station of the fleet.

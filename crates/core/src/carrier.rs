@@ -77,10 +77,8 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Whether the station has an announcement to pass on, from the next run on.
     fn ask_for_parcels(&mut self, _has_notice: bool) {}
 
-    /// How far the last run got, on the fence.
-    fn last_report(&self) -> Option<&crate::RunReport> {
-        None
-    }
+    /// How far the last run got.
+    fn last_report(&self) -> Option<&crate::RunReport>;
 
     /// Hashes all that bears on entries, motions and votes, for a model checker.
     fn fingerprint(&self, state: &mut dyn Hasher);

@@ -41,7 +41,8 @@ pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};
 pub use crypto::seal::{Seal, TAG_LEN};
 pub use fence::{
-    Direction, Fence, FenceCells, FenceError, FenceMap, FenceRelay, FenceShape, PATH_LOSS_EXPONENT,
+    Direction, DownRelay, Fence, FenceCells, FenceError, FenceMap, FenceRelay, FenceShape,
+    PATH_LOSS_EXPONENT, Stretch, Upkeep, WeakRelay,
 };
 pub use fenced::report::{RunReport, Stall};
 pub use fleet::class::{

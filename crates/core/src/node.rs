@@ -85,7 +85,7 @@ pub struct NodeStatus {
     pub voted: bool,
     /// Whether it holds a motion that a quorum voted for. This is no outcome: only the deadline is.
     pub decided: bool,
-    /// How far the last run got, on the fence.
+    /// How far the last run got.
     pub last_run: Option<RunReport>,
 }
 

@@ -126,7 +126,17 @@ pub(super) fn columns(result: &Value) -> Vec<(String, &Value)> {
     columns
 }
 
-pub(super) fn ids(ids: &[StationId]) -> String {
+/// The first of `all`, and how many more there are.
+pub(super) fn some_ids(all: &[StationId]) -> String {
+    const SHOWN: usize = 20;
+    match all.len() {
+        0 => "none".to_owned(),
+        1..=SHOWN => ids(all),
+        count => format!("{} and {} more", ids(&all[..SHOWN]), count - SHOWN),
+    }
+}
+
+fn ids(ids: &[StationId]) -> String {
     let ids: Vec<String> = ids.iter().map(StationId::to_string).collect();
     ids.join(" ")
 }

@@ -1,6 +1,7 @@
 //! The commands that talk to a running station.
 
 mod export;
+mod fence;
 mod names;
 mod order;
 mod result;

@@ -2,16 +2,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use quiet_mesh_client::{Client, RunReport, RunStatus};
-use quiet_mesh_core::{Catalog, Run, StationId};
+use quiet_mesh_client::{AbortReport, Client, RunReport, RunStatus};
+use quiet_mesh_core::{Catalog, Run, Stall, StationId};
 use serde_json::Value;
 
 use super::names::Names;
 use super::season::Season;
-use super::{Limit, connect, export, print, print_json, verdict};
-
-/// The most excluded stations that the text names.
-const SHOWN_IDS: usize = 20;
+use super::{Limit, connect, export, fence, print, print_json, verdict};
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -113,7 +110,10 @@ fn describe(report: &RunReport, rovers: usize) -> String {
         (RunStatus::NoRecord, _) => {
             format!("run {run} is over, but this station has no record of it")
         }
-        (_, None) => format!("run {run} aborted"),
+        (_, None) => {
+            let reason = report.abort.as_ref().map(reason).unwrap_or_default();
+            format!("run {run} aborted{reason}")
+        }
         (_, Some(excluded)) if excluded.len() >= rovers => {
             format!(
                 "run {run} committed with no members, so it is no census: the fleet had restarted"
@@ -140,15 +140,35 @@ fn describe(report: &RunReport, rovers: usize) -> String {
     }
 }
 
+fn reason(abort: &AbortReport) -> String {
+    let mut text = String::from(match abort.reason {
+        Stall::NoRollCall => ": no relay answered the roll call here",
+        Stall::NoWordFromRoot => ": relays answered, but brought no word of the other rovers",
+        Stall::TooFewRovers => ": too few rovers entered",
+        Stall::FetchingBook => ": the relays had restarted, and were fetching the book from rovers",
+        Stall::MotionTooLong => ": its rows and orders took more room than a run has",
+        Stall::TooFewVotes => ": too few votes arrived",
+    });
+    if let Some(heard) = abort.rovers_heard {
+        text += &format!(
+            "\n  heard of {heard} rovers, and needed {}",
+            abort.rovers_needed
+        );
+    }
+    if let Some(heard) = &abort.fence_heard {
+        text += &format!(
+            "\n  heard of {} relays, {}",
+            heard.relays,
+            fence::stretch(heard)
+        );
+    }
+    text
+}
+
 fn decision(result: &Value, excluded: &[StationId]) -> String {
     let values: Vec<String> = (export::columns(result).into_iter())
         .map(|(name, value)| format!("{} {value}", name.escape_debug()))
         .collect();
-    let shown = export::ids(&excluded[..excluded.len().min(SHOWN_IDS)]);
-    let excluded = match excluded.len() {
-        0 => "none".to_owned(),
-        1..=SHOWN_IDS => shown,
-        count => format!("{shown} and {} more", count - SHOWN_IDS),
-    };
+    let excluded = export::some_ids(excluded);
     format!("{}; excluded: {excluded}", values.join(", "))
 }

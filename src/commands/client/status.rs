@@ -2,10 +2,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use quiet_mesh_client::{NextEpoch, NextRun, RadioState, StationClock, Status};
+use quiet_mesh_client::{FenceReport, NextEpoch, NextRun, RadioState, StationClock, Status};
 use quiet_mesh_core::Role;
 
-use super::{connect, print, print_json};
+use super::{connect, export, fence, print, print_json};
 
 #[derive(Debug, clap::Args)]
 pub struct ShowStatus {
@@ -25,9 +25,11 @@ impl ShowStatus {
         if self.metrics {
             print(client.metrics()?.trim_end())?;
         } else if self.json {
-            print_json(&status)?;
+            let mut fields = serde_json::to_value(&status)?;
+            fields["fence"] = serde_json::to_value(client.fence()?)?;
+            print_json(&fields)?;
         } else {
-            for (label, text) in lines(&status) {
+            for (label, text) in lines(&status, client.fence()?) {
                 print(format!("{label:<9}{text}"))?;
             }
         }
@@ -35,7 +37,7 @@ impl ShowStatus {
     }
 }
 
-fn lines(status: &Status) -> Vec<(&'static str, String)> {
+fn lines(status: &Status, fence: Option<FenceReport>) -> Vec<(&'static str, String)> {
     let name = status.name.as_ref().map(|name| format!(" {name:?}"));
     let standing = match (status.role, status.recovering) {
         (Role::Rover, false) => "a rover",
@@ -105,6 +107,7 @@ fn lines(status: &Status) -> Vec<(&'static str, String)> {
             format!("{} entries, {} votes", progress.entries, progress.votes),
         ));
     }
+    lines.extend(fence.iter().flat_map(fence::lines));
     lines.extend(status.alarms.iter().map(|alarm| ("alarm", alarm.clone())));
     lines
 }
@@ -117,19 +120,14 @@ pub(super) fn version(status: &Status) -> &str {
 }
 
 fn next_epoch(next: &NextEpoch) -> String {
-    const LISTED: usize = 12;
     let holders = match next.lacking.as_deref() {
         None => String::new(),
         Some([]) => ", which every station has".into(),
-        Some(ids) => {
-            let listed = Vec::from_iter(ids.iter().take(LISTED).map(ToString::to_string));
-            let more = if ids.len() > LISTED { " ..." } else { "" };
-            format!(
-                ", not yet confirmed by {}: {}{more}",
-                ids.len(),
-                listed.join(" ")
-            )
-        }
+        Some(ids) => format!(
+            ", not yet confirmed by {}: {}",
+            ids.len(),
+            export::some_ids(ids)
+        ),
     };
     format!(", then {} from run {}{holders}", next.epoch, next.first_run)
 }

@@ -9,6 +9,7 @@ mod ladder;
 mod links;
 mod map;
 mod turns;
+mod upkeep;
 
 use alloc::vec::Vec;
 
@@ -18,6 +19,7 @@ pub use cells::FenceCells;
 pub use ladder::PATH_LOSS_EXPONENT;
 pub use map::FenceMap;
 pub use turns::Direction;
+pub use upkeep::{DownRelay, Stretch, Upkeep, WeakRelay};
 
 use crate::{MAX_STATIONS, Place, StationId};
 

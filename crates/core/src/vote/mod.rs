@@ -13,7 +13,7 @@ use self::round::Round;
 use crate::book::{Book, Bundle, Entry, Motion};
 use crate::carrier::{Carrier, Progress};
 use crate::catch_up::{CatchUp, Topic};
-use crate::{Decision, Fleet, Keys, Run, Slot, StationId};
+use crate::{Decision, Fleet, Keys, Run, RunReport, Slot, Stall, StationId};
 
 #[derive(Clone)]
 pub(crate) struct Gossiper {
@@ -22,6 +22,7 @@ pub(crate) struct Gossiper {
     book: Arc<Book>,
     catch_up: CatchUp,
     round: Option<Round>,
+    last_report: Option<RunReport>,
 }
 
 impl Gossiper {
@@ -30,6 +31,7 @@ impl Gossiper {
             book: Arc::default(),
             catch_up: CatchUp::new(&fleet),
             round: None,
+            last_report: None,
             fleet,
             id,
         }
@@ -43,7 +45,23 @@ impl Carrier for Gossiper {
     }
 
     fn end_run(&mut self) {
-        self.round = None;
+        self.last_report = self.round.take().map(|round| {
+            let (heard, needed) = (round.progress().entries, self.fleet.quorum());
+            RunReport {
+                run: round.run,
+                stall: (!round.is_decided()).then_some(match heard < needed {
+                    true => Stall::TooFewRovers,
+                    false => Stall::TooFewVotes,
+                }),
+                rovers_heard: Some(heard),
+                rovers_needed: needed,
+                relays_down: None,
+            }
+        });
+    }
+
+    fn last_report(&self) -> Option<&RunReport> {
+        self.last_report.as_ref()
     }
 
     fn hold_book(&mut self, book: Arc<Book>) {

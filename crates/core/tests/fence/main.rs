@@ -3,6 +3,7 @@
 mod hiding;
 mod map;
 mod turns;
+mod upkeep;
 
 use std::f64::consts::TAU;
 use std::sync::Arc;

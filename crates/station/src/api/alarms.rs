@@ -17,6 +17,8 @@ pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
         (condemned.or(state.saves.error.clone()))
             .map(|error| format!("the station cannot save, so it takes no input: {error}")),
         slow_disk(&state),
+        (state.fence.as_ref().is_some_and(|it| it.needs_mending))
+            .then(|| "relays are down: `quiet-mesh status` says which to mend first".to_owned()),
         (state.has_lost_store && state.node.status().recovering).then(|| {
             "state/store.redb was missing when the station started: it will recover from the mesh \
              what runs have counted"

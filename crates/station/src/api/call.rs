@@ -14,7 +14,7 @@ use super::http::Request;
 pub(super) const MAX_KEY_BYTES: usize = 256;
 
 /// Every method and path.
-pub(super) const ROUTES: [(&str, &str); 13] = [
+pub(super) const ROUTES: [(&str, &str); 14] = [
     ("POST", "/v1/inputs"),
     ("GET", "/v1/fate"),
     ("POST", "/v1/orders"),
@@ -25,6 +25,7 @@ pub(super) const ROUTES: [(&str, &str); 13] = [
     ("GET", "/v1/runs/{run}"),
     ("GET", "/v1/status"),
     ("GET", "/v1/roster"),
+    ("GET", "/v1/fence"),
     ("POST", "/v1/reload"),
     ("GET", "/metrics"),
     ("GET", "/openapi.json"),
@@ -42,6 +43,7 @@ pub(super) enum Call {
     Run(WhichRun, Duration),
     Status,
     Roster,
+    Fence,
     Reload,
     Metrics,
     OpenApi,
@@ -123,6 +125,7 @@ impl Call {
             "/v1/runs" => query(request).map(Call::Page),
             "/v1/status" => plain(Call::Status),
             "/v1/roster" => plain(Call::Roster),
+            "/v1/fence" => plain(Call::Fence),
             "/v1/reload" => plain(Call::Reload),
             "/metrics" => plain(Call::Metrics),
             _ => plain(Call::OpenApi),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quiet_mesh_client::{NewOrder, OrderReport, OrderStatus, RunStatus, Status};
+use quiet_mesh_client::{FenceReport, NewOrder, OrderReport, OrderStatus, RunStatus, Status};
 use quiet_mesh_core::{Ack, Event, Fate, Input, OrderId, Refusal, Run, StoreError, Tracked};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
@@ -102,6 +102,7 @@ impl Handlers {
                 let identity = self.shared.lock().identity.clone();
                 Ok(Response::json(&status::roster(&self.folder, &identity)))
             }
+            Call::Fence => self.fence(),
             Call::Metrics => {
                 let (status, journal) = (self.status(), self.journal.borrow());
                 let text = metrics::render(&status, &journal, &self.shared.lock());
@@ -236,6 +237,18 @@ impl Handlers {
                 "the query needs either `receipt` or `first_run`",
             )),
         }
+    }
+
+    fn fence(&self) -> Answer {
+        let state = self.shared.lock();
+        if state.identity.fleet.fence().is_none() {
+            return Err(Cause::NotFound.because("this fleet has no fence"));
+        }
+        let unknown = || Cause::NoRunYet.because("no run has brought word of the fence yet");
+        let news = state.fence.clone().ok_or_else(unknown)?;
+        drop(state);
+        let (run, upkeep) = (news.run, news.map.upkeep(&news.unheard));
+        Ok(Response::json(&FenceReport { run, upkeep }))
     }
 
     /// A rollback that took only uncounted inputs shows in nothing but a client's question.

@@ -18,6 +18,7 @@ pub(super) fn render(status: &Status, journal: &Journal, state: &State) -> Strin
         ("recovering", "Whether runs exclude the station until it has caught up", status.recovering.into()),
         ("disk_failing", "Whether the last write failed", status.disk_failing.into()),
         ("alarms", "How many alarms the status shows", status.alarms.len() as i64),
+        ("relays_down", "The relays that the last word of the fence left out", state.fence.as_ref().map_or(0, |it| it.unheard.len() as i64)),
         ("epoch", "The roster epoch", status.epoch.into()),
         ("last_run", "The latest run to have ended, or -1", status.last_run.map_or(-1, |run| run as i64)),
     ];

@@ -111,7 +111,8 @@ pub(super) fn saved_report(
     if report.status != RunStatus::Committed {
         report.learned = Decision::learned(run, store)?;
     }
-    report.started_at = store.last_start(run..=run)?.map(|(_, start)| start);
+    let (_, note) = store.last_note(run..=run)?.unwrap_or_default();
+    (report.started_at, report.abort) = (note.started_at, note.abort);
     Ok(report)
 }
 

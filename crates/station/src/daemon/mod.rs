@@ -88,7 +88,8 @@ impl Daemon {
         let mut state = State::new(node, identity.clone(), seen_through);
         state.saves.error = save_error.map(|it| it.to_string());
         state.has_lost_store = has_lost_store;
-        state.run_start = store.last_start(0..=Run::MAX).ok().flatten();
+        let last_note = store.last_note(0..=Run::MAX).ok().flatten();
+        state.run_start = last_note.and_then(|(run, note)| Some((run, note.started_at?)));
         state.courier = identity.open_courier(random_salt()?)?;
         let mut gate = Gate::open(
             identity,

@@ -3,13 +3,14 @@
 
 use std::time::{Duration, Instant};
 
-use jiff::Timestamp;
-use quiet_mesh_core::{Run, Write};
+use quiet_mesh_client::AbortReport;
+use quiet_mesh_core::{Record, Run, Write};
 
-use super::Shared;
+use super::{Shared, State};
+use crate::store::RunNote;
 
-/// A write, and when the run under way began by this computer's clock.
-pub(super) type Save = (Write, Option<(Run, Timestamp)>);
+/// A write, and a note for each of its outcomes.
+pub(super) type Save = (Write, Vec<(Run, RunNote)>);
 
 #[derive(Default)]
 pub(crate) struct Saves {
@@ -61,11 +62,37 @@ impl Saves {
     }
 }
 
+impl State {
+    pub(super) fn with_notes(&self, write: Write) -> Save {
+        let notes = write.iter().filter_map(|(record, _)| match *record {
+            Record::Outcome(run) => Some((run, self.note(run)?)),
+            _ => None,
+        });
+        let notes = notes.collect();
+        (write, notes)
+    }
+
+    fn note(&self, run: Run) -> Option<RunNote> {
+        let started_at = self.run_start.filter(|it| it.0 == run).map(|it| it.1);
+        let report = self.node.status().last_run.filter(|it| it.run == run);
+        let abort = report.and_then(|report| {
+            let fence = self.identity.fleet.fence().zip(report.relays_down);
+            Some(AbortReport {
+                reason: report.stall?,
+                rovers_heard: report.rovers_heard,
+                rovers_needed: report.rovers_needed,
+                fence_heard: fence.and_then(|(map, unheard)| map.heard(&unheard)),
+            })
+        });
+        (started_at.is_some() || abort.is_some()).then_some(RunNote { started_at, abort })
+    }
+}
+
 /// The body of the thread.
 pub(super) fn serve(shared: &Shared) {
-    while let Some((write, start)) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take())
+    while let Some((write, notes)) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take())
     {
-        let error = shared.store.save_timed(&write, start).err();
+        let error = shared.store.save_noted(&write, &notes).err();
         shared.update(|state| state.written(error.map(|it| it.to_string())));
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use quiet_mesh_core::{Courier, Event, Keys, Node, Pieces, Run, Slot, Time};
+use quiet_mesh_core::{Courier, Event, FenceMap, Keys, Node, Pieces, Run, Slot, StationId, Time};
 use quiet_mesh_radio::LinkState;
 
 use super::gate::Silence;
@@ -35,6 +35,7 @@ pub(crate) struct State {
     pub clock_waits: bool,
     /// The latest run that the station has seen under way, and its start by this computer's clock.
     pub run_start: Option<(Run, Timestamp)>,
+    pub fence: Option<FenceNews>,
     pub saves: Saves,
     /// Whether this start found no store, though it was not the first.
     pub has_lost_store: bool,
@@ -43,6 +44,16 @@ pub(crate) struct State {
     chores: Chores,
     notices: VecDeque<Notice>,
     has_news: bool,
+}
+
+/// The last word of the fence that has reached the station.
+#[derive(Clone)]
+pub(crate) struct FenceNews {
+    pub run: Run,
+    pub map: Arc<FenceMap>,
+    pub unheard: Vec<StationId>,
+    /// Whether a relay has gone unheard twice in a row.
+    pub needs_mending: bool,
 }
 
 /// What has happened since the process started.
@@ -99,6 +110,7 @@ impl State {
             link: LinkState::Connecting,
             clock_waits: false,
             run_start: None,
+            fence: None,
             saves: Saves::default(),
             has_lost_store: false,
             keys_error: None,
@@ -146,6 +158,20 @@ impl State {
             self.chores.announcement = courier.take_pieces(slot);
             self.chores.is_taking_announcement = self.chores.announcement.is_some();
         }
+    }
+
+    fn fence_news(&self) -> Option<FenceNews> {
+        let (map, report) = (self.identity.fleet.fence()?, self.node.status().last_run?);
+        let before = self.fence.as_ref();
+        let unheard =
+            (report.relays_down).filter(|_| before.is_none_or(|it| it.run < report.run))?;
+        let was_unheard = |id| before.is_some_and(|it| it.unheard.binary_search(id).is_ok());
+        Some(FenceNews {
+            run: report.run,
+            map: map.clone(),
+            needs_mending: unheard.iter().any(was_unheard),
+            unheard,
+        })
     }
 
     fn time_run(&mut self, now: Time) {
@@ -196,6 +222,7 @@ impl State {
         if run > self.last_run {
             self.last_run = run;
             self.chores.last_run = true;
+            self.fence = self.fence_news().or(self.fence.take());
             self.tell(Notice::Deadline);
         }
     }
@@ -262,7 +289,7 @@ impl State {
     /// Takes the node's write and events. Returns whether the API's thread has new notices.
     pub(super) fn collect(&mut self) -> bool {
         let write = self.node.poll_write();
-        self.saves.begin(write.map(|it| (it, self.run_start)));
+        self.saves.begin(write.map(|it| self.with_notes(it)));
         while let Some(event) = self.node.poll_event() {
             match event {
                 Event::KeysAdvanced => self.chores.keys = true,

@@ -14,8 +14,10 @@ use std::sync::{Mutex, OnceLock, RwLock};
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
+use quiet_mesh_client::AbortReport;
 use quiet_mesh_core::{Receipt, Record, Run, Store, StoreError, Write};
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, Table, TableDefinition};
+use serde::{Deserialize, Serialize};
 
 pub(crate) use fault::Fault;
 use file::StoreFile;
@@ -33,8 +35,8 @@ const OWNER: Key = (u8::MAX, 0);
 /// Holds the number of commits.
 const COMMITS: Key = (u8::MAX, 1);
 
-/// The kind that holds each run's start, in milliseconds of Unix time.
-const STARTS: u8 = 252;
+/// The kind that holds each [`RunNote`].
+const NOTES: u8 = 252;
 
 const CACHE_BYTES: usize = 256 << 10;
 
@@ -51,6 +53,15 @@ pub struct RedbStore {
     /// A fault that no later write can mend.
     condemned: OnceLock<Fault>,
     own_entry: Option<PathBuf>,
+}
+
+/// What the station knows of a run besides its outcome.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RunNote {
+    #[serde(rename = "at")]
+    pub started_at: Option<Timestamp>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub abort: Option<AbortReport>,
 }
 
 struct Writer {
@@ -101,21 +112,20 @@ impl RedbStore {
 
     /// [`Store::put`] for a store that other threads read meanwhile. One thread writes at a time.
     pub fn save(&self, write: &Write) -> Result<(), StoreError> {
-        self.save_timed(write, None)
+        self.save_noted(write, &[])
     }
 
-    /// Keeps a run's `start` too, if the write has its outcome.
-    pub(crate) fn save_timed(
+    pub(crate) fn save_noted(
         &self,
         write: &Write,
-        start: Option<(Run, Timestamp)>,
+        notes: &[(Run, RunNote)],
     ) -> Result<(), StoreError> {
         self.change(|table| {
             for (record, bytes) in write {
                 table.insert(record.key(), &**bytes)?;
-                if let Some((run, start)) = start.filter(|it| *record == Record::Outcome(it.0)) {
-                    table.insert((STARTS, run), &start.as_millisecond().to_le_bytes()[..])?;
-                }
+            }
+            for (run, note) in notes {
+                table.insert((NOTES, *run), &*serde_json::to_vec(note)?)?;
             }
             // Faster than keys arrive, and never so many that a write is slow.
             if let Some(expired) = write.iter().find_map(|(record, _)| record.outdates()) {
@@ -186,18 +196,17 @@ impl RedbStore {
         self.read(|table| upgrade::receipt(table, run, key))
     }
 
-    /// The last of `runs` whose start the station has saved, and that start.
-    pub(crate) fn last_start(
+    /// The last of `runs` that has a note, and that note.
+    pub(crate) fn last_note(
         &self,
         runs: RangeInclusive<Run>,
-    ) -> Result<Option<(Run, Timestamp)>, StoreError> {
+    ) -> Result<Option<(Run, RunNote)>, StoreError> {
         self.read(|table| {
-            let mut starts = table.range((STARTS, *runs.start())..=(STARTS, *runs.end()))?;
-            let Some((key, bytes)) = starts.next_back().transpose()? else {
+            let mut notes = table.range((NOTES, *runs.start())..=(NOTES, *runs.end()))?;
+            let Some((key, json)) = notes.next_back().transpose()? else {
                 return Ok(None);
             };
-            let start = Timestamp::from_millisecond(i64::from_le_bytes(bytes.value().try_into()?))?;
-            Ok(Some((key.value().1, start)))
+            Ok(Some((key.value().1, serde_json::from_slice(json.value())?)))
         })
     }
 

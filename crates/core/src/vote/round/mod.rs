@@ -27,7 +27,7 @@ pub(crate) struct Round {
     fleet: Arc<Fleet>,
     layout: Layout,
     id: StationId,
-    run: Run,
+    pub run: Run,
     seal: Seal,
     /// The start of the block being played.
     slot: Option<Slot>,

@@ -1,0 +1,87 @@
+//! The stream of events.
+
+use std::io::{BufRead, BufReader, Lines, Write};
+use std::os::unix::net::UnixStream;
+
+use quiet_mesh_client::NewOrder;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+use crate::orders::with_orders;
+
+struct Stream {
+    lines: Lines<BufReader<UnixStream>>,
+    last_id: String,
+}
+
+impl Stream {
+    fn open(site: &Site, from: &str) -> Self {
+        let mut socket = site.connect(1);
+        write!(
+            socket,
+            "GET /v1/events?from=0 HTTP/1.0\r\nLast-Event-ID: {from}\r\n\r\n"
+        )
+        .unwrap();
+        Stream {
+            lines: BufReader::new(socket).lines(),
+            last_id: from.to_owned(),
+        }
+    }
+
+    fn field(&mut self, name: &str) -> String {
+        let value =
+            |line: std::io::Result<String>| Some(line.unwrap().strip_prefix(name)?.to_owned());
+        self.lines.find_map(value).unwrap()
+    }
+
+    fn next(&mut self) -> (String, Value) {
+        let name = self.field("event: ");
+        self.last_id = self.field("id: ");
+        (name, serde_json::from_str(&self.field("data: ")).unwrap())
+    }
+
+    /// Each run's number and each order's text, up to the report of run `last`.
+    fn through(&mut self, last: u64) -> Vec<Value> {
+        let mut told = Vec::new();
+        while told.last() != Some(&json!(last)) {
+            match self.next() {
+                (name, report) if name == "run" => told.push(report["run"].clone()),
+                (name, order) if name == "order" => told.push(order["text"].clone()),
+                _ => {}
+            }
+        }
+        told
+    }
+}
+
+#[test]
+fn a_stream_resumes_with_nothing_missed_or_repeated_and_tells_of_alarms() {
+    let mut site = Site::start(&with_orders(rovers(7)));
+    let mut stream = Stream::open(&site, "0");
+    assert_eq!(stream.next(), ("alarms".into(), json!([])));
+    site.play_through(0);
+    assert_eq!(stream.through(0), [0]);
+
+    // The station misses run 1, and learns of it later.
+    site.stop(1);
+    site.client(0).order(&NewOrder::new("all", None)).unwrap();
+    site.client(0)
+        .order(&NewOrder::new("other", Some(2)))
+        .unwrap();
+    site.play_through(1);
+    site.start_stations([1]);
+    let mut told = Vec::new();
+    for run in 2..6 {
+        stream = Stream::open(&site, &stream.last_id);
+        site.play_through(run);
+        told.extend(stream.through(run));
+    }
+    let order = told.iter().position(|it| it == "all").unwrap();
+    told.remove(order);
+    assert_eq!(told[order], 1);
+    told.sort_by_key(Value::as_u64);
+    assert_eq!(told, [1, 2, 3, 4, 5]);
+
+    site.air = None;
+    while !stream.next().1.to_string().contains("the radio is down") {}
+}
