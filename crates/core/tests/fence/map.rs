@@ -99,7 +99,7 @@ fn nothing_is_sent_under_the_lowest_power() {
     assert!((lowest..lowest + 3.0).contains(&least.into()));
 }
 
-/// Stations that differ here cannot work together, so a change needs a new epoch.
+/// Stations that differ here cannot work together, so a change needs an upgrade step.
 #[test]
 fn every_machine_computes_the_same_map() {
     let map = FenceMap::new(Fence::straight(1_000.0, 250.0, 0), 1).unwrap();
