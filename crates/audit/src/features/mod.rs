@@ -28,4 +28,6 @@ pub(crate) struct Failure {
     pub station: StationId,
     /// A bit for each part of the run throughout which it is off the air.
     pub parts: u8,
+    /// Whether it fell silent while rovers counted on it.
+    pub is_sudden: bool,
 }

@@ -58,7 +58,8 @@ fn failures(subject: &Subject, faults: &[Fault], earshots: &[Vec<RadioPath>]) ->
         let stations = earshot.iter().map(|it| it.station);
         for station in stations.filter(|&it| cells.relays[usize::from(it)].is_some()) {
             let silence = lives.silence(cells, station.into());
-            failures.extend(silence.map(|parts| Failure {
+            failures.extend(silence.map(|(parts, is_sudden)| Failure {
+                is_sudden,
                 post,
                 station,
                 parts,

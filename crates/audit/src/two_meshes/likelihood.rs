@@ -9,7 +9,7 @@ use quiet_mesh_core::StationId;
 use statrs::function::beta::ln_beta;
 
 use super::table::{Feature, Table};
-use crate::features::{ALL_PARTS, Failure};
+use crate::features::Failure;
 use crate::learn::{column, median};
 
 /// The odds, before training, that an event's chance differs between the meshes in some context.
@@ -17,7 +17,7 @@ const PRIOR_ODDS: f64 = 0.03;
 /// The runs that the belief in any one chance is worth before training. Few, since a proof is sure.
 const PRIOR_RUNS: f64 = 0.5;
 
-/// A fixed station in range of the posts that is down, and whether throughout. None: all are up.
+/// A relay in range of the posts that fails, and whether unannounced. None: all are up.
 type Context = Option<(StationId, bool)>;
 
 /// For each mesh, the runs without the event and with it.
@@ -57,9 +57,7 @@ fn contexts(failures: &[Failure], posts: &[usize]) -> impl Iterator<Item = Conte
     // One post's failures are enough, and count no station twice.
     let last = posts[posts.len() - 1];
     let near = failures.iter().filter(move |it| it.post == last);
-    let mut near = near
-        .map(|it| Some((it.station, it.parts == ALL_PARTS)))
-        .peekable();
+    let mut near = near.map(|it| Some((it.station, it.is_sudden))).peekable();
     near.peek()
         .is_none()
         .then_some(None)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use nalgebra::DMatrix;
+use quiet_mesh_core::StationId;
 
 use crate::features::details::{Axis, FAMILIES};
 use crate::features::readings::{EVENTS, LOGARITHMS, MEANINGS, read};
@@ -73,9 +74,9 @@ impl<'a> Table<'a> {
         }
     }
 
-    /// For each fixed station that fails in range of `posts`, two columns: the share of each run for
+    /// For each relay that fails in range of `posts`, two columns: the share of each run for
     /// which it is down, and whether at the end.
-    fn downtime(&self, posts: &[usize]) -> BTreeMap<(u16, bool), Vec<f64>> {
+    fn downtime(&self, posts: &[usize]) -> BTreeMap<(StationId, bool), Vec<f64>> {
         let mut columns = BTreeMap::new();
         for (row, failures) in self.failures.iter().enumerate() {
             for it in failures.iter().filter(|it| posts.contains(&it.post)) {

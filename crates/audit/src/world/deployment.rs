@@ -37,7 +37,7 @@ pub enum Deployment {
     Far,
     /// Within a range beyond the ground's ends.
     Beyond,
-    /// Where the fewest fixed stations are in range, and the meshes differ most.
+    /// Where the fewest relays are in range, and the meshes differ most.
     Thin,
     /// On cells, beside the listeners whose crowds differ most.
     Holes,

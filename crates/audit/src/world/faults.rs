@@ -1,6 +1,6 @@
 //! What fails in a run: a share of all stations at random, and what the scenario scripts.
 
-use quiet_mesh_core::{Place, Run, StationId};
+use quiet_mesh_core::{FenceRelay, Gate, Place, Run, StationId};
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario};
 use rand::prelude::*;
 
@@ -9,9 +9,17 @@ use super::{Subject, draws};
 use crate::features::PARTS;
 
 impl Subject {
-    /// The faults of the audit's `run`, in shares of it and in order of start.
-    pub(super) fn faults(&self, run: Run) -> Vec<Fault> {
+    /// The faults of the audit's `run`, in shares of it and in order of start. A relay that is not
+    /// at its place among `places` keeps off the air.
+    pub(super) fn faults(&self, run: Run, places: &[Place]) -> Vec<Fault> {
         let mut faults = self.random_faults(run);
+        if let Some(map) = self.cells.as_ref().map(|it| &it.map) {
+            let place = |relay: &FenceRelay| Some(places[usize::from(relay.id)]);
+            let relays = map.fence().relays.iter().enumerate();
+            let moved =
+                relays.filter(|(at, it)| Gate::of_relay(map, *at, place(it)) == Gate::Moved);
+            faults.extend(moved.map(|it| fault([0.0, 1.0], FaultKind::Pause, vec![it.1.id])));
+        }
         faults.extend(scripted_faults(&self.scenario, self.scripted(run)));
         let Scenario {
             stations, posts, ..

@@ -8,7 +8,7 @@ use super::{Subject, Terrain};
 
 /// The places that are tried beside each cross-section of the floor.
 const TRIES: usize = 60;
-/// A place is worth this share for each fixed station that must fail to lay it bare.
+/// A place is worth this share for each relay that must fail to lay it bare.
 const FAILING: f64 = 0.05;
 
 /// A few posts that work together, and how much they promise.
@@ -17,7 +17,7 @@ pub(crate) struct Prospect {
     pub places: Vec<Place>,
 }
 
-/// Places with few fixed stations in range, and more rovers in one mesh than in the other.
+/// Places with few relays in range, and more rovers in one mesh than in the other.
 pub(super) fn thin_places(
     meshes: &[&Subject],
     terrain: &Terrain,
@@ -29,7 +29,7 @@ pub(super) fn thin_places(
         let mut offset = || rng.random_range(-out_m..out_m);
         places.extend((0..TRIES).map(|_| section.at(offset(), offset())));
     }
-    // For each mesh and place, the fixed stations and the rovers in range.
+    // For each mesh and place, the relays and the rovers in range.
     let count = |subject: &&Subject| {
         let count = |earshot: Vec<RadioPath>| {
             let ids = || earshot.iter().map(|path| usize::from(path.station));

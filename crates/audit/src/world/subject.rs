@@ -179,8 +179,8 @@ impl Subject {
             }
         }
         Trial {
+            faults: self.faults(run, &mesh.stations),
             mesh,
-            faults: self.faults(run),
         }
     }
 

@@ -9,7 +9,7 @@ use quiet_mesh_scenario::{Fault, FaultKind};
 use rand::prelude::*;
 
 use super::{Beats, Cells, Opening};
-use crate::features::{PARTS, Slots};
+use crate::features::{ALL_PARTS, Slots};
 use crate::world::{Control, Subject, Trial};
 
 /// One station's frames in one cell, from one roll call until the next.
@@ -80,19 +80,21 @@ impl Lives {
         Lives { running, on_air }
     }
 
-    /// A bit for each part throughout which a station is silent, if it is ever silent in a cell.
-    pub fn silence(&self, cells: &Cells, station: usize) -> Option<u8> {
+    /// A bit for each part throughout which a station is silent, if it is ever silent in a cell,
+    /// and whether it falls silent after answering a roll call.
+    pub fn silence(&self, cells: &Cells, station: usize) -> Option<(u8, bool)> {
         if self.on_air.iter().all(|it| it[station] == Slot::MAX) {
             return None;
         }
-        let (mut heard, mut is_cut_short) = (0, false);
+        let (mut heard, mut is_cut_short, mut is_sudden) = (0, false, false);
         for opening in &cells.openings {
             let end = self.on_air[opening.roll_call][station];
             is_cut_short |= end < opening.block.end_slot();
+            is_sudden |= (1..opening.block.end_slot()).contains(&end);
             let first = opening.beats[0].first().filter(|it| it.slot < end);
             heard |= first.map_or(0, |it| 1 << it.part);
         }
-        is_cut_short.then_some(!heard % (1 << PARTS))
+        is_cut_short.then_some((!heard & ALL_PARTS, is_sudden))
     }
 }
 
