@@ -6,7 +6,7 @@ use quiet_mesh_sim::Block;
 use rand::prelude::*;
 use rand_distr::Geometric;
 
-use crate::world::Control;
+use crate::world::{Control, a_step_lower};
 
 /// Who turns frames into covers: the station, in which part of the run, and how often.
 type Skipper = (StationId, std::ops::Range<f64>, f64);
@@ -15,6 +15,7 @@ type Skipper = (StationId, std::ops::Range<f64>, f64);
 pub(super) struct Planted {
     control: Control,
     timing: Timing,
+    power_step_db: f64,
     skippers: Vec<Skipper>,
     /// The order of the current lap's speakers, the next one last.
     turns: Vec<usize>,
@@ -49,6 +50,7 @@ impl Planted {
         Planted {
             control,
             timing: Timing::of(&scenario.class),
+            power_step_db: scenario.fence().map_or(0.0, |it| it.power_step_db),
             skippers,
             turns: Vec::new(),
             undecided: Vec::new(),
@@ -62,6 +64,12 @@ impl Planted {
         match self.control {
             Control::Mixture => self.mix(plans),
             Control::Turns => self.take_turns(plans),
+            Control::TooQuiet => {
+                let rovers = plans.iter_mut().zip(block.in_fence).filter(|it| !it.1);
+                for range in rovers.flat_map(|it| &mut it.0.ranges) {
+                    *range = a_step_lower(*range, self.power_step_db);
+                }
+            }
             Control::Quiet if first >= self.timing.guard_slot => {
                 self.undecided
                     .iter()

@@ -1,5 +1,5 @@
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{ApertureTuning, StationId};
+use quiet_mesh_core::{ApertureTuning, PATH_LOSS_EXPONENT, StationId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -261,4 +261,10 @@ fn set<T: Serialize + DeserializeOwned>(fields: &T, setting: &str) -> Result<T> 
         _ => serde_json::from_str(text.trim_end_matches('%')).unwrap_or_else(|_| text.into()),
     };
     Ok(serde_json::from_value(fields)?)
+}
+
+/// The range of [`Control::TooQuiet`].
+pub(crate) fn a_step_lower(range: u16, step_db: f64) -> u16 {
+    let step = 10f64.powf(-step_db / (10.0 * PATH_LOSS_EXPONENT));
+    (f64::from(range) * step).ceil() as u16 + u16::from(range > 0)
 }

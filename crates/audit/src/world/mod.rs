@@ -11,7 +11,7 @@ mod terrain;
 
 pub(crate) use cells::{CellRun, Lives};
 pub use conditions::Conditions;
-pub(crate) use conditions::{Control, Inputs, Receiver, Secret};
+pub(crate) use conditions::{Control, Inputs, Receiver, Secret, a_step_lower};
 pub use deployment::{Deployment, MAX_POSTS, POSTS};
 pub use faults::share_fence_faults;
 pub(crate) use faults::{nearest_rovers, scripted_faults};

@@ -221,9 +221,11 @@ impl Subject {
                 || schedule == ScheduleKind::OneSpeaker,
             "that control is for the one-speaker schedule"
         );
+        let is_in_plans = conditions.control == Some(Control::TooQuiet) && !conditions.sudden;
         let usual_posts = conditions.receiver == Receiver::Packet && conditions.reach == 1.0;
         ensure!(
-            !conditions.plays_protocol() || (usual_posts && !is_tuned && !conditions.need_cells()),
+            !conditions.plays_protocol()
+                || (usual_posts && !is_tuned && (!conditions.need_cells() || is_in_plans)),
             "the protocol is played only with the stations' own tuning, gate, radio, receiver and reach"
         );
         Ok(())

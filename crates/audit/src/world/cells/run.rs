@@ -2,15 +2,13 @@
 
 use std::borrow::Cow;
 
-use quiet_mesh_core::{
-    CellSlot, Cues, Gate, PATH_LOSS_EXPONENT, PhaseKind, Place, Role, Run, Slot, StationId,
-};
+use quiet_mesh_core::{CellSlot, Cues, Gate, PhaseKind, Place, Role, Run, Slot, StationId};
 use quiet_mesh_scenario::{Fault, FaultKind};
 use rand::prelude::*;
 
 use super::{Beats, Cells, Opening};
 use crate::features::{ALL_PARTS, Slots};
-use crate::world::{Control, Subject, Trial};
+use crate::world::{Control, Subject, Trial, a_step_lower};
 
 /// One station's frames in one cell, from one roll call until the next.
 pub(crate) struct Voice {
@@ -249,8 +247,7 @@ fn open(
             continue;
         };
         if control == Some(Control::TooQuiet) {
-            let step = 10f64.powf(-map.fence().power_step_db / (10.0 * PATH_LOSS_EXPONENT));
-            range = (f64::from(range) * step).ceil() as u16 + 1;
+            range = a_step_lower(range, map.fence().power_step_db);
         }
         all[listener].voices.extend(voice(rover, listener, range));
     }
