@@ -9,6 +9,7 @@ use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
 use quiet_mesh_audit::{Explanation, Listing, Progress, Recorder};
 use quiet_mesh_core::Catalog;
+use quiet_mesh_scenario::Post;
 use serde::Serialize;
 
 use crate::commands::terminal::print;
@@ -16,6 +17,7 @@ use crate::commands::terminal::print;
 const JSON: &str = "audit.json";
 const PAGE: &str = "audit.html";
 pub const FEATURES: &str = "features.csv";
+const POSTS: &str = "posts.csv";
 
 /// A folder that holds no report yet.
 pub struct Output(PathBuf);
@@ -23,7 +25,7 @@ pub struct Output(PathBuf);
 impl Output {
     /// Claims `dir`. Call it before the long work, so that a refusal costs nothing.
     pub fn claim(dir: &Path) -> Result<Self> {
-        for path in [JSON, PAGE, FEATURES].map(|name| dir.join(name)) {
+        for path in [JSON, PAGE, FEATURES, POSTS].map(|name| dir.join(name)) {
             ensure!(
                 !path.exists(),
                 "{} exists; choose another --out, or remove it",
@@ -57,6 +59,15 @@ impl Output {
         }
         eprintln!("The full report is {}", self.0.join(PAGE).display());
         Ok(words.verdict.keeps_promise())
+    }
+
+    /// Saves posts as a scenario lists them, so that real processes can be tapped there.
+    pub fn save_posts(&self, posts: &[Post]) -> Result<()> {
+        self.write(POSTS, |file| {
+            writeln!(file, "id,x_m,y_m")?;
+            let row = |it: &Post| writeln!(file, "{},{},{}", it.id, it.place.x_m, it.place.y_m);
+            Ok(posts.iter().try_for_each(row)?)
+        })
     }
 
     /// A report shows where the rovers are, so only its owner may read it.

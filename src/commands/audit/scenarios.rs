@@ -44,7 +44,8 @@ pub struct Meshes {
     #[arg(long, value_name = "KEY=VALUE", requires = "other")]
     with_b: Vec<String>,
     /// Replace both meshes' posts: spaced, random, pairs, clusters, chain, rims, beside, far, beyond,
-    /// or those found from the geometry: thin, and on a fence holes, corners or slivers
+    /// or those found from the geometry: thin, and on a fence holes, corners or slivers. They are
+    /// saved as posts.csv
     #[arg(long, value_name = "DEPLOYMENT", requires = "other")]
     posts: Option<Deployment>,
     /// The posts in that deployment [default: one for 16 stations, and at most 50]
@@ -110,6 +111,9 @@ impl Meshes {
         let subjects = [&subject(0, &a)?, &subject(1, &b)?];
         Recordings::check(subjects)?;
         let output = Output::claim(&self.out)?;
+        if self.posts.is_some() {
+            output.save_posts(&a.posts)?;
+        }
         let mut recordings = recording(catalog, |it| Recordings::play(subjects, runs, it))?;
         let report = recording(catalog, |it| {
             recordings.play_until_decided(most_tests, it)?;
