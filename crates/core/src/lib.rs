@@ -59,7 +59,7 @@ pub use node::{Boot, Event, Node, NodeStatus};
 pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, runs_to_spread};
 pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, ContentionLevel, FenceKind,
-    Ground, GroundError, GroundPoint, RELIABLE_LINK, Site, SiteError, Standpoint,
+    Ground, GroundError, GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited,
     advised_cover_backoff, fence_places,
 };
 pub use schedule::cells::cell_levels;

@@ -24,6 +24,8 @@ fn site(lines: Vec<Vec<GroundPoint>>) -> Site {
         range_m: RANGE_M,
         secret: [1; 32],
         cover_backoff: 1.0,
+        longest_link: 0.9,
+        shortest_cover: 0.12,
     }
 }
 
@@ -133,7 +135,7 @@ fn posts_hear_as_many_frames_of_a_sparse_mesh_as_of_a_dense_one() {
         heard.iter().flatten().flatten().count() as f64
     };
     let ratio = |tuning| (frames(tuning, 70) / frames(tuning, 200)).ln().abs();
-    let tuning = ApertureTuning::default();
+    let tuning = ApertureTuning::for_links(site.longest_link);
     assert!(ratio(tuning) < 0.04);
     let fixed_cover = Some(0.4);
     assert!(
@@ -321,6 +323,9 @@ fn a_plan_follows_the_duty_of_each_slots_packing() {
         assert!(!speaks || duty.contends.is_some());
         assert_eq!(range, if speaks { FULL_RANGE } else { duty.cover });
         assert_eq!(is_set(&plan.transmit), range > 0);
+        assert!(
+            range == 0 || f64::from(range) / f64::from(FULL_RANGE) > 0.99 * site.shortest_cover
+        );
         assert_eq!(is_set(&plan.listen), duty.listens && !speaks);
     }
 }
@@ -360,5 +365,31 @@ fn links_are_served_at_ends_and_forks_and_on_wide_floors() {
     for site in [short, forked(), straight(400.0)] {
         assert!(unserved_links(&site, 0.7 * RANGE_M) < 0.01);
     }
-    assert!(unserved_links(&straight(100.0), 0.98 * RANGE_M) > 0.3);
+}
+
+#[test]
+fn cuts_are_as_close_as_the_bound_on_links_needs() {
+    let bounded = |longest_link| Site {
+        longest_link,
+        ..straight(100.0)
+    };
+    for bound in [0.6, 0.7, 0.8, 0.9] {
+        let site = bounded(bound);
+        let [within, beyond] = [0.0, 0.1].map(|it| unserved_links(&site, (bound + it) * RANGE_M));
+        assert!(within < 0.05 && beyond > 0.1, "{bound}: {within}, {beyond}");
+    }
+    assert_eq!(bounded(0.95).validate(), Err(SiteError::Link(0.95)));
+}
+
+#[test]
+fn smoothing_serves_a_sharp_bend_and_survives_a_tiny_loop() {
+    let bend = site(vec![line(
+        100.0,
+        [at(700.0, 0.0), at(0.0, 0.0), at(536.0, 450.0)],
+    )]);
+    assert!(unserved_links(&bend, 0.5 * RANGE_M) < 0.02);
+    let there_and_back = site(vec![line(50.0, [at(0.0, 0.0), at(9.0, 0.0), at(0.0, 0.0)])]);
+    let rules = ApertureRules::new(&class(9), &there_and_back);
+    assert!(rules.standpoint(Role::Rover, at(5.0, 0.0)).is_some());
+    assert!(!rules.run(&[1; 32]).apertures.is_empty());
 }

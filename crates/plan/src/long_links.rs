@@ -1,13 +1,15 @@
 //! The links that a mesh needs and that apertures seldom carry.
 
 use petgraph::unionfind::UnionFind;
-use quiet_mesh_core::{FULL_RANGE, Place, RELIABLE_LINK, Role, ScheduleKind, StationId};
+use quiet_mesh_core::{FULL_RANGE, Place, Role, ScheduleKind, StationId};
 use quiet_mesh_scenario::Scenario;
 use serde::Serialize;
 
 /// What a mesh on apertures loses if its long links carry nothing.
 #[derive(Default, Serialize)]
 pub struct LongLinks {
+    /// A link is long if it needs more than this share of the range.
+    pub bound: f64,
     /// The rovers that only such links join to the largest part.
     pub rovers_beyond: usize,
     /// Every link between two parts that shorter ones do not join, shortest first.
@@ -45,7 +47,7 @@ pub(crate) fn reliable_links(scenario: &Scenario) -> Vec<(StationId, StationId)>
     let any_length = scenario.class.schedule != ScheduleKind::Apertures;
     let links = two_way_links(scenario).into_iter();
     links
-        .filter(|it| any_length || it.2 <= RELIABLE_LINK)
+        .filter(|it| any_length || it.2 <= scenario.longest_link)
         .map(|it| (it.0, it.1))
         .collect()
 }
@@ -76,6 +78,7 @@ impl LongLinks {
             }
         });
         LongLinks {
+            bound: scenario.longest_link,
             links: links.collect(),
             rovers_beyond: largest(&parts) - without,
         }

@@ -19,6 +19,7 @@ mod mesh;
 mod proposal;
 mod radios;
 mod scenario;
+mod suitability;
 
 pub use fence::{FenceDuty, FenceLayout, RelaySettings, Resilience, Stop, Unserved};
 pub use files::{Survey, create_private, degrees};

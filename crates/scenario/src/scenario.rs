@@ -1,11 +1,11 @@
 use crate::{Link, Mesh};
 use quiet_mesh_core::{
-    Change, Class, FenceKind, Ground, HOPS_PER_RANGE, MAX_STATIONS, Origin, Place, Role, Run,
-    ScheduleKind, Site, StationId, fence_places, insecure_secret,
+    Change, Class, FenceKind, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place,
+    Role, Run, Site, StationId, fence_places, insecure_secret,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{FenceDuty, Impairments, RelaySettings};
+use crate::{FenceDuty, Impairments, RadioProfile, RelaySettings};
 
 /// The field that an input changes unless it names another.
 pub(crate) const DEFAULT_FIELD: &str = "tally";
@@ -51,6 +51,8 @@ pub struct Scenario {
     /// The share of its range that a cover keeps, so that shadowing does not carry it into an
     /// open aperture.
     pub cover_backoff: f64,
+    /// The longest link that apertures must carry, as a share of the range.
+    pub longest_link: f64,
     /// How the stand-in's radios fall short of the ideal. Their seed is [`Self::ground_seed`].
     pub impairments: Impairments,
     /// Where on Earth x = 0, y = 0 is, if that is known.
@@ -168,6 +170,7 @@ impl Scenario {
             ground_seed: 0,
             fence: FenceKind::None,
             cover_backoff: 1.0,
+            longest_link: *LINK_BOUNDS.end(),
             impairments: Impairments::default(),
             origin: None,
         }
@@ -258,12 +261,16 @@ impl Scenario {
     /// What `apertures` is provisioned with, if there is a ground. The secret follows from
     /// [`Self::ground_seed`], so a real fleet must replace it.
     pub fn site(&self) -> Option<Site> {
+        let shortest_share =
+            RadioProfile::of(self.class.radio).map_or(0.0, RadioProfile::shortest_share);
         Some(Site {
             ground: self.ground.clone()?,
             range_m: self.range_m,
             // Inverted, so that `--seed 0` does not give the keys the same secret.
             secret: insecure_secret(!self.ground_seed),
             cover_backoff: self.cover_backoff,
+            longest_link: self.longest_link,
+            shortest_cover: (100.0 * shortest_share).ceil() / 100.0,
         })
     }
 
@@ -286,12 +293,8 @@ impl Scenario {
         let ranges = ground.as_ref().map_or(0.0, Ground::length_m) / self.range_m;
         let hops = ((ranges * HOPS_PER_RANGE as f64) as usize).min(MAX_STATIONS);
         self.class.max_diameter = self.class.max_diameter.max(hops);
-        self.class.schedule = match ground {
-            _ if self.has_fence() => ScheduleKind::Cells,
-            Some(_) => ScheduleKind::Apertures,
-            None => ScheduleKind::OneSpeaker,
-        };
         self.ground = ground;
+        self.class.schedule = self.default_schedule();
     }
 
     /// Appends a decoy to the roster at each of `positions`. The class follows.

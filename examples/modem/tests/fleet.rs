@@ -156,6 +156,8 @@ fn provision_fleet(out: &Path) -> Timing {
         range_m: RANGE_M,
         secret: [1; 32],
         cover_backoff: 1.0,
+        longest_link: 0.9,
+        shortest_cover: 0.12,
     };
     provision(out, &roster, Some(&site), Secret::Insecure { seed: 1 }).unwrap();
     Timing::of(&roster.class)

@@ -1,6 +1,6 @@
 //! A [`PlanReport`] for the terminal.
 
-use quiet_mesh_core::{Class, FenceKind, Place, RELIABLE_LINK, ScheduleKind};
+use quiet_mesh_core::{Class, FenceKind, Place, ScheduleKind};
 use quiet_mesh_plan::{PlanReport, ScheduleCost};
 use quiet_mesh_scenario::degrees;
 
@@ -222,7 +222,7 @@ fn commit_lines(report: &PlanReport) -> Vec<String> {
         });
         lines.push(format!(
                 "Only links over {:.0} m, which apertures seldom carry, join {} to the rest. Put a relay at: {}.",
-                RELIABLE_LINK * report.range_m,
+                report.long_links.bound * report.range_m,
                 counted(long.rovers_beyond, "rover"),
                 list(links)
             ));

@@ -1,5 +1,5 @@
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{ApertureTuning, PATH_LOSS_EXPONENT, StationId};
+use quiet_mesh_core::{ApertureTuning, LINK_BOUNDS, PATH_LOSS_EXPONENT, StationId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -145,7 +145,8 @@ These play the protocol, with real frames, and take far longer:
         for setting in settings.iter().map(AsRef::as_ref) {
             let context = || format!("the condition {setting:?}");
             if let Some(setting) = setting.strip_prefix("tuning.") {
-                set(&ApertureTuning::default(), setting).with_context(context)?;
+                set(&ApertureTuning::for_links(*LINK_BOUNDS.end()), setting)
+                    .with_context(context)?;
                 tuning.push(setting.to_owned());
             } else {
                 conditions = set(&conditions, setting).with_context(context)?;
@@ -192,8 +193,8 @@ These play the protocol, with real frames, and take far longer:
     }
 
     /// The stations' tuning, with these conditions' changes.
-    pub(crate) fn tuning(&self) -> Result<ApertureTuning> {
-        let mut tuning = ApertureTuning::default();
+    pub(crate) fn tuning(&self, longest_link: f64) -> Result<ApertureTuning> {
+        let mut tuning = ApertureTuning::for_links(longest_link);
         for setting in &self.tuning {
             tuning = set(&tuning, setting)?;
         }

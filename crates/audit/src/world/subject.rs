@@ -73,7 +73,7 @@ impl Subject {
             let site = scenario
                 .site()
                 .context("apertures need a ground; `quiet-mesh plan` proposes one")?;
-            apertures = Some((site.clone(), conditions.tuning()?));
+            apertures = Some((site.clone(), conditions.tuning(site.longest_link)?));
         }
         impair(
             &mut scenario,
@@ -204,7 +204,8 @@ impl Subject {
     /// Refuses conditions that would have no effect.
     fn check(&self) -> Result<()> {
         let (conditions, schedule) = (&self.conditions, self.scenario.class.schedule);
-        let is_tuned = conditions.tuning()? != ApertureTuning::default();
+        let link = self.scenario.longest_link;
+        let is_tuned = conditions.tuning(link)? != ApertureTuning::for_links(link);
         let shares_levels = conditions.control == Some(Control::SharedLevel);
         ensure!(
             !is_tuned

@@ -67,6 +67,8 @@ fn apertures() {
         range_m: 250.0,
         secret: [2; 32],
         cover_backoff: 0.9,
+        longest_link: 0.9,
+        shortest_cover: 0.12,
     };
     let (class, roles) = (class(ScheduleKind::Apertures), [Role::Rover; STATIONS]);
     pin_plans(

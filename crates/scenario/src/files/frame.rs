@@ -119,6 +119,17 @@ impl Frame {
     }
 }
 
+/// How many places are exactly alike, if that is most of them.
+pub(super) fn largest_pile(places: &[Place]) -> Option<usize> {
+    let middle = |axis: fn(&Place) -> f64| median(places.iter().map(axis).collect());
+    let spot = Place {
+        x_m: middle(|it| it.x_m),
+        y_m: middle(|it| it.y_m),
+    };
+    let count = places.iter().filter(|&&it| it == spot).count();
+    (count > 1 && 2 * count > places.len()).then_some(count)
+}
+
 /// Where a map's grid has its 0, 0 among places that are all far from there.
 fn missing_fix(places: &[Place]) -> Option<usize> {
     let out_m = |place: &Place| place.x_m.hypot(place.y_m);

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::Result;
 use quiet_mesh_core::{MAX_STATIONS, Origin, Place, Role, StationId};
 
-use super::frame::{Frame, LAT, LINE, LON, X, Y};
+use super::frame::{Frame, LAT, LINE, LON, X, Y, largest_pile};
 use super::geojson::Shapes;
 use super::table::{Column, Row, Schema, Table};
 use super::text::{fold, quote};
@@ -81,6 +81,10 @@ impl Roster {
         check_summary_rows(&table, ID, &places)?;
         if frame.is_heap(&places) {
             reader.warn(path, "most stations are under a hundredth of the range from another; are the units right?");
+        }
+        if let Some(count) = largest_pile(&places) {
+            let all = places.len();
+            reader.warn(path, &format!("{count} of {all} stations share one position; did they have a fix, or were the positions rounded?"));
         }
         let numbers = numbering(reader, path, &table, ids)?;
         let mut stations = Vec::new();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Error, Result, anyhow};
 use quiet_mesh_core::{
-    Algorithm, Catalog, Class, FenceKind, Ground, Origin, RadioRate, Run, ScheduleKind,
+    Algorithm, Catalog, Class, FenceKind, Ground, LINK_BOUNDS, Origin, RadioRate, Run, ScheduleKind,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,7 @@ struct Keys {
     ground_seed: Option<u64>,
     fence: Option<FenceKind>,
     cover_backoff: Option<f64>,
+    longest_link: Option<f64>,
     class: ClassKeys,
     relays: Option<RelaySettings>,
     impairments: Option<ImpairmentKeys>,
@@ -114,6 +115,7 @@ impl Settings {
             ("range_m", Some(keys.range_m), RANGE_M),
             ("runs", Some(keys.runs as f64), 1.0..=1e6),
             ("cover_backoff", keys.cover_backoff, 0.1..=1.0),
+            ("longest_link", keys.longest_link, LINK_BOUNDS),
             (
                 "power_step_db",
                 keys.impairments.map(|it| it.power_step_db),
@@ -176,8 +178,6 @@ impl Settings {
         let mut scenario = Scenario::new(self.class()?, keys.range_m, []);
         scenario.stations.clone_from(&roster.stations);
         scenario.origin = roster.frame.origin;
-        scenario.set_ground(ground);
-        scenario.class.schedule = keys.class.schedule.unwrap_or(scenario.class.schedule);
         scenario.relays = keys.relays.unwrap_or_default();
         scenario.runs = keys.runs;
         scenario.algorithms = keys.algorithms.clone().unwrap_or(scenario.algorithms);
@@ -195,6 +195,9 @@ impl Settings {
             shadowing,
             seed: 0,
         };
+        scenario.longest_link = keys.longest_link.unwrap_or(scenario.longest_link);
+        scenario.set_ground(ground);
+        scenario.class.schedule = keys.class.schedule.unwrap_or(scenario.class.schedule);
         let (stated, listed) = (keys.class.stations, roster.stations.len());
         let mismatch = format!(
             "is {stated}, but {} lists {listed}",
@@ -327,6 +330,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
         ground_seed: Some(scenario.ground_seed).filter(|&it| it != 0),
         fence: Some(scenario.fence).filter(|&it| it != FenceKind::None),
         cover_backoff: Some(scenario.cover_backoff).filter(|&it| it != 1.0),
+        longest_link: Some(scenario.longest_link).filter(|it| it != LINK_BOUNDS.end()),
         impairments: Some(impairments).filter(|&it| it != ImpairmentKeys::default()),
         origin: scenario.origin,
         relays: Some(scenario.relays).filter(|&it| it != RelaySettings::default()),
@@ -337,7 +341,8 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
             max_degree: class.max_degree,
             min_cut: Some(class.min_cut),
             period_s: Some(class.period_s),
-            schedule: Some(class.schedule),
+            // Left out, it follows a ground or a radio that is edited later.
+            schedule: Some(class.schedule).filter(|&it| it != scenario.default_schedule()),
             _agreement: IgnoredAny,
             _carrier: IgnoredAny,
             laps: class.laps,

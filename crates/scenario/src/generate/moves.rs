@@ -2,7 +2,7 @@
 
 use std::f64::consts::TAU;
 
-use quiet_mesh_core::{Class, Ground, Place, RELIABLE_LINK, Role, StationId};
+use quiet_mesh_core::{Class, Ground, Place, Role, StationId};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -34,7 +34,12 @@ pub fn reliable_moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) 
     };
     let mut meshes = [
         MovingMesh::new(scenario, class, range_m, reach_m),
-        MovingMesh::new(scenario, cut_alone, RELIABLE_LINK * range_m, reach_m),
+        MovingMesh::new(
+            scenario,
+            cut_alone,
+            scenario.longest_link * range_m,
+            reach_m,
+        ),
     ];
     drive(scenario, &mut meshes, share, reach_m, seed)
 }

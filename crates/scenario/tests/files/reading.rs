@@ -22,7 +22,7 @@ fn a_saved_scenario_loads_the_same() {
         .ground(),
     ));
     (scenario.ground_seed, scenario.cover_backoff) = (7, 0.75);
-    scenario.impairments.shadowing = 0.15;
+    (scenario.impairments.shadowing, scenario.longest_link) = (0.15, 0.7);
     scenario.origin = Some(Origin {
         lat: 46.5,
         lon: -7.25,
@@ -246,6 +246,17 @@ fn a_move_beyond_the_ground_is_reported() {
 fn what_is_left_unread_is_reported() {
     let found = survey(&[("links.csv", b"a,b,weight\n0,1,3"), ("faults.csv.bak", b"")]).unwrap();
     assert!(matches!(&found.warnings[..], [one] if one.ends_with("columns not read: \"weight\"")));
+}
+
+#[test]
+fn stations_on_one_spot_are_reported() {
+    let warnings = |rows: &str| {
+        let stations = format!("id,lat,lon\n{rows}");
+        let found = survey(&[("stations.csv", stations.as_bytes())]).unwrap();
+        found.warnings.join("\n")
+    };
+    assert!(warnings("0,0,0\n1,0,0\n2,0,0").contains("3 of 3 stations share one position"));
+    assert!(!warnings("0,46,7\n1,46,7.001\n2,46.001,7").contains("share one position"));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use self::scenarios::scenario;
 
 #[derive(Parser)]
 struct Options {
-    /// `canyon`, `branched`, `wide`, `long`, `pass` or `ladder`, which have a ground; `basin`; `SIZExLINKS`
+    /// `canyon`, `branched`, `wide`, `hairpins`, `long`, `pass` or `ladder`, which have a ground; `basin`; `SIZExLINKS`
     /// for a chain of cliques joined by so many links, or `SIZEs` for one joined through shared
     /// stations; or a scenario's folder, with its own runs, inputs and faults.
     #[arg(required = true)]
@@ -48,6 +48,12 @@ struct Options {
     /// The share that do so for up to a whole run, as with `simulate --chaos`.
     #[arg(long)]
     chaos: Option<f64>,
+    /// Have every rover drive up to so many metres before each run but the first.
+    #[arg(long)]
+    drive: Option<f64>,
+    /// The longest link that apertures must carry, as a share of the range.
+    #[arg(long)]
+    longest_link: Option<f64>,
     /// Cut off one end for part of each run.
     #[arg(long)]
     cut: bool,

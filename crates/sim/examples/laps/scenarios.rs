@@ -21,6 +21,7 @@ pub fn scenario(options: &Options, name: &str, seed: u64) -> Result<Scenario> {
         None => {}
     }
     scenario.class.laps = options.laps.or(scenario.class.laps);
+    scenario.longest_link = options.longest_link.unwrap_or(scenario.longest_link);
     Ok(scenario)
 }
 
@@ -36,6 +37,7 @@ fn mesh(name: &str, stations: usize, seed: u64) -> Result<Scenario> {
         ("canyon", ..) => {}
         ("branched", ..) => recipe.branches = 3,
         ("wide", ..) => recipe.floor_m = 400.0,
+        ("hairpins", ..) => recipe.hairpins = true,
         ("long", ..) => (recipe.length_m, recipe.degree) = (70.0 * stations as f64, Some(6)),
         ("pass", ..) => recipe.pass = true,
         ("basin", ..) => return Ok(generate::basin(stations, seed)),
@@ -56,6 +58,9 @@ fn with_events(options: &Options, mut scenario: Scenario, seed: u64) -> Scenario
     let (rovers, rng) = (scenario.rovers(), &mut SmallRng::seed_from_u64(seed));
     scenario.class.min_cut = options.min_cut.unwrap_or(scenario.class.min_cut);
     scenario.runs = options.runs;
+    if let Some(reach_m) = options.drive {
+        scenario.moves = generate::moves(&scenario, 1.0, reach_m, seed);
+    }
     scenario.inputs = generate::inputs(&scenario, seed);
     let mut give = |station, field: &str, change| {
         let (run, field) = (0, field.to_owned());

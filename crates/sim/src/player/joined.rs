@@ -5,9 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use petgraph::unionfind::UnionFind;
 use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
-use quiet_mesh_core::{
-    FULL_RANGE, FenceMap, RELIABLE_LINK, Role, Run, ScheduleKind, Site, StationId,
-};
+use quiet_mesh_core::{FULL_RANGE, FenceMap, Role, Run, ScheduleKind, Site, StationId};
 use quiet_mesh_scenario::{Mesh, RadioPath};
 
 use super::Player;
@@ -50,7 +48,7 @@ impl<S: Backend> Player<'_, S> {
             .filter(|_| fleet.class().schedule == ScheduleKind::Apertures);
         let by_any_link = self.joined(run, site, 1.0);
         let stations = match site {
-            Some(_) => self.joined(run, site, RELIABLE_LINK),
+            Some(it) => self.joined(run, site, it.longest_link),
             None => by_any_link.clone(),
         };
         if by_any_link != stations {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use quiet_mesh_radio::LinkState;
 
-use crate::daemon::{Shared, State};
+use crate::daemon::{Shared, State, hearing};
 
 /// `sockets` are where the API listens.
 pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
@@ -14,6 +14,7 @@ pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
     let alarms = [
         has_failed.then(|| format!("the radio is {}", state.link)),
         state.silence.map(|silence| silence.to_string()),
+        state.doubts_fix.then(|| hearing::ALARM.to_owned()),
         (condemned.or(state.saves.error.clone()))
             .map(|error| format!("the station cannot save, so it takes no input: {error}")),
         slow_disk(&state),

@@ -13,6 +13,7 @@ use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, Radio};
 
 use super::errands::Errands;
 use super::gate::{Gate, Silence, planning, within_run};
+use super::hearing::Hearing;
 use super::shared::Question;
 use super::{Notice, Shared, State};
 use crate::fleet::Identity;
@@ -38,6 +39,7 @@ pub(super) struct Air<'a> {
     /// What the status shows.
     link: LinkState,
     silence: Option<Silence>,
+    hearing: Hearing,
 }
 
 impl<'a> Air<'a> {
@@ -52,6 +54,7 @@ impl<'a> Air<'a> {
             questions: Vec::new(),
             link: LinkState::Connecting,
             silence: None,
+            hearing: Hearing::default(),
         }
     }
 
@@ -237,10 +240,19 @@ impl Host for Air<'_> {
             Planning::Cued if is_this_run => self.errands.cues(),
             _ => None,
         };
-        self.with_gate(|air, gate| {
+        let plan = self.with_gate(|air, gate| {
             air.is_tuned_to(&gate.identity)
                 .then(|| gate.plan(run, block, fix, cues.as_ref()))?
-        })
+        })?;
+        if let Some(hears_little) = self.hearing.plan(run, &plan) {
+            let doubts_fix = hears_little && self.tuned.site.is_some();
+            self.errands.tell(move |state| {
+                if replace(&mut state.doubts_fix, doubts_fix) != doubts_fix {
+                    state.tell(Notice::Changed);
+                }
+            });
+        }
+        Some(plan)
     }
 
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
@@ -250,6 +262,7 @@ impl Host for Air<'_> {
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
         if self.shared.gate().clock.may_hear(slot) {
+            self.hearing.hear();
             self.errands.hear(slot, frame);
         }
     }

@@ -8,6 +8,7 @@ mod changeover;
 mod disk;
 mod errands;
 mod gate;
+pub(crate) mod hearing;
 mod last_run;
 mod saves;
 mod shared;

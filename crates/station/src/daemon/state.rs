@@ -26,6 +26,8 @@ pub(crate) struct State {
     pub shut_out: Option<ShutOut>,
     /// Why the station is off the air, though its radio has a clock.
     pub silence: Option<Silence>,
+    /// Whether the last run gave it too few frames for its fix to be right.
+    pub doubts_fix: bool,
     /// Whether the node follows the radio's clock.
     pub in_step: bool,
     /// The latest run whose deadline the station has seen pass.
@@ -105,6 +107,7 @@ impl State {
             next: None,
             shut_out: None,
             silence: None,
+            doubts_fix: false,
             in_step: false,
             last_run,
             link: LinkState::Connecting,

@@ -54,8 +54,8 @@ impl Standpoint {
             return None;
         }
         let taken = |floor_m| rules.tuning.width_m(floor_m, site.range_m);
-        (rules.stretches).nearest(place, &|floor_m| floor_m, VERGE * site.range_m)?;
-        let (anchor, off_m) = rules.stretches.nearest(place, &taken, f64::INFINITY)?;
+        (rules.surveyed).nearest(place, &|floor_m| floor_m, VERGE * site.range_m)?;
+        let (anchor, off_m) = rules.smoothed.nearest(place, &taken, f64::INFINITY)?;
         Some(Standpoint {
             place,
             anchor,
@@ -80,6 +80,7 @@ impl Standpoint {
             return ApertureDuty::default();
         }
         let cover = match tuning.fixed_cover {
+            None if site.cover_backoff * near < site.shortest_cover => 0.0,
             None => site.cover_backoff * near,
             Some(fixed) if near > fixed => fixed,
             Some(_) => 0.0,

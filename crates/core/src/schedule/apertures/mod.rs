@@ -12,6 +12,7 @@ mod laying;
 mod packing;
 mod site;
 mod slots;
+mod smoothing;
 mod tickets;
 mod tuning;
 
@@ -24,8 +25,9 @@ pub use duty::{ApertureDuty, Standpoint};
 pub use fence::{FenceKind, fence_places};
 use ground::{CentreLine, Stretches};
 pub use ground::{Ground, GroundError, GroundPoint};
-pub use site::{RELIABLE_LINK, Site, SiteError, advised_cover_backoff};
+pub use site::{LINK_BOUNDS, Site, SiteError, advised_cover_backoff};
 pub(super) use slots::ApertureSchedule;
+pub use smoothing::Unsuited;
 pub use tuning::ApertureTuning;
 
 use crate::vector::Disc;
@@ -43,7 +45,8 @@ const CHUNK: usize = 16;
 pub struct ApertureRules {
     site: Site,
     lines: Vec<CentreLine>,
-    stretches: Stretches,
+    surveyed: Stretches,
+    smoothed: Stretches,
     tuning: ApertureTuning,
     levels: Vec<ContentionLevel>,
     blocks: u64,
@@ -63,15 +66,17 @@ pub struct ApertureRun {
 impl ApertureRules {
     /// The rules that a fleet of this class follows on a valid site.
     pub fn new(class: &Class, site: &Site) -> Self {
-        Self::tuned(class, site, ApertureTuning::default())
+        Self::tuned(class, site, ApertureTuning::for_links(site.longest_link))
     }
 
     /// The rules under another tuning, for controls and experiments.
     pub fn tuned(class: &Class, site: &Site, tuning: ApertureTuning) -> Self {
+        let smoothed = site.ground.smoothed(site.range_m);
         ApertureRules {
             site: site.clone(),
-            lines: site.ground.centre_lines().collect(),
-            stretches: Stretches::of(&site.ground),
+            lines: smoothed.centre_lines().collect(),
+            surveyed: Stretches::of(&site.ground),
+            smoothed: Stretches::of(&smoothed),
             tuning,
             blocks: Timing::of(class).blocks_per_run(),
             levels: levels::law(class.max_degree.min(class.stations)),

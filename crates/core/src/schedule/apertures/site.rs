@@ -1,15 +1,16 @@
 //! What a fleet on apertures is provisioned with.
 
 use core::fmt;
+use core::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 use super::ground::{Ground, GroundError};
 use crate::Place;
 
-/// The longest link that apertures are sure to carry, as a share of the range. A listener must be
-/// inside an aperture whose far corners the speaker reaches, so a longer link is seldom usable.
-pub const RELIABLE_LINK: f64 = 0.8;
+/// The least and the greatest [`Site::longest_link`]. A listener must be inside an aperture whose
+/// far corners the speaker reaches, so no spacing of the cuts serves a link much longer.
+pub const LINK_BOUNDS: RangeInclusive<f64> = 0.6..=0.9;
 
 /// How far from the floor a station still takes part, in ranges.
 pub(super) const VERGE: f64 = 2.0;
@@ -29,6 +30,19 @@ pub struct Site {
     pub secret: [u8; 32],
     /// What every cover's range is multiplied by: 1 on open ground. See [`advised_cover_backoff`].
     pub cover_backoff: f64,
+    /// The longest link that apertures must carry, as a share of the range. A shorter one needs
+    /// fewer cuts, which hides more.
+    #[serde(default = "released_link")]
+    pub longest_link: f64,
+    /// The reach of the radio's lowest power, as a share of the range. A station that would need a
+    /// shorter cover sends none, since a longer one would jam the listeners.
+    #[serde(default)]
+    pub shortest_cover: f64,
+}
+
+/// A site that was stored without a bound keeps the hiding that it had.
+fn released_link() -> f64 {
+    0.8
 }
 
 /// A site that apertures cannot run on.
@@ -43,13 +57,16 @@ pub enum SiteError {
     /// The back-off is out of range.
     #[error("`cover_backoff` is {0}, but must be above 0 and at most 1")]
     Backoff(f64),
+    /// The bound on links is out of range.
+    #[error("`longest_link` is {0}, but must be from {least} to {most}", least = LINK_BOUNDS.start(), most = LINK_BOUNDS.end())]
+    Link(f64),
     /// The ground is this many ranges long, which is too many.
     #[error("the ground is {0:.0} times as long as the range, but may be {MAX_LENGTH} at most")]
     Long(f64),
 }
 
 impl Site {
-    /// Checks the ground, the range and the back-off.
+    /// Checks the ground, the range, the back-off and the bound on links.
     pub fn validate(&self) -> Result<(), SiteError> {
         self.ground.validate()?;
         if !(self.range_m > 0.0 && self.range_m.is_finite()) {
@@ -57,6 +74,9 @@ impl Site {
         }
         if !(self.cover_backoff > 0.0 && self.cover_backoff <= 1.0) {
             return Err(SiteError::Backoff(self.cover_backoff));
+        }
+        if !LINK_BOUNDS.contains(&self.longest_link) {
+            return Err(SiteError::Link(self.longest_link));
         }
         match self.ground.length_m() / self.range_m {
             ranges if ranges > MAX_LENGTH => Err(SiteError::Long(ranges)),

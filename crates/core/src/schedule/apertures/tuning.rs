@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 /// In ranges: the floor from which apertures keep to a strip, and that strip's width.
-const VERY_WIDE: f64 = 0.7;
+pub(super) const VERY_WIDE: f64 = 0.7;
 const STRIP: f64 = 0.1;
 
 /// Lengths are in ranges. Every station of a fleet must use the same tuning, so stations only ever
-/// use the default. Other values are for the audit's controls and experiments.
+/// use [`ApertureTuning::for_links`]. Other values are for the audit's controls and experiments.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ApertureTuning {
     /// The mean step between the cuts where apertures start, and between those where they end.
@@ -50,10 +50,16 @@ pub struct ApertureTuning {
     pub shared_level: bool,
 }
 
-impl Default for ApertureTuning {
-    fn default() -> Self {
+impl ApertureTuning {
+    /// The tuning that stations use on a site with this [bound](super::Site::longest_link).
+    ///
+    /// A link needs a cut between its listener and the limit of its speaker's throw. Every cut is
+    /// an edge that two posts may see, so they lie as far apart as that allows. For the longest
+    /// links a speaker may fall just short of a far corner, which shows less than more cuts would.
+    pub fn for_links(longest_link: f64) -> Self {
+        let spacing = 0.7 * (0.97 - longest_link);
         ApertureTuning {
-            spacing: 0.12,
+            spacing,
             shortest: 0.72,
             longest: 1.28,
             widest: 0.48,
@@ -64,19 +70,17 @@ impl Default for ApertureTuning {
             lasting_mask: 0.4,
             run_length: 0.7,
             lasting_length: 0.3,
-            packings: 256,
+            packings: ((18.0 / spacing) as usize).max(256),
             tickets: [0, 0, 1, 1, 2, 4, 8, 16],
             ticket_stages: 8,
             gap: 2.0,
-            throw: 1.0,
+            throw: 1.0 + 0.3 * (longest_link - 0.8).max(0.0),
             cover_zone: 1.4,
             fixed_cover: None,
             shared_level: false,
         }
     }
-}
 
-impl ApertureTuning {
     /// How much of a floor this wide apertures take. On a very wide one a speaker's own edge shows
     /// whatever they take, so they keep to a strip whose corners long links can reach.
     pub(super) fn width_m(&self, floor_m: f64, range_m: f64) -> f64 {
