@@ -1,8 +1,12 @@
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 
+use quiet_mesh_scenario::{FenceLayout, Scenario};
+use quiet_mesh_station::{OperatorFolder, RosterChanges, Secret, announce, provision};
+use quiet_mesh_testbed::roster_of;
 use quiet_mesh_testing::wait_until;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -26,6 +30,29 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn provision(schedule: &str) -> Self {
+        let fleet = Fleet::unprovisioned(schedule);
+        printed(fleet.dir(), "provision mesh --out fleet --unfenced");
+        fleet
+    }
+
+    /// The same with keys that follow from a seed, and so with the same schedule every time.
+    pub fn seeded(schedule: &str) -> Self {
+        let fleet = Fleet::unprovisioned(schedule);
+        let (scenario, out) = (fleet.scenario(), fleet.dir().join("fleet"));
+        let (roster, secret) = (roster_of(&scenario).unwrap(), Secret::Insecure { seed: 1 });
+        provision(&out, &roster, scenario.site().as_ref(), secret).unwrap();
+        fleet
+    }
+
+    /// The row inside a fence.
+    pub fn fenced() -> Self {
+        let fleet = Fleet::unprovisioned("one-speaker");
+        fleet.change_scenario(|it| it.lay_fence(FenceLayout::Sides).unwrap());
+        printed(fleet.dir(), "provision mesh --out fleet");
+        fleet
+    }
+
+    fn unprovisioned(schedule: &str) -> Self {
         let dir = TempDir::new().unwrap();
         let write = |name: &str, text: &str| fs::write(dir.path().join("mesh").join(name), text);
         fs::create_dir(dir.path().join("mesh")).unwrap();
@@ -40,12 +67,22 @@ impl Fleet {
         write("stations.csv", &format!("id,x_m,y_m,role\n{rows}")).unwrap();
         write("posts.csv", "id,x_m,y_m\n0,50,0\n1,600,0\n").unwrap();
         write("ground.csv", "line,x_m,y_m,width_m\n0,0,0,50\n0,650,0,50\n").unwrap();
-        printed(dir.path(), "provision mesh --out fleet --unfenced");
         Fleet {
             stations: BTreeMap::new(),
             channel: None,
             dir,
         }
+    }
+
+    pub fn scenario(&self) -> Scenario {
+        Scenario::load(self.dir().join("mesh")).unwrap()
+    }
+
+    pub fn change_scenario(&self, change: impl FnOnce(&mut Scenario)) {
+        let (mut scenario, folder) = (self.scenario(), self.dir().join("mesh"));
+        change(&mut scenario);
+        fs::remove_dir_all(&folder).unwrap();
+        scenario.save(&folder).unwrap();
     }
 
     pub fn dir(&self) -> &Path {
@@ -54,9 +91,14 @@ impl Fleet {
 
     /// Starts every station, on a channel that is held before the first run.
     pub fn start(&mut self, clock: &str) {
+        self.start_channel(clock);
+        (0..self.scenario().stations.len()).for_each(|id| self.start_station(id));
+    }
+
+    pub fn start_channel(&mut self, clock: &str) {
+        self.channel = None;
         let line = format!("channel mesh --dir air --hold --clock {clock} --tap csv");
         self.channel = Some(Process::start(self.dir(), &line, "air.log"));
-        (0..ROVERS).for_each(|id| self.start_station(id));
     }
 
     pub fn start_station(&mut self, id: usize) {
@@ -68,6 +110,37 @@ impl Fleet {
         let line = "provision mesh --out next --after fleet --over-the-air --first-run";
         printed(self.dir(), format!("{line} {first_run} {options}").trim());
         printed(self.dir(), "rekey fleet/station-0 --from next/announcement");
+    }
+
+    /// [`Self::announce`] for a fleet that is [`Self::seeded`].
+    pub fn announce_seeded(&self, first_run: u64, retired: usize) {
+        let last = OperatorFolder::open(&self.dir().join("fleet")).unwrap();
+        let changes = RosterChanges {
+            retire: vec![retired as u16],
+            ..Default::default()
+        };
+        let mut roster = roster_of(&self.scenario()).unwrap();
+        roster.first_run = first_run;
+        let roster = roster.after(&last.roster, &changes).unwrap();
+        let (site, secret) = (last.site().unwrap(), Secret::Insecure { seed: 2 });
+        let out = self.dir().join("next");
+        announce(&out, &last, &roster, site.as_ref(), secret, &changes).unwrap();
+        printed(self.dir(), "rekey fleet/station-0 --from next/announcement");
+    }
+
+    /// Plays until `is_done` after one of `runs`, and returns that run.
+    #[track_caller]
+    pub fn play_until(&self, mut runs: Range<u64>, is_done: impl Fn(u64) -> bool) -> u64 {
+        let done = runs.find(|&run| {
+            self.play_through(run);
+            is_done(run)
+        });
+        done.expect("one of the runs does it")
+    }
+
+    /// The stations that station 0 does not know to have its next epoch.
+    pub fn lacking(&self) -> Value {
+        self.status(0)["next_epoch"]["lacking"].take()
     }
 
     pub fn play_through(&self, run: u64) {

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod erasure;
+mod fence;
 mod fleet;
 mod over_the_air;
 mod upgrade;

@@ -1,6 +1,8 @@
 use std::fs;
 
-use crate::common::{printed, run};
+use serde_json::json;
+
+use crate::common::{assert_refused, printed, run};
 use crate::fleet::{Fleet, ROVERS, copy_folder};
 
 const CAPTURED: usize = 3;
@@ -8,23 +10,22 @@ const RESTARTED: usize = 5;
 const AWAY: usize = 6;
 const FIRST_RUN: u64 = 6;
 
-/// The keys are random, so this allows several times what a return takes.
+/// This allows several times what a return takes.
 const RUNS_TO_RETURN: u64 = 40;
 
 #[test]
 fn an_epoch_crosses_a_mesh_on_one_speaker() {
-    an_epoch_crosses_the_mesh("one-speaker", 0);
+    an_epoch_crosses_the_mesh("one-speaker");
 }
 
 #[test]
 fn an_epoch_crosses_a_mesh_on_apertures() {
-    // With two rovers gone, the end of this row misses about one run in 75, in any epoch.
-    an_epoch_crosses_the_mesh("apertures", 1);
+    an_epoch_crosses_the_mesh("apertures");
 }
 
 /// It shuts out a rover that hears every frame, and reaches one that comes back late.
-fn an_epoch_crosses_the_mesh(schedule: &str, may_abort: usize) {
-    let mut fleet = Fleet::provision(schedule);
+fn an_epoch_crosses_the_mesh(schedule: &str) {
+    let mut fleet = Fleet::seeded(schedule);
     fleet.start("virtual");
     for id in 0..ROVERS {
         let line = format!("submit fleet/station-{id} --add {}", 1 << id);
@@ -32,7 +33,7 @@ fn an_epoch_crosses_the_mesh(schedule: &str, may_abort: usize) {
     }
     fleet.play_through(0);
     fleet.stations.remove(&AWAY);
-    fleet.announce(FIRST_RUN, &format!("--retire {CAPTURED}"));
+    fleet.announce_seeded(FIRST_RUN, CAPTURED);
     let mut written = fs::read_dir(fleet.dir().join("next")).unwrap();
     assert!(written.all(|entry| entry.unwrap().path().is_file()));
 
@@ -50,10 +51,9 @@ fn an_epoch_crosses_the_mesh(schedule: &str, may_abort: usize) {
     }
     fleet.play_through(FIRST_RUN + 2);
     let sum = 255 - (1 << CAPTURED);
-    let results = (FIRST_RUN..=FIRST_RUN + 2).map(|run| fleet.result(7, run));
-    let results: Vec<_> = results.filter(|result| !result.is_null()).collect();
-    assert!(results.len() + may_abort >= 3);
-    assert!(results.iter().all(|it| it["sum"] == sum - (1 << AWAY)));
+    for run in FIRST_RUN..=FIRST_RUN + 2 {
+        assert_eq!(fleet.result(7, run)["sum"], sum - (1 << AWAY), "run {run}");
+    }
 
     fleet.start_station(AWAY);
     assert_eq!(fleet.status(AWAY)["epoch"], 0);
@@ -130,4 +130,36 @@ fn an_announced_epoch_adds_an_algorithm_and_keeps_the_tallies() {
     assert_eq!(result["sum"], 25);
     assert_eq!(result["max"]["value"], 9);
     assert_eq!(fleet.result(0, 0)["sum"], 5);
+}
+
+#[test]
+fn two_epochs_in_a_row_shut_out_both_rovers_for_good() {
+    let mut fleet = Fleet::seeded("one-speaker");
+    fleet.start("virtual");
+    fleet.stations.remove(&AWAY);
+    // The first spreads with a mistyped run, and the second enters at the far end.
+    fleet.announce(50_000, &format!("--retire {CAPTURED}"));
+    let spread = fleet.play_until(0..20, |_| fleet.lacking() == json!([AWAY]));
+    fleet.start_station(AWAY);
+    let first_run = spread + 10;
+    let line = "provision mesh --out last --after next --over-the-air --retire 1 --first-run";
+    printed(fleet.dir(), &format!("{line} {first_run}"));
+    printed(fleet.dir(), "rekey fleet/station-7 --from last");
+    fleet.play_until(spread + 1..first_run - 1, |_| {
+        fleet.status(0)["next_epoch"] == json!({"epoch": 2, "first_run": first_run, "lacking": []})
+    });
+    fleet.stations.remove(&1);
+    fleet.start_station(1);
+    fleet.play_through(first_run - 1);
+    let staying = [0, 2, 4, 5, 6, 7];
+    staying.iter().for_each(|&id| fleet.await_epoch(id, 2));
+    fleet.play_through(first_run);
+    for id in staying {
+        assert_eq!(fleet.result(id, first_run)["count"], staying.len());
+    }
+    for id in [1, CAPTURED] {
+        assert!(fleet.result(id, first_run).is_null());
+        let line = format!("submit fleet/station-{id} --add 1");
+        assert_refused(fleet.dir(), &line, "retired or replaced");
+    }
 }

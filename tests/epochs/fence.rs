@@ -1,0 +1,116 @@
+//! Epochs that travel on cells.
+
+use quiet_mesh_core::{Place, Role};
+use quiet_mesh_scenario::Station;
+use serde_json::json;
+
+use crate::common::printed;
+use crate::fleet::{Fleet, ROVERS};
+
+const FIRST_RUN: u64 = 16;
+
+/// A fenced fleet that has counted `1 << id` for each rover in run 0.
+fn counted_fleet() -> Fleet {
+    let mut fleet = Fleet::fenced();
+    fleet.start("virtual");
+    for id in 0..ROVERS {
+        printed(
+            fleet.dir(),
+            &format!("submit fleet/station-{id} --add {}", 1 << id),
+        );
+    }
+    fleet.play_through(0);
+    assert_eq!(fleet.result(0, 0)["sum"], 255);
+    fleet
+}
+
+/// Gives station `id` the folder that the next epoch made for it.
+fn install_new_hardware(fleet: &mut Fleet, id: usize) {
+    fleet.stations.remove(&id);
+    let [new, place] = ["next", "fleet"].map(|it| fleet.dir().join(format!("{it}/station-{id}")));
+    drop(std::fs::remove_dir_all(&place));
+    std::fs::rename(new, place).unwrap();
+}
+
+#[test]
+fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away() {
+    let mut fleet = counted_fleet();
+    let (away, replaced) = ([6, ROVERS], ROVERS + 3);
+    away.iter().for_each(|id| drop(fleet.stations.remove(id)));
+    fleet.announce(FIRST_RUN, &format!("--retire 3 --replace {replaced}"));
+    fleet.play_until(1..FIRST_RUN - 1, |_| fleet.lacking() == json!(away));
+    fleet.play_through(FIRST_RUN - 1);
+    install_new_hardware(&mut fleet, replaced);
+    fleet.start_station(replaced);
+    let staying = fleet.stations.keys().filter(|&&id| id != 3);
+    staying.for_each(|&id| fleet.await_epoch(id, 1));
+    fleet.play_through(FIRST_RUN);
+    let result = fleet.result(0, FIRST_RUN);
+    assert_eq!(result["sum"], 255 - 8 - 64);
+    assert_eq!(result["relays_down"], json!([ROVERS]));
+
+    away.iter().for_each(|&id| fleet.start_station(id));
+    fleet.play_until(FIRST_RUN + 1..FIRST_RUN + 12, |run| {
+        let result = fleet.result(0, run);
+        result["sum"] == 255 - 8 && result["relays_down"] == json!([])
+    });
+    assert!(fleet.result(3, FIRST_RUN).is_null());
+}
+
+#[test]
+fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
+    let mut fleet = counted_fleet();
+    let before = fleet.scenario().stations.len();
+    fleet.change_scenario(|scenario| {
+        let place = |id| Place {
+            x_m: 700.0 + 50.0 * id as f64,
+            y_m: 0.0,
+        };
+        let added = (0..ROVERS).map(|id| Station::new(place(id), Role::Rover));
+        scenario.stations.extend(added);
+        (scenario.class.stations, scenario.class.period_s) = (before + ROVERS, 7);
+        scenario.ground.as_mut().unwrap().lines[0][1].place.x_m = 1_100.0;
+        scenario.extend_fence().unwrap();
+    });
+    fleet.announce(FIRST_RUN, "");
+    fleet.play_until(1..FIRST_RUN - 1, |_| fleet.lacking() == json!([]));
+    fleet.play_through(FIRST_RUN - 1);
+    let after = fleet.scenario().stations.len();
+    assert!(after > before + ROVERS);
+    // The stand-in's mesh has grown.
+    fleet.start_channel("virtual");
+    for id in before..after {
+        install_new_hardware(&mut fleet, id);
+        fleet.start_station(id);
+    }
+    (0..after).for_each(|id| fleet.await_epoch(id, 1));
+    printed(
+        fleet.dir(),
+        &format!("submit fleet/station-{before} --add 1000"),
+    );
+    fleet.play_until(FIRST_RUN..FIRST_RUN + 4, |run| {
+        let result = fleet.result(0, run);
+        assert_eq!(result["follows"], run - 1);
+        result["sum"] == 1255 && result["count"] == 2 * ROVERS
+    });
+}
+
+#[test]
+fn a_new_season_starts_from_nothing_and_keeps_the_old_results() {
+    let fleet = counted_fleet();
+    fleet.announce(FIRST_RUN, "--new-season");
+    fleet.play_through(FIRST_RUN - 1);
+    fleet
+        .stations
+        .keys()
+        .for_each(|&id| fleet.await_epoch(id, 1));
+    printed(fleet.dir(), "submit fleet/station-2 --add 7");
+    fleet.play_through(FIRST_RUN + 2);
+    let result = fleet.result(0, FIRST_RUN + 2);
+    assert_eq!(
+        [&result["count"], &result["sum"], &result["season_sum"]],
+        [ROVERS, 7, 7]
+    );
+    assert_eq!(fleet.result(0, FIRST_RUN - 1)["season_sum"], 255);
+    assert_eq!(fleet.status(0)["season"], 1);
+}
