@@ -99,6 +99,7 @@ impl Daemon {
             !is_restart,
         );
         changeover::follow(outlook, &mut state, &mut gate);
+        state.silence = gate.silence();
 
         let air_poll = Poll::new()?;
         let shared = Arc::new(Shared::new(
