@@ -20,7 +20,7 @@ use self::header::{Content, HEADER_LEN, Header, draw};
 use self::roll::{Roll, part_contains};
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, fill};
-use crate::{Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
+use crate::{Fleet, Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
 
 /// The most announcements that are gathered side by side, so that a false one holds up no other.
 const MAX_GATHERINGS: usize = 4;
@@ -122,10 +122,14 @@ impl Courier {
         Some(self.next.as_ref()?.roll.contains(id))
     }
 
-    /// Whether a rover has something to hand to the fence: the announcement, or its answer.
-    pub fn wants_parcels(&self) -> bool {
-        let has_news = |it: &Next| !it.is_in_fence || it.roll.contains(self.id) && !it.is_enrolled;
-        self.next.as_ref().is_some_and(has_news)
+    /// Whether a relay has an announcement for the rovers to hear, or a rover has that or its answer
+    /// to hand to the fence. It is for [`Node::ask_for_parcels`](crate::Node::ask_for_parcels).
+    pub fn has_news(&self, fleet: &Fleet) -> bool {
+        self.next.as_ref().is_some_and(|next| {
+            takes_turns(fleet, self.id)
+                || !next.is_in_fence
+                || next.roll.contains(self.id) && !next.is_enrolled
+        })
     }
 
     /// Writes to `frame` and returns true, if `slot` of the run that `keys` are at is given to an
@@ -259,6 +263,10 @@ impl Courier {
         let of_run = || (keys.run(), Cipher::new(&keys.courier_key()));
         (&self.of_run.get_or_insert_with(of_run).1, slot)
     }
+}
+
+fn takes_turns(fleet: &Fleet, id: StationId) -> bool {
+    fleet.fence().is_some_and(|it| it.index_of(id).is_some())
 }
 
 /// The pieces that a frame of this length holds.

@@ -155,6 +155,9 @@ impl State {
                 self.time_run(now);
             }
         }
+        if let Some(courier) = &self.courier {
+            (self.node).ask_for_parcels(courier.has_news(&self.identity.fleet));
+        }
         if let (Some(courier), Time::At { slot, .. }) = (&mut self.courier, now)
             && !self.chores.is_taking_announcement
         {
