@@ -10,6 +10,10 @@ use crate::{Class, FenceShape, Phase, PhaseKind, TAG_LEN};
 /// The shortest piece of a blob. An announcement's symbols need as much.
 const LEAST_PIECE_LEN: usize = 32;
 
+/// The room for an announcement in a cell's parcels, and in a relay's last turn. One that retires a
+/// rover then takes two or three runs to hand over.
+const NOTICE_LEN: usize = 208;
+
 /// The bits that an entry takes on its way to the root, beyond its input.
 const ITEM_OVERHEAD_BITS: usize = 18;
 
@@ -77,7 +81,7 @@ pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
         ),
         count,
         sizes.turns(PhaseKind::Decision, sizes.crossing + 2, BARE_LEN),
-        sizes.turns(PhaseKind::Notice, 1, spread.frame_len - TAG_LEN),
+        sizes.turns(PhaseKind::Notice, 1, sizes.notice_len()),
         silence(class.save_ms),
     ]
 }
@@ -111,6 +115,10 @@ impl Sizes<'_> {
         shortest.expect("there is a choice")
     }
 
+    fn notice_len(&self) -> usize {
+        NOTICE_LEN.min(self.class.radio.max_frame_len.saturating_sub(TAG_LEN))
+    }
+
     fn least_piece_len(&self) -> usize {
         let longest_motion = 2 * Motion::usual_max_len(self.class) + OVERHEAD;
         let entry_len = self.class.entry_bits.div_ceil(8);
@@ -136,7 +144,7 @@ impl Sizes<'_> {
             self.phase(
                 PhaseKind::Parcels,
                 [1, 2 * self.fence.colours * parcels],
-                body_len,
+                body_len.max(self.notice_len().div_ceil(parcels)),
             ),
             self.turns(PhaseKind::Gather, gather, body_len),
             self.phase(PhaseKind::Spread, spread, body_len),

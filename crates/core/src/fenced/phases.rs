@@ -178,7 +178,7 @@ impl Round {
 
     /// Whether a rover needs what relays say in their turns.
     pub(super) fn listens(&self, phase: PhaseKind, library: &Library) -> bool {
-        let awaits_notice = self.roll.has_notice && !self.station.has_notice;
+        let awaits_notice = self.roll.has_notice;
         match phase {
             PhaseKind::RollCall => true,
             PhaseKind::Gather => awaits_notice || self.missed(library) != 0,

@@ -15,7 +15,7 @@ use raptorq::{
 pub const MAX_ANNOUNCEMENT_LEN: usize = u16::MAX as usize;
 
 /// Pieces are small, so that frames of any length are filled with whole ones.
-pub(super) const PIECE_LEN: usize = 16;
+pub(super) const PIECE_LEN: usize = 8;
 
 /// With one piece more than the announcement fills, decoding fails once in 10,000 times.
 const EXTRA_PIECES: usize = 1;
