@@ -57,7 +57,10 @@ fn any_pieces_of_about_its_length_give_an_announcement_back() {
         let (heard, count) =
             gather(&mut courier(1, 0, None), &keys(0).for_decoy(), &frames).unwrap();
         // One frame in four is of the roll.
-        assert!(heard == bytes && count <= len / 48 * 3 / 2 + 8, "{count}");
+        assert!(
+            heard == bytes && count <= len / (timing().frame_len - 48) * 2 + 8,
+            "{count}"
+        );
     }
 }
 
@@ -141,4 +144,27 @@ fn a_later_announcement_overtakes_one_that_is_expected_and_starts_a_new_roll() {
     couriers[0] = courier(0, 0, None);
     couriers[0].expect(1, fountain(1, b"first"));
     assert_eq!(pass(&mut couriers), None);
+}
+
+#[test]
+fn pieces_go_on_before_they_are_checked_and_false_ones_hold_up_no_checked_ones() {
+    let frames_of = |id, bytes: &[u8]| {
+        let mut sender = courier(id, 0, None);
+        sender.expect(1, fountain(1, bytes));
+        pieces(&mut sender, &keys(0), true)
+    };
+    let passed_on = |frames: &[(Slot, Vec<u8>)]| {
+        let mut between = courier(2, 0, None);
+        (frames.iter()).for_each(|(slot, frame)| between.hear(&keys(0), *slot, frame));
+        pieces(&mut between, &keys(0), true)
+    };
+    let (true_one, false_one) = (frames_of(0, &[1; 900]), frames_of(1, &[2; 900]));
+    let heard = gather(&mut courier(3, 0, None), &keys(0), &passed_on(&true_one));
+    assert_eq!(heard.unwrap().0, [1; 900]);
+
+    let (mut far, mut heard) = (courier(3, 0, None), Vec::new());
+    for pair in passed_on(&false_one).into_iter().zip(true_one).take(100) {
+        heard.extend(gather(&mut far, &keys(0), &<[_; 2]>::from(pair)).map(|it| it.0));
+    }
+    assert!(heard.contains(&vec![1; 900]) && heard[0] != [1; 900]);
 }

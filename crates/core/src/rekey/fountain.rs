@@ -15,7 +15,10 @@ use raptorq::{
 pub const MAX_ANNOUNCEMENT_LEN: usize = u16::MAX as usize;
 
 /// Pieces are small, so that frames of any length are filled with whole ones.
-pub(super) const PIECE_LEN: usize = 8;
+const PIECE_LEN: usize = 14;
+
+/// A piece as it is sent: its number, and then its bytes.
+pub(super) type Piece = [u8; 2 + PIECE_LEN];
 
 /// With one piece more than the announcement fills, decoding fails once in 10,000 times.
 const EXTRA_PIECES: usize = 1;
@@ -34,7 +37,8 @@ pub struct Fountain {
 pub struct Pieces {
     pub(super) serial: Serial,
     pub(super) len: u16,
-    by_number: BTreeMap<u32, [u8; PIECE_LEN]>,
+    /// Each with how often it has been passed on.
+    by_number: BTreeMap<u16, (Piece, u32)>,
 }
 
 impl Fountain {
@@ -51,12 +55,11 @@ impl Fountain {
         })
     }
 
-    /// Fills `payload` with the pieces from number `first` on.
-    pub(super) fn write(&self, first: u32, payload: &mut [u8]) {
-        let pieces = payload.as_chunks_mut::<PIECE_LEN>().0;
-        let packets = self.encoder.repair_packets(first, pieces.len() as u32);
-        for (piece, packet) in pieces.iter_mut().zip(packets) {
-            piece.copy_from_slice(packet.data());
+    /// Fills `payload`, which is random, with the pieces whose numbers it happens to have.
+    pub(super) fn write(&self, payload: &mut [u8]) {
+        for piece in payload.as_chunks_mut().0 {
+            let packets = self.encoder.repair_packets(number(piece).into(), 1);
+            piece[2..].copy_from_slice(packets[0].data());
         }
     }
 }
@@ -70,10 +73,20 @@ impl Pieces {
         }
     }
 
-    pub(super) fn add(&mut self, first: u32, payload: &[u8]) {
+    pub(super) fn add(&mut self, payload: &[u8]) {
         if !self.are_enough() {
-            let pieces = payload.as_chunks().0.iter().copied();
-            self.by_number.extend((first..).zip(pieces));
+            for piece in payload.as_chunks().0 {
+                self.by_number.entry(number(piece)).or_insert((*piece, 0));
+            }
+        }
+    }
+
+    /// Fills `payload` with the pieces that have been passed on least often.
+    pub(super) fn pass_on(&mut self, payload: &mut [u8]) {
+        for place in payload.as_chunks_mut().0 {
+            let least = self.by_number.values_mut().min_by_key(|it| it.1);
+            let (piece, times) = least.expect("a gathering starts with a piece");
+            (*place, *times) = (*piece, times.saturating_add(1));
         }
     }
 
@@ -86,8 +99,13 @@ impl Pieces {
     pub fn decode(self) -> Option<Vec<u8>> {
         // Numbers below this name the announcement's own pieces, which are never sent.
         let first = own_pieces(self.len) as u32;
-        let packets = (self.by_number.into_iter())
-            .map(|(number, it)| EncodingPacket::new(PayloadId::new(0, first + number), it.into()));
+        let packet = |(number, (piece, _)): (u16, (Piece, _))| {
+            EncodingPacket::new(
+                PayloadId::new(0, first + u32::from(number)),
+                piece[2..].into(),
+            )
+        };
+        let packets = self.by_number.into_iter().map(packet);
         let mut decoder = SourceBlockDecoder::new(0, &code(self.len), self.len.into());
         let mut bytes = decoder.decode(packets)?;
         bytes.truncate(self.len.into());
@@ -97,6 +115,10 @@ impl Pieces {
 
 pub(super) fn needed_pieces(len: u16) -> usize {
     own_pieces(len) + EXTRA_PIECES
+}
+
+fn number(piece: &Piece) -> u16 {
+    u16::from_le_bytes([piece[0], piece[1]])
 }
 
 fn own_pieces(len: u16) -> usize {

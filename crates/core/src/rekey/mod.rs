@@ -7,23 +7,20 @@
 
 mod fountain;
 mod header;
+mod inbox;
 mod pace;
 mod roll;
-
-use alloc::vec::Vec;
 
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
 pub use pace::runs_to_spread;
 
-use self::fountain::PIECE_LEN;
-use self::header::{Content, HEADER_LEN, Header, draw};
+use self::fountain::Piece;
+use self::header::{Content, HEADER_LEN, Header};
+use self::inbox::Inbox;
 use self::roll::{Roll, part_contains};
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, fill};
 use crate::{Fleet, Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
-
-/// The most announcements that are gathered side by side, so that a false one holds up no other.
-const MAX_GATHERINGS: usize = 4;
 
 /// Of the frames that go to the next epoch, one in this many carries the roll.
 const ROLL_SHARE: u8 = 4;
@@ -39,8 +36,7 @@ pub struct Courier {
     known: Serial,
     current: Option<Fountain>,
     next: Option<Next>,
-    /// The one that was last added to is last.
-    gatherings: Vec<Gathering>,
+    inbox: Inbox,
 }
 
 struct Next {
@@ -52,19 +48,15 @@ struct Next {
     is_enrolled: bool,
 }
 
-struct Gathering {
-    pieces: Pieces,
-    has_begun: bool,
-}
-
 /// What a slot can do for an announcement.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lane {
     /// It carries the epoch in force, whatever the run needs.
     Public,
     Gossip,
-    /// From a relay to everyone in range.
-    Turn,
+    /// These two go from a relay to everyone in range.
+    Gather,
+    Spread,
     /// From a rover to its listener.
     Parcel,
 }
@@ -89,7 +81,7 @@ impl Courier {
             known: serial,
             current,
             next: None,
-            gatherings: Vec::new(),
+            inbox: Inbox::default(),
         }
     }
 
@@ -103,7 +95,7 @@ impl Courier {
                 is_in_fence: false,
                 is_enrolled: false,
             });
-            self.gatherings.retain(|it| it.pieces.serial > serial);
+            self.inbox.forget_through(serial);
         }
     }
 
@@ -144,38 +136,50 @@ impl Courier {
         let Some(lane) = self.lane(slot, frame) else {
             return false;
         };
-        let (fountain, next) = match (lane, &self.current, &self.next) {
-            (Lane::Public, Some(current), _) => (current, None),
-            (Lane::Public, None, _) | (_, _, None) => return false,
-            (_, _, Some(next)) if is_spare() => (&next.fountain, Some(next)),
-            _ => return false,
-        };
+        let has_news = self.next.is_some() || self.inbox.hearsay.is_some();
+        if !(lane == Lane::Public && self.current.is_some() || has_news && is_spare()) {
+            return false;
+        }
         let position = [slot, self.id.into(), self.salt];
         fill(&keys.courier_draws_key(), position, frame);
-        let (body, &mut [coin, die, ..]) = frame.split_last_chunk_mut::<TAG_LEN>().expect("a lane");
-        let (header, payload) = body.split_first_chunk_mut().expect("a lane");
-        let anyone = (draw(header) as usize % self.timing.stations) as StationId;
-        let roll = match (lane, next) {
-            // Half of the spare frames stay with the run.
-            (Lane::Gossip, _) if coin & 1 == 0 => return false,
-            (Lane::Parcel, Some(next)) => next.is_in_fence.then_some((&next.roll, self.id)),
-            (_, Some(next)) => (die % ROLL_SHARE == 0).then_some((&next.roll, anyone)),
-            (_, None) => None,
+        let (body, &mut dice) = frame.split_last_chunk_mut::<TAG_LEN>().expect("a lane");
+        let (bytes, payload) = body.split_first_chunk_mut().expect("a lane");
+        let Some(header) = self.compose(lane, dice, payload) else {
+            return false;
         };
-        let content = match roll {
-            Some((roll, around)) => Content::Roll {
-                offset: roll.write(around, payload),
-            },
-            None => {
-                fountain.write(draw(header), payload);
-                Content::Pieces { len: fountain.len }
-            }
-        };
-        let serial = fountain.serial;
-        Header { serial, content }.write(header);
+        header.write(bytes);
         let (cipher, nonce) = self.cipher(keys, lane, slot);
         cipher.seal(nonce, frame);
         true
+    }
+
+    fn compose(&mut self, lane: Lane, dice: [u8; TAG_LEN], payload: &mut [u8]) -> Option<Header> {
+        let [for_run, for_hearsay, for_roll, high, low, ..] = dice;
+        let pieces = |fountain: &Fountain, payload: &mut [u8]| {
+            fountain.write(payload);
+            let (serial, content) = (fountain.serial, Content::Pieces { len: fountain.len });
+            Some(Header { serial, content })
+        };
+        let roll_around = match (lane, &self.next, &mut self.inbox.hearsay) {
+            (Lane::Public, ..) => return pieces(self.current.as_ref()?, payload),
+            (Lane::Parcel, next, _) => next.as_ref()?.is_in_fence.then_some(self.id),
+            // Half of the spare frames stay with the run, for a station that cannot say that it lags.
+            (Lane::Gossip | Lane::Spread, ..) if for_run % 2 == 0 => return None,
+            (_, next, Some(hearsay)) if next.is_none() || for_hearsay % 2 == 0 => {
+                hearsay.pass_on(payload);
+                let (serial, content) = (hearsay.serial, Content::Hearsay { len: hearsay.len });
+                return Some(Header { serial, content });
+            }
+            _ => (for_roll % ROLL_SHARE == 0)
+                .then(|| u16::from_be_bytes([high, low]) % self.timing.stations as u16),
+        };
+        let next = self.next.as_ref()?;
+        let Some(id) = roll_around else {
+            return pieces(&next.fountain, payload);
+        };
+        let offset = next.roll.write(id, payload);
+        let (serial, content) = (self.known, Content::Roll { offset });
+        Some(Header { serial, content })
     }
 
     /// Takes what the radio received in `slot` of the run that `keys` are at.
@@ -188,23 +192,25 @@ impl Courier {
         let Some((header, payload)) = body.and_then(<[u8]>::split_first_chunk) else {
             return;
         };
-        match (Header::read(header), &mut self.next) {
-            (Some(Header { serial, content }), Some(next)) if serial == self.known => {
-                next.is_in_fence |= lane == Lane::Turn;
-                if let Content::Roll { offset } = content
-                    && lane != Lane::Public
-                {
-                    next.roll.merge(offset, payload);
-                    next.is_enrolled |=
-                        lane == Lane::Turn && part_contains(offset, payload, self.id);
-                }
+        let Some(Header { serial, content }) = Header::read(header) else {
+            return;
+        };
+        let is_from_relay = matches!(lane, Lane::Gather | Lane::Spread);
+        let next = self.next.as_mut().filter(|_| serial == self.known);
+        match (content, next) {
+            (Content::Pieces { len }, _) if serial > self.known => {
+                (self.inbox).add_first_hand(serial, len, payload, lane == Lane::Public);
             }
-            (Some(Header { serial, content }), _) if serial > self.known => {
-                if let Content::Pieces { len } = content {
-                    let gathering = self.gathering(serial, len);
-                    gathering.pieces.add(draw(header), payload);
-                    gathering.has_begun = lane == Lane::Public;
-                }
+            // The lasting key must let a retired rover start nothing that spreads.
+            _ if lane == Lane::Public => {}
+            (Content::Hearsay { len }, _) if serial > self.known => {
+                self.inbox.add_hearsay(serial, len, payload);
+            }
+            (Content::Pieces { .. }, Some(next)) => next.is_in_fence |= is_from_relay,
+            (Content::Roll { offset }, Some(next)) => {
+                next.roll.merge(offset, payload);
+                next.is_in_fence |= is_from_relay;
+                next.is_enrolled |= is_from_relay && part_contains(offset, payload, self.id);
             }
             _ => {}
         }
@@ -213,26 +219,7 @@ impl Courier {
     /// Enough pieces of an announcement, if there are by `slot`. One of an epoch that has begun is
     /// held back until the run's deadline, so that no station changes its schedule in mid-run.
     pub fn take_pieces(&mut self, slot: Slot) -> Option<Pieces> {
-        let is_over = slot >= self.timing.slots_per_run;
-        let is_ready = |it: &Gathering| it.pieces.are_enough() && (is_over || !it.has_begun);
-        let place = self.gatherings.iter().position(is_ready)?;
-        Some(self.gatherings.remove(place).pieces)
-    }
-
-    fn gathering(&mut self, serial: Serial, len: u16) -> &mut Gathering {
-        let is_meant = |it: &Gathering| (it.pieces.serial, it.pieces.len) == (serial, len);
-        let gathering = match self.gatherings.iter().position(is_meant) {
-            Some(place) => self.gatherings.remove(place),
-            None => Gathering {
-                pieces: Pieces::new(serial, len),
-                has_begun: false,
-            },
-        };
-        if self.gatherings.len() == MAX_GATHERINGS {
-            self.gatherings.remove(0);
-        }
-        self.gatherings.push(gathering);
-        self.gatherings.last_mut().expect("just pushed")
+        self.inbox.take(slot >= self.timing.slots_per_run)
     }
 
     fn lane(&self, slot: Slot, frame: &[u8]) -> Option<Lane> {
@@ -244,7 +231,8 @@ impl Courier {
                 Some(Lane::Public)
             }
             PhaseKind::Gossip => Some(Lane::Gossip),
-            PhaseKind::Gather | PhaseKind::Spread => Some(Lane::Turn),
+            PhaseKind::Gather => Some(Lane::Gather),
+            PhaseKind::Spread => Some(Lane::Spread),
             PhaseKind::Notice => Some(Lane::Public),
             PhaseKind::Parcels => Some(Lane::Parcel),
             _ => None,
@@ -271,7 +259,7 @@ fn takes_turns(fleet: &Fleet, id: StationId) -> bool {
 
 /// The pieces that a frame of this length holds.
 fn pieces_in(frame_len: usize) -> usize {
-    frame_len.saturating_sub(HEADER_LEN + TAG_LEN) / PIECE_LEN
+    frame_len.saturating_sub(HEADER_LEN + TAG_LEN) / size_of::<Piece>()
 }
 
 #[cfg(test)]
