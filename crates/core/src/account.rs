@@ -208,6 +208,9 @@ impl Account {
         }
         let outbox = self.outbox.clone();
         let overflows = decided.is_some_and(|decided| !self.commit(decided, &mut outcome));
+        if self.standing == Standing::Owner {
+            self.durable.head.owned_through = Some(run);
+        }
         self.outbox.expire(run);
         if self.outbox != outbox {
             self.save_outbox();
@@ -329,8 +332,8 @@ impl Account {
         self.durable.head.ledger = ledger;
         self.standing = Standing::Owner;
         self.durable.intake.sound_from = Some(run + 1);
-        // A sound disk is at most one entry behind.
-        if count(restored_through) > count(disk.run) + 1 {
+        // A sound disk has seen the end of every run but the last that its rover entered.
+        if restored_through > Some(count(self.durable.head.owned_through)) {
             self.outbox.doubt(restored_through);
         }
         Some(Recovery {

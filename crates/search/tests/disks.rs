@@ -97,7 +97,7 @@ fn let_only_y_hear(world: &mut World, blocks: Slot) -> Run {
 fn a_tally_that_one_station_committed_outlives_that_stations_absence() {
     from_ten(|world| {
         add(world, 5);
-        let run = let_only_y_hear(world, 1);
+        let run = let_only_y_hear(world, 2);
         let committed = |&id: &StationId| outcome(world, id, run).decision.is_some();
         assert_eq!(
             ROVERS.into_iter().filter(committed).collect::<Vec<_>>(),

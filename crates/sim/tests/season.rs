@@ -3,12 +3,11 @@
 mod strip;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::successors;
 use std::ops::Range;
 
 use quiet_mesh_core::{
-    Catalog, Change, Event, Field, Fleet, Input, Member, MemoryStore, Order, OrderFate, OrderId,
-    OrderRefusal, Role, Run, Slot, Stateful, StationId,
+    Catalog, Change, Decision, Event, Field, Fleet, Input, Member, MemoryStore, Order, OrderFate,
+    OrderId, OrderRefusal, Role, Run, Slot, Stateful, StationId,
 };
 use quiet_mesh_scenario::Link;
 use quiet_mesh_sim::air::{Medium, Reception};
@@ -181,7 +180,9 @@ fn a_run_that_one_station_committed_is_never_undone() {
         sim.submit(5, 0, &Input::add(100));
         play(&mut sim);
         sim.submit(5, 0, &Input::add(900));
-        [5, 9].map(|id| ask_for_site(&mut sim, id, 4));
+        for id in [5, 9] {
+            ask_for_site(&mut sim, id, 4);
+        }
         assert_eq!(commit_alone(&mut sim, 5)["season_sum"], 1000);
         for follows in 1..4 {
             let result = play_without(&mut sim, apart.clone());
@@ -554,9 +555,12 @@ fn an_order_changes_nothing_that_a_post_hears() {
 /// Each order that a client sent, with whether a disk that held it has been lost since.
 type Sent = Vec<(StationId, Order, bool)>;
 
+/// A run's decision, and how many rovers told it.
+type Commits = (Decision, usize);
+
 /// Plays faults and orders at random blocks, then calm runs. Returns every run's result, on which
 /// all who committed it agree.
-fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Value>) {
+fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits>) {
     let (mut sent, mut results) = (Sent::new(), BTreeMap::new());
     let mut backup = MemoryStore::default();
     let blocks = sim.fleet().timing().blocks_per_run();
@@ -591,10 +595,9 @@ fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Value>)
             if let Event::Outcome(outcome) = event
                 && let Some(decision) = outcome.decision
             {
-                let first = results
-                    .entry(outcome.run)
-                    .or_insert(decision.result.clone());
-                assert_eq!(*first, decision.result);
+                let first = results.entry(outcome.run).or_insert((decision.clone(), 0));
+                assert_eq!(first.0, decision);
+                first.1 += 1;
             }
         }
     }
@@ -602,25 +605,36 @@ fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Value>)
 }
 
 #[test]
-fn under_random_faults_every_order_is_carried_once_or_said_not_to_be() {
-    let (mut carried, mut missing) = (0, 0);
+fn under_random_faults_no_run_is_undone_and_every_order_arrives_or_is_said_not_to_have() {
+    let (mut arrived, mut missing) = (0, 0);
     for seed in 0..60 {
         let mut sim = fleet_of(9, &Catalog::default(), &ALL);
         let (sent, results) = play_storm(&mut sim, &mut SmallRng::seed_from_u64(seed));
-        let has = |result: &Value, order: &Order| {
-            let mut orders = result["orders"].as_array().unwrap().iter();
-            orders.any(|it| it["id"] == json!(order.id) && it["text"] == order.text)
-        };
+        for (&earlier, (decision, _)) in results.keys().zip(results.values().skip(1)) {
+            assert!(
+                decision.result["follows"].as_u64() >= Some(earlier),
+                "{seed}"
+            );
+        }
         for (sender, order, lost_disk) in &sent {
-            let last = results.values().next_back();
-            let chain = successors(last, |it| results.get(&it["follows"].as_u64()?));
-            assert!(chain.filter(|it| has(it, order)).count() <= 1, "{seed}");
+            let has_it = |(_, (decision, _)): &(&Run, &Commits)| {
+                let mut orders = decision.result["orders"].as_array().unwrap().iter();
+                orders.any(|it| it["id"] == json!(order.id) && it["text"] == order.text)
+            };
+            let carriers = Vec::from_iter(results.iter().filter(has_it));
+            // It is carried again only if the next run did not hear a quorum say that they had it.
+            for &(run, (_, commits)) in carriers.iter().rev().skip(1) {
+                let next = results.get(&(run + 1)).map(|it| it.0.excluded.len());
+                let confirmed = commits.saturating_sub(next.unwrap_or(9));
+                assert!(confirmed < sim.fleet().quorum() || *lost_disk, "{seed}");
+            }
             match sim.node(*sender).unwrap().order_fate(order.id) {
                 Some(OrderFate::Delivered { run, .. }) => {
-                    let result = committed(&sim, *sender, run).map(|it| it.result);
-                    let result = result.as_ref().or(results.get(&run));
-                    assert!(has(result.unwrap(), order), "{seed}");
-                    carried += 1;
+                    assert!(carriers.iter().any(|it| *it.0 == run), "{seed}");
+                    let holders =
+                        rovers(&sim).filter(|&id| id == 0 || committed(&sim, id, run).is_some());
+                    assert!(holders.count() >= sim.fleet().quorum(), "{seed}");
+                    arrived += 1;
                 }
                 Some(OrderFate::Unknown) | None => {
                     assert!(lost_disk, "{seed}");
@@ -630,5 +644,5 @@ fn under_random_faults_every_order_is_carried_once_or_said_not_to_be() {
             }
         }
     }
-    assert!(carried > 500 && missing > 10, "{carried}, {missing}");
+    assert!(arrived > 500 && missing > 10, "{arrived}, {missing}");
 }

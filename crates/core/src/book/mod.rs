@@ -12,6 +12,8 @@ pub(crate) mod order_id;
 pub(crate) mod orders;
 pub(crate) mod rows;
 mod settle;
+#[cfg(test)]
+mod tests;
 
 use alloc::collections::BTreeMap;
 use alloc::string::String;

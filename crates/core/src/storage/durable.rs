@@ -20,6 +20,8 @@ pub(crate) struct Head {
     pub ledger: Ledger,
     /// The last run that the station knows to be decided.
     pub committed: Option<Run>,
+    /// The last run that it ended as the owner of its row.
+    pub owned_through: Option<Run>,
     pub has_book: bool,
 }
 
@@ -88,6 +90,7 @@ impl Head {
             saved_at: None,
             ledger: Ledger::default(),
             committed: None,
+            owned_through: None,
             has_book: false,
         }
     }

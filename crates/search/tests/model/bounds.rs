@@ -166,6 +166,9 @@ impl Model for Bounds {
                 Sight::CommitBesideAbort => Property::sometimes("both in one run", |_, it| {
                     shown(it, Sight::CommitBesideAbort)
                 }),
+                Sight::TwoProposals => {
+                    Property::sometimes("two proposals", |_, it| shown(it, Sight::TwoProposals))
+                }
                 Sight::RecoveryFromTheMesh => {
                     Property::sometimes("a recovery", |_, it| shown(it, Sight::RecoveryFromTheMesh))
                 }

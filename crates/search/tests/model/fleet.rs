@@ -109,7 +109,12 @@ impl State {
     }
 
     pub fn shows(&self, sight: Sight) -> bool {
-        self.history.shows(sight) || sight == Sight::RecoveryFromTheMesh && self.recovered_from_mesh
+        let backed = || self.hosts.iter().filter_map(|host| host.backs);
+        match sight {
+            Sight::RecoveryFromTheMesh => self.recovered_from_mesh,
+            Sight::TwoProposals => backed().min() != backed().max(),
+            _ => self.history.shows(sight),
+        }
     }
 
     pub fn play(&mut self, step: Move) {
@@ -161,7 +166,7 @@ impl State {
         self.slot = phases.into_iter().find(|&it| it > self.slot).unwrap_or(0);
         if self.slot == 0 {
             self.run += 1;
-            self.history.start_run();
+            self.history.start_run(self.run);
         }
         self.announce();
     }
@@ -197,6 +202,7 @@ impl State {
                 self.history.breach("an outcome came early");
             }
             self.history.tell(id, host.outcome.as_ref(), host.kept_disk);
+            host.saved.into_iter().for_each(|it| self.history.saved(it));
         }
         // This is what X would enter next, so a wrong tally shows a run sooner than in a result.
         if let Some(tally) = self.host(X).tally {

@@ -11,6 +11,7 @@ pub enum Sight {
     Commit,
     Abort,
     CommitBesideAbort,
+    TwoProposals,
     RecoveryFromTheMesh,
     InputLostWithADisk,
 }
@@ -33,6 +34,10 @@ pub struct History {
     inputs: Vec<Input>,
     /// What each station told of the latest run.
     told: [Option<Answer>; 5],
+    /// The motion that any station has saved in that run.
+    saved: Option<u64>,
+    /// The last run before it that any station committed.
+    committed: Option<Run>,
     pub broken: Option<&'static str>,
 }
 
@@ -57,8 +62,17 @@ impl History {
         }
     }
 
-    pub fn start_run(&mut self) {
-        self.told = Default::default();
+    pub fn start_run(&mut self, run: Run) {
+        if self.shows(Sight::Commit) {
+            self.committed = Some(run - 1);
+        }
+        (self.told, self.saved) = Default::default();
+    }
+
+    pub fn saved(&mut self, motion: u64) {
+        if *self.saved.get_or_insert(motion) != motion {
+            self.breach("two motions were saved in one run");
+        }
     }
 
     pub fn breach(&mut self, what: &'static str) {
@@ -76,6 +90,9 @@ impl History {
         };
         let decision = outcome.decision.as_ref();
         let now = decision.map(|it| (it.excluded.clone(), it.result["sum"].as_u64().unwrap()));
+        if decision.is_some_and(|it| it.result["follows"].as_u64() < self.committed) {
+            self.breach("a committed run was undone");
+        }
         if before.is_some_and(|before| before != now) {
             self.breach("an outcome changed");
         }
@@ -133,7 +150,7 @@ impl History {
             Sight::Abort => told(false),
             Sight::CommitBesideAbort => told(true) && told(false),
             Sight::InputLostWithADisk => self.inputs.iter().any(|it| it.counted == Some(false)),
-            Sight::RecoveryFromTheMesh => false,
+            Sight::TwoProposals | Sight::RecoveryFromTheMesh => false,
         }
     }
 }

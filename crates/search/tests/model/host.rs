@@ -33,6 +33,10 @@ pub struct Host {
     pub outcome: Option<Outcome>,
     /// What it would enter next, unless it is recovering.
     pub tally: Option<u64>,
+    /// The size of its table, once it has endorsed a motion.
+    pub backs: Option<usize>,
+    /// A hash of the motion that it has sent to its disk in this run.
+    pub saved: Option<u64>,
     pub hash: u64,
 }
 
@@ -104,6 +108,8 @@ impl Hosts {
             kept_disk: true,
             outcome: None,
             tally: None,
+            backs: None,
+            saved: None,
             hash: 0,
         };
         host.advance();
@@ -159,8 +165,15 @@ impl Hosts {
         }
         let status = host.node.status();
         host.tally = (!status.recovering).then(|| status.input[0]);
+        host.backs = status.voted.then_some(status.entries);
         host.outcome = host.node.outcome(host.run(), &host.store).unwrap();
-        host.hash = hash_of((&host.node, host.stalled, host.kept_disk, host.store_hash()));
+        host.hash = hash_of((
+            &host.node,
+            host.stalled,
+            host.kept_disk,
+            host.saved,
+            host.store_hash(),
+        ));
         let known = self.known.entry(host.hash);
         After {
             host: known.or_insert_with(|| Arc::new(host)).clone(),
@@ -224,6 +237,7 @@ impl Host {
             between_runs => (between_runs.next_run(), 0),
         };
         self.kept_disk |= slot == 0;
+        self.saved.take_if(|_| slot == 0);
         self.time = Time::At { run, slot };
         self.advance();
     }
@@ -237,6 +251,11 @@ impl Host {
         while self.writing.is_none()
             && let Some(write) = self.node.poll_write()
         {
+            // Any later book has been settled, and goes with an outcome.
+            if !write.iter().any(|it| matches!(it.0, Record::Outcome(_))) {
+                let motion = write.iter().find(|it| it.0 == Record::Book);
+                self.saved = motion.map(hash_of).or(self.saved);
+            }
             if self.stalled {
                 self.writing = Some(write);
             } else {

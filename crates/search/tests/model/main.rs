@@ -75,6 +75,20 @@ fn four_rovers_with_a_restart() {
 }
 
 #[test]
+fn four_rovers_with_two_proposals() {
+    let budget = Budget {
+        talks: 4,
+        ..NO_FAULTS
+    };
+    Bounds::check(Bounds {
+        talks: Talks::Few,
+        budget,
+        sights: &[Commit, Abort, TwoProposals],
+        ..ONE_RUN
+    });
+}
+
+#[test]
 fn a_recovery_within_one_run() {
     let sights = &[Commit, Abort, RecoveryFromTheMesh];
     Bounds::check(Bounds {
@@ -137,6 +151,21 @@ fn deep_four_or_five_rovers_in_any_groups() {
             ..ONE_RUN
         });
     }
+}
+
+#[test]
+#[ignore = "run by .ci/steps/model-check"]
+fn deep_two_proposals_and_a_lost_disk_before_the_next_run() {
+    let budget = Budget {
+        talks: 3,
+        disk_losses: 1,
+        ..NO_FAULTS
+    };
+    Bounds::check(Bounds {
+        budget,
+        sights: &[Commit, CommitBesideAbort, TwoProposals],
+        ..RECOVERY
+    });
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub fn provision_next(
     retire: &[StationId],
 ) -> PathBuf {
     let mut next = rovers(stations);
+    next.class.save_ms = site.roster.class.save_ms;
     (next.first_run, next.algorithms) = (first_run, site.roster.algorithms.clone());
     let changes = RosterChanges {
         retire: retire.into(),

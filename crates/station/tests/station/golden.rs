@@ -37,7 +37,7 @@ fn run_a_folder(format: u8) {
         Fate::Counted { run: 0 }
     );
 
-    // Its keys still open the fleet's frames, and its archive gives station 1 its tally back.
+    // Its keys still open the fleet's frames, and its book gives station 1 its tally back.
     site.start_air_after(3);
     site.await_time();
     site.start_stations(1..4);

@@ -15,4 +15,5 @@ mod runs;
 mod script;
 mod slow_algorithm;
 mod store;
+mod upgrade;
 mod used_slots;

@@ -47,7 +47,10 @@ impl Bench {
     }
 
     fn of(roster: &Roster, clock: Clock) -> Self {
-        let mut site = Site::provision(roster);
+        // The blocks that a note claims at a time are a share of the run, so keep that short.
+        let mut roster = roster.clone();
+        roster.class.save_ms = 1;
+        let mut site = Site::provision(&roster);
         let script = Script::of(&site);
         site.start_stations([0]);
         Bench {

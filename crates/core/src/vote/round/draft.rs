@@ -66,7 +66,9 @@ impl Round {
                 None => {}
             }
         }
-        let lacking = (seems_final && self.draft.is_none()).then_some(topic);
+        // Before a proposal, a bundle that is still on its way is no reason to ask for more.
+        let is_lacking = seems_final && self.draft.is_none();
+        let lacking = (is_lacking && (wanted.is_some() || self.lacks_book(book))).then_some(topic);
         catch_up.need(senders.into_iter().map(Topic::Orders).chain(lacking));
     }
 

@@ -95,12 +95,10 @@ impl Upgrade<'_, '_> {
         let season: Season = self.take_value((old::SEASON, 0))?.unwrap_or_default();
         let committed = season.run.max(self.last_commit()?);
         let (anchor, _, batches) = head.ledger;
+        let runs = (committed, committed.max(anchor.1));
         let whose = (head.station, head.fields, head.saved_at);
         let ledger = (anchor, None::<Run>, batches);
-        self.put(
-            Record::Ledger,
-            &(whose, ledger, committed, head.has_archive),
-        )?;
+        self.put(Record::Ledger, &(whose, ledger, runs, head.has_archive))?;
         if !head.has_archive {
             return Ok(());
         }

@@ -1,0 +1,167 @@
+use alloc::sync::Arc;
+
+use super::*;
+use crate::algorithms::Values;
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::mix::mix;
+use crate::{Catalog, Class, OrderId, Role};
+
+const ROVERS: StationId = 800;
+
+fn fleet(names: &[&str]) -> Arc<Fleet> {
+    let names = Vec::from_iter(names.iter().map(|&name| name.to_owned()));
+    let algorithm = Catalog::default().resolve(&names).unwrap();
+    let mut class = Class::new(ROVERS.into(), 400, 5, 40);
+    class.fit(&*algorithm);
+    Fleet::new(class, 0, vec![Role::Rover; ROVERS.into()], algorithm).unwrap()
+}
+
+fn papers<'a>(base: &'a Book, entries: &'a [(StationId, Entry)]) -> Papers<'a> {
+    Papers {
+        entries,
+        base,
+        bundles: &[],
+        relays_down: &[],
+    }
+}
+
+fn entry(book: &Book, tally: u32, priority: u32) -> Entry {
+    let mut values = Values::default();
+    (values[0], values[1]) = (tally, priority);
+    Entry {
+        claim: None,
+        committed: book.run(),
+        book: book.run(),
+        values,
+    }
+}
+
+/// Plays runs in each of which a twentieth of the rovers are down, and so claim in the next. Returns
+/// the longest motion, and the fewest members after the first runs.
+fn season(tally_bits: u32, room: usize) -> (usize, usize) {
+    let fleet = fleet(&["census"]);
+    let (mut book, mut must_claim) = (Book::new(&fleet), vec![true; ROVERS.into()]);
+    let (mut longest, mut fewest) = (0, usize::MAX);
+    for run in 0..60 {
+        let draw = |id: StationId| mix(run, id.into());
+        let is_up = |&id: &StationId| draw(id) % 20 != 0;
+        let entries = (0..ROVERS).filter(is_up).map(|id| {
+            let (tally, priority) = (draw(id) >> (64 - tally_bits), draw(id) >> 8 & 127);
+            let claim = must_claim[usize::from(id)].then_some(draw(id) as u16);
+            let entry = entry(&book, tally as u32, priority as u32);
+            (id, Entry { claim, ..entry })
+        });
+        let entries = Vec::from_iter(entries);
+        let motion = Motion::draft(&fleet, run, papers(&book, &entries), room).unwrap();
+        let bytes = motion.to_bytes(&fleet);
+        assert_eq!(Motion::from_bytes(&fleet, &bytes).as_ref(), Some(&motion));
+        assert_eq!(motion.clone().xor(&entries).xor(&entries), motion);
+        for (id, must) in (0..).zip(&mut must_claim) {
+            *must = !is_up(&id) || *must && motion.claim(id).is_none();
+        }
+        let decision;
+        (book, decision) = motion.settle(&fleet);
+        let read = Book::from_bytes(&fleet, &book.to_bytes(&fleet));
+        assert_eq!(read.as_ref(), Some(&book));
+        longest = longest.max(bytes.len());
+        if run > 10 {
+            fewest = fewest.min(usize::from(ROVERS) - decision.unwrap().excluded.len());
+        }
+    }
+    (longest, fewest)
+}
+
+#[test]
+fn a_motion_fits_its_room_and_loses_no_member_even_with_every_value_at_its_full_width() {
+    let room = Motion::usual_max_len(fleet(&["census"]).class());
+    for bits in [10, 20, 32] {
+        let [(longest, fewest), (unbounded, most)] = [room, usize::MAX].map(|it| season(bits, it));
+        println!("{bits} bits: {longest} of {room} bytes, and {unbounded} with no bound");
+        assert!(longest <= room && (bits < 32 || unbounded > room));
+        assert_eq!(fewest, most);
+    }
+}
+
+#[test]
+fn entries_that_name_a_newer_book_are_left_out_and_do_not_count() {
+    let fleet = fleet(&["census"]);
+    let base = Book::new(&fleet);
+    let draft = |ahead: StationId| {
+        let entries = (0..ROVERS).map(|id| {
+            let book = (id < ahead).then_some(3);
+            (
+                id,
+                Entry {
+                    book,
+                    ..entry(&base, 1, 0)
+                },
+            )
+        });
+        let motion = Motion::draft(
+            &fleet,
+            5,
+            papers(&base, &Vec::from_iter(entries)),
+            usize::MAX,
+        );
+        motion.map(|motion| motion.settle(&fleet).1.unwrap().result["sum"].clone())
+    };
+    assert_eq!(draft(379), Ok(421.into()));
+    assert_eq!(draft(380), Err(WhyNot::NeedsBook(3)));
+}
+
+#[test]
+fn two_orders_with_one_bid_make_motions_with_different_digests() {
+    let fleet = fleet(&["census", "orders"]);
+    let base = Book::new(&fleet);
+    let bundle = |number: u32| {
+        Bundle(vec![orders::Letter {
+            id: OrderId::of_key("a"),
+            given: 0,
+            last_run: None,
+            to: None,
+            text: format!("go to {number:05}"),
+        }])
+    };
+    let bid = bundle(0).bid(&fleet, 0);
+    let twin = (1..).map(bundle).find(|it| it.bid(&fleet, 0) == bid);
+    let mut entries = Vec::from_iter((0..ROVERS).map(|id| (id, entry(&base, 1, 0))));
+    entries[7].1.values[orders::bid_field(&fleet).unwrap()] = bid;
+    let [first, second] = [bundle(0), twin.unwrap()].map(|bundle| {
+        let papers = Papers {
+            bundles: &[(7, bundle)],
+            ..papers(&base, &entries)
+        };
+        let motion = Motion::draft(&fleet, 0, papers, usize::MAX).unwrap();
+        assert_eq!(motion.letters.len(), 1);
+        motion.digest(&fleet)
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
+fn any_entry_reads_back_within_its_bound() {
+    let (fleet, run) = (fleet(&["census"]), u32::MAX.into());
+    let fields = fleet.fields();
+    for seed in 0..5_000 {
+        let number = |index, bits: u32| (mix(seed, index) >> (64 - bits) >> (seed % 33)) as u32;
+        let claim = (seed % 5 == 0).then_some(number(0, 16) as u16);
+        let mut values = Values::default();
+        for ((index, value), field) in (3..).zip(&mut values).zip(fields) {
+            *value = number(index, field.bits) * u32::from(claim.is_none());
+        }
+        let lags = [
+            number(1, 31) * (seed % 2) as u32,
+            number(2, 8) * (seed % 2) as u32,
+        ];
+        let entry = Entry::of_lags(run, lags, claim, values).unwrap();
+        let mut bytes = vec![0; Entry::max_bits(fields).div_ceil(8)];
+        entry.write(fields, run, &mut BitWriter::new(&mut bytes));
+        assert!(entry.bits(fields, run) <= Entry::max_bits(fields));
+        let mut read = Entry::read(fields, run, &mut BitReader::new(&bytes)).unwrap();
+        // Only long lags cost an entry its memo.
+        if lags[0] > 1 && read.values[2] == 0 {
+            read.values[2] = values[2];
+        }
+        assert_eq!(read, entry, "seed {seed}");
+    }
+}
