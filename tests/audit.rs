@@ -103,7 +103,7 @@ fn a_ground_secret_is_a_fingerprint() {
     let folder = tempdir().unwrap();
     printed(
         folder.path(),
-        "generate canyon --stations 100 --winding --out a",
+        "generate canyon --fence none --stations 100 --winding --out a",
     );
     let report = audit(
         folder.path(),

@@ -3,9 +3,9 @@
 mod common;
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 
 use common::{assert_refused, json, printed};
+use serde_json::Value;
 use tempfile::tempdir;
 
 #[test]
@@ -34,64 +34,6 @@ fn a_sound_mesh_commits_and_one_without_a_quorum_does_not() {
     assert!(
         printed(folder, "plan basin --runs 0 --radio lora").contains("does not fit the period")
     );
-}
-
-#[test]
-fn a_survey_in_degrees_becomes_a_scenario_that_covers_its_area() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
-    let rows = (0..30).map(|at| format!("R{at};46,{:04};7,0\r\n", at * 4));
-    fs::write(
-        folder.join("fleet.csv"),
-        "Name;Latitude;Longitude\r\n".to_owned() + &rows.collect::<String>(),
-    )
-    .unwrap();
-    let polygon = "[[[6.99, 46.0], [7.0, 46.0], [7.0, 46.01], [6.99, 46.01], [6.99, 46.0]]]";
-    let area = format!(r#"{{"type": "Polygon", "coordinates": {polygon}}}"#);
-    fs::write(folder.join("area.geojson"), area).unwrap();
-
-    let plan = json(
-        folder,
-        "plan fleet.csv --range 250 --runs 0 --schedule one-speaker --area area.geojson --out planned",
-    );
-    assert_eq!(
-        (&plan["mesh"]["diameter"], &plan["mesh"]["min_cut"]),
-        (&6.into(), &5.into())
-    );
-    let decoys = plan["area"]["decoys"].as_array().unwrap();
-    assert!(!decoys.is_empty() && plan["class"]["stations"] == 30 + decoys.len());
-    assert!(
-        decoys
-            .iter()
-            .all(|it| (6.989..7.001).contains(&it["lon"].as_f64().unwrap()))
-    );
-    let same = json(
-        folder,
-        "plan fleet.csv --range 250 --runs 0 --rectangle 6.99,46,7,46.01",
-    );
-    assert_eq!(
-        (&same["area"], &same["class"]),
-        (&plan["area"], &plan["class"])
-    );
-    assert_refused(
-        folder,
-        "plan fleet.csv --range 250 --schedule apertures --area area.geojson",
-        "place them with --fence",
-    );
-    let again = json(folder, "plan planned --runs 0");
-    assert_eq!(
-        (&again["class"], &again["mesh"]),
-        (&plan["class"], &plan["mesh"])
-    );
-    assert_eq!(
-        again["origin"],
-        serde_json::json!({"lat": 46.006, "lon": 7.0})
-    );
-    for file in folder.join("planned").read_dir().unwrap() {
-        assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o077, 0);
-    }
-    let map = fs::read_to_string(folder.join("planned/map.svg")).unwrap();
-    assert_eq!(map.matches("data-station").count(), 30 + decoys.len());
 }
 
 #[test]
@@ -163,77 +105,35 @@ fn the_scenario_s_own_moves_and_faults_are_played() {
 }
 
 #[test]
-fn positions_alone_lead_to_a_ground_and_a_fence() {
+fn positions_alone_lead_to_a_ground_for_rovers_alone() {
     let folder = tempdir().unwrap();
     let folder = folder.path();
     printed(
         folder,
-        "generate canyon --stations 100 --winding --moves 0.2 --out canyon",
+        "generate canyon --stations 100 --winding --fence none --out canyon",
     );
     let plan = json(
         folder,
-        "plan canyon/stations.csv --range 250 --runs 0 --shadowing 0.15 --out planned",
+        "plan canyon/stations.csv --range 250 --runs 0 --schedule apertures --shadowing 0.15 --out planned",
     );
     assert_eq!(
-        (&plan["ground"]["proposed"], &plan["recommended_schedule"]),
-        (&true.into(), &"apertures".into())
+        (&plan["ground"]["proposed"], &plan["fence"]),
+        (&true.into(), &Value::Null)
     );
-    assert_eq!(plan["recommended_radio"], "lr2021");
-    let again = json(folder, "plan planned --runs 0");
+    let again = json(folder, "plan planned --runs 0 --fence none");
     assert_eq!(again["class"]["schedule"], "apertures");
     assert_eq!(again["ground"]["length_m"], plan["ground"]["length_m"]);
     assert!(again["ground"]["cover_backoff"].as_f64().unwrap() < 0.9);
-    assert!(
-        fs::read_to_string(folder.join("planned/map.svg"))
-            .unwrap()
-            .contains("class=\"floor\"")
-    );
+    let map = fs::read_to_string(folder.join("planned/map.svg")).unwrap();
+    assert!(map.contains("class=\"floor\""));
 
-    printed(
-        folder,
-        "generate canyon --stations 100 --winding --seed 1 --out other",
-    );
-    printed(folder, "plan canyon --runs 0 --fence floor --out floor");
-    printed(
-        folder,
-        "plan other --runs 0 --fence floor --out other-floor",
-    );
-    let file = |name: &str| fs::read_to_string(folder.join(name)).unwrap();
-    assert_eq!(file("floor/decoys.csv"), file("other-floor/decoys.csv"));
-    for name in ["ground", "posts", "inputs", "faults", "moves"] {
-        assert_eq!(
-            file(&format!("floor/{name}.csv")),
-            file(&format!("canyon/{name}.csv"))
-        );
-    }
-    let decoys = |plan: &str| json(folder, plan)["ground"]["decoys"].as_u64().unwrap();
-    let floor = decoys("plan floor --runs 0 --fence floor");
-    assert_eq!(floor + 1, file("floor/decoys.csv").lines().count() as u64);
-    assert!(floor > 10 && decoys("plan floor --runs 0 --fence sides") > floor);
-    fs::write(
-        folder.join("floor/stations.csv"),
-        file("floor/stations.csv").replace("decoy", "retired"),
-    )
-    .unwrap();
-    assert_refused(folder, "plan floor", "needs a decoy at each of its places");
-
-    printed(
-        folder,
-        "generate canyon --stations 100 --camp-spread 300 --out camp",
-    );
-    assert!(printed(folder, "plan camp --runs 0 --fence sides").contains("deafen"));
-    assert!(!printed(folder, "plan canyon --runs 0 --fence sides").contains("deafen"));
-
-    let compared = json(folder, "plan canyon --runs 1");
+    let compared = json(folder, "plan canyon --runs 1 --schedule apertures");
     let told_apart = |nth: usize| {
         compared["schedules"][nth]["told_apart"]["random"]
             .as_f64()
             .unwrap()
     };
     assert!(told_apart(0) < told_apart(1) && compared["recommended_schedule"] == "apertures");
-
-    printed(folder, "generate basin --stations 100 --out basin");
-    assert_refused(folder, "plan basin --fence floor", "do not follow a canyon");
 }
 
 #[test]

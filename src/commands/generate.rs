@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ValueEnum, value_parser};
 use quiet_mesh_core::{MAX_STATIONS, Place, Role, Run};
+use quiet_mesh_plan::covering_class;
 use quiet_mesh_scenario::generate::{self, Canyon, CanyonRecipe, Joint, PostLayout};
 use quiet_mesh_scenario::{Measures, Scenario};
 
@@ -105,13 +106,13 @@ struct CanyonOptions {
     /// Put the rovers anywhere on the floor, this many on each spot
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), conflicts_with_all = ["stretch", "degree", "depth", "pass", "camp_spread"])]
     camps: Option<u16>,
-    /// The fence of relays [default: none]
-    #[arg(long, conflicts_with = "no_ground")]
+    /// The fence of relays [default: sides]
+    #[arg(long)]
     fence: Option<FenceChoice>,
     /// How far a relay is heard, as on a mast [default: a rover's 250]
     #[arg(long, value_name = "METRES", value_parser = metres, conflicts_with = "no_ground")]
     relay_range: Option<f64>,
-    /// Write no ground.csv, so that the schedule is one-speaker
+    /// Write no ground.csv and no fence, so that the schedule is one-speaker
     #[arg(long)]
     no_ground: bool,
 }
@@ -144,9 +145,12 @@ impl CanyonOptions {
         }
         scenario.relays.relay_range_m = self.relay_range;
         if self.no_ground {
+            let is_fenced = self.fence.and_then(FenceChoice::layout).is_some();
+            ensure!(!is_fenced, "a fence needs a ground");
             scenario.set_ground(None);
-        } else if let Some(layout) = self.fence.unwrap_or(FenceChoice::None).layout() {
+        } else if let Some(layout) = self.fence.unwrap_or(FenceChoice::Sides).layout() {
             scenario.lay_fence(layout)?;
+            scenario.class = covering_class(scenario);
         }
         Ok(canyon)
     }

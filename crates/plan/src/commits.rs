@@ -1,10 +1,10 @@
-//! How often the real protocol commits in this scenario while rovers are down.
+//! How often the real protocol commits in this scenario while stations are down.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
-use quiet_mesh_core::{Algorithm, Change, FieldKind, Run, StationId, Timing};
+use quiet_mesh_core::{Algorithm, Change, FieldKind, Role, Run, StationId, Timing};
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput};
 use quiet_mesh_sim::player::{rehearse, setup};
 use rand::rngs::StdRng;
@@ -46,11 +46,12 @@ impl Commits {
     }
 
     /// Plays `runs` runs, at least one, spread over the scenario's from its last back. Beside its own
-    /// faults, rovers fail for good until `down` are struck: half before the run, the rest in it.
+    /// faults, rovers and relays fail for good until a share of each is struck: half before the run,
+    /// the rest in it.
     pub(crate) fn measure(
         scenario: &Scenario,
         algorithm: &Arc<dyn Algorithm>,
-        down: usize,
+        down_share: f64,
         runs: u64,
         seed: u64,
         played: &(dyn Fn() + Sync),
@@ -66,7 +67,8 @@ impl Commits {
             if scenario.inputs.is_empty() {
                 one.inputs = late_tallies(scenario, algorithm.as_ref(), rng);
             }
-            let up = strike(&mut one, down, rng);
+            let [up, _] =
+                [Role::Rover, Role::Relay].map(|role| strike(&mut one, role, down_share, rng));
             let setup = setup(&one, algorithm.clone(), seed)?;
             let sim = rehearse(one, setup, &mut ())?;
             let mut trial = Trial {
@@ -158,14 +160,15 @@ fn late_tallies(
     inputs
 }
 
-/// Crashes rovers until `down` have a fault, and returns the others.
-fn strike(one: &mut Scenario, down: usize, rng: &mut StdRng) -> Vec<StationId> {
+/// Crashes stations of one role until a share of them have a fault, and returns the others.
+fn strike(one: &mut Scenario, role: Role, share: f64, rng: &mut StdRng) -> Vec<StationId> {
     let own = one.faults.iter().filter(|it| it.kind != FaultKind::Cut);
     let mut struck: BTreeSet<StationId> = own.flat_map(|it| it.stations.clone()).collect();
-    let mut up = one.rovers();
+    let mut up = one.ids_of(role);
+    let spared = up.len() - (share * up.len() as f64).round() as usize;
     up.retain(|id| !struck.contains(id));
     for (nth, &id) in up
-        .choose_multiple(rng, down.saturating_sub(struck.len()))
+        .choose_multiple(rng, up.len().saturating_sub(spared))
         .enumerate()
     {
         let at = if nth % 2 == 0 { 0.0 } else { rng.random() };

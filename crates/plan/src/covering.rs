@@ -1,13 +1,13 @@
 //! The class to publish for a mesh.
 
-use quiet_mesh_core::{Class, HOPS_PER_RANGE, ScheduleKind};
+use quiet_mesh_core::{Class, Ground, HOPS_PER_RANGE, ScheduleKind};
 use quiet_mesh_scenario::{Measures, Scenario, generate};
 
 /// Room for the detours and crowding that faults and moves bring.
 const SLACK: f64 = 1.15;
 
 /// The scenario's class with new bounds. They are round, because a class is public: one drawn tight
-/// would tell a rival the mesh's depth. On apertures they follow from the roster's size and the
+/// would tell a rival the mesh's depth. On cells and apertures they follow from the roster's size and the
 /// ground alone, and otherwise they hold the mesh with room to spare.
 pub fn covering_class(scenario: &Scenario) -> Class {
     let base = &scenario.class;
@@ -19,7 +19,7 @@ pub fn covering_class(scenario: &Scenario) -> Class {
             .find(|&it| it as f64 >= value)
             .map_or(most, |it| it.min(most))
     };
-    if let (ScheduleKind::Apertures, Some(ground)) = (base.schedule, &scenario.ground) {
+    if matches!(base.schedule, ScheduleKind::Apertures | ScheduleKind::Cells) {
         let Class {
             max_diameter,
             min_degree,
@@ -27,7 +27,8 @@ pub fn covering_class(scenario: &Scenario) -> Class {
             min_cut,
             ..
         } = generate::class(base.stations);
-        let hops = HOPS_PER_RANGE as f64 * ground.length_m() / scenario.range_m;
+        let hops = HOPS_PER_RANGE as f64 * scenario.ground.as_ref().map_or(0.0, Ground::length_m)
+            / scenario.range_m;
         return Class {
             max_diameter: round_up(hops).min(max_diameter).max(hops as usize),
             min_degree,

@@ -6,27 +6,36 @@ use serde::Serialize;
 
 /// How far outside the floor, in ranges, a post is still on its rim.
 const RIM: f64 = 0.04;
+/// A post that hears fewer rovers would notice a few of them fail.
+const ENOUGH_ROVERS: usize = 3;
 
-/// Posts by id that learn something.
-#[derive(Serialize)]
+/// Posts by id that learn something. With a fence none does.
+#[derive(Default, Serialize)]
 pub struct ExposedPosts {
     pub posts: usize,
     /// With no station in range.
     pub silent_posts: Vec<u32>,
-    /// With no decoy and too few rovers in range, so that a few failures would silence them.
+    /// With too few rovers in range, so that a few failures would silence them.
     pub fragile_posts: Vec<u32>,
     /// With a station in range that another post hears too. `apertures` is built for these.
     pub overlapping_posts: Vec<u32>,
     /// On `aloha`, with any station in range, since they can count those.
     pub counting_posts: Vec<u32>,
-    /// On `apertures`, off the floor but within earshot, with no fence at the sides.
+    /// On `apertures`, off the floor but within earshot.
     pub beside_posts: Vec<u32>,
-    /// Too far from the ground to go on the air.
+    /// Too far from the ground or the fence to go on the air.
     pub stray_stations: Vec<StationId>,
 }
 
 impl ExposedPosts {
-    pub(crate) fn of(scenario: &Scenario, enough_rovers: usize) -> Self {
+    pub(crate) fn of(scenario: &Scenario) -> Self {
+        if scenario.has_fence() {
+            return ExposedPosts {
+                posts: scenario.posts.len(),
+                stray_stations: scenario.strays(),
+                ..ExposedPosts::default()
+            };
+        }
         let roles = scenario.roles();
         let mut earshots = scenario.mesh().earshots();
         let mut posts_hearing = vec![0; roles.len()];
@@ -43,18 +52,12 @@ impl ExposedPosts {
                 .map(|(post, _)| post.id)
                 .collect()
         };
-        let all_rovers = |earshot: &[u16]| {
-            earshot
-                .iter()
-                .all(|&id| roles[usize::from(id)] == Role::Rover)
-        };
         let schedule = scenario.class.schedule;
         let site = scenario
             .site()
             .filter(|_| schedule == ScheduleKind::Apertures);
         let is_beside = |place| {
-            let unfenced = site.iter();
-            unfenced
+            site.iter()
                 .map(|it| it.ground.distance_m(place))
                 .any(|off_m| off_m > RIM * scenario.range_m)
         };
@@ -68,9 +71,7 @@ impl ExposedPosts {
             }),
             beside_posts: beside.map(|(post, _)| post.id).collect(),
             silent_posts: posts_whose(&|earshot| earshot.is_empty()),
-            fragile_posts: posts_whose(&|earshot| {
-                (1..enough_rovers).contains(&earshot.len()) && all_rovers(earshot)
-            }),
+            fragile_posts: posts_whose(&|earshot| (1..ENOUGH_ROVERS).contains(&earshot.len())),
             overlapping_posts: posts_whose(&|earshot| {
                 site.is_none() && earshot.iter().any(|&id| posts_hearing[usize::from(id)] > 1)
             }),

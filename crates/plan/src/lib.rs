@@ -1,4 +1,4 @@
-//! Sizes a Quiet Mesh fleet: its class, air time, radio, battery, commits and exposure.
+//! Sizes a Quiet Mesh fleet: its fence, class, air time, radio, battery, commits and exposure.
 //!
 //! Nothing here models the protocol. Run lengths come from the core's timing, radio duty from its
 //! planner, and commits from playing it.
@@ -6,9 +6,8 @@
 mod airtime;
 mod commits;
 mod covering;
-mod decoys;
 mod exposure;
-mod grid;
+mod fence;
 mod long_links;
 mod map;
 mod radio;
@@ -19,9 +18,10 @@ mod splits;
 pub use airtime::{RadioDuty, RunCost, ScheduleCost};
 pub use commits::Commits;
 pub use covering::covering_class;
-pub use decoys::AreaCover;
 pub use exposure::ExposedPosts;
+pub use fence::{CrewWork, Errand, FenceSummary};
 pub use long_links::{LongLink, LongLinks};
 pub use radio::{DutyLimit, RadioReach};
-pub use report::{AddedDecoy, GroundSummary, PlanQuestions, PlanReport, cover_backoff};
+pub use report::{GroundSummary, PlanQuestions, PlanReport, cover_backoff};
+pub use schedules::FenceOption;
 pub use splits::{Splits, WeakSpot};

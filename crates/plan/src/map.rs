@@ -7,20 +7,24 @@ use crate::PlanReport;
 use crate::splits::one_for_each_neighbourhood;
 
 impl PlanReport {
-    /// The scenario that this report is of, with all that needs attention, and an `area`'s outline.
-    pub fn map(&self, scenario: &Scenario, area: &[Place]) -> Map {
+    /// The scenario that this report is of, with all that needs attention.
+    pub fn map(&self, scenario: &Scenario) -> Map {
         let mut map = Map::of(scenario);
         map.title = self.mesh.to_string();
-        map.area = area.to_vec();
         let long_links = self.long_links.links.iter();
-        map.bold_links.clone_from(&self.mesh.cut);
+        // The rovers' own links do not matter behind a fence.
+        let (cut, stranded) = match self.fence {
+            Some(_) => (&[][..], &[][..]),
+            None => (&self.mesh.cut[..], &self.mesh.stranded[..]),
+        };
+        map.bold_links = cut.to_vec();
         map.bold_links.extend(long_links.clone().map(|it| it.ends));
         let mut mark = |label: &str, places: Vec<Place>| {
             let apart = one_for_each_neighbourhood(places, |&it| it, scenario.range_m);
             map.marks
                 .extend(apart.into_iter().map(|it| (it, label.to_owned())));
         };
-        let cut = self.mesh.cut.iter().take(1);
+        let cut = cut.iter().take(1);
         mark(
             "narrowest cut",
             cut.map(|it| scenario.stations[usize::from(it.0)].place)
@@ -28,21 +32,22 @@ impl PlanReport {
         );
         mark(
             "weak spot",
-            self.splits.weak_spots.iter().map(|it| it.place).collect(),
+            self.splits
+                .iter()
+                .flat_map(|it| &it.weak_spots)
+                .map(|it| it.place)
+                .collect(),
         );
         mark("link too long", long_links.map(|it| it.middle).collect());
+        let unserved = self.fence.iter().flat_map(|it| &it.unserved);
+        mark("not served", unserved.map(|it| it.place()).collect());
         let mut alerts = Vec::new();
         let exposed = map.posts.iter_mut().zip(&scenario.posts);
         for (pin, _) in exposed.filter(|(_, post)| self.exposure.includes(post.id)) {
             pin.colour = Map::ALERT;
             alerts.push("post that learns something");
         }
-        for &id in self
-            .mesh
-            .stranded
-            .iter()
-            .chain(&self.exposure.stray_stations)
-        {
+        for &id in stranded.iter().chain(&self.exposure.stray_stations) {
             map.stations[usize::from(id)].colour = Map::ALERT;
             alerts.push("rover cut off");
         }

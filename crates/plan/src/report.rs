@@ -1,14 +1,13 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use quiet_mesh_core::{
-    Algorithm, Class, FenceKind, Origin, Place, Role, ScheduleKind, Timing, advised_cover_backoff,
-};
-use quiet_mesh_scenario::{Measures, Scenario, degrees};
+use quiet_mesh_core::{Algorithm, Class, Origin, ScheduleKind, Timing, advised_cover_backoff};
+use quiet_mesh_scenario::{Measures, Scenario};
 use serde::Serialize;
 
 use crate::{
-    AreaCover, Commits, ExposedPosts, LongLinks, ScheduleCost, Splits, covering_class, schedules,
+    Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, ScheduleCost, Splits,
+    covering_class, schedules,
 };
 
 /// What the user asks beyond the scenario.
@@ -17,7 +16,6 @@ pub struct PlanQuestions {
     /// How many to play.
     pub runs: u64,
     pub seed: u64,
-    pub enough_rovers: usize,
     /// How high the antennas are.
     pub antenna_m: f64,
 }
@@ -36,6 +34,10 @@ pub struct PlanReport {
     pub air_seconds: f64,
     pub fits_radio: bool,
     pub ground: Option<GroundSummary>,
+    pub fence: Option<FenceSummary>,
+    pub crew: CrewWork,
+    /// Each fence that the floor could have, and none.
+    pub fences: Vec<FenceOption>,
     pub long_links: LongLinks,
     /// The fleet's own first.
     pub schedules: Vec<ScheduleCost>,
@@ -45,11 +47,11 @@ pub struct PlanReport {
     /// The rovers down in `commits` and `splits`.
     pub down: usize,
     pub commits: Option<Commits>,
-    pub splits: Splits,
+    /// With no fence.
+    pub splits: Option<Splits>,
     pub exposure: ExposedPosts,
-    /// The area that the user wants covered.
-    pub area: Option<AreaCover>,
     pub range_m: f64,
+    pub shadowing: f64,
     pub antenna_m: f64,
     pub origin: Option<Origin>,
 }
@@ -62,53 +64,9 @@ pub struct GroundSummary {
     pub lines: usize,
     pub length_m: f64,
     pub widest_m: f64,
-    pub fence: FenceKind,
-    pub decoys: usize,
-    /// By over a quarter of the range.
-    pub rovers_off_floor: usize,
     pub shadowing: f64,
     pub cover_backoff: f64,
     pub advised_cover_backoff: f64,
-}
-
-/// Where a decoy is to stand.
-#[derive(Serialize)]
-pub struct AddedDecoy {
-    pub id: usize,
-    pub x_m: f64,
-    pub y_m: f64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub lat: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub lon: Option<f64>,
-}
-
-impl AddedDecoy {
-    /// Appends decoys to a scenario's roster, to the nearest centimetre.
-    pub fn add_all(scenario: &mut Scenario, places: &[Place]) -> Vec<Self> {
-        let centimetres = |metres: f64| (metres * 100.0).round() / 100.0;
-        let rounded = |it: &Place| Place {
-            x_m: centimetres(it.x_m),
-            y_m: centimetres(it.y_m),
-        };
-        let places: Vec<Place> = places.iter().map(rounded).collect();
-        let decoy = |(id, &place): (usize, &Place)| {
-            let (lat, lon) = scenario.origin.map(|it| degrees(it, place)).unzip();
-            AddedDecoy {
-                id,
-                x_m: place.x_m,
-                y_m: place.y_m,
-                lat,
-                lon,
-            }
-        };
-        let decoys = (scenario.stations.len()..)
-            .zip(&places)
-            .map(decoy)
-            .collect();
-        scenario.add_decoys(&places);
-        decoys
-    }
 }
 
 impl PlanReport {
@@ -120,13 +78,22 @@ impl PlanReport {
         played: &(dyn Fn() + Sync),
     ) -> Result<Self> {
         let fleet = quiet_mesh_sim::player::setup(scenario, algorithm.clone(), asked.seed)?.fleet;
+        let fence = fleet.fence().map(|map| FenceSummary::of(scenario, map));
         let mesh = Measures::of(scenario);
         let covering_class = covering_class(scenario);
         let schedules = schedules::compare(scenario, algorithm, asked)?;
         let own = &schedules[0];
         let down = (asked.down_share * mesh.rovers as f64).round() as usize;
-        let commits = (asked.runs > 0)
-            .then(|| Commits::measure(scenario, algorithm, down, asked.runs, asked.seed, played));
+        let commits = (asked.runs > 0).then(|| {
+            Commits::measure(
+                scenario,
+                algorithm,
+                asked.down_share,
+                asked.runs,
+                asked.seed,
+                played,
+            )
+        });
         let shadowing = scenario.impairments.shadowing;
         Ok(PlanReport {
             class: scenario.class.clone(),
@@ -141,31 +108,27 @@ impl PlanReport {
                 lines: ground.lines.len(),
                 length_m: ground.length_m(),
                 widest_m: ground.widest_m(),
-                fence: scenario.fence,
-                decoys: scenario
-                    .stations
-                    .iter()
-                    .filter(|it| it.role == Role::Decoy)
-                    .count(),
-                rovers_off_floor: (scenario.stations.iter())
-                    .filter(|it| {
-                        it.role == Role::Rover
-                            && ground.distance_m(it.place) > scenario.range_m / 4.0
-                    })
-                    .count(),
                 shadowing,
                 cover_backoff: scenario.cover_backoff,
                 advised_cover_backoff: cover_backoff(shadowing),
             }),
-            long_links: LongLinks::of(scenario),
+            fences: schedules::fences(scenario, algorithm, asked),
+            crew: CrewWork::default(),
+            long_links: if fence.is_some() {
+                LongLinks::default()
+            } else {
+                LongLinks::of(scenario)
+            },
             recommended_schedule: schedules::recommend(&schedules),
             recommended_radio: own.recommended_radio(scenario.class.period_s),
             down,
             commits: commits.transpose()?,
-            splits: Splits::measure(scenario, down, fleet.quorum(), asked.seed),
-            exposure: ExposedPosts::of(scenario, asked.enough_rovers),
-            area: None,
+            splits: (fence.is_none())
+                .then(|| Splits::measure(scenario, down, fleet.quorum(), asked.seed)),
+            fence,
+            exposure: ExposedPosts::of(scenario),
             range_m: scenario.range_m,
+            shadowing,
             antenna_m: asked.antenna_m,
             origin: scenario.origin,
             mesh,

@@ -1,26 +1,79 @@
-//! The schedules that a fleet could have, side by side.
+//! The fences and schedules that a fleet could have, side by side.
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use quiet_mesh_core::{Algorithm, FenceKind, ScheduleKind};
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_core::{Algorithm, Role, ScheduleKind};
+use quiet_mesh_scenario::{FenceLayout, Resilience, Scenario};
 use rayon::prelude::*;
+use serde::Serialize;
 
-use crate::{PlanQuestions, ScheduleCost};
+use crate::{PlanQuestions, RunCost, ScheduleCost};
 
 /// A rough audit cannot tell scores apart that are closer than this.
 const AUDIT_NOISE: f64 = 0.05;
 
-/// The scenario's own schedule, and then the others.
+/// What a fleet would cost with one kind of fence.
+#[derive(Serialize)]
+pub struct FenceOption {
+    /// None is rovers alone.
+    pub layout: Option<FenceLayout>,
+    pub relays: usize,
+    /// With 5% of the relays down.
+    pub resilience: Option<Resilience>,
+    pub schedule: ScheduleKind,
+    pub cost: RunCost,
+}
+
+/// The fences that can be laid on the scenario's floor, or on the one that its rovers suggest.
+pub(crate) fn fences(
+    scenario: &Scenario,
+    algorithm: &Arc<dyn Algorithm>,
+    asked: &PlanQuestions,
+) -> Vec<FenceOption> {
+    let mut bare = scenario.clone();
+    if !bare.has_floor() {
+        bare.set_ground(scenario.proposed_ground());
+    }
+    let option = |layout: Option<FenceLayout>| -> Result<FenceOption> {
+        let mut choice = bare.clone();
+        match layout {
+            _ if layout == scenario.relays.layout && layout.is_some() == scenario.has_fence() => {
+                choice = scenario.clone()
+            }
+            Some(layout) => choice.lay_fence(layout)?,
+            None => choice.remove_fence(),
+        }
+        let map = choice.fence_map()?;
+        Ok(FenceOption {
+            layout,
+            relays: choice.ids_of(Role::Relay).len(),
+            resilience: map.map(|it| choice.resilience(&it, 0.05, 10_000)),
+            schedule: choice.class.schedule,
+            cost: ScheduleCost::of(&choice, algorithm, asked.antenna_m)?.cost,
+        })
+    };
+    let layouts = [Some(FenceLayout::Sides), Some(FenceLayout::Floor), None];
+    let layouts = layouts.into_par_iter().filter(|_| bare.has_floor());
+    // One that does not fit the roster or the radio is no option.
+    layouts.filter_map(|it| option(it).ok()).collect()
+}
+
+/// The scenario's own schedule and then, for rovers alone, their others.
 pub(crate) fn compare(
     scenario: &Scenario,
     algorithm: &Arc<dyn Algorithm>,
     asked: &PlanQuestions,
 ) -> Result<Vec<ScheduleCost>> {
+    if scenario.has_fence() {
+        return Ok(vec![ScheduleCost::of(
+            scenario,
+            algorithm,
+            asked.antenna_m,
+        )?]);
+    }
     let mut other = scenario.clone();
     other.ground = other.ground.or_else(|| scenario.proposed_ground());
-    other.fence = FenceKind::None;
     let mut choices = vec![scenario.clone()];
     for schedule in [
         ScheduleKind::Apertures,
@@ -45,7 +98,7 @@ pub(crate) fn compare(
     choices.par_iter().map(measure).collect()
 }
 
-/// `apertures` wherever they can be laid, unless the rival's better placement does clearly worse
+/// `cells` with a fence. Otherwise `apertures` wherever they can be laid, unless the rival's better placement does clearly worse
 /// against `one-speaker`.
 pub(crate) fn recommend(schedules: &[ScheduleCost]) -> ScheduleKind {
     let worst = |kind| {
@@ -53,6 +106,7 @@ pub(crate) fn recommend(schedules: &[ScheduleCost]) -> ScheduleKind {
         Some(found.told_apart.map_or(0.5, |it| it.spaced.max(it.random)))
     };
     match worst(ScheduleKind::Apertures).zip(worst(ScheduleKind::OneSpeaker)) {
+        _ if schedules[0].schedule == ScheduleKind::Cells => ScheduleKind::Cells,
         Some((apertures, one_speaker)) if apertures <= one_speaker + AUDIT_NOISE => {
             ScheduleKind::Apertures
         }

@@ -1,7 +1,7 @@
 use std::fmt;
 
 use crate::Mesh;
-use quiet_mesh_core::{Class, FenceKind, Role, Run, ScheduleKind, StationId};
+use quiet_mesh_core::{Class, Role, Run, ScheduleKind, StationId};
 use serde::Serialize;
 
 use crate::Scenario;
@@ -12,8 +12,7 @@ const MOVES_CHECKED: usize = 8;
 
 /// The shape of the rovers' mesh, in the terms of a [`Class`].
 ///
-/// Decoys relay nothing, so they count only toward `max_degree`, where they use up a listener's
-/// time. A one-way link counts in its direction, and a link that loses most frames does not count.
+/// A one-way link counts in its direction, and a link that loses most frames does not count.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Measures {
     /// How many stations are rovers.
@@ -24,7 +23,7 @@ pub struct Measures {
     pub sparsest: StationId,
     /// The number of rovers that the median rover hears.
     pub median_degree: usize,
-    /// The most stations that one rover hears.
+    /// The most rovers that one rover hears.
     pub max_degree: usize,
     /// A rover that hears that many.
     pub densest: StationId,
@@ -46,7 +45,7 @@ impl Measures {
 
     /// Measures a scenario's mesh before any move.
     pub fn of(scenario: &Scenario) -> Self {
-        Self::of_mesh(scenario.mesh(), &scenario.speaking_roles())
+        Self::of_mesh(scenario.mesh(), &scenario.roles())
     }
 
     /// Measures a mesh whose stations have `roles`, at least one of them a rover.
@@ -57,23 +56,12 @@ impl Measures {
             .filter(|it| *it.1 == Role::Rover)
             .map(|it| it.0)
             .collect();
-        let mut stations_heard = vec![0; roles.len()];
-        for (row, _) in hearers
-            .iter()
-            .zip(roles)
-            .filter(|it| *it.1 != Role::Retired)
-        {
-            row.iter()
-                .for_each(|&id| stations_heard[usize::from(id)] += 1);
-        }
         let graph = Graph::among(&hearers, &rovers);
         let mut rovers_heard: Vec<usize> = graph.predecessors().iter().map(Vec::len).collect();
         let fewest = (graph.successors().iter().zip(&rovers_heard))
             .map(|(row, &heard)| heard.min(row.len()));
         let (min_degree, &sparsest) = fewest.zip(&rovers).min().expect("a mesh has a rover");
-        let heard = rovers
-            .iter()
-            .map(|&id| (stations_heard[usize::from(id)], id));
+        let heard = rovers_heard.iter().copied().zip(rovers.iter().copied());
         let (max_degree, densest) = heard.max().expect("a mesh has a rover");
         rovers_heard.sort_unstable();
 
@@ -215,16 +203,6 @@ fn working(mut mesh: Mesh) -> Mesh {
 }
 
 impl Scenario {
-    /// The roles, with the decoys of a fence as absent: they only cover, and so use up no
-    /// listener's time.
-    fn speaking_roles(&self) -> Vec<Role> {
-        let mute = |role| role == Role::Decoy && self.fence != FenceKind::None;
-        let roles = self.roles().into_iter();
-        roles
-            .map(|role| if mute(role) { Role::Retired } else { role })
-            .collect()
-    }
-
     /// [`Self::mesh`] without the links that lose most frames.
     pub fn working_mesh(&self) -> Mesh {
         working(self.mesh())
@@ -250,7 +228,7 @@ impl Scenario {
         let sampled = runs
             .iter()
             .step_by(runs.len().div_ceil(MOVES_CHECKED).max(1));
-        let roles = self.speaking_roles();
+        let roles = self.roles();
         let (mut keys, mut warnings) = (Vec::new(), Vec::new());
         for &run in [0].iter().chain(sampled) {
             for (key, how) in

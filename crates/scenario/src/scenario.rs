@@ -1,17 +1,14 @@
 use crate::{Link, Mesh};
 use quiet_mesh_core::{
-    Change, Class, FenceKind, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place,
-    Role, Run, Site, StationId, fence_places, insecure_secret,
+    Change, Class, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place,
+    Role, Run, Site, StationId, insecure_secret,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{FenceDuty, Impairments, RadioProfile, RelaySettings};
+use crate::{FenceDuty, Impairments, Located, RadioProfile, RelaySettings};
 
 /// The field that an input changes unless it names another.
 pub(crate) const DEFAULT_FIELD: &str = "tally";
-
-/// How far a decoy may stand from its place in a fence, in ranges.
-const FENCE_SLACK: f64 = 0.1;
 
 /// A mesh, its listening posts, and what happens to it.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,7 +33,7 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Changes of position, in order of run and then as listed.
     pub moves: Vec<Move>,
-    /// The canyon's centre lines and widths, which `apertures` needs.
+    /// The canyon's centre lines and widths, on which a fence or apertures are laid.
     pub ground: Option<Ground>,
     /// The corners of each polygon of floor that the rovers work beyond the ground, such as a camp.
     pub areas: Vec<Vec<Place>>,
@@ -46,8 +43,6 @@ pub struct Scenario {
     pub relays: RelaySettings,
     /// What the stand-in derives the ground secret from.
     pub ground_seed: u64,
-    /// The fence that the roster's decoys make.
-    pub fence: FenceKind,
     /// The share of its range that a cover keeps, so that shadowing does not carry it into an
     /// open aperture.
     pub cover_backoff: f64,
@@ -168,7 +163,6 @@ impl Scenario {
             keep_out: Vec::new(),
             relays: RelaySettings::default(),
             ground_seed: 0,
-            fence: FenceKind::None,
             cover_backoff: 1.0,
             longest_link: *LINK_BOUNDS.end(),
             impairments: Impairments::default(),
@@ -274,17 +268,9 @@ impl Scenario {
         })
     }
 
-    /// The places of [`Self::fence`] at which no decoy stands.
-    pub fn missing_fence(&self) -> Vec<Place> {
-        let Some(ground) = &self.ground else {
-            return Vec::new();
-        };
-        let decoys = || self.stations.iter().filter(|it| it.role == Role::Decoy);
-        let mut places = fence_places(ground, self.range_m, self.fence);
-        places.retain(|&place| {
-            decoys().all(|it| it.place.distance(place) > FENCE_SLACK * self.range_m)
-        });
-        places
+    /// A place in metres, and in degrees if there is an origin.
+    pub fn locate(&self, place: Place) -> Located {
+        Located::new(place, self.origin)
     }
 
     /// Gives the scenario a ground or takes it away, with the schedule that is then the default.
@@ -295,11 +281,6 @@ impl Scenario {
         self.class.max_diameter = self.class.max_diameter.max(hops);
         self.ground = ground;
         self.class.schedule = self.default_schedule();
-    }
-
-    /// Appends a decoy to the roster at each of `positions`. The class follows.
-    pub fn add_decoys(&mut self, positions: &[Place]) {
-        self.add_stations(Role::Decoy, positions);
     }
 
     pub(crate) fn add_stations(&mut self, role: Role, positions: &[Place]) {

@@ -1,5 +1,7 @@
 //! `plan`.
 
+mod fence_text;
+mod fencing;
 mod figures;
 mod output;
 mod radio_text;
@@ -7,17 +9,17 @@ mod text;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use indicatif::ProgressBar;
-use quiet_mesh_core::{Catalog, FenceKind, Place, ScheduleKind, Timing};
-use quiet_mesh_plan::{
-    AddedDecoy, AreaCover, Commits, PlanQuestions, PlanReport, cover_backoff, covering_class,
-};
+use quiet_mesh_core::{Catalog, ScheduleKind, Timing};
+use quiet_mesh_plan::{Commits, PlanQuestions, PlanReport, cover_backoff, covering_class};
 use quiet_mesh_scenario::{RadioProfile, Scenario, Survey};
 
+use self::fencing::{Fencing, Wishes};
 use crate::commands::arguments::{metres, schedule_parser, share};
 use crate::commands::terminal::{counted, print, warned};
 
@@ -35,9 +37,6 @@ pub struct PlanOptions {
     /// With a file of positions: the canyon's centre lines as CSV or GeoJSON [default: a proposal]
     #[arg(long, value_name = "FILE")]
     ground: Option<PathBuf>,
-    /// Add a fence of decoys, placed from the ground alone: on the floor, or beside it too
-    #[arg(long, value_parser = fence_parser())]
-    fence: Option<FenceKind>,
     /// How much the terrain varies a link's range, such as 0.15; sets the covers' back-off
     #[arg(long, value_name = "SHARE", value_parser = share)]
     shadowing: Option<f64>,
@@ -53,13 +52,13 @@ pub struct PlanOptions {
     /// From one run's start to the next [default: the scenario's, or 600]
     #[arg(long, value_name = "SECONDS")]
     period: Option<u64>,
-    /// Who transmits when [default: the scenario's, or apertures if there is a ground]
+    /// Who transmits when [default: cells with a fence, else the scenario's]
     #[arg(long, value_parser = schedule_parser())]
     schedule: Option<ScheduleKind>,
     /// What each run computes [default: the scenario's, or census]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     algorithms: Vec<String>,
-    /// The share of rovers down when commits are measured
+    /// The share of rovers and of relays down when commits are measured
     #[arg(long, value_name = "SHARE", default_value_t = 0.05, value_parser = share)]
     down: f64,
     /// The runs to play, or 0 for none and no audit [default: up to 100, fewer for a large fleet]
@@ -68,45 +67,22 @@ pub struct PlanOptions {
     /// The source of those runs' keys and faults
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
-    /// Place decoys to cover this polygon: its corners as CSV, or a GeoJSON Polygon
-    #[arg(long, value_name = "FILE", group = "outline")]
-    area: Option<PathBuf>,
-    /// Place decoys to cover this rectangle, in the positions' own metres or degrees
-    #[arg(long, value_name = "WEST,SOUTH,EAST,NORTH", group = "outline", allow_hyphen_values = true, value_parser = rectangle)]
-    rectangle: Option<[f64; 4]>,
-    /// How many rovers in range make a place safe without a decoy
-    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..))]
-    enough_rovers: u16,
-    /// Cover all of the area with decoys, so that a rockfall on its rovers does not show
-    #[arg(long, requires = "outline")]
-    decoys_only: bool,
     /// Draw the map to this SVG file
     #[arg(long, value_name = "FILE")]
     map: Option<PathBuf>,
-    /// Write the scenario as planned, its map and this report to a new or empty folder
+    /// Write the scenario as planned, its map, this report and the relays' places to a new or empty folder
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    fencing: Fencing,
 }
 
 fn radio_parser() -> impl TypedValueParser<Value = &'static RadioProfile> {
     PossibleValuesParser::new(RadioProfile::ALL.iter().map(|it| it.name))
         .try_map(|name| RadioProfile::named(&name))
-}
-
-fn fence_parser() -> impl TypedValueParser<Value = FenceKind> {
-    PossibleValuesParser::new(["floor", "sides"])
-        .try_map(|name| serde_json::from_value(name.into()))
-}
-
-fn rectangle(text: &str) -> Result<[f64; 4], &'static str> {
-    let number = |it: &str| it.trim().parse().ok().filter(|it: &f64| it.abs() <= 1e8);
-    let numbers: Option<Vec<f64>> = text.split(',').map(number).collect();
-    numbers
-        .and_then(|it| it.try_into().ok())
-        .ok_or("expected four coordinates with commas between them")
 }
 
 impl PlanOptions {
@@ -117,23 +93,25 @@ impl PlanOptions {
             .transpose()?;
         self.out.as_deref().map(output::check_folder).transpose()?;
         let mut survey = self.survey(catalog)?;
-        let corners = self.corners(&mut survey)?;
+        let (had_ground, had_decoys) = (survey.scenario.ground.is_some(), survey.had_decoys);
+        let before = survey.scenario.stations.clone();
+        self.fencing.read_files(&mut survey)?;
         let mut scenario = warned(survey);
-        let had_ground = scenario.ground.is_some();
         self.adjust(&mut scenario)?;
-        self.choose_schedule(&mut scenario)?;
         let algorithm = scenario.algorithm(catalog)?;
-
-        let places = scenario.missing_fence();
-        let fence = AddedDecoy::add_all(&mut scenario, &places);
-        scenario
-            .class
-            .validate()
-            .context("the roster has no room for the fence")?;
-        let enough_rovers = Some(self.enough_rovers).filter(|_| !self.decoys_only);
-        let area =
-            (!corners.is_empty()).then(|| AreaCover::add(&mut scenario, &corners, enough_rovers));
-        let area = area.transpose()?;
+        let progress = ProgressBar::new_spinner().with_message("Laying and checking the fence");
+        progress.enable_steady_tick(Duration::from_millis(200));
+        let is_open = !self.scenario.is_dir();
+        let crew = self.fencing.apply(
+            &mut scenario,
+            &before,
+            Wishes {
+                schedule: self.schedule,
+                had_decoys,
+                is_open,
+            },
+        )?;
+        progress.finish_and_clear();
         if self.refit || !self.scenario.is_dir() {
             scenario.class = covering_class(&scenario);
         }
@@ -143,7 +121,6 @@ impl PlanOptions {
                 .runs
                 .unwrap_or_else(|| Commits::usual_runs(&Timing::of(&scenario.class))),
             seed: self.seed,
-            enough_rovers: self.enough_rovers.into(),
             antenna_m: self.antenna,
         };
         if questions.runs > 0 {
@@ -152,17 +129,18 @@ impl PlanOptions {
                 counted(questions.runs, "run")
             );
         }
-        let progress = ProgressBar::new(questions.runs);
+        let progress = ProgressBar::new(questions.runs + 1);
+        progress.enable_steady_tick(Duration::from_millis(200));
         let mut report = PlanReport::of(&scenario, &algorithm, &questions, &|| progress.inc(1))?;
         progress.finish_and_clear();
-        report.area = area;
+        report.crew = crew;
         if let Some(ground) = &mut report.ground {
             ground.proposed = !had_ground;
         }
 
-        let map = report.map(&scenario, &corners);
+        let map = report.map(&scenario);
         if let Some(folder) = &self.out {
-            output::write_folder(folder, &scenario, &report, &map, &fence)?;
+            output::write_folder(folder, &scenario, &report, &map)?;
         }
         if let Some(path) = &self.map {
             output::write_map(path, &map)?;
@@ -200,7 +178,7 @@ impl PlanOptions {
             self.links.is_none() && self.ground.is_none(),
             "--links and --ground go with a file of positions; a folder has links.csv and ground.csv"
         );
-        Survey::of_folder(path, self.algorithms.is_empty().then_some(catalog))
+        Survey::to_plan(path, self.algorithms.is_empty().then_some(catalog))
     }
 
     /// Applies the options that override the scenario.
@@ -220,56 +198,7 @@ impl PlanOptions {
         let class = &mut scenario.class;
         class.radio = self.radio.map_or(class.radio, |it| it.radio);
         class.period_s = self.period.unwrap_or(class.period_s);
-        Ok(class.validate()?)
-    }
-
-    /// Sets the schedule and the fence, and proposes a ground if they need one.
-    fn choose_schedule(&self, scenario: &mut Scenario) -> Result<()> {
-        let asked = self
-            .schedule
-            .or(self.fence.map(|_| ScheduleKind::Apertures));
-        let covers_area = self.area.is_some() || self.rectangle.is_some();
-        let is_open = asked.is_none() && !self.scenario.is_dir() && !covers_area;
-        if scenario.ground.is_none() && (is_open || asked == Some(ScheduleKind::Apertures)) {
-            scenario.set_ground(scenario.proposed_ground());
-        }
-        scenario.class.schedule = asked.unwrap_or(scenario.class.schedule);
-        let on_apertures = scenario.class.schedule == ScheduleKind::Apertures;
-        if on_apertures {
-            ensure!(
-                !covers_area,
-                "on apertures, decoys cover no area: place them with --fence, or say --schedule one-speaker"
-            );
-            let advice = "apertures need a ground, and these rovers do not follow a canyon; draw one in ground.csv";
-            scenario.site().context(advice)?.validate()?;
-        }
-        if let Some(fence) = self.fence {
-            ensure!(on_apertures, "a fence goes with the schedule `apertures`");
-            ensure!(
-                fence == FenceKind::Sides || scenario.fence != FenceKind::Sides,
-                "this scenario has a fence at the sides too; start from one without"
-            );
-            scenario.fence = fence;
-        }
         Ok(())
-    }
-
-    /// The corners of the area to cover, if there is one.
-    fn corners(&self, survey: &mut Survey) -> Result<Vec<Place>> {
-        let Some([west, south, east, north]) = self.rectangle else {
-            return self
-                .area
-                .as_deref()
-                .map_or(Ok(Vec::new()), |path| Ok(survey.polygons(path)?.remove(0)));
-        };
-        let corner = |(x, y)| match survey.scenario.origin {
-            None => Ok(Place { x_m: x, y_m: y }),
-            Some(origin) => origin.place(y, x).context("--rectangle, in degrees"),
-        };
-        [(west, south), (east, south), (east, north), (west, north)]
-            .into_iter()
-            .map(corner)
-            .collect()
     }
 
     fn map_note(&self) -> String {

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_plan::{AddedDecoy, PlanReport};
+use quiet_mesh_plan::PlanReport;
 use quiet_mesh_scenario::{Map, Scenario, create_private};
 
 /// Starts every map, so that an earlier one can be told from a file of the user's.
@@ -45,25 +45,18 @@ pub(crate) fn write_map(path: &Path, map: &Map) -> Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Writes the scenario as planned, with its report, its map and its new decoys.
+/// Writes the scenario as planned, with its report, its map and the crew's files.
 pub(crate) fn write_folder(
     folder: &Path,
     scenario: &Scenario,
     report: &PlanReport,
     map: &Map,
-    fence: &[AddedDecoy],
 ) -> Result<()> {
     scenario.save(folder)?;
     let json = serde_json::to_string_pretty(report)?;
     writeln!(create_private(&folder.join("plan.json"))?, "{json}")?;
-    let decoys: Vec<_> = fence
-        .iter()
-        .chain(report.area.iter().flat_map(|it| &it.decoys))
-        .collect();
-    if !decoys.is_empty() {
-        let mut file = csv::Writer::from_writer(create_private(&folder.join("decoys.csv"))?);
-        decoys.iter().try_for_each(|decoy| file.serialize(decoy))?;
-        file.flush()?;
+    if scenario.has_fence() {
+        scenario.save_for_crew(folder)?;
     }
     write_map(&folder.join("map.svg"), map)
 }

@@ -1,11 +1,11 @@
 //! A [`PlanReport`] for the terminal.
 
-use quiet_mesh_core::{Class, FenceKind, Place, ScheduleKind};
+use quiet_mesh_core::{Class, Place, ScheduleKind};
 use quiet_mesh_plan::{PlanReport, ScheduleCost};
-use quiet_mesh_scenario::degrees;
+use quiet_mesh_scenario::Located;
 
-use super::figures::{MAX_LISTED, duration, figure, list, name, percent, rate};
-use super::radio_text;
+use super::figures::{duration, figure, list, name, percent, rate};
+use super::{fence_text, radio_text};
 use crate::commands::terminal::counted;
 
 const WIDTH: usize = 100;
@@ -16,12 +16,13 @@ pub(super) fn of(report: &PlanReport) -> String {
     let sections = [
         ("Mesh", vec![format!("{}.", report.mesh)]),
         ("Ground", ground_lines(report)),
+        ("Fence", fence_text::lines(report)),
+        ("Crew", fence_text::crew_lines(&report.crew)),
         ("Class", class_lines(report)),
         ("Run", run_lines(report)),
         ("Schedule", schedule_lines(report)),
         ("Radio", radio_text::lines(report)),
         ("Commits", commit_lines(report)),
-        ("Decoys", decoy_lines(report)),
         ("Exposed", exposure_lines(report)),
     ];
     let mut text = String::new();
@@ -34,6 +35,10 @@ pub(super) fn of(report: &PlanReport) -> String {
                 .subsequent_indent(&indent);
             text += &(textwrap::fill(paragraph, options) + "\n");
         }
+    }
+    if !report.fences.is_empty() {
+        let table = fence_text::table(&report.fences).trim_fmt();
+        text += &format!("\nEach fence, with the energy of one run:\n{table}\n");
     }
     let (period_s, table) = (report.class.period_s, radio_text::table(report).trim_fmt());
     format!("{text}\nOne run at one rover, and whether it fits {period_s} s:\n{table}")
@@ -54,12 +59,6 @@ fn ground_lines(report: &PlanReport) -> Vec<String> {
     }));
     if report.class.schedule != ScheduleKind::Apertures {
         return lines;
-    }
-    if ground.fence == FenceKind::Sides && ground.rovers_off_floor > 0 {
-        lines.push(format!(
-            "The fence at the sides can deafen {} off the floor. Give a camp its own line of ground.",
-            counted(ground.rovers_off_floor, "rover")
-        ));
     }
     let (own, advised) = (ground.cover_backoff, ground.advised_cover_backoff);
     lines.push(match ground.shadowing {
@@ -104,17 +103,18 @@ fn schedule_lines(report: &PlanReport) -> Vec<String> {
         .peekable();
     let all_leak = scores.peek().is_some() && scores.all(|it| it.random.max(it.spaced) > PROMISED);
     let advice = match report.recommended_schedule {
+        ScheduleKind::Cells => return report.schedules.iter().map(line).collect(),
         ScheduleKind::Apertures if all_leak => {
-            "Recommended: apertures, though as planned it misses the promised 55%. A fence hides more, and `quiet-mesh audit` says where the leak is."
+            "For rovers alone: apertures, though as planned it misses the promised 55%. A fence keeps it, and `quiet-mesh audit` says where the leak is."
         }
         ScheduleKind::Apertures => {
-            "Recommended: apertures, since the rival chooses where its posts stand. one-speaker hides exactly, but only from posts that share no station."
+            "For rovers alone: apertures, since the rival chooses where its posts stand. one-speaker hides exactly, but only from posts that share no station."
         }
         _ if report.schedules.iter().any(|it| it.told_apart.is_some()) => {
-            "Recommended: one-speaker, which hides this mesh better. Try apertures with --fence floor too."
+            "For rovers alone: one-speaker, which hides this mesh better."
         }
         _ => {
-            "Recommended: one-speaker, since the mesh follows no canyon that apertures could be laid on."
+            "For rovers alone: one-speaker, since the mesh follows no canyon that apertures could be laid on."
         }
     };
     report
@@ -126,6 +126,12 @@ fn schedule_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn class_lines(report: &PlanReport) -> Vec<String> {
+    if let Some(shape) = report.class.fence {
+        return vec![format!(
+            "{} stations. The fence has {} colours, a period of {} slots and a sweep of {}.",
+            report.class.stations, shape.colours, shape.period, shape.sweep
+        )];
+    }
     let mut lines = vec![format!(
         "{} stations, {}.",
         report.class.stations,
@@ -191,25 +197,33 @@ fn run_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn commit_lines(report: &PlanReport) -> Vec<String> {
-    let down = format!("With {} of {} rovers down", report.down, report.mesh.rovers);
-    let splits = &report.splits;
-    let mut lines = vec![
-        match &report.commits {
-            Some(it) => format!(
-                "{down}, {} of {} runs commit, and {} of the rovers that stay up commit as members.",
-                it.committed,
-                it.runs,
-                percent(it.member_share)
-            ),
-            None => format!("{down}: no run was played. --runs N plays some."),
-        },
-        format!(
-            "In {} draws of who is down, the rest stay in one piece in {} and hold a quorum in {}.",
-            splits.draws,
-            percent(splits.whole_share),
-            percent(splits.quorum_share)
+    let relays = if report.fence.is_some() {
+        " and that share of the relays"
+    } else {
+        ""
+    };
+    let down = format!(
+        "With {} of {} rovers{relays} down",
+        report.down, report.mesh.rovers
+    );
+    let mut lines = vec![match &report.commits {
+        Some(it) => format!(
+            "{down}, {} of {} runs commit, and {} of the rovers that stay up commit as members.",
+            it.committed,
+            it.runs,
+            percent(it.member_share)
         ),
-    ];
+        None => format!("{down}: no run was played. --runs N plays some."),
+    }];
+    let Some(splits) = &report.splits else {
+        return lines;
+    };
+    lines.push(format!(
+        "In {} draws of who is down, the rest stay in one piece in {} and hold a quorum in {}.",
+        splits.draws,
+        percent(splits.whole_share),
+        percent(splits.quorum_share)
+    ));
     let long = &report.long_links;
     if !long.links.is_empty() {
         let links = long.links.iter().map(|it| {
@@ -221,7 +235,7 @@ fn commit_lines(report: &PlanReport) -> Vec<String> {
             )
         });
         lines.push(format!(
-                "Only links over {:.0} m, which apertures seldom carry, join {} to the rest. Put a relay at: {}.",
+                "Only links over {:.0} m, which apertures seldom carry, join {} to the rest. Put a rover at: {}.",
                 report.long_links.bound * report.range_m,
                 counted(long.rovers_beyond, "rover"),
                 list(links)
@@ -232,42 +246,6 @@ fn commit_lines(report: &PlanReport) -> Vec<String> {
         format!("It splits at station {} {place} in {share}.", spot.station)
     }));
     lines
-}
-
-fn decoy_lines(report: &PlanReport) -> Vec<String> {
-    let Some(area) = &report.area else {
-        let ground = report
-            .ground
-            .as_ref()
-            .filter(|_| report.class.schedule == ScheduleKind::Apertures);
-        return vec![match ground.map(|it| (it.fence, it.decoys)) {
-                None => "--area or --rectangle places decoys so that posts cannot find the mesh's edge.".to_owned(),
-                Some((FenceKind::None, _)) => "--fence floor places decoys against posts on the floor, and --fence sides against those beside it too.".to_owned(),
-                Some((fence, decoys)) => {
-                    let sides = if fence == FenceKind::Sides { " and its sides" } else { "" };
-                    format!("{decoys} decoys fence the floor{sides}. Every figure here includes them.")
-                }
-            }];
-    };
-    if area.decoys.is_empty() {
-        return vec!["The fleet covers the whole area. It needs no more decoys.".to_owned()];
-    }
-    let (bare, count) = (percent(area.bare_share), area.decoys.len());
-    let places = match count {
-        ..=MAX_LISTED => list(area.decoys.iter().map(|decoy| {
-            place_text(
-                report,
-                Place {
-                    x_m: decoy.x_m,
-                    y_m: decoy.y_m,
-                },
-            )
-        })),
-        _ => "--out and --json list them".to_owned(),
-    };
-    vec![format!(
-        "The fleet leaves {bare} of the area uncovered. Every figure here includes {count} more decoys that cover it: {places}."
-    )]
 }
 
 fn exposure_lines(report: &PlanReport) -> Vec<String> {
@@ -284,7 +262,7 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
         ),
         (
             &exposure.fragile_posts,
-            "hear few rovers and no decoy, and would notice those fail",
+            "hear few rovers, and would notice those fail",
         ),
         (
             &exposure.overlapping_posts,
@@ -292,7 +270,7 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
         ),
         (
             &exposure.beside_posts,
-            "stand beside the floor, where only --fence sides hides the rovers",
+            "stand beside the floor, where only a fence hides the rovers",
         ),
     ];
     let found = findings.iter().filter(|(posts, _)| !posts.is_empty());
@@ -315,7 +293,7 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
     lines.push(defence_line(report));
     if !exposure.stray_stations.is_empty() {
         lines.push(format!(
-            "{} stations are too far from the ground, so they stay silent and are excluded: {}.",
+            "{} stations are too far from the floor, so they stay silent and are excluded: {}. Widen the ground, or give their camp with --area.",
             exposure.stray_stations.len(),
             list(exposure.stray_stations.iter())
         ));
@@ -325,14 +303,11 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn defence_line(report: &PlanReport) -> String {
-    let ground = report
-        .ground
-        .as_ref()
-        .filter(|_| report.class.schedule == ScheduleKind::Apertures);
-    match ground.map(|it| it.fence) {
-        Some(FenceKind::None) => "Apertures hide approximately: posts that overlap hear a little of where the rovers stand, and more on a wide floor. `quiet-mesh audit` measures how much.".to_owned(),
-        Some(_) => "The fence draws the edge of what posts hear. `quiet-mesh audit` measures what is left.".to_owned(),
-        None => format!(
+    match report.class.schedule {
+        ScheduleKind::Cells if report.shadowing > 0.0 => "Under shadowing the covers do not end where the fence expects: rovers are jammed, and posts can hear some of them. `quiet-mesh audit` measures that.".to_owned(),
+        ScheduleKind::Cells => "The fence, and which relays are down. Posts anywhere hear nothing of the rovers while every fix and survey keeps its bound. `quiet-mesh audit` checks that.".to_owned(),
+        ScheduleKind::Apertures => "Apertures hide approximately: posts that overlap hear a little of where the rovers stand, and more on a wide floor. `quiet-mesh audit` measures how much.".to_owned(),
+        _ => format!(
             "Posts under {:.0} m apart can share stations, count the rovers near them and so find the chokepoints. Apertures, which need a ground, shrink that.",
             2.0 * report.range_m
         ),
@@ -340,10 +315,7 @@ fn defence_line(report: &PlanReport) -> String {
 }
 
 fn place_text(report: &PlanReport, place: Place) -> String {
-    match report.origin.map(|it| degrees(it, place)) {
-        Some((lat, lon)) => format!("(lat {lat:.5}, lon {lon:.5})"),
-        None => format!("({:.0}, {:.0})", place.x_m, place.y_m),
-    }
+    Located::new(place, report.origin).to_string()
 }
 
 fn bounds(class: &Class) -> String {

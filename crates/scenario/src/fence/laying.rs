@@ -9,7 +9,7 @@ use super::outline::{Outline, coord, polygons};
 use super::rows::{SPACING, rows};
 use super::service::unserved;
 use super::walk::walking_order;
-use super::{FenceLayout, Stop};
+use super::{FenceDuty, FenceLayout, Stop};
 use crate::{Scenario, Station};
 
 impl Terrain<'_> {
@@ -70,6 +70,13 @@ impl Scenario {
         let standing = stops.len();
         self.terrain()?.mend(&mut stops)?;
         Ok(stops.split_off(standing))
+    }
+
+    /// Parks a rover in the fence. The next laying gives it the nearest place.
+    pub fn park(&mut self, rover: StationId) {
+        self.stations[usize::from(rover)]
+            .duty
+            .get_or_insert(FenceDuty::Listener);
     }
 
     /// Retires the relays, frees the parked rovers, and takes the schedule of rovers alone.

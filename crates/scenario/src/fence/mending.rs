@@ -203,10 +203,10 @@ impl Terrain<'_> {
                 let is_clear = guards.iter().all(|it| !self.keep_out.contains(it.place));
                 Some(guards).filter(|it| is_clear && !it.is_empty())
             };
-            let Place { x_m, y_m } = stops[stranded].place;
+            let there = self.scenario.locate(stops[stranded].place);
             stops.extend(crossings.into_iter().find_map(bridge).with_context(|| {
                 format!(
-                    "the areas to keep out of cut off the fence round ({x_m:.0}, {y_m:.0}); \
+                    "the areas to keep out of cut off the fence round {there}; \
                      leave a way through them, or put the relays on masts with --relay-range"
                 )
             })?);

@@ -3,6 +3,7 @@
 //! Every format is first read into a [`table::Table`], so one set of rules and messages serves
 //! CSV, GeoJSON, NetJSON and edge lists.
 
+mod crew;
 mod delimited;
 mod events;
 mod folder;
@@ -27,7 +28,7 @@ use quiet_mesh_core::{Catalog, Class, Place, ScheduleKind};
 
 use self::folder::Folder;
 use self::frame::Frame;
-pub use self::frame::degrees;
+pub use self::frame::{Located, degrees};
 use self::geojson::Shapes;
 use self::roster::{Ids, Roster};
 pub use self::save::create_private;
@@ -41,6 +42,8 @@ pub struct Survey {
     /// The scenario.
     pub scenario: Scenario,
     frame: Frame,
+    /// Whether its relays were the decoys of an earlier release, whose places make no fence.
+    pub had_decoys: bool,
     /// What was left unread or looks unintended.
     pub warnings: Vec<String>,
 }
@@ -55,11 +58,31 @@ impl Scenario {
 impl Survey {
     /// Reads a scenario folder. With a `catalog`, the inputs must suit the algorithms.
     pub fn of_folder(path: &Path, catalog: Option<&Catalog>) -> Result<Self> {
+        let mut survey = Self::to_plan(path, catalog)?;
+        let shown = path.display();
+        let advice = format!("quiet-mesh plan {shown} --out NEW");
+        ensure!(
+            !survey.had_decoys,
+            "{shown} has decoys, which are gone, and without them it would hide less. \
+             Lay them as the relays of a fence: {advice}"
+        );
+        let scenario = &mut survey.scenario;
+        if scenario.has_fence() || scenario.class.schedule == ScheduleKind::Cells {
+            let no_fence =
+                || format!("{shown} has no working fence, and `{advice}` lays or mends one");
+            ensure!(scenario.has_fence(), no_fence());
+            scenario.fit_fence().with_context(no_fence)?;
+        }
+        Ok(survey)
+    }
+
+    /// As [`Self::of_folder`], for a scenario whose fence may yet have to be laid or mended.
+    pub fn to_plan(path: &Path, catalog: Option<&Catalog>) -> Result<Self> {
         let folder = Folder::list(path)?;
         if let Some(places) = folder.find("places", PLACE_FORMATS)? {
             bail!(
                 "{}: planned places are gone, and without them one-speaker hides less. Move this file \
-                 away, and put the fleet on apertures: quiet-mesh plan {} --schedule apertures --out NEW",
+                 away, and fence the fleet: quiet-mesh plan {} --fence sides --out NEW",
                 places.display(),
                 path.display()
             );
@@ -76,9 +99,6 @@ impl Survey {
             None => Ok(Vec::new()),
         };
         (scenario.areas, scenario.keep_out) = (polygons("areas")?, polygons("keep-out")?);
-        if scenario.has_fence() {
-            (scenario.fit_fence()).with_context(|| stations.display().to_string())?;
-        }
         let algorithm = catalog.map(|it| settings.algorithm(it, &mut scenario));
         let fields = algorithm.transpose()?.map(|algorithm| algorithm.fields());
 
@@ -115,7 +135,7 @@ impl Survey {
                 reader.warn(path, &format!("in run {run}, station {station} is beyond the ground, where it stays silent"));
             }
         }
-        Ok(reader.finish(scenario, roster.frame))
+        Ok(reader.finish(scenario, &roster))
     }
 
     /// Reads a file of positions, and perhaps one of links and one of a ground. The class is the tightest that holds
@@ -145,7 +165,7 @@ impl Survey {
                 .transpose()?,
         );
         scenario.class = Measures::of(&scenario).tightest(&scenario.class);
-        Ok(reader.finish(scenario, roster.frame))
+        Ok(reader.finish(scenario, &roster))
     }
 
     /// Reads the corners of polygons, in order, from a file in this survey's frame.
@@ -187,10 +207,11 @@ impl Reader {
         self.warnings.borrow_mut().push(warning);
     }
 
-    fn finish(self, scenario: Scenario, frame: Frame) -> Survey {
+    fn finish(self, scenario: Scenario, roster: &Roster) -> Survey {
         Survey {
             scenario,
-            frame,
+            frame: roster.frame,
+            had_decoys: roster.has_decoys,
             warnings: self.warnings.into_inner(),
         }
     }

@@ -13,16 +13,17 @@ use super::text::{fold, quote};
 use super::{Reader, numbers};
 use crate::{FenceDuty, Post, Station};
 
-const ID: Column = Column::plain(&["id", "station_id", "rover_id", "station", "rover"]);
-const NAME: Column = Column::plain(&["name", "station_name", "rover_name", "label", "callsign"]);
+pub(super) const ID: Column = Column::plain(&["id", "station_id", "rover_id", "station", "rover"]);
+pub(super) const NAME: Column =
+    Column::plain(&["name", "station_name", "rover_name", "label", "callsign"]);
 const ROLE: Column = Column::plain(&["role"])
     .with_signs(&["relay", "relays", "isrelay", "decoy", "isdecoy", "retired"]);
-const DUTY: Column = Column::plain(&["fence", "fence_duty"]).with_signs(&["listens", "listener"]);
+pub(super) const DUTY: Column =
+    Column::plain(&["fence", "fence_duty"]).with_signs(&["listens", "listener"]);
 const POST_ID: Column = Column::plain(&["id", "post_id", "post"]);
 
 pub(super) const ROLES: &[(&str, Role)] = &[
     ("rover", Role::Rover),
-    ("decoy", Role::Decoy),
     ("relay", Role::Relay),
     ("retired", Role::Retired),
 ];
@@ -61,6 +62,8 @@ pub(super) enum Ids {
 pub(super) struct Roster {
     pub(super) stations: Vec<Station>,
     pub(super) frame: Frame,
+    /// Whether any had the role `decoy` of earlier releases. Those are read as relays.
+    pub(super) has_decoys: bool,
     by_label: HashMap<String, StationId>,
 }
 
@@ -88,8 +91,12 @@ impl Roster {
         }
         let numbers = numbering(reader, path, &table, ids)?;
         let mut stations = Vec::new();
+        let is_decoy = |row: Row| fold(row.text(ROLE)) == "decoy";
         for ((row, &id), place) in table.rows().zip(&numbers).zip(places) {
-            let role = row.optional(ROLE, |it| row.keyword(it, ROLES))?;
+            let role = match is_decoy(row) {
+                true => Some(Role::Relay),
+                false => row.optional(ROLE, |it| row.keyword(it, ROLES))?,
+            };
             let own_id =
                 Some(row.text(ID)).filter(|it| !it.is_empty() && label(it) != id.to_string());
             let station = Station {
@@ -112,6 +119,7 @@ impl Roster {
         Ok(Roster {
             stations: stations.into_iter().map(|(_, station)| station).collect(),
             frame,
+            has_decoys: table.rows().any(is_decoy),
             by_label: labels(reader, path, &table, &numbers)?,
         })
     }

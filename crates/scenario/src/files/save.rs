@@ -149,7 +149,7 @@ fn write(
     Ok(file.flush()?)
 }
 
-fn word<T: PartialEq>(words: &[(&'static str, T)], value: T) -> &'static str {
+pub(super) fn word<T: PartialEq>(words: &[(&'static str, T)], value: T) -> &'static str {
     let found = words.iter().find(|(_, it)| *it == value);
     found.expect("every value has a word").0
 }

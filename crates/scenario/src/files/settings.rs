@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Error, Result, anyhow};
 use quiet_mesh_core::{
-    Algorithm, Catalog, Class, FenceKind, Ground, LINK_BOUNDS, Origin, RadioRate, Run, ScheduleKind,
+    Algorithm, Catalog, Class, Ground, LINK_BOUNDS, Origin, RadioRate, Run, ScheduleKind,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,9 @@ struct Keys {
     #[serde(default, skip_serializing, rename = "drift_m")]
     _drift_m: IgnoredAny,
     ground_seed: Option<u64>,
-    fence: Option<FenceKind>,
+    /// It went with decoys, which the roster shows.
+    #[serde(default, skip_serializing, rename = "fence")]
+    _fence: IgnoredAny,
     cover_backoff: Option<f64>,
     longest_link: Option<f64>,
     class: ClassKeys,
@@ -182,7 +184,6 @@ impl Settings {
         scenario.runs = keys.runs;
         scenario.algorithms = keys.algorithms.clone().unwrap_or(scenario.algorithms);
         scenario.ground_seed = keys.ground_seed.unwrap_or_default();
-        scenario.fence = keys.fence.unwrap_or(scenario.fence);
         scenario.cover_backoff = keys.cover_backoff.unwrap_or(scenario.cover_backoff);
         let ImpairmentKeys {
             power_step_db,
@@ -214,28 +215,13 @@ impl Settings {
             ("stations", stated == listed, &mismatch),
             (
                 "schedule",
-                on_cells || !scenario.has_fence(),
+                on_cells || !scenario.has_fence() || roster.has_decoys,
                 "a scenario with relays plays `cells`; remove this line",
-            ),
-            (
-                "schedule",
-                !on_cells || scenario.has_fence(),
-                "needs a fence; `quiet-mesh plan --out` lays one once this line is removed",
             ),
             (
                 "schedule",
                 has_ground || scenario.class.schedule != ScheduleKind::Apertures,
                 "needs a ground.csv; `quiet-mesh plan` proposes one",
-            ),
-            (
-                "fence",
-                scenario.missing_fence().is_empty(),
-                "needs a decoy at each of its places; `quiet-mesh plan --fence` writes them",
-            ),
-            (
-                "fence",
-                has_ground || scenario.fence == FenceKind::None,
-                "needs a ground.csv",
             ),
         ];
         match rules.into_iter().find(|&(_, holds, _)| !holds) {
@@ -328,7 +314,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
         algorithms: Some(scenario.algorithms.clone()),
         _drift_m: IgnoredAny,
         ground_seed: Some(scenario.ground_seed).filter(|&it| it != 0),
-        fence: Some(scenario.fence).filter(|&it| it != FenceKind::None),
+        _fence: IgnoredAny,
         cover_backoff: Some(scenario.cover_backoff).filter(|&it| it != 1.0),
         longest_link: Some(scenario.longest_link).filter(|it| it != LINK_BOUNDS.end()),
         impairments: Some(impairments).filter(|&it| it != ImpairmentKeys::default()),

@@ -9,7 +9,7 @@ use svg::node::element::{Circle, Group, Path, Rectangle, SVG, Text, Title};
 use svg::{Document, Node};
 
 use self::strips::{PAGE_WIDTH, Strips};
-use crate::Scenario;
+use crate::{Scenario, Station};
 
 const MARGIN: f64 = 12.0;
 const AXIS_HEIGHT: f64 = 24.0;
@@ -17,6 +17,7 @@ const LINE_HEIGHT: f64 = 20.0;
 /// More links than this would hide the stations and swell the file, so none is drawn.
 const MAX_LINKS: usize = 40_000;
 const FLOOR: &str = "#e6d5b0";
+const KEEP_OUT: &str = "#c9ccd1";
 const INK: &str = "#444b54";
 
 /// Draws stations, links and posts to scale as one SVG that needs nothing else.
@@ -35,9 +36,11 @@ const INK: &str = "#444b54";
 #[derive(Clone, Debug)]
 pub struct Map {
     mesh: Mesh,
-    /// By id. Only the links between rovers carry anything, so only they are drawn.
-    roles: Vec<Role>,
+    /// By id. Whether it passes frames on. Only the links between those that do are drawn.
+    carriers: Vec<bool>,
     ground: Ground,
+    areas: Vec<Vec<Place>>,
+    keep_out: Vec<Vec<Place>>,
     /// A line of text above the map.
     pub title: String,
     /// How each station looks, by id.
@@ -48,8 +51,6 @@ pub struct Map {
     pub bold_links: Vec<(StationId, StationId)>,
     /// Places to ring and label.
     pub marks: Vec<(Place, String)>,
-    /// The corners of an area to outline.
-    pub area: Vec<Place>,
     /// What each colour means.
     pub legend: Vec<(&'static str, String)>,
 }
@@ -66,8 +67,8 @@ pub struct Pin {
 impl Map {
     /// The colour of rovers.
     pub const ROVER: &str = "#0072b2";
-    /// The colour of decoys.
-    pub const DECOY: &str = "#009e73";
+    /// The colour of relays.
+    pub const RELAY: &str = "#009e73";
     /// The colour of posts.
     pub const POST: &str = "#8a5fb0";
     /// The colour of marks and bold links, and for whatever else needs attention.
@@ -88,14 +89,15 @@ impl Map {
         );
         Map {
             mesh: mesh.clone(),
-            roles: vec![Role::Rover; mesh.stations.len()],
+            carriers: vec![true; mesh.stations.len()],
             ground: Ground::default(),
             title: String::new(),
             stations: pins(mesh.stations.len(), Self::ROVER, "station"),
             posts: pins(mesh.posts.len(), Self::POST, "post"),
             bold_links: Vec::new(),
             marks: Vec::new(),
-            area: Vec::new(),
+            areas: Vec::new(),
+            keep_out: Vec::new(),
             legend,
         }
     }
@@ -103,15 +105,25 @@ impl Map {
     /// A map of a scenario before any move, with its roles, names and post ids.
     pub fn of(scenario: &Scenario) -> Self {
         let mut map = Map::new(&scenario.mesh());
-        map.roles = scenario.roles();
+        let is_fenced = scenario.has_fence();
+        let carries = |it: &Station| {
+            if is_fenced {
+                it.is_in_fence()
+            } else {
+                it.is_free_rover()
+            }
+        };
+        map.carriers = scenario.stations.iter().map(carries).collect();
+        map.areas.clone_from(&scenario.areas);
+        map.keep_out.clone_from(&scenario.keep_out);
         for (pin, station) in map.stations.iter_mut().zip(&scenario.stations) {
             if let Some(name) = &station.name {
                 pin.tooltip += &format!(": {name}");
             }
             pin.colour = match station.role {
                 Role::Rover => Self::ROVER,
-                Role::Decoy | Role::Relay => Self::DECOY,
-                Role::Retired => "none",
+                Role::Relay => Self::RELAY,
+                _ => "none",
             };
         }
         for (pin, post) in map.posts.iter_mut().zip(&scenario.posts) {
@@ -121,8 +133,11 @@ impl Map {
             map.ground = ground.clone();
             map.legend.push((FLOOR, "floor".to_owned()));
         }
-        if map.roles.contains(&Role::Decoy) {
-            map.legend.insert(1, (Self::DECOY, "decoy".to_owned()));
+        if !scenario.keep_out.is_empty() {
+            map.legend.push((KEEP_OUT, "out of reach".to_owned()));
+        }
+        if is_fenced {
+            map.legend.insert(1, (Self::RELAY, "relay".to_owned()));
         }
         map
     }
@@ -142,7 +157,12 @@ impl Map {
             .flatten()
             .map(|it| it.place)
             .collect();
-        let places = [&self.mesh.stations, &self.mesh.posts, &self.area, &floor];
+        let places = [
+            &self.mesh.stations,
+            &self.mesh.posts,
+            &self.areas.concat(),
+            &floor,
+        ];
         Strips::fit(&places.map(Vec::as_slice).concat(), 1.1 * self.mesh.range_m)
     }
 
@@ -213,14 +233,8 @@ impl Map {
         document.add(paper).add(page).to_string()
     }
 
-    /// The backdrop, the area, the floor and the posts' ranges.
+    /// The backdrop, the areas, the floor and the posts' ranges.
     fn draw_ground(&self, strips: &Strips, layers: &mut [Group]) {
-        let corners: Vec<_> = self
-            .area
-            .iter()
-            .chain(self.area.first())
-            .map(|&it| strips.point(it))
-            .collect();
         for (index, layer) in layers.iter_mut().enumerate() {
             let backdrop = Rectangle::new()
                 .set("x", index as f64 * PAGE_WIDTH)
@@ -230,10 +244,11 @@ impl Map {
                     .set("width", PAGE_WIDTH)
                     .set("height", strips.height),
             );
-            if !corners.is_empty() {
-                layer.append(
-                    line(corners.iter().copied(), Self::DECOY, 1.0).set("stroke-dasharray", "5 3"),
-                );
+            for (polygons, colour) in [(&self.areas, FLOOR), (&self.keep_out, KEEP_OUT)] {
+                for corners in polygons {
+                    let outline = line(corners.iter().map(|&it| strips.point(it)), colour, 1.0);
+                    layer.append(outline.set("fill", colour));
+                }
             }
         }
         let pieces = self.ground.lines.iter().flat_map(|line| line.windows(2));
@@ -270,9 +285,7 @@ impl Map {
             .zip(&hearers)
             .flat_map(|(a, row)| row.iter().map(move |&b| (a, b)));
         let carries = |&(a, b): &(StationId, StationId)| {
-            [a, b]
-                .iter()
-                .all(|&id| self.roles[usize::from(id)] == Role::Rover)
+            [a, b].iter().all(|&id| self.carriers[usize::from(id)])
         };
         let mut links: Vec<_> = every
             .filter(once)

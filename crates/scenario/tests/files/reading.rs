@@ -52,9 +52,9 @@ fn a_saved_scenario_loads_the_same() {
         stations: vec![3, 1],
     });
     scenario.moves = generate::moves(&scenario, 0.1, 20.0, 1);
-    scenario.add_decoys(&[Default::default()]);
+
     scenario.links.as_mut().unwrap().push(Link {
-        a: 40,
+        a: 39,
         b: 0,
         loss: 0.125,
         one_way: true,
@@ -206,7 +206,7 @@ fn degrees_become_true_metres() {
 #[test]
 fn bare_positions_keep_their_ids_where_they_fit() {
     let folder = folder(&[
-        ("fleet.csv", b"id,x,y,role\n1,0,0\n2,900,0\n3,50,0,decoy"),
+        ("fleet.csv", b"id,x,y,role\n1,0,0\n2,900,0\n3,50,0,retired"),
         ("edges.txt", b"1 2"),
     ]);
     let path = |name| folder.path().join(name);
@@ -214,7 +214,7 @@ fn bare_positions_keep_their_ids_where_they_fit() {
         scenario, warnings, ..
     } = Survey::of_positions(&path("fleet.csv"), Some(&path("edges.txt")), None, 100.0).unwrap();
     assert!(matches!(&warnings[..], [one] if one.ends_with("3 on line 4 is station 0")));
-    assert_eq!(scenario.roles(), [Role::Decoy, Role::Rover, Role::Rover]);
+    assert_eq!(scenario.roles(), [Role::Retired, Role::Rover, Role::Rover]);
     let names: Vec<_> = scenario
         .stations
         .iter()

@@ -73,7 +73,7 @@ fn a_bad_station_is_named_by_line_and_field() {
         (
             "name",
             "role",
-            "line 2, `role`: \"Ada\" is not one of rover, decoy",
+            "line 2, `role`: \"Ada\" is not one of rover, relay",
         ),
         ("id,x_m,y_m,name\n", "", "line 1: found no header row"),
         (STATIONS, "", "is empty"),

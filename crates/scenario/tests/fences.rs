@@ -1,0 +1,220 @@
+//! Fences laid on awkward grounds, judged by the gate's own rule.
+
+use std::f64::consts::TAU;
+
+use quiet_mesh_core::{Class, FenceMap, Ground, GroundPoint, Place, Role};
+use quiet_mesh_scenario::generate::{self, CanyonRecipe};
+use quiet_mesh_scenario::{FenceLayout, Scenario, Station};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+fn at(x_m: f64, y_m: f64) -> Place {
+    Place { x_m, y_m }
+}
+
+fn line(points: impl IntoIterator<Item = (f64, f64)>) -> Vec<GroundPoint> {
+    let point = |(x_m, y_m)| GroundPoint {
+        place: at(x_m, y_m),
+        width_m: 100.0,
+    };
+    points.into_iter().map(point).collect()
+}
+
+fn on(lines: Vec<Vec<GroundPoint>>) -> Scenario {
+    let mut scenario = Scenario::new(Class::new(1, 1, 1, 1), 250.0, [lines[0][0].place]);
+    scenario.set_ground(Some(Ground { lines }));
+    scenario
+}
+
+fn fenced(mut scenario: Scenario, layout: FenceLayout) -> Scenario {
+    scenario.lay_fence(layout).unwrap();
+    scenario
+}
+
+fn may_speak(map: &FenceMap, fix: Place) -> bool {
+    let mut listeners = map.listeners_for(fix).into_iter();
+    listeners.any(|it| map.speaking_range(it, fix, |_| true).is_some())
+}
+
+/// The share of fixes, each as far out as allowed, from which the gate stays shut.
+fn shut_share(scenario: &Scenario) -> f64 {
+    let (map, rng) = (
+        scenario.fence_map().unwrap().unwrap(),
+        &mut StdRng::seed_from_u64(7),
+    );
+    let places = scenario.draw_from_floor(20_000, rng);
+    let is_shut = |place: &&Place| {
+        let (north, east) = rng.random_range(0.0..TAU).sin_cos();
+        !may_speak(&map, at(place.x_m + 5.0 * east, place.y_m + 5.0 * north))
+    };
+    places.iter().filter(is_shut).count() as f64 / 20_000.0
+}
+
+#[test]
+fn all_of_any_floor_is_served() {
+    let plain = CanyonRecipe {
+        winding: true,
+        ..CanyonRecipe::new(120)
+    };
+    let recipes = [
+        CanyonRecipe {
+            hairpins: true,
+            ..plain.clone()
+        },
+        CanyonRecipe {
+            branches: 2,
+            ..plain.clone()
+        },
+        CanyonRecipe {
+            floor_m: 10.0,
+            ..plain.clone()
+        },
+        CanyonRecipe {
+            floor_m: 400.0,
+            ..plain.clone()
+        },
+    ];
+    let ring = (0..=40).map(|it| (TAU * f64::from(it) / 40.0).sin_cos());
+    let mut camp = on(vec![line([(0.0, 0.0), (2e3, 0.0)])]);
+    camp.areas = vec![vec![at(800.0, 0.0), at(700.0, 700.0), at(1400.0, 500.0)]];
+    let grounds = [
+        vec![line(ring.map(|(y, x)| (600.0 * x, 600.0 * y)))],
+        vec![line([(1200.0, 0.0), (0.0, 0.0), (1150.0, 350.0)])],
+        vec![
+            line([(0.0, 0.0), (900.0, 0.0)]),
+            line([(2e3, 500.0), (2e3, 1500.0)]),
+        ],
+        vec![line([(0.0, 0.0), (3.0, 0.0)])],
+    ];
+    let grounds = recipes.iter().map(|it| it.ground().lines).chain(grounds);
+    for (nth, bare) in grounds.map(on).chain([camp]).enumerate() {
+        for layout in [FenceLayout::Sides, FenceLayout::Floor] {
+            let scenario = fenced(bare.clone(), layout);
+            let map = scenario.fence_map().unwrap().unwrap();
+            assert_eq!(scenario.unserved(&map), [], "ground {nth}, {layout:?}");
+            assert_eq!(shut_share(&scenario), 0.0, "ground {nth}, {layout:?}");
+        }
+    }
+}
+
+#[test]
+fn the_exact_check_finds_what_sampling_finds() {
+    let whole = fenced(on(vec![line([(0.0, 0.0), (2e3, 0.0)])]), FenceLayout::Floor);
+    let mut with_gaps = 0;
+    for id in whole.ids_of(Role::Relay) {
+        let mut scenario = whole.clone();
+        scenario.stations[usize::from(id)].role = Role::Retired;
+        let map = scenario.fence_map().unwrap().unwrap();
+        let unserved_m2: f64 = scenario.unserved(&map).iter().map(|it| it.area_m2).sum();
+        let shut_m2 = shut_share(&scenario) * scenario.floor_m2();
+        assert!(unserved_m2 >= 0.7 * shut_m2, "without relay {id}");
+        with_gaps += usize::from(shut_m2 > 0.0);
+    }
+    assert!(with_gaps > 0);
+}
+
+#[test]
+fn thirty_kilometres_keep_their_budget() {
+    let recipe = CanyonRecipe {
+        winding: true,
+        ground_seed: 31,
+        ..CanyonRecipe::new(800)
+    };
+    for (layout, relay_range_m, most, served) in [
+        (FenceLayout::Sides, 250.0, 517, 0.995),
+        (FenceLayout::Floor, 250.0, 406, 0.97),
+    ] {
+        let mut scenario = on(recipe.ground().lines);
+        scenario.relays.relay_range_m = Some(relay_range_m);
+        let scenario = fenced(scenario, layout);
+        let map = scenario.fence_map().unwrap().unwrap();
+        assert!(map.shape().relays <= most, "{:?}", map.shape());
+        let [none, some, most] = [0.0, 0.05, 0.5].map(|it| scenario.resilience(&map, it, 2_000));
+        assert_eq!(
+            (none.served_share, none.break_chance, most.break_chance),
+            (1.0, 0.0, 1.0)
+        );
+        assert!((served..1.0).contains(&some.served_share), "{some:?}");
+        let walk = scenario.walking_order();
+        assert!(
+            walk.windows(2)
+                .all(|it| it[0].1.place.distance(it[1].1.place) < 3.0 * relay_range_m)
+        );
+    }
+}
+
+#[test]
+fn a_line_in_pieces_gets_the_fence_of_the_whole() {
+    let piece = |nth: i32| {
+        let mut ends = [0, 1].map(|end| (f64::from(nth + end) * 300.0, 0.0));
+        ends.rotate_left(nth as usize % 2);
+        line(ends)
+    };
+    for layout in [FenceLayout::Sides, FenceLayout::Floor] {
+        let whole = fenced(on(vec![line([(0.0, 0.0), (3e3, 0.0)])]), layout);
+        let pieces = fenced(on([0, 7, 2, 9, 4, 1, 6, 3, 8, 5].map(piece).into()), layout);
+        assert_eq!(whole.stations.len(), pieces.stations.len());
+        for station in &pieces.stations {
+            assert!(
+                whole
+                    .stations
+                    .iter()
+                    .any(|it| it.place.distance(station.place) < 6.0)
+            );
+        }
+    }
+}
+
+#[test]
+fn the_fleet_s_own_relays_are_laid_again() {
+    let stretch = |from_m: f64, to_m: f64| {
+        Some(Ground {
+            lines: vec![line([(from_m, 0.0), (to_m, 0.0)])],
+        })
+    };
+    let old = fenced(on(stretch(0.0, 3e3).unwrap().lines), FenceLayout::Sides);
+    let extended = |from_m, to_m| {
+        let mut scenario = old.clone();
+        scenario.ground = stretch(from_m, to_m);
+        scenario.extend_fence().unwrap();
+        assert_eq!(shut_share(&scenario), 0.0);
+        scenario
+    };
+    assert_eq!(extended(0.0, 3e3), old);
+
+    let moved = extended(20e3, 22e3);
+    assert_eq!(moved.stations.len(), old.stations.len());
+    assert!(moved.walking_order().iter().all(|it| it.1.place.x_m > 19e3));
+    assert!(!moved.ids_of(Role::Retired).is_empty());
+
+    let longer = extended(0.0, 5e3);
+    assert_eq!(longer.stations[..old.stations.len()], old.stations);
+    let afresh = fenced(on(stretch(0.0, 5e3).unwrap().lines), FenceLayout::Sides);
+    assert!(longer.stations.len() <= afresh.stations.len() + 6);
+}
+
+#[test]
+fn a_roster_with_only_roles_is_a_fence() {
+    let mut laid = generate::ladder(40, 1);
+    laid.set_ground(Some(CanyonRecipe::new(140).ground()));
+    laid.lay_fence(FenceLayout::Sides).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let mut by_hand = laid.clone();
+    by_hand.stations = (laid
+        .stations
+        .iter()
+        .map(|it| Station::new(it.place, it.role)))
+    .collect();
+    by_hand.save(&folder).unwrap();
+    let loaded = Scenario::load(&folder).unwrap();
+    assert_eq!((loaded.fence(), &loaded.class), (laid.fence(), &laid.class));
+
+    // A list of the rovers' links leaves the relays theirs.
+    let hearers = loaded.mesh().hearers();
+    assert!(loaded.links.is_some() && hearers[40..].iter().all(|it| it.len() >= 2));
+    assert!(
+        hearers[..40]
+            .iter()
+            .all(|row| row.iter().any(|&it| it >= 40))
+    );
+}

@@ -1,0 +1,132 @@
+//! What a report says of fences.
+
+use comfy_table::{Table, presets};
+use quiet_mesh_core::ScheduleKind;
+use quiet_mesh_plan::{CrewWork, Errand, FenceOption, PlanReport};
+use quiet_mesh_scenario::{FenceDuty, FenceLayout};
+
+use super::figures::{MAX_LISTED, duration, figure, list, percent};
+use crate::commands::terminal::counted;
+
+pub(super) fn lines(report: &PlanReport) -> Vec<String> {
+    let Some(fence) = &report.fence else {
+        let how = match report.ground {
+            Some(_) => "--fence sides lays one.",
+            None => "--area lays one on a polygon, and --fence sides along a canyon.",
+        };
+        return vec![format!(
+            "None, so posts can tell where the rovers are. {how}"
+        )];
+    };
+    let parked = match fence.parked_rovers {
+        0 => String::new(),
+        count => format!(" and {}", counted(count, "parked rover")),
+    };
+    let mut lines = vec![format!(
+        "{}{parked}, of which {} listen, with a range of {} m. Every figure here includes them.",
+        counted(fence.relays, "relay"),
+        fence.listeners,
+        fence.relay_range_m
+    )];
+    lines.push(match fence.served_share {
+        None => "There is no ground or area to check it against.".to_owned(),
+        Some(_) if fence.unserved.is_empty() => format!(
+            "It serves all of the floor, by exact geometry, for fixes up to {} m out.",
+            fence.fix_error_m
+        ),
+        Some(share) => format!(
+            "It serves {} of the floor. A rover stays silent near: {}.",
+            percent(share),
+            list(fence.unserved.iter())
+        ),
+    });
+    lines.extend(fence.with_relays_down.iter().map(|it| {
+        format!(
+            "With {:.0}% of relays down, it serves {:.2}% of the floor, and breaks in {:.2}% of draws.",
+            100.0 * it.down_share,
+            100.0 * it.served_share,
+            100.0 * it.break_chance
+        )
+    }));
+    lines.push(format!(
+        "The crew walks {} km, puts each relay within {:.0} m of its place, and surveys it there. --built takes that survey.",
+        figure(fence.walk_m / 1e3),
+        fence.tolerance_m
+    ));
+    lines
+}
+
+pub(super) fn crew_lines(work: &CrewWork) -> Vec<String> {
+    let errand = |it: &Errand| match (it.id, it.duty) {
+        (Some(id), _) => format!("{id} to {}", it.to),
+        (None, Some(FenceDuty::Guard)) => format!("a guard at {}", it.to),
+        (None, _) => format!("a listener at {}", it.to),
+    };
+    let errands = |verb: &str, all: &[Errand]| {
+        let places = match all.len() {
+            0 => return None,
+            ..=MAX_LISTED => list(all.iter().map(errand)),
+            _ if work.is_planned => "--out writes where each goes, in relays.csv".to_owned(),
+            _ => list(all.iter().map(errand)) + " (--json lists all)",
+        };
+        Some(format!("{verb} {}: {places}.", counted(all.len(), "relay")))
+    };
+    let mut lines = Vec::from_iter(errands("Move", &work.moves));
+    lines.extend(errands("Add", &work.additions));
+    if !work.retired.is_empty() {
+        let (count, ids) = (
+            counted(work.retired.len(), "relay"),
+            list(work.retired.iter()),
+        );
+        lines.push(format!("Retire {count}: {ids}."));
+    }
+    if !work.is_planned {
+        lines.push(match lines.is_empty() {
+            true => "No relay has to be moved or added.".to_owned(),
+            false => {
+                "Then give --built the new survey, with each added relay called `new`.".to_owned()
+            }
+        });
+    }
+    lines
+}
+
+/// Each fence's price beside what it hides.
+pub(super) fn table(options: &[FenceOption]) -> Table {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING);
+    table.set_header([
+        "--fence",
+        "relays",
+        "air",
+        "a rover",
+        "5% down: served, breaks",
+        "hides the rovers from",
+    ]);
+    for option in options {
+        let joules = |it: Option<f64>| it.map_or("?".to_owned(), |it| format!("{} J", figure(it)));
+        let name = match option.layout {
+            Some(FenceLayout::Sides) => "sides",
+            Some(FenceLayout::Floor) => "floor",
+            None => "none",
+        };
+        let down = option
+            .resilience
+            .map(|it| format!("{}, {}", percent(it.served_share), percent(it.break_chance)));
+        let hides = match option.schedule {
+            ScheduleKind::Cells => "posts anywhere",
+            ScheduleKind::Apertures => "posts on worked floor, in part",
+            ScheduleKind::OneSpeaker => "posts that share no rover",
+            ScheduleKind::Aloha => "no post",
+        };
+        table.add_row([
+            name.to_owned(),
+            option.relays.to_string(),
+            duration(option.cost.air_seconds),
+            joules(option.cost.joules),
+            down.unwrap_or_default(),
+            hides.to_owned(),
+        ]);
+    }
+    table
+}

@@ -1,0 +1,153 @@
+//! The options of `plan` that lay, keep or take away a fence.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::{Role, ScheduleKind};
+use quiet_mesh_plan::CrewWork;
+use quiet_mesh_scenario::{Scenario, Station, Survey};
+
+use super::fence_text;
+use crate::commands::arguments::{FenceChoice, metres};
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Fence")]
+pub(super) struct Fencing {
+    /// Lay the whole fence again, or have none [default: keep and extend the one that stands; else sides, if there is a ground]
+    #[arg(long)]
+    fence: Option<FenceChoice>,
+    /// How far a relay is heard, as on a mast [default: the scenario's, or a rover's range]
+    #[arg(long, value_name = "METRES", value_parser = metres)]
+    relay_range: Option<f64>,
+    /// The most that a rover's fix can be out [default: the scenario's, or a fiftieth of the range]
+    #[arg(long, value_name = "METRES", value_parser = metres)]
+    fix_error: Option<f64>,
+    /// The most that a relay's surveyed place can be out [default: the scenario's, or 0]
+    #[arg(long, value_name = "METRES", value_parser = metres)]
+    survey_error: Option<f64>,
+    /// Polygons of floor that the rovers work, such as camps: GeoJSON, or their corners as CSV
+    #[arg(long, value_name = "FILE")]
+    area: Option<PathBuf>,
+    /// Polygons in which no relay can be put
+    #[arg(long, value_name = "FILE")]
+    keep_out: Option<PathBuf>,
+    /// Rovers, by id or name, that each stay in the nearest relay's place and are still counted
+    #[arg(long, value_name = "ROVERS", value_delimiter = ',')]
+    park: Vec<String>,
+    /// The relays' positions as built, as GPX, GeoJSON or CSV; says which to move or add
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["fence", "park"])]
+    built: Option<PathBuf>,
+}
+
+/// What else decides whether there is a fence.
+#[derive(Clone, Copy)]
+pub(super) struct Wishes {
+    pub(super) schedule: Option<ScheduleKind>,
+    pub(super) had_decoys: bool,
+    /// Whether only positions were given, so that the rest is for `plan` to propose.
+    pub(super) is_open: bool,
+}
+
+impl Fencing {
+    pub(super) fn read_files(&self, survey: &mut Survey) -> Result<()> {
+        if let Some(path) = &self.area {
+            survey.scenario.areas = survey.polygons(path)?;
+        }
+        if let Some(path) = &self.keep_out {
+            survey.scenario.keep_out = survey.polygons(path)?;
+        }
+        if let Some(path) = &self.built {
+            let has_fence = survey.scenario.has_fence() && !survey.had_decoys;
+            ensure!(
+                has_fence,
+                "--built goes with the folder that `plan --out` wrote for the crew"
+            );
+            survey.take_built(path)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the scenario its fence and its schedule. Its roster was `before` when it was read.
+    pub(super) fn apply(
+        &self,
+        scenario: &mut Scenario,
+        before: &[Station],
+        wishes: Wishes,
+    ) -> Result<CrewWork> {
+        let relays = &mut scenario.relays;
+        relays.relay_range_m = self.relay_range.or(relays.relay_range_m);
+        relays.fix_error_m = self.fix_error.or(relays.fix_error_m);
+        relays.survey_error_m = self.survey_error.or(relays.survey_error_m);
+        let stands = scenario.has_fence();
+        let alone = wishes.schedule.filter(|&it| it != ScheduleKind::Cells);
+        let on_cells = wishes.schedule.unwrap_or(scenario.class.schedule) == ScheduleKind::Cells;
+        let is_needed = match self.fence {
+            Some(choice) => choice != FenceChoice::None,
+            None => stands || on_cells || !self.park.is_empty(),
+        };
+        ensure!(
+            !is_needed || alone.is_none(),
+            "a fence goes with the schedule `cells`; --fence none gives it up, and with it most of the hiding"
+        );
+        ensure!(
+            is_needed || wishes.schedule != Some(ScheduleKind::Cells),
+            "the schedule `cells` needs a fence"
+        );
+        let is_kept = stands && !wishes.had_decoys && self.fence.is_none();
+        let wants_ground = match alone {
+            Some(schedule) => schedule == ScheduleKind::Apertures,
+            None => !is_kept && (is_needed || wishes.is_open),
+        };
+        if wants_ground && !scenario.has_floor() {
+            scenario.set_ground(scenario.proposed_ground());
+        }
+        let is_default = self.fence.is_none() && alone.is_none() && scenario.has_floor();
+        if !is_needed && !is_default {
+            go_alone(scenario, alone)?;
+        } else if self.built.is_some() {
+            let work = CrewWork::to_mend(before, scenario)?;
+            let advice = || fence_text::crew_lines(&work).join(" ");
+            scenario.fit_fence().with_context(advice)?;
+            return Ok(work);
+        } else if is_kept && !scenario.has_floor() {
+            scenario.fit_fence()?;
+        } else {
+            self.lay(scenario, is_kept)?;
+        }
+        Ok(CrewWork::between(before, scenario))
+    }
+
+    fn lay(&self, scenario: &mut Scenario, is_kept: bool) -> Result<()> {
+        ensure!(
+            scenario.has_floor(),
+            "a fence needs a floor, and these rovers do not follow a canyon; \
+             draw one in ground.csv or with --area, or do without by --fence none"
+        );
+        for name in &self.park {
+            let is_called = |&id: &u16| {
+                id.to_string() == *name
+                    || scenario.stations[usize::from(id)].name.as_ref() == Some(name)
+            };
+            let rover = scenario.ids_of(Role::Rover).into_iter().find(is_called);
+            scenario.park(rover.with_context(|| format!("--park: no rover is called {name:?}"))?);
+        }
+        if is_kept && self.park.is_empty() {
+            return scenario.extend_fence();
+        }
+        let layout = self.fence.and_then(FenceChoice::layout);
+        scenario.lay_fence(layout.or(scenario.relays.layout).unwrap_or_default())
+    }
+}
+
+/// Sets the schedule of rovers with no fence.
+fn go_alone(scenario: &mut Scenario, asked: Option<ScheduleKind>) -> Result<()> {
+    if scenario.has_fence() || scenario.class.schedule == ScheduleKind::Cells {
+        scenario.remove_fence();
+    }
+    scenario.class.schedule = asked.unwrap_or(scenario.class.schedule);
+    if scenario.class.schedule == ScheduleKind::Apertures {
+        let advice = "apertures need a ground, and these rovers do not follow a canyon; draw one in ground.csv";
+        scenario.site().context(advice)?.validate()?;
+    }
+    Ok(scenario.class.validate()?)
+}

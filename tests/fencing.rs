@@ -1,0 +1,259 @@
+//! A fence from the first plan to the survey as built, as an operator and a crew handle it.
+
+mod common;
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use common::{assert_refused, json, printed};
+use quiet_mesh_core::{Role, ScheduleKind};
+use quiet_mesh_scenario::Scenario;
+use serde_json::{Value, json};
+use tempfile::tempdir;
+
+fn read(folder: &Path, name: &str) -> String {
+    fs::read_to_string(folder.join(name)).unwrap()
+}
+
+fn load(folder: &Path, name: &str) -> Scenario {
+    Scenario::load(folder.join(name)).unwrap()
+}
+
+/// Plans thirty rovers in degrees, along a kilometre of meridian, into `planned`.
+fn plan_survey(folder: &Path, options: &str) -> Value {
+    let rows: String = (0..30)
+        .map(|at| format!("R{at};46,{:04};7,0\r\n", at * 4))
+        .collect();
+    fs::write(
+        folder.join("fleet.csv"),
+        "Name;Latitude;Longitude\r\n".to_owned() + &rows,
+    )
+    .unwrap();
+    json(
+        folder,
+        &format!("plan fleet.csv --range 250 --runs 0 --out planned {options}"),
+    )
+}
+
+#[test]
+fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    let canyon = "generate canyon --stations 60 --winding";
+    printed(
+        folder,
+        &format!("{canyon} --moves 1 --fence none --out bare"),
+    );
+    printed(
+        folder,
+        &format!("{canyon} --moves 1 --camps 40 --seed 1 --out camps"),
+    );
+    let plan = json(folder, "plan bare --runs 4 --refit --out fenced");
+    assert_eq!(
+        (
+            &plan["fence"]["served_share"],
+            &plan["commits"]["committed"]
+        ),
+        (&json!(1.0), &json!(4))
+    );
+    let relays = |nth: usize| plan["fences"][nth]["relays"].as_u64().unwrap();
+    assert!(relays(0) == plan["fence"]["relays"] && relays(0) > relays(1) && relays(2) == 0);
+
+    let [fenced, camps] = ["fenced", "camps"].map(|it| load(folder, it));
+    assert_eq!(fenced.class.schedule, ScheduleKind::Cells);
+    assert_eq!(
+        (fenced.fence(), &fenced.class),
+        (camps.fence(), &camps.class)
+    );
+    assert_eq!(camps.class_warnings(), [""; 0]);
+    for name in ["ground", "posts", "inputs", "faults", "moves"] {
+        let [old, new] = ["bare", "fenced"].map(|it| read(folder, &format!("{it}/{name}.csv")));
+        assert_eq!(old, new);
+    }
+
+    assert_refused(
+        folder,
+        "plan fenced --schedule apertures",
+        "--fence none gives it up",
+    );
+    assert!(
+        printed(folder, "plan fenced --runs 0 --fence none --out alone").contains("posts can tell")
+    );
+    assert!(!load(folder, "alone").has_fence());
+    printed(folder, "generate basin --stations 100 --out basin");
+    assert_refused(folder, "plan basin --fence floor", "do not follow a canyon");
+}
+
+#[test]
+fn a_crew_gets_its_walk_and_brings_back_a_survey() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    let plan = plan_survey(folder, "");
+    for file in folder.join("planned").read_dir().unwrap() {
+        assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o077, 0);
+    }
+    let planned = load(folder, "planned");
+    assert_eq!(plan["class"]["stations"], planned.stations.len());
+    for format in ["csv", "gpx", "geojson"] {
+        let command =
+            format!("plan planned --runs 0 --built planned/relays.{format} --out {format}");
+        assert!(printed(folder, &command).contains("No relay has to be moved or added"));
+        let pairs = load(folder, format)
+            .positions()
+            .into_iter()
+            .zip(planned.positions());
+        assert!(
+            pairs
+                .into_iter()
+                .all(|(built, meant)| built.distance(meant) < 0.01)
+        );
+    }
+
+    // One relay is 3 m out, which is within the tolerance, and another 90 m along its row.
+    let stands = |id: usize, north_m: f64| {
+        let place = planned.stations[id].place;
+        format!("{id},{},{}\n", place.x_m, place.y_m + north_m)
+    };
+    fs::write(
+        folder.join("built.csv"),
+        format!("id,x_m,y_m\n{}{}", stands(40, 3.0), stands(45, 90.0)),
+    )
+    .unwrap();
+    let built = json(
+        folder,
+        "plan planned --runs 0 --built built.csv --out built",
+    );
+    let [back] = &built["crew"]["moves"].as_array().unwrap()[..] else {
+        panic!("one relay to move: {}", built["crew"]);
+    };
+    assert_eq!(
+        (&back["id"], &back["to"]["y_m"]),
+        (&json!(45), &json!(planned.stations[45].place.y_m))
+    );
+    assert!((46.0..46.012).contains(&back["to"]["lat"].as_f64().unwrap()));
+    let off_m = load(folder, "built").stations[45]
+        .place
+        .distance(planned.stations[45].place);
+    assert!(
+        (off_m - 90.0).abs() < 0.01,
+        "stations must be told where it really stands"
+    );
+
+    fs::write(folder.join("built.csv"), "id,x_m,y_m\n3,0,0").unwrap();
+    assert_refused(
+        folder,
+        "plan planned --built built.csv",
+        "is not in the fence",
+    );
+}
+
+#[test]
+fn a_missing_relay_is_asked_for_and_taken() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    plan_survey(folder, "--fence floor");
+    let mut scenario = load(folder, "planned");
+    let middle = quiet_mesh_core::Place::default();
+    for relay in scenario.stations.iter_mut().filter(|it| it.is_in_fence()) {
+        if relay.place.distance(middle) < 240.0 && relay.place.x_m.abs() < 50.0 {
+            relay.role = Role::Retired;
+        }
+    }
+    scenario.save(folder.join("gappy")).unwrap();
+    fs::write(folder.join("built.csv"), "id,x_m,y_m,fence\n").unwrap();
+    let gappy = json(folder, "plan gappy --runs 0 --built built.csv");
+    assert!(gappy["fence"]["served_share"].as_f64().unwrap() < 0.95);
+
+    let row = |it: &Value| {
+        format!(
+            "new,{},{},{}\n",
+            it["to"]["x_m"], it["to"]["y_m"], it["duty"]
+        )
+    };
+    let rows: String = gappy["crew"]["additions"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(row)
+        .collect();
+    fs::write(folder.join("built.csv"), read(folder, "built.csv") + &rows).unwrap();
+    let mended = json(folder, "plan gappy --runs 0 --built built.csv");
+    assert_eq!(
+        (
+            &mended["fence"]["served_share"],
+            &mended["crew"]["additions"]
+        ),
+        (&json!(1.0), &json!([]))
+    );
+}
+
+#[test]
+fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    let polygon = |name: &str, [west, south, east, north]: [f64; 4]| {
+        let ring = [
+            [west, south],
+            [east, south],
+            [east, north],
+            [west, north],
+            [west, south],
+        ];
+        fs::write(
+            folder.join(name),
+            json!({"type": "Polygon", "coordinates": [ring]}).to_string(),
+        )
+        .unwrap();
+    };
+    polygon("area.geojson", [6.995, 45.999, 7.001, 46.012]);
+    polygon("cliff.geojson", [7.0005, 46.003, 7.02, 46.009]);
+    let plan = plan_survey(
+        folder,
+        "--area area.geojson --keep-out cliff.geojson --park R7",
+    );
+    assert_eq!(
+        (&plan["fence"]["parked_rovers"], &plan["ground"]),
+        (&json!(1), &Value::Null)
+    );
+    let planned = load(folder, "planned");
+    assert!(planned.stations[7].is_in_fence() && planned.rovers().len() == 30);
+    for (_, stop) in planned.walking_order() {
+        let at = planned.locate(stop.place);
+        assert!(at.lon.unwrap() < 7.0005 || !(46.003..46.009).contains(&at.lat.unwrap()));
+    }
+    // No guard can stand east of the floor there, so its edge is left out, and named.
+    assert!((0.9..1.0).contains(&plan["fence"]["served_share"].as_f64().unwrap()));
+    for place in plan["fence"]["unserved"].as_array().unwrap() {
+        assert!((46.002..46.01).contains(&place["lat"].as_f64().unwrap()));
+    }
+}
+
+#[test]
+fn decoys_are_refused_until_they_are_laid_as_relays() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    fs::create_dir(folder.join("old")).unwrap();
+    let write = |name: &str, text: &str| fs::write(folder.join("old").join(name), text).unwrap();
+    let class =
+        "stations = 3\nmax_diameter = 2\nmin_degree = 1\nmax_degree = 4\nschedule = \"apertures\"";
+    write(
+        "scenario.toml",
+        &format!("range_m = 250\nruns = 1\nfence = \"floor\"\n[class]\n{class}"),
+    );
+    write(
+        "stations.csv",
+        "id,x_m,y_m,role\n0,0,0,rover\n1,90,0,rover\n2,50,0,decoy",
+    );
+    write("ground.csv", "x_m,y_m,width_m\n0,0,100\n500,0,100");
+    assert_refused(
+        folder,
+        "simulate old --out played",
+        "quiet-mesh plan old --out NEW",
+    );
+    assert_eq!(
+        json(folder, "plan old --runs 0 --out new")["crew"]["moves"][0]["id"],
+        2
+    );
+    assert_eq!(load(folder, "new").stations[2].role, Role::Relay);
+}
