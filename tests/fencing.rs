@@ -89,7 +89,7 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
 fn a_crew_gets_its_walk_and_brings_back_a_survey() {
     let folder = tempdir().unwrap();
     let folder = folder.path();
-    let plan = plan_survey(folder, "");
+    let plan = plan_survey(folder, "--fence sides");
     for file in folder.join("planned").read_dir().unwrap() {
         assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o077, 0);
     }

@@ -1,7 +1,7 @@
 use crate::{Link, Mesh};
 use quiet_mesh_core::{
-    Change, Class, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place,
-    Role, Run, Site, StationId, insecure_secret,
+    Change, Class, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place, Role, Run,
+    Site, StationId, insecure_secret,
 };
 use serde::{Deserialize, Serialize};
 

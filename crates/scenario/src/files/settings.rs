@@ -33,9 +33,9 @@ struct Keys {
     #[serde(default, skip_serializing, rename = "drift_m")]
     _drift_m: IgnoredAny,
     ground_seed: Option<u64>,
-    /// It went with decoys, which the roster shows.
-    #[serde(default, skip_serializing, rename = "fence")]
-    _fence: IgnoredAny,
+    /// The kind of fence that decoys made.
+    #[serde(skip_serializing)]
+    fence: Option<String>,
     cover_backoff: Option<f64>,
     longest_link: Option<f64>,
     class: ClassKeys,
@@ -214,6 +214,11 @@ impl Settings {
             ),
             ("stations", stated == listed, &mismatch),
             (
+                "fence",
+                keys.fence.as_ref().is_none_or(|it| it == "none") || scenario.has_fence(),
+                "went with the decoys; remove this line, and `quiet-mesh plan --out` lays a fence of relays",
+            ),
+            (
                 "schedule",
                 on_cells || !scenario.has_fence() || roster.has_decoys,
                 "a scenario with relays plays `cells`; remove this line",
@@ -314,7 +319,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
         algorithms: Some(scenario.algorithms.clone()),
         _drift_m: IgnoredAny,
         ground_seed: Some(scenario.ground_seed).filter(|&it| it != 0),
-        _fence: IgnoredAny,
+        fence: None,
         cover_backoff: Some(scenario.cover_backoff).filter(|&it| it != 1.0),
         longest_link: Some(scenario.longest_link).filter(|it| it != LINK_BOUNDS.end()),
         impairments: Some(impairments).filter(|&it| it != ImpairmentKeys::default()),

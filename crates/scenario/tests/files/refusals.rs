@@ -180,8 +180,8 @@ fn a_bad_station_is_named_by_line_and_field() {
     );
     assert_refused(
         "stations.csv",
-        format!("x,y,id\n{}", "0,0,0\n".repeat(10_001)),
-        "more than the limit of 10000 stations",
+        format!("x,y,id\n{}", "0,0,0\n".repeat(20_001)),
+        "more than the limit of 20000 stations",
     );
 }
 
@@ -350,7 +350,7 @@ fn a_bad_event_or_link_is_named_by_line_and_field() {
         (
             "places.csv",
             "id,x,y\n0,0,0\n2,0,0".into(),
-            "--schedule apertures --out",
+            "--fence sides --out",
         ),
         (
             "moves.csv",
@@ -386,7 +386,7 @@ fn a_bad_setting_is_named_by_line_and_key() {
         (
             "runs = 2",
             "runs = 2\nfence = 'floor'",
-            "line 3: `fence`: needs a ground.csv",
+            "line 3: `fence`: went with the decoys",
         ),
         (
             "[class]",
