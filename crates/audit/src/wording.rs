@@ -163,6 +163,9 @@ impl Comparison {
                 posts(clue.strongest.iter())
             );
         }
+        if self.verdict.keeps_promise() {
+            conclusion += " An audit of one mesh looks for better places.";
+        }
         let attempts = self.classifiers.iter().map(|it| {
             let pooled = it.pooled.last().expect("single runs are a pool");
             let pooled = format!(

@@ -170,12 +170,14 @@ impl<'a> Recordings<'a> {
         let read = |mesh: usize| taps::read_all(folders[mesh], subjects[mesh], &groups);
         let heard = vec![read(0)?, read(1)?];
         let mut seen = HashSet::new();
+        // A few posts in cells may count alike in two runs, but not also time their frames alike.
+        let details = |run: &Heard| Vec::from_iter(run.details.iter().flatten().map(|it| it.to_bits()));
         let is_silent = |run: &Heard| run.counts.all.iter().flatten().all(|&count| count == 0);
         ensure!(
             heard
                 .iter()
                 .flatten()
-                .all(|run| is_silent(run) || seen.insert(&run.counts)),
+                .all(|run| is_silent(run) || seen.insert((&run.counts, details(run)))),
             "the same tap is given twice; record each fleet with a --seed of its own"
         );
         let all = heard[0].len().min(heard[1].len());
