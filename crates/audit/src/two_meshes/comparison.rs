@@ -171,7 +171,8 @@ impl<'a> Recordings<'a> {
         let heard = vec![read(0)?, read(1)?];
         let mut seen = HashSet::new();
         // A few posts in cells may count alike in two runs, but not also time their frames alike.
-        let details = |run: &Heard| Vec::from_iter(run.details.iter().flatten().map(|it| it.to_bits()));
+        let details =
+            |run: &Heard| Vec::from_iter(run.details.iter().flatten().map(|it| it.to_bits()));
         let is_silent = |run: &Heard| run.counts.all.iter().flatten().all(|&count| count == 0);
         ensure!(
             heard

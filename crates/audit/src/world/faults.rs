@@ -1,7 +1,7 @@
 //! What fails in a run: a share of all stations at random, and what the scenario scripts.
 
 use quiet_mesh_core::{FenceRelay, Gate, Place, Run, StationId};
-use quiet_mesh_scenario::{Fault, FaultKind, Scenario};
+use quiet_mesh_scenario::{Fault, FaultKind, Move, Scenario};
 use rand::prelude::*;
 
 use super::conditions::Failing;
@@ -112,25 +112,30 @@ pub(crate) fn scripted_faults(scenario: &Scenario, run: Run) -> impl Iterator<It
     })
 }
 
-/// Gives two meshes inside one fence the scripted faults of the fence that either has. Posts can
+/// Gives two meshes inside one fence the faults and moves of the fence that either has. Posts can
 /// hear which relays are down, and that says nothing of the rovers.
 pub fn share_fence_faults(a: &mut Scenario, b: &mut Scenario) {
     if !a.has_fence() || a.fence() != b.fence() {
         return;
     }
-    let [of_a, of_b] = [&*a, &*b].map(fence_faults);
-    a.faults.extend(of_b);
-    b.faults.extend(of_a);
-    (a.runs, b.runs) = (a.runs.max(b.runs), a.runs.max(b.runs));
+    let runs = a.runs.max(b.runs);
+    let scripts = [&*b, &*a].map(fence_script);
+    for (mesh, (faults, moves)) in [a, b].into_iter().zip(scripts) {
+        mesh.runs = runs;
+        mesh.faults.extend(faults);
+        mesh.moves.extend(moves);
+        mesh.moves.sort_by_key(|it| it.run);
+    }
 }
 
-/// A scenario's faults, as far as they strike its fence.
-pub(super) fn fence_faults(scenario: &Scenario) -> Vec<Fault> {
-    let mut faults = scenario.faults.clone();
-    for fault in &mut faults {
-        (fault.stations).retain(|&id| scenario.stations[usize::from(id)].is_in_fence());
-    }
-    faults
+/// A scenario's faults and moves, as far as they touch its fence.
+pub(super) fn fence_script(scenario: &Scenario) -> (Vec<Fault>, Vec<Move>) {
+    let is_in_fence = |id: &StationId| scenario.stations[usize::from(*id)].is_in_fence();
+    let (mut faults, mut moves) = (scenario.faults.clone(), scenario.moves.clone());
+    (faults.iter_mut()).for_each(|it| it.stations.retain(is_in_fence));
+    faults.retain(|it| !it.stations.is_empty());
+    moves.retain(|it| is_in_fence(&it.station));
+    (faults, moves)
 }
 
 /// The rovers that drive, nearest to `place` first.

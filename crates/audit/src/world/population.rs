@@ -7,7 +7,7 @@ use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Terrain;
-use super::faults::fence_faults;
+use super::faults::fence_script;
 
 /// Densities are set for cells of this many ranges.
 const CELL: f64 = 0.04;
@@ -110,8 +110,8 @@ impl Population {
                 station.role = Role::Rover;
             }
         }
-        (scenario.links, scenario.inputs, scenario.moves) = Default::default();
-        scenario.faults = fence_faults(template);
+        (scenario.links, scenario.inputs) = Default::default();
+        (scenario.faults, scenario.moves) = fence_script(template);
         Populated {
             scenario,
             chokepoints,
