@@ -15,7 +15,6 @@ mod account;
 mod algorithms;
 mod book;
 mod carrier;
-mod catch_up;
 mod crypto;
 mod fence;
 mod fenced;
@@ -26,9 +25,7 @@ mod rekey;
 mod schedule;
 mod set;
 mod storage;
-mod table;
 mod vector;
-mod vote;
 mod wire;
 
 pub use algorithms::{

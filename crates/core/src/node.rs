@@ -11,9 +11,9 @@ use crate::algorithms::shown;
 use crate::carrier::Carrier;
 use crate::crypto::seal::fill;
 use crate::fenced::Fenced;
+use crate::gossip::Gossiper;
 use crate::storage::intake::Request;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
-use crate::vote::Gossiper;
 use crate::{
     Ack, Decision, Fate, Fleet, Input, Inquiry, Keys, LEARNABLE_RUNS, Order, OrderFate, OrderId,
     OrderRefusal, Outcome, Refusal, Role, Run, RunReport, Screened, Slot, StationId, Store,

@@ -54,7 +54,7 @@ pub trait Algorithm: Send + Sync {
     /// The result for `members`, which come in ascending order of station and may be none. Every
     /// station must get the same value: use no clock, randomness or hash order. It must end within
     /// the run's last block. A panic aborts the run and nothing else. It is called when a run aborts
-    /// too, on the inputs that arrived, and that value is dropped.
+    /// too, and after some restarts, and that value is dropped.
     fn evaluate(&self, members: &[Member<'_>]) -> Value;
 
     /// What `station` enters in the [`FieldKind::Memo`] field named `field`, given this algorithm's

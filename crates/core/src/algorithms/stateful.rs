@@ -26,7 +26,7 @@ pub trait Stateful: Send + Sync {
     fn fields(&self) -> Vec<Field>;
 
     /// As [`Algorithm::evaluate`], given the `state` left by the run that this one follows. What
-    /// it leaves there counts only if this run commits.
+    /// it leaves there counts only if a later run follows this one, as it does if this one commits.
     fn step(&self, members: &[Member<'_>], state: &mut Self::State) -> Value;
 
     /// The most bytes that postcard makes of the state, up to [`MAX_STATE_LEN`]. Every run has room

@@ -1,10 +1,12 @@
 use serde::{Deserialize, Serialize};
 
-use crate::catch_up::piece_len;
 use crate::{Class, FenceShape, Phase, ScheduleKind, Slot, TAG_LEN, Timetable};
 
 /// Room for a report and the widest entry that an algorithm can have.
 const MIN_BODY_LEN: usize = 66;
+
+/// The bytes of a body that are no piece, in a frame of gossip that carries a blob.
+const PIECE_OVERHEAD: usize = 30;
 
 const BLOCK_LAPS: u64 = 8;
 
@@ -216,4 +218,8 @@ fn aperture_laps(class: &Class) -> u64 {
 /// the more neighbours it has.
 fn aloha_laps(class: &Class, laps: u64) -> u64 {
     laps * 8 / (4 + class.max_degree.min(24) as u64)
+}
+
+pub(crate) fn piece_len(frame_len: usize) -> usize {
+    frame_len - TAG_LEN - PIECE_OVERHEAD
 }

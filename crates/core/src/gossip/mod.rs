@@ -1,221 +1,147 @@
-//! Chooses the entries that go in each frame, from what the neighbours' frames have shown.
+//! The carrier of a fleet with no fence: gather by gossip, endorse one motion, and vote for it.
 
-mod fill;
-mod packer;
+mod ballots;
+mod catch_up;
+mod election;
+mod frames;
+mod neighbours;
+mod round;
+mod spreading;
+mod table;
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 
-use crate::set::StationSet;
-use crate::table::Table;
-use crate::wire::header::{CallSign, hint};
-use crate::wire::sample::Sample;
-use crate::{Fleet, Slot, StationId};
-
-/// An entry this many laps old, and half a lap for each neighbour, has reached every neighbour that
-/// is going to get it unasked.
-const SPREAD_LAPS: Slot = 10;
-
-/// With fewer neighbours than this, each is heard often.
-const CROWD: usize = 16;
-
-/// What one neighbour is known to hold.
-#[derive(Clone)]
-pub(crate) struct Neighbour {
-    pub heard_at: Slot,
-    /// Its table's size and hint.
-    pub table: (usize, u32),
-    /// The hint of the table, if it was this station's too when it was last heard.
-    in_step_at: Option<u32>,
-    has: StationSet,
-    /// Entries that it lacked well after this station had them.
-    overdue: StationSet,
-    /// About how many such entries there were when it was last heard.
-    behind: usize,
-    /// The entries that came from it.
-    gave: StationSet,
-}
+use self::round::Round;
+use crate::book::{Book, Bundle, Entry, Motion};
+use crate::carrier::{Carrier, Progress};
+use crate::gossip::catch_up::{CatchUp, Topic};
+use crate::{Decision, Fleet, Keys, Run, RunReport, Slot, Stall, StationId};
 
 #[derive(Clone)]
-struct Arrival {
+pub(crate) struct Gossiper {
+    fleet: Arc<Fleet>,
     id: StationId,
-    slot: Slot,
-    /// The table's hint just after.
-    hint: u32,
+    book: Arc<Book>,
+    catch_up: CatchUp,
+    round: Option<Round>,
+    last_report: Option<RunReport>,
 }
 
-#[derive(Clone)]
-pub(crate) struct Gossip {
-    stations: usize,
-    lap: Slot,
-    most_neighbours: usize,
-    /// The call sign of each of `neighbours`, kept apart to be searched quickly.
-    signs: Vec<CallSign>,
-    neighbours: Vec<Neighbour>,
-    arrivals: Vec<Arrival>,
-    /// The first so many arrivals have had time to spread, and are in `spread`.
-    spread_len: usize,
-    spread: StationSet,
-    /// Stations for which two different entries have been seen. Known-sets do not show those.
-    disputed: StationSet,
-    /// Entries that have been seen at no neighbour but the one that they came from.
-    unechoed: StationSet,
+impl Gossiper {
+    pub fn new(fleet: Arc<Fleet>, id: StationId) -> Self {
+        Gossiper {
+            book: Arc::default(),
+            catch_up: CatchUp::new(&fleet),
+            round: None,
+            last_report: None,
+            fleet,
+            id,
+        }
+    }
 }
 
-impl Gossip {
-    pub fn new(fleet: &Fleet) -> Self {
-        let stations = fleet.class().stations;
-        Gossip {
-            stations,
-            lap: fleet.timing().lap_slots,
-            most_neighbours: 2 * fleet.class().max_degree.clamp(16, 128),
-            signs: Vec::new(),
-            neighbours: Vec::new(),
-            arrivals: Vec::new(),
-            spread_len: 0,
-            spread: StationSet::new(stations),
-            disputed: StationSet::new(stations),
-            unechoed: StationSet::new(stations),
-        }
+impl Carrier for Gossiper {
+    fn start_run(&mut self, keys: &Keys, under_way_at_boot: bool) {
+        self.catch_up.start_run(keys.run());
+        self.round = Round::new(self.fleet.clone(), self.id, keys, under_way_at_boot);
     }
 
-    /// How long a silent neighbour still counts. Each of k is heard about once in k laps.
-    pub fn memory(&self) -> Slot {
-        (4 * self.signs.len() as Slot + 8) * self.lap
-    }
-
-    /// The neighbours that have been heard lately.
-    pub fn live(&self, slot: Slot) -> impl Iterator<Item = &Neighbour> {
-        let neighbours = self.neighbours.iter();
-        neighbours.filter(move |neighbour| neighbour.heard_at + self.memory() > slot)
-    }
-
-    /// The neighbours heard in this run.
-    pub fn degree(&self) -> usize {
-        self.neighbours.len()
-    }
-
-    pub fn is_crowded(&self) -> bool {
-        self.degree() >= CROWD
-    }
-
-    /// Notes a frame from `sign`, and returns the neighbour's place for the calls below.
-    pub fn heard(&mut self, sign: CallSign, slot: Slot) -> usize {
-        let spread_slots = (SPREAD_LAPS + self.degree() as Slot / 2) * self.lap;
-        while let Some(arrival) = self.arrivals.get(self.spread_len)
-            && arrival.slot + spread_slots < slot
-        {
-            self.spread.insert(arrival.id);
-            self.spread_len += 1;
-        }
-        let known = self.signs.iter().position(|&known| known == sign);
-        let index = known.unwrap_or_else(|| {
-            let stalest =
-                (0..self.signs.len()).min_by_key(|&index| self.neighbours[index].heard_at);
-            if let Some(stalest) = stalest.filter(|_| self.signs.len() == self.most_neighbours) {
-                self.signs.swap_remove(stalest);
-                self.neighbours.swap_remove(stalest);
+    fn end_run(&mut self) {
+        self.last_report = self.round.take().map(|round| {
+            let (heard, needed) = (round.progress().entries, self.fleet.quorum());
+            RunReport {
+                run: round.run,
+                stall: (!round.is_decided()).then_some(match heard < needed {
+                    true => Stall::TooFewRovers,
+                    false => Stall::TooFewVotes,
+                }),
+                rovers_heard: Some(heard),
+                rovers_needed: needed,
+                relays_down: None,
             }
-            self.signs.push(sign);
-            self.neighbours.push(Neighbour {
-                heard_at: slot,
-                table: (0, 0),
-                in_step_at: None,
-                has: StationSet::new(self.stations),
-                overdue: StationSet::new(self.stations),
-                behind: 0,
-                gave: StationSet::new(self.stations),
-            });
-            self.neighbours.len() - 1
         });
-        self.neighbours[index].heard_at = slot;
-        index
     }
 
-    /// Notes the size and hint of a neighbour's table. If this station's was once the same, that
-    /// says all that the neighbour holds.
-    pub fn note_table(&mut self, neighbour: usize, theirs: (usize, u32), table: &Table) {
-        let neighbour = &mut self.neighbours[neighbour];
-        neighbour.table = theirs;
-        let (len, their_hint) = theirs;
-        let is_ours = theirs == (table.len(), hint(table.digest()));
-        if core::mem::replace(&mut neighbour.in_step_at, is_ours.then_some(their_hint))
-            == Some(their_hint)
-            && is_ours
-        {
-            return;
-        }
-        let newer = table.len().saturating_sub(len);
-        let split = self.arrivals.len().saturating_sub(newer);
-        let (older, newer) = self.arrivals.split_at(split);
-        let our_hint = match newer {
-            [] => Some(hint(table.digest())),
-            _ => older.last().map(|arrival| arrival.hint),
-        };
-        if our_hint == Some(their_hint) {
-            neighbour.has.0.clone_from(&table.present().0);
-            neighbour.overdue.0.clear();
-            for arrival in newer {
-                neighbour.has.remove(arrival.id);
-                if self.spread.contains(arrival.id) {
-                    neighbour.overdue.insert(arrival.id);
-                }
-            }
-            neighbour.behind = neighbour.overdue.len();
-            self.unechoed -= &neighbour.has.without(&neighbour.gave);
-        }
-        let spread = table
-            .len()
-            .saturating_sub(self.arrivals.len() - self.spread_len);
-        neighbour.behind = neighbour.behind.max(spread.saturating_sub(len));
+    fn last_report(&self) -> Option<&RunReport> {
+        self.last_report.as_ref()
     }
 
-    pub fn note_sample(&mut self, neighbour: usize, sample: &Sample, table: &Table) {
-        let neighbour = &mut self.neighbours[neighbour];
-        let mut ours = self.spread.and(table.present());
-        let spread = ours.len();
-        ours &= &sample.asked;
-        let asked_of = ours.len();
-        ours -= &sample.held;
-        neighbour.has -= &sample.asked;
-        neighbour.has |= &sample.held;
-        neighbour.overdue -= &sample.asked;
-        neighbour.overdue |= &ours;
-        self.unechoed -= &sample.held.without(&neighbour.gave);
-        let estimate = ours.len() * spread / asked_of.max(1);
-        // A small sample can miss a backlog, so an estimate falls gradually.
-        neighbour.behind = estimate.max((estimate + neighbour.behind) * 2 / 5);
+    fn hold_book(&mut self, book: Arc<Book>) {
+        self.book = book;
     }
 
-    #[inline]
-    pub fn note_entry(&mut self, neighbour: usize, id: StationId) {
-        let neighbour = &mut self.neighbours[neighbour];
-        neighbour.has.insert(id);
-        neighbour.overdue.remove(id);
-        if !neighbour.gave.contains(id) {
-            self.unechoed.remove(id);
+    fn hold_decision(&mut self, run: Run, decision: &Decision) {
+        self.catch_up.keep(run, decision);
+    }
+
+    fn take_learned(&mut self) -> Vec<(Run, Decision)> {
+        self.catch_up.take_learned()
+    }
+
+    fn advance(&mut self, slot: Slot) {
+        if let Some(round) = &mut self.round {
+            round.advance(slot, &self.book, &mut self.catch_up);
         }
     }
 
-    pub fn note_source(&mut self, neighbour: usize, id: StationId) {
-        self.neighbours[neighbour].gave.insert(id);
+    fn takes_own_entry(&self) -> bool {
+        self.round.as_ref().is_some_and(Round::takes_own_entry)
     }
 
-    /// Notes an entry that has just gone into `table`.
-    pub fn arrived(&mut self, id: StationId, slot: Slot, table: &Table) {
-        self.unechoed.insert(id);
-        // Twice the roster is room for every entry and an update of each.
-        if self.arrivals.len() < 2 * self.stations {
-            let hint = hint(table.digest());
-            self.arrivals.push(Arrival { id, slot, hint });
+    fn enter(&mut self, entry: Entry, bundle: Option<Bundle>) {
+        if let Some(round) = &mut self.round {
+            round.enter(entry);
+        }
+        if let Some(bundle) = bundle {
+            self.catch_up.hold(Topic::Orders(self.id), &bundle);
         }
     }
 
-    /// Notes that some neighbour holds another entry for `id` than this station does.
-    pub fn dispute(&mut self, id: StationId) {
-        self.disputed.insert(id);
-        for neighbour in &mut self.neighbours {
-            neighbour.has.remove(id);
-            neighbour.in_step_at = None;
+    fn motion(&self) -> Option<&Arc<Motion>> {
+        self.round.as_ref()?.motion()
+    }
+
+    fn cast_vote(&mut self) {
+        if let Some(round) = &mut self.round {
+            round.cast_vote();
         }
+    }
+
+    fn is_decided(&self) -> bool {
+        self.round.as_ref().is_some_and(Round::is_decided)
+    }
+
+    fn has_foreign_own_entry(&self) -> bool {
+        (self.round.as_ref()).is_some_and(Round::has_foreign_own_entry)
+    }
+
+    fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        if let Some(round) = &mut self.round {
+            round.hear(slot, frame, &mut self.catch_up);
+        }
+    }
+
+    fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]) {
+        if let Some(round) = &self.round {
+            round.frame(slot, salt, &self.catch_up, frame);
+        }
+    }
+
+    fn opens(&self, slot: Slot) -> bool {
+        self.round.as_ref().is_some_and(|round| round.opens(slot))
+    }
+
+    fn spares(&self, slot: Slot) -> bool {
+        self.round.as_ref().is_none_or(|round| round.spares(slot))
+    }
+
+    fn progress(&self) -> Progress {
+        self.round.as_ref().map(Round::progress).unwrap_or_default()
+    }
+
+    fn fingerprint(&self, mut state: &mut dyn Hasher) {
+        self.round.hash(&mut state);
     }
 }

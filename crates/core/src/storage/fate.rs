@@ -237,14 +237,14 @@ impl Subject {
         let Some(unbroken_from) = recovery.unbroken_from else {
             return before;
         };
-        // The streak may start later than the recovery that began it, since an archive can miss runs.
+        // A motion that is short of room moves a term past the recovery that began it.
         let sighting = self.sightings.range(..=unbroken_from).next_back();
-        let was_taken_in_streak = self.is_firsthand && unbroken_from <= self.first_run;
+        let was_taken_in_term = self.is_firsthand && unbroken_from <= self.first_run;
         match sighting {
             Some((&run, &held)) if run == unbroken_from => Some(held),
-            _ if was_taken_in_streak && self.on_disk == Some(false) => Some(true),
+            _ if was_taken_in_term && self.on_disk == Some(false) => Some(true),
             // An entry that neither follows on from the disk's nor equals it may be a copy's.
-            Some(_) if was_taken_in_streak && recovery.follows_disk => before,
+            Some(_) if was_taken_in_term && recovery.follows_disk => before,
             _ => before.filter(|_| !recovery.disk_was_old),
         }
     }

@@ -41,8 +41,8 @@ pub struct Recovery {
     pub disk_through: Option<Run>,
     /// Whether the mesh held inputs that the disk did not.
     pub disk_was_old: bool,
-    /// If the mesh's entry was the later: the run from which on the station is known to have gone
-    /// through no other recovery before it made that entry.
+    /// If the book's row was the later: its term, from which on the station went through no other
+    /// recovery before it wrote that row.
     pub unbroken_from: Option<Run>,
     /// Whether that reaches back to the term of the disk's own entry.
     #[serde(default)]

@@ -105,7 +105,7 @@ impl Code {
 }
 
 /// The low bits of each gap between `count` places out of `len`. The rest is unary, as in Rice's code.
-pub(super) fn gap_bits(len: usize, count: usize) -> u32 {
+pub(crate) fn gap_bits(len: usize, count: usize) -> u32 {
     width_of((len / count.max(1)) as u64).saturating_sub(1)
 }
 

@@ -1,11 +1,11 @@
 use super::Round;
 use crate::book::Entry;
-use crate::catch_up::CatchUp;
+use crate::gossip::ballots::Ballot;
+use crate::gossip::catch_up::CatchUp;
+use crate::gossip::frames::frame::FrameReader;
+use crate::gossip::frames::header::{Header, Name, Proposal, Stage, hint};
+use crate::gossip::table::row::Row;
 use crate::set::StationSet;
-use crate::table::row::Row;
-use crate::vote::ballots::Ballot;
-use crate::wire::frame::FrameReader;
-use crate::wire::header::{Header, Name, Proposal, Stage, hint};
 use crate::{Slot, StationId};
 use alloc::borrow::ToOwned;
 
@@ -57,11 +57,11 @@ impl Round {
         }
         if !is_idle_talk || self.rests_from == Slot::MAX {
             self.rests_from = match self.is_decided() {
-                true => slot + self.gossip.memory(),
+                true => slot + self.neighbours.memory(),
                 false => Slot::MAX,
             };
         }
-        let neighbour = self.gossip.heard(sender, slot);
+        let neighbour = self.neighbours.heard(sender, slot);
         match header {
             Header::Entries(report) => {
                 self.election.hear(self.fleet.timing(), report.best, slot);
@@ -115,7 +115,7 @@ impl Round {
         if theirs.1 != hint(self.table.digest()) {
             self.differed_at = Some(slot);
         }
-        self.gossip.note_table(neighbour, theirs, &self.table);
+        self.neighbours.note_table(neighbour, theirs, &self.table);
     }
 
     fn note_proposal(&mut self, neighbour: usize, proposal: Proposal, slot: Slot) {
@@ -154,14 +154,14 @@ impl Round {
         if source.is_open && source.from_holder {
             self.trim(&sample.asked.without(&sample.held));
         }
-        self.gossip
+        self.neighbours
             .note_sample(source.neighbour, &sample, &self.table);
     }
 
     #[inline]
     fn take(&mut self, id: StationId, row: &Row, source: Source) {
         if self.fleet.is_rover(id) {
-            self.gossip.note_entry(source.neighbour, id);
+            self.neighbours.note_entry(source.neighbour, id);
             if !self.table.holds(id, row)
                 && let Some(entry) = Entry::from_row(row, self.run)
             {
@@ -189,11 +189,11 @@ impl Round {
             None => Some(entry).filter(|&new| Some(new) > held),
         };
         if held.is_some() {
-            self.gossip.dispute(id);
+            self.neighbours.dispute(id);
         }
         if let Some(wanted) = wanted {
             self.put(id, wanted, source.slot);
-            self.gossip.note_source(source.neighbour, id);
+            self.neighbours.note_source(source.neighbour, id);
         }
     }
 }

@@ -1,12 +1,12 @@
 use alloc::vec::Vec;
 
 use super::packer::Packer;
-use super::{Gossip, Neighbour};
+use super::{Neighbour, Neighbours};
 use crate::Slot;
+use crate::gossip::frames::frame::FrameWriter;
+use crate::gossip::frames::header::hint;
+use crate::gossip::table::Table;
 use crate::set::StationSet;
-use crate::table::Table;
-use crate::wire::frame::FrameWriter;
-use crate::wire::header::hint;
 use crate::wire::mix::mix;
 
 /// A neighbour that is overdue this many entries lacks the newer ones too.
@@ -23,7 +23,7 @@ const BLIND_LAPS: Slot = 2;
 const TARGET_DRAW: u64 = 1 << 32;
 const AIRING_DRAW: u64 = TARGET_DRAW + 1;
 
-impl Gossip {
+impl Neighbours {
     /// Fills the rest of a frame: news first, then what one neighbour has missed, and a sample of
     /// the known-set. Within each kind the choice is random, so that two frames seldom overlap.
     pub fn fill(&self, writer: &mut FrameWriter<'_>, table: &Table, slot: Slot, seed: u64) {

@@ -1,16 +1,16 @@
 //! What is inside a frame's seal. docs/protocol.md has the layout.
 
 use crate::StationId;
+use crate::gossip::frames::header::{CallSign, Header};
+use crate::gossip::frames::layout::{Layout, PARITY_COUNT_BITS, Parts};
+use crate::gossip::frames::parity::{CHECK_BITS, Parities};
+use crate::gossip::frames::rows::{RowCode, RowReader};
+use crate::gossip::frames::sample::Sample;
+use crate::gossip::frames::widths::Widths;
+use crate::gossip::table::Table;
+use crate::gossip::table::row::Row;
 use crate::set::StationSet;
-use crate::table::Table;
-use crate::table::row::Row;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
-use crate::wire::header::{CallSign, Header};
-use crate::wire::layout::{Layout, PARITY_COUNT_BITS, Parts};
-use crate::wire::parity::{CHECK_BITS, Parities};
-use crate::wire::rows::{RowCode, RowReader};
-use crate::wire::sample::Sample;
-use crate::wire::widths::Widths;
 
 pub(crate) struct FrameWriter<'a> {
     pub bits: BitWriter<'a>,
@@ -221,8 +221,8 @@ impl<'a> FrameReader<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::header::{Name, Proposal, Stage};
-    use crate::wire::layout::PARTS;
+    use crate::gossip::frames::header::{Name, Proposal, Stage};
+    use crate::gossip::frames::layout::PARTS;
     use crate::{Class, MAX_STATIONS, TAG_LEN, Timing};
 
     /// What one frame of `body_len` bytes tells of `set`, if it starts with part `first`.

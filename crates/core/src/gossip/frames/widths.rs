@@ -1,6 +1,6 @@
+use crate::gossip::table::Table;
+use crate::gossip::table::row::COLUMNS;
 use crate::set::StationSet;
-use crate::table::Table;
-use crate::table::row::COLUMNS;
 
 /// How many bits of each column a usual row has. The few wider rows are written apart, so that one
 /// large tally does not make every entry long.

@@ -6,10 +6,10 @@
 //! After an abort most rows have one mark other than 0. The list then gives that *common mark*
 //! once, and each row's mark is XORed with it, so that aborts do not make the next run slower.
 
-use crate::table::Table;
-use crate::table::row::{COLUMNS, Row};
+use crate::gossip::frames::widths::Widths;
+use crate::gossip::table::Table;
+use crate::gossip::table::row::{COLUMNS, Row};
 use crate::wire::bits::{BitReader, BitWriter, number_len, width_of};
-use crate::wire::widths::Widths;
 
 /// Holds any width, plus one.
 const WIDTH_BITS: u32 = 6;

@@ -93,7 +93,7 @@ pub(crate) enum Header {
     Votes(Proposal),
     /// A set follows: the stations that have no entry in the table.
     Absent(Proposal),
-    /// A message of [`crate::catch_up`] follows.
+    /// A message of [`crate::gossip::catch_up`] follows.
     CatchUp(Progress),
 }
 

@@ -1,9 +1,9 @@
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
+use crate::gossip::frames::header::{Name, Proposal, Rank, Stage};
+use crate::gossip::spreading::Spreading;
 use crate::set::StationSet;
-use crate::vote::spreading::Spreading;
-use crate::wire::header::{Name, Proposal, Rank, Stage};
 use crate::{Fleet, Slot};
 
 /// The most motions whose votes a station follows. Only one can win, and it soon leads.

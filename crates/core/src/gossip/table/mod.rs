@@ -4,8 +4,8 @@ use alloc::vec::Vec;
 
 use crate::book::{Digest, Entry};
 use crate::crypto::keys::Key;
+use crate::gossip::table::row::{FIRST_VALUE, Row};
 use crate::set::StationSet;
-use crate::table::row::{FIRST_VALUE, Row};
 use crate::wire::bits::width_of;
 use crate::{Fleet, Run, StationId};
 

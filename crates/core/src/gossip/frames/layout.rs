@@ -3,10 +3,10 @@
 use core::ops::Range;
 
 use crate::Field;
-use crate::table::row::{COLUMNS, FIRST_VALUE};
+use crate::gossip::frames::parity::MAX_PARITIES;
+use crate::gossip::frames::widths::Widths;
+use crate::gossip::table::row::{COLUMNS, FIRST_VALUE};
 use crate::wire::bits::{number_len, width_of};
-use crate::wire::parity::MAX_PARITIES;
-use crate::wire::widths::Widths;
 
 const MARK_BITS: u32 = 32;
 pub(super) const PARITY_COUNT_BITS: u32 = width_of(MAX_PARITIES as u64);
@@ -48,7 +48,7 @@ impl Layout {
     /// The low bits of each gap between ids that are written out, when `count` ids are listed.
     /// The rest of a gap is unary, as in Rice's code.
     pub(super) fn gap_bits(&self, count: usize) -> u32 {
-        super::column::gap_bits(self.stations, count)
+        crate::wire::column::gap_bits(self.stations, count)
     }
 
     /// The most bits that a list of `count` ids takes.

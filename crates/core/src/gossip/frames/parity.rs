@@ -8,11 +8,11 @@ use alloc::vec::Vec;
 
 use crate::StationId;
 use crate::book::Digest;
+use crate::gossip::frames::widths::Widths;
+use crate::gossip::table::Table;
+use crate::gossip::table::row::{COLUMNS, Row};
 use crate::set::StationSet;
-use crate::table::Table;
-use crate::table::row::{COLUMNS, Row};
 use crate::wire::mix::mix;
-use crate::wire::widths::Widths;
 
 /// The most parities in a frame: each bit plane's are one word.
 pub(crate) const MAX_PARITIES: u32 = 63;
@@ -153,7 +153,7 @@ mod tests {
     use super::*;
     use crate::book::Entry;
     use crate::crypto::keys::Key;
-    use crate::wire::widths::choose_widths;
+    use crate::gossip::frames::widths::choose_widths;
     use crate::{Census, Class, Fleet, Role};
 
     const STATIONS: StationId = 200;

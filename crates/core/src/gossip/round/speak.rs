@@ -1,9 +1,9 @@
 use super::Round;
-use crate::catch_up::CatchUp;
-use crate::gossip::Neighbour;
-use crate::vote::ballots::Ballot;
-use crate::wire::frame::FrameWriter;
-use crate::wire::header::{CallSign, Header, Proposal, Report, Stage, hint};
+use crate::gossip::ballots::Ballot;
+use crate::gossip::catch_up::CatchUp;
+use crate::gossip::frames::frame::FrameWriter;
+use crate::gossip::frames::header::{CallSign, Header, Proposal, Report, Stage, hint};
+use crate::gossip::neighbours::Neighbour;
 use crate::{Slot, TAG_LEN};
 
 /// Votes that changed within this many laps are still on their way to the neighbours.
@@ -32,15 +32,15 @@ impl Round {
             topic @ (Topic::Entries | Topic::Airing) => {
                 writer.header(Header::Entries(self.report()));
                 match topic {
-                    Topic::Airing => self.gossip.air(&mut writer, &self.table, seed),
-                    _ => self.gossip.fill(&mut writer, &self.table, slot, seed),
+                    Topic::Airing => self.neighbours.air(&mut writer, &self.table, seed),
+                    _ => self.neighbours.fill(&mut writer, &self.table, slot, seed),
                 }
             }
             Topic::Votes(ballot) => {
                 writer.header(Header::Votes(self.proposal(ballot)));
                 // In a crowd, a neighbour hears this station too seldom to keep up by its latest.
                 let latest = ballot.voters.latest();
-                let latest = latest.take_while(|_| !self.gossip.is_crowded());
+                let latest = latest.take_while(|_| !self.neighbours.is_crowded());
                 writer.excerpt(&ballot.voters.set, latest);
                 writer.set(&ballot.voters.set, || {
                     ballot.voters.parts_by_news(&self.layout, seed)
@@ -90,7 +90,7 @@ impl Round {
         } else {
             (false, false)
         };
-        let is_old_news = is_decided && ballot.changed_at + self.gossip.memory() < slot;
+        let is_old_news = is_decided && ballot.changed_at + self.neighbours.memory() < slot;
         // The frames in eight that go to the ballot. Entries come first, since votes wait for them.
         let eighths = match (lacking || surplus, is_fresh) {
             _ if !is_held => 1 + u64::from(is_fresh && self.target().is_some()),
@@ -117,7 +117,7 @@ impl Round {
             0
         } else if self.has_trimmed && self.is_passing_on(leader.news_at, slot) {
             7
-        } else if self.gossip.live(slot).any(holds_more) {
+        } else if self.neighbours.live(slot).any(holds_more) {
             4
         } else {
             0
@@ -126,14 +126,14 @@ impl Round {
 
     /// Every neighbour has had its chance to hear news after about a lap for each.
     fn is_passing_on(&self, news_at: Slot, slot: Slot) -> bool {
-        news_at + (10 + self.gossip.degree() as Slot) * self.fleet.timing().lap_slots > slot
+        news_at + (10 + self.neighbours.degree() as Slot) * self.fleet.timing().lap_slots > slot
     }
 
     /// Whether the gather has come to rest here, so that frames of entries would tell nothing.
     pub(super) fn is_level(&self, slot: Slot) -> bool {
         let stirred_at = self.table_changed_at.max(self.differed_at.unwrap_or(0));
-        (stirred_at + self.gossip.memory()..self.fleet.timing().rank_slot).contains(&slot)
-            && self.gossip.live(slot).next().is_some()
+        (stirred_at + self.neighbours.memory()..self.fleet.timing().rank_slot).contains(&slot)
+            && self.neighbours.live(slot).next().is_some()
     }
 
     /// Whether a neighbour heard since the table last changed may lack some of its entries, and
@@ -143,11 +143,11 @@ impl Round {
         let (mut lacking, mut surplus) = (false, false);
         if self
             .differed_at
-            .is_some_and(|at| at + self.gossip.memory() > slot)
+            .is_some_and(|at| at + self.neighbours.memory() > slot)
         {
             let is_current = |it: &&Neighbour| it.heard_at > self.table_changed_at;
             for neighbour in self
-                .gossip
+                .neighbours
                 .live(slot)
                 .filter(is_current)
                 .filter(|it| it.table != own)

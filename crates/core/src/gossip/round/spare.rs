@@ -2,9 +2,9 @@
 
 use super::Round;
 use crate::Slot;
-use crate::catch_up::{CatchUp, Spare};
-use crate::wire::frame::FrameWriter;
-use crate::wire::header::{Header, Progress, Proposal, Stage};
+use crate::gossip::catch_up::{CatchUp, Spare};
+use crate::gossip::frames::frame::FrameWriter;
+use crate::gossip::frames::header::{Header, Progress, Proposal, Stage};
 use crate::wire::mix::mix;
 
 impl Round {

@@ -13,12 +13,13 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::message::Topic;
 use self::message::{Ask, Message};
-pub(crate) use self::message::{Topic, piece_len};
 use crate::book::decision::PackedDecision;
+use crate::fleet::timing::piece_len;
+use crate::gossip::frames::header::CallSign;
 use crate::wire::bits::BitReader;
 use crate::wire::blob::{Blob, GENERATION, Share};
-use crate::wire::header::CallSign;
 use crate::{Decision, Fleet, LEARNABLE_RUNS, Run, Slot};
 
 /// The most neighbours that a station answers at a time.

@@ -1,5 +1,5 @@
+use crate::gossip::frames::layout::{Layout, PARTS};
 use crate::set::StationSet;
-use crate::wire::layout::{Layout, PARTS};
 use crate::wire::mix::mix;
 
 /// How many blocks back a set's latest members can be told.

@@ -13,13 +13,13 @@ use core::hash::{Hash, Hasher};
 use self::draft::{Draft, Occasion};
 use crate::book::{Book, Entry, Motion};
 use crate::carrier::Progress;
-use crate::catch_up::CatchUp;
-use crate::gossip::Gossip;
-use crate::table::Table;
-use crate::vote::ballots::{Ballot, Ballots};
-use crate::vote::election::Election;
-use crate::wire::header::{Name, Proposal, Stage, hint};
-use crate::wire::layout::Layout;
+use crate::gossip::ballots::{Ballot, Ballots};
+use crate::gossip::catch_up::CatchUp;
+use crate::gossip::election::Election;
+use crate::gossip::frames::header::{Name, Proposal, Stage, hint};
+use crate::gossip::frames::layout::Layout;
+use crate::gossip::neighbours::Neighbours;
+use crate::gossip::table::Table;
 use crate::{Fleet, Keys, Run, Seal, Slot, StationId};
 
 #[derive(Clone)]
@@ -32,7 +32,7 @@ pub(crate) struct Round {
     /// The start of the block being played.
     slot: Option<Slot>,
     table: Table,
-    gossip: Gossip,
+    neighbours: Neighbours,
     ballots: Ballots,
     /// Whether the run was under way at boot, so that an earlier start may have entered or endorsed.
     is_barred: bool,
@@ -76,7 +76,7 @@ impl Round {
             slot: None,
             table: Table::new(&fleet, keys.run(), seal.digest_key.clone()),
             seal,
-            gossip: Gossip::new(&fleet),
+            neighbours: Neighbours::new(&fleet),
             ballots: Ballots::new(&fleet),
             is_barred,
             entered: None,
@@ -222,7 +222,7 @@ impl Round {
             self.election.note_entry(self.fleet.timing(), slot);
         }
         self.table.put(id, entry);
-        self.gossip.arrived(id, slot, &self.table);
+        self.neighbours.arrived(id, slot, &self.table);
         self.table_changed_at = slot;
     }
 }

@@ -7,8 +7,8 @@ use super::Round;
 use crate::StationId;
 use crate::book::orders::bid_field;
 use crate::book::{Book, Bundle, Digest, Entry, Motion, Papers};
-use crate::catch_up::{CatchUp, Topic};
-use crate::table::row::FIRST_VALUE;
+use crate::gossip::catch_up::{CatchUp, Topic};
+use crate::gossip::table::row::FIRST_VALUE;
 
 /// A motion that this station holds.
 #[derive(Clone)]

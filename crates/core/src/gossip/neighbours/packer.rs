@@ -1,13 +1,13 @@
 use crate::StationId;
+use crate::gossip::frames::frame::FrameWriter;
+use crate::gossip::frames::layout::Layout;
+use crate::gossip::frames::parity::{CHECK_BITS, MAX_PARITIES, Parities};
+use crate::gossip::frames::rows::RowCode;
+use crate::gossip::frames::sample::Sample;
+use crate::gossip::frames::widths::{choose_widths, wide_rows};
+use crate::gossip::table::Table;
 use crate::set::StationSet;
-use crate::table::Table;
-use crate::wire::frame::FrameWriter;
-use crate::wire::layout::Layout;
 use crate::wire::mix::mix;
-use crate::wire::parity::{CHECK_BITS, MAX_PARITIES, Parities};
-use crate::wire::rows::RowCode;
-use crate::wire::sample::Sample;
-use crate::wire::widths::{choose_widths, wide_rows};
 
 /// A bit more in every parity costs about as much as this many wide rows, which go plain.
 const WIDE_ROWS_PER_PARITY_BIT: usize = 4;

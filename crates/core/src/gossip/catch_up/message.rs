@@ -6,20 +6,13 @@ use crate::LEARNABLE_RUNS;
 use crate::book::Digest;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 use crate::wire::blob::{Combination, GENERATION, MAX_PIECES, Share};
-use crate::{MAX_STATIONS, Run, StationId, TAG_LEN};
+use crate::{MAX_STATIONS, Run, StationId};
 
 const KIND_BITS: u32 = 2;
 const AGE_BITS: u32 = LEARNABLE_RUNS.ilog2();
 const TAG_BITS: u32 = width_of(MAX_STATIONS as u64);
 const INDEX_BITS: u32 = MAX_PIECES.ilog2();
 const GENERATION_BITS: u32 = (MAX_PIECES / GENERATION).ilog2();
-
-/// The bytes of a frame's body that are no piece: the header and the rest of the message.
-const OVERHEAD: usize = 30;
-
-pub(crate) fn piece_len(frame_len: usize) -> usize {
-    frame_len - TAG_LEN - OVERHEAD
-}
 
 /// Names a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -132,10 +125,11 @@ impl Message {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::frame::{FrameReader, FrameWriter};
-    use crate::wire::header::{CallSign, Header, Name, Progress};
-    use crate::wire::layout::Layout;
-    use crate::{Class, Timing};
+    use crate::fleet::timing::piece_len;
+    use crate::gossip::frames::frame::{FrameReader, FrameWriter};
+    use crate::gossip::frames::header::{CallSign, Header, Name, Progress};
+    use crate::gossip::frames::layout::Layout;
+    use crate::{Class, TAG_LEN, Timing};
 
     fn share(topic: Topic, bytes: Vec<u8>) -> Option<(Topic, Share)> {
         let pieces = 0x89AB_CDEF;
