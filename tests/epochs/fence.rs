@@ -2,6 +2,7 @@
 
 use quiet_mesh_core::{Place, Role};
 use quiet_mesh_scenario::Station;
+use quiet_mesh_station::Folder;
 use serde_json::json;
 
 use crate::common::printed;
@@ -55,6 +56,10 @@ fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away(
         result["sum"] == 255 - 8 && result["relays_down"] == json!([])
     });
     assert!(fleet.result(3, FIRST_RUN).is_null());
+    for &id in fleet.stations.keys() {
+        let store = Folder::of(&fleet.dir().join("fleet"), id as u16).store();
+        assert_eq!(store.exists(), id < ROVERS, "a relay keeps no input");
+    }
 }
 
 #[test]

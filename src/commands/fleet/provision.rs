@@ -201,6 +201,16 @@ impl Provision {
                 last.epoch
             ));
         }
+        let came_with_last = |id| {
+            roster.has_stayed_since(last.epoch, id)
+                && !roster.has_stayed_since(last.epoch.saturating_sub(1), id)
+        };
+        if self.over_the_air && run <= last.first_run && roster.ids().any(came_with_last) {
+            steps.push(format!(
+                "Hardware that came with epoch {} hears nothing before run {}, so it needs that command too, with --catch-up.",
+                last.epoch, last.first_run
+            ));
+        }
         if self.without_old_quorum {
             steps.push(format!(
                 "Epoch {0} needs no quorum of epoch {1}. It goes on from the latest run that its own rovers have saved, so any later one that the others have committed is undone: its inputs, state and orders. Stop those others first, or both commit runs of the same numbers.",

@@ -267,3 +267,25 @@ fn shorter_runs_and_a_reinstated_rover_cost_one_run_and_no_tally() {
     site.play_through(4);
     assert_eq!(site.census(3, 4), (4, 9));
 }
+
+#[test]
+fn hardware_that_waits_for_a_superseded_epoch_joins_the_later_one() {
+    let mut site = Site::start(&rovers(5));
+    site.add(0, 1, "a");
+    site.play_through(0);
+    let far = provision_next(&mut site, 5, 50_000, &[]);
+    site.stop(4);
+    fs::remove_dir_all(site.folder(4).path()).unwrap();
+    copy_folder(Folder::of(&far, 4).path(), site.folder(4).path());
+    let running = Running::start(site.open(&site.folder(4)).unwrap());
+    site.stations.insert(4, running);
+    install(&site, 0, Folder::of(&far, 0)).unwrap();
+    let near = provision_next(&mut site, 5, 2, &[]);
+    for id in 0..5 {
+        install(&site, id, Folder::of(&near, id)).unwrap();
+    }
+    site.play_through(1);
+    await_epoch(&mut site, 2);
+    site.play_through(3);
+    assert_eq!(site.census(4, 3), (5, 1));
+}
