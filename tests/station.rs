@@ -6,13 +6,15 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
 
 use common::process::Process;
 use common::{assert_refused, json, printed, run};
-use quiet_mesh_client::Timestamp;
+use quiet_mesh_client::{Submission, Timestamp};
+use quiet_mesh_station::{Folder, Roster};
 use quiet_mesh_testing::{eventually, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -28,7 +30,8 @@ fn await_log(dir: &Path, log: &str, words: &str) {
 fn start_fleet(dir: &Path) -> Vec<Process> {
     fs::create_dir(dir.join("mesh")).unwrap();
     let settings = "range_m = 100\nruns = 1\nalgorithms = [\"census\", \"min\"]\n\
-                    [class]\nstations = 4\nmax_diameter = 1\nmin_degree = 3\nmax_degree = 3\n";
+                    [class]\nstations = 4\nmax_diameter = 1\nmin_degree = 3\nmax_degree = 3\n\
+                    save_ms = 1\n";
     fs::write(dir.join("mesh/scenario.toml"), settings).unwrap();
     let roster = "id,x_m,y_m,name\n0,0,0,Ada\n1,1,0,Bo\n2,2,0,Cy\n3,3,0,Di\n";
     fs::write(dir.join("mesh/stations.csv"), roster).unwrap();
@@ -224,32 +227,76 @@ fn an_export_marks_the_runs_that_it_lacks_and_fills_them_from_a_stopped_station(
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn over_5000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes() {
+fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    printed(
+        dir,
+        "generate canyon --stations 16 --length 800 --faults 0 --fence sides --out mesh",
+    );
+    printed(dir, "provision mesh --out fleet");
+    let _channel = Process::start(
+        dir,
+        "channel mesh --dir air --hold --clock virtual",
+        "air.log",
+    );
+    let roster = Roster::load(&dir.join("fleet")).unwrap();
+    let start = |id: u16| (id, Process::station(dir, id.into()));
+    let mut stations = BTreeMap::from_iter(roster.ids().map(start));
+    assert_eq!(play_through(dir, 0)["result"]["relays_down"], json!([]));
+    assert_eq!(json(dir, "status fleet/station-1")["alarms"], json!([]));
+
+    // An outer guard at the end, which no rover needs.
+    let relay = stations.pop_last().unwrap().0;
+    assert_eq!(
+        play_through(dir, 2)["result"]["relays_down"],
+        json!([relay])
+    );
+    let status = printed(dir, "status fleet/station-1");
+    let is_named = status.contains(&format!("mend     first relay {relay} at"));
+    assert!(is_named && status.contains("relays are down"), "{status}");
+
+    stations.retain(|id, _| !(6..16).contains(id));
+    let abort = &play_through(dir, 5)["abort"];
+    let told = [
+        &abort["reason"],
+        &abort["rovers_heard"],
+        &abort["fence_heard"]["relays"],
+    ];
+    assert_eq!(
+        json!(told),
+        json!(["too-few-rovers", 6, stations.len() - 6])
+    );
+    let status = printed(dir, "status fleet/station-1");
+    assert!(
+        status.contains("every run since run 3 has aborted"),
+        "{status}"
+    );
+}
+
+#[test]
+fn over_1000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
     let dir = TempDir::new().unwrap();
     let dir = dir.path();
     let processes = start_fleet(dir);
-    let store = dir.join("fleet/station-0/state/store.redb");
+    let folder = Folder::new(dir.join("fleet/station-0"));
     let mut marks = Vec::new();
-    // The keys in memory stop growing at 2,048, before the mark that is judged.
-    for run in 0..5000 {
-        printed(dir, "submit fleet/station-0 --add 1");
-        printed(dir, "submit fleet/station-0 --add 2");
-        assert_eq!(play_through(dir, run)["result"]["sum"], 3 * (run + 1));
-        if (run + 1) % 500 == 0 {
-            let (private, peak) = (processes[0].memory("RssAnon"), processes[0].memory("VmHWM"));
-            let disk = fs::metadata(&store).unwrap().len() / 1024;
-            println!(
-                "{} runs: {private} KiB private, {peak} KiB at most, a store of {disk} KiB",
-                run + 1
-            );
-            marks.push((private, peak, disk));
+    // The keys in memory stop growing at 2,048, before the first mark that is judged.
+    for last in (49..1000).step_by(50) {
+        for input in 0..250 {
+            let submission = Submission::add(1).key(format!("{last}-{input}"));
+            folder.client().submit(&submission).unwrap();
         }
+        assert_eq!(play_through(dir, last)["result"]["sum"], 5 * (last + 1));
+        let (private, peak) = (processes[0].memory("RssAnon"), processes[0].memory("VmHWM"));
+        let disk = folder.store().metadata().unwrap().blocks() / 2;
+        println!("run {last}: {private} KiB private, {peak} KiB at most, {disk} KiB on the disk");
+        marks.push((private, peak, disk));
     }
-    let (half, end) = (marks[4], marks[9]);
-    assert!(end.0 <= half.0 + 256 && end.1 <= 16 << 10);
-    // An outcome takes about 260 bytes and a key 120, and redb doubles its file when it is full.
-    assert!(end.2 <= 2 * (half.2 + 2500 * 500 / 1024));
+    let (half, end) = (marks[9], marks[19]);
+    assert!(end.0 <= half.0 + 52 && end.1 <= 16 << 10);
+    // With the room that is left in their pages, a run's records take 630 bytes, and a key 120.
+    assert!(end.2 - half.2 <= 500 * (630 + 5 * 120) * 5 / 4 / 1024);
 }
 
 #[test]

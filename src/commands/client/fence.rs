@@ -30,10 +30,14 @@ pub(super) fn lines(FenceReport { run, upkeep }: &FenceReport) -> Vec<(&'static 
                 .map(|text| (label, text)),
         );
     };
+    let doubt = match upkeep.cut_off.is_empty() {
+        true => "",
+        false => ", unless it is served behind a break",
+    };
     let unserved = upkeep
         .unserved
         .iter()
-        .map(|it| format!("floor {}", stretch(it)));
+        .map(|it| format!("floor {}{doubt}", stretch(it)));
     list("unserved", unserved.collect());
     let weak = upkeep.weak.iter().map(|it| {
         let (id, at, count) = (it.station, place(it.place), it.cuts_off);

@@ -17,7 +17,7 @@ use super::events::{Cursor, Events};
 use super::http::{Feed, Response};
 use super::journal::Journal;
 use super::lobby::Lobby;
-use super::records::Records;
+use super::records::{Records, is_settled};
 use super::{OPENAPI, alarms, metrics, orders, status};
 use crate::Folder;
 use crate::daemon::{Notice, Shared};
@@ -204,7 +204,7 @@ impl Handlers {
     async fn catch_up(&self) -> bool {
         let caught_up = async {
             let ended = self.shared.ask_last_run().await;
-            while self.shared.lock().last_run < ended {
+            while ended.is_some_and(|run| !is_settled(&self.shared.lock(), run)) {
                 self.news.notified().await;
             }
         };

@@ -117,6 +117,6 @@ pub(super) fn saved_report(
 }
 
 /// Whether the store has the last word on `run`.
-fn is_settled(state: &State, run: Run) -> bool {
+pub(super) fn is_settled(state: &State, run: Run) -> bool {
     Some(run) <= state.last_run && !state.node.is_saving(run)
 }

@@ -37,10 +37,10 @@ impl Saves {
     }
 
     /// Ends the one under way, before `next_run` has started.
-    pub(super) fn end(&mut self, allowed: Duration, next_run: Run) {
+    pub(super) fn end(&mut self, allowed: Duration, next_run: Option<Run>) {
         let taken = self.taken();
         self.slowest = self.slowest.max(taken);
-        self.late_until = (taken > allowed).then_some(next_run).or(self.late_until);
+        self.late_until = next_run.filter(|_| taken > allowed).or(self.late_until);
         (self.began, self.waited) = (None, taken - self.waited);
     }
 

@@ -268,7 +268,9 @@ impl State {
     }
 
     pub(super) fn written(&mut self, error: Option<String>) {
-        let next_run = self.node.status().time.map_or(0, Time::next_run);
+        // A clock that waits lets no save be late.
+        let now = self.node.status().time.filter(|_| !self.clock_waits);
+        let next_run = now.map(Time::next_run);
         self.saves.end(self.save_time(), next_run);
         self.counts.writes += 1;
         self.counts.failed_writes += u64::from(error.is_some());

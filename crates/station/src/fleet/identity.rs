@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Catalog, Fleet, Keys, Role, Run, Serial, Site, StationId, Time, erase_stack,
+    Catalog, Fleet, Keys, Role, Run, ScheduleKind, Serial, Site, StationId, Time, erase_stack,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -74,8 +74,14 @@ impl Identity {
         let mut card: Card = parse_versioned(&text).with_context(damaged(CARD))?;
         let mut extras = Extras::new();
         for name in EXTRAS {
+            let is_needed = match name {
+                RECIPIENT => card.format > 1,
+                SITE => card.roster.class.schedule == ScheduleKind::Apertures && card.format > 1,
+                FENCE => card.roster.class.schedule == ScheduleKind::Cells,
+                _ => false,
+            };
             match fs::read(path.join(name)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) if error.kind() == ErrorKind::NotFound && !is_needed => {}
                 read => _ = extras.insert(name, Zeroizing::new(read.with_context(damaged(name))?)),
             }
         }
