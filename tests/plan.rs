@@ -157,7 +157,7 @@ fn a_link_that_apertures_cannot_carry_is_marked() {
     let [near, far] = [150, 240].map(plan);
     assert_eq!(
         near["long_links"],
-        serde_json::json!({"rovers_beyond": 0, "links": []})
+        serde_json::json!({"bound": 0.9, "rovers_beyond": 0, "links": []})
     );
     assert_eq!(far["long_links"]["rovers_beyond"], 15);
     assert_eq!(

@@ -121,8 +121,9 @@ fn thirty_kilometres_keep_their_budget() {
         ..CanyonRecipe::new(800)
     };
     for (layout, relay_range_m, most, served) in [
-        (FenceLayout::Sides, 250.0, 517, 0.995),
-        (FenceLayout::Floor, 250.0, 406, 0.97),
+        (FenceLayout::Sides, 250.0, 517, 0.993),
+        (FenceLayout::Floor, 250.0, 406, 0.965),
+        (FenceLayout::Floor, 500.0, 300, 0.985),
     ] {
         let mut scenario = on(recipe.ground().lines);
         scenario.relays.relay_range_m = Some(relay_range_m);
@@ -153,15 +154,7 @@ fn a_line_in_pieces_gets_the_fence_of_the_whole() {
     for layout in [FenceLayout::Sides, FenceLayout::Floor] {
         let whole = fenced(on(vec![line([(0.0, 0.0), (3e3, 0.0)])]), layout);
         let pieces = fenced(on([0, 7, 2, 9, 4, 1, 6, 3, 8, 5].map(piece).into()), layout);
-        assert_eq!(whole.stations.len(), pieces.stations.len());
-        for station in &pieces.stations {
-            assert!(
-                whole
-                    .stations
-                    .iter()
-                    .any(|it| it.place.distance(station.place) < 6.0)
-            );
-        }
+        assert_eq!(whole.fence(), pieces.fence());
     }
 }
 

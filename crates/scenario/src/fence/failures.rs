@@ -1,7 +1,7 @@
 //! What failures of relays do to a fence.
 
 use petgraph::unionfind::UnionFind;
-use quiet_mesh_core::{Fence, FenceMap};
+use quiet_mesh_core::{Fence, FenceCells, FenceMap, Place};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
@@ -42,18 +42,22 @@ impl Scenario {
                     .map(move |&b| [a, b])
             })
             .collect();
-        let served = places.par_chunks(PLACES).enumerate().map(|(draw, places)| {
-            let up = who_is_up(fence, down_share, draw);
-            (places.iter())
-                .filter(|&&place| serves(map, place, 0.0, |it| up[it]))
-                .count()
-        });
         Resilience {
             down_share,
-            served_share: served.sum::<usize>() as f64 / places.len().max(1) as f64,
+            served_share: served_share(map, &places, down_share),
             break_chance: break_chance(fence, &links, down_share, draws),
         }
     }
+}
+
+/// The share of `places` from which a rover may speak, with a new draw of who is down for every few.
+pub(super) fn served_share(cells: &FenceCells, places: &[Place], down_share: f64) -> f64 {
+    let served = places.par_chunks(PLACES).enumerate().map(|(draw, places)| {
+        let up = who_is_up(cells.fence(), down_share, draw);
+        let is_served = |place: &&Place| serves(cells, **place, 0.0, |it| up[it]);
+        places.iter().filter(is_served).count()
+    });
+    served.sum::<usize>() as f64 / places.len().max(1) as f64
 }
 
 fn who_is_up(fence: &Fence, down_share: f64, draw: usize) -> Vec<bool> {
@@ -61,12 +65,7 @@ fn who_is_up(fence: &Fence, down_share: f64, draw: usize) -> Vec<bool> {
     (fence.relays.iter().map(|_| !rng.random_bool(down_share))).collect()
 }
 
-pub(super) fn break_chance(
-    fence: &Fence,
-    links: &[[usize; 2]],
-    down_share: f64,
-    draws: usize,
-) -> f64 {
+fn break_chance(fence: &Fence, links: &[[usize; 2]], down_share: f64, draws: usize) -> f64 {
     let breaks = |&draw: &usize| {
         let up = who_is_up(fence, down_share, draw);
         let parts = parts(links, &up);

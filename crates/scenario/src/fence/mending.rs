@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use super::failures::{links, parts};
+use super::failures::{links, parts, served_share};
 use super::outline::{Outline, coord, place};
 use super::rows::{CROWD, SPACING};
 use super::service::{needed_at, serves, unserved};
@@ -23,6 +23,10 @@ use crate::Scenario;
 const MAX_ROUNDS: usize = 16;
 /// The most places of one gap at which a new relay is judged.
 const JUDGED: usize = 100;
+/// With this share of its relays down, a sturdy fence serves this share of the floor.
+const STURDY: (f64, f64) = (0.05, 0.993);
+/// The places at which that is measured.
+const TRIED: usize = 100_000;
 /// The floor that may hang on one relay of a sturdy fence, in square ranges.
 const FRAIL: f64 = 0.06;
 /// The places drawn from a square range of floor to find what hangs on each relay.
@@ -72,12 +76,17 @@ impl Terrain<'_> {
         })
     }
 
-    /// Appends stops until little floor hangs on any one relay, as it does in bends and forks.
+    /// Appends stops where much floor hangs on one relay, as it does in tight bends, but only until
+    /// the fence is sturdy: its most crowded spot sets the colours and the period for all of it.
     pub(super) fn reinforce(&self, stops: &mut Vec<Stop>) -> Result<()> {
         let area_m2 = self.scenario.range_m.powi(2) / DRAWS;
         let count = (self.floor.area_m2() / area_m2) as usize;
         let drawn = self.floor.draw(count, &mut StdRng::seed_from_u64(0));
+        let tried = self.floor.draw(TRIED, &mut StdRng::seed_from_u64(1));
         self.patch(stops, |cells| {
+            if served_share(cells, &tried, STURDY.0) >= STURDY.1 {
+                return Vec::new();
+            }
             let needs = |&place: &Place| {
                 let needed = needed_at(cells, place).into_iter();
                 needed.map(move |relay| (relay, Unserved { place, area_m2 }))

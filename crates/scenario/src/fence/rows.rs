@@ -1,14 +1,13 @@
 //! The rows of a fence, which follow the contours of the floor.
 
 use geo::{
-    BooleanOps, Buffer, Coord, Densify, Euclidean, LineString, MultiLineString, MultiPolygon,
-    Simplify,
+    BooleanOps, BoundingRect, Buffer, Coord, Densify, Euclidean, LineString, MultiLineString,
+    MultiPolygon, Simplify,
 };
-use quiet_mesh_core::Place;
+use quiet_mesh_core::{Ground, GroundPoint, Place};
 use rayon::prelude::*;
 use rstar::RTree;
 
-use super::failures::{break_chance, links};
 use super::outline::{coord, place, polygons};
 use super::{FenceDuty, FenceLayout, Stop};
 use crate::Scenario;
@@ -19,11 +18,9 @@ pub(super) const SPACING: f64 = 0.952;
 pub(super) const CROWD: f64 = 0.3;
 /// A row is walked in steps of this many ranges.
 const STEP: f64 = 0.004;
-/// How many starts are tried for a ring of relays.
-const PHASES: usize = 12;
-/// Layings are compared with many relays down, so that few draws tell them apart.
-const TRIAL_DOWN_SHARE: f64 = 0.1;
-const TRIAL_DRAWS: usize = 1_000;
+/// A row takes one more relay if that moves its others this many ranges in all further into the
+/// gaps of the other rows. Rows drift against each other in every bend.
+const RELAY_PRICE: f64 = 3.0;
 
 /// The distances of a layout, in metres.
 struct Pattern {
@@ -47,8 +44,11 @@ impl Pattern {
         let reach = relay_range_m.min(2.0 * range_m) / range_m;
         let (first_inset, listener_spacing, outside, guard_spacing) = match (layout, on_masts) {
             (FenceLayout::Sides, false) => (0.0, SPACING, 0.44, SPACING * reach),
-            (FenceLayout::Floor, false) => (0.3, 0.9, 0.4, 0.9 * reach),
-            (_, true) => (0.3, 0.82, 0.5 * reach, SPACING * reach),
+            (FenceLayout::Floor, false) => (0.3, 0.904, 0.42, 0.904 * reach),
+            (FenceLayout::Sides, true) => {
+                (0.0, SPACING * reach.min(1.4), 0.5 * reach, SPACING * reach)
+            }
+            (FenceLayout::Floor, true) => (0.3, 0.82, 0.5 * reach, SPACING * reach),
         };
         Pattern {
             first_inset_m: first_inset * range_m,
@@ -66,8 +66,10 @@ impl Pattern {
 pub(super) fn rows(scenario: &Scenario, layout: FenceLayout, keep_out: &MultiPolygon) -> Vec<Stop> {
     let range_m = scenario.range_m;
     let pattern = Pattern::of(layout, range_m, scenario.relay_range_m());
-    let (ground, step_m) = (scenario.ground.as_ref(), STEP * range_m);
-    let floor = polygons(ground, &scenario.areas, pattern.least_width_m).simplify(step_m / 2.0);
+    let step_m = STEP * range_m;
+    let ground = scenario.ground.as_ref().map(|it| in_one_piece(it, step_m));
+    let floor =
+        polygons(ground.as_ref(), &scenario.areas, pattern.least_width_m).simplify(step_m / 2.0);
     let contour = |outward_m: f64| -> Vec<LineString> {
         let grown = match outward_m {
             0.0 => floor.difference(keep_out),
@@ -86,97 +88,91 @@ pub(super) fn rows(scenario: &Scenario, layout: FenceLayout, keep_out: &MultiPol
     if let Some(ground) = ground.filter(|_| pattern.down_the_middle) {
         let lines = ground.lines.iter();
         let lines = lines.map(|line| line.iter().map(|it| coord(it.place)).collect());
-        listeners.extend(keep_out.clip(&MultiLineString(joined(lines.collect(), step_m)), true));
+        listeners.extend(keep_out.clip(&MultiLineString(lines.collect()), true));
     }
-    let guards = contour(pattern.outside_m);
-    let kinds = [
-        (listeners, pattern.listener_spacing_m, FenceDuty::Listener),
-        (guards, pattern.guard_spacing_m, FenceDuty::Guard),
-    ];
-    let rows: Vec<(Vec<Vec<Coord>>, FenceDuty)> = (kinds.iter())
-        .flat_map(|(lines, spacing_m, duty)| {
-            lines
-                .iter()
-                .map(|it| (ways_to_lay(it, *spacing_m, step_m), *duty))
-        })
-        .collect();
-
-    let first_ring = rows.iter().position(|it| it.0.len() == PHASES);
-    // Rows drift against each other in bends, and long stretches in step break most easily.
-    let layings = (0..PHASES).into_par_iter().map(|phase| {
-        let mut laid = Laid {
-            range_m,
-            stops: Vec::new(),
-            index: RTree::new(),
-        };
-        for (nth, (ways, duty)) in rows.iter().enumerate() {
-            let is_free = Some(nth) == first_ring;
-            laid.add_best_of(if is_free { &ways[phase..=phase] } else { ways }, *duty);
-        }
-        let fence = scenario.fence_at(&laid.stops);
-        (
-            break_chance(&fence, &links(&fence), TRIAL_DOWN_SHARE, TRIAL_DRAWS),
-            laid.stops,
-        )
-    });
-    let layings: Vec<_> = layings.collect();
-    let best = layings.into_iter().min_by(|a, b| a.0.total_cmp(&b.0));
-    best.expect("there are phases").1
-}
-
-/// The stops of a row along a line, or those of a ring from each of several starts.
-fn ways_to_lay(line: &LineString, spacing_m: f64, step_m: f64) -> Vec<Vec<Coord>> {
-    let mut steps = Euclidean.densify(line, step_m).0;
-    if !line.is_closed() {
-        return vec![even_stops(&steps, spacing_m)];
-    }
-    steps.pop();
-    // A start that does not depend on how the ground was cut into pieces.
-    let corner = |at: &usize| steps[*at].x + steps[*at].y / 7.0;
-    let first = (0..steps.len()).min_by(|a, b| corner(a).total_cmp(&corner(b)));
-    let way = |phase: usize| {
-        let shift = (spacing_m / step_m) as usize * phase / PHASES;
-        let start = (first.unwrap_or(0) + shift) % steps.len();
-        let mut row = even_stops(&[&steps[start..], &steps[..=start]].concat(), spacing_m);
-        row.truncate((row.len() - 1).max(1));
-        row
+    let mut laid = Laid {
+        range_m,
+        seeks_gaps: true,
+        stops: Vec::new(),
+        index: RTree::new(),
     };
-    (0..PHASES).into_par_iter().map(way).collect()
+    for line in &listeners {
+        laid.add_row(line, pattern.listener_spacing_m, FenceDuty::Listener);
+    }
+    // A single row has no other to lean on, so its guards stand abreast of it.
+    laid.seeks_gaps = !pattern.down_the_middle;
+    for ring in &contour(pattern.outside_m) {
+        laid.add_row(ring, pattern.guard_spacing_m, FenceDuty::Guard);
+    }
+    laid.stops
 }
 
 /// The rows so far.
 struct Laid {
     range_m: f64,
+    /// Whether a row stands as far from the others as it can, or as near.
+    seeks_gaps: bool,
     stops: Vec<Stop>,
     index: RTree<Coord>,
 }
 
 impl Laid {
-    /// Of the ways to lay a row, takes the one that stands best in the gaps of the others.
-    fn add_best_of(&mut self, ways: &[Vec<Coord>], duty: FenceDuty) {
-        let rooms = ways.iter().map(|row| (self.room(row), row));
-        let best = rooms.max_by(|a, b| a.0.total_cmp(&b.0));
-        for &stop in best.expect("a row can be laid").1 {
-            let crowd = self
-                .index
-                .locate_within_distance(stop, (CROWD * self.range_m).powi(2));
-            if crowd.count() == 0 {
-                self.index.insert(stop);
-                self.stops.push(Stop::new(place(stop), duty));
+    /// A ring is laid in halves, so that its way back stands in the gaps of its way out.
+    fn add_row(&mut self, line: &LineString, spacing_m: f64, duty: FenceDuty) {
+        let mut steps = Euclidean.densify(line, STEP * self.range_m).0;
+        let mut turn = 0;
+        if line.is_closed() {
+            steps.pop();
+            // The longest way across ends at the canyon's two ends, however it was cut into pieces.
+            let farthest = |from: Coord| {
+                let away_m = |at: &usize| distance_m(steps[*at], from);
+                (0..steps.len())
+                    .max_by(|a, b| away_m(a).total_cmp(&away_m(b)))
+                    .unwrap_or(0)
+            };
+            let corner = line.bounding_rect().map_or(steps[0], |it| it.max());
+            let start = farthest(corner);
+            turn = (farthest(steps[start]) + steps.len() - start) % steps.len();
+            steps.rotate_left(start);
+            steps.push(steps[0]);
+        }
+        for half in [&steps[..=turn], &steps[turn..]] {
+            for stop in self.best_stops(half, spacing_m) {
+                if self.room(stop) > CROWD {
+                    self.index.insert(stop);
+                    self.stops.push(Stop::new(place(stop), duty));
+                }
             }
         }
     }
 
-    /// The mean distance from a stop of `row` to the nearest other relay.
-    fn room(&self, row: &[Coord]) -> f64 {
-        let own = RTree::bulk_load(row.to_vec());
-        let room = |&stop: &Coord| {
-            let others = own.nearest_neighbor_iter(stop).nth(1).into_iter();
-            (others.chain(self.index.nearest_neighbor(stop)))
-                .map(|&it| distance_m(it, stop))
-                .fold(self.range_m, f64::min)
-        };
-        row.iter().map(room).sum::<f64>() / row.len() as f64
+    /// The distance to the nearest relay, in ranges and up to one.
+    fn room(&self, at: Coord) -> f64 {
+        let nearest = self.index.nearest_neighbor(at);
+        nearest.map_or(1.0, |&it| (distance_m(it, at) / self.range_m).min(1.0))
+    }
+
+    /// The stops from the first step to the last that have the most room for their price. They are
+    /// spaced by straight distance, so that a ragged rim costs no more than a smooth one.
+    fn best_stops(&self, steps: &[Coord], spacing_m: f64) -> Vec<Coord> {
+        let sign = if self.seeks_gaps { 1.0 } else { -1.0 };
+        let rooms: Vec<f64> = steps.par_iter().map(|&it| sign * self.room(it)).collect();
+        let price = RELAY_PRICE;
+        // For each step, the worth of the best row that ends there, and its stop before.
+        let mut best = vec![(0.0, 0); steps.len()];
+        for to in 1..steps.len() {
+            let is_near = |&from: &usize| {
+                let away = steps[to] - steps[from];
+                away.x * away.x + away.y * away.y <= spacing_m * spacing_m
+            };
+            let near = (0..to).rev().take_while(is_near);
+            let from = near.max_by(|&a, &b| f64::total_cmp(&best[a].0, &best[b].0));
+            let from = from.unwrap_or(to - 1);
+            best[to] = (best[from].0 + rooms[to] - price, from);
+        }
+        let last = Some(steps.len() - 1);
+        let stops = std::iter::successors(last, |&at| (at > 0).then(|| best[at].1));
+        stops.map(|at| steps[at]).collect()
     }
 }
 
@@ -184,53 +180,40 @@ fn distance_m(a: Coord, b: Coord) -> f64 {
     Place::distance(place(a), place(b))
 }
 
-/// The fewest stops from a line's first step to its last, spread as evenly as that number allows.
-fn even_stops(steps: &[Coord], spacing_m: f64) -> Vec<Coord> {
-    // By straight distance, so that a ragged rim costs no more than a smooth one.
-    let stops = |spacing_m: f64| {
-        let mut stops = vec![steps[0]];
-        for pair in steps.windows(2) {
-            let away = pair[1] - stops[stops.len() - 1];
-            if away.x * away.x + away.y * away.y > spacing_m * spacing_m {
-                stops.push(pair[0]);
-            }
-        }
-        stops.extend(steps.last());
-        stops
-    };
-    let fewest = stops(spacing_m).len();
-    let (mut too_short_m, mut enough_m) = (spacing_m / 2.0, spacing_m);
-    for _ in 0..10 {
-        let tried_m = too_short_m.midpoint(enough_m);
-        match stops(tried_m).len() > fewest {
-            true => too_short_m = tried_m,
-            false => enough_m = tried_m,
-        }
-    }
-    stops(enough_m)
-}
-
-/// Lines, with those that meet end to end made one.
-fn joined(mut lines: Vec<LineString>, within_m: f64) -> Vec<LineString> {
-    let mut whole = Vec::new();
-    lines.reverse();
-    while let Some(LineString(mut line)) = lines.pop() {
+/// The same floor with lines that meet end to end made one, and no point where nothing changes,
+/// so that a fence does not depend on how a map was cut into pieces.
+fn in_one_piece(ground: &Ground, within_m: f64) -> Ground {
+    let (mut pieces, mut lines) = (ground.lines.clone(), Vec::new());
+    pieces.reverse();
+    while let Some(mut line) = pieces.pop() {
         for _ in 0..2 {
             loop {
-                let meets = |end: Coord| distance_m(end, line[line.len() - 1]) <= within_m;
-                let ends = |it: &LineString| [it[0], it[it.0.len() - 1]];
-                let Some(at) = lines.iter().rposition(|it| ends(it).into_iter().any(meets)) else {
+                let meets =
+                    |end: &GroundPoint| end.place.distance(line[line.len() - 1].place) <= within_m;
+                let joins = |it: &Vec<GroundPoint>| meets(&it[0]) || meets(&it[it.len() - 1]);
+                let Some(at) = pieces.iter().rposition(joins) else {
                     break;
                 };
-                let LineString(mut next) = lines.remove(at);
-                if !meets(next[0]) {
+                let mut next = pieces.remove(at);
+                if !meets(&next[0]) {
                     next.reverse();
                 }
                 line.extend(next);
             }
             line.reverse();
         }
-        whole.push(LineString(line));
+        let mut kept: Vec<GroundPoint> = Vec::new();
+        for point in line {
+            if let [.., from, via] = kept[..] {
+                let legs_m = from.place.distance(via.place) + via.place.distance(point.place);
+                let is_straight = legs_m - from.place.distance(point.place) < 1e-6;
+                if is_straight && from.width_m == via.width_m && via.width_m == point.width_m {
+                    kept.pop();
+                }
+            }
+            kept.push(point);
+        }
+        lines.push(kept);
     }
-    whole
+    Ground { lines }
 }
