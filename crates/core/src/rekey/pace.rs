@@ -1,20 +1,39 @@
-//! How long an announcement takes to reach every station.
+//! How long an announcement takes to reach every station. `journal/an-epoch-over-the-air.md` has
+//! the trials that these allowances cover.
 
 use super::fountain::needed_pieces;
-use super::pieces_in;
-use crate::{Fleet, Run};
+use super::{pieces_in, takes_turns};
+use crate::{Fleet, PhaseKind, Run, StationId};
 
-/// The frames that a station must send, on average, for its neighbours one hop on to gain one
-/// frame of pieces. Most are not spare, or are not heard. See `journal/an-epoch-over-the-air.md`.
-const FRAMES_FOR_ONE: u64 = 8;
+/// The laps in which one frame of pieces gets through a mesh's narrowest place.
+const LAPS_A_FRAME: u64 = 24;
 
-/// The whole runs to allow between handing one station of `fleet` an announcement of `len` bytes
+/// The frames of pieces that get through a fence's narrowest place in a run.
+const FRAMES_A_RUN: u64 = 4;
+
+/// The runs that the last piece takes to cross a fence, and rovers to hear that they should listen.
+const RUNS_TO_CROSS_A_FENCE: Run = 4;
+
+/// The whole runs to allow between handing station `id` of `fleet` an announcement of `len` bytes
 /// and that epoch's first run.
-pub fn runs_to_spread(fleet: &Fleet, len: u16) -> Run {
-    let (class, timing) = (fleet.class(), fleet.timing());
-    // A station passes on only what it has checked, so each hop waits for all of it.
-    let frames = needed_pieces(len).div_ceil(pieces_in(timing.frame_len).max(1)) as u64;
-    let hops = class.max_diameter.min(class.stations - 1) as u64;
-    let laps = timing.slots_per_run / timing.lap_slots;
-    (hops * frames * FRAMES_FOR_ONE).div_ceil(laps)
+pub fn runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Run {
+    let timing = fleet.timing();
+    let frames_in = |kind| {
+        let phase = timing.phases().find(|it| it.kind == kind);
+        let pieces = phase.map_or(0, |it| pieces_in(it.frame_len));
+        needed_pieces(len).div_ceil(pieces.max(1)) as u64
+    };
+    let Some(fence) = fleet.class().fence else {
+        // A run is long enough for news to cross its mesh, so only the length adds to it.
+        let laps = timing.slots_per_run / timing.lap_slots;
+        return 1 + (frames_in(PhaseKind::Gossip) * LAPS_A_FRAME).div_ceil(laps);
+    };
+    let parcels = timing.phases().filter(|it| it.kind == PhaseKind::Parcels);
+    let parcels_a_run = parcels.map(|it| it.slots()).sum::<u64>() / (2 * fence.colours as u64);
+    let handing_over = match takes_turns(fleet, id) {
+        true => 0,
+        false => frames_in(PhaseKind::Parcels).div_ceil(parcels_a_run),
+    };
+    let passing_on = frames_in(PhaseKind::Gather).div_ceil(FRAMES_A_RUN);
+    handing_over.max(passing_on) + RUNS_TO_CROSS_A_FENCE
 }
