@@ -57,7 +57,7 @@ enum Cli {
     Audit(Box<commands::audit::Audit>),
     /// Play seeded faults on the real core and store; exit 1 on a breach
     Search(commands::search::Search),
-    /// Size a fleet: its ground, class, schedule, radio, battery, commits, exposure and decoys
+    /// Size a fleet: its ground, class, schedule, radio, battery, commits, exposure and fence
     Plan(Box<commands::plan::PlanOptions>),
     /// Write a scenario folder: a mesh with posts, inputs and faults
     Generate(Box<commands::generate::Generate>),

@@ -204,7 +204,7 @@ fn open_apertures_are_two_ranges_apart_and_none_starves() {
 fn a_station_plans_alone_what_the_fleet_plans_as_it_drives() {
     let (site, class) = (forked(), class(40));
     let roles: Vec<Role> = (0..40)
-        .map(|id| [Role::Rover, Role::Decoy][id % 2])
+        .map(|id| [Role::Rover, Role::Relay][id % 2])
         .collect();
     let mut fleet = FleetPlanner::apertures(&class, &roles, &site);
     let planner = |(id, &role)| Planner::apertures(&class, id, role, &site);

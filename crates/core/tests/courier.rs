@@ -54,8 +54,7 @@ fn any_pieces_of_about_its_length_give_an_announcement_back() {
         assert!(pieces(&mut sender, &keys(0), false).is_empty());
         let mut frames = pieces(&mut sender, &keys(0), true);
         frames.shuffle(&mut rng);
-        let (heard, count) =
-            gather(&mut courier(1, 0, None), &keys(0).for_decoy(), &frames).unwrap();
+        let (heard, count) = gather(&mut courier(1, 0, None), &keys(0), &frames).unwrap();
         // One frame in four is of the roll.
         assert!(
             heard == bytes && count <= len / (timing().frame_len - 48) * 2 + 8,

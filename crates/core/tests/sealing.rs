@@ -35,7 +35,7 @@ fn a_frame_opens_only_in_its_own_slot_run_and_fleet() {
     assert_eq!(opens(&own, 6, 0), None);
     assert_eq!(opens(&own, 7, SLOT), None);
     assert_eq!(opens(&fleet(1, Role::Rover), 6, SLOT), None);
-    assert_eq!(opens(&fleet(0, Role::Decoy), 6, SLOT), None);
+    assert_eq!(opens(&fleet(0, Role::Retired), 6, SLOT), None);
 }
 
 /// Many stations speak in one slot. A cipher with one keystream for a nonce would fail this.
@@ -66,10 +66,10 @@ fn keys_only_move_forward() {
 }
 
 #[test]
-fn a_decoy_has_the_schedule_and_no_seal() {
-    let decoy = keys_at(6).for_decoy();
-    assert_eq!(decoy.schedule_key(7), keys_at(6).schedule_key(7));
-    assert!(Seal::new(&fleet(0, Role::Decoy), &decoy).is_none());
+fn keys_without_a_seal_give_the_schedule_alone() {
+    let keys = keys_at(6).without_seal();
+    assert_eq!(keys.schedule_key(7), keys_at(6).schedule_key(7));
+    assert!(Seal::new(&fleet(0, Role::Retired), &keys).is_none());
 }
 
 #[test]

@@ -29,7 +29,7 @@ pub(crate) fn draw(stations: Option<usize>, rng: &mut impl Rng) -> Setup {
         let mut mesh = small_mesh(stations, rng);
         if rng.random_ratio(1, 10) {
             mesh.stations.push(mesh.stations[0]);
-            roles.push(Role::Decoy);
+            roles.push(Role::Relay);
         }
         let loose = Class::new(roles.len(), 1, 0, 1);
         let mut class = Measures::of_mesh(mesh.clone(), &roles).tightest(&loose);

@@ -53,7 +53,7 @@ impl Keys {
     }
 
     /// The same keys less the one that opens frames.
-    pub fn for_decoy(&self) -> Self {
+    pub fn without_seal(&self) -> Self {
         Keys {
             seal: None,
             ..self.clone()
@@ -81,7 +81,7 @@ impl Keys {
 
     /// The key from which the schedule of `run` is drawn, if these keys can reach that run.
     pub fn schedule_key(&self, run: Run) -> Option<[u8; 32]> {
-        let mut keys = self.for_decoy();
+        let mut keys = self.without_seal();
         keys.advance_to(run)
             .then(|| keys.schedule.derive(b"schedule").0)
     }
@@ -90,7 +90,6 @@ impl Keys {
         self.schedule.derive(b"filler")
     }
 
-    /// From the schedule's chain, so that decoys have it too.
     pub(crate) fn courier_key(&self) -> Key {
         self.schedule.derive(b"courier")
     }

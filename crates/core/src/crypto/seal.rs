@@ -22,7 +22,7 @@ pub struct Seal {
 }
 
 impl Seal {
-    /// The seal of the run that `keys` are at. A decoy has none.
+    /// The seal of the run that `keys` are at. None for keys [without a seal](Keys::without_seal).
     pub fn new(fleet: &Fleet, keys: &Keys) -> Option<Self> {
         let key = keys.seal_key()?.derive(fleet.binding());
         Some(Seal {

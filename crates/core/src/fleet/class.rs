@@ -15,8 +15,6 @@ pub const MAX_STATIONS: usize = 20_000;
 pub enum Role {
     /// Enters an input, relays and votes.
     Rover,
-    /// Plays the schedule with filler, and holds no key to any frame.
-    Decoy,
     /// Held by a rover of an earlier epoch, so that the other ids keep their meaning.
     Retired,
     /// Stands at a public place in the fence, covers, and passes frames on. It has no input and

@@ -26,7 +26,7 @@ impl<D: Drive> World<D> {
     pub(super) fn change_epoch(&mut self, retired: &[StationId]) {
         let old = self.sim.fleet().clone();
         let role = |(id, &role): (StationId, &Role)| match role {
-            Role::Decoy | Role::Relay => role,
+            Role::Relay => role,
             _ if retired.contains(&id) => Role::Retired,
             _ => Role::Rover,
         };

@@ -335,6 +335,6 @@ fn in_fence(fleet: &Fleet) -> Vec<bool> {
 fn keys_for(role: Role, keys: &Keys) -> Keys {
     match role {
         Role::Rover | Role::Relay => keys.clone(),
-        Role::Decoy | Role::Retired => keys.for_decoy(),
+        Role::Retired => keys.without_seal(),
     }
 }

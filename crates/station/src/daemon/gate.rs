@@ -80,7 +80,7 @@ impl Gate {
             next: None,
             shut_out_from: None,
             used,
-            keys: keys.for_decoy(),
+            keys: keys.without_seal(),
             planned_run: None,
             bad_reading: None,
             bad_fix: None,

@@ -74,7 +74,6 @@ impl Watcher {
                 (_, Role::Retired) => "retired",
                 (Power::Down, _) => "down",
                 (Power::Paused, _) => "paused",
-                (Power::Up, Role::Decoy) => "decoy",
                 (Power::Up, Role::Relay) => "relay",
                 (Power::Up, Role::Rover) => "up",
             };
