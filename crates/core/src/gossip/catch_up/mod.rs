@@ -25,14 +25,19 @@ use crate::{Decision, Fleet, LEARNABLE_RUNS, Run, Slot};
 /// The most neighbours that a station answers at a time.
 const MAX_ASKERS: usize = 8;
 
-/// How many of its frames the run under way can do without.
+/// The frames in eight that go to a blob which the run under way needs. It moves as fast as its share,
+/// and is past all the sooner.
+const URGENT_EIGHTHS: u64 = 7;
+
+/// The frames in eight that ask for one. A thin link passes few frames in a run.
+const ASKING_EIGHTHS: u64 = 3;
+
+/// The frames in eight that the run under way can do without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Spare {
-    /// The vote is on, and goes before all else.
-    Voting,
-    None,
-    Few,
-    Most,
+    None = 0,
+    Few = 1,
+    Most = 5,
 }
 
 #[derive(Clone)]
@@ -149,18 +154,10 @@ impl CatchUp {
         });
         let is_urgent = urgent.is_some();
         let share = urgent.or_else(|| self.answer(slot, false, which, part));
-        let lacks_motion = (self.needed.iter()).any(|it| matches!(it, Topic::Motion(_)));
-        let eighths = match (spare, &share) {
-            (Spare::Voting, _) if is_urgent => 4,
-            // A blob moves as fast as its share of frames, and is past all the sooner.
-            _ if is_urgent => 7,
-            // A thin link passes few frames in a run, and this is asked only once the table stands.
-            _ if lacks_motion => 4,
-            (Spare::Voting | Spare::None, _) => u64::from(!self.needed.is_empty()),
-            (_, None) if self.lacking == 0 && self.needed.is_empty() => 0,
-            (Spare::Few, _) if self.needed.is_empty() => 1,
-            (Spare::Most, Some(_)) => 6,
-            _ => 3,
+        let eighths = match self.needed.is_empty() {
+            _ if is_urgent => URGENT_EIGHTHS,
+            false => ASKING_EIGHTHS,
+            true => spare as u64 * u64::from(share.is_some() || self.lacking != 0),
         };
         (turn % 8 < eighths).then(|| Message {
             run: self.run,

@@ -60,11 +60,7 @@ impl Round {
             // With so few entries this late, the station is most likely cut off.
             let is_hopeless = slot >= self.fleet.timing().guard_slot / 2
                 && self.table.len() < self.fleet.quorum();
-            return match self.target() {
-                _ if is_hopeless => Spare::Few,
-                Some(_) => Spare::Voting,
-                None => Spare::None,
-            };
+            return if is_hopeless { Spare::Few } else { Spare::None };
         }
         match self.differing_neighbours(slot) {
             (false, false) => Spare::Most,
