@@ -211,7 +211,7 @@ impl Account {
         if self.standing == Standing::Owner {
             self.durable.head.owned_through = Some(run);
         }
-        self.outbox.expire(run);
+        self.outbox.expire(&self.fleet, run);
         if self.outbox != outbox {
             self.save_outbox();
         }

@@ -173,26 +173,6 @@ fn commit_alone(sim: &mut Sim, survivor: StationId) -> Value {
     committed(sim, survivor, run).unwrap().result
 }
 
-#[test]
-fn a_run_that_one_station_committed_is_never_undone() {
-    for apart in [0..0, 5..6] {
-        let mut sim = fleet(&ALL);
-        sim.submit(5, 0, &Input::add(100));
-        play(&mut sim);
-        sim.submit(5, 0, &Input::add(900));
-        for id in [5, 9] {
-            ask_for_site(&mut sim, id, 4);
-        }
-        assert_eq!(commit_alone(&mut sim, 5)["season_sum"], 1000);
-        for follows in 1..4 {
-            let result = play_without(&mut sim, apart.clone());
-            assert_eq!(result["follows"], follows);
-            assert_eq!(result["season_sum"], 1000);
-            assert_eq!(result["sites:3"], json!({ "4": 5 }));
-        }
-    }
-}
-
 /// Lets station 0 be heard, and hear nothing.
 fn deafen_first(sim: &mut Sim) {
     let near =

@@ -1,3 +1,5 @@
+mod run;
+
 use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::sync::Arc;
@@ -6,14 +8,13 @@ use core::hash::{Hash, Hasher};
 
 use serde::Serialize;
 
-use crate::account::{Account, Decided};
+use crate::account::Account;
 use crate::algorithms::shown;
 use crate::carrier::Carrier;
 use crate::crypto::seal::fill;
 use crate::fenced::Fenced;
 use crate::gossip::Gossiper;
 use crate::storage::intake::Request;
-use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
 use crate::{
     Ack, Decision, Fate, Fleet, Input, Inquiry, Keys, LEARNABLE_RUNS, Order, OrderFate, OrderId,
     OrderRefusal, Outcome, Refusal, Role, Run, RunReport, Screened, Slot, StationId, Store,
@@ -449,105 +450,6 @@ impl Node {
     /// The carrier, while it is in a run.
     fn active(&self) -> Option<&dyn Carrier> {
         self.carrier.as_deref().filter(|_| self.playing.is_some())
-    }
-
-    fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
-        self.close();
-        if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {
-            let missed = before.next_run()..run;
-            let recent = run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2);
-            for run in missed.start.max(recent)..run {
-                self.account.close(run, None, false);
-            }
-            // Two runs are enough for a copy, or for the machine that this is a snapshot of, to be counted.
-            if missed.end - missed.start >= 2 {
-                self.account.doubt(Some(run - 1));
-                self.account.durable.intake.resume(run + 1);
-            }
-        }
-        // An earlier start may have entered this run, voted in it, or saved its outcome.
-        let under_way_at_boot = before.is_none();
-        let may_have_outcome = under_way_at_boot && slot >= self.fleet.timing().guard_slot;
-        if let Some(carrier) = self.carrier.as_mut().filter(|_| !may_have_outcome) {
-            carrier.start_run(&self.keys, under_way_at_boot);
-            self.playing = Some(run);
-        }
-    }
-
-    fn play(&mut self, slot: Slot) {
-        if slot >= self.fleet.timing().guard_slot {
-            self.close();
-        } else if let Some((carrier, _)) = self.carrier.as_mut().zip(self.playing) {
-            carrier.advance(slot);
-            self.take_part();
-        }
-    }
-
-    /// Enters a rover, and saves the run's motion, as each falls due.
-    fn take_part(&mut self) {
-        let playing = self.playing.filter(|_| self.fleet.is_rover(self.id));
-        let Some((carrier, run)) = self.carrier.as_mut().zip(playing) else {
-            return;
-        };
-        if carrier.takes_own_entry()
-            && let Some((entry, bundle)) = self.account.enter(run)
-        {
-            carrier.enter(entry, bundle);
-        }
-        if let Some(motion) = carrier.motion().filter(|_| self.motion_saved != playing) {
-            self.motion_saved = playing;
-            self.account.save_motion(motion);
-        }
-    }
-
-    /// Freezes the run, settles its motion, and saves a rover's outcome.
-    fn close(&mut self) {
-        let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
-            return;
-        };
-        let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
-        let heard_copy = carrier.has_foreign_own_entry();
-        carrier.end_run();
-        let settled = motion.as_ref().map(|motion| motion.settle(&self.fleet));
-        let (book, decision) = settled.map(|it| (Arc::new(it.0), it.1)).unzip();
-        let decision = decision.flatten();
-        match &book {
-            Some(book) => {
-                carrier.hold_book(book.clone());
-                self.account.take_book(book.clone());
-            }
-            None => self.account.book.rehearse(&self.fleet),
-        }
-        if let Some(decision) = decision.as_ref().filter(|_| is_decided) {
-            carrier.hold_decision(run, decision);
-        }
-        if !self.fleet.is_rover(self.id) {
-            return;
-        }
-        let mut decided = None;
-        if let Some(motion) = &motion {
-            match (is_decided, self.unproven.take()) {
-                (false, _) => self.unproven = decision.map(|decision| (run, decision)),
-                (true, earlier) => {
-                    if let Some((run, it)) = earlier.filter(|it| Some(it.0) == motion.follows()) {
-                        carrier.hold_decision(run, &it);
-                        self.learn(run, it);
-                    }
-                    (self.events).extend(decision.is_none().then_some(Event::AlgorithmFailed(run)));
-                    decided = Some(Decided { motion, decision });
-                }
-            }
-        }
-        let closed = self.account.close(run, decided, heard_copy);
-        (self.events).extend(closed.clone_heard.then_some(Event::CloneHeard(run)));
-        (self.events).extend(closed.overflows.then_some(Event::RecoveryOverflow(run)));
-    }
-
-    fn learn(&mut self, run: Run, decision: Decision) {
-        self.unproven.take_if(|it| it.0 == run);
-        if self.fleet.is_rover(self.id) {
-            self.account.saver.save_learned(run, decision);
-        }
     }
 
     fn publish(&mut self) {
