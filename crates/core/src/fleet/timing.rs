@@ -8,6 +8,12 @@ const MIN_BODY_LEN: usize = 66;
 /// The bytes of a body that are no piece, in a frame of gossip that carries a blob.
 const PIECE_OVERHEAD: usize = 30;
 
+/// What a frame of entries spends on all else.
+const HEADER_LEN: usize = 24;
+
+/// Entries have half a run, and bridges pass up to 3.7 frames for each that the entries would fill.
+const BRIDGE_SLACK: f64 = 7.4;
+
 const BLOCK_LAPS: u64 = 8;
 
 /// The second vote, as a share of the time that entries and the first take.
@@ -151,44 +157,50 @@ fn body_len(class: &Class) -> usize {
     (best_body_len(class).min(most)).max(MIN_BODY_LEN + class.stations / 300)
 }
 
-/// Small frames make more laps of the same air time, which is what a deep mesh needs. They grow
-/// with the input, to hold about as many entries, with the roster, to hold part of a set, and as
-/// the cut narrows, since a bridge then limits the run more than depth does.
+/// Small frames make more laps of the same air time, which is what a deep mesh needs. So they are
+/// just large enough that the narrowest place is no slower than the depth.
 fn best_body_len(class: &Class) -> usize {
-    let entries = (36 + class.stations / 100) * (class.input_bits + 11) / 50;
-    // An aperture lets through as much whatever the links across it.
-    let cut = match class.schedule {
-        ScheduleKind::Apertures => return 3 * entries,
-        _ => class.min_cut.min(4),
-    };
-    24 + entries * (3 * cut + 4) / (4 * cut)
+    match class.schedule {
+        ScheduleKind::Apertures => 3 * ((36 + class.stations / 100) * (class.input_bits + 11) / 50),
+        _ => HEADER_LEN + bridge_byte_laps(class).div_ceil(chain_laps(class)) as usize,
+    }
 }
 
-/// The laps that the slowest meshes of the class need. The factors are fitted to the meshes of
-/// the `laps` benchmark.
 fn needed_laps(class: &Class) -> u64 {
-    let stations = class.stations as u64;
-    let degree = class.max_degree.min(class.stations) as u64;
-    let cut = class.min_cut.min(4) as u64;
-    // A chain takes about the same time for each station whatever it is made of, so depth matters
-    // only while it keeps the chain short.
-    let chain = (stations * 194 / 100).min(degree * class.max_diameter as u64 * 11 / 10);
-    // Each link fewer in the cut is felt more where a listener is shared by more neighbours.
-    let chain = chain + chain * (4 - cut) * (45 + 2 * degree) / (250 * cut);
-    let bridge = stations * degree / cut / 16;
-    // The last of a crowd to be heard, or the luck of a long chain.
-    let stragglers = (14 * degree).max(20 * stations.isqrt());
-    let mut laps = chain.max(bridge + chain / 2) + stragglers + 64;
-    // Few links or few stations average out little luck.
-    if cut < 4 || stations < 100 {
-        laps += 120;
-    }
-    laps = laps.max(laps * best_body_len(class) as u64 / body_len(class) as u64);
+    let room = (body_len(class) - HEADER_LEN) as u64;
+    let laps = chain_laps(class).max(bridge_byte_laps(class) / room);
     match class.schedule {
         ScheduleKind::Aloha => aloha_laps(class, laps) + 64,
         ScheduleKind::OneSpeaker | ScheduleKind::Cells => laps,
         ScheduleKind::Apertures => aperture_laps(class).max(APERTURE_LEAST_LAPS),
     }
+}
+
+/// The laps that the deepest meshes of the class need with one speaker. The factors are fitted to
+/// the meshes of the `laps` benchmark.
+fn chain_laps(class: &Class) -> u64 {
+    let stations = class.stations as u64;
+    let degree = class.max_degree.min(class.stations) as u64;
+    let cut = class.min_cut.min(4) as u64;
+    // A chain takes about the same time for each station whatever it is made of, so depth matters
+    // only while it keeps the chain short.
+    let chain = (stations * 26 / 10).min(degree * class.max_diameter as u64 * 3 / 2);
+    // Each link fewer in the cut is felt more where a listener is shared by more neighbours.
+    let chain = chain + chain * (4 - cut) * (45 + 2 * degree) / (250 * cut);
+    // The last of a crowd to be heard, or the luck of a long chain.
+    let stragglers = (19 * degree).max(27 * stations.isqrt());
+    // Few links or few stations average out little luck.
+    let luck = if cut < 4 || stations < 100 { 184 } else { 64 };
+    chain + stragglers + luck
+}
+
+/// The laps that a run would need if a frame held one byte of entries. Each link of the narrowest
+/// cut passes one frame in as many laps as its listener has neighbours.
+fn bridge_byte_laps(class: &Class) -> u64 {
+    let bytes = class.stations * (class.input_bits + 11) / 8;
+    let frame_laps =
+        (class.max_degree.min(class.stations) + 1) as f64 / class.min_cut.min(4) as f64;
+    (bytes as f64 * frame_laps * BRIDGE_SLACK) as u64
 }
 
 /// An order must reach the proposer before the vote. It moves more slowly than an entry, and all

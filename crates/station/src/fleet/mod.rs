@@ -8,6 +8,7 @@ mod install;
 mod key_file;
 mod operator;
 mod provision;
+mod released_period;
 mod roster;
 mod succession;
 mod terrain;

@@ -282,8 +282,14 @@ pub(super) fn serial(epoch: u32, issued_ms: u64) -> Serial {
 /// An identity outlives releases, so a key that its class lacks takes the default.
 fn class_of_any_release<'de, D: Deserializer<'de>>(from: D) -> Result<Class, D::Error> {
     let mut class = serde_json::to_value(Class::new(1, 1, 1, 1)).map_err(Error::custom)?;
-    for (key, value) in Map::deserialize(from)? {
+    let stored = Map::deserialize(from)?;
+    let is_released = !stored.contains_key("save_ms");
+    for (key, value) in stored {
         class[key] = value;
     }
-    Class::deserialize::<Value>(class).map_err(Error::custom)
+    let mut class = Class::deserialize::<Value>(class).map_err(Error::custom)?;
+    if is_released {
+        super::released_period::keep(&mut class);
+    }
+    Ok(class)
 }

@@ -1,0 +1,117 @@
+//! Keeps the run numbers of a fleet that a release before 0.2.0 provisioned.
+//!
+//! A run's number follows from the clock and the time between runs, which is as many of the class's
+//! periods as one run needs. Runs have grown, so that time must be worked out as it was then.
+
+use quiet_mesh_core::{Class, ScheduleKind, Timing};
+
+/// Has runs start as often as they did, and shortens them if they no longer fit.
+pub(super) fn keep(class: &mut Class) {
+    if class.validate().is_err() {
+        return;
+    }
+    class.period_s =
+        (released_run_ns(class).div_ceil(1_000_000_000)).next_multiple_of(class.period_s);
+    let fits = |class: &Class| Timing::of(class).deadline_seconds() <= class.period_s as f64;
+    while !fits(class) {
+        let timing = Timing::of(class);
+        match class
+            .laps
+            .unwrap_or(timing.slots_per_run / timing.lap_slots)
+        {
+            ..=64 if class.save_ms == 1 => return,
+            ..=64 => class.save_ms /= 2,
+            laps => class.laps = Some((laps * 49 / 50).max(64)),
+        }
+    }
+}
+
+/// The length of a run in 0.1.3. This never changes.
+fn released_run_ns(class: &Class) -> u64 {
+    let [
+        stations,
+        diameter,
+        min_degree,
+        max_degree,
+        cut,
+        entry_bits,
+        order_bytes,
+    ] = [
+        class.stations,
+        class.max_diameter,
+        class.min_degree,
+        class.max_degree,
+        class.min_cut.min(4),
+        class.input_bits + 11,
+        class.order_bytes,
+    ]
+    .map(|it| it as u64);
+    let (degree, entries) = (
+        max_degree.min(stations),
+        (36 + stations / 100) * entry_bits / 50,
+    );
+    let chain = (stations * 194 / 100).min(degree * diameter * 11 / 10);
+    let chain = chain + chain * (4 - cut) * (45 + 2 * degree) / (250 * cut);
+    let mut laps = chain.max(stations * degree / cut / 16 + chain / 2);
+    laps +=
+        (14 * degree).max(20 * stations.isqrt()) + 64 + 120 * u64::from(cut < 4 || stations < 100);
+    let least_len = 66 + stations / 300;
+    let mut body_len = least_len.max(24 + entries * (3 * cut + 4) / (4 * cut));
+    let (mut lap_slots, mut with_orders) = (stations, (140, (degree + 1).div_ceil(cut)));
+    match class.schedule {
+        ScheduleKind::Aloha => {
+            laps = laps * 8 / (4 + max_degree.min(24)) + 64;
+            lap_slots = (min_degree + max_degree + 2).div_ceil(2);
+        }
+        ScheduleKind::Apertures => {
+            (body_len, lap_slots, with_orders) = (least_len.max(3 * entries), 128, (125, 8));
+            let frames = stations * entry_bits / (8 * body_len) + 20;
+            laps = ((diameter.min(3 * stations) * 132 + frames * 1_024) / 128).max(768);
+        }
+        _ => {}
+    }
+    if order_bytes > 0 {
+        laps = laps * with_orders.0 / 100 + order_bytes.div_ceil(body_len - 28) * with_orders.1;
+    }
+    let block_slots = (8 * lap_slots).next_multiple_of(64);
+    let blocks = (class.laps.unwrap_or(laps) * lap_slots)
+        .div_ceil(block_slots)
+        .max(8);
+    let (guard_slot, slot_ns) = (
+        (blocks - 1) * block_slots,
+        class.radio.slot_ns(body_len as usize + 16),
+    );
+    let saving_slots = 1_000_000_000_u64.div_ceil(slot_ns).min(guard_slot / 4);
+    (guard_slot + saving_slots.next_multiple_of(block_slots)) * slot_ns
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The lengths are those that 0.1.3 printed.
+    #[test]
+    fn a_released_fleet_s_runs_start_as_often_as_they_did() {
+        for (schedule, min_cut, period_s, run_s, every_s) in [
+            (ScheduleKind::OneSpeaker, 4, 600, 299, 600),
+            (ScheduleKind::OneSpeaker, 2, 600, 459, 600),
+            (ScheduleKind::OneSpeaker, 1, 600, 810, 1_200),
+            (ScheduleKind::Apertures, 4, 30, 29, 30),
+            (ScheduleKind::Apertures, 4, 7, 29, 35),
+            (ScheduleKind::Aloha, 4, 1, 3, 4),
+        ] {
+            let mut class = Class {
+                schedule,
+                min_cut,
+                period_s,
+                ..Class::new(800, 400, 5, 40)
+            };
+            assert!((released_run_ns(&class) as f64 / 1e9 - run_s as f64).abs() < 1.0);
+            assert!(Timing::of(&class).period_ns > every_s * 1_000_000_000);
+            keep(&mut class);
+            let timing = Timing::of(&class);
+            assert_eq!(timing.period_ns, every_s * 1_000_000_000);
+            assert!(timing.deadline_seconds() > 0.9 * every_s as f64);
+        }
+    }
+}
