@@ -6,6 +6,7 @@
 mod airtime;
 mod commits;
 mod covering;
+mod duty;
 mod exposure;
 mod fence;
 mod long_links;
@@ -15,9 +16,10 @@ mod report;
 mod schedules;
 mod splits;
 
-pub use airtime::{RadioDuty, RunCost, ScheduleCost};
+pub use airtime::{RunCost, SEASON_DAYS, ScheduleCost, StationCost};
 pub use commits::Commits;
 pub use covering::covering_class;
+pub use duty::RadioDuty;
 pub use exposure::ExposedPosts;
 pub use fence::{CrewWork, Errand, FenceSummary};
 pub use long_links::{LongLink, LongLinks};

@@ -42,7 +42,7 @@ pub struct PlanReport {
     /// The fleet's own first.
     pub schedules: Vec<ScheduleCost>,
     pub recommended_schedule: ScheduleKind,
-    /// A radio that can be bought, reaches the range, and leaves half the period to spare.
+    /// Of the radios that can be bought and that serve, the one that takes the least energy.
     pub recommended_radio: Option<&'static str>,
     /// The rovers down in `commits` and `splits`.
     pub down: usize,
@@ -120,7 +120,7 @@ impl PlanReport {
                 LongLinks::of(scenario)
             },
             recommended_schedule: schedules::recommend(&schedules),
-            recommended_radio: own.recommended_radio(scenario.class.period_s),
+            recommended_radio: own.recommended_radio(),
             down,
             commits: commits.transpose()?,
             splits: (fence.is_none())

@@ -50,7 +50,7 @@ pub(crate) fn fences(
             relays: choice.ids_of(Role::Relay).len(),
             resilience: map.map(|it| choice.resilience(&it, 0.05, 10_000)),
             schedule: choice.class.schedule,
-            cost: ScheduleCost::of(&choice, algorithm, asked.antenna_m)?.cost,
+            cost: RunCost::of(&choice, algorithm, asked.antenna_m)?,
         })
     };
     let layouts = [Some(FenceLayout::Sides), Some(FenceLayout::Floor), None];

@@ -81,7 +81,7 @@ impl RadioProfile {
     pub const ALL: &[RadioProfile] = &[
         Self::new("wifi-54", rate(54_000_000, 60, 2, 4_095), Band::Mhz2400, [15.0, -10.0, 1.0]).drawing(3.3, [220.0, 63.0, 14.0, 0.02]),
         Self::new("reference", RadioRate::REFERENCE, Band::Mhz2400, [19.5, -10.5, 1.0]).drawing(3.3, [310.0, 63.0, 14.0, 0.02]),
-        Self::new("nrf54l15", rate(4_000_000, 75, 2, 255), Band::Mhz2400, [7.0, -10.0, 1.0]).usable(-90.0, true),
+        Self::new("nrf54l15", rate(4_000_000, 75, 2, 255), Band::Mhz2400, [7.0, -10.0, 1.0]).usable(-90.0, true).drawing(3.0, [10.0, 3.4, 0.5, 0.003]),
         Self::new("nrf54l15-pa", rate(4_000_000, 90, 2, 255), Band::Mhz2400, [20.0, 3.0, 1.0]).usable(-90.0, true).drawing(3.0, [115.0, 5.0, 0.5, 0.003]),
         Self::new("nrf52840", rate(2_000_000, 90, 2, 255), Band::Mhz2400, [0.0, -20.0, 4.0]).drawing(3.0, [4.8, 4.6, 0.5, 0.0015]),
         Self::new("lr2021", rate(1_950_000, 180, 2, 511), Band::Mhz2400, [12.0, -19.5, 0.5]).usable(-99.0, true).drawing(3.3, [22.5, 10.4, 1.8, 0.0014]),

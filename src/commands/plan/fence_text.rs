@@ -123,7 +123,7 @@ pub(super) fn table(options: &[FenceOption]) -> Table {
             name.to_owned(),
             option.relays.to_string(),
             duration(option.cost.air_seconds),
-            joules(option.cost.joules),
+            joules(option.cost.rover.joules),
             down.unwrap_or_default(),
             hides.to_owned(),
         ]);

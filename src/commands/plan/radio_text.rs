@@ -1,63 +1,73 @@
 //! What a report says of radios.
 
 use comfy_table::{Table, presets};
-use quiet_mesh_plan::{DutyLimit, PlanReport, RunCost};
-use quiet_mesh_scenario::{Band, RadioProfile};
+use quiet_mesh_plan::{PlanReport, RunCost, SEASON_DAYS, StationCost};
+use quiet_mesh_scenario::RadioProfile;
 
 use super::figures::{duration, figure, name, percent, rate};
 
 pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     let own = &report.schedules[0];
     let (range_m, antenna_m) = (report.range_m, report.antenna_m);
-    let recommended = own
-        .radios
-        .iter()
-        .find(|it| it.name == report.recommended_radio);
-    let mut lines = vec![match recommended {
-        Some(cost) => format!(
-            "Recommended: {}, with a run of {}. {}",
-            cost.name.unwrap_or_default(),
-            duration(cost.air_seconds),
-            reach(cost, report)
-        ),
-        None => format!(
-            "No radio that can be bought leaves half the period to spare and reaches {range_m} m between antennas {antenna_m} m up (--antenna)."
-        ),
-    }];
-    if own.cost.reach.is_some() && own.cost.name != report.recommended_radio {
-        lines.push(format!(
-            "The fleet's radio is {}. {}",
-            own.cost.name.unwrap_or_default(),
-            reach(&own.cost, report)
+    let recommended = (own.radios.iter()).find(|it| it.name == report.recommended_radio);
+    let mut lines = match recommended {
+        Some(cost) => {
+            let why = match cost.keeps_limits() {
+                true => "the least energy of those that fit and keep Europe's limits",
+                false => "the least energy of those that fit, none of which keeps Europe's limits",
+            };
+            let name = cost.name.unwrap_or_default();
+            let opening = format!(
+                "Recommended: {name}, with a run of {}. It takes {why}.",
+                duration(cost.air_seconds)
+            );
+            radio_lines(&opening, cost, report)
+        }
+        None => vec![format!(
+            "No radio that can be bought fits the period and reaches {range_m} m between antennas {antenna_m} m up (--antenna)."
+        )],
+    };
+    if let Some(name) = own
+        .cost
+        .name
+        .filter(|&it| Some(it) != report.recommended_radio)
+    {
+        lines.extend(radio_lines(
+            &format!("The fleet's radio is {name}."),
+            &own.cost,
+            report,
         ));
     }
-    for (band, label) in [(Band::Mhz2400, "2.4 GHz"), (Band::Mhz868, "868 MHz")] {
-        let chosen = [
-            own.cost.reach.and(Some(&own.cost)),
-            recommended,
-            Some(&own.cost),
-        ];
-        let cost = chosen
-            .into_iter()
-            .flatten()
-            .chain(&own.radios)
-            .find(|it| it.band == Some(band));
-        if let Some((radio, europe)) = cost.and_then(|it| it.name.zip(it.europe)) {
-            let DutyLimit {
-                measure,
-                share,
-                limit,
-                is_kept,
-            } = europe;
-            let verdict = if is_kept { "keeps" } else { "breaks" };
-            lines.push(format!(
-                "At {label}, {radio} {verdict} Europe's limit: {measure} is {}, and may be {}.",
-                percent(share),
-                percent(limit)
-            ));
-        }
-    }
     lines
+}
+
+fn radio_lines(opening: &str, cost: &RunCost, report: &PlanReport) -> Vec<String> {
+    let relay = cost.relay.map(|it| station_line("relay", it));
+    let lines = [
+        format!("{opening} {}", reach(cost, report)),
+        station_line("rover", cost.rover),
+    ];
+    lines.into_iter().chain(relay).collect()
+}
+
+fn station_line(role: &str, cost: StationCost) -> String {
+    let energy = cost.season_watt_hours.map_or(String::new(), |it| {
+        format!(": {} Wh in a season of {SEASON_DAYS} days", figure(it))
+    });
+    let europe = cost.europe.map_or(String::new(), |it| {
+        format!(
+            " The busiest {} Europe's limits: {} is {}, and may be {}.",
+            if it.is_kept { "keeps" } else { "breaks" },
+            it.measure,
+            percent(it.share),
+            percent(it.limit)
+        )
+    });
+    format!(
+        "A {role}'s radio transmits for {} of a run and listens for {}{energy}.{europe}",
+        duration(cost.transmit_seconds),
+        duration(cost.listen_seconds)
+    )
 }
 
 fn reach(cost: &RunCost, report: &PlanReport) -> String {
@@ -65,8 +75,14 @@ fn reach(cost: &RunCost, report: &PlanReport) -> String {
     let Some((reach, (profile, usable))) = cost.reach.zip(usable) else {
         return String::new();
     };
+    let attenuators = match reach.attenuator_db {
+        0.0 => String::new(),
+        db => format!(
+            " Its lowest power is too much for the shortest covers, so every antenna needs an attenuator of {db:.1} dB, or else plan for a longer range."
+        ),
+    };
     format!(
-        "Between antennas {} m up it reaches {:.0} m{}, {} {} m takes {:.1} dBm. Its power has steps of {} dB.",
+        "Between antennas {} m up it reaches {:.0} m{}, {} {} m takes {:.1} dBm. Its power has steps of {} dB.{attenuators}",
         report.antenna_m,
         reach.reach_m,
         if usable.sensitivity_checked {
@@ -111,9 +127,19 @@ fn verdict(cost: &RunCost) -> String {
     if !cost.fits_frame {
         return "no   frame too long".to_owned();
     }
-    let joules = cost
-        .joules
-        .map_or(String::new(), |it| format!("{:>5} J", figure(it)));
+    if !cost.fits_fence {
+        return "no   its power is too coarse for this fence".to_owned();
+    }
+    let watt_hours =
+        |role, it: StationCost| Some(format!("{:>7} Wh a {role}", figure(it.season_watt_hours?)));
+    let energy = [
+        watt_hours("rover", cost.rover),
+        cost.relay.and_then(|it| watt_hours("relay", it)),
+    ];
     let fits = if cost.fits_period { "yes" } else { "no" };
-    format!("{fits:<3} {:>7} {joules}", duration(cost.air_seconds))
+    format!(
+        "{fits:<3} {:>7} {}",
+        duration(cost.air_seconds),
+        energy.into_iter().flatten().collect::<String>()
+    )
 }

@@ -41,7 +41,9 @@ pub(super) fn of(report: &PlanReport) -> String {
         text += &format!("\nEach fence, with the energy of one run:\n{table}\n");
     }
     let (period_s, table) = (report.class.period_s, radio_text::table(report).trim_fmt());
-    format!("{text}\nOne run at one rover, and whether it fits {period_s} s:\n{table}")
+    format!(
+        "{text}\nWhether a run fits {period_s} s, its air time, and the radio's energy for a season:\n{table}"
+    )
 }
 
 fn ground_lines(report: &PlanReport) -> Vec<String> {
@@ -72,7 +74,7 @@ fn ground_lines(report: &PlanReport) -> Vec<String> {
 fn schedule_lines(report: &PlanReport) -> Vec<String> {
     let line = |schedule: &ScheduleCost| {
         let ScheduleCost { cost, duty, .. } = schedule;
-        let energy = cost.joules.map_or(String::new(), |joules| {
+        let energy = cost.rover.joules.map_or(String::new(), |joules| {
             let watt_hours_a_day = joules * 24.0 / cost.cycle_seconds;
             format!(
                 ": at most {} J, {} Wh a day",
@@ -90,10 +92,10 @@ fn schedule_lines(report: &PlanReport) -> Vec<String> {
             "{}: in a run of {} a rover transmits {} ({}; as {} at full power) and listens {}{energy}.{audit}",
             name(schedule),
             duration(cost.air_seconds),
-            duration(cost.transmit_seconds),
+            duration(cost.rover.transmit_seconds),
             percent(duty.transmit_share),
-            duration(cost.full_power_seconds),
-            duration(cost.listen_seconds),
+            duration(cost.rover.full_power_seconds),
+            duration(cost.rover.listen_seconds),
         )
     };
     let mut scores = report
