@@ -2,7 +2,7 @@
 
 use quiet_mesh_core::{
     ApertureRules, ApertureTuning, Class, FULL_RANGE, FleetPlanner, Ground, GroundError,
-    GroundPoint, Place, Plan, Planner, Role, ScheduleKind, Site, SiteError, Timing,
+    GroundPoint, Place, Plan, Planner, Role, ScheduleKind, Site, SiteError, Timing, Unsuited,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -392,4 +392,22 @@ fn smoothing_serves_a_sharp_bend_and_survives_a_tiny_loop() {
     let rules = ApertureRules::new(&class(9), &there_and_back);
     assert!(rules.standpoint(Role::Rover, at(5.0, 0.0)).is_some());
     assert!(!rules.run(&[1; 32]).apertures.is_empty());
+}
+
+#[test]
+fn one_hairpin_unsuits_a_long_ground_and_a_corner_does_not() {
+    let suits = |turns: &[(f64, f64)]| {
+        let places = [(-2e4, 0.0), (0.0, 0.0)].iter().chain(turns);
+        let places = places.map(|&(x_m, y_m)| at(x_m, y_m));
+        site(vec![line(100.0, places)])
+            .ground
+            .suits_apertures(RANGE_M)
+    };
+    assert_eq!(suits(&[(0.0, 2e3)]), Ok(()));
+    for hairpin in [
+        &[(0.0, 200.0), (-1e3, 200.0)][..],
+        &[(0.0, 450.0), (200.0, 450.0), (200.0, 0.0), (3e3, 0.0)],
+    ] {
+        assert_eq!(suits(hairpin), Err(Unsuited::Winding));
+    }
 }

@@ -14,6 +14,9 @@ const HEADER_LEN: usize = 24;
 /// Entries have half a run, and bridges pass up to 3.7 frames for each that the entries would fill.
 const BRIDGE_SLACK: f64 = 7.4;
 
+/// A station that alone joins two crowds passes as much as this many links would.
+const SHARED_STATION_LINKS: f64 = 2.4;
+
 const BLOCK_LAPS: u64 = 8;
 
 /// The second vote, as a share of the time that entries and the first take.
@@ -195,11 +198,12 @@ fn chain_laps(class: &Class) -> u64 {
 }
 
 /// The laps that a run would need if a frame held one byte of entries. Each link of the narrowest
-/// cut passes one frame in as many laps as its listener has neighbours.
+/// cut passes one frame in as many laps as its listener has neighbours. However many links a
+/// cut has, they may all meet in one station.
 fn bridge_byte_laps(class: &Class) -> u64 {
     let bytes = class.stations * (class.input_bits + 11) / 8;
-    let frame_laps =
-        (class.max_degree.min(class.stations) + 1) as f64 / class.min_cut.min(4) as f64;
+    let frame_laps = (class.max_degree.min(class.stations) + 1) as f64
+        / (class.min_cut as f64).min(SHARED_STATION_LINKS);
     (bytes as f64 * frame_laps * BRIDGE_SLACK) as u64
 }
 

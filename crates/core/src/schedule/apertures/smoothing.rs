@@ -19,6 +19,9 @@ const ROUNDS: usize = 200;
 /// In ranges: a line that smoothing has moved by more than this no longer follows its floor.
 const ASTRAY: f64 = 0.1;
 
+/// In ranges: a bend that smoothing moves further, or leaves tighter, is a hairpin. Runs abort there.
+const HAIRPIN: f64 = 0.7;
+
 /// Apertures suit a ground if they fail to follow at most this share of it.
 const UNFIT_SHARE: f64 = 0.1;
 
@@ -34,12 +37,23 @@ pub enum Unsuited {
 }
 
 impl Ground {
-    /// Checks that apertures can follow nearly all of this valid ground.
+    /// Checks that apertures can follow nearly all of this valid ground, and pass every bend.
     pub fn suits_apertures(&self, range_m: f64) -> Result<(), Unsuited> {
         let (mut points, mut wide, mut astray) = (0.0, 0.0, 0.0);
         for line in self.centre_lines() {
             let surveyed = even_points(&line, range_m);
-            for (was, is) in surveyed.iter().zip(smoothed(&surveyed, range_m)) {
+            let smooth = smoothed(&surveyed, range_m);
+            let places = Vec::from_iter(smooth.iter().map(|it| Vector::from(it.place)));
+            if places
+                .windows(3)
+                .any(|it| is_tighter(it, HAIRPIN * range_m))
+            {
+                return Err(Unsuited::Winding);
+            }
+            for (was, is) in surveyed.iter().zip(smooth) {
+                if was.place.distance(is.place) > HAIRPIN * range_m {
+                    return Err(Unsuited::Winding);
+                }
                 points += 1.0;
                 wide += f64::from(was.width_m > VERY_WIDE * range_m);
                 astray += f64::from(was.place.distance(is.place) > ASTRAY * range_m);
@@ -88,10 +102,8 @@ fn smoothed(line: &[GroundPoint], range_m: f64) -> Vec<GroundPoint> {
         let before: Vec<Vector> = points.iter().map(|it| it.place.into()).collect();
         let mut is_smooth = true;
         for (point, three) in points[1..].iter_mut().zip(before.windows(3)) {
-            let (behind, ahead) = (three[1] - three[0], three[2] - three[1]);
-            let turn = (ahead.unit() - behind.unit()).length();
-            if turn * RADIUS * range_m > (behind.length() + ahead.length()) / 2.0 {
-                point.place = (three[1] + (ahead - behind) * 0.25).into();
+            if is_tighter(three, RADIUS * range_m) {
+                point.place = ((three[0] + three[2]) * 0.25 + three[1] * 0.5).into();
                 is_smooth = false;
             }
         }
@@ -100,4 +112,10 @@ fn smoothed(line: &[GroundPoint], range_m: f64) -> Vec<GroundPoint> {
         }
     }
     points
+}
+
+/// Whether three points in a row bend with less than this radius.
+fn is_tighter(three: &[Vector], radius_m: f64) -> bool {
+    let (behind, ahead) = (three[1] - three[0], three[2] - three[1]);
+    (ahead.unit() - behind.unit()).length() * radius_m > (behind.length() + ahead.length()) / 2.0
 }
