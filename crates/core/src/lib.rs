@@ -55,9 +55,9 @@ pub use fleet::{Fleet, FleetError, quorum_of};
 pub use node::{Boot, Event, Node, NodeStatus};
 pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, runs_to_spread};
 pub use schedule::apertures::{
-    Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, ContentionLevel, FenceKind,
-    Ground, GroundError, GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited,
-    advised_cover_backoff, fence_places,
+    Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, ContentionLevel, Ground,
+    GroundError, GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited,
+    advised_cover_backoff,
 };
 pub use schedule::cells::cell_levels;
 pub use schedule::cells::cues::{Cues, Gate, Seat};

@@ -6,7 +6,6 @@
 
 mod aperture;
 mod duty;
-mod fence;
 mod ground;
 mod laying;
 mod packing;
@@ -22,7 +21,6 @@ use alloc::vec::Vec;
 pub use super::levels::ContentionLevel;
 pub use aperture::Aperture;
 pub use duty::{ApertureDuty, Standpoint};
-pub use fence::{FenceKind, fence_places};
 use ground::{CentreLine, Stretches};
 pub use ground::{Ground, GroundError, GroundPoint};
 pub use site::{LINK_BOUNDS, Site, SiteError, advised_cover_backoff};
