@@ -167,7 +167,7 @@ fn open_country_and_small_groups_get_no_ground() {
 #[test]
 fn only_reliable_moves_keep_the_short_links_together() {
     let mut scenario = winding(300).generate(2).unwrap().scenario;
-    scenario.runs = 12;
+    (scenario.runs, scenario.longest_link) = (12, 0.8);
     let mut narrowest_cut = |moves: fn(&Scenario, f64, f64, u64) -> Vec<_>| {
         scenario.moves = moves(&scenario, 1.0, 300.0, 1);
         let cut = |run| {

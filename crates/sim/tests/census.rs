@@ -223,7 +223,7 @@ fn the_timing_of_any_class_is_in_order() {
 }
 
 #[test]
-fn the_customers_class_takes_at_most_360_seconds_of_air() {
-    assert!(Timing::of(&Class::new(800, 400, 5, 40)).air_seconds() <= 360.0);
-    assert!(Timing::of(&Class::new(1000, 400, 5, 40)).air_seconds() <= 600.0);
+fn the_customers_class_fits_two_periods_on_one_speaker() {
+    assert!(Timing::of(&Class::new(800, 400, 5, 40)).deadline_seconds() <= 1_200.0);
+    assert!(Timing::of(&Class::new(500, 250, 5, 40)).deadline_seconds() <= 600.0);
 }

@@ -32,7 +32,7 @@ pub const HOPS_PER_RANGE: usize = 3;
 const APERTURE_HOP_SLOTS: Slot = 132;
 
 /// On apertures, the slots that a run allows for one frame to get through the narrowest place.
-const APERTURE_CUT_SLOTS: Slot = 1_024;
+const APERTURE_CUT_SLOTS: Slot = 2_560;
 
 /// On apertures, the shortest run. A link that few apertures serve is as slow in a fleet of any
 /// size, and the entries, the proposal, the votes and the decision must each cross it.

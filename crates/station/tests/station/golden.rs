@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use quiet_mesh_client::{Fate, RunStatus, Submission};
 use quiet_mesh_core::FORMAT_VERSION;
+use quiet_mesh_station::Roster;
 
 use crate::fixture::*;
 
@@ -20,7 +21,14 @@ fn a_folder_of_each_format_still_runs() {
 }
 
 fn run_a_folder(format: u8) {
-    let mut site = Site::provision(&rovers(4));
+    let card = std::fs::read(golden(format).join("identity/epoch-0/station.json")).unwrap();
+    let card: serde_json::Value = serde_json::from_slice(&card).unwrap();
+    let mut roster = rovers(4);
+    // The others must keep the period that the folder's fleet had.
+    roster.class = serde_json::from_value::<Roster>(card["roster"].clone())
+        .unwrap()
+        .class;
+    let mut site = Site::provision(&roster);
     std::fs::remove_dir_all(site.folder(0).path()).unwrap();
     copy_folder(&golden(format), site.folder(0).path());
     let daemon = site.open(&site.folder(0)).expect(ADVICE);

@@ -74,7 +74,7 @@ impl ApertureTuning {
             tickets: [0, 0, 1, 1, 2, 4, 8, 16],
             ticket_stages: 8,
             gap: 2.0,
-            throw: 1.0 + 0.3 * (longest_link - 0.8).max(0.0),
+            throw: 1.0 + 0.5 * (longest_link - 0.8).max(0.0),
             cover_zone: 1.4,
             fixed_cover: None,
             shared_level: false,
