@@ -13,7 +13,7 @@ use crate::cluster::ClusterSettings;
 
 /// About as many cores as one channel can keep busy. A station works for microseconds at a time,
 /// and waking an idle core for that costs more than the work.
-const VIRTUAL_CORES: usize = 6;
+const VIRTUAL_CORES: usize = 8;
 
 #[derive(Clone)]
 pub(super) struct Program {
@@ -46,8 +46,12 @@ impl Program {
     pub fn command(&self) -> Command {
         let (cores, batch) = (self.cores, self.batch);
         let place = move || {
-            // Both only save time, so a system that refuses them changes nothing else.
+            // These only save time, so a system that refuses them changes nothing else.
             let _ = sched_setaffinity(None, &cores);
+            // With their code at one address, the stations share what the processor has learned of
+            // its branches. Their keys come from a seed, so they have nothing to guard.
+            // SAFETY: it takes a number, and acts at the next exec.
+            unsafe { libc::personality(libc::ADDR_NO_RANDOMIZE as _) };
             if batch {
                 // SAFETY: all zeros is a valid `sched_param`, and it outlives the call.
                 unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
@@ -55,7 +59,7 @@ impl Program {
             Ok(())
         };
         let mut command = Command::new(&self.path);
-        // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
+        // SAFETY: between fork and exec, the closure makes three system calls and allocates nothing.
         unsafe { command.pre_exec(place) };
         command
     }

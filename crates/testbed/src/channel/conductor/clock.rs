@@ -75,6 +75,10 @@ impl Conductor {
                     return Ok(false);
                 }
                 self.announce();
+                if !idle && calendar.0.timetable.is_some() {
+                    // The rovers are woken in any case, and what a hold changes is asked again.
+                    self.cue(calendar);
+                }
             }
             Phase::Announced if standing || self.clock == Clock::Virtual => {
                 let mut on_air = self.seats.iter().filter(|seat| seat.is_on_air());
