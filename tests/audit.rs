@@ -139,6 +139,47 @@ fn one_mesh_gets_a_verdict_a_place_and_a_remedy() {
 }
 
 #[test]
+fn the_commands_of_a_leak_close_it() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    printed(
+        folder,
+        "generate canyon --stations 40 --fence none --out bare",
+    );
+    printed(folder, "generate canyon --stations 40 --out rough");
+    let path = folder.join("rough/scenario.toml");
+    let settings = fs::read_to_string(&path).unwrap();
+    fs::write(
+        path,
+        format!("{settings}\n[impairments]\nposition_error_m = 20\n"),
+    )
+    .unwrap();
+    for mesh in ["bare", "rough"] {
+        let effort = "--rivals 1 --meshes 0 --train 100";
+        let output = run(
+            folder,
+            &format!("audit {mesh} {effort} --test 100 --out {mesh}-audit"),
+        );
+        let words = String::from_utf8(output.stdout).unwrap();
+        assert!(words.contains("LEAK: "), "{words}");
+        let commands = words
+            .lines()
+            .filter_map(|it| it.strip_prefix("    quiet-mesh "));
+        let [plan, again] = Vec::from_iter(commands)[..] else {
+            panic!("{words}");
+        };
+        printed(folder, &format!("{plan} --runs 0"));
+        let words = printed(folder, &format!("{again} {effort} --test 1500"));
+        assert!(words.contains("PASS: "), "{words}");
+    }
+    let few = audit(
+        folder,
+        "bare-fenced --rivals 1 --meshes 0 --train 20 --test 1500 --out few",
+    );
+    assert_eq!(few["verdict"], "inconclusive");
+}
+
+#[test]
 fn pooled_runs_give_away_chokepoints_and_crashes_only_where_they_should() {
     let folder = tempdir().unwrap();
     let line = "pooled --stations 200 --meshes 60 --repeats 1 --runs 5 --schedule one-speaker";

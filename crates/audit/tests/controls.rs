@@ -5,8 +5,8 @@ use quiet_mesh_audit::{
     Subject, Tournament,
 };
 use quiet_mesh_core::{Catalog, ScheduleKind};
-use quiet_mesh_scenario::Scenario;
-use quiet_mesh_scenario::generate::CanyonRecipe;
+use quiet_mesh_scenario::generate::{CanyonRecipe, scatter};
+use quiet_mesh_scenario::{FenceLayout, Scenario};
 
 fn canyon(recipe: CanyonRecipe, schedule: ScheduleKind) -> Scenario {
     let mut scenario = recipe.generate(1).unwrap().scenario;
@@ -144,6 +144,20 @@ fn flaws_in_one_speaker_are_caught() {
             "{control}"
         );
     }
+}
+
+#[test]
+fn real_frames_in_cells_show_rovers_only_if_they_falter() {
+    let mut spread = canyon(CanyonRecipe::new(40), ScheduleKind::Apertures);
+    spread.lay_fence(FenceLayout::Sides).unwrap();
+    let mut camped = spread.clone();
+    scatter(&mut camped, 20, 1);
+    let subjects =
+        [&spread, &camped].map(|it| Subject::new(it.clone(), conditions(""), 1, 0).unwrap());
+    spread.posts = Deployment::Corners.posts(&subjects.each_ref(), 12, None, 1);
+    camped.posts.clone_from(&spread.posts);
+    assert!(!leaks([&spread, &camped], "", "inputs=huge", 30));
+    assert!(leaks([&spread, &camped], "", "control=too-quiet", 30));
 }
 
 #[test]

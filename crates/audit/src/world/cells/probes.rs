@@ -12,7 +12,7 @@ use rand::prelude::*;
 use rayon::prelude::*;
 
 use super::CellRun;
-use crate::world::{Prospect, Subject};
+use crate::world::{Prospect, Subject, a_step_lower};
 
 /// The most cells that are scouted, and the runs of each mesh that are rehearsed.
 const CELLS: usize = 400;
@@ -24,6 +24,9 @@ const STRIDE: usize = 50;
 const CLEAR_M: f64 = 0.05;
 /// The chance that a guard falls silent and no rover knows.
 const UNNOTICED: f64 = 0.005;
+/// The worth of a corner that a rover only just reaches. It shows nothing in a rehearsal, but it is
+/// where a flaw in real stations would.
+const JUST_REACHED: f64 = 0.01;
 
 /// A kind of place in a cell.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -148,14 +151,22 @@ fn discord(run: &CellRun, listener: usize, crowd: usize, earshot: &[RadioPath], 
     if is_called != (spot == Spot::Corner) {
         return 0.0;
     }
-    let (mut covers, mut rovers) = (0, 0);
+    let (mut covers, mut rovers, mut is_marginal) = (0, 0, false);
     for &RadioPath { station, needs, .. } in earshot.iter().filter(|it| it.station != id) {
         covers += i32::from(run.cover(station, colour) >= needs && run.never_fails(station));
-        let mut voices = run.voices(station).iter().filter(|it| it.roll_call == 0);
-        rovers += usize::from(voices.any(|it| it.listener == listener && it.range >= needs));
+        let voices = run.voices(station).iter().filter(|it| it.roll_call == 0);
+        for voice in voices.filter(|it| it.listener == listener && it.range >= needs) {
+            rovers += 1;
+            is_marginal |= a_step_lower(voice.range, map.fence().power_step_db) < needs;
+        }
     }
     let agrees = rovers == if is_called { crowd } else { 0 };
-    if agrees { 0.0 } else { UNNOTICED.powi(covers) }
+    let worth = match agrees {
+        true if is_marginal => JUST_REACHED,
+        true => 0.0,
+        false => 1.0,
+    };
+    worth * UNNOTICED.powi(covers)
 }
 
 pub(in crate::world) fn shifted(from: Place, distance_m: f64, angle: f64) -> Place {
