@@ -18,7 +18,7 @@ pub struct Search {
     /// Play this seed alone, and print every step
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed", "json"])]
     replay: Option<u64>,
-    /// The fleet's size [default: drawn for each seed, from 1 to 24]
+    /// The fleet's rovers [default: drawn for each seed, from 1 to 24]
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_STATIONS as i64))]
     stations: Option<u16>,
     /// The runs with faults in each history, before the calm ones
@@ -27,6 +27,12 @@ pub struct Search {
     /// Also change the epoch, and retire and reinstate rovers
     #[arg(long)]
     epochs: bool,
+    /// Put the rovers in a fence, whose relays fail too
+    #[arg(long)]
+    cells: bool,
+    /// Also keep a state, and send orders, corrections and clears
+    #[arg(long)]
+    orders: bool,
     /// The stations' stores
     #[arg(long, value_enum, default_value_t = StoreKind::Memory)]
     store: StoreKind,
@@ -58,6 +64,8 @@ impl Search {
             stations: self.stations.map(usize::from),
             runs: self.runs,
             epochs: self.epochs,
+            cells: self.cells,
+            orders: self.orders,
             trace: self.replay.is_some(),
         };
         if trial.trace {
@@ -90,8 +98,13 @@ impl Search {
         let stations = self.stations.map(|count| format!(" --stations {count}"));
         let (runs, stations) = (self.runs, stations.unwrap_or_default());
         let store = ["", " --store redb"][usize::from(self.store == StoreKind::Redb)];
-        let epochs = if self.epochs { " --epochs" } else { "" };
-        format!("quiet-mesh search --replay {seed} --runs {runs}{stations}{store}{epochs}")
+        let flags = [
+            (self.epochs, " --epochs"),
+            (self.cells, " --cells"),
+            (self.orders, " --orders"),
+        ];
+        let flags = String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));
+        format!("quiet-mesh search --replay {seed} --runs {runs}{stations}{store}{flags}")
     }
 }
 

@@ -36,7 +36,7 @@ fn term(facts: &Facts, station: StationId, run: Run) -> Span {
     let own = &facts.stations[&station];
     let claim = |run: Run| match facts.decisions.get(&run) {
         Some(decision) if decision.result["coordinator"] != station => 0,
-        _ => u128::from(run) + 1,
+        _ => i128::from(run) + 1,
     };
     let mut earlier = own.outcomes.range(..run).rev();
     let latest = earlier.find(|(_, status)| **status == ToldStatus::Committed);

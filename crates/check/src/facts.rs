@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 
-use crate::{ClockReading, OfferedChange, Run, StationId, Summary, ToldFate, ToldStatus};
+use crate::{
+    ClockReading, OfferedChange, Run, StationId, Summary, ToldFate, ToldOrder, ToldStatus,
+};
 
 /// The field that `ack` lines add to.
 pub(crate) const TALLY: &str = "tally";
@@ -46,6 +48,13 @@ pub(crate) struct Input {
     pub fate: Option<(ClockReading, ToldFate)>,
 }
 
+pub(crate) struct SentOrder {
+    pub to: Option<StationId>,
+    pub last_run: Option<Run>,
+    /// Each answer that differs from the one before.
+    pub told: Vec<(ClockReading, ToldOrder)>,
+}
+
 /// A wipe or a rollback.
 pub(crate) struct DiskLoss {
     pub struck: ClockReading,
@@ -81,6 +90,10 @@ pub(crate) struct Facts {
     pub stations: BTreeMap<StationId, StationFacts>,
     pub decisions: BTreeMap<Run, Decision>,
     pub inputs: Vec<Input>,
+    /// By sender and text.
+    pub orders: BTreeMap<(StationId, String), SentOrder>,
+    /// For each run, the relays that were up and joined throughout, and those that were down.
+    pub relays: BTreeMap<Run, [Vec<StationId>; 2]>,
     pub joined: BTreeMap<Run, Vec<StationId>>,
     /// The runs in which long links join more, and all whom they join.
     pub joined_by_long_links: BTreeMap<Run, Vec<StationId>>,
@@ -101,6 +114,14 @@ impl Facts {
     pub fn rovers(&self) -> Option<usize> {
         let stations = self.summary.stations?;
         Some(stations.saturating_sub(self.summary.decoys.len()))
+    }
+
+    /// How many stations lost a disk in the runs from `first` on, up to the end of `last`.
+    pub fn disks_lost(&self, first: Run, last: Run) -> usize {
+        let span = ClockReading::at(first, 0)..ClockReading::at(last, self.summary.slots_per_run);
+        let has_lost =
+            |it: &&StationFacts| (it.disk_losses.iter()).any(|it| span.contains(&it.struck));
+        self.stations.values().filter(has_lost).count()
     }
 
     /// The first committed run from `from` on that has `station` as a member.

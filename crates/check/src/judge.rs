@@ -4,11 +4,11 @@ use std::collections::HashMap;
 
 use serde_json::Value;
 
-use crate::facts::{Answer, Decision, DiskLoss, Facts, Input, TALLY};
+use crate::facts::{Answer, Decision, DiskLoss, Facts, Input, SentOrder, TALLY};
 use crate::{
     AckLine, ClockReading, Functions, Line, OfferedChange, OutcomeLine, RecordedEvent,
-    RecordedFault, Report, Rule, Run, StationId, Summary, ToldFate, ToldStatus, Verdict, progress,
-    results,
+    RecordedFault, Report, Rule, Run, StationId, Summary, ToldFate, ToldStatus, Verdict, orders,
+    progress, results,
 };
 
 /// The share of commits and memberships that is owed by default, in percent.
@@ -94,6 +94,30 @@ impl Judge {
                 stations.sort_unstable();
                 self.facts.joined_by_long_links.insert(run, stations);
             }
+            RecordedEvent::Relays { run, up, down } => {
+                self.facts.relays.insert(run, [up, down]);
+            }
+            RecordedEvent::Order {
+                station,
+                text,
+                to,
+                last_run,
+            } => {
+                self.facts.station(station);
+                let told = Vec::new();
+                let sent = SentOrder { to, last_run, told };
+                self.facts.orders.insert((station, text), sent);
+            }
+            RecordedEvent::OrderFate {
+                station,
+                text,
+                told,
+            } => {
+                let sent = self.facts.orders.get_mut(&(station, text));
+                if let Some(sent) = sent.filter(|it| it.told.last().map(|it| it.1) != Some(told)) {
+                    sent.told.push((at, told));
+                }
+            }
             RecordedEvent::Seen { station, run } if at < deadline(run) => {
                 let detail = format!("told its outcome by slot {} of run {}", at.slot, at.run);
                 self.report.breach(Rule::OnTime, run, Some(station), detail);
@@ -121,10 +145,13 @@ impl Judge {
     /// Ends the record and gives the verdict. Progress must reach `min_progress` percent.
     pub fn finish(mut self, functions: Option<&dyn Functions>, min_progress: f64) -> Report {
         results::judge(&self.facts, functions, &mut self.report);
+        orders::judge(&self.facts, &mut self.report);
         progress::judge(&self.facts, min_progress, &mut self.report);
         let mut report = self.report;
         report.runs = self.facts.summary.runs;
-        report.committed_runs = self.facts.decisions.len() as u64;
+        let is_committed = |&&run: &&Run| self.facts.stations.values().any(|it| it.committed(run));
+        report.committed_runs = self.facts.decisions.keys().filter(is_committed).count() as u64;
+        report.rovers = self.facts.stations.len() as u64;
         let written = self.facts.summary.history_lines.unwrap_or(0);
         let is_whole = self.lines >= written;
         if !is_whole {
@@ -238,6 +265,12 @@ impl Judge {
         if end_slot != deadline {
             let detail = format!("ended at slot {end_slot}, but the deadline is {deadline}");
             breach(Rule::OnTime, detail);
+        }
+        if !self.facts.is_rover(station) {
+            return breach(
+                Rule::WellFormed,
+                "told an outcome, but is no rover".to_owned(),
+            );
         }
         let first = *self
             .facts

@@ -9,8 +9,8 @@ use crate::{OfferedChange, Run, StationId};
 /// The least and the most that a value can be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Span {
-    pub least: u128,
-    pub most: u128,
+    pub least: i128,
+    pub most: i128,
 }
 
 /// A reading that may never have been set. It is in doubt even if it was set to 0.
@@ -37,7 +37,7 @@ pub(crate) struct Ledger<'a> {
     waiting: BTreeMap<Run, Vec<(&'a Input, Standing)>>,
     /// Each field's values from the inputs that must count. A doubtful reading widens its span.
     owed: HashMap<(StationId, &'a str), Span>,
-    /// The doubtful additions that are due.
+    /// The doubtful inputs that are due.
     pub doubts: Vec<Doubt<'a>>,
 }
 
@@ -70,18 +70,19 @@ impl<'a> Ledger<'a> {
 
     fn take(&mut self, input: &'a Input, standing: Standing, from: Run) {
         let field = (input.station, input.field.as_str());
-        match (input.change, standing) {
-            (OfferedChange::Add(add), Standing::Owed(_)) => {
+        match (input.change, input.change.amount(), standing) {
+            (_, Some(amount), Standing::Owed(_)) => {
                 let span = self.owed.entry(field).or_default();
-                span.least += u128::from(add);
-                span.most += u128::from(add);
+                span.least += amount;
+                span.most += amount;
             }
-            (OfferedChange::Set(value), Standing::Owed(_)) => {
+            (OfferedChange::Set(value), _, Standing::Owed(_)) => {
                 let (least, most) = (value.into(), value.into());
                 self.owed.insert(field, Span { least, most });
             }
-            (OfferedChange::Set(value), Standing::AtRisk(_)) => {
-                self.owed.entry(field).or_insert(UNSET).widen(value.into());
+            (_, None, Standing::Owed(_)) => _ = self.owed.remove(&field),
+            (change, None, Standing::AtRisk(_)) => {
+                self.owed.entry(field).or_insert(UNSET).may_read(change);
             }
             _ => self.doubts.push(Doubt {
                 input,
@@ -105,18 +106,15 @@ impl<'a> Ledger<'a> {
         let owed = self.owed.iter().filter(|((_, name), _)| *name == field);
         let mut spans: HashMap<_, _> = owed.map(|(&(station, _), &span)| (station, span)).collect();
         for doubt in self.doubts.iter().filter(|d| d.input.field == field) {
-            let span = spans
-                .entry(doubt.input.station)
-                .or_insert(match doubt.input.change {
-                    OfferedChange::Add(_) => Span::default(),
-                    OfferedChange::Set(_) => UNSET,
-                });
-            match (doubt.input.change, doubt.counted) {
+            let (change, amount) = (doubt.input.change, doubt.input.change.amount());
+            let span = spans.entry(doubt.input.station);
+            let span = span.or_insert(amount.map_or(UNSET, |_| Span::default()));
+            match (amount, doubt.counted) {
                 (_, Some(false)) => {}
-                (OfferedChange::Set(value), _) => span.widen(value.into()),
-                (OfferedChange::Add(add), counted) => {
-                    span.least += counted.map_or(0, |_| u128::from(add));
-                    span.most += u128::from(add);
+                (None, _) => span.may_read(change),
+                (Some(amount), counted) => {
+                    span.least += counted.map_or(amount.min(0), |_| amount);
+                    span.most += counted.map_or(amount.max(0), |_| amount);
                 }
             }
         }
@@ -125,7 +123,20 @@ impl<'a> Ledger<'a> {
 }
 
 impl Span {
-    pub fn widen(&mut self, value: u128) {
+    /// Allows for a change to a reading that may have been made.
+    fn may_read(&mut self, change: OfferedChange) {
+        match change {
+            OfferedChange::Set(value) => self.widen(value.into()),
+            _ => self.cover(UNSET),
+        }
+    }
+
+    pub fn cover(&mut self, other: Span) {
+        self.widen(other.least);
+        self.widen(other.most);
+    }
+
+    pub fn widen(&mut self, value: i128) {
         self.least = self.least.min(value);
         self.most = self.most.max(value);
     }

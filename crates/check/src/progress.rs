@@ -1,6 +1,8 @@
 //! Progress: a mesh that always aborts keeps every promise and is no use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
 
 use crate::facts::{Facts, StationFacts};
 use crate::{
@@ -16,6 +18,7 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
     } else {
         of_joined_stations(facts, min_percent, report)
     };
+    judge_relays(facts, min_percent, &mut report.progress);
     if !facts.summary.outside_class.is_empty() {
         report.progress.verdict = Verdict::Untested;
         let bounds = facts.summary.outside_class.join("; ");
@@ -36,6 +39,22 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
         let note = "the fleet was kept running, and the history lacks other clients' inputs: \
                     if there were any, the results cannot match it";
         report.notes.push(note.to_owned());
+    }
+}
+
+/// `relays_down` rests on roll calls, which can be lost, so it is held to a share.
+fn judge_relays(facts: &Facts, min_percent: f64, progress: &mut Progress) {
+    for (run, [up, down]) in &facts.relays {
+        let Some(decision) = facts.decisions.get(run) else {
+            continue;
+        };
+        let named = BTreeSet::<StationId>::deserialize(&decision.result["relays_down"]);
+        let is_named = |id| named.as_ref().ok().map(|it| it.contains(id));
+        (down.iter()).for_each(|id| progress.relays_named.count(is_named(id) == Some(true)));
+        (up.iter()).for_each(|id| progress.relays_heard.count(is_named(id) == Some(false)));
+    }
+    if !progress.relays_named.reaches(min_percent) || !progress.relays_heard.reaches(min_percent) {
+        progress.verdict = Verdict::Broken;
     }
 }
 

@@ -34,7 +34,7 @@ pub struct Summary {
     /// The roster's size. Without it, the roster is inferred from the history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stations: Option<usize>,
-    /// The roster places that are not rovers.
+    /// The roster places that are not rovers: relays, and those that are retired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub decoys: Vec<StationId>,
     /// The algorithms that ran. None means the census.
@@ -145,6 +145,21 @@ pub enum OfferedChange {
     Add(u64),
     /// Replaces a reading.
     Set(u64),
+    /// Corrects a running total.
+    Subtract(u64),
+    /// Unsets a reading.
+    Clear,
+}
+
+impl OfferedChange {
+    /// What it adds to a running total.
+    pub(crate) fn amount(self) -> Option<i128> {
+        match self {
+            OfferedChange::Add(amount) => Some(amount.into()),
+            OfferedChange::Subtract(amount) => Some(-i128::from(amount)),
+            OfferedChange::Set(_) | OfferedChange::Clear => None,
+        }
+    }
 }
 
 /// What can befall a station.
@@ -181,7 +196,7 @@ pub enum RecordedEvent {
         /// The input.
         change: OfferedChange,
     },
-    /// An offer to a field other than `tally` was acknowledged.
+    /// An offer was acknowledged that is no addition to `tally`.
     Taken {
         /// The offer.
         offer: u64,
@@ -221,6 +236,37 @@ pub enum RecordedEvent {
         run: Run,
         /// The rovers.
         stations: Vec<StationId>,
+    },
+    /// How the fence stood in a run, recorded after its deadline. Relays whose state changed
+    /// are in neither list.
+    Relays {
+        /// The run.
+        run: Run,
+        /// Those that were up for all of it, in the piece of the fence that served a quorum.
+        up: Vec<StationId>,
+        /// Those that were down for all of it.
+        down: Vec<StationId>,
+    },
+    /// A client is about to send an order for the first time.
+    Order {
+        /// The sender.
+        station: StationId,
+        /// Unique among the sender's orders.
+        text: String,
+        /// The addressee, or none for all.
+        to: Option<StationId>,
+        /// No later run may carry it.
+        last_run: Option<Run>,
+    },
+    /// A client was told how its order stands. The clock is read after the answer.
+    OrderFate {
+        /// The sender.
+        station: StationId,
+        /// The order's text.
+        text: String,
+        /// What it was told.
+        #[serde(flatten)]
+        told: ToldOrder,
     },
     /// A client first saw this outcome. The clock is read after the answer.
     Seen {
@@ -281,6 +327,33 @@ pub enum ToldFate {
     /// The station came back without it.
     Lost,
     /// The station's records of it went with a disk, so it cannot tell.
+    Unknown,
+}
+
+/// What a client is told of an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "status", rename_all = "kebab-case")]
+pub enum ToldOrder {
+    /// It is on the disk.
+    Waiting,
+    /// It is in a result.
+    Carried {
+        /// That result's run.
+        run: Run,
+    },
+    /// Its addressee has committed a run that carried it. For an order to all, a quorum has.
+    Delivered {
+        /// That run.
+        run: Run,
+        /// For an order to all, the rovers that did not say so.
+        #[serde(default)]
+        unconfirmed: u16,
+    },
+    /// Its last run has passed.
+    Expired,
+    /// No later run carries it.
+    Withdrawn,
+    /// It came back with an old disk.
     Unknown,
 }
 

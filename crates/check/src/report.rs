@@ -10,6 +10,9 @@ use crate::{Run, StationId};
 /// How many breaches of one rule a report spells out.
 const SHOWN_PER_RULE: u64 = 5;
 
+/// With less than this percentage of all commits owed, a pass says how little.
+const MOSTLY_OWED: u64 = 80;
+
 /// One testable part of a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -28,7 +31,7 @@ pub enum Rule {
     Kept,
     /// A result is the function of its members' inputs.
     Exact,
-    /// A run follows the newest run that any of its members has committed and kept, or a newer one.
+    /// No committed run is undone: a run follows the newest, or a later one that a quorum may hold.
     Follows,
     /// The season's sum adds the last counted tallies of the excluded, and nothing else.
     Season,
@@ -36,6 +39,8 @@ pub enum Rule {
     Counted,
     /// What a client is told of an input's fate is true.
     Reported,
+    /// A result holds only orders that were sent, and what a sender is told of one is true.
+    Orders,
 }
 
 impl Rule {
@@ -45,7 +50,7 @@ impl Rule {
             Rule::OnTime | Rule::Ends | Rule::WellFormed => 1,
             Rule::Agreement | Rule::WriteOnce | Rule::Kept => 2,
             Rule::Exact | Rule::Follows | Rule::Season => 2,
-            Rule::Counted | Rule::Reported => 3,
+            Rule::Counted | Rule::Reported | Rule::Orders => 3,
         }
     }
 }
@@ -136,7 +141,11 @@ pub struct Progress {
     pub commits: Share,
     /// Memberships of those of them that were not recovering.
     pub members: Share,
-    /// The runs in which either share fell short.
+    /// The relays that were down for a whole committed run, and that its result names.
+    pub relays_named: Share,
+    /// The relays that were up and joined for a whole committed run, and that it does not name.
+    pub relays_heard: Share,
+    /// The runs in which commits or members fell short.
     pub short_runs: Vec<Run>,
     /// The shares if links too long to rely on were owed too, where the mesh depended on any.
     pub with_long_links: Option<LongLinkShares>,
@@ -163,6 +172,8 @@ pub struct Report {
     pub promises: [Verdict; 3],
     /// The runs played.
     pub runs: u64,
+    /// The rovers.
+    pub rovers: u64,
     /// The runs that some station committed.
     pub committed_runs: u64,
     /// The outcome lines read.
@@ -247,6 +258,8 @@ impl fmt::Display for Report {
             verdict,
             commits,
             members,
+            relays_named,
+            relays_heard,
             short_runs,
             with_long_links,
         } = &self.progress;
@@ -259,6 +272,10 @@ impl fmt::Display for Report {
             f,
             "progress: {verdict}; commits {commits}, members {members}"
         )?;
+        if relays_named.owed + relays_heard.owed > 0 {
+            let (down, up) = (relays_named, relays_heard);
+            writeln!(f, "  relays told truly: down {down}, up {up}")?;
+        }
         if let Some(LongLinkShares { commits, members }) = with_long_links {
             writeln!(
                 f,
@@ -272,10 +289,20 @@ impl fmt::Display for Report {
         for note in &self.notes {
             writeln!(f, "note: {note}")?;
         }
-        f.write_str(match self.verdict {
-            Verdict::Held => "PASS",
-            Verdict::Broken => "FAIL",
-            Verdict::Untested => "INCONCLUSIVE: no breach, but no run committed a result to test",
-        })
+        let aborted = self.runs.saturating_sub(self.committed_runs);
+        let owed = (100 * commits.owed).checked_div(self.runs * self.rovers);
+        match (self.verdict, owed.unwrap_or(100)) {
+            (Verdict::Held, MOSTLY_OWED..) if aborted == 0 => f.write_str("PASS"),
+            (Verdict::Held, owed) => write!(
+                f,
+                "PASS, but {aborted} of {} runs aborted everywhere, and {owed}% of the rovers' \
+                 commits were owed",
+                self.runs
+            ),
+            (Verdict::Broken, _) => f.write_str("FAIL"),
+            (Verdict::Untested, _) => {
+                f.write_str("INCONCLUSIVE: no breach, but no run committed a result to test")
+            }
+        }
     }
 }

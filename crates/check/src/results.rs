@@ -62,7 +62,7 @@ pub(crate) fn judge(facts: &Facts, functions: Option<&dyn Functions>, report: &m
     let mut unevaluated: BTreeMap<&str, u64> = BTreeMap::new();
     let mut season = Season::new(facts, &algorithms);
     for (&run, decision) in &facts.decisions {
-        let mut legacy = season.inherit(run, report);
+        let mut legacy = season.inherit(run, &mut ledger, report);
         ledger.advance_to(run);
         for &name in &algorithms {
             let result = match name {

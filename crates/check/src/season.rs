@@ -6,12 +6,12 @@ use serde_json::Value;
 
 use crate::facts::{Decision, Facts, TALLY};
 use crate::ledger::{Ledger, Span};
-use crate::{AlgorithmState, ClockReading, Report, Rule, Run, StationId};
+use crate::{AlgorithmState, ClockReading, Report, Rule, Run, StationId, disks_tolerated};
 
-/// The tally of a rover whose last counted run is not in the record.
+/// The tally of a rover after a run has been undone.
 const ANY_TALLY: Span = Span {
     least: 0,
-    most: u32::MAX as u128,
+    most: u32::MAX as i128,
 };
 
 /// What a run leaves, as far as the record shows.
@@ -25,48 +25,58 @@ pub(crate) struct Legacy<'a> {
 pub(crate) struct Season<'a> {
     facts: &'a Facts,
     algorithms: &'a [&'a str],
-    /// For each run, the last one that follows it.
-    last_heirs: HashMap<Run, Run>,
-    legacies: HashMap<Run, Legacy<'a>>,
+    /// The latest run judged, and what it left.
+    latest: (Option<Run>, Legacy<'a>),
     sums_within_bounds: u64,
     sums_missing: u64,
 }
 
 impl<'a> Season<'a> {
     pub fn new(facts: &'a Facts, algorithms: &'a [&'a str]) -> Self {
-        let runs = facts.decisions.keys();
-        let last_heirs = runs.filter_map(|&run| Some((followed(facts, run)?, run)));
         Season {
             facts,
             algorithms,
-            last_heirs: last_heirs.collect(),
-            legacies: HashMap::new(),
+            latest: Default::default(),
             sums_within_bounds: 0,
             sums_missing: 0,
         }
     }
 
-    /// Judges which run `run` follows, and returns what that one left.
-    pub fn inherit(&mut self, run: Run, report: &mut Report) -> Legacy<'a> {
+    /// Judges which run `run` follows, and returns what that one left. The `ledger` has not passed
+    /// the latest run judged.
+    pub fn inherit(
+        &mut self,
+        run: Run,
+        ledger: &mut Ledger<'_>,
+        report: &mut Report,
+    ) -> Legacy<'a> {
         let follows = followed(self.facts, run);
         if let Some(fault) = follows_fault(self.facts, run, follows) {
             report.breach(Rule::Follows, run, None, fault);
         }
-        let Some(follows) = follows else {
-            return Legacy::default();
-        };
-        let legacy = match self.last_heirs[&follows] == run {
-            true => self.legacies.remove(&follows),
-            false => self.legacies.get(&follows).cloned(),
-        };
-        legacy.unwrap_or_else(|| Legacy {
-            tallies: (self.facts.stations.keys().map(|&id| (id, ANY_TALLY))).collect(),
-            states: (self
-                .algorithms
-                .iter()
-                .map(|&name| (name, AlgorithmState::Unknown)))
-            .collect(),
-        })
+        let (latest, mut legacy) = std::mem::take(&mut self.latest);
+        match follows {
+            _ if follows == latest => return legacy,
+            None => return Legacy::default(),
+            // Nobody told these runs, so any rover may have been a member of any of them.
+            Some(follows) if Some(follows) > latest && follows < run => {
+                for untold in latest.map_or(0, |it| it + 1)..=follows {
+                    ledger.advance_to(untold);
+                    for (station, span) in ledger.spans(TALLY) {
+                        legacy.tallies.entry(station).or_default().cover(span);
+                    }
+                }
+            }
+            Some(_) => {
+                legacy.tallies = (self.facts.stations.keys().map(|&id| (id, ANY_TALLY))).collect();
+            }
+        }
+        let unknown = self
+            .algorithms
+            .iter()
+            .map(|&it| (it, AlgorithmState::Unknown));
+        legacy.states = unknown.collect();
+        legacy
     }
 
     /// Holds `season_sum` to the run's own `sum` and the tallies in `legacy`, and adds the members'.
@@ -80,8 +90,8 @@ impl<'a> Season<'a> {
     ) {
         let tallies = &mut legacy.tallies;
         tallies.retain(|&station, _| !decision.counts(station));
-        let least = u128::from(sum) + tallies.values().map(|it| it.least).sum::<u128>();
-        let most = u128::from(sum) + tallies.values().map(|it| it.most).sum::<u128>();
+        let least = i128::from(sum) + tallies.values().map(|it| it.least).sum::<i128>();
+        let most = i128::from(sum) + tallies.values().map(|it| it.most).sum::<i128>();
         let spans = ledger.spans(TALLY).into_iter();
         tallies.extend(spans.filter(|&(station, _)| decision.counts(station)));
         let Some(told) = decision.result.get("season_sum") else {
@@ -103,9 +113,7 @@ impl<'a> Season<'a> {
     }
 
     pub fn bequeath(&mut self, run: Run, legacy: Legacy<'a>) {
-        if self.last_heirs.get(&run).is_some_and(|&heir| heir > run) {
-            self.legacies.insert(run, legacy);
-        }
+        self.latest = (Some(run), legacy);
     }
 
     pub fn finish(self, report: &mut Report) {
@@ -131,18 +139,19 @@ fn followed(facts: &Facts, run: Run) -> Option<Run> {
     }
 }
 
-/// A run follows an earlier one, and skips none that a member has committed and kept.
+/// A run follows an earlier one, and skips none that has committed. With more disks lost since
+/// than the promises allow for, it still skips none that a member has committed and kept.
 fn follows_fault(facts: &Facts, run: Run, follows: Option<Run>) -> Option<String> {
     let decision = &facts.decisions[&run];
     let told = decision.result.get("follows").unwrap_or(&Value::Null);
     if follows >= Some(run) || (follows.is_none() && !told.is_null()) {
         return Some(format!("follows {told}, which is no earlier run"));
     }
-    // Lost disks are in the events, so a bare history allows any earlier run.
-    if facts.joined.is_empty() {
-        return None;
-    }
     let skipped = follows.map_or(0, |follows| follows + 1)..run;
+    let (&undone, _) = facts.decisions.range(skipped.clone()).next_back()?;
+    if facts.disks_lost(undone, run) <= disks_tolerated(facts.stations.len()) {
+        return Some(format!("follows {told}, and so undoes run {undone}"));
+    }
     let mut members = facts
         .stations
         .iter()

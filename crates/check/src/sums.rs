@@ -3,7 +3,7 @@
 use crate::facts::{Decision, Facts, TALLY};
 use crate::ledger::{Doubt, Ledger};
 use crate::subset::{Explanation, explain};
-use crate::{OfferedChange, Report, Rule, Run};
+use crate::{Report, Rule, Run};
 
 /// A judged run, and the part of its sum that doubtful inputs made up.
 struct Earlier<'a> {
@@ -28,8 +28,8 @@ impl<'a> Sums<'a> {
         report: &mut Report,
     ) {
         let members = facts.stations.keys().filter(|&&s| decision.counts(s));
-        let owed: u128 = members.map(|&s| ledger.owed(s, TALLY).least).sum();
-        let surplus = i128::from(sum) - owed as i128;
+        let owed: i128 = members.map(|&s| ledger.owed(s, TALLY).least).sum();
+        let surplus = i128::from(sum) - owed;
         let this = Earlier {
             run,
             decision,
@@ -53,7 +53,7 @@ impl<'a> Sums<'a> {
         };
         let mut detail = format!("the sum {sum} {detail}: they were owed {owed}");
         let doubts = ledger.doubts.iter().filter(|d| d.bears_on(run, decision));
-        match doubts.map(amount).sum::<i128>() {
+        match doubts.map(|it| amount(it).abs()).sum::<i128>() {
             0 => {}
             more => detail += &format!(", and {more} more was in doubt"),
         }
@@ -88,10 +88,8 @@ enum Finding {
 }
 
 fn amount(doubt: &Doubt<'_>) -> i128 {
-    match doubt.input.change {
-        OfferedChange::Add(add) if doubt.input.field == TALLY => add.into(),
-        _ => 0,
-    }
+    let amount = doubt.input.change.amount();
+    amount.filter(|_| doubt.input.field == TALLY).unwrap_or(0)
 }
 
 /// Explains `this` run's surplus, less an `earlier` run's, and settles the doubts that it decides.
@@ -99,7 +97,7 @@ fn settle(ledger: &mut Ledger<'_>, this: &Earlier<'_>, earlier: Option<&Earlier<
     let mut target = this.surplus - earlier.map_or(0, |earlier| earlier.surplus);
     let mut open = Vec::new();
     let mut terms = Vec::new();
-    for doubt in ledger.doubts.iter_mut().filter(|doubt| amount(doubt) > 0) {
+    for doubt in ledger.doubts.iter_mut().filter(|doubt| amount(doubt) != 0) {
         let now = doubt.bears_on(this.run, this.decision);
         let then = earlier.is_some_and(|earlier| doubt.bears_on(earlier.run, earlier.decision));
         let may_have_landed = now && doubt.may_land_late && doubt.counted.is_none();

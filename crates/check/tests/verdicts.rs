@@ -331,7 +331,7 @@ fn the_seasons_sum_has_the_last_counted_tally_and_no_later_input() {
 }
 
 #[test]
-fn a_run_skips_only_a_run_that_no_member_has_kept() {
+fn no_committed_run_is_undone_while_the_spare_disks_suffice() {
     let few = |station, run| match station {
         1 => commit(1, run, &[], season(&[], [7, 7], Some(0))),
         _ => abort(station, run),
@@ -340,18 +340,159 @@ fn a_run_skips_only_a_run_that_no_member_has_kept() {
         let first = Story::new().add(1, 5).season(&[], [5, 5], None);
         first.add(1, 2).play(few)
     };
-    story().season(&[1], [0, 5], Some(0)).breaks(&[]);
     story().season(&[1], [0, 7], Some(1)).breaks(&[]);
     story()
-        .season(&[1], [0, 7], Some(0))
+        .season(&[1], [0, 5], Some(1))
         .breaks(&[Rule::Season]);
+    story()
+        .season(&[1], [0, 5], Some(0))
+        .breaks(&[Rule::Follows]);
     for follows in [None, Some(0), Some(2)] {
         story()
             .season(&[], [7, 7], follows)
             .breaks(&[Rule::Follows]);
     }
-    let wiped = story().fault(RecordedFault::Wipe, 1);
-    wiped.season(&[], [7, 7], Some(0)).breaks(&[]);
+    let wiped = |stations: &[StationId]| {
+        let wipe = |story: Story, &id| story.fault(RecordedFault::Wipe, id);
+        (stations.iter().fold(story(), wipe)).season(&[], [7, 7], Some(0))
+    };
+    wiped(&[1]).breaks(&[Rule::Follows]);
+    wiped(&[0, 2]).breaks(&[Rule::Follows]);
+    wiped(&[1, 2]).breaks(&[]);
+}
+
+#[test]
+fn a_run_that_nobody_committed_may_be_followed_with_the_tallies_of_its_time() {
+    let after = |season_sum| {
+        let story = Story::new().add(1, 5).season(&[], [5, 5], None).add(1, 2);
+        (story.play(abort).add(1, 10)).season(&[1], [0, season_sum], Some(1))
+    };
+    after(5).breaks(&[]);
+    after(7).breaks(&[]);
+    after(4).breaks(&[Rule::Season]);
+    after(17).breaks(&[Rule::Season]);
+}
+
+#[test]
+fn corrections_and_clears_count_as_other_inputs_do() {
+    let subtracted = |story: Story| {
+        story
+            .add(1, 9)
+            .offer(1, "tally", OfferedChange::Subtract(4))
+    };
+    let taken = |offer| RecordedEvent::Taken {
+        offer,
+        first_run: 0,
+    };
+    let corrected = || subtracted(Story::new()).event(taken(1));
+    corrected().run(&[], 5).breaks(&[]);
+    corrected().run(&[], 9).breaks(&[Rule::Exact]);
+    let unanswered = || subtracted(Story::new());
+    unanswered().run(&[], 9).run(&[], 5).breaks(&[]);
+    unanswered().run(&[], 5).run(&[], 9).breaks(&[Rule::Exact]);
+    let cleared = |elected| {
+        let story = Story::new().priority(1, 50).priority(2, 10);
+        let story = story.offer(1, "priority", OfferedChange::Clear);
+        story.event(taken(2)).result(&[], census(elected, 3, 0))
+    };
+    cleared(2).breaks(&[]);
+    cleared(1).breaks(&[Rule::Exact]);
+}
+
+#[test]
+fn a_sender_is_told_the_truth_about_its_order() {
+    use ToldOrder::*;
+    let (station, text) = (0, || "go".to_owned());
+    let sent = |to, last_run| {
+        let text = text();
+        Story::new().event(RecordedEvent::Order {
+            station,
+            text,
+            to,
+            last_run,
+        })
+    };
+    // Rover 2 aborts the run that carries it.
+    let carry = |story: Story, to: Option<StationId>| {
+        let mut result = census(0, 3, 0);
+        result["orders"] = json!([{ "from": station, "to": to, "text": text() }]);
+        story.play(|id, run| match id {
+            2 => abort(id, run),
+            _ => commit(id, run, &[], result.clone()),
+        })
+    };
+    let tell = |story: Story, told| {
+        let text = text();
+        story.event(RecordedEvent::OrderFate {
+            station,
+            text,
+            told,
+        })
+    };
+    let delivered = |run, unconfirmed| Delivered { run, unconfirmed };
+    for (to, told, is_true) in [
+        (Some(1), delivered(0, 0), true),
+        (Some(1), delivered(1, 0), false),
+        (Some(2), Carried { run: 0 }, true),
+        (Some(2), delivered(0, 0), false),
+        (None, delivered(0, 1), true),
+        (None, delivered(0, 0), false),
+        (None, Expired, false),
+        (None, Unknown, false),
+        (None, Withdrawn, true),
+    ] {
+        let story = tell(carry(sent(to, None), to).run(&[], 0), told);
+        story.breaks(if is_true { &[] } else { &[Rule::Orders] });
+    }
+    carry(sent(Some(1), None), None).breaks(&[Rule::Orders]);
+    carry(sent(None, Some(0)).run(&[], 0), None).breaks(&[Rule::Orders]);
+    carry(tell(sent(None, None), Withdrawn), None).breaks(&[Rule::Orders]);
+}
+
+#[test]
+fn relays_are_no_members_and_those_that_are_down_are_named() {
+    let fenced = |excluded: &[StationId], relays_down: &[StationId]| {
+        let story = Story::of(Summary {
+            stations: Some(5),
+            decoys: vec![3, 4],
+            ..summary()
+        });
+        let mut result = census(0, 3, 0);
+        result["relays_down"] = json!(relays_down);
+        let (run, up, down) = (0, vec![3], vec![4]);
+        (story.result(excluded, result)).event(RecordedEvent::Relays { run, up, down })
+    };
+    assert!(fenced(&[], &[4]).report().passed());
+    assert!(!fenced(&[], &[]).report().passed());
+    assert!(!fenced(&[], &[3, 4]).report().passed());
+    fenced(&[4], &[4]).breaks(&[Rule::WellFormed, Rule::Exact]);
+    fenced(&[], &[4])
+        .outcome(abort(3, 0))
+        .breaks(&[Rule::WellFormed]);
+}
+
+#[test]
+fn the_last_line_says_when_runs_aborted_everywhere_and_little_was_owed() {
+    let last_line = |story: Story| {
+        story
+            .report()
+            .to_string()
+            .lines()
+            .last()
+            .unwrap()
+            .to_owned()
+    };
+    assert_eq!(last_line(Story::new().run(&[], 0)), "PASS");
+    let (run, stations) = (1, Vec::new());
+    let story = Story::of(Summary {
+        runs: 2,
+        ..summary()
+    });
+    let story = story.run(&[], 0).play(abort);
+    assert_eq!(
+        last_line(story.event(RecordedEvent::Joined { run, stations })),
+        "PASS, but 1 of 2 runs aborted everywhere, and 50% of the rovers' commits were owed"
+    );
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What clients and misfortune can do to a fleet between two blocks.
 
-use quiet_mesh_core::{Change, Place, StationId};
+use quiet_mesh_core::{Change, Place, Run, StationId};
 use quiet_mesh_scenario::Link;
 use quiet_mesh_sim::Disk;
 
@@ -13,6 +13,10 @@ pub enum Action {
     Offer(StationId, Change),
     /// A client adds to the tally, and sends that again until it is counted.
     Deliver(StationId, u32, Manner),
+    /// A client sends an order to one rover or to all, with a last run or none, and sees it through.
+    Order(StationId, Option<StationId>, Option<Run>),
+    /// A client withdraws the station's latest order.
+    Withdraw(StationId),
     /// A client repeats the station's latest acknowledged input, with its key.
     Repeat(StationId),
     /// Clients send more keyed inputs than a station holds in memory.

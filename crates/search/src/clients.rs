@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use quiet_mesh_check::{self as check, Line, RecordedEvent};
 use quiet_mesh_core::{Ack, Change, Fate, Input, Refusal, Run, StationId, Store};
+use quiet_mesh_sim::player::{offered, told_fate};
 use quiet_mesh_sim::{Power, Sim};
 
 use crate::witness::Witness;
@@ -36,11 +37,7 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub fn offer(&mut self, station: StationId, change: Change, witness: &mut Witness) {
-        let (field, recorded) = match change {
-            Change::Add(amount) => ("tally", check::OfferedChange::Add(amount.into())),
-            Change::Set(value) => ("priority", check::OfferedChange::Set(value.into())),
-            _ => unreachable!("the search only adds and sets"),
-        };
+        let field = change.amount().map_or("priority", |_| "tally");
         // Which of two readings in flight came last is not for a client to know.
         let mut open = self
             .due
@@ -55,7 +52,7 @@ impl Clients {
             offer: ticket as u64,
             station,
             field: field.to_owned(),
-            change: recorded,
+            change: offered(change),
         });
         let input = Input::new(field, change).key(ticket.to_string());
         self.offers.push(Offer {
@@ -101,6 +98,8 @@ impl Clients {
                 self.due.insert(index);
                 return;
             }
+            // An earlier try may be on the disk, so it stays unanswered.
+            Err(Refusal::Underflow { .. }) if offer.first_run.is_none() => return,
             Err(refusal) => return witness.fault(station, format!("refused an input: {refusal}")),
         };
         if let Some(earlier) = offer.first_run.replace(first_run) {
@@ -158,7 +157,7 @@ impl Clients {
             else {
                 continue;
             };
-            let told = judged(&fate);
+            let told = told_fate(&fate);
             if told != check::ToldFate::Waiting && offer.fate.as_ref() != Some(&fate) {
                 witness.note(format_args!("station {station}, offer {ticket}: {fate:?}"));
             }
@@ -172,14 +171,5 @@ impl Clients {
 
     pub fn fates(&self) -> impl Iterator<Item = Option<&Fate>> {
         self.offers.iter().map(|offer| offer.fate.as_ref())
-    }
-}
-
-pub(crate) fn judged(fate: &Fate) -> check::ToldFate {
-    match fate {
-        Fate::Waiting { .. } => check::ToldFate::Waiting,
-        Fate::Counted { .. } => check::ToldFate::Counted,
-        Fate::Lost { .. } => check::ToldFate::Lost,
-        Fate::Unknown { .. } => check::ToldFate::Unknown,
     }
 }

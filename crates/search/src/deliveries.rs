@@ -3,10 +3,10 @@
 use quiet_mesh_check::{self as check, Line, RecordedEvent};
 use quiet_mesh_client::{Delivery, Submission};
 use quiet_mesh_core::{Ack, Fate, Input, Refusal, Run, StationId, Store};
+use quiet_mesh_sim::player::told_fate;
 use quiet_mesh_sim::{Power, Sim};
 
 use crate::Coverage;
-use crate::clients::judged;
 use crate::witness::Witness;
 
 /// Tickets, and the judge's offers, from this one on are deliveries.
@@ -136,7 +136,7 @@ impl Deliveries {
             let Ok(tracked) = node.inquiry(None).track(receipt, key, sim.store(station)) else {
                 continue;
             };
-            let (offer_id, fate) = (it.offer, judged(&tracked.fate));
+            let (offer_id, fate) = (it.offer, told_fate(&tracked.fate));
             witness.note(format_args!("station {station}, {offer_id}: {tracked:?}"));
             it.delivery.tracked(tracked);
             if fate == check::ToldFate::Counted && !it.is_acknowledged {

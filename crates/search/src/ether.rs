@@ -1,6 +1,6 @@
-//! Watches the air for a reused nonce or a repeated frame, and spoils frames on request.
+//! Watches the air for a reused nonce, a repeated frame or a shared seat, and spoils frames on request.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use quiet_mesh_core::{Run, ScheduleKind, Slot, StationId};
 use quiet_mesh_sim::air::Reception;
@@ -18,11 +18,13 @@ pub(crate) struct Ether {
     pub mute: Vec<StationId>,
     pub jam: f64,
     /// Each run's schedule key so far, which stands for the run's whole set of keys.
-    keys: Vec<[u8; 32]>,
+    keys: HashMap<[u8; 32], Run>,
     /// The last slot with a speaker. The slot is the nonce, so it must only ever rise.
     last_spoken: Option<(Run, Slot)>,
     /// The first bytes of each frame. They repeat if a keystream does, and not by chance.
     openings: HashSet<[u8; 16]>,
+    /// Who has been given each seat: by run, listener, and number or None for the parcels.
+    seats: HashMap<(Run, usize, Option<usize>), usize>,
     /// An earlier frame, to play again.
     recorded: Vec<u8>,
     pub frames: u64,
@@ -37,9 +39,10 @@ impl Ether {
             deaf: Vec::new(),
             mute: Vec::new(),
             jam: 0.0,
-            keys: Vec::new(),
+            keys: HashMap::new(),
             last_spoken: None,
             openings: HashSet::new(),
+            seats: HashMap::new(),
             recorded: Vec::new(),
             frames: 0,
             faults: Vec::new(),
@@ -59,11 +62,31 @@ impl Ether {
             ));
         }
         let key = on_air.next().and_then(|node| node.keys().schedule_key(run));
-        if let Some(key) = key.filter(|_| block.first_slot == 0) {
-            if self.keys.contains(&key) {
+        if let Some(key) = key {
+            if *self.keys.entry(key).or_insert(run) != run {
                 self.faults.push(format!("run {run} reused a key"));
             }
-            self.keys.push(key);
+        }
+    }
+
+    /// Two rovers in one seat would show on the air.
+    fn check_seats(&mut self, block: &Block<'_>) {
+        for (rover, node) in block.nodes.iter().enumerate() {
+            for seat in node
+                .and_then(|it| it.cues())
+                .into_iter()
+                .flat_map(|it| it.seats)
+            {
+                for number in [Some(seat.number)]
+                    .into_iter()
+                    .chain(seat.has_parcels.then_some(None))
+                {
+                    let key @ (run, ..) = (block.run, seat.listener, number);
+                    if *self.seats.entry(key).or_insert(rover) != rover {
+                        (self.faults).push(format!("station {rover} shares a seat in run {run}"));
+                    }
+                }
+            }
         }
     }
 
@@ -93,6 +116,7 @@ impl Probe for Ether {
     fn plans(&mut self, block: Block<'_>) {
         self.check_runs(&block);
         self.check_nonces(&block);
+        self.check_seats(&block);
         for &station in &self.deaf {
             block.plans[usize::from(station)].listen.fill(0);
         }
@@ -113,7 +137,7 @@ impl Probe for Ether {
             if self.rng.random_ratio(1, 64) {
                 frame.clone_into(&mut self.recorded);
             }
-        } else if !self.recorded.is_empty() && self.rng.random() {
+        } else if self.recorded.len() == frame.len() && self.rng.random() {
             frame.copy_from_slice(&self.recorded);
         } else {
             frame[self.rng.random_range(0..frame.len())] ^= 1 << self.rng.random_range(0..8);

@@ -2,12 +2,16 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{Census, Class, Fleet, Place, Role, ScheduleKind, StationId};
+use quiet_mesh_core::{
+    Algorithm, Census, Class, Fence, FenceMap, Fleet, Place, Role, ScheduleKind, StationId,
+};
 use quiet_mesh_scenario::{Link, Mesh};
 use quiet_mesh_scenario::{Measures, generate};
 use quiet_mesh_sim::Setup;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+
+use crate::with_orders_and_state;
 
 /// Mostly the smallest fleets, where a few faults make a large share. From 21 two disks are spare.
 const SMALL_SIZES: [usize; 20] = [
@@ -51,6 +55,78 @@ pub(crate) fn draw(stations: Option<usize>, rng: &mut impl Rng) -> Setup {
             on_apertures(stations, seed)
         }
         seed => setup(class, roles, mesh, seed),
+    }
+}
+
+/// A fleet in a short fence, in which some rovers may be parked, on a radio that may be slow to
+/// turn round.
+pub(crate) fn draw_fenced(rovers: Option<usize>, rng: &mut impl Rng) -> Setup {
+    let rovers = rovers.unwrap_or(*SMALL_SIZES.choose(rng).expect("not empty"));
+    let length_m = rng.random_range(100.0..1000.0f64).max(20.0 * rovers as f64);
+    let (turnaround, parked) = ([1, 1, 2, 4], [0, 0, 1, rovers.div_ceil(2)]);
+    let [turnaround, parked] = [turnaround, parked].map(|it| it[rng.random_range(0..4)]);
+    let mut setup = fenced(rovers, parked.min(12), length_m, turnaround as u64);
+    let map = setup.fleet.fence().expect("it is fenced").clone();
+    let is_served = |&at: &Place| {
+        let mut listeners = map.listeners_for(at).into_iter();
+        listeners.any(|it| map.speaking_range(it, at, |_| true).is_some())
+    };
+    for place in &mut setup.mesh.stations[parked.min(12)..rovers] {
+        let floor = std::iter::repeat_with(|| Place {
+            x_m: rng.random_range(0.0..length_m),
+            y_m: rng.random_range(-50.0..50.0),
+        });
+        *place = floor.take(100).find(is_served).unwrap_or(*place);
+    }
+    setup.seed = rng.random();
+    setup
+}
+
+/// Rovers spaced along a straight fence. The first so many are `parked` in every other place from
+/// its centre on.
+pub fn fenced(rovers: usize, parked: usize, length_m: f64, turnaround_slots: u64) -> Setup {
+    let map = |fence| FenceMap::new(fence, turnaround_slots).expect("a straight fence is sound");
+    let mut fence = Fence::straight(length_m, generate::RANGE_M, 0);
+    let by_rank = map(fence.clone()).by_rank().to_vec();
+    let along = |id| Place {
+        x_m: length_m * (id as f64 + 0.5) / rovers as f64,
+        y_m: 0.0,
+    };
+    let mut places = Vec::from_iter((0..rovers).map(along));
+    for (rank, relay) in by_rank.into_iter().enumerate() {
+        let (relay, rover) = (&mut fence.relays[relay], rank / 2);
+        if rank % 2 == 0 && rover < parked {
+            (relay.id, places[rover]) = (rover as StationId, relay.place);
+        } else {
+            relay.id = places.len() as StationId;
+            places.push(relay.place);
+        }
+    }
+    let mut roles = vec![Role::Rover; rovers];
+    roles.resize(places.len(), Role::Relay);
+    let mut class = Class::new(roles.len(), 1, 1, rovers.min(40));
+    class.radio.turnaround_slots = turnaround_slots;
+    let fleet = Fleet::fenced(class, 0, roles, Arc::new(Census), map(fence).into());
+    Setup {
+        fleet: fleet.expect("a drawn class is valid"),
+        mesh: mesh_of(places, None),
+        site: None,
+        seed: 0,
+    }
+}
+
+/// `fleet` in `epoch` with these `roles`, running the census alone or with orders and a state. None
+/// if it would have no rover.
+pub fn refit(fleet: &Fleet, epoch: u32, roles: Vec<Role>, has_orders: bool) -> Option<Arc<Fleet>> {
+    let algorithm: Arc<dyn Algorithm> = match has_orders {
+        true => with_orders_and_state(),
+        false => Arc::new(Census),
+    };
+    let mut class = fleet.class().clone();
+    class.fit(&*algorithm);
+    match fleet.fence() {
+        Some(map) => Fleet::fenced(class, epoch, roles, algorithm, map.clone()).ok(),
+        None => Fleet::new(class, epoch, roles, algorithm).ok(),
     }
 }
 

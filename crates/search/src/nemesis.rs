@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use quiet_mesh_core::{Change, StationId, Time};
+use quiet_mesh_core::{Change, PhaseKind, StationId, Time};
 use quiet_mesh_scenario::{FaultKind, Link, Mesh};
 use quiet_mesh_sim::{Disk, Power, WriteFault};
 use rand::Rng;
@@ -29,7 +29,16 @@ enum Kind {
     Jam,
     Clock,
     Blackout,
+    /// Some of the relays nearest the centre are cut off, with all that lies on their side or alone.
+    Schism,
+    /// Every relay loses power, and with it the book.
+    Amnesia,
 }
+
+const FENCE_KINDS: [Kind; 3] = [Kind::Schism, Kind::Schism, Kind::Amnesia];
+
+/// The root, its deputies, and those that would follow them.
+const CENTRE: usize = 7;
 
 const KINDS: [Kind; 15] = {
     use FaultKind::*;
@@ -73,9 +82,10 @@ pub(crate) struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(mesh: &Mesh, rovers: &[StationId], mut rng: SmallRng) -> Self {
-        let share = rng.random_range(0.2..0.9);
+    pub fn new(mesh: &Mesh, world: &World<impl Drive>, mut rng: SmallRng) -> Self {
+        let (rovers, share) = (world.rovers(), rng.random_range(0.2..0.9));
         let mut kinds = KINDS.to_vec();
+        kinds.extend(FENCE_KINDS.iter().filter(|_| !world.relays().is_empty()));
         kinds.retain(|_| rng.random_bool(share));
         let most_faults = if rovers.len() > LARGE_FLEET {
             4.0
@@ -150,6 +160,10 @@ impl Nemesis {
     /// How often to do now what is done `per_run` times a run. Half goes to the edges of phases.
     fn times(&mut self, per_run: f64, world: &World<impl Drive>) -> u64 {
         let timing = world.sim().fleet().timing();
+        // On the fence every block is the edge of a phase, or near one.
+        if timing.timetable.is_some() {
+            return (per_run / timing.blocks_per_run() as f64 + self.rng.random::<f64>()) as u64;
+        }
         let slot = match world.sim().time() {
             Time::At { slot, .. } => slot,
             Time::BeforeFirstRun => timing.slots_per_run,
@@ -173,6 +187,20 @@ impl Nemesis {
         let station = self.rover(world);
         // Amounts that differ widely let the judge tell from a sum which of them it holds.
         let bits = self.rng.random_range(1..=22);
+        if world.has_orders() && self.rng.random_ratio(1, 3) {
+            let to = Some(self.rover(world)).filter(|_| self.rng.random_ratio(3, 4));
+            let last_run = world.sim().time().next_run() + self.rng.random_range(0..4);
+            return world.act(match self.rng.random_range(0..8) {
+                0 => Action::Offer(station, Change::Clear),
+                1..=3 => Action::Offer(
+                    station,
+                    Change::Subtract(self.rng.random_range(1..1 << bits)),
+                ),
+                4 => Action::Withdraw(station),
+                5 => Action::Order(station, to, Some(last_run)),
+                _ => Action::Order(station, to, None),
+            });
+        }
         world.act(match self.rng.random_range(0..10) {
             0 => Action::Repeat(station),
             1 => Action::Offer(station, Change::Set(self.rng.random_range(0..128))),
@@ -193,7 +221,8 @@ impl Nemesis {
         match kind {
             Kind::Named(FaultKind::Cut) => {
                 let size = self.side(world);
-                world.act(Action::Cut(vec![self.some(size, world)]));
+                let side = self.some(size, world);
+                world.act(Action::Cut(vec![self.with_relays(side, world)]));
                 self.at(end, Action::Cut(Vec::new()));
             }
             Kind::Named(kind) => {
@@ -201,8 +230,19 @@ impl Nemesis {
                     self.fell(kind, station, end, world);
                 }
             }
-            Kind::Blackout => {
-                for station in world.rovers().to_vec() {
+            Kind::Schism => {
+                let mut side = self.relays(world);
+                if self.rng.random() {
+                    let x_m = |id: &StationId| self.mesh.stations[usize::from(*id)].x_m;
+                    let (edge_m, all) = (x_m(&side[0]), 0..self.mesh.stations.len() as StationId);
+                    side = all.filter(|id| x_m(id) <= edge_m).collect();
+                }
+                world.act(Action::Cut(vec![side]));
+                self.at(end, Action::Cut(Vec::new()));
+            }
+            Kind::Blackout | Kind::Amnesia => {
+                let rovers = world.rovers().iter().filter(|_| kind == Kind::Blackout);
+                for station in Vec::from_iter(rovers.copied().chain(world.relays())) {
                     let start = end + u64::from(self.rng.random_ratio(1, 4));
                     self.fell(FaultKind::Crash, station, start, world);
                 }
@@ -277,7 +317,9 @@ impl Nemesis {
             world.act(Action::Tear(station));
             // An input is a write for the disk to tear.
             for amount in 1..self.rng.random_range(1..4) {
-                world.act(Action::Offer(station, Change::Add(amount)));
+                if world.rovers().contains(&station) {
+                    world.act(Action::Offer(station, Change::Add(amount)));
+                }
             }
             if self.rng.random() {
                 let cut = self.end(world);
@@ -296,7 +338,7 @@ impl Nemesis {
         let (first, second) = (&rovers[..spare], &rovers[rovers.len() - spare..]);
         let start = self.next_start(world);
         let run = timing.blocks_per_run();
-        let after_vote = timing.vote_slot / timing.block_slots + self.rng.random_range(1..4);
+        let after_vote = vote_block(world) + self.rng.random_range(1..4);
         let (turn, end, fall): (_, _, fn(_) -> _) = match self.rng.random() {
             true => (after_vote, run, Action::Crash),
             false => (run, 2 * run, Action::Wipe),
@@ -313,7 +355,7 @@ impl Nemesis {
     fn hush(&mut self, world: &mut World<impl Drive>) {
         let timing = *world.sim().fleet().timing();
         let start = self.next_start(world);
-        let vote = timing.vote_slot / timing.block_slots;
+        let vote = vote_block(world);
         let from = start + [vote, self.rng.random_range(1..=vote)][self.rng.random_range(0..2)];
         let deaf = self.some(world.rovers().len() - 1, world);
         self.at(from, Action::Deafen(deaf));
@@ -343,13 +385,7 @@ impl Nemesis {
 
     /// The turn just before the next run's first block.
     fn next_start(&self, world: &World<impl Drive>) -> u64 {
-        let timing = world.sim().fleet().timing();
-        match world.sim().time() {
-            Time::At { slot, .. } => {
-                self.block + (timing.slots_per_run - slot) / timing.block_slots
-            }
-            Time::BeforeFirstRun => self.block,
-        }
+        self.block + world.sim().fleet().timing().blocks_per_run() - world.block()
     }
 
     /// When a fault that begins now ends: at once, soon, around a run's start, or runs later.
@@ -395,8 +431,30 @@ impl Nemesis {
         rovers
     }
 
+    /// The rovers on one `side` of a cut, and the relays that are nearest to them.
+    fn with_relays(&self, mut side: Vec<StationId>, world: &World<impl Drive>) -> Vec<StationId> {
+        let place = |id: &StationId| self.mesh.stations[usize::from(*id)];
+        for relay in world.relays() {
+            let apart_m = |id: &&StationId| place(id).distance(place(&relay)) as u64;
+            let nearest = world.rovers().iter().min_by_key(apart_m);
+            side.extend(nearest.is_some_and(|it| side.contains(it)).then_some(relay));
+        }
+        side
+    }
+
+    /// The first root, or a few relays at the centre, or a few anywhere.
+    fn relays(&mut self, world: &World<impl Drive>) -> Vec<StationId> {
+        let mut relays = world.relays();
+        relays.truncate([1, CENTRE, CENTRE, usize::MAX][self.rng.random_range(0..4)]);
+        let count = self.rng.random_range(1..=4);
+        (relays.choose_multiple(&mut self.rng, count).copied()).collect()
+    }
+
     /// Whom one fault strikes.
     fn group(&mut self, world: &World<impl Drive>) -> Vec<StationId> {
+        if !world.relays().is_empty() && self.rng.random() {
+            return self.relays(world);
+        }
         let rovers = world.rovers();
         let count = match self.rng.random_range(0..8) {
             0 if rovers.len() > LARGE_FLEET => rovers.len() * 3 / 10,
@@ -421,4 +479,15 @@ impl Nemesis {
             }
         }
     }
+}
+
+/// The block in which the vote begins.
+fn vote_block(world: &World<impl Drive>) -> u64 {
+    let timing = world.sim().fleet().timing();
+    let mut blocks = (0..timing.blocks_per_run()).map(|index| timing.block(index));
+    let is_vote = |it: &quiet_mesh_core::Block| match it.kind {
+        PhaseKind::Gossip => it.first_slot >= timing.vote_slot,
+        kind => kind == PhaseKind::Votes,
+    };
+    blocks.find(is_vote).expect("a run has a vote").index
 }

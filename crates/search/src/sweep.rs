@@ -31,7 +31,9 @@ pub struct Calm {
     pub commits: Share,
     /// Memberships of rovers that were not recovering.
     pub members: Share,
-    /// The first few seeds in which either fell short.
+    /// Relays that results did not call down.
+    pub relays: Share,
+    /// The first few seeds in which any fell short.
     pub short_seeds: Vec<u64>,
 }
 
@@ -67,7 +69,7 @@ impl Sweep {
         let mut shares = self
             .progress
             .values()
-            .flat_map(|it| [it.commits, it.members]);
+            .flat_map(|it| [it.commits, it.members, it.relays]);
         self.failed == 0 && shares.all(|share| share.reaches(MIN_PROGRESS))
     }
 
@@ -80,13 +82,19 @@ impl Sweep {
             Ok(verdict) => {
                 let failures = verdict.failures();
                 let Progress {
-                    commits, members, ..
+                    commits,
+                    members,
+                    relays_heard: relays,
+                    ..
                 } = verdict.report.progress;
-                let is_short = !commits.reaches(MIN_PROGRESS) || !members.reaches(MIN_PROGRESS);
+                let is_short = [commits, members, relays]
+                    .iter()
+                    .any(|it| !it.reaches(MIN_PROGRESS));
                 let short_seeds = Vec::from_iter(is_short.then_some(trial.seed));
                 let calm = Calm {
                     commits,
                     members,
+                    relays,
                     short_seeds,
                 };
                 sweep.progress.insert(verdict.design, calm);
@@ -120,6 +128,7 @@ impl Sweep {
             let total = self.progress.entry(design).or_default();
             total.commits += calm.commits;
             total.members += calm.members;
+            total.relays += calm.relays;
             total.short_seeds.extend(calm.short_seeds);
             total.short_seeds.truncate(MAX_SHORT_SEEDS);
         }
@@ -137,12 +146,16 @@ impl fmt::Display for Sweep {
             let Calm {
                 commits,
                 members,
+                relays,
                 short_seeds,
             } = calm;
             writeln!(
                 f,
                 "after the faults, {design}: commits {commits}, members {members}"
             )?;
+            if relays.owed > 0 {
+                writeln!(f, "  relays heard of: {relays}")?;
+            }
             if !short_seeds.is_empty() {
                 writeln!(f, "  the first seeds that fell short: {short_seeds:?}")?;
             }

@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::floods::Floods;
 use crate::nemesis::Nemesis;
+use crate::witness::WRONG_STATE;
 use crate::{Action, Drive, TrialReport, World, meshes};
 
 /// One run ends every recovery and the next counts everyone. The rest allow for bad luck on the air.
@@ -22,6 +23,10 @@ pub struct Trial {
     pub runs: u64,
     /// Whether the fleet also changes its epoch, about every third run.
     pub epochs: bool,
+    /// Whether the rovers are in a fence, whose relays fail too.
+    pub cells: bool,
+    /// Whether the fleet also keeps a state, and its clients send orders, corrections and clears.
+    pub orders: bool,
     /// Whether to keep every step in [`TrialReport::trace`].
     pub trace: bool,
 }
@@ -30,13 +35,20 @@ impl Trial {
     /// Plays the history on stores of kind `D`.
     pub fn play<D: Drive>(self) -> TrialReport {
         let mut rng = SmallRng::seed_from_u64(self.seed);
-        let setup = meshes::draw(self.stations, &mut rng);
+        let mut setup = match self.cells {
+            true => meshes::draw_fenced(self.stations, &mut rng),
+            false => meshes::draw(self.stations, &mut rng),
+        };
+        if self.orders {
+            let roles = setup.fleet.roles().to_vec();
+            setup.fleet = meshes::refit(&setup.fleet, 0, roles, true).expect("it has a rover");
+        }
         let mut world = World::<D>::new(&setup);
         if self.trace {
             world.keep_trace();
         }
         let nemesis_rng = SmallRng::seed_from_u64(rng.random());
-        let mut nemesis = Nemesis::new(&setup.mesh, world.rovers(), nemesis_rng);
+        let mut nemesis = Nemesis::new(&setup.mesh, &world, nemesis_rng);
         let mut floods = Floods::new(SmallRng::seed_from_u64(rng.random()));
         for _ in 0..self.runs * setup.fleet.timing().blocks_per_run() {
             if self.epochs {
@@ -50,16 +62,22 @@ impl Trial {
         let recovered = (0..MAX_CALM_RUNS).any(|_| world.play_calm_run());
         world.act(Action::AskFates);
         let delivered = world.finish_deliveries(MAX_CALM_RUNS).is_some();
+        let has_sent_all = recovered && world.finish_orders(MAX_CALM_RUNS);
         let mut verdict = world.finish();
         if !recovered {
             let stuck = format!("{MAX_CALM_RUNS} calm runs did not count every rover");
             verdict.faults.push(stuck);
         } else if !delivered {
             verdict.faults.push("a delivery never ended".to_owned());
+        } else if !has_sent_all {
+            verdict.faults.push("an order never ended".to_owned());
         }
         if nemesis.is_reckless {
             // With too many disks gone inputs may go too, but stations must still agree.
-            let needs_disks = [Rule::Exact, Rule::Season, Rule::Counted, Rule::Reported];
+            let mut needs_disks = vec![Rule::Exact, Rule::Season, Rule::Counted, Rule::Reported];
+            // The judge allows for the spare disks of the whole roster, and an epoch may have fewer.
+            needs_disks.extend(self.epochs.then_some(Rule::Follows));
+            verdict.faults.retain(|it| !it.ends_with(WRONG_STATE));
             let breaches = &mut verdict.report.breaches;
             breaches.retain(|breach| !needs_disks.contains(&breach.rule));
             let coverage = &mut verdict.coverage;

@@ -3,13 +3,21 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 
-use quiet_mesh_check::{ClockReading, Judge, Line, RecordedEvent, Report, Summary, ToldStatus};
+use quiet_mesh_check::{ClockReading, Judge, Line, RecordedEvent, Report, Summary};
 use quiet_mesh_core::{Decision, Fleet, Outcome, Role, Run, StationId, Time};
+use quiet_mesh_sim::player::outcome_line;
+use serde_json::Value;
+
+use crate::keeps_state;
+
+pub(crate) const WRONG_STATE: &str = "started from another state than it follows";
 
 pub(crate) struct Witness {
     judge: Judge,
     /// The rovers that each epoch has retired, by its first run.
     retired: BTreeMap<Run, Vec<StationId>>,
+    /// Each run's result, as it was first told.
+    pub results: BTreeMap<Run, Value>,
     pub clock: ClockReading,
     /// Every step in words, if it is wanted.
     pub trace: Option<Vec<String>>,
@@ -29,6 +37,7 @@ impl Witness {
         Witness {
             judge: Judge::new(summary),
             retired: BTreeMap::new(),
+            results: BTreeMap::new(),
             clock: ClockReading::BEFORE_FIRST_RUN,
             trace: None,
             faults: Vec::new(),
@@ -75,24 +84,20 @@ impl Witness {
     }
 
     pub fn outcome(&mut self, station: StationId, outcome: Outcome) {
-        let Outcome { run, end_slot, .. } = outcome;
-        let (excluded, result) = outcome.decision.map(|it| (it.excluded, it.result)).unzip();
-        self.line(Line::Outcome(quiet_mesh_check::OutcomeLine {
-            station,
-            run,
-            status: match result {
-                Some(_) => ToldStatus::Committed,
-                None => ToldStatus::Aborted,
-            },
-            end_slot,
-            excluded,
-            result,
-        }));
+        let run = outcome.run;
+        self.line(outcome_line(station, &outcome));
+        if let Some(decision) = outcome.decision {
+            self.results.entry(run).or_insert(decision.result);
+        }
         self.event(RecordedEvent::Seen { station, run });
     }
 
     /// Progress is a share over many trials, so one trial is held to none.
-    pub fn finish(self) -> (Report, Vec<String>, Vec<String>) {
+    pub fn finish(mut self) -> (Report, Vec<String>, Vec<String>) {
+        let mut results = self.results.iter();
+        if let Some((run, _)) = results.find(|it| !keeps_state(&self.results, it.1)) {
+            self.faults.push(format!("run {run} {WRONG_STATE}"));
+        }
         let mut report = self.judge.finish(None, 0.0);
         report.runs = (self.clock.run + 1) as u64;
         (report, self.faults, self.trace.unwrap_or_default())

@@ -1,22 +1,25 @@
 //! A simulated fleet with its clients, and a judge that hears all that they are told.
 
 mod act;
+mod duties;
 mod epochs;
 
 use std::collections::BTreeMap;
 
 use quiet_mesh_check::{self as check, Report};
 use quiet_mesh_core::{
-    Class, Event, Fate, Keys, MemoryStore, Outcome, Run, ScheduleKind, StationId, Time,
+    Class, Event, Fate, Keys, MemoryStore, OldRoster, Outcome, Run, ScheduleKind, StationId, Time,
 };
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::{Power, Setup, Sim};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use self::duties::Duties;
 use crate::clients::{Clients, FLOOD};
 use crate::deliveries::{Deliveries, FIRST_TICKET};
 use crate::ether::Ether;
+use crate::senders::Senders;
 use crate::witness::Witness;
 use crate::{Coverage, Drive};
 
@@ -76,11 +79,15 @@ pub struct World<D: Drive = MemoryStore> {
     rovers: Vec<StationId>,
     /// The first run of the present roster, if an epoch has changed it.
     roster_from: Option<i64>,
+    /// Those of the epochs that have ended.
+    rosters: Vec<OldRoster>,
     dossiers: Vec<Dossier<D>>,
     /// For each run, whether some station committed it and whether some station aborted it.
     endings: BTreeMap<Run, (bool, bool)>,
     clients: Clients,
     deliveries: Deliveries,
+    senders: Senders,
+    duties: Duties,
     ether: Ether,
     witness: Witness,
     coverage: Coverage,
@@ -107,10 +114,13 @@ impl<D: Drive> World<D> {
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
             roster_from: None,
+            rosters: Vec::new(),
             dossiers: stations.map(dossier).collect(),
             endings: BTreeMap::new(),
             clients: Clients::default(),
             deliveries: Deliveries::default(),
+            senders: Senders::default(),
+            duties: Duties::default(),
             ether: Ether::new(fleet.class().schedule, setup.seed),
             witness: Witness::new(fleet),
             coverage: Coverage::default(),
@@ -131,6 +141,24 @@ impl<D: Drive> World<D> {
     /// The rovers.
     pub fn rovers(&self) -> &[StationId] {
         &self.rovers
+    }
+
+    /// The stations of the fence, from its centre outward.
+    pub fn relays(&self) -> Vec<StationId> {
+        let Some(map) = self.sim.fleet().fence() else {
+            return Vec::new();
+        };
+        (map.by_rank().iter().map(|&it| map.fence().relays[it].id)).collect()
+    }
+
+    /// The index of the next block, which between runs is one past the last.
+    pub fn block(&self) -> u64 {
+        let timing = self.sim.fleet().timing();
+        let block = match self.sim.time() {
+            Time::At { slot, .. } => timing.block_at(slot),
+            Time::BeforeFirstRun => None,
+        };
+        block.map_or(timing.blocks_per_run(), |it| it.index)
     }
 
     /// Whether the clock is before the first run or at a deadline.
@@ -172,6 +200,7 @@ impl<D: Drive> World<D> {
         }
         self.sim.step(&mut self.ether);
         self.witness.set_time(self.sim.time());
+        self.watch_duties();
         self.serve_clients();
         let is_over = self.is_between_runs();
         for station in self.rovers.clone() {
@@ -198,6 +227,8 @@ impl<D: Drive> World<D> {
         let stations = self.rovers.clone();
         self.witness
             .event(check::RecordedEvent::Joined { run, stations });
+        let (up, down) = (self.relays(), Vec::new());
+        (self.witness).event(check::RecordedEvent::Relays { run, up, down });
         let outcome = |&id| self.sim.outcome(id, run).ok().flatten();
         (self.rovers.iter()).all(|id| outcome(id).is_some_and(|it| it.counted.is_some()))
     }
@@ -218,6 +249,20 @@ impl<D: Drive> World<D> {
             self.play_run();
         }
         None
+    }
+
+    /// Plays calm runs until every order has ended. Returns false if `runs` in a row end none.
+    pub fn finish_orders(&mut self, runs: usize) -> bool {
+        while let open @ 1.. = self.senders.open() {
+            let mut ends_one = |_| {
+                self.play_run();
+                self.senders.open() < open
+            };
+            if !(0..runs).any(&mut ends_one) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Asks every station about every run and input once more, and judges the history.
@@ -242,6 +287,13 @@ impl<D: Drive> World<D> {
             "inputs whose fate was told as unknown",
             unknown.count() as u64,
         );
+        let results = &self.witness.results;
+        let followed = results.values().filter_map(|it| it["follows"].as_u64());
+        let adopted = followed.filter(|run| self.endings.get(run).is_none_or(|it| !it.0));
+        coverage.add(
+            "runs that were followed though nobody committed them",
+            adopted.count() as u64,
+        );
         let (report, mut faults, trace) = self.witness.finish();
         faults.extend(self.ether.faults);
         coverage.add("runs", report.runs);
@@ -262,6 +314,7 @@ impl<D: Drive> World<D> {
         self.take_events();
         self.clients.send(&mut self.sim);
         self.deliveries.send(&mut self.sim);
+        (self.senders).serve(&mut self.sim, &mut self.witness, &mut self.coverage);
         self.take_events();
     }
 
@@ -297,7 +350,7 @@ impl<D: Drive> World<D> {
                     self.track_deliveries(Some(station));
                 }
                 Event::Learned(run) => self.ask_learned(station, run),
-                Event::KeysAdvanced => {}
+                Event::KeysAdvanced | Event::OrdersSaved => {}
                 alarm => self.witness.fault(station, format!("raised {alarm:?}")),
             }
         }
@@ -358,6 +411,7 @@ impl<D: Drive> World<D> {
         if let Some(mut decision) = learned {
             self.witness.exclude_retired(run, &mut decision);
             self.coverage.add("results learned later", 1);
+            (self.witness.results.entry(run)).or_insert_with(|| decision.result.clone());
             self.witness.event(check::RecordedEvent::Learned {
                 station,
                 run,

@@ -8,13 +8,25 @@ const SMALL: Trial = Trial {
     stations: None,
     runs: 10,
     epochs: false,
+    cells: false,
+    orders: false,
     trace: false,
 };
 
+#[track_caller]
+fn passes(trial: Trial, seeds: u64, reached: &[&str]) {
+    let sweep = Sweep::of::<MemoryStore>(trial, 0..seeds, || ());
+    assert!(sweep.passed(), "{sweep}");
+    for &what in reached {
+        assert!(
+            sweep.coverage.0.contains_key(what),
+            "no seed reached: {what}"
+        );
+    }
+}
+
 #[test]
 fn small_meshes_keep_every_promise_through_every_kind_of_fault() {
-    let sweep = Sweep::of::<MemoryStore>(SMALL, 0..300, || ());
-    assert!(sweep.passed(), "{sweep}");
     let reached = [
         "crashes",
         "pauses",
@@ -39,12 +51,37 @@ fn small_meshes_keep_every_promise_through_every_kind_of_fault() {
         "results learned later",
         "runs that some committed and some aborted",
     ];
-    for what in reached {
-        assert!(
-            sweep.coverage.0.contains_key(what),
-            "no seed reached: {what}"
-        );
-    }
+    passes(SMALL, 300, &reached);
+}
+
+#[test]
+fn they_keep_orders_and_a_state() {
+    let orders = true;
+    let reached = ["orders delivered", "orders expired", "orders withdrawn"];
+    passes(Trial { orders, ..SMALL }, 60, &reached);
+}
+
+#[test]
+fn small_fences_keep_it_all_while_their_relays_fail() {
+    let reached = [
+        "roots killed in mid-run",
+        "whole fence down",
+        "runs that were followed though nobody committed them",
+        "orders delivered",
+        "changes of roster",
+    ];
+    let (cells, orders, epochs) = (true, true, true);
+    passes(Trial { cells, ..SMALL }, 100, &reached[..3]);
+    passes(
+        Trial {
+            cells,
+            orders,
+            epochs,
+            ..SMALL
+        },
+        60,
+        &reached,
+    );
 }
 
 #[test]
@@ -61,10 +98,8 @@ fn the_daemons_store_keeps_them_through_torn_writes() {
 #[test]
 fn they_hold_through_changes_of_epoch() {
     let epochs = true;
-    let sweep = Sweep::of::<MemoryStore>(Trial { epochs, ..SMALL }, 0..100, || ());
-    assert!(sweep.passed(), "{sweep}");
-    assert!(sweep.coverage.0.contains_key("changes of roster"));
-    assert!(sweep.coverage.0.contains_key("changeovers with no restart"));
+    let reached = ["changes of roster", "changeovers with no restart"];
+    passes(Trial { epochs, ..SMALL }, 100, &reached);
 }
 
 #[test]

@@ -447,6 +447,11 @@ impl Node {
         }
     }
 
+    /// Names the motion that the station holds in the run under way, for a checker.
+    pub fn motion_digest(&self) -> Option<u64> {
+        Some(self.active()?.motion()?.digest(&self.fleet))
+    }
+
     /// The carrier, while it is in a run.
     fn active(&self) -> Option<&dyn Carrier> {
         self.carrier.as_deref().filter(|_| self.playing.is_some())

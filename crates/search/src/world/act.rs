@@ -24,6 +24,10 @@ impl<D: Drive> World<D> {
             Action::Deliver(station, amount, manner) => {
                 (self.deliveries).begin(station, amount, manner, &mut self.witness);
             }
+            Action::Order(from, to, last_run) => {
+                (self.senders).begin((from, to), last_run, &mut self.witness);
+            }
+            Action::Withdraw(station) => self.senders.withdraw(station, &mut self.sim),
             Action::Repeat(station) => self.clients.repeat(station),
             Action::Flood(station) => {
                 let flooded = self.clients.flood(station, &mut self.sim);
@@ -112,7 +116,7 @@ impl<D: Drive> World<D> {
         if !self.retired().is_empty() {
             self.act(Action::NewEpoch(Vec::new()));
         }
-        for station in self.rovers.clone() {
+        for station in [self.rovers.clone(), self.relays()].concat() {
             if self.dossiers[usize::from(station)].has_bad_disk {
                 self.act(Action::Disk(station, Disk::default()));
             }
@@ -158,6 +162,11 @@ impl<D: Drive> World<D> {
         self.power_off(station, image);
         let all_down = (self.rovers.iter()).all(|&id| self.sim.power(id) == Power::Down);
         self.coverage.count_if("whole fleet down", all_down);
+        let relays = self.relays();
+        let all_down = relays.iter().all(|&id| self.sim.power(id) == Power::Down);
+        (self.coverage).count_if("whole fence down", all_down && relays.contains(&station));
+        let is_root = relays.first() == Some(&station) && !self.is_between_runs();
+        self.coverage.count_if("roots killed in mid-run", is_root);
     }
 
     fn power_off(&mut self, station: StationId, image: D::Image) {
@@ -215,23 +224,25 @@ impl<D: Drive> World<D> {
             }
         }
         self.take_events();
-        self.ask_every_run(station);
+        if self.sim.fleet().is_rover(station) {
+            self.ask_every_run(station);
+        }
         self.track_deliveries(Some(station));
     }
 
     fn show_earlier_clock(&mut self, station: StationId, blocks: u64) {
         let timing = self.sim.fleet().timing();
-        let (Time::At { run, slot }, Power::Up) = (self.sim.time(), self.sim.power(station)) else {
+        let (Time::At { run, .. }, Power::Up) = (self.sim.time(), self.sim.power(station)) else {
             return;
         };
-        // The block before `slot` is the last that the station was told of.
-        let back = (blocks + 1) * timing.block_slots;
-        let Some(slots) = (run * timing.slots_per_run + slot).checked_sub(back) else {
+        // The block before the next is the last that the station was told of.
+        let per_run = timing.blocks_per_run();
+        let Some(block) = (run * per_run + self.block()).checked_sub(blocks + 1) else {
             return;
         };
         let earlier = Time::At {
-            run: slots / timing.slots_per_run,
-            slot: slots % timing.slots_per_run,
+            run: block / per_run,
+            slot: timing.block(block % per_run).first_slot,
         };
         self.coverage.add("clock steps back", 1);
         if self.sim.tell(station, earlier) {

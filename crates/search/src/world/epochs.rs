@@ -1,10 +1,10 @@
 //! A change of epoch: new keys for the whole fleet, and perhaps another roster.
 
-use quiet_mesh_core::{Census, Fleet, Role, StationId};
+use quiet_mesh_core::{OldRoster, Role, StationId};
 use quiet_mesh_sim::Power;
 
 use super::World;
-use crate::Drive;
+use crate::{Drive, refit};
 
 impl<D: Drive> World<D> {
     /// The rovers that the present epoch has retired.
@@ -21,21 +21,34 @@ impl<D: Drive> World<D> {
         self.dossiers.iter().all(|it| it.lost_disk_in < Some(since))
     }
 
+    /// Whether the fleet runs orders and a state beside the census.
+    pub fn has_orders(&self) -> bool {
+        self.sim.fleet().class().order_bytes > 0
+    }
+
     /// In every other epoch the whole fleet crashes at the changeover. In the rest only stations
     /// that are paused or have a bad disk do, and the others go on as daemons do.
     pub(super) fn change_epoch(&mut self, retired: &[StationId]) {
         let old = self.sim.fleet().clone();
+        let relays = self.relays();
         let role = |(id, &role): (StationId, &Role)| match role {
-            Role::Relay => role,
+            _ if relays.contains(&id) => role,
             _ if retired.contains(&id) => Role::Retired,
             _ => Role::Rover,
         };
         let roles: Vec<Role> = (0..).zip(old.roles()).map(role).collect();
-        let census = std::sync::Arc::new(Census);
-        let new = Fleet::new(old.class().clone(), old.epoch() + 1, roles, census);
-        let (Ok(new), true) = (new, self.is_between_runs()) else {
+        let new = refit(&old, old.epoch() + 1, roles, self.has_orders());
+        let (Some(new), true) = (new, self.is_between_runs()) else {
             return;
         };
+        self.rosters.push(OldRoster {
+            epoch: old.epoch(),
+            quorum: old.quorum(),
+            voters: self.rovers.clone(),
+        });
+        let mut rosters = self.rosters.clone();
+        (rosters.iter_mut()).for_each(|it| it.voters.retain(|&id| new.is_rover(id)));
+        let new = new.following(rosters, 0);
         let stations = 0..old.roles().len() as StationId;
         let is_due = |&id: &StationId| {
             self.sim.power(id) == Power::Up || old.roles()[usize::from(id)] == Role::Retired
@@ -46,7 +59,10 @@ impl<D: Drive> World<D> {
             let is_well = self.sim.power(station) == Power::Up
                 && !self.dossiers[usize::from(station)].has_bad_disk
                 && (self.sim.node(station)).is_some_and(|node| !node.status().disk_failing);
-            if is_well && new.is_rover(station) && new.epoch() % 2 == 1 {
+            if is_well
+                && (new.is_rover(station) || relays.contains(&station))
+                && new.epoch() % 2 == 1
+            {
                 going_on.extend(self.sim.node(station).map(|node| (station, node.clone())));
             } else if self.sim.power(station) != Power::Down {
                 self.crash(station);

@@ -98,6 +98,7 @@ impl<S: Backend> Player<'_, S> {
             }
             self.switch(station)?;
         }
+        self.note_moment();
         Ok(())
     }
 

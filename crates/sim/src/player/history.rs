@@ -81,11 +81,7 @@ impl History {
             offer: id,
             station,
             field: field.to_owned(),
-            change: match change {
-                Change::Add(amount) => check::OfferedChange::Add(amount.into()),
-                Change::Set(value) => check::OfferedChange::Set(value.into()),
-                _ => unreachable!("a scenario only adds and sets"),
-            },
+            change: offered(change),
         })?;
         let input = Input::new(field, change).key(key(id));
         Ok(Offer { id, station, input })
@@ -129,7 +125,7 @@ impl History {
             (RunAnswer::Pending, _) => {
                 state.event_at(asked, RecordedEvent::Pending { station, run })?
             }
-            (_, Some(outcome)) => state.line(line(station, outcome))?,
+            (_, Some(outcome)) => state.line(outcome_line(station, outcome))?,
             (_, None) => state.event(RecordedEvent::NoRecord { station, run })?,
         }
         if let RunAnswer::Learned(_, decision) = told {
@@ -144,12 +140,7 @@ impl History {
     }
 
     pub fn fate(&self, offer: u64, fate: &Fate) -> Result<()> {
-        let fate = match fate {
-            Fate::Waiting { .. } => check::ToldFate::Waiting,
-            Fate::Counted { .. } => check::ToldFate::Counted,
-            Fate::Lost { .. } => check::ToldFate::Lost,
-            Fate::Unknown { .. } => check::ToldFate::Unknown,
-        };
+        let fate = told_fate(fate);
         self.event(RecordedEvent::Fate { offer, fate })
     }
 
@@ -209,7 +200,25 @@ impl State {
     }
 }
 
-fn line(station: StationId, outcome: &Outcome) -> Line {
+pub fn offered(change: Change) -> check::OfferedChange {
+    match change {
+        Change::Add(amount) => check::OfferedChange::Add(amount.into()),
+        Change::Set(value) => check::OfferedChange::Set(value.into()),
+        Change::Subtract(amount) => check::OfferedChange::Subtract(amount.into()),
+        Change::Clear => check::OfferedChange::Clear,
+    }
+}
+
+pub fn told_fate(fate: &Fate) -> check::ToldFate {
+    match fate {
+        Fate::Waiting { .. } => check::ToldFate::Waiting,
+        Fate::Counted { .. } => check::ToldFate::Counted,
+        Fate::Lost { .. } => check::ToldFate::Lost,
+        Fate::Unknown { .. } => check::ToldFate::Unknown,
+    }
+}
+
+pub fn outcome_line(station: StationId, outcome: &Outcome) -> Line {
     let decision = outcome.decision.as_ref();
     Line::Outcome(check::OutcomeLine {
         station,

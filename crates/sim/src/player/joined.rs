@@ -23,7 +23,7 @@ pub(super) struct Moment {
 }
 
 impl<S: Backend> Player<'_, S> {
-    /// Call it when a run starts, and whenever things get worse.
+    /// Call it when a run starts, and whenever a fault strikes or a station returns.
     pub(super) fn note_moment(&mut self) {
         let (up, mut cuts) = (self.rovers_up(), self.sides());
         cuts.iter_mut().for_each(|side| side.sort_unstable());
@@ -40,7 +40,11 @@ impl<S: Backend> Player<'_, S> {
     pub(super) fn record_joined(&self, run: Run) -> Result<()> {
         let Setup { fleet, site, .. } = &self.experiment.setup;
         if let Some(map) = fleet.fence() {
-            let stations = self.served(run, map);
+            let (stations, up) = self.served(run, map);
+            let mut down = Vec::from_iter(map.fence().relays.iter().map(|it| it.id));
+            down.retain(|&id| self.moments.iter().all(|it| !self.is_up_at(it, id)));
+            self.history
+                .event(RecordedEvent::Relays { run, up, down })?;
             return self.history.event(RecordedEvent::Joined { run, stations });
         }
         let site = site
@@ -89,20 +93,15 @@ impl<S: Backend> Player<'_, S> {
     }
 
     /// The rovers that were up for all of `run`, and that one piece of the fence served together
-    /// with a quorum. A piece is made of the relays that were up and uncut for all of it.
-    fn served(&self, run: Run, map: &FenceMap) -> Vec<StationId> {
+    /// with a quorum, and that piece: relays that were up and uncut for all of it.
+    fn served(&self, run: Run, map: &FenceMap) -> (Vec<StationId>, Vec<StationId>) {
         let (fleet, mesh) = (&self.experiment.setup.fleet, self.sound_mesh(run));
         let hearers = mesh.hearers();
         let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
         let is_uncut = |a, b| cuts.iter().all(|side| has(side, a) == has(side, b));
         let hears = |a: StationId, b| has(&hearers[usize::from(a)], b);
         let are_linked = |a, b| hears(a, b) && hears(b, a) && is_uncut(a, b);
-        let stayed_up = |id| {
-            self.moments.iter().all(|it| match fleet.is_rover(id) {
-                true => has(&it.up, id),
-                false => !has(&it.relays_down, id),
-            })
-        };
+        let stayed_up = |id| self.moments.iter().all(|it| self.is_up_at(it, id));
         let ids = Vec::from_iter(map.fence().relays.iter().map(|relay| relay.id));
         let is_up = Vec::from_iter(ids.iter().map(|&id| stayed_up(id)));
         let mut pieces = UnionFind::new(ids.len());
@@ -126,9 +125,19 @@ impl<S: Backend> Player<'_, S> {
                 served.entry(pieces.find(relay)).or_default().insert(rover);
             }
         }
-        let most = served.into_values().max_by_key(BTreeSet::len);
-        let quorum = most.filter(|it| it.len() >= fleet.quorum() && !self.air_lost);
-        quorum.into_iter().flatten().collect()
+        let most = served.into_iter().max_by_key(|it| it.1.len());
+        let quorum = most.filter(|it| it.1.len() >= fleet.quorum() && !self.air_lost);
+        quorum.map_or_else(Default::default, |(piece, rovers)| {
+            let relays = (0..ids.len()).filter(|&it| pieces.find(it) == piece);
+            (Vec::from_iter(rovers), relays.map(|it| ids[it]).collect())
+        })
+    }
+
+    fn is_up_at(&self, moment: &Moment, id: StationId) -> bool {
+        match self.experiment.setup.fleet.is_rover(id) {
+            true => has(&moment.up, id),
+            false => !has(&moment.relays_down, id),
+        }
     }
 
     /// The mesh of `run`, without the links that lose too much.

@@ -32,7 +32,7 @@ pub use board::{Scoreboard, Scores};
 pub use chaos::Chaos;
 pub use experiment::{Experiment, setup};
 use faults::Condition;
-pub use history::{History, Offer};
+pub use history::{History, Offer, offered, outcome_line, told_fate};
 use inputs::Queue;
 use joined::Moment;
 pub use observer::Observer;
@@ -63,7 +63,7 @@ pub struct Player<'a, S: Backend> {
     backups: HashMap<(usize, StationId), S::Backup>,
     /// The faults that are cuts and in force.
     cuts: Vec<usize>,
-    /// The worst moments of this run.
+    /// How things stood in this run, after each change.
     moments: Vec<Moment>,
     /// The faults that were asked for and have not been called off.
     injected: Vec<usize>,

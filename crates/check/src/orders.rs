@@ -1,0 +1,90 @@
+//! Holds the orders in results, and what their senders are told, to what was sent.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+
+use crate::facts::{Facts, SentOrder};
+use crate::{ClockReading, Report, Rule, Run, StationId, ToldOrder, ToldStatus};
+
+/// An order as a result shows it.
+#[derive(Deserialize)]
+struct Carried {
+    from: StationId,
+    to: Option<StationId>,
+    text: String,
+}
+
+pub(crate) fn judge(facts: &Facts, report: &mut Report) {
+    // Other clients may have sent the orders of a record that has none.
+    if facts.orders.is_empty() {
+        return;
+    }
+    let mut carriers: BTreeMap<_, Vec<Run>> = BTreeMap::new();
+    for (&run, decision) in &facts.decisions {
+        for it in Vec::<Carried>::deserialize(&decision.result["orders"]).unwrap_or_default() {
+            let key = (it.from, it.text);
+            let fault = match facts.orders.get(&key).filter(|sent| sent.to == it.to) {
+                None => Some("was never sent"),
+                Some(_) if !decision.counts(it.from) => Some("is from a rover that is no member"),
+                Some(sent) if sent.last_run.is_some_and(|last| last < run) => {
+                    Some("is past its last run")
+                }
+                Some(_) => None,
+            };
+            if let Some(fault) = fault {
+                let detail = format!("the order {:?} {fault}", key.1);
+                report.breach(Rule::Orders, run, Some(it.from), detail);
+            }
+            carriers.entry(key).or_default().push(run);
+        }
+    }
+    for (key @ (from, text), sent) in &facts.orders {
+        let carriers = carriers.get(key).map_or(&[][..], Vec::as_slice);
+        for &(at, told) in &sent.told {
+            if let Some(fault) = untruth(facts, (*from, sent), carriers, (at, told)) {
+                let detail = format!("called the order {text:?} {told:?}, but {fault}");
+                report.breach(Rule::Orders, at.run.max(0) as Run, Some(*from), detail);
+            }
+        }
+    }
+}
+
+fn untruth(
+    facts: &Facts,
+    (from, sent): (StationId, &SentOrder),
+    carriers: &[Run],
+    (at, told): (ClockReading, ToldOrder),
+) -> Option<&'static str> {
+    let sender = &facts.stations[&from];
+    let kept_disk = sender.disk_losses.is_empty();
+    let lacks = |run| facts.decisions.contains_key(&run) && !carriers.contains(&run);
+    let aborted = |id: &StationId, run| {
+        (facts.stations.get(id))
+            .is_some_and(|it| it.outcomes.get(&run) == Some(&ToldStatus::Aborted))
+    };
+    match told {
+        ToldOrder::Carried { run } | ToldOrder::Delivered { run, .. } if lacks(run) => {
+            Some("that run's result lacks it")
+        }
+        ToldOrder::Delivered { run, .. } if sent.to.is_some_and(|to| aborted(&to, run)) => {
+            Some("its addressee aborted that run")
+        }
+        ToldOrder::Delivered { run, unconfirmed } if sent.to.is_none() => {
+            let (_, next) = facts.decisions.range(run + 1..).next()?;
+            let rovers = facts.stations.keys().filter(|&&id| next.counts(id));
+            let unconfirmed = usize::from(unconfirmed);
+            (rovers.filter(|id| aborted(id, run)).count() > unconfirmed
+                || 2 * unconfirmed >= facts.stations.len())
+            .then_some("too many rovers lack it")
+        }
+        ToldOrder::Expired if sent.last_run.is_none_or(|last| last as i64 > at.run) => {
+            Some("its last run had not passed")
+        }
+        ToldOrder::Withdrawn if kept_disk && carriers.iter().any(|&run| run as i64 > at.run) => {
+            Some("a later run carried it")
+        }
+        ToldOrder::Unknown if kept_disk => Some("it kept its disk"),
+        _ => None,
+    }
+}

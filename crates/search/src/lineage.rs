@@ -1,0 +1,62 @@
+//! An algorithm whose result shows the state that it started from, so that a state which is lost,
+//! stale or mixed up shows in the next run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quiet_mesh_core::{Algorithm, Catalog, Field, FieldKind, Member, Run, Stateful};
+use serde_json::{Value, json};
+
+const NAME: &str = "lineage";
+
+/// Short, so that senders contend for the room.
+const ORDERS: &str = "orders:48";
+
+struct Lineage;
+
+impl Stateful for Lineage {
+    /// The runs so far, and a hash of their members' tallies.
+    type State = (u32, u32);
+
+    fn name(&self) -> String {
+        NAME.to_owned()
+    }
+
+    fn fields(&self) -> Vec<Field> {
+        vec![Field::new("tally", FieldKind::Tally, 32)]
+    }
+
+    fn max_state_len(&self, _: usize) -> usize {
+        10
+    }
+
+    fn step(&self, members: &[Member<'_>], state: &mut Self::State) -> Value {
+        let mix = |hash: u32, it: &Member<'_>| hash.wrapping_mul(31) ^ it.input[0];
+        let before = *state;
+        *state = (before.0 + 1, members.iter().fold(before.1, mix));
+        json!({ "before": before, "after": state })
+    }
+}
+
+/// The census, with orders and a state.
+pub fn with_orders_and_state() -> Arc<dyn Algorithm> {
+    let names = ["census", ORDERS, NAME].map(str::to_owned);
+    let catalog = Catalog::default().with_stateful(Lineage);
+    catalog.resolve(&names).expect("the three go together")
+}
+
+/// Whether `result` starts from the state of the run that it follows, given the `earlier` results.
+/// Where nobody told that run, it must have taken more steps than the last one told before it.
+pub fn keeps_state(earlier: &BTreeMap<Run, Value>, result: &Value) -> bool {
+    let Some(before) = result.get(NAME).map(|it| &it["before"]) else {
+        return true;
+    };
+    let Some(follows) = result["follows"].as_u64() else {
+        return *before == json!([0, 0]);
+    };
+    match earlier.range(..=follows).next_back() {
+        Some((&run, last)) if run == follows => last[NAME]["after"] == *before,
+        Some((_, last)) => last[NAME]["after"][0].as_u64() < before[0].as_u64(),
+        None => before[0] != 0,
+    }
+}

@@ -1,0 +1,57 @@
+//! What no client can see: that a run has one motion, and is decided by a quorum's votes.
+
+use std::collections::BTreeSet;
+
+use quiet_mesh_core::{Run, StationId, Time};
+
+use super::World;
+use crate::Drive;
+
+/// What the stations have shown in one run.
+#[derive(Default)]
+pub(super) struct Duties {
+    run: Run,
+    motion: Option<u64>,
+    /// Those that have been seen with a motion, which a station never changes.
+    holders: BTreeSet<StationId>,
+    voters: BTreeSet<StationId>,
+}
+
+impl<D: Drive> World<D> {
+    /// Call it after every block.
+    pub(super) fn watch_duties(&mut self) {
+        let Time::At { run, slot } = self.sim.time() else {
+            return;
+        };
+        let duties = &mut self.duties;
+        if duties.run != run {
+            *duties = Duties {
+                run,
+                ..Duties::default()
+            };
+        }
+        let (fleet, mut decided_at) = (self.sim.fleet(), None);
+        for id in 0..fleet.roles().len() as StationId {
+            let Some(node) = self.sim.node(id) else {
+                continue;
+            };
+            let status = node.status();
+            if status.time.and_then(Time::run) != Some(run) {
+                continue;
+            }
+            duties.voters.extend(status.voted.then_some(id));
+            decided_at = decided_at.or(status.decided.then_some(id));
+            if (slot == fleet.timing().guard_slot || !duties.holders.contains(&id))
+                && let Some(motion) = node.motion_digest()
+            {
+                duties.holders.insert(id);
+                if *duties.motion.get_or_insert(motion) != motion {
+                    self.witness.fault(id, "holds a second motion");
+                }
+            }
+        }
+        if let Some(id) = decided_at.filter(|_| duties.voters.len() < fleet.quorum()) {
+            self.witness.fault(id, "decided on too few votes");
+        }
+    }
+}

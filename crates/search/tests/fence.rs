@@ -1,0 +1,70 @@
+//! No run on the fence waits on one station, and none needs what a relay remembers.
+
+use quiet_mesh_core::{Change, StationId};
+use quiet_mesh_search::Action::{self, *};
+use quiet_mesh_search::{World, fenced, refit};
+
+const ROVERS: StationId = 12;
+
+fn world(parked: usize, turnaround_slots: u64) -> World {
+    let mut setup = fenced(ROVERS.into(), parked, 1000.0, turnaround_slots);
+    setup.fleet = refit(&setup.fleet, 0, setup.fleet.roles().to_vec(), true).unwrap();
+    let mut world = World::new(&setup);
+    (0..ROVERS).for_each(|id| world.act(Offer(id, Change::Add(1 << id))));
+    assert!(world.play_calm_run());
+    world
+}
+
+/// Plays a run, and returns the rovers that did not commit it.
+fn aborting(world: &mut World) -> Vec<StationId> {
+    let run = world.play_run();
+    let outcome = |id| world.sim().outcome(id, run).unwrap();
+    Vec::from_iter((0..ROVERS).filter(|&id| outcome(id).is_none_or(|it| it.decision.is_none())))
+}
+
+#[test]
+fn the_others_commit_while_any_one_station_is_dead_deaf_or_mute() {
+    let ailments: [fn(StationId) -> Action; 3] =
+        [Crash, |id| Deafen(vec![id]), |id| Mute(vec![id])];
+    for (parked, turnaround_slots) in [(0, 1), (2, 3)] {
+        let mut world = world(parked, turnaround_slots);
+        for station in 0..world.sim().fleet().roles().len() as StationId {
+            for ailment in ailments.map(|it| it(station)) {
+                world.act(ailment.clone());
+                let mut others = aborting(&mut world);
+                others.retain(|&id| id != station);
+                assert_eq!(others, [0; 0], "{ailment:?}");
+                world.heal();
+            }
+        }
+        assert_eq!(world.finish().failures(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_run_commits_whenever_its_root_dies() {
+    let mut world = world(0, 1);
+    let root = world.relays()[0];
+    for block in 0..world.sim().fleet().timing().blocks_per_run() {
+        (0..block).for_each(|_| world.step());
+        world.act(Crash(root));
+        assert_eq!(aborting(&mut world), [0; 0], "before block {block}");
+        world.heal();
+        assert!(world.play_calm_run());
+    }
+    assert_eq!(world.finish().failures(), [""; 0]);
+}
+
+#[test]
+fn a_run_commits_whichever_relays_at_the_centre_have_lost_the_book() {
+    let mut world = world(0, 1);
+    let relays = world.relays();
+    for restarted in 1..1 << 7 {
+        for (_, &relay) in (0..7).zip(&relays).filter(|it| restarted >> it.0 & 1 == 1) {
+            world.act(Crash(relay));
+            world.act(Start(relay));
+        }
+        assert_eq!(aborting(&mut world), [0; 0], "{restarted:b}");
+    }
+    assert_eq!(world.finish().failures(), [""; 0]);
+}
