@@ -88,9 +88,12 @@ fn candidates(map: &FenceMap, root: usize) -> Vec<usize> {
 }
 
 impl Naming {
+    /// A relay with neighbours claims nothing until one has greeted it. Otherwise one that is deaf
+    /// would be the root of every run.
     pub fn new(map: &FenceMap, own: Option<(usize, u32)>) -> Self {
+        let lone = own.filter(|it| map.links(it.0).is_empty());
         let standing = Standing {
-            name: own.map(|own| Name::alone(map, own)),
+            name: lone.map(|own| Name::alone(map, own)),
             ..Standing::default()
         };
         Naming {
