@@ -127,6 +127,14 @@ fn positions_alone_lead_to_a_ground_for_rovers_alone() {
     let map = fs::read_to_string(folder.join("planned/map.svg")).unwrap();
     assert!(map.contains("class=\"floor\""));
 
+    let rough = json(folder, "plan canyon --runs 0 --shadowing 0.15 --fence none");
+    assert_eq!(rough["class"]["schedule"], "one-speaker");
+    assert_eq!(rough["obstacle_to_apertures"], "shadowing is over 0.05");
+
+    // Fifty posts on so short a ground see through the close cuts that long links need.
+    let settings = folder.join("canyon/scenario.toml");
+    let text = fs::read_to_string(&settings).unwrap();
+    fs::write(settings, format!("longest_link = 0.7\n{text}")).unwrap();
     let compared = json(folder, "plan canyon --runs 1 --schedule apertures");
     let told_apart = |nth: usize| {
         compared["schedules"][nth]["told_apart"]["random"]

@@ -42,6 +42,8 @@ pub struct PlanReport {
     /// The fleet's own first.
     pub schedules: Vec<ScheduleCost>,
     pub recommended_schedule: ScheduleKind,
+    /// Why apertures would not suit these rovers alone.
+    pub obstacle_to_apertures: Option<String>,
     /// Of the radios that can be bought and that serve, the one that takes the least energy.
     pub recommended_radio: Option<&'static str>,
     /// The rovers down in `commits` and `splits`.
@@ -95,6 +97,7 @@ impl PlanReport {
             )
         });
         let shadowing = scenario.impairments.shadowing;
+        let (recommended_schedule, obstacle_to_apertures) = schedules::recommend(scenario);
         Ok(PlanReport {
             class: scenario.class.clone(),
             outside_class: scenario.class_warnings(),
@@ -119,7 +122,8 @@ impl PlanReport {
             } else {
                 LongLinks::of(scenario)
             },
-            recommended_schedule: schedules::recommend(&schedules),
+            recommended_schedule,
+            obstacle_to_apertures,
             recommended_radio: own.recommended_radio(),
             down,
             commits: commits.transpose()?,

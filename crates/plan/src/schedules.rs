@@ -10,9 +10,6 @@ use serde::Serialize;
 
 use crate::{PlanQuestions, RunCost, ScheduleCost};
 
-/// A rough audit cannot tell scores apart that are closer than this.
-const AUDIT_NOISE: f64 = 0.05;
-
 /// What a fleet would cost with one kind of fence.
 #[derive(Serialize)]
 pub struct FenceOption {
@@ -98,18 +95,13 @@ pub(crate) fn compare(
     choices.par_iter().map(measure).collect()
 }
 
-/// `cells` with a fence. Otherwise `apertures` wherever they can be laid, unless the rival's better placement does clearly worse
-/// against `one-speaker`.
-pub(crate) fn recommend(schedules: &[ScheduleCost]) -> ScheduleKind {
-    let worst = |kind| {
-        let found = schedules.iter().find(|it| it.schedule == kind)?;
-        Some(found.told_apart.map_or(0.5, |it| it.spaced.max(it.random)))
-    };
-    match worst(ScheduleKind::Apertures).zip(worst(ScheduleKind::OneSpeaker)) {
-        _ if schedules[0].schedule == ScheduleKind::Cells => ScheduleKind::Cells,
-        Some((apertures, one_speaker)) if apertures <= one_speaker + AUDIT_NOISE => {
-            ScheduleKind::Apertures
-        }
-        _ => ScheduleKind::OneSpeaker,
-    }
+/// The default schedule, on the ground that the rovers suggest if the scenario has none, and why
+/// rovers alone should keep off apertures.
+pub(crate) fn recommend(scenario: &Scenario) -> (ScheduleKind, Option<String>) {
+    let mut grounded = scenario.clone();
+    grounded.ground = grounded.ground.or_else(|| scenario.proposed_ground());
+    (
+        grounded.default_schedule(),
+        grounded.obstacle_to_apertures(),
+    )
 }

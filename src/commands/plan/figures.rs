@@ -52,6 +52,7 @@ pub(super) fn rate(bits_per_s: u64) -> String {
 pub(super) fn percent(share: f64) -> String {
     match share {
         0.0 | 1.0 => format!("{}%", share * 100.0),
+        1.0.. => format!("{:.0}%", (share * 100.0).ceil()),
         _ => format!("{:.1}%", (share * 100.0).clamp(0.1, 99.9)),
     }
 }

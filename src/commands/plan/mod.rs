@@ -188,7 +188,11 @@ impl PlanOptions {
         ensure!(self.antenna > 0.0, "--antenna must be over 0");
         let shadowing = self.shadowing.unwrap_or(scenario.impairments.shadowing);
         ensure!(shadowing <= 0.5, "--shadowing is 0.5 at most");
+        let was_default = scenario.class.schedule == scenario.default_schedule();
         scenario.impairments.shadowing = shadowing;
+        if was_default {
+            scenario.class.schedule = scenario.default_schedule();
+        }
         if self.refit || self.shadowing.is_some() {
             scenario.cover_backoff = cover_backoff(shadowing);
         }

@@ -112,12 +112,10 @@ fn schedule_lines(report: &PlanReport) -> Vec<String> {
         ScheduleKind::Apertures => {
             "For rovers alone: apertures, since the rival chooses where its posts stand. one-speaker hides exactly, but only from posts that share no station."
         }
-        _ if report.schedules.iter().any(|it| it.told_apart.is_some()) => {
-            "For rovers alone: one-speaker, which hides this mesh better."
-        }
-        _ => {
-            "For rovers alone: one-speaker, since the mesh follows no canyon that apertures could be laid on."
-        }
+        _ => &format!(
+            "For rovers alone: one-speaker, which hides only from posts that share no station. Apertures do not suit: {}.",
+            report.obstacle_to_apertures.as_deref().unwrap_or_default()
+        ),
     };
     report
         .schedules
