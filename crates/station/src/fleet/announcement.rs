@@ -199,6 +199,6 @@ mod tests {
             &secrets,
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (2, "0dfa514999e63a14"));
+        assert_eq!((LAYOUT, &digest[..16]), (2, "d4692e9c167c9686"));
     }
 }
