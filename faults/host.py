@@ -115,7 +115,8 @@ async def announce(epoch: Path, station: Station, log: Log, clock: Clock) -> Non
     """Hands one station what `provision --over-the-air` wrote."""
     roster = json.loads((epoch / "roster.json").read_text())
     await clock.reach(roster["first_run"] - NOTICE_RUNS)
-    command = ["rekey", str(station.folder), "--from", str(epoch / "announcement")]
+    # The notice is shorter than `rekey` asks for, so that some stations hear late.
+    command = ["rekey", str(station.folder), "--catch-up", "--from", str(epoch / "announcement")]
     while await (await asyncio.create_subprocess_exec(station.program, *command)).wait():
         await asyncio.sleep(1)
     log.add("epoch", by=station.id, **{it: roster[it] for it in ("epoch", "first_run", "retired")})

@@ -12,7 +12,7 @@ const FIRST_RUN: u64 = 16;
 
 /// A fenced fleet that has counted `1 << id` for each rover in run 0.
 fn counted_fleet() -> Fleet {
-    let mut fleet = Fleet::fenced();
+    let mut fleet = Fleet::fenced(&["census"]);
     fleet.start("virtual");
     for id in 0..ROVERS {
         printed(
@@ -23,6 +23,20 @@ fn counted_fleet() -> Fleet {
     fleet.play_through(0);
     assert_eq!(fleet.result(0, 0)["sum"], 255);
     fleet
+}
+
+/// A relay without which every rover is still served.
+fn spare_relay(fleet: &Fleet) -> usize {
+    let scenario = fleet.scenario();
+    let map = scenario.fence_map().unwrap().unwrap();
+    let is_spare = |&down: &usize| {
+        scenario.stations[..ROVERS].iter().all(|rover| {
+            let speaks = |to| map.speaking_range(to, rover.place, |it| it != down);
+            (map.listeners_for(rover.place).into_iter()).any(|to| speaks(to).is_some())
+        })
+    };
+    let index = (0..map.shape().relays).find(is_spare).unwrap();
+    map.fence().relays[index].id.into()
 }
 
 /// Gives station `id` the folder that the next epoch made for it.
@@ -36,7 +50,8 @@ fn install_new_hardware(fleet: &mut Fleet, id: usize) {
 #[test]
 fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away() {
     let mut fleet = counted_fleet();
-    let (away, replaced) = ([6, ROVERS], ROVERS + 3);
+    let spare = spare_relay(&fleet);
+    let (away, replaced) = ([6, spare], if spare == ROVERS { spare + 1 } else { ROVERS });
     away.iter().for_each(|id| drop(fleet.stations.remove(id)));
     fleet.announce(FIRST_RUN, &format!("--retire 3 --replace {replaced}"));
     fleet.play_until(1..FIRST_RUN - 1, |_| fleet.lacking() == json!(away));
@@ -48,7 +63,7 @@ fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away(
     fleet.play_through(FIRST_RUN);
     let result = fleet.result(0, FIRST_RUN);
     assert_eq!(result["sum"], 255 - 8 - 64);
-    assert_eq!(result["relays_down"], json!([ROVERS]));
+    assert_eq!(result["relays_down"], json!([spare]));
 
     away.iter().for_each(|&id| fleet.start_station(id));
     fleet.play_until(FIRST_RUN + 1..FIRST_RUN + 12, |run| {
@@ -118,4 +133,19 @@ fn a_new_season_starts_from_nothing_and_keeps_the_old_results() {
     );
     assert_eq!(fleet.result(0, FIRST_RUN - 1)["season_sum"], 255);
     assert_eq!(fleet.status(0)["season"], 1);
+}
+
+#[test]
+fn an_order_that_never_arrives_keeps_no_announcement_at_base_camp() {
+    let mut fleet = Fleet::fenced(&["census", "orders"]);
+    fleet.start("virtual");
+    fleet.stations.remove(&3);
+    fleet.announce(FIRST_RUN, "--retire 3");
+    fleet.play_until(0..FIRST_RUN - 1, |run| {
+        printed(
+            fleet.dir(),
+            &format!("order fleet/station-0 --to 3 return-{run}"),
+        );
+        fleet.lacking() == json!([])
+    });
 }

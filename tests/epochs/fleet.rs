@@ -45,9 +45,12 @@ impl Fleet {
     }
 
     /// The row inside a fence.
-    pub fn fenced() -> Self {
+    pub fn fenced(algorithms: &[&str]) -> Self {
         let fleet = Fleet::unprovisioned("one-speaker");
-        fleet.change_scenario(|it| it.lay_fence(FenceLayout::Sides).unwrap());
+        fleet.change_scenario(|it| {
+            it.algorithms = algorithms.iter().map(ToString::to_string).collect();
+            it.lay_fence(FenceLayout::Sides).unwrap();
+        });
         printed(fleet.dir(), "provision mesh --out fleet");
         fleet
     }

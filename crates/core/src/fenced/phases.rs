@@ -71,6 +71,9 @@ impl Round {
         let want = if library.books() > name.books {
             self.parcel = library.offer_book(fleet);
             Some(Want::Book)
+        } else if self.station.has_notice && self.run % 2 == 1 {
+            // Orders may never end, and must not keep an announcement out of the fence.
+            Some(Want::Orders)
         } else if let Some(bundle) = bundle {
             let bid = bundle.bid(fleet, self.run);
             library.hold(*self.parcel.insert(Label::Orders { bid, from: id }), bundle);

@@ -24,9 +24,10 @@ pub fn runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Run {
         needed_pieces(len).div_ceil(pieces.max(1)) as u64
     };
     let Some(fence) = fleet.class().fence else {
-        // A run is long enough for news to cross its mesh, so only the length adds to it.
+        // A run is long enough for news to cross its mesh, but on deep ones few frames are spare.
+        let crossing = Run::from(fleet.class().max_diameter.ilog2());
         let laps = timing.slots_per_run / timing.lap_slots;
-        return 1 + (frames_in(PhaseKind::Gossip) * LAPS_A_FRAME).div_ceil(laps);
+        return crossing + (frames_in(PhaseKind::Gossip) * LAPS_A_FRAME).div_ceil(laps);
     };
     let parcels = timing.phases().filter(|it| it.kind == PhaseKind::Parcels);
     let parcels_a_run = parcels.map(|it| it.slots()).sum::<u64>() / (2 * fence.colours as u64);
