@@ -135,8 +135,9 @@ impl Account {
             return None;
         }
         let (head, fleet) = (&mut self.durable.head, &*self.fleet);
-        // Nothing waits for this. It spares a station that restarts in every run a batch for each.
-        if head.ledger.has_changes() {
+        // This spares a station that restarts in every run a batch for each. Any other station has
+        // its disk free for the motion.
+        if head.ledger.has_changes() && matches!(self.standing, Standing::Claimant { .. }) {
             self.saver.save_ledger();
         }
         let mut entry = Entry {

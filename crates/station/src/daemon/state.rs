@@ -71,6 +71,8 @@ pub(crate) struct Counts {
 #[derive(Default)]
 struct Chores {
     keys: bool,
+    /// The run whose deadline the keys wait for.
+    keys_after: Option<Run>,
     last_run: bool,
     reloads: Vec<u64>,
     announcement: Option<Pieces>,
@@ -300,11 +302,22 @@ impl State {
         self.saves.begin(write.map(|it| self.with_notes(it)));
         while let Some(event) = self.node.poll_event() {
             match event {
-                Event::KeysAdvanced => self.chores.keys = true,
+                Event::KeysAdvanced => self.keys_advanced(),
                 event => self.tell(Notice::Event(event)),
             }
         }
+        let is_over = |run: &mut Run| Some(*run) <= self.last_run || !self.in_step;
+        self.chores.keys |= self.chores.keys_after.take_if(is_over).is_some();
         take(&mut self.has_news)
+    }
+
+    /// A card syncs one file at a time, and a run on the fence has time for a rover's two saves alone.
+    fn keys_advanced(&mut self) {
+        let fleet = &self.identity.fleet;
+        match fleet.fence().is_some() && fleet.is_rover(self.identity.id()) && !self.clock_waits {
+            true => _ = self.chores.keys_after.get_or_insert(self.node.keys().run()),
+            false => self.chores.keys = true,
+        }
     }
 
     /// Whether the next epoch has begun or may have, and nothing but the disk's work stands in its way.

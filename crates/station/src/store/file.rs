@@ -52,7 +52,8 @@ struct View {
 #[derive(Clone, Debug)]
 enum Step {
     Write(u64, Arc<[u8]>),
-    Resize(u64),
+    Grow(u64),
+    Shrink(u64),
     Sync,
 }
 
@@ -62,6 +63,8 @@ struct OnDisk {
     head: Option<Option<Head>>,
     /// How many steps are synced. Taking those again could undo later ones.
     steps: usize,
+    /// The room for the database that is known to be synced.
+    room: u64,
 }
 
 impl Head {
@@ -105,6 +108,7 @@ impl StoreFile {
             disk: Mutex::new(OnDisk {
                 head: Some(head),
                 steps: 0,
+                room: 0,
             }),
             salt: getrandom::u64().map_err(|error| Fault::Disk(error.to_string()))?,
         };
@@ -132,23 +136,19 @@ impl StoreFile {
         let file = match has_head {
             true => {
                 let file = file.ok_or(Fault::Replaced)?;
-                for (index, step) in steps.iter().enumerate().skip(disk.steps) {
-                    match step {
-                        Step::Write(at, data) => file.write(HEAD_PAGE + at, data)?,
-                        Step::Resize(len) => file.set_len(HEAD_PAGE + len)?,
-                        Step::Sync => file.sync_data().map(|()| disk.steps = index + 1)?,
-                    }
-                }
+                disk.follow(&steps, &*file)?;
                 disk.head = None;
                 file.write(0, &head.0)?;
                 file
             }
             false => {
-                let mut image = head.0.to_vec();
-                image.resize((HEAD_PAGE + self.len()?) as usize, 0);
+                let (mut image, len) = (head.0.to_vec(), self.len()?);
+                image.resize((HEAD_PAGE + len) as usize, 0);
                 self.read(0, &mut image[HEAD_PAGE as usize..])?;
+                image.resize((HEAD_PAGE + 2 * len) as usize, 0);
                 disk.head = None;
                 volume.create(&image)?;
+                disk.room = 2 * len;
                 volume.open()?.ok_or(Fault::Replaced)?
             }
         };
@@ -164,6 +164,35 @@ impl StoreFile {
 
     fn view_mut(&self) -> RwLockWriteGuard<'_, View> {
         self.0.view.write().expect(NO_PANIC)
+    }
+}
+
+impl OnDisk {
+    /// Takes `steps` on `file`.
+    ///
+    /// redb syncs after it has doubled its file, and often shrinks it again. So the file is kept at
+    /// twice redb's greatest length, which redb takes as free pages, and that sync is not needed.
+    fn follow(&mut self, steps: &[Step], file: &dyn StorageBackend) -> Result<(), Fault> {
+        let (mut room, mut is_synced) = (file.len()?.saturating_sub(HEAD_PAGE), true);
+        for (index, step) in steps.iter().enumerate().skip(self.steps) {
+            match *step {
+                Step::Write(at, ref data) => {
+                    file.write(HEAD_PAGE + at, data)?;
+                    is_synced = false;
+                }
+                Step::Grow(len) => {
+                    room = room.max(2 * len);
+                    file.set_len(HEAD_PAGE + room)?;
+                    is_synced &= len <= self.room;
+                }
+                Step::Sync if !is_synced => {
+                    file.sync_data()?;
+                    (self.steps, self.room, is_synced) = (index + 1, room, true);
+                }
+                Step::Shrink(_) | Step::Sync => {}
+            }
+        }
+        Ok(())
     }
 }
 
@@ -221,8 +250,8 @@ impl StorageBackend for StoreFile {
                     let skipped = (offset.saturating_sub(at) as usize).min(data.len());
                     overlap.copy_from_slice(&data[skipped..][..overlap.len()]);
                 }
-                Step::Resize(len) => out[place(len)..].fill(0),
-                Step::Sync => {}
+                Step::Shrink(len) => out[place(len)..].fill(0),
+                Step::Grow(_) | Step::Sync => {}
             }
         }
         Ok(())
@@ -230,8 +259,13 @@ impl StorageBackend for StoreFile {
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
         let mut view = self.view_mut();
+        let step = if len > view.len {
+            Step::Grow
+        } else {
+            Step::Shrink
+        };
         (view.len, view.base_len) = (len, view.base_len.min(len));
-        view.steps.push(Step::Resize(len));
+        view.steps.push(step(len));
         Ok(())
     }
 

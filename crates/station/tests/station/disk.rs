@@ -207,12 +207,9 @@ fn inputs_that_wait_for_the_disk_hold_up_no_status_and_the_disk_is_named() {
 #[test]
 fn a_run_takes_two_syncs() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
-    site.play_through(0);
     let before = faults.syncs.load(Ordering::SeqCst);
-    site.play_through(100);
-    // One more each time that the file doubles.
-    let syncs = faults.syncs.load(Ordering::SeqCst) - before;
-    assert!((200..=204).contains(&syncs), "{syncs}");
+    site.play_through(99);
+    assert_eq!(faults.syncs.load(Ordering::SeqCst) - before, 200);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Real answers, checked against the description that the station serves.
 
-use quiet_mesh_core::Role;
+use quiet_mesh_client::FenceReport;
+use quiet_mesh_core::{Fence, FenceMap, Role};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -118,7 +119,9 @@ fn every_kind_of_answer_fits_the_description() {
     site.play_through(0);
     site.start_stations([1]);
     site.play_through(2);
-    assert_eq!(api.ask(&site, 0, &ask_after, "", 200)["run"], 0);
+    assert_eq!(api.ask(&site, 0, &ask_after, "", 200)["status"], "carried");
+    let withdraw = format!("DELETE /v1/orders/{}", sent["id"].as_str().unwrap());
+    assert_eq!(api.ask(&site, 0, &withdraw, "", 200)["status"], "withdrawn");
     let page = api.ask(&site, 1, "GET /v1/runs?from=0", "", 200);
     assert!(page["runs"][0]["learned"].is_object() && page["runs"][1]["recovery"].is_object());
     api.ask(&site, 0, "GET /v1/runs/latest", "", 200);
@@ -129,6 +132,15 @@ fn every_kind_of_answer_fits_the_description() {
         "unsettled"
     );
     api.ask(&site, 4, "GET /v1/status", "", 200);
+    api.ask(&site, 0, "GET /v1/fence", "", 404);
+    let map = FenceMap::new(Fence::straight(2000.0, 250.0, 0), 1).unwrap();
+    let upkeep = map.upkeep(&[16, 17, 18, 19, 20, 40, 41]);
+    let fence = json!(FenceReport { run: 0, upkeep });
+    api.check("/components/schemas/Fence", &fence).unwrap();
+    (1..4).for_each(|id| site.stop(id));
+    site.play_through(3);
+    let abort = &api.ask(&site, 0, "GET /v1/runs/3", "", 200)["abort"];
+    assert!(abort["reason"] == "too-few-rovers" && abort["rovers_heard"] == 1);
     site.air = None;
     await_alarm(&site.client(0), "the radio is down");
     api.ask(&site, 0, submit, r#"{"add":1}"#, 503);
