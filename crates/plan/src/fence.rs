@@ -21,6 +21,7 @@ pub struct FenceSummary {
     pub listeners: usize,
     pub relay_range_m: f64,
     pub fix_error_m: f64,
+    pub survey_error_m: f64,
     pub tolerance_m: f64,
     /// The length of the crew's walk.
     pub walk_m: f64,
@@ -45,6 +46,7 @@ impl FenceSummary {
             listeners: fence.relays.iter().filter(|it| it.listens).count(),
             relay_range_m: fence.relay_range_m,
             fix_error_m: fence.fix_error_m,
+            survey_error_m: fence.survey_error_m,
             tolerance_m: scenario.tolerance_m(),
             walk_m: walk
                 .windows(2)

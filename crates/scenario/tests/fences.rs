@@ -211,3 +211,47 @@ fn a_roster_with_only_roles_is_a_fence() {
             .all(|row| row.iter().any(|&it| it >= 40))
     );
 }
+
+#[test]
+fn a_fence_built_within_its_tolerance_needs_nothing_more() {
+    let recipe = CanyonRecipe {
+        winding: true,
+        ..CanyonRecipe::new(400)
+    };
+    let mut built = fenced(on(recipe.ground().lines), FenceLayout::Sides);
+    let (off_m, rng) = (built.tolerance_m(), &mut StdRng::seed_from_u64(3));
+    for Station { place, .. } in &mut built.stations {
+        let (north, east) = rng.random_range(0.0..TAU).sin_cos();
+        *place = at(place.x_m + off_m * east, place.y_m + off_m * north);
+    }
+    assert_eq!(built.missing_relays().unwrap(), []);
+    let map = built.fence_map().unwrap().unwrap();
+    assert!(built.resilience(&map, 0.05, 2_000).break_chance < 0.02);
+}
+
+#[test]
+fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
+    let mut scenario = fenced(on(vec![line([(0.0, 0.0), (3e3, 0.0)])]), FenceLayout::Sides);
+    scenario.keep_out = vec![vec![
+        at(1e3, 130.0),
+        at(2e3, 130.0),
+        at(2e3, 900.0),
+        at(1e3, 900.0),
+    ]];
+    let is_inside = |it: &Station| {
+        it.is_in_fence() && (1e3..2e3).contains(&it.place.x_m) && it.place.y_m > 130.0
+    };
+    assert!(scenario.stations.iter().any(is_inside));
+    scenario.extend_fence().unwrap();
+    assert!(!scenario.stations.iter().any(is_inside));
+    assert_eq!(shut_share(&scenario), 0.0);
+
+    scenario.keep_out = vec![vec![
+        at(1e3, -900.0),
+        at(1.5e3, -900.0),
+        at(1.5e3, 900.0),
+        at(1e3, 900.0),
+    ]];
+    let refusal = scenario.extend_fence().unwrap_err().to_string();
+    assert!(refusal.contains("cut off the fence"), "{refusal}");
+}

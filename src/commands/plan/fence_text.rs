@@ -49,9 +49,10 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
         )
     }));
     lines.push(format!(
-        "The crew walks {} km, puts each relay within {:.0} m of its place, and surveys it there. --built takes that survey.",
+        "The crew walks {} km, puts each relay within {:.0} m of its place, and surveys it there. Rovers are hidden only once --built has that survey, and if no place in it is over {} m out (--survey-error).",
         figure(fence.walk_m / 1e3),
-        fence.tolerance_m
+        fence.tolerance_m,
+        fence.survey_error_m
     ));
     lines
 }

@@ -15,6 +15,10 @@ use crate::{Scenario, Station};
 impl Terrain<'_> {
     fn completed(&self, mut stops: Vec<Stop>, layout: FenceLayout) -> Result<Vec<Stop>> {
         self.scenario.check_room(stops.len())?;
+        ensure!(
+            stops.iter().any(|it| it.duty == FenceDuty::Listener),
+            "no listener can stand on this floor: it encloses nothing, or all of it is out of reach"
+        );
         self.mend(&mut stops)?;
         if layout == FenceLayout::Sides {
             self.reinforce(&mut stops)?;
@@ -37,18 +41,22 @@ impl Scenario {
         self.put_up(stops, layout)
     }
 
-    /// As [`Self::lay_fence`], but no relay moves that still stands by the floor. A fence that
-    /// serves all the floor stays as it is, however it was laid.
+    /// As [`Self::lay_fence`], but no relay moves that stands by the floor and within reach. Such
+    /// a fence that serves all the floor stays as it is, however it was laid.
     pub fn extend_fence(&mut self) -> Result<()> {
         let is_whole = self.fit_fence().is_ok();
         let terrain = self.terrain()?;
         let all: Vec<Stop> = self.stops().into_iter().map(|it| it.1).collect();
+        let out_of_reach = Outline::new(polygons(None, &self.keep_out, 0.0));
+        let can_stand = |it: &Stop| !out_of_reach.contains(it.place);
         let serves_all = |cells| unserved(&cells, &terrain.floor).is_empty();
-        if is_whole && self.cells_of(&all).is_ok_and(serves_all) {
+        if is_whole && all.iter().all(can_stand) && self.cells_of(&all).is_ok_and(serves_all) {
             return Ok(());
         }
         let mut stops = all;
-        stops.retain(|it| terrain.floor.distance_m(it.place) <= self.relay_range_m());
+        stops.retain(|it| {
+            can_stand(it) && terrain.floor.distance_m(it.place) <= self.relay_range_m()
+        });
         let standing = stops.clone();
         let places = index(standing.iter().map(|it| it.place).enumerate());
         // A little over half, so that a row which stands between the new one's places stays alone.

@@ -23,7 +23,7 @@ use crate::Scenario;
 const MAX_ROUNDS: usize = 16;
 /// The most places of one gap at which a new relay is judged.
 const JUDGED: usize = 100;
-/// With this share of its relays down, a sturdy fence serves this share of the floor.
+/// With this share of its relays down, a sturdy fence still serves this share of its floor.
 const STURDY: (f64, f64) = (0.05, 0.993);
 /// The places at which that is measured.
 const TRIED: usize = 100_000;
@@ -84,7 +84,8 @@ impl Terrain<'_> {
         let drawn = self.floor.draw(count, &mut StdRng::seed_from_u64(0));
         let tried = self.floor.draw(TRIED, &mut StdRng::seed_from_u64(1));
         self.patch(stops, |cells| {
-            if served_share(cells, &tried, STURDY.0) >= STURDY.1 {
+            if served_share(cells, &tried, STURDY.0) >= STURDY.1 * served_share(cells, &tried, 0.0)
+            {
                 return Vec::new();
             }
             let needs = |&place: &Place| {
