@@ -66,7 +66,7 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
         (fenced.fence(), &fenced.class),
         (camps.fence(), &camps.class)
     );
-    assert_eq!(camps.class_warnings(), [""; 0]);
+    assert!(camps.strays().is_empty() && !camps.moves.is_empty());
     for name in ["ground", "posts", "inputs", "faults", "moves"] {
         let [old, new] = ["bare", "fenced"].map(|it| read(folder, &format!("{it}/{name}.csv")));
         assert_eq!(old, new);

@@ -151,6 +151,8 @@ impl CanyonOptions {
         } else if let Some(layout) = self.fence.unwrap_or(FenceChoice::Sides).layout() {
             scenario.lay_fence(layout)?;
             scenario.class = covering_class(scenario);
+            let camp = self.camps.map_or(0, usize::from);
+            scenario.class.max_degree = scenario.class.max_degree.max(camp.min(stations));
         }
         Ok(canyon)
     }

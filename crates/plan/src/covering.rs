@@ -5,6 +5,8 @@ use quiet_mesh_scenario::{Measures, Scenario, generate};
 
 /// Room for the detours and crowding that faults and moves bring.
 const SLACK: f64 = 1.15;
+/// How much denser than the mean the rovers behind a fence may stand by chance.
+const CROWDING: f64 = 1.5;
 
 /// The scenario's class with new bounds. They are round, because a class is public: one drawn tight
 /// would tell a rival the mesh's depth. On cells and apertures they follow from the roster's size and the
@@ -29,10 +31,15 @@ pub fn covering_class(scenario: &Scenario) -> Class {
         } = generate::class(base.stations);
         let hops = HOPS_PER_RANGE as f64 * scenario.ground.as_ref().map_or(0.0, Ground::length_m)
             / scenario.range_m;
+        let crowd = CROWDING * even_crowd(scenario);
         return Class {
             max_diameter: round_up(hops).min(max_diameter).max(hops as usize),
             min_degree,
-            max_degree,
+            max_degree: if crowd > max_degree as f64 {
+                round_up(crowd)
+            } else {
+                max_degree
+            },
             min_cut,
             ..base.clone()
         };
@@ -52,6 +59,15 @@ pub fn covering_class(scenario: &Scenario) -> Class {
         min_cut: below(mesh.min_cut, &[1, 2, 4, 8, 16]),
         ..base.clone()
     }
+}
+
+/// The rovers in reach of one cell if they spread evenly. Each reaches about one of each colour.
+fn even_crowd(scenario: &Scenario) -> f64 {
+    let fence = scenario.fence().zip(scenario.class.fence);
+    fence.map_or(0.0, |(fence, shape)| {
+        let listeners = fence.relays.iter().filter(|it| it.listens).count();
+        (scenario.rovers().len() * shape.colours) as f64 / listeners as f64
+    })
 }
 
 #[cfg(test)]
@@ -78,6 +94,21 @@ mod tests {
             let canyon = generate::canyon(700, seed).scenario;
             assert_eq!(covering_class(&canyon), Class::new(700, 160, 5, 40));
         }
+    }
+
+    #[test]
+    fn a_crowded_fence_gets_a_class_that_holds_its_rovers() {
+        let recipe = CanyonRecipe {
+            length_m: 3_000.0,
+            ..CanyonRecipe::new(400)
+        };
+        let mut scenario = recipe.generate(1).unwrap().scenario;
+        scenario.lay_fence(Default::default()).unwrap();
+        generate::scatter(&mut scenario, 1, 1);
+        scenario.class.max_degree = 40;
+        assert!(scenario.class_warnings()[0].contains("max_degree"));
+        scenario.class = covering_class(&scenario);
+        assert_eq!(scenario.class_warnings(), [""; 0]);
     }
 
     #[test]

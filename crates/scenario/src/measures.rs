@@ -210,16 +210,9 @@ impl Scenario {
 
     /// A sentence for each bound of the class that the mesh breaks, at the start or after moves.
     /// Such a mesh is as safe and as well hidden as any, but its runs may abort.
-    /// On `cells` the rovers' links do not matter, and the one bound is the floor that is served.
+    /// On `cells` the only bounds are `max_degree` and the floor that is served.
     pub fn class_warnings(&self) -> Vec<String> {
-        if self.class.schedule == ScheduleKind::Cells {
-            let warning = |&(run, id): &(Run, StationId)| {
-                format!(
-                    "in run {run}, station {id} is where the fence serves no rover, so it stays silent"
-                )
-            };
-            return self.unserved_rovers().iter().take(1).map(warning).collect();
-        }
+        let on_cells = self.class.schedule == ScheduleKind::Cells;
         let moved = self.moves.iter().map(|step| step.run);
         let mut runs: Vec<Run> = moved
             .filter(|&run| run > 0 && run < self.runs && self.links.is_none())
@@ -230,10 +223,17 @@ impl Scenario {
             .step_by(runs.len().div_ceil(MOVES_CHECKED).max(1));
         let roles = self.roles();
         let (mut keys, mut warnings) = (Vec::new(), Vec::new());
+        if on_cells {
+            warnings.extend(self.unserved_rovers().first().map(|(run, id)| {
+                format!("in run {run}, station {id} is where the fence serves no rover, so it stays silent")
+            }));
+        }
         for &run in [0].iter().chain(sampled) {
-            for (key, how) in
-                Measures::of_mesh(self.mesh_at(run), &roles).broken_bounds(&self.class)
-            {
+            let broken = match on_cells {
+                true => Vec::from_iter(self.crowding(run)),
+                false => Measures::of_mesh(self.mesh_at(run), &roles).broken_bounds(&self.class),
+            };
+            for (key, how) in broken {
                 if !keys.contains(&key) {
                     keys.push(key);
                     warnings.push(if run == 0 {
@@ -245,6 +245,19 @@ impl Scenario {
             }
         }
         warnings
+    }
+
+    /// How the rovers in `run` break `max_degree`, for which the cells are sized, if they do.
+    fn crowding(&self, run: Run) -> Option<(&'static str, String)> {
+        let is_free = |id: &StationId| self.stations[usize::from(*id)].is_free_rover();
+        let rows = (0..)
+            .zip(self.mesh_at(run).hearers())
+            .filter(|it| is_free(&it.0));
+        let degrees = rows.map(|(id, row)| (row.iter().filter(|it| is_free(it)).count(), id));
+        let (bound, (degree, id)) = (self.class.max_degree, degrees.max()?);
+        let how =
+            format!("station {id} has degree {degree}, outside the class's max_degree of {bound}");
+        (degree > bound).then_some(("max_degree", how))
     }
 
     /// The rovers that start beyond the ground on `apertures`, or unserved on `cells`. They stay

@@ -101,6 +101,7 @@ pub(super) fn table(options: &[FenceOption]) -> Table {
         "relays",
         "air",
         "a rover",
+        "a relay",
         "5% down: served, breaks",
         "hides the rovers from",
     ]);
@@ -125,6 +126,7 @@ pub(super) fn table(options: &[FenceOption]) -> Table {
             option.relays.to_string(),
             duration(option.cost.air_seconds),
             joules(option.cost.rover.joules),
+            (option.cost.relay.as_ref()).map_or(String::new(), |it| joules(it.joules)),
             down.unwrap_or_default(),
             hides.to_owned(),
         ]);

@@ -127,10 +127,20 @@ fn schedule_lines(report: &PlanReport) -> Vec<String> {
 
 fn class_lines(report: &PlanReport) -> Vec<String> {
     if let Some(shape) = report.class.fence {
-        return vec![format!(
-            "{} stations. The fence has {} colours, a period of {} slots and a sweep of {}.",
-            report.class.stations, shape.colours, shape.period, shape.sweep
+        let (class, suited) = (&report.class, report.covering_class.max_degree);
+        let mut lines = vec![format!(
+            "{} stations, with cells sized for a degree of {}. The fence has {} colours, a period of {} slots and a sweep of {}.",
+            class.stations, class.max_degree, shape.colours, shape.period, shape.sweep
         )];
+        lines.extend(
+            (report.outside_class.iter()).map(|how| format!("Rovers may be left out: {how}.")),
+        );
+        lines.extend((suited > class.max_degree).then(|| {
+            format!(
+                "So many rovers on this floor need a max_degree of {suited}, which --refit sets."
+            )
+        }));
+        return lines;
     }
     let mut lines = vec![format!(
         "{} stations, {}.",
