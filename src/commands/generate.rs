@@ -97,7 +97,7 @@ struct CanyonOptions {
     /// Let rock block links until the mesh is about this deep
     #[arg(long, value_name = "HOPS")]
     depth: Option<u16>,
-    /// Add a pass that one relay holds
+    /// Add a pass that one rover holds
     #[arg(long)]
     pass: bool,
     /// Let a camp spread this far off the floor, up to 500
