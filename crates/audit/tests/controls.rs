@@ -156,8 +156,8 @@ fn real_frames_in_cells_show_rovers_only_if_they_falter() {
         [&spread, &camped].map(|it| Subject::new(it.clone(), conditions(""), 1, 0).unwrap());
     spread.posts = Deployment::Corners.posts(&subjects.each_ref(), 12, None, 1);
     camped.posts.clone_from(&spread.posts);
-    assert!(!leaks([&spread, &camped], "", "inputs=huge", 30));
-    assert!(leaks([&spread, &camped], "", "control=too-quiet", 30));
+    assert!(!leaks([&camped, &spread], "", "inputs=huge", 30));
+    assert!(leaks([&camped, &spread], "", "control=too-quiet", 30));
 }
 
 #[test]

@@ -29,8 +29,8 @@ pub(crate) struct Groups {
 
 impl Groups {
     /// The groups of posts that hear as far as `reach_m`. Where they stand differently for each
-    /// mesh, two are as close as they ever are.
-    pub fn of(layouts: &[&[Place]], reach_m: f64) -> Self {
+    /// mesh, two are as close as they ever are. Those within `sharing_m` may hear one speaker.
+    pub fn of(layouts: &[&[Place]], reach_m: f64, sharing_m: f64) -> Self {
         let posts = layouts[0].len();
         let apart_m = |a: usize, b: usize| {
             (layouts.iter().map(|at| at[a].distance(at[b]))).fold(f64::INFINITY, f64::min)
@@ -64,7 +64,7 @@ impl Groups {
             }
         }
         links.sort_by(|&[a, b], &[c, d]| apart_m(a, b).total_cmp(&apart_m(c, d)));
-        let sharing = links.partition_point(|&[a, b]| apart_m(a, b) <= 2.0 * reach_m);
+        let sharing = links.partition_point(|&[a, b]| apart_m(a, b) <= sharing_m);
         Groups {
             component: join(posts, &links[..sharing], posts),
             cluster: join(posts, &links, CLUSTER_POSTS),

@@ -36,15 +36,18 @@ impl Posts {
     /// Posts at `places`, with the reach that they have against `subject`.
     pub fn new(places: Vec<Place>, subject: &Subject) -> Self {
         Posts {
-            groups: Groups::of(&[&places], reach_m(subject)),
+            groups: groups(&[&places], subject),
             places,
         }
     }
 }
 
-/// How far a post usually hears.
-pub(crate) fn reach_m(subject: &Subject) -> f64 {
-    subject.scenario.range_m * subject.conditions.reach
+/// The groups of posts that stand in one way for each mesh, and listen to one like `subject`.
+pub(crate) fn groups(layouts: &[&[Place]], subject: &Subject) -> Groups {
+    let reach_m = subject.scenario.range_m * subject.conditions.reach;
+    // In cells, posts hear one speaker only if they stand in one hole.
+    let sharing = if subject.cells.is_some() { 0.2 } else { 2.0 };
+    Groups::of(layouts, reach_m, sharing * reach_m)
 }
 
 /// The failures of the relays in each post's earshot, given a run's faults.

@@ -15,7 +15,7 @@ use super::table::{Table, features};
 use crate::advice::Cause;
 use crate::features::{Groups, Heard};
 use crate::learn::Score;
-use crate::record::{Posts, Progress, Recorder, reach_m, taps};
+use crate::record::{Posts, Progress, Recorder, groups, taps};
 use crate::world::{MAX_POSTS, Secret, Subject};
 
 /// The accuracy that promise 4 allows.
@@ -348,5 +348,5 @@ fn common_groups(subjects: [&Subject; 2]) -> Result<Groups> {
         a.len(),
         b.len(),
     );
-    Ok(Groups::of(&[&a, &b], reach_m(subjects[0])))
+    Ok(groups(&[&a, &b], subjects[0]))
 }

@@ -26,7 +26,7 @@ const CLEAR_M: f64 = 0.05;
 const UNNOTICED: f64 = 0.005;
 /// The worth of a corner that a rover only just reaches. It shows nothing in a rehearsal, but it is
 /// where a flaw in real stations would.
-const JUST_REACHED: f64 = 0.01;
+const JUST_REACHED: f64 = 0.2;
 
 /// A kind of place in a cell.
 #[derive(Clone, Copy, PartialEq, Eq)]
