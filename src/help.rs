@@ -8,7 +8,7 @@ use clap::Command;
 use clap_complete::Shell;
 
 /// The commands in the order in which a new user needs them. Any other follows.
-const MAIN_COMMANDS: [&str; 19] = [
+const MAIN_COMMANDS: [&str; 18] = [
     "demo",
     "generate",
     "plan",
@@ -20,7 +20,6 @@ const MAIN_COMMANDS: [&str; 19] = [
     "provision",
     "rekey",
     "channel",
-    "trunk",
     "steer",
     "station",
     "submit",

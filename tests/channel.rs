@@ -138,45 +138,53 @@ fn signals_cost_time_and_nothing_else() {
 }
 
 #[test]
-fn a_dead_trunk_costs_runs_and_no_input() {
+fn a_dead_shard_costs_runs_and_no_input() {
     let dir = tempfile::tempdir().unwrap();
     let shell = Shell(dir.path());
-    shell.run(&format!("generate basin --stations {STATIONS} --out mesh"));
-    shell.run("provision mesh --out fleet --unfenced");
-    let _channel = shell.spawn("channel mesh --dir air --clock virtual --hold");
-    let tcp = shell.status_when(Value::is_object)["tcp"].clone();
-    let start_trunk = |n| {
+    shell.run("generate canyon --stations 20 --faults 0 --out mesh");
+    shell.run("provision mesh --out fleet");
+    let start_shard = |n, name| {
+        let shards = format!("--shards ./air,./far --shard {n}");
         shell.spawn(&format!(
-            "trunk --dir trunk-{n} --channel {}",
-            tcp.as_str().unwrap()
+            "channel mesh --dir {name} --clock virtual --hold {shards}"
         ))
     };
-    let mut trunks = vec![start_trunk(0), start_trunk(1)];
+    let far = start_shard(1, "far");
+    let _near = start_shard(0, "air");
+    let near = shell.status_when(Value::is_object)["absent"].clone();
+    let near: Vec<usize> = serde_json::from_value(near).unwrap();
+    let is_station = |id: &usize| dir.path().join(format!("fleet/station-{id}")).exists();
     let start = |id| {
-        shell.spawn(&format!(
-            "station fleet/station-{id} --channel trunk-{}",
-            id % 2
-        ))
+        let shard = if near.contains(&id) { "air" } else { "far" };
+        shell.spawn(&format!("station fleet/station-{id} --channel {shard}"))
     };
-    let _stations: Vec<Process> = (0..STATIONS).map(start).collect();
-    shell.await_everyone();
-    shell.run("submit fleet/station-2 --add 5");
-    shell.run("submit fleet/station-3 --add 7");
-    let outcome = |run| {
+    let _stations: Vec<Process> = (0..).take_while(is_station).map(start).collect();
+    let await_shard = |name: &str| {
+        let status = format!("steer {name} status --json");
+        quiet_mesh_testing::wait_until(|| {
+            let output = shell.command(&status).output().unwrap().stdout;
+            let status: Value = serde_json::from_slice(&output).unwrap_or_default();
+            status["held"] == true
+                && status["absent"][0].is_null()
+                && status["absent_shards"][0].is_null()
+        });
+    };
+    ["air", "far"].into_iter().for_each(await_shard);
+    (0..20).for_each(|id| drop(shell.run(&format!("submit fleet/station-{id} --add {id}"))));
+    let outcome = |run, shards: &[&str]| {
+        shards
+            .iter()
+            .for_each(|it| drop(shell.run(&format!("steer {it} hold {run}"))));
         shell.run(&format!("steer air hold {run} --wait"));
-        let result = format!("result fleet/station-0 --run {run} --json");
+        let result = format!("result fleet/station-{} --run {run} --json", near[0]);
         serde_json::from_slice::<Value>(&shell.command(&result).output().unwrap().stdout).unwrap()
     };
-    assert_eq!(outcome(0)["result"]["sum"], 12);
+    assert_eq!(outcome(0, &["far"])["result"]["sum"], 190);
 
-    trunks.pop();
-    shell.status_when(|status| status["attached"] == STATIONS / 2);
-    assert_eq!(outcome(1)["status"], "aborted");
-    trunks.push(start_trunk(1));
-    shell.await_everyone();
-    let result = &outcome(4)["result"];
-    assert!(
-        result["sum"] == 12 && result["count"] == STATIONS,
-        "{result}"
-    );
+    drop(far);
+    assert_ne!(outcome(2, &[])["result"]["count"], 20);
+    let _far = start_shard(1, "far");
+    await_shard("far");
+    let result = &outcome(8, &["far"])["result"];
+    assert!(result["sum"] == 190 && result["count"] == 20, "{result}");
 }

@@ -151,21 +151,11 @@ impl Connection {
 
     /// How many bytes the socket has not taken yet.
     pub fn backlog(&self) -> usize {
-        self.output.len() + self.outlet.backlog()
+        self.output.len() + self.outlet.lock().bytes.len()
     }
 }
 
 impl Outlet {
-    /// Stages whatever `write` adds to the bytes that are staged already.
-    pub fn append(&self, write: impl FnOnce(&mut Vec<u8>)) {
-        write(&mut self.lock().bytes);
-    }
-
-    /// How many bytes are staged.
-    pub fn backlog(&self) -> usize {
-        self.lock().bytes.len()
-    }
-
     /// Sends what was staged, as [`Connection::flush`] does.
     pub fn drain(&self, registry: &Registry) -> io::Result<()> {
         let mut state = self.lock();

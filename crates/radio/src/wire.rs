@@ -96,8 +96,9 @@ pub enum FromStation<'a> {
     Done,
     /// Asks for [`ToStation::Now`].
     AskTime,
-    /// In place of a hello, with the version: this connection carries many stations.
-    Trunk(u32),
+    /// In place of a hello, from another shard of the channel: the version, its number, and how
+    /// many shards there are.
+    Shard(u32, usize, usize),
 }
 
 /// A [`Plan`] with its masks as plain bytes, since postcard would spend a varint on each word.

@@ -25,6 +25,17 @@ pub struct ChannelOptions {
     /// Where stations may join over TCP. Anyone who can reach it can attach as a station.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
+    /// Cut the channel into shards along the ground: where each listens, in the same order for all.
+    #[arg(
+        long,
+        value_name = "HOST:PORT,...",
+        value_delimiter = ',',
+        requires = "shard"
+    )]
+    shards: Vec<Address>,
+    /// Which of those this is, from 0. `steer DIR status` lists the stations that it waits for.
+    #[arg(long, value_name = "N", requires = "shards")]
+    shard: Option<usize>,
     /// What paces the channel.
     #[arg(long, value_parser = clock_parser(), default_value = "real")]
     clock: Clock,
@@ -56,6 +67,8 @@ impl ChannelOptions {
         let config = Config {
             post_ids: scenario.posts.iter().map(|post| post.id).collect(),
             listen: self.listen,
+            shards: self.shards,
+            shard: self.shard.unwrap_or(0),
             clock: self.clock,
             loss_key: self.loss_key.unwrap_or(Medium::loss_key(self.seed)),
             hold: self.hold,
@@ -67,7 +80,7 @@ impl ChannelOptions {
         let channel = Channel::bind(&config)?;
         eprintln!(
             "channel: waiting for {} stations on {} and {}",
-            scenario.stations.len(),
+            channel.stations(),
             Address::of_channel(&self.dir),
             channel.tcp_address()
         );

@@ -9,7 +9,6 @@ mod options;
 mod out;
 mod simulate;
 mod steer;
-mod trunk;
 
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -26,7 +25,6 @@ use fault::FaultOptions;
 use options::PlayOptions;
 use simulate::simulate;
 use steer::Steer;
-use trunk::TrunkOptions;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -42,8 +40,6 @@ pub enum Command {
     ///
     /// The first run starts once every station has attached, or no new one has for a while.
     Channel(ChannelOptions),
-    /// Carry this machine's stations to a channel on another, over one connection
-    Trunk(TrunkOptions),
     /// Look at a running channel, hold its clock, cut or move stations, or stop it
     Steer(Steer),
 }
@@ -57,7 +53,6 @@ impl Command {
             Command::Simulate(options) => simulate(&options, catalog, &*stop_signal()?)?,
             Command::Fault(options) => options.run()?,
             Command::Channel(options) => options.run()?,
-            Command::Trunk(options) => options.run()?,
             Command::Steer(steer) => steer.run()?,
         }
         Ok(ExitCode::SUCCESS)

@@ -110,6 +110,9 @@ fn show(status: &ChannelStatus) -> io::Result<()> {
         "frames        {} heard, {} late, {} of those lost, {} from stations that were gone",
         counts.frames, counts.late_frames, counts.lost_frames, counts.orphaned_frames
     ))?;
+    if !status.absent_shards.is_empty() {
+        print(format_args!("lost shards   {:?}", status.absent_shards))?;
+    }
     print(format_args!("missed plans  {}", counts.missed_plans))?;
     for refusal in &status.refusals {
         let who = (refusal.station).map_or("a connection".into(), |id| format!("station {id}"));

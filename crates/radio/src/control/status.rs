@@ -37,6 +37,8 @@ pub struct ChannelStatus {
     pub absent: Vec<StationId>,
     /// The stations that are connected, but stopped or not answering.
     pub unresponsive: Vec<StationId>,
+    /// The other shards of the channel that it is not in touch with.
+    pub absent_shards: Vec<usize>,
     /// The latest attaches that were turned away.
     pub refusals: Vec<RefusedAttach>,
     /// Totals since this channel process started.

@@ -1,4 +1,4 @@
-use quiet_mesh_core::{Place, Plan, Run, Slot, StationId};
+use quiet_mesh_core::{FULL_RANGE, Place, Plan, Run, Slot, StationId};
 use quiet_mesh_scenario::Mesh;
 
 use super::Receptions;
@@ -71,6 +71,37 @@ impl Medium {
     /// Plays the block that starts at `first_slot`, given one plan for each station. A station
     /// with no plan is silent and deaf.
     pub fn resolve(&mut self, run: Run, first_slot: Slot, plans: &[Option<&Plan>]) -> &Receptions {
+        self.resolve_keeping(run, first_slot, plans, |_| false)
+    }
+
+    /// The stations, and the posts, that any transmission in a station's `plan` reaches.
+    pub fn reached(
+        &mut self,
+        id: StationId,
+        plan: &Plan,
+    ) -> (impl Iterator<Item = usize>, impl Iterator<Item = usize>) {
+        let reach = (self.reach).get_or_insert_with(|| Reach::of(&self.mesh, &self.cuts));
+        let is_on_air = plan.transmit.iter().any(|&word| word != 0);
+        let longest =
+            (plan.ranges.iter().copied().max()).unwrap_or(FULL_RANGE * u16::from(is_on_air));
+        let [stations, posts] = [&reach.hearers, &reach.posts].map(|hops| {
+            let hops = hops[usize::from(id)]
+                .iter()
+                .take_while(move |_| longest > 0);
+            hops.filter(move |hop| hop.needs <= longest)
+                .map(|hop| usize::from(hop.end))
+        });
+        (stations, posts)
+    }
+
+    /// As [`Self::resolve`], and lists the frames of the `kept` speakers even if nobody receives them.
+    pub fn resolve_keeping(
+        &mut self,
+        run: Run,
+        first_slot: Slot,
+        plans: &[Option<&Plan>],
+        kept: impl Fn(StationId) -> bool,
+    ) -> &Receptions {
         let stations = self.mesh.stations.len();
         assert_eq!(plans.len(), stations, "one plan for each station");
         let reach = &*self
@@ -95,7 +126,7 @@ impl Medium {
                 }
                 let listeners = clean.listeners(from, offset, &mut receivers);
                 let posts = clean.posts(from, offset, &mut receivers[listeners..]);
-                if listeners + posts > 0 {
+                if listeners + posts > 0 || kept(speaker) {
                     let receivers = &receivers[..listeners + posts];
                     self.receptions.push(slot, speaker, receivers, listeners);
                 }

@@ -51,6 +51,14 @@ impl Receptions {
         }
     }
 
+    /// The index of a speaker's frame in `slot`, if it is listed.
+    pub fn find(&self, slot: Slot, speaker: StationId) -> Option<usize> {
+        let key = |entry: &Entry| (entry.slot, entry.speaker);
+        self.entries
+            .binary_search_by_key(&(slot, speaker), key)
+            .ok()
+    }
+
     /// The number of deliveries.
     pub fn len(&self) -> usize {
         self.entries.len()

@@ -68,7 +68,7 @@ pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
             FromStation::Plan(plan) => answers.push(plan.is_some()),
             FromStation::Frame(frame) => answers.push(frame.is_some()),
             FromStation::Done | FromStation::AskTime => answers.push(true),
-            FromStation::Hello(..) | FromStation::Trunk(_) => {}
+            FromStation::Hello(..) | FromStation::Shard(..) => {}
         }
         input.drain(..used);
     }

@@ -50,6 +50,11 @@ pub(crate) fn check(
             "station {id} of a roster of {roster} does not fit the channel's mesh of {stations} stations"
         ));
     }
+    if seats.own.binary_search(&id).is_err() {
+        return Err(format!(
+            "station {id} belongs to another shard of this channel"
+        ));
+    }
     if !is_sane(&hello.fleet.timing) || !is_playable(hello.latest) {
         return Err("this station's timing or clock is outside what a channel can play".into());
     }

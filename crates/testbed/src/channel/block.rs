@@ -1,6 +1,11 @@
 use quiet_mesh_core::{Run, StationId, Time};
 use quiet_mesh_sim::air::Receptions;
 
+use crate::channel::territory::Territory;
+
+/// A set of shards, with a bit for each.
+pub(crate) type Shards = u64;
+
 /// One station's part in one delivery, which is named by its index in the block.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Step {
@@ -13,6 +18,10 @@ pub(crate) struct Block {
     pub run: Run,
     pub layout: quiet_mesh_core::Block,
     pub receptions: Receptions,
+    /// For each station, the other shards that get its frames.
+    pub reaches: Vec<Shards>,
+    /// The frames of this shard's own stations.
+    pub spoken: usize,
     /// The deliveries before this one have had their slot's time come.
     pub due: usize,
     /// The stations that have steps left.
@@ -31,16 +40,25 @@ impl Block {
         run: Run,
         layout: quiet_mesh_core::Block,
         receptions: Receptions,
-        stations: usize,
+        reaches: Vec<Shards>,
+        territory: &Territory,
         has_tap: bool,
     ) -> Self {
+        let stations = reaches.len();
         let wanted = || {
-            let deliveries = (0..).zip(receptions.iter());
-            deliveries.filter(|(_, it)| has_tap || !it.listeners.is_empty())
+            (0..).zip(receptions.iter()).filter(|(_, it)| {
+                has_tap || !it.listeners.is_empty() || reaches[usize::from(it.speaker)] != 0
+            })
         };
+        let own = |speaker| Some(speaker).filter(|&it| territory.has(it));
         let mut starts = vec![0; stations + 1];
         for (_, delivery) in wanted() {
-            for &station in delivery.listeners.iter().chain([&delivery.speaker]) {
+            for station in delivery
+                .listeners
+                .iter()
+                .copied()
+                .chain(own(delivery.speaker))
+            {
                 starts[usize::from(station) + 1] += 1;
             }
         }
@@ -51,7 +69,7 @@ impl Block {
         let (mut next, mut arrived) = (starts.clone(), vec![true; receptions.len()]);
         for (delivery, parts) in wanted() {
             arrived[delivery as usize] = false;
-            for &station in parts.listeners.iter().chain([&parts.speaker]) {
+            for station in parts.listeners.iter().copied().chain(own(parts.speaker)) {
                 let speaks = station == parts.speaker;
                 steps[next[usize::from(station)]] = Step { delivery, speaks };
                 next[usize::from(station)] += 1;
@@ -67,6 +85,8 @@ impl Block {
             frames: vec![0; receptions.len() * layout.frame_len],
             arrived,
             missing: wanted().count(),
+            spoken: receptions.iter().filter_map(|it| own(it.speaker)).count(),
+            reaches,
             receptions,
         }
     }

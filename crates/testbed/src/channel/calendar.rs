@@ -81,6 +81,13 @@ impl Calendar {
         (serial..).find(is_free).expect("a run's first block is")
     }
 
+    /// The first reading from `time` on that is within no pledge. The relays' pledges die with the
+    /// channel, so going on within one would leave rovers to speak without cover.
+    pub fn after_pledge(&self, time: Time) -> Time {
+        let serial = self.serial(time);
+        self.later(time, self.past_pledge(serial) - serial)
+    }
+
     /// The air time from the first run's start to `time`.
     pub fn air_time(&self, time: Time) -> Duration {
         let (run, slot): (Run, Slot) = match time {

@@ -2,6 +2,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::{Medium, TapOptions};
@@ -17,6 +18,10 @@ pub struct Config {
     pub dir: PathBuf,
     /// Where stations may join over TCP.
     pub listen: SocketAddr,
+    /// Where each shard listens, this one included. Empty for a channel in one piece.
+    pub shards: Vec<Address>,
+    /// Which of them this is.
+    pub shard: usize,
     /// What paces the channel.
     pub clock: Clock,
     /// Decides which frames the lossy links lose.
@@ -42,6 +47,8 @@ impl Config {
             mesh,
             dir: dir.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            shards: Vec::new(),
+            shard: 0,
             clock: Clock::Virtual,
             loss_key: Medium::loss_key(0),
             hold: false,

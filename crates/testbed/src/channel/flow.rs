@@ -5,8 +5,9 @@ use quiet_mesh_radio::control::Counts;
 use quiet_mesh_radio::wire::ToStation;
 use rand::RngCore;
 
-use crate::channel::block::Block;
+use crate::channel::block::{Block, Shards};
 use crate::channel::calendar::Serial;
+use crate::channel::peers::Message;
 use crate::channel::seats::{FrameRef, Owed, Presence, Seats};
 
 /// How far one station has got.
@@ -25,6 +26,10 @@ pub(crate) struct Flow {
     cursors: Vec<Cursor>,
     /// Stations that may be able to go on.
     woken: Vec<StationId>,
+    /// Where the newest block that was ever in play ends.
+    opened_until: Time,
+    /// Frames that have come in and that other shards wait for.
+    pub exports: Vec<(Shards, Message)>,
     pub counts: Counts,
 }
 
@@ -35,6 +40,8 @@ impl Flow {
             first: 0,
             cursors: vec![Cursor::default(); stations],
             woken: Vec::new(),
+            opened_until: Time::BeforeFirstRun,
+            exports: Vec::new(),
             counts: Counts::default(),
         }
     }
@@ -53,7 +60,9 @@ impl Flow {
             self.first = serial;
             self.cursors.fill(Cursor { serial, done: 0 });
         }
-        self.counts.frames += block.receptions.len() as u64;
+        self.counts.frames += block.spoken as u64;
+        let (run, slot) = (block.run, block.layout.end_slot());
+        self.opened_until = Time::At { run, slot };
         self.blocks.push_back(block);
         self.woken.extend(0..self.cursors.len() as StationId);
     }
@@ -89,8 +98,49 @@ impl Flow {
             Some(bytes) => block.arrive(frame.delivery).copy_from_slice(bytes),
             None => rand::rng().fill_bytes(block.arrive(frame.delivery)),
         }
-        self.woken
-            .extend(block.receptions.get(frame.delivery).listeners);
+        let delivery = block.receptions.get(frame.delivery);
+        self.woken.extend(delivery.listeners);
+        let shards = block.reaches[usize::from(delivery.speaker)];
+        if let Some(bytes) = block.frame(frame.delivery).filter(|_| shards != 0) {
+            let (run, slot) = (block.run, delivery.slot);
+            let message = Message::Frame(Time::At { run, slot }, delivery.speaker, bytes.into());
+            self.exports.push((shards, message));
+        }
+    }
+
+    /// Whether the block that holds `time` is in play or over.
+    pub fn has_opened(&self, time: Time) -> bool {
+        time < self.opened_until
+    }
+
+    /// Puts another shard's frame on the air, if it is waited for here.
+    pub fn import(&mut self, time: Time, speaker: StationId, bytes: &[u8]) {
+        let Time::At { run, slot } = time else {
+            return;
+        };
+        let awaited = (self.first..)
+            .zip(&self.blocks)
+            .find_map(|(serial, block)| {
+                let delivery = block.receptions.find(slot, speaker)?;
+                let is_awaited = block.run == run && block.frame(delivery).is_none();
+                is_awaited.then_some((FrameRef { serial, delivery }, block.layout.frame_len))
+            });
+        if let Some((frame, len)) = awaited {
+            self.carry(frame, Some(bytes).filter(|it| it.len() == len));
+        }
+    }
+
+    /// Sends filler for the frames that these stations of other shards have yet to bring.
+    pub fn give_up_on(&mut self, is_gone: impl Fn(StationId) -> bool) {
+        let mut missing = Vec::new();
+        for (serial, block) in (self.first..).zip(&self.blocks) {
+            for (delivery, parts) in block.receptions.iter().enumerate() {
+                if is_gone(parts.speaker) && block.frame(delivery).is_none() {
+                    missing.push(FrameRef { serial, delivery });
+                }
+            }
+        }
+        missing.into_iter().for_each(|it| self.carry(it, None));
     }
 
     /// Sends filler for every frame that a station owes, now that it is not present.

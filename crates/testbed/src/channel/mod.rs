@@ -4,8 +4,8 @@
 //! rule, carries the frames that somebody hears, and writes the tap. It holds no key.
 //!
 //! The `conductor` moves the clock, the `flow` carries each block's frames in causal order, and
-//! the `seats` talk to the stations. The `server` owns the sockets. A [`Trunk`] brings it the
-//! stations of another machine.
+//! the `seats` talk to the stations. The `server` owns the sockets. Over several machines a
+//! channel is cut into shards, each of which serves one `territory` and talks to its `peers`.
 
 mod admission;
 mod block;
@@ -15,16 +15,15 @@ mod config;
 mod flow;
 mod folder;
 mod pace;
+mod peers;
 mod process;
 mod recorder;
 mod seats;
 mod senders;
 mod server;
 mod steering;
-mod trunk;
-mod trunks;
+mod territory;
 
 pub use config::Config;
 pub use process::raise_descriptor_limit;
 pub use server::Channel;
-pub use trunk::Trunk;

@@ -30,6 +30,13 @@ impl Pace {
         gap >= STALL
     }
 
+    /// Moves a running clock forward to another shard's.
+    pub fn keep_up_with(&mut self, other: Option<Duration>, now: Instant) {
+        if let Some(air) = other.filter(|&it| self.air_at(now).is_some_and(|own| own < it)) {
+            *self = Pace::Going { air, seen: now };
+        }
+    }
+
     /// Air time at `now`, which is no earlier than the last [`Self::catch_up`].
     pub fn air_at(mut self, now: Instant) -> Option<Duration> {
         self.catch_up(now);

@@ -7,22 +7,30 @@ use quiet_mesh_sim::air::{Tap, TapFormat, TapOptions};
 
 use crate::channel::Config;
 use crate::channel::block::Block;
+use crate::channel::territory::Territory;
 
 /// What the posts hear: the tap, and a summary for controllers.
 pub(crate) struct Recorder {
     dir: PathBuf,
     options: TapOptions,
     post_ids: Vec<u32>,
+    /// Whether each post is this shard's.
+    is_own: Vec<bool>,
     tap: Option<Tap>,
     pub heard: PostsHeard,
 }
 
 impl Recorder {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, territory: &Territory) -> Self {
         Recorder {
             dir: config.tap_dir.clone(),
             options: config.tap,
             post_ids: config.post_ids.clone(),
+            is_own: territory
+                .of_post
+                .iter()
+                .map(|&it| it == territory.own)
+                .collect(),
             tap: None,
             heard: PostsHeard {
                 frames: vec![0; config.post_ids.len()],
@@ -50,8 +58,12 @@ impl Recorder {
         self.heard.recent.clear();
         for (index, delivery) in block.receptions.iter().enumerate() {
             let frame = block.frame(index).expect("the block is finished");
-            tap.record(delivery.slot, delivery.posts, frame)?;
-            for &post in delivery.posts {
+            for &post in delivery
+                .posts
+                .iter()
+                .filter(|&&it| self.is_own[usize::from(it)])
+            {
+                tap.record(delivery.slot, &[post], frame)?;
                 self.heard.frames[usize::from(post)] += 1;
                 self.heard.recent.push((delivery.slot, post));
             }

@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
-use quiet_mesh_radio::{Outlet, Planning, PublicFleet};
+use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
 use crate::channel::calendar::Serial;
-use crate::channel::trunks::Link;
+use crate::channel::territory::Territory;
 
 /// Output that nothing waits on is kept for the next question, up to this much.
 const LAZY_BYTES: usize = 16 * 1024;
@@ -48,7 +48,7 @@ pub(crate) enum Presence {
 /// The channel's view of one place on the roster.
 #[derive(Default)]
 pub(crate) struct Seat {
-    pub connection: Option<Link>,
+    pub connection: Option<Connection>,
     pub presence: Presence,
     pub planning: Planning,
     /// The process that attached last.
@@ -120,14 +120,20 @@ impl Seat {
 /// Every seat, and which of them have output that somebody waits on.
 pub(crate) struct Seats {
     seats: Vec<Seat>,
+    /// Those of this shard. The others stay empty.
+    pub own: Vec<StationId>,
     to_flush: Vec<StationId>,
     /// When the event loop last woke.
     pub now: Instant,
 }
 
 impl Seats {
-    pub fn new(stations: usize) -> Self {
+    pub fn new(territory: &Territory) -> Self {
+        let stations = territory.of_station.len();
         Seats {
+            own: (0..stations as StationId)
+                .filter(|&id| territory.has(id))
+                .collect(),
             seats: (0..stations).map(|_| Seat::default()).collect(),
             to_flush: Vec::new(),
             now: Instant::now(),
@@ -138,16 +144,16 @@ impl Seats {
         0..self.seats.len() as StationId
     }
 
-    pub fn iter(&self) -> std::slice::Iter<'_, Seat> {
-        self.seats.iter()
+    /// This shard's own.
+    pub fn iter(&self) -> impl Iterator<Item = &Seat> {
+        self.own.iter().map(|&id| &self[id])
     }
 
     /// Queues a message, to go out with the station's next flush.
     pub fn send(&mut self, id: StationId, message: &ToStation) {
         if let Some(connection) = &mut self[id].connection {
-            let (_, output) = connection.buffers();
-            wire::encode(message, output);
-            if output.len() > LAZY_BYTES {
+            wire::encode(message, &mut connection.output);
+            if connection.output.len() > LAZY_BYTES {
                 self.flush_soon(id);
             }
         }
@@ -187,7 +193,7 @@ impl Seats {
         let stage = |id: StationId| {
             let seat = &mut self.seats[usize::from(id)];
             seat.queued = false;
-            seat.connection.as_mut()?.stage().cloned()
+            Some(seat.connection.as_mut()?.stage().clone())
         };
         self.to_flush.drain(..).filter_map(stage).collect()
     }

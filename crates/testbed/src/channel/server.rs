@@ -16,12 +16,12 @@ use quiet_mesh_sim::air::TapFormat;
 use crate::channel::admission::{self, Admission, CHANGEOVER, Playing};
 use crate::channel::conductor::Conductor;
 use crate::channel::folder::Folder;
+use crate::channel::peers::{FIRST_PEER, MAX_SHARDS};
 use crate::channel::senders::Senders;
 use crate::channel::steering::Controller;
-use crate::channel::trunks::{Link, News, TrunkEnd};
 use crate::channel::{Config, process};
 
-/// A station's token is its id. The listeners share the next, and other connections follow.
+/// A station's token is its id. The listeners share the next, and shards and other connections follow.
 const LISTENERS: Token = Token(MAX_STATIONS);
 
 /// The longest sleep, which bounds how late a timeout is noticed.
@@ -32,22 +32,11 @@ const HELLO_WITHIN: Duration = Duration::from_secs(30);
 
 /// A connection that has no seat yet.
 struct Newcomer {
-    connection: Link,
+    connection: Connection,
     pid: Option<i32>,
     since: Instant,
     /// The fleet that was playing when it was left to wait.
     waits_behind: Option<PublicFleet>,
-}
-
-impl Newcomer {
-    fn new(connection: Link, pid: Option<i32>) -> Self {
-        Newcomer {
-            connection,
-            pid,
-            since: Instant::now(),
-            waits_behind: None,
-        }
-    }
 }
 
 /// A channel that is listening.
@@ -61,7 +50,6 @@ pub struct Channel {
     may_accept: bool,
     newcomers: BTreeMap<Token, Newcomer>,
     controllers: BTreeMap<Token, Controller>,
-    trunks: BTreeMap<Token, TrunkEnd>,
     last_token: Token,
     senders: Senders,
     conductor: Conductor,
@@ -75,7 +63,18 @@ impl Channel {
             (1..=MAX_STATIONS).contains(&stations),
             "a channel takes 1 to {MAX_STATIONS} stations, not {stations}"
         );
-        process::raise_descriptor_limit(stations)?;
+        let (shard, shards) = (config.shard, config.shards.len().max(1));
+        let most = MAX_SHARDS.min(stations);
+        ensure!(
+            shards <= most,
+            "this channel can have at most {most} shards"
+        );
+        ensure!(
+            shard < shards,
+            "there is no shard {shard}: they go from 0 to {}",
+            shards - 1
+        );
+        process::raise_descriptor_limit(stations + shards)?;
         let folder = Folder::open(&config.dir)?;
         let is_new = folder.mark() == Time::BeforeFirstRun;
         let has_tap = (config.tap_dir.read_dir()).is_ok_and(|mut files| files.next().is_some());
@@ -103,8 +102,7 @@ impl Channel {
             may_accept: false,
             newcomers: BTreeMap::new(),
             controllers: BTreeMap::new(),
-            trunks: BTreeMap::new(),
-            last_token: LISTENERS,
+            last_token: Token(FIRST_PEER.0 + MAX_SHARDS),
             conductor: Conductor::new(config, folder),
         })
     }
@@ -112,6 +110,11 @@ impl Channel {
     /// Where stations join over TCP.
     pub fn tcp_address(&self) -> SocketAddr {
         self.tcp_address
+    }
+
+    /// How many stations it serves.
+    pub fn stations(&self) -> usize {
+        self.conductor.seats.own.len()
     }
 
     /// Plays the air until a controller says to stop.
@@ -134,8 +137,10 @@ impl Channel {
             }
             for event in events.iter().filter(|event| event.token() >= LISTENERS) {
                 self.may_accept |= event.token() == LISTENERS;
+                if let Some(shard @ ..MAX_SHARDS) = event.token().0.checked_sub(FIRST_PEER.0) {
+                    self.conductor.read_peer(shard);
+                }
                 self.greet(event.token())?;
-                self.read_trunk(event.token())?;
                 self.read_controller(event.token());
             }
             if self.may_accept {
@@ -163,7 +168,12 @@ impl Channel {
             self.last_token.0 += 1;
             self.last_token
         };
-        let newcomer = |connection, pid| Newcomer::new(Link::Socket(connection), pid);
+        let newcomer = |connection, pid| Newcomer {
+            connection,
+            pid,
+            since: Instant::now(),
+            waits_behind: None,
+        };
         while let Some((stream, _)) = unless_blocked(self.control.accept())? {
             let token = next_token();
             let connection = Connection::new(stream, registry, token)?;
@@ -229,10 +239,18 @@ impl Channel {
                     .map(|admission| (admission, *hello, length))
                     .map_err(|reason| (Some(hello.station), reason))
             }
-            (Ok(Some((FromStation::Trunk(wire::VERSION), length))), _) => {
-                if let Link::Socket(mut connection) = newcomer.connection {
+            (Ok(Some((FromStation::Shard(version, shard, shards), length))), _) => {
+                if version == wire::VERSION && conductor.peers.expects(shard, shards) {
+                    let mut connection = newcomer.connection;
                     connection.consume(length);
-                    self.trunks.insert(token, TrunkEnd::new(connection));
+                    connection.rename(registry, Token(FIRST_PEER.0 + shard))?;
+                    conductor.drop_peer(shard);
+                    conductor.peers.connect(shard, connection);
+                    conductor.read_peer(shard);
+                } else {
+                    let reason =
+                        format!("shard {shard} of {shards} has another version or --shards");
+                    conductor.refusals.note(None, &reason);
                 }
                 return Ok(());
             }
@@ -254,9 +272,9 @@ impl Channel {
             Err((station, reason)) => {
                 let mut connection = newcomer.connection;
                 conductor.refusals.note(station, &reason);
-                wire::encode(&ToStation::Refused(&reason), connection.buffers().1);
+                wire::encode(&ToStation::Refused(&reason), &mut connection.output);
                 // It is closed whether or not the reason gets through.
-                let _ = connection.stage().map(|outlet| outlet.drain(registry));
+                let _ = connection.flush(registry);
             }
         }
         Ok(())
@@ -279,43 +297,10 @@ impl Channel {
         }
     }
 
-    fn read_trunk(&mut self, token: Token) -> Result<()> {
-        let Some(trunk) = self.trunks.get_mut(&token) else {
-            return Ok(());
-        };
-        let (conductor, newcomers) = (&mut self.conductor, &mut self.newcomers);
-        let mut to_greet = Vec::new();
-        let is_open = trunk.receive(&mut self.last_token, |token, news| {
-            let id = (token < LISTENERS).then_some(token.0 as StationId);
-            match (news, id) {
-                (News::Opened(link), _) => drop(newcomers.insert(token, Newcomer::new(link, None))),
-                (News::Bytes(bytes), Some(id)) => {
-                    let link = conductor.seats[id].connection.as_mut();
-                    link.expect("a branch is where its token says").feed(bytes);
-                    conductor.read_answers(id);
-                }
-                (News::Bytes(bytes), None) => {
-                    let newcomer = newcomers.get_mut(&token).expect("as above");
-                    newcomer.connection.feed(bytes);
-                    to_greet.push(token);
-                }
-                (News::Closed, Some(id)) => conductor.detach(id),
-                (News::Closed, None) => drop(newcomers.remove(&token)),
-            }
-        });
-        if !is_open {
-            self.trunks.remove(&token);
-        }
-        to_greet.into_iter().try_for_each(|token| self.greet(token))
-    }
-
     fn flush_stations(&mut self) {
+        self.conductor.peers.flush(self.poll.registry());
         let outlets = self.conductor.seats.take_flushes();
         self.senders.send(&outlets);
-        for trunk in self.trunks.values_mut() {
-            // A broken socket raises an event of its own.
-            let _ = trunk.connection.flush(self.poll.registry());
-        }
     }
 
     fn read_controller(&mut self, token: Token) {
@@ -351,7 +336,7 @@ impl Channel {
     }
 }
 
-pub(super) fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
         other => other.map(Some),

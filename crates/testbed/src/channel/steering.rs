@@ -135,7 +135,12 @@ fn check(request: &Request, roster: StationId) -> Result<(), String> {
 fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
     let seats = &conductor.seats;
     let those = |test: fn(&Seat) -> bool| -> Vec<StationId> {
-        seats.ids().filter(|&id| test(&seats[id])).collect()
+        seats
+            .own
+            .iter()
+            .copied()
+            .filter(|&id| test(&seats[id]))
+            .collect()
     };
     let absent = those(|seat| seat.presence == Presence::Absent);
     let since_epoch = conductor.time_set.duration_since(SystemTime::UNIX_EPOCH);
@@ -147,9 +152,10 @@ fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
         held: conductor.is_held(),
         timing: conductor.fleet.map(|fleet| fleet.timing),
         tcp,
-        attached: seats.ids().len() - absent.len(),
+        attached: seats.own.len() - absent.len(),
         absent,
         unresponsive: those(|seat| seat.presence != Presence::Absent && !seat.is_on_air()),
+        absent_shards: conductor.peers.absent().collect(),
         refusals: conductor.refusals.0.clone(),
         counts: conductor.flow.counts,
     }

@@ -8,7 +8,7 @@ use quiet_mesh_radio::control::Clock;
 
 use crate::fixture::*;
 
-fn fleet(radio: RadioRate) -> PublicFleet {
+pub fn fleet(radio: RadioRate) -> PublicFleet {
     let class = Class {
         schedule: ScheduleKind::Cells,
         fence: Some(FenceShape {

@@ -5,4 +5,5 @@ mod faults;
 mod fence;
 mod fixture;
 mod playing;
+mod shards;
 mod toy;

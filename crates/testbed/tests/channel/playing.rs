@@ -7,7 +7,6 @@ use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::Link;
 use quiet_mesh_sim::air::Medium;
-use quiet_mesh_testbed::channel::Trunk;
 
 use crate::fixture::*;
 use crate::toy::Station;
@@ -26,17 +25,8 @@ fn sockets_give_the_simulators_states_and_tap() {
     config.loss_key = Medium::loss_key(7);
     let mut channel = Running::start(&config);
     let tcp = Address::Tcp(channel.control.status().unwrap().tcp);
-    let trunk_dir = dir.path().join("trunk");
-    let trunk = Trunk::bind(&trunk_dir, tcp.clone()).unwrap();
-    std::thread::spawn(|| trunk.run());
-    let start = |id| match id % 3 {
+    let start = |id| match id % 2 {
         0 => station(&config, id),
-        1 => Station::start(
-            Address::Unix(trunk_dir.clone()),
-            id,
-            toy_fleet(),
-            Time::BeforeFirstRun,
-        ),
         _ => Station::start(tcp.clone(), id, toy_fleet(), Time::BeforeFirstRun),
     };
     let stations: Vec<Station> = (0..STATIONS).map(start).collect();

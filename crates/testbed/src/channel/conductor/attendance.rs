@@ -4,16 +4,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quiet_mesh_core::{StationId, Time};
-use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{self, FromStation, Hello, ToStation, WireError};
+use quiet_mesh_radio::{Connection, PublicFleet};
 
 use super::{Awaited, Conductor, Phase};
 use crate::channel::calendar::Calendar;
 use crate::channel::pace::Pace;
 use crate::channel::process::{self, Activity};
 use crate::channel::seats::{Owed, Presence};
-use crate::channel::trunks::Link;
 
 /// How often the stations' debts are looked at. On a fence one stopped process holds up all the
 /// rest until it is noticed.
@@ -23,7 +22,7 @@ const AUDIT_EVERY: Duration = Duration::from_millis(2);
 const SLOW: Duration = Duration::from_millis(50);
 
 /// The most unsent bytes at which a station's question is still answered.
-const MAX_BACKLOG: usize = 1 << 26;
+const MAX_BACKLOG: usize = 1 << 20;
 
 /// How often one slow station's process is looked at, since a whole fleet may be slow at once.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -33,7 +32,12 @@ const BUSY_PATIENCES: u32 = 12;
 
 impl Conductor {
     /// Seats a station that passed admission.
-    pub fn attach(&mut self, hello: &Hello, connection: Link, pid: Option<i32>) -> Result<()> {
+    pub fn attach(
+        &mut self,
+        hello: &Hello,
+        connection: Connection,
+        pid: Option<i32>,
+    ) -> Result<()> {
         let (id, calendar) = (hello.station, Calendar(hello.fleet.timing));
         self.detach(id);
         if self.fleet != Some(hello.fleet) {
@@ -79,7 +83,7 @@ impl Conductor {
         Ok(())
     }
 
-    fn skip_to(&mut self, time: Time) -> Result<()> {
+    pub(super) fn skip_to(&mut self, time: Time) -> Result<()> {
         self.set_time(time)?;
         (self.pace, self.horizon) = (Pace::Standing(None), 0);
         self.awaited = Awaited::default();
@@ -88,6 +92,15 @@ impl Conductor {
             self.ask_again(id);
         }
         Ok(())
+    }
+
+    /// Tells the stations on the air that the clock has skipped.
+    pub(super) fn rejoin_everyone(&mut self) {
+        for id in self.seats.ids() {
+            if self.seats[id].is_on_air() {
+                self.join(id);
+            }
+        }
     }
 
     /// Puts a connected station on the air from the next block.
@@ -155,7 +168,7 @@ impl Conductor {
         connection.consume(used);
         for _ in 0..questions {
             if connection.backlog() < MAX_BACKLOG {
-                wire::encode(&ToStation::Now(self.time), connection.buffers().1);
+                wire::encode(&ToStation::Now(self.time), &mut connection.output);
                 self.seats.flush_soon(id);
             }
         }

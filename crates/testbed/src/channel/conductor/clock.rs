@@ -10,6 +10,7 @@ use super::attendance::grace;
 use super::{Conductor, Phase};
 use crate::channel::calendar::Calendar;
 use crate::channel::pace::{PLAN_LEAD, Pace};
+use crate::channel::seats::Seat;
 
 /// How many blocks the virtual clock has in play at once.
 const WINDOW: usize = 4;
@@ -63,14 +64,14 @@ impl Conductor {
         match phase {
             Phase::Playing => {
                 let next = calendar.next(self.time);
-                if !self.has_come(calendar, next) {
+                if self.offered.is_some() || !self.has_come(calendar, next) {
                     return Ok(false);
                 }
                 self.set_time(next)?;
             }
             Phase::Reached if barrier || is_urgent => {
                 if is_urgent {
-                    self.flow.hurry(&mut self.seats);
+                    self.hurry();
                 } else if !self.flow.is_empty() {
                     return Ok(false);
                 }
@@ -81,15 +82,15 @@ impl Conductor {
                 }
             }
             Phase::Announced if standing || self.clock == Clock::Virtual => {
-                let mut on_air = self.seats.iter().filter(|seat| seat.is_on_air());
-                if !self.flow.is_empty() || on_air.any(|seat| seat.unconfirmed > 0) {
+                let is_unconfirmed = |seat: &Seat| seat.is_on_air() && seat.unconfirmed > 0;
+                if !self.flow.is_empty() || self.seats.iter().any(is_unconfirmed) {
                     self.stand(calendar, standing);
                     return Ok(false);
                 }
                 self.phase = Phase::Settled;
                 if standing {
                     // Nothing from here on has been played, so a restart need skip nothing.
-                    self.set_mark(calendar, self.time)?;
+                    self.folder.set_mark(calendar.after_pledge(self.time))?;
                 }
             }
             _ if standing => {
@@ -102,7 +103,8 @@ impl Conductor {
             _ => {
                 if self.folder.mark() <= self.time {
                     let blocks = calendar.0.blocks_per_run().div_ceil(MARKS_PER_RUN);
-                    self.set_mark(calendar, calendar.later(self.time, blocks))?;
+                    let mark = calendar.after_pledge(calendar.later(self.time, blocks));
+                    self.folder.set_mark(mark)?;
                 }
                 self.play_block(calendar);
                 self.phase = Phase::Playing;
@@ -111,12 +113,10 @@ impl Conductor {
         Ok(true)
     }
 
-    /// The relays' pledges die with the channel. Resuming within one would leave the rovers that
-    /// heard its roll call to speak without cover.
-    fn set_mark(&mut self, calendar: &Calendar, time: Time) -> Result<()> {
-        let serial = calendar.serial(time);
-        let mark = calendar.later(time, calendar.past_pledge(serial) - serial);
-        self.folder.set_mark(mark)
+    /// Whether the real clock has reached the slot at which stations save their outcomes.
+    pub(super) fn is_time_to_save(&self, calendar: &Calendar) -> bool {
+        let (run, slot) = (self.time.run().unwrap_or(0), calendar.0.guard_slot);
+        self.has_come(calendar, Time::At { run, slot })
     }
 
     pub(super) fn is_at_run_start(&self) -> bool {
@@ -127,13 +127,15 @@ impl Conductor {
     /// virtual clock does not race on through an empty mesh.
     fn waits_for_stations(&mut self) -> bool {
         if self.mustering {
-            self.mustering = self.seats.iter().any(|seat| seat.connection.is_none())
+            let lacks_any = self.seats.iter().any(|seat| seat.connection.is_none());
+            self.mustering = (lacks_any || self.peers.absent().next().is_some())
                 && self.seats.now - self.last_newcomer < self.patience;
         }
         self.mustering
             || self.clock == Clock::Virtual
                 && self.hold.is_none()
                 && !self.seats.iter().any(|seat| seat.is_on_air())
+                && !self.peers.ready().any(|peer| peer.is_manned)
     }
 
     /// A real clock keeps its beat through a hold that ends before the next block is due.
@@ -154,12 +156,8 @@ impl Conductor {
     fn is_ready_for_block(&mut self, calendar: &Calendar) -> bool {
         let is_fenced = calendar.0.timetable.is_some();
         if self.clock == Clock::Real {
-            let (run, slot) = (self.time.run().unwrap_or(0), calendar.0.guard_slot);
             let is_given_up = self.seats.now - self.last_answer > grace(calendar);
-            if !is_fenced
-                || self.has_come(calendar, Time::At { run, slot })
-                || self.awaited.is_cued && is_given_up
-            {
+            if !is_fenced || self.is_time_to_save(calendar) || self.awaited.is_cued && is_given_up {
                 return true;
             }
         }
@@ -180,6 +178,7 @@ impl Conductor {
                 let (seen, air) = (self.seats.now, calendar.air_time(start));
                 let free = free.unwrap_or(seen);
                 let ready = self.has_all_plans(calendar) || seen - free >= PLAN_LEAD;
+                self.is_starting = ready;
                 self.pace = match ready {
                     true => Pace::Going { air, seen },
                     false => Pace::Standing(Some(free)),
@@ -223,7 +222,7 @@ impl Conductor {
             true => TICK,
             false => Duration::from_millis(wait.saturating_sub(TICK / 4).as_millis() as u64),
         };
-        let is_owed = self.awaited.is_cued || !self.flow.is_empty();
+        let is_owed = self.awaited.is_cued || self.offered.is_some() || !self.flow.is_empty();
         let longest = if is_owed { TICK } else { Duration::MAX };
         events.map(sleep).fold(longest, Duration::min)
     }

@@ -1,6 +1,7 @@
 //! The channel apart from its listening sockets: the clock, the stations' attendance, and the air.
 
 mod attendance;
+mod borders;
 mod clock;
 mod plans;
 
@@ -18,8 +19,11 @@ use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::flow::Flow;
 use crate::channel::folder::Folder;
 use crate::channel::pace::Pace;
+use crate::channel::peers::Peers;
 use crate::channel::recorder::Recorder;
 use crate::channel::seats::Seats;
+use crate::channel::territory::Territory;
+use borders::Offered;
 use plans::Awaited;
 
 /// What has happened at the clock's present reading.
@@ -46,6 +50,13 @@ pub(crate) struct Conductor {
     pub medium: Medium,
     pub recorder: Recorder,
     pub refusals: Refusals,
+    pub peers: Peers,
+    territory: Territory,
+    offered: Option<Offered>,
+    /// Other shards' frames for a block that is not in play yet.
+    early_frames: Vec<(Time, StationId, Vec<u8>)>,
+    /// Whether the real clock has played no block since it last stood.
+    is_starting: bool,
     /// Room to unpack a block's plans in.
     plans: Vec<Plan>,
     folder: Folder,
@@ -67,17 +78,23 @@ pub(crate) struct Conductor {
 impl Conductor {
     pub fn new(config: &Config, folder: Folder) -> Self {
         let (stations, now) = (config.mesh.stations.len(), Instant::now());
+        let territory = Territory::new(&config.mesh, config.shard, config.shards.len());
         Conductor {
             clock: config.clock,
             fleet: None,
             time: folder.mark(),
             time_set: SystemTime::now(),
             hold: config.hold.then_some(Time::BeforeFirstRun),
-            seats: Seats::new(stations),
+            seats: Seats::new(&territory),
             flow: Flow::new(stations),
             medium: Medium::with_loss_key(config.mesh.clone(), config.loss_key),
-            recorder: Recorder::new(config),
+            recorder: Recorder::new(config, &territory),
             refusals: Refusals::default(),
+            peers: Peers::new(config.shard, &config.shards),
+            territory,
+            offered: None,
+            early_frames: Vec::new(),
+            is_starting: false,
             plans: vec![Plan::default(); stations],
             folder,
             phase: Phase::Reached,
@@ -103,10 +120,11 @@ impl Conductor {
         self.audit_debts(&calendar);
         self.carry_frames(&calendar)?;
         // One move a turn, so that controllers are heard even when no station holds the clock up.
-        let moved = self.move_clock(&calendar)?;
+        let moved = self.move_clock(&calendar)? | self.join_shards(&calendar)?;
         self.ask_for_plans(&calendar);
         let had_blocks = !self.flow.is_empty();
         let next_frame = self.carry_frames(&calendar)?;
+        self.export();
         self.log_lateness();
         Ok(match moved || self.flow.is_empty() && had_blocks {
             true => Duration::ZERO,
@@ -138,13 +156,20 @@ impl Conductor {
     /// Ends the blocks in play at once, with filler for the frames that are not in.
     pub fn finish_blocks(&mut self) -> Result<()> {
         if let Some(calendar) = self.calendar() {
-            self.flow.hurry(&mut self.seats);
+            self.open_block(&calendar);
+            self.hurry();
             for id in self.seats.ids() {
                 self.flow.cover_for(id, &mut self.seats);
             }
             self.carry_frames(&calendar)?;
         }
         Ok(())
+    }
+
+    /// Has nobody wait for a frame any longer.
+    fn hurry(&mut self) {
+        self.flow.give_up_on(|id| !self.territory.has(id));
+        self.flow.hurry(&mut self.seats);
     }
 
     pub fn move_station(&mut self, id: StationId, place: Place) {

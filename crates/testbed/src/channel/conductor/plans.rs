@@ -6,7 +6,6 @@ use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{PackedPlan, ToStation};
 
 use super::{Conductor, Phase};
-use crate::channel::block::Block;
 use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::pace::PLAN_LEAD;
 use crate::channel::seats::{Owed, Presence};
@@ -153,7 +152,7 @@ impl Conductor {
     /// Plays each plan that is in, whole. A radio without one is silent for the whole block.
     pub(super) fn play_block(&mut self, calendar: &Calendar) {
         let (serial, pledge) = (self.next_serial(calendar), self.coming_pledge(calendar));
-        let (run, layout) = calendar.locate(serial);
+        let (_, layout) = calendar.locate(serial);
         let mut plays = vec![false; self.plans.len()];
         for id in self.seats.ids() {
             let is_relay = self.seats[id].planning == Planning::Pledged;
@@ -170,17 +169,7 @@ impl Conductor {
             counts.planned_slots += layout.slots * u64::from(packed.is_some());
             *counts.radios.of(is_relay) += RadioUse::of(plan, &layout);
         }
-        let plans = self.plans.iter().zip(plays);
-        let plans = Vec::from_iter(plans.map(|(plan, plays)| plays.then_some(plan)));
-        let receptions = self.medium.resolve(run, layout.first_slot, &plans).clone();
-        let block = Block::new(
-            run,
-            layout,
-            receptions,
-            plans.len(),
-            self.recorder.has_tap(),
-        );
-        self.flow.open(serial, block);
+        self.offer(serial, plays, calendar);
         self.awaited = Awaited::default();
     }
 

@@ -1,0 +1,221 @@
+//! What crosses the borders between the shards of a channel.
+//!
+//! A shard plays a block once it has every other's offer for it. It then treats the stations in
+//! those offers as transmitters that hear nothing, and whose frames come by themselves.
+
+use std::mem::take;
+use std::time::Instant;
+
+use anyhow::Result;
+use quiet_mesh_core::{Plan, StationId, Time};
+use quiet_mesh_radio::control::Clock;
+
+use super::Conductor;
+use super::attendance::grace;
+use crate::channel::block::{Block, Shards};
+use crate::channel::calendar::{Calendar, Serial};
+use crate::channel::pace::Pace;
+use crate::channel::peers::{Message, Offer, Peer};
+
+/// The real clock goes on without a shard that is held. One that is this far behind will skip.
+const MAX_OFFERS: usize = 1024;
+
+/// A block whose own plans are taken, and which waits for the other shards' offers.
+pub(super) struct Offered {
+    serial: Serial,
+    since: Instant,
+    /// For each station, whether it has a plan, and the other shards that it reaches.
+    plays: Vec<bool>,
+    reaches: Vec<Shards>,
+    /// This shard's offer to each.
+    offers: Vec<Offer>,
+}
+
+impl Conductor {
+    /// Offers the other shards the plans that reach them.
+    pub(super) fn offer(&mut self, serial: Serial, plays: Vec<bool>, calendar: &Calendar) {
+        let offer = Offer {
+            start: calendar.start(serial),
+            fingerprint: self.fleet.expect("a fleet plays").fingerprint,
+            air: self.pace.air(),
+            is_manned: self.seats.iter().any(|seat| seat.is_on_air()),
+            plans: Vec::new(),
+        };
+        let mut offers = vec![offer; self.peers.all.len()];
+        let mut reaches = vec![0; plays.len()];
+        let has_peers = offers.len() > 1;
+        for id in (0..plays.len()).filter(|&id| plays[id] && has_peers) {
+            let (plan, territory) = (&self.plans[id], &self.territory);
+            let (stations, posts) = self.medium.reached(id as StationId, plan);
+            let shards = (stations.map(|it| territory.of_station[it]))
+                .chain(posts.map(|it| territory.of_post[it]));
+            reaches[id] = shards.fold(0, |all, shard| all | 1 << shard) & !(1 << territory.own);
+            for (_, offer) in
+                (offers.iter_mut().enumerate()).filter(|it| reaches[id] >> it.0 & 1 == 1)
+            {
+                offer.plans.push((id as StationId, plan.clone().into()));
+            }
+        }
+        for (shard, offer) in offers.iter().enumerate() {
+            if self.peers.all[shard].is_greeted {
+                self.peers.send(shard, &Message::Offer(offer.clone()));
+            }
+        }
+        self.offered = Some(Offered {
+            serial,
+            since: self.seats.now,
+            plays,
+            reaches,
+            offers,
+        });
+    }
+
+    /// Puts the offered block into play if the other shards have offered theirs, or skips to where
+    /// they are. Returns whether it did either.
+    pub(super) fn join_shards(&mut self, calendar: &Calendar) -> Result<bool> {
+        let Some(Offered { serial, since, .. }) = self.offered else {
+            return Ok(false);
+        };
+        let start = calendar.start(serial);
+        for peer in &mut self.peers.all {
+            while peer.offers.pop_front_if(|it| it.start < start).is_some() {}
+        }
+        let firsts = || {
+            self.peers
+                .ready()
+                .map(|peer| Some(peer.offers.front()?.start))
+        };
+        if let Some(later) = firsts().max().flatten().filter(|&it| it > start) {
+            self.finish_blocks()?;
+            self.skip_to(calendar.after_pledge(calendar.round_up(later)))?;
+            self.rejoin_everyone();
+            return Ok(true);
+        }
+        // A real clock that is only now starting waits, so that all start together.
+        let is_given_up = self.clock == Clock::Real
+            && !self.is_starting
+            && (self.seats.now - since > grace(calendar) || self.is_time_to_save(calendar));
+        if firsts().any(|it| it.is_none()) && !is_given_up {
+            return Ok(false);
+        }
+        if take(&mut self.is_starting) {
+            let (air, seen) = (calendar.air_time(start), self.seats.now);
+            self.pace = Pace::Going { air, seen };
+        }
+        self.open_block(calendar);
+        Ok(true)
+    }
+
+    /// Resolves the offered block, with whatever offers are in.
+    pub(super) fn open_block(&mut self, calendar: &Calendar) {
+        let Some(Offered {
+            serial,
+            mut plays,
+            reaches,
+            ..
+        }) = self.offered.take()
+        else {
+            return;
+        };
+        let ((run, layout), start) = (calendar.locate(serial), calendar.start(serial));
+        let fingerprint = self.fleet.map(|fleet| fleet.fingerprint);
+        for (shard, peer) in self.peers.all.iter_mut().enumerate() {
+            let offer = peer.offers.pop_front_if(|it| it.start == start);
+            let offer = offer.filter(|it| Some(it.fingerprint) == fingerprint);
+            for (id, packed) in offer.into_iter().flat_map(|it| it.plans) {
+                let id = usize::from(id);
+                if self.territory.of_station.get(id) == Some(&shard)
+                    && packed.check(layout.slots).is_ok()
+                {
+                    packed.unpack(&mut self.plans[id]);
+                    self.plans[id].listen.fill(0);
+                    plays[id] = true;
+                }
+            }
+        }
+        let plans = self.plans.iter().zip(plays);
+        let plans: Vec<Option<&Plan>> = plans.map(|(plan, plays)| plays.then_some(plan)).collect();
+        let is_exported = |id: StationId| reaches[usize::from(id)] != 0;
+        let receptions = (self.medium).resolve_keeping(run, layout.first_slot, &plans, is_exported);
+        let has_tap = self.recorder.has_tap();
+        let block = Block::new(
+            run,
+            layout,
+            receptions.clone(),
+            reaches,
+            &self.territory,
+            has_tap,
+        );
+        self.flow.open(serial, block);
+        for (time, speaker, frame) in take(&mut self.early_frames) {
+            self.import(time, speaker, frame);
+        }
+    }
+
+    /// Greets new peers, and sends on the frames that have come in for any.
+    pub(super) fn export(&mut self) {
+        for shard in 0..self.peers.all.len() {
+            if self.peers.is_connected(shard) && !self.peers.all[shard].is_greeted {
+                self.peers.all[shard].is_greeted = true;
+                self.peers.send(shard, &Message::Ready);
+                if let Some(offered) = &self.offered {
+                    (self.peers).send(shard, &Message::Offer(offered.offers[shard].clone()));
+                }
+            }
+        }
+        for (shards, frame) in self.flow.exports.drain(..) {
+            for shard in (0..self.peers.all.len()).filter(|shard| shards >> shard & 1 == 1) {
+                self.peers.send(shard, &frame);
+            }
+        }
+    }
+
+    /// Acts on what another shard has sent.
+    pub fn read_peer(&mut self, shard: usize) {
+        let mut messages = Vec::new();
+        let received = self.peers.receive(shard, &mut messages);
+        for message in messages {
+            match message {
+                Message::Ready => self.peers.all[shard].is_ready = true,
+                Message::Offer(offer) => {
+                    self.pace.keep_up_with(offer.air, self.seats.now);
+                    self.peers.all[shard].is_manned = offer.is_manned;
+                    let offers = &mut self.peers.all[shard].offers;
+                    offers.push_back(offer);
+                    if offers.len() > MAX_OFFERS {
+                        let last = offers
+                            .drain(..MAX_OFFERS / 2)
+                            .next_back()
+                            .map(|it| it.start);
+                        self.early_frames.retain(|it| Some(it.0) > last);
+                    }
+                }
+                Message::Frame(time, speaker, frame) => self.import(time, speaker, frame),
+            }
+        }
+        if let Err(error) = received {
+            if self.peers.all[shard].is_ready {
+                log::warn!("going on without shard {shard}: {error}");
+            }
+            self.drop_peer(shard);
+        }
+    }
+
+    pub fn drop_peer(&mut self, shard: usize) {
+        self.peers.all[shard] = Peer::default();
+        let of_station = &self.territory.of_station;
+        self.flow
+            .give_up_on(|id| of_station[usize::from(id)] == shard);
+    }
+
+    fn import(&mut self, time: Time, speaker: StationId, frame: Vec<u8>) {
+        let is_foreign = self.territory.of_station.get(usize::from(speaker));
+        if is_foreign.is_none_or(|&shard| shard == self.territory.own) {
+            return;
+        }
+        match self.flow.has_opened(time) {
+            true => self.flow.import(time, speaker, &frame),
+            false => self.early_frames.push((time, speaker, frame)),
+        }
+    }
+}
