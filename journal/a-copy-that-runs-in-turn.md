@@ -1,5 +1,7 @@
 # A copy that runs in turn
 
+[The book](the-book.md) has replaced terms in entries with claims.
+
 ## The problem
 
 Station X is up but cut off, so it keeps entering and aborting runs. A copy X' starts from its folder, recovers,

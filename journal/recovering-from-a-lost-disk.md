@@ -1,5 +1,7 @@
 # Recovering from a lost disk
 
+[The book](the-book.md) has replaced the archive. The ledger stands.
+
 A restarted station may have an old disk and cannot know. It must not enter a lower tally than a run has
 counted, must not count an input twice, and should keep taking inputs meanwhile.
 

@@ -1,5 +1,7 @@
 # What a run takes over
 
+[The book](the-book.md) and [receipts for orders](receipts-for-orders.md) have replaced this design.
+
 ## The problem
 
 Three things that a season needs had one cause: a result was a function of one run's table and
