@@ -293,6 +293,7 @@ impl Account {
         match self.standing {
             Standing::Owner => {
                 let ledger = &mut self.durable.head.ledger;
+                ledger.still_owns(run);
                 ledger.enter_season(self.book.season_from(), counted, fleet.fields());
             }
             Standing::Claimant { since }

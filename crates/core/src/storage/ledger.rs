@@ -101,6 +101,12 @@ impl Ledger {
         }
     }
 
+    /// Notes that the rover has committed `run` as the owner of its row, which a motion that is short
+    /// of room may take for the start of its term.
+    pub fn still_owns(&mut self, run: Run) {
+        self.anchor.term = run + 1;
+    }
+
     /// Takes off the tallies that an earlier season has `counted`, once. Any inputs since then go on
     /// into the season that began with the run `from`.
     pub fn enter_season(&mut self, from: Option<Run>, counted: Stamped, fields: &[Field]) {

@@ -170,6 +170,23 @@ fn deep_two_proposals_and_a_lost_disk_before_the_next_run() {
 
 #[test]
 #[ignore = "run by .ci/steps/model-check"]
+fn deep_two_voters_that_restart_before_the_next_run() {
+    let budget = Budget {
+        talks: 2,
+        restarts: 2,
+        ..NO_FAULTS
+    };
+    Bounds::check(Bounds {
+        runs: 2,
+        talks: Talks::Few,
+        frail: 3,
+        budget,
+        ..ONE_RUN
+    });
+}
+
+#[test]
+#[ignore = "run by .ci/steps/model-check"]
 fn deep_recovery_with_two_inputs() {
     let budget = Budget {
         adds: 2,
