@@ -212,7 +212,7 @@ impl Account {
         if self.standing == Standing::Owner {
             self.durable.head.owned_through = Some(run);
         }
-        self.outbox.expire(&self.fleet, run);
+        self.outbox.expire(run);
         if self.outbox != outbox {
             self.save_outbox();
         }

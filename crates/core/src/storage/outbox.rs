@@ -45,7 +45,7 @@ pub enum OrderFate {
         /// For an order to all, the rovers that did not say so. They may learn the run later.
         unconfirmed: u16,
     },
-    /// Its last run has passed or its addressee is retired, and it is not known to have arrived.
+    /// Its last run has passed, and it is not known to have arrived.
     Expired,
     /// No run that starts from now on carries it, and it is not known to have arrived.
     Withdrawn,
@@ -181,10 +181,9 @@ impl Outbox {
         }
     }
 
-    /// Gives up the orders whose receipts `run` was the last to bring, and those to retired rovers.
-    pub fn expire(&mut self, fleet: &Fleet, run: Run) {
-        let is_retired = |letter: &Letter| letter.to.is_some_and(|to| !fleet.is_rover(to));
-        self.end(OrderFate::Expired, |it| is_past(it, run) || is_retired(it));
+    /// Gives up the orders whose receipts `run` was the last to bring.
+    pub fn expire(&mut self, run: Run) {
+        self.end(OrderFate::Expired, |letter| is_past(letter, run));
     }
 
     pub fn withdraw(&mut self, id: OrderId) {
