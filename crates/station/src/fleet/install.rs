@@ -142,7 +142,8 @@ pub fn check_time_to_spread(folder: &Folder, bytes: &[u8], catalog: &Catalog) ->
     }
     let now = in_force.open_keys()?.1.run();
     let runs = runs_to_spread(&in_force.fleet, in_force.id(), bytes.len().try_into()?);
-    let (earliest, first_run) = (now + 1 + runs, announced.first_run);
+    // Keys are at run 0 before the fleet has started, too.
+    let (earliest, first_run) = (now + u64::from(now > 0) + runs, announced.first_run);
     let unless = "If the other stations have this epoch already, say --catch-up";
     ensure!(
         first_run >= earliest,
