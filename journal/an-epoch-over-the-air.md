@@ -76,7 +76,7 @@ Three guesses about cells were wrong:
   every relay had the announcement. With half of them, 120 rovers made every commit in 21 runs with 15% of
   frames lost. With none of them, the announcement was as fast, but the roll did not reach base camp whole in 199 runs.
 - **That an announcement can wait for idle parcels.** Base camp is the rover with orders to send, and an order to
-  the lost rover is never delivered. The announcement now has every other run.
+  the lost rover is never delivered. That was found by reading the code. The announcement now has every other run.
 
 The node was to carry announcements itself, as one more kind of blob. It cannot check a signature, so a
 captured rover could have blocked its own retirement with a higher number.

@@ -58,5 +58,5 @@ whether an earlier change of period was superseded. `provision` asks when it can
 ## A test that failed once in some hundreds
 
 The test of an epoch on apertures drew its keys from the operating system, and allowed one abort in three runs.
-The schedule follows from the keys, so now and then two runs missed the end of the row. It now takes
+The schedule follows from the keys, so now and then a run aborted or left a rover out. It now takes
 both epochs' keys from seeds, and allows no abort.

@@ -149,8 +149,10 @@ impl Draft {
             stations.into_par_iter().try_for_each(|id| {
                 let folder = Folder::of(out, id);
                 self.write_station(&folder, id, &for_stations)?;
-                let is_rover = self.roster.role(id) == Role::Rover;
-                anyhow::Ok(is_rover.then(|| folder.take_names(out)).unwrap_or(Ok(()))?)
+                if self.roster.role(id) == Role::Rover {
+                    folder.take_names(out)?;
+                }
+                anyhow::Ok(())
             })?;
             for (name, content) in &self.shared {
                 create_private_file(&out.join(name), content)?;
