@@ -12,9 +12,8 @@ pub(super) struct Count {
     pub votes: StationSet,
     /// The bytes of the set that one frame holds.
     window_len: usize,
-    /// For each window, how many votes it had when the relay last sent it.
-    sent: Vec<u32>,
-    turns: usize,
+    /// Those that the relay has sent, or has heard from nearer the centre.
+    passed: StationSet,
 }
 
 impl Count {
@@ -23,8 +22,7 @@ impl Count {
         Count {
             votes: StationSet::new(stations),
             window_len,
-            sent: vec![0; stations.div_ceil(8 * window_len)],
-            turns: 0,
+            passed: StationSet::new(stations),
         }
     }
 
@@ -32,47 +30,50 @@ impl Count {
         self.votes.insert(voter);
     }
 
-    pub fn write(&self, bits: &mut BitWriter, is_decided: bool) {
-        let window = self.next_window();
+    pub fn write(&self, bits: &mut BitWriter, period: usize, is_decided: bool) {
+        let window = self.next_window(period);
         bits.put(is_decided.into(), 1);
         bits.put(window as u64, u16::BITS - 1);
         (self.places(window)).for_each(|place| bits.put(self.votes.byte(place).into(), 8));
     }
 
     /// Returns whether the sender knows that the run is decided.
-    pub fn read(&mut self, bits: &mut BitReader) -> bool {
+    pub fn read(&mut self, bits: &mut BitReader, is_nearer: bool) -> bool {
         let (is_decided, window) = (bits.take_flag(), bits.take(u16::BITS - 1) as usize);
         for place in self.places(window) {
-            self.votes.add_byte(place, bits.take(8) as u8);
+            let byte = bits.take(8) as u8;
+            self.votes.add_byte(place, byte);
+            if is_nearer {
+                self.passed.add_byte(place, byte);
+            }
         }
         is_decided
     }
 
-    /// Notes that the relay has had a turn.
-    pub fn take_turn(&mut self) {
-        let window = self.next_window();
-        self.sent[window] = self.votes_in(window);
-        self.turns += 1;
+    /// Notes that the relay has had its turn in `period`.
+    pub fn take_turn(&mut self, period: usize) {
+        for place in self.places(self.next_window(period)) {
+            self.passed.add_byte(place, self.votes.byte(place));
+        }
     }
 
-    /// That with the most news. With none, each that has votes in turn, in case a frame was lost.
-    fn next_window(&self) -> usize {
-        let windows = self.sent.len();
-        let worth = |&window: &usize| {
-            let votes = self.votes_in(window);
-            (
-                votes - self.sent[window],
-                votes > 0,
-                (window + self.turns) % windows,
-            )
-        };
-        (0..windows)
-            .max_by_key(worth)
-            .expect("a roster is not empty")
+    /// That with the most news. With none, each that has
+    /// votes in turn, in case a frame was lost.
+    fn next_window(&self, period: usize) -> usize {
+        let news = |window| self.len_in(&self.votes, window) - self.len_in(&self.passed, window);
+        let windows = 0..self.votes.0.len().div_ceil(8 * self.window_len);
+        let used = Vec::from_iter(windows.filter(|&it| self.len_in(&self.votes, it) > 0));
+        let newest = used
+            .iter()
+            .filter(|&&it| news(it) > 0)
+            .max_by_key(|&&it| news(it));
+        newest
+            .or(used.get(period % used.len().max(1)))
+            .map_or(0, |&it| it)
     }
 
-    fn votes_in(&self, window: usize) -> u32 {
-        let bytes = self.places(window).map(|place| self.votes.byte(place));
+    fn len_in(&self, set: &StationSet, window: usize) -> u32 {
+        let bytes = self.places(window).map(|place| set.byte(place));
         bytes.map(u8::count_ones).sum()
     }
 

@@ -2,13 +2,14 @@
 
 use alloc::vec::Vec;
 
+use super::items::{self, Item};
 use super::library::{Label, Recent};
 use super::naming::{Name, Standing};
 use super::seats::{Echo, Request, Want};
 use super::spread::Proposal;
 use crate::book::Entry;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
-use crate::wire::blob::{Combination, GENERATION, MAX_PIECES, Share};
+use crate::wire::blob::{Combination, GENERATION, Gap, MAX_PIECES, Share};
 use crate::wire::mix::mix;
 use crate::{Field, LEARNABLE_RUNS, MAX_STATIONS, Run, StationId};
 
@@ -16,14 +17,15 @@ const SIGN_BITS: u32 = 24;
 const ID_BITS: u32 = width_of(MAX_STATIONS as u64);
 pub(super) const SEAT_BITS: u32 = 7;
 const AGE_BITS: u32 = width_of(LEARNABLE_RUNS);
-const PIECE_BITS: u32 = width_of(MAX_PIECES as u64);
+const PIECE_BITS: u32 = width_of(MAX_PIECES as u64 - 1);
 const GENERATION_BITS: u32 = width_of((MAX_PIECES / GENERATION - 1) as u64);
 pub(super) const COMMITTEE: usize = 5;
 
 /// Neighbours' distances from the root differ by little, so the low bits tell who is nearer.
 const NEARNESS_BITS: u32 = 4;
 
-const SHARE_BITS: u32 = 1 + PIECE_BITS + GENERATION_BITS + GENERATION as u32;
+const GAP_BITS: u32 = GENERATION_BITS + GENERATION as u32;
+const SHARE_BITS: u32 = PIECE_BITS + GAP_BITS;
 const STANDING_BITS: u32 = SIGN_BITS + u64::BITS + ID_BITS + 2;
 
 /// The bytes of a frame that has nothing but its sender.
@@ -32,7 +34,7 @@ pub(super) const NAMING_LEN: usize = bytes(STANDING_BITS);
 
 /// The bytes before a piece of a blob, in any frame that has one.
 pub(super) const PIECE_HEADER_LEN: usize =
-    bytes(SIGN_BITS + u64::BITS + 1 + COMMITTEE as u32 + PIECE_BITS + SHARE_BITS);
+    bytes(SIGN_BITS + u64::BITS + 1 + COMMITTEE as u32 + GAP_BITS + SHARE_BITS);
 
 /// The bytes before the votes in a frame of the count.
 pub(super) const COUNT_HEADER_LEN: usize = bytes(SIGN_BITS + u16::BITS);
@@ -63,10 +65,6 @@ pub(super) struct Sign {
     pub id: StationId,
     salt: u32,
 }
-
-/// An entry on its way to the root, or word that a relay is down. Its key is the rover's id, or the
-/// roster's size plus the relay's index.
-pub(super) type Item = (usize, Option<Entry>);
 
 pub(super) struct RollCall {
     pub standing: Standing,
@@ -150,25 +148,11 @@ impl Codec<'_> {
         Echo { parcels, seated }
     }
 
-    /// The first of `items` that fit in a frame, in order of their keys.
+    /// The first of `items` that fit in a frame.
     pub fn fitting(&self, items: impl Iterator<Item = Item>) -> Vec<Item> {
-        let head = SIGN_BITS + NEARNESS_BITS + 1 + u8::BITS;
-        let room = 8 * (PIECE_HEADER_LEN + self.piece_len) - head as usize;
-        let (mut chosen, mut entry_bits) = (Vec::new(), 0);
-        for item in items.take(u8::MAX.into()) {
-            entry_bits += item.1.map_or(0, |it| it.bits(self.fields, self.run));
-            let (count, low) = (chosen.len() + 1, self.gap_bits(chosen.len() + 1));
-            if entry_bits + count * (1 + low as usize) + (self.keys >> low) > room {
-                break;
-            }
-            chosen.push(item);
-        }
-        chosen.sort_unstable_by_key(|it| it.0);
-        chosen
-    }
-
-    fn gap_bits(&self, count: usize) -> u32 {
-        width_of((self.keys / count.max(1) / 2) as u64)
+        let room =
+            8 * (PIECE_HEADER_LEN + self.piece_len) - (SIGN_BITS + NEARNESS_BITS + 1) as usize;
+        items::fitting(self, items, room)
     }
 
     pub fn put_load(&self, bits: &mut BitWriter, hops: u16, load: &Load) {
@@ -186,15 +170,7 @@ impl Codec<'_> {
                 bits.put(from.into(), ID_BITS);
                 put_share(bits, share);
             }
-            Load::Items(items) => {
-                bits.put(items.len() as u64, u8::BITS);
-                let (low, mut next) = (self.gap_bits(items.len()), 0);
-                for &(key, entry) in items {
-                    bits.put_rice((key - next) as u64, low);
-                    entry.inspect(|it| it.write(self.fields, self.run, bits));
-                    next = key + 1;
-                }
-            }
+            Load::Items(items) => items::write(self, items, bits),
         }
     }
 
@@ -214,55 +190,50 @@ impl Codec<'_> {
             };
             return Some((nearer, Load::Share(label, self.take_share(bits)?)));
         }
-        let count = bits.take(u8::BITS) as usize;
-        let (low, mut next) = (self.gap_bits(count), 0);
-        let mut items = Vec::with_capacity(count);
-        for _ in 0..count {
-            let key = Some(next + bits.take_rice(low) as usize).filter(|&it| it < self.keys)?;
-            items.push(match key < self.stations {
-                true => (key, Some(Entry::read(self.fields, self.run, bits)?)),
-                false => (key, None),
-            });
-            next = key + 1;
-        }
-        Some((nearer, Load::Items(items)))
+        Some((nearer, Load::Items(items::read(self, bits)?)))
     }
 
-    pub fn put_spread(&self, bits: &mut BitWriter, of: Proposal, progress: usize, share: &Share) {
+    pub fn put_spread(&self, bits: &mut BitWriter, of: Proposal, gap: Option<Gap>, share: &Share) {
         bits.put(of.digest, u64::BITS);
         bits.put(of.is_motion.into(), 1);
         bits.put(of.endorsers.into(), COMMITTEE as u32);
-        bits.put(progress as u64, PIECE_BITS);
+        bits.put(gap.map_or(0, |it| it.generation as u64), GENERATION_BITS);
+        bits.put(gap.map_or(0, |it| it.test.into()), GENERATION as u32);
         put_share(bits, share);
     }
 
-    pub fn take_spread(&self, bits: &mut BitReader) -> Option<(Proposal, usize, Share)> {
+    pub fn take_spread(&self, bits: &mut BitReader) -> Option<(Proposal, Option<Gap>, Share)> {
         let proposal = Proposal {
             digest: bits.take(u64::BITS),
             is_motion: bits.take_flag(),
             endorsers: bits.take(COMMITTEE as u32) as u8,
         };
-        let progress = bits.take(PIECE_BITS) as usize;
-        Some((proposal, progress, self.take_share(bits)?))
+        let gap = Gap {
+            generation: bits.take(GENERATION_BITS) as usize,
+            test: bits.take(GENERATION as u32) as u32,
+        };
+        Some((
+            proposal,
+            Some(gap).filter(|it| it.test != 0),
+            self.take_share(bits)?,
+        ))
     }
 
     fn take_share(&self, bits: &mut BitReader) -> Option<Share> {
-        let share = Share {
-            is_whole: bits.take_flag(),
-            count: bits.take(PIECE_BITS) as usize,
+        Some(Share {
+            is_whole: true,
+            count: bits.take(PIECE_BITS) as usize + 1,
             generation: bits.take(GENERATION_BITS) as usize,
             combination: Combination {
                 pieces: bits.take(GENERATION as u32) as u32,
                 bytes: bits.take_bytes(self.piece_len)?.to_vec(),
             },
-        };
-        (1..=MAX_PIECES).contains(&share.count).then_some(share)
+        })
     }
 }
 
 fn put_share(bits: &mut BitWriter, share: &Share) {
-    bits.put(share.is_whole.into(), 1);
-    bits.put(share.count as u64, PIECE_BITS);
+    bits.put(share.count as u64 - 1, PIECE_BITS);
     bits.put(share.generation as u64, GENERATION_BITS);
     bits.put(share.combination.pieces.into(), GENERATION as u32);
     bits.put_bytes(&share.combination.bytes);

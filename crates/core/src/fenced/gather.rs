@@ -6,10 +6,11 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use super::frames::{Codec, Item, Load};
+use super::frames::{Codec, Load};
+use super::items::Item;
 use super::library::{Label, Library};
 use crate::book::Entry;
-use crate::wire::blob::GENERATION;
+use crate::wire::blob::Blob;
 use crate::wire::mix::mix;
 
 /// How much it adds to a thing's score that it was sent by a peer, by the relay itself, and by a
@@ -29,13 +30,14 @@ const MOST_BUNDLES: usize = 4;
 
 #[derive(Clone, Default)]
 pub(super) struct Gather {
-    /// Orders items of one score differently at each relay, so that peers share the work.
-    lot: u64,
+    /// Items of one score go in order of their keys, which keeps those short. Each relay starts
+    /// somewhere else, so that peers share the work.
+    first_key: usize,
     items: BTreeMap<usize, (Option<Entry>, u32)>,
-    /// By score, then lot, then key.
-    queue: BTreeSet<(u32, u16, usize)>,
-    /// The blobs that it passes on, each with the sum of its shares' scores.
-    cargo: BTreeMap<Label, u32>,
+    /// By score, then in the relay's order.
+    queue: BTreeSet<(u32, (bool, bool), usize)>,
+    /// The blobs that it passes on, with the scores of their rows.
+    cargo: BTreeMap<Label, BTreeMap<usize, u32>>,
 }
 
 /// How a frame from a relay that is `nearer` by so many hops counts.
@@ -48,9 +50,9 @@ fn weight(nearer: i8) -> u32 {
 }
 
 impl Gather {
-    pub fn new(lot: u64) -> Self {
+    pub fn new(first_key: usize) -> Self {
         Gather {
-            lot,
+            first_key,
             ..Gather::default()
         }
     }
@@ -85,42 +87,44 @@ impl Gather {
         }
     }
 
-    pub fn hear_share(&mut self, label: Label, nearer: i8) {
+    /// Notes that a neighbour has sent this row of a blob.
+    pub fn hear_row(&mut self, label: Label, row: usize, nearer: i8) {
         // A decision is for the rovers in the sender's own range.
         let travels = !matches!(label, Label::Decision(_));
-        if let Some(score) = self.cargo.get_mut(&label).filter(|_| travels) {
-            *score += weight(nearer);
+        if let Some(scores) = self.cargo.get_mut(&label).filter(|_| travels) {
+            *scores.entry(row).or_default() += weight(nearer);
         }
     }
 
-    /// What goes in the next turn. `draw` picks the sum of a blob's pieces.
-    pub fn load(&self, codec: &Codec, library: &Library, draw: u64) -> Load {
-        let share = self.next_cargo(library).and_then(|label| {
-            let blob = library.get(label)?;
-            let generations = blob.pieces().div_ceil(GENERATION);
-            let first = (self.cargo[&label] / BY_SELF) as usize + self.lot as u16 as usize;
-            let mut shares =
-                (first..first + generations).map(|it| blob.share(it % generations, draw));
-            Some(Load::Share(label, shares.find_map(|it| it)?))
-        });
-        share.unwrap_or_else(|| {
-            let due = self.queue.iter().take_while(|it| it.0 < ENOUGH);
-            Load::Items(codec.fitting(due.map(|&(_, _, key)| (key, self.items[&key].0))))
+    /// What goes in the next turn.
+    pub fn load(&self, codec: &Codec, library: &Library) -> Load {
+        let share = |(label, row)| Some(Load::Share(label, library.get(label)?.row(row)?));
+        self.next_row(library).and_then(share).unwrap_or_else(|| {
+            let due = self
+                .queue
+                .iter()
+                .map(|&(_, _, key)| (key, self.items[&key].0));
+            Load::Items(codec.fitting(due))
         })
     }
 
     /// Notes that the relay has had a turn, in which it sent its [`load`](Self::load).
     pub fn take_turn(&mut self, codec: &Codec, library: &Library) {
-        match self.load(codec, library, 0) {
-            Load::Share(label, _) => *self.cargo.entry(label).or_default() += BY_SELF,
-            Load::Items(items) => items
-                .into_iter()
-                .for_each(|it| self.score(it, BY_SELF, false)),
+        match self.load(codec, library) {
+            Load::Share(label, share) => {
+                *self
+                    .cargo
+                    .entry(label)
+                    .or_default()
+                    .entry(share.row())
+                    .or_default() += BY_SELF;
+            }
+            Load::Items(items) => (items.into_iter()).for_each(|it| self.score(it, BY_SELF, false)),
         }
     }
 
     pub fn spares(&self, library: &Library) -> bool {
-        let mut scores = (self.cargo_scores(library).map(|it| it.0)).chain(self.least_item());
+        let mut scores = self.rows(library).map(|it| it.0).chain(self.least_item());
         scores.all(|score| score >= SAFE)
     }
 
@@ -128,23 +132,26 @@ impl Gather {
         self.queue.first().map(|it| it.0)
     }
 
-    /// A blob's score is that of its average piece. A decision waits for every item's first sending.
-    fn cargo_scores(&self, library: &Library) -> impl Iterator<Item = (u32, Label)> {
-        self.cargo.iter().filter_map(|(&label, sum)| {
-            let score = sum.checked_div(library.get(label)?.rank() as u32)?;
-            let wait = matches!(label, Label::Decision(_)).then_some(BY_SELF);
-            Some((score + wait.unwrap_or(0), label))
+    /// Every row that it carries, after its score. A decision waits for every item's first sending.
+    fn rows(&self, library: &Library) -> impl Iterator<Item = (u32, Label, usize)> {
+        self.cargo.iter().flat_map(|(&label, scores)| {
+            let wait = BY_SELF * u32::from(matches!(label, Label::Decision(_)));
+            let rows = library.get(label).into_iter().flat_map(Blob::rows);
+            rows.map(move |row| (wait + scores.get(&row).unwrap_or(&0), label, row))
         })
     }
 
-    fn next_cargo(&self, library: &Library) -> Option<Label> {
-        let (score, label) = self.cargo_scores(library).min()?;
-        (score <= self.least_item().unwrap_or(ENOUGH) && score < ENOUGH).then_some(label)
+    fn next_row(&self, library: &Library) -> Option<(Label, usize)> {
+        let order = |&(score, label, row): &(u32, Label, usize)| {
+            (score, label, mix(self.first_key as u64, row as u64))
+        };
+        let (score, label, row) = self.rows(library).min_by_key(order)?;
+        (score <= self.least_item().unwrap_or(ENOUGH - 1)).then_some((label, row))
     }
 
     fn score(&mut self, (key, entry): Item, added: u32, may_be_new: bool) {
         // That a relay is down is short, and goes first.
-        let lot = entry.map_or(0, |_| mix(self.lot, key as u64) as u16);
+        let lot = (entry.is_some(), key < self.first_key);
         let score = match self.items.get_mut(&key) {
             Some((held, score)) => {
                 *held = entry.max(*held);

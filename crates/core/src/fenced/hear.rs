@@ -28,9 +28,6 @@ impl Round {
             _ if self.station.relay.is_none() => {
                 phase.opens_cells() || self.listens(phase, library)
             }
-            PhaseKind::Spread => {
-                self.motion().is_none() || !self.spread.is_short() || self.station.has_notice
-            }
             _ => true,
         };
         is_needed && self.binding(phase).is_some()
@@ -133,21 +130,23 @@ impl Round {
                     library.add(fleet, self.run, label, share);
                 }
                 (nearer, Load::Share(label, share)) if self.station.relay.is_some() => {
+                    let row = share.row();
                     let is_news = library.add(fleet, self.run, label, share);
                     if is_news && (nearer <= 0 || self.place_in_committee().is_some()) {
                         self.gather.carry(label);
                     }
-                    self.gather.hear_share(label, nearer);
+                    self.gather.hear_row(label, row, nearer);
                 }
                 _ => {}
             },
             PhaseKind::Spread => {
-                let (proposal, progress, share) = codec.take_spread(bits)?;
+                let (proposal, gap, share) = codec.take_spread(bits)?;
                 self.spread.hear(fleet, proposal, share);
-                self.spread.note_progress(from, progress, slot);
+                self.spread.note_gap(from, gap, slot);
             }
             PhaseKind::Count => {
-                self.is_decided |= self.count.read(bits);
+                let is_nearer = map.depth(from) < map.depth(self.station.relay?);
+                self.is_decided |= self.count.read(bits, is_nearer);
                 self.count_votes();
             }
             PhaseKind::Decision => self.is_decided = true,

@@ -4,7 +4,7 @@ use super::frames::{self, BARE_LEN, COUNT_HEADER_LEN, NAMING_LEN, PIECE_HEADER_L
 use crate::book::{Bundle, Motion};
 use crate::fleet::timetable::{ROLL_CALL_PERIODS, ROUNDS};
 use crate::schedule::levels::law;
-use crate::wire::blob::{MAX_PIECES, OVERHEAD};
+use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
 use crate::{Class, FenceShape, Phase, PhaseKind, TAG_LEN};
 
 /// The shortest piece of a blob. An announcement's symbols need as much.
@@ -15,10 +15,10 @@ const LEAST_PIECE_LEN: usize = 32;
 const NOTICE_LEN: usize = 208;
 
 /// The bits that an entry takes on its way to the root, beyond its input.
-const ITEM_OVERHEAD_BITS: usize = 18;
+const ITEM_OVERHEAD_BITS: usize = 6;
 
 /// The cells in which a rover can be counted on to speak.
-const CELLS_IN_REACH: f64 = 2.5;
+const CELLS_IN_REACH: f64 = 2.0;
 
 /// The periods between two members' times to propose.
 const DEPUTY_PERIODS: usize = 2;
@@ -27,8 +27,12 @@ struct Sizes<'a> {
     class: &'a Class,
     fence: &'a FenceShape,
     rovers: usize,
-    /// The periods that news takes between the centre and the farthest relay, round failed relays.
     crossing: usize,
+}
+
+/// The periods that news takes between the centre and the farthest relay, round failed relays.
+fn crossing(fence: &FenceShape) -> usize {
+    (fence.sweep * 3 / 2).div_ceil(fence.period) + 1
 }
 
 pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
@@ -36,7 +40,7 @@ pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
         class,
         fence,
         rovers: class.stations.saturating_sub(fence.relays).max(1),
-        crossing: (fence.sweep * 3 / 2).div_ceil(fence.period) + 2,
+        crossing: crossing(fence),
     };
     let (period, colours) = (fence.period, fence.colours);
     let silence = |ms: u64| Phase {
@@ -56,7 +60,11 @@ pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
     let [parcels, gather, spread] =
         sizes.shortest(PIECE_HEADER_LEN, sizes.least_piece_len(), Sizes::table);
     let [count] = sizes.shortest(COUNT_HEADER_LEN, 1, Sizes::count);
-    let crowd = (class.max_degree + 1).min(sizes.rovers);
+    // A fleet so large that it crowds every cell is not held to a smaller bound of its class.
+    let spread_out = sizes.rovers * fence.colours * 2 / fence.relays;
+    let crowd = (class.max_degree + 1).max(spread_out).min(sizes.rovers);
+    // A quorum is enough, so a crowd's last seats are not polled.
+    let seats = crowd.min(8).max(crowd * 2 / 5);
     [
         // An input that was acknowledged as the run began must reach the disk first.
         silence(class.save_ms.div_ceil(2)),
@@ -73,14 +81,9 @@ pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
         spread,
         silence(class.save_ms),
         roll_call,
-        // A quorum is enough, so a crowd's later seats are not polled.
-        sizes.phase(
-            PhaseKind::Votes,
-            [1, 2 * colours * crowd.min(8).max(crowd * 2 / 5)],
-            BARE_LEN,
-        ),
+        sizes.phase(PhaseKind::Votes, [1, 2 * colours * seats], BARE_LEN),
         count,
-        sizes.turns(PhaseKind::Decision, sizes.crossing + 2, BARE_LEN),
+        sizes.turns(PhaseKind::Decision, sizes.crossing, BARE_LEN),
         sizes.turns(PhaseKind::Notice, 1, sizes.notice_len()),
         silence(class.save_ms),
     ]
@@ -134,8 +137,11 @@ impl Sizes<'_> {
             bytes => pieces(Bundle::max_len(bytes)),
         };
         let items_len = self.rovers * (class.input_bits + ITEM_OVERHEAD_BITS) / 8;
+        // Where all the rovers are at one end, the narrowest place is seldom one relay.
         let gather = (items_len * 2 / 3).div_ceil(body_len - 6) + 2 * parcels + self.crossing;
-        let spread = pieces(Motion::usual_max_len(class)) + self.crossing + 2 * DEPUTY_PERIODS;
+        let motion = pieces(Motion::usual_max_len(class));
+        // Each generation ends with a few sums that are no news to someone.
+        let spread = motion + 2 * motion.div_ceil(GENERATION) + self.crossing + 2 * DEPUTY_PERIODS;
         let spread = [
             spread.div_ceil(DEPUTY_PERIODS),
             DEPUTY_PERIODS * self.fence.period,
@@ -152,7 +158,7 @@ impl Sizes<'_> {
     }
 
     fn count(&self, window_len: usize) -> [Phase; 1] {
-        let periods = self.rovers.div_ceil(8 * window_len) + self.crossing;
+        let periods = self.rovers.div_ceil(8 * window_len) * 3 / 2 + self.crossing;
         [self.turns(PhaseKind::Count, periods, COUNT_HEADER_LEN + window_len)]
     }
 

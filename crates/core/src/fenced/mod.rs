@@ -6,6 +6,7 @@ mod count;
 mod frames;
 mod gather;
 mod hear;
+mod items;
 pub(crate) mod lengths;
 mod library;
 mod naming;
@@ -35,6 +36,7 @@ use crate::book::{Book, Bundle, Entry, Motion};
 use crate::carrier::{Carrier, Progress};
 use crate::crypto::keys::Key;
 use crate::crypto::seal::fill;
+use crate::wire::mix::mix;
 use crate::{
     Block, Cues, Decision, FenceMap, Fleet, Keys, PhaseKind, Run, Seal, Slot, StationId, Timetable,
 };
@@ -191,7 +193,7 @@ impl Carrier for Fenced {
                 parcel: None,
                 seats: Seats::default(),
                 seating: Seating::default(),
-                gather: Gather::new(crate::wire::mix::mix(run, station.id.into())),
+                gather: Gather::new(mix(run, station.id.into()) as usize % station.fleet.rovers()),
                 spread: Spread::default(),
                 count: Count::new(station.fleet.class().stations, count_len),
                 has_voted: false,

@@ -148,7 +148,7 @@ impl Round {
                 PhaseKind::Gather => {
                     (self.gather).take_turn(&self.station.codec(self.run), library)
                 }
-                PhaseKind::Count => self.count.take_turn(),
+                PhaseKind::Count => self.count.take_turn(since as usize / timetable.period),
                 _ => {}
             }
         }

@@ -67,7 +67,7 @@ impl Round {
                 let generation = (draw >> 32) as usize % blob.pieces().div_ceil(GENERATION);
                 // Orders have a parcel for each piece. Many rovers send a book, so sums do better.
                 let share = match label {
-                    Label::Orders { .. } => blob.piece(pair % blob.pieces()),
+                    Label::Orders { .. } => blob.row(pair % blob.pieces()),
                     _ => blob.share(generation, draw),
                 };
                 codec.put_load(bits, 0, &Load::Share(label, share?));
@@ -87,8 +87,9 @@ impl Round {
     ) -> Option<()> {
         let (codec, map) = (self.station.codec(self.run), self.station.map());
         let (relay, standing) = (self.station.relay?, self.naming.standing);
+        let period = (slot - block.first_slot) as usize / map.shape().period;
         match block.kind {
-            PhaseKind::Naming if slot - block.first_slot < map.shape().period as Slot => {
+            PhaseKind::Naming if period == 0 => {
                 self.naming.greeting(map).write(bits);
             }
             PhaseKind::Naming => standing.write(bits),
@@ -106,15 +107,14 @@ impl Round {
                 frame.write(bits);
             }
             PhaseKind::Gather => {
-                let load = self.gather.load(&codec, library, self.draw(slot));
+                let load = self.gather.load(&codec, library);
                 codec.put_load(bits, standing.hops, &load);
             }
             PhaseKind::Spread => {
-                let (progress, share) =
-                    self.spread.share(self.fresh_since(slot), self.draw(slot))?;
-                codec.put_spread(bits, self.spread.followed?, progress, &share);
+                let (gap, share) = self.spread.share(self.fresh_since(slot), self.draw(slot))?;
+                codec.put_spread(bits, self.spread.followed?, gap, &share);
             }
-            PhaseKind::Count => self.count.write(bits, self.is_decided),
+            PhaseKind::Count => self.count.write(bits, period, self.is_decided),
             PhaseKind::Decision if self.is_decided => {}
             _ => return None,
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::report::RunReport;
 use crate::book::{Digest, Motion, orders};
-use crate::wire::blob::{Blob, GENERATION, Share};
+use crate::wire::blob::{Blob, GENERATION, Gap, Share};
 use crate::{Fleet, Slot};
 
 /// What a frame says of the blob that it has a share of.
@@ -37,8 +37,8 @@ pub(super) struct Spread {
     pub motion: Option<Arc<Motion>>,
     pub report: Option<RunReport>,
     member: Option<Member>,
-    /// Each neighbour's index, its progress, and when it said so.
-    neighbours: Vec<(usize, usize, Slot)>,
+    /// The neighbours that lack something: each one's index, its gap, and when it said so.
+    gaps: Vec<(usize, Gap, Slot)>,
 }
 
 #[derive(Clone)]
@@ -86,9 +86,9 @@ impl Spread {
         }
     }
 
-    pub fn note_progress(&mut self, from: usize, progress: usize, slot: Slot) {
-        self.neighbours.retain(|it| it.0 != from);
-        self.neighbours.push((from, progress, slot));
+    pub fn note_gap(&mut self, from: usize, gap: Option<Gap>, slot: Slot) {
+        self.gaps.retain(|it| it.0 != from);
+        self.gaps.extend(gap.map(|gap| (from, gap, slot)));
     }
 
     pub fn is_endorsed_by(&self, majority: u32) -> bool {
@@ -100,37 +100,30 @@ impl Spread {
         Some(self.followed.filter(|it| it.is_motion)?.digest)
     }
 
-    /// Whether one generation holds the whole blob, so that no neighbour's progress matters.
-    pub fn is_short(&self) -> bool {
-        self.blob.pieces() <= GENERATION
-    }
-
-    /// Whether no neighbour that has spoken `since` is behind.
+    /// Whether it has the whole blob, as has every neighbour that has spoken `since`.
     pub fn is_done(&self, since: Slot) -> bool {
-        self.blob.is_whole() && self.slowest(since).is_none()
+        self.blob.is_whole() && self.gaps.iter().all(|it| it.2 < since)
     }
 
-    /// Its own progress, and a share for the slowest neighbour that has spoken `since`.
-    pub fn share(&self, since: Slot, draw: u64) -> Option<(usize, Share)> {
-        let progress = self.blob.progress();
-        let generation = match self.slowest(since) {
-            Some(slowest) => slowest / GENERATION,
+    /// Its own gap, and a share for the neighbours that have spoken `since`.
+    pub fn share(&self, since: Slot, draw: u64) -> Option<(Option<Gap>, Share)> {
+        let fresh = self.gaps.iter().rev().filter(|it| it.2 >= since);
+        let gaps = Vec::from_iter(fresh.map(|it| it.1).filter(|&it| self.blob.fills(it)));
+        let (progress, generations) = (
+            self.blob.progress(),
+            self.blob.pieces().div_ceil(GENERATION),
+        );
+        let generation = match gaps.iter().map(|it| it.generation).min() {
+            Some(slowest) => slowest,
             // Rovers cannot say what they lack.
-            None if self.blob.is_whole() => (draw >> 32) as usize % progress.div_ceil(GENERATION),
+            None if self.blob.is_whole() => (draw >> 32) as usize % generations,
             None => progress.saturating_sub(1) / GENERATION,
         };
-        let mut generations = (generation..self.blob.pieces().div_ceil(GENERATION)).into_iter();
+        let share = |generation| self.blob.share_for(generation, &gaps, draw);
         Some((
-            progress,
-            generations.find_map(|it| self.blob.share(it, draw))?,
+            self.blob.gap(draw),
+            (generation..generations).find_map(share)?,
         ))
-    }
-
-    fn slowest(&self, since: Slot) -> Option<usize> {
-        let fresh = self.neighbours.iter().filter(|it| it.2 >= since);
-        let behind = fresh.map(|it| it.1).filter(|&it| self.blob.is_ahead_of(it));
-        // Until the neighbours have spoken, they have nothing.
-        behind.min().or(self.neighbours.is_empty().then_some(0))
     }
 
     /// Returns whether the station now follows this proposal.
@@ -145,7 +138,7 @@ impl Spread {
             _ => {}
         }
         (self.blob, self.motion, self.report) = Default::default();
-        self.neighbours.clear();
+        self.gaps.clear();
         if let Some(member) = &mut self.member {
             if proposal.is_motion
                 && *member.endorsed.get_or_insert(proposal.digest) == proposal.digest

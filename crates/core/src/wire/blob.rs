@@ -10,6 +10,11 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::mix::mix;
+
+/// The random combinations of which the best is sent.
+const TRIES: u64 = 16;
+
 const HASH_LEN: usize = 8;
 
 /// What a blob adds to bytes of any length that it can hold.
@@ -51,6 +56,27 @@ pub(crate) struct Blob {
     /// Whether something false has come in. It spreads among those who are still gathering, so
     /// from then on only those who hold the whole blob are believed.
     is_wary: bool,
+}
+
+/// Tells a sender what is sure to be news: any combination with an odd number of the pieces in
+/// `test`. All that the blob holds has an even number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Gap {
+    pub generation: usize,
+    pub test: u32,
+}
+
+impl Share {
+    /// Its first piece.
+    pub fn row(&self) -> usize {
+        self.generation * GENERATION + self.combination.pieces.trailing_zeros() as usize
+    }
+}
+
+impl Gap {
+    fn is_filled_by(self, pieces: u32) -> bool {
+        (pieces & self.test).count_ones() % 2 == 1
+    }
 }
 
 impl Combination {
@@ -101,13 +127,13 @@ impl Blob {
         self.count
     }
 
-    /// How many pieces' worth it holds.
-    pub fn rank(&self) -> usize {
-        self.rows.len()
+    /// The rows that it holds, each by its first piece.
+    pub fn rows(&self) -> impl Iterator<Item = usize> {
+        self.rows.keys().copied()
     }
 
-    /// One of the rows that it holds. All of them together are as good as the blob.
-    pub fn piece(&self, index: usize) -> Option<Share> {
+    /// One of those rows. In a blob that was packed here, it is that piece alone.
+    pub fn row(&self, index: usize) -> Option<Share> {
         Some(Share {
             count: self.count,
             is_whole: self.is_whole(),
@@ -151,6 +177,65 @@ impl Blob {
         })
     }
 
+    /// What it lacks of the first generation that is not whole.
+    pub fn gap(&self, draw: u64) -> Option<Gap> {
+        let generation = self.progress() / GENERATION;
+        let width = (self.count.checked_sub(generation * GENERATION)?).min(GENERATION);
+        let firsts = self
+            .generation(generation)
+            .map(|(index, _)| 1 << (index % GENERATION));
+        let free = ((1u64 << width) - 1) as u32 & !firsts.fold(0, |all, bit| all | bit);
+        let chosen = Some(draw as u32 & free)
+            .filter(|&it| it != 0)
+            .unwrap_or(free);
+        let rows = self.generation(generation).rev();
+        let test = rows.fold(chosen, |test, (index, row)| {
+            test | ((row.pieces & test).count_ones() % 2) << (index % GENERATION)
+        });
+        (free != 0).then_some(Gap { generation, test })
+    }
+
+    /// Whether it knows anything that fills `gap`.
+    pub fn fills(&self, gap: Gap) -> bool {
+        (self.generation(gap.generation)).any(|(_, row)| gap.is_filled_by(row.pieces))
+    }
+
+    /// A random combination of what is known of `generation`, that fills as many of `gaps` as can
+    /// be, and the first ones rather than the last.
+    pub fn share_for(&self, generation: usize, gaps: &[Gap], draw: u64) -> Option<Share> {
+        let rows = Vec::from_iter(self.generation(generation).map(|it| it.1));
+        let pieces = |choice: u32| {
+            let chosen = (0..).zip(&rows).filter(|(bit, _)| choice >> bit & 1 == 1);
+            chosen.fold(0, |sum, (_, row)| sum ^ row.pieces)
+        };
+        let filled = |&choice: &u32| {
+            let (pieces, gaps) = (
+                pieces(choice),
+                gaps.iter().filter(|it| it.generation == generation),
+            );
+            gaps.fold(0u64, |all, gap| {
+                all << 1 | u64::from(gap.is_filled_by(pieces))
+            })
+        };
+        let most = (1u64 << rows.len()) - 1;
+        let newest = self
+            .generation(generation)
+            .position(|it| Some(*it.0) == self.newest)
+            .map_or(0, |it| 1 << it);
+        let choices = (0..TRIES)
+            .filter_map(|it| Some((1 + mix(draw, it).checked_rem(most)? as u32) | newest));
+        let choice = choices.max_by_key(filled)?;
+        let mut chosen = (0..).zip(&rows).filter(|(bit, _)| choice >> bit & 1 == 1);
+        let mut sum = (*chosen.next()?.1).clone();
+        chosen.for_each(|(_, row)| sum.add(row));
+        Some(Share {
+            count: self.count,
+            is_whole: self.is_whole(),
+            generation,
+            combination: sum,
+        })
+    }
+
     /// Starts again, having found something false.
     pub fn reject(&mut self) {
         *self = Blob {
@@ -184,7 +269,10 @@ impl Blob {
         false
     }
 
-    fn generation(&self, generation: usize) -> impl Iterator<Item = (&usize, &Combination)> {
+    fn generation(
+        &self,
+        generation: usize,
+    ) -> impl DoubleEndedIterator<Item = (&usize, &Combination)> {
         let indices = generation * GENERATION..(generation + 1) * GENERATION;
         self.rows.range(indices)
     }

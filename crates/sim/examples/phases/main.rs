@@ -36,7 +36,7 @@ struct Options {
     /// The rovers on each spot. They drive to new spots before every run.
     #[arg(long, default_value_t = 1)]
     camps: usize,
-    /// Keeps the rovers to the western fifth of the ground.
+    /// Packs the camps at the western end of the ground, each just out of the next one's range.
     #[arg(long)]
     one_end: bool,
     /// The share of all stations that is down in each run.
@@ -154,10 +154,10 @@ fn main() -> Result<()> {
                 .get(shares.len() * percent / 100)
                 .map_or(0.0, |it| 100.0 * it)
         };
-        format!("{phase:?} {:.0}/{:.0}%", at(50), at(99))
+        format!("{phase:?} {:.0}/{:.0}/{:.0}%", at(50), at(90), at(99))
     };
     println!(
-        "  a rover sends for {:.1} ms and listens for {:.0} ms; used by the median and the slowest 1%: {}, {}; {} runs lost; {stalls:?}",
+        "  a rover sends for {:.1} ms and listens for {:.0} ms; used by half, 90% and 99% of runs: {}, {}; {} runs lost; {stalls:?}",
         mean_ms(|it| it.transmit_s),
         mean_ms(|it| it.listen_s),
         used(PhaseKind::Entries),

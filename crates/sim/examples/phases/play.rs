@@ -148,12 +148,21 @@ pub fn play(
 /// The rovers at new places, and the links with their loss.
 fn mesh(scenario: &Scenario, options: &Options, rng: &mut StdRng) -> Mesh {
     let (mut mesh, rovers) = (scenario.mesh(), scenario.rovers());
-    let camps = rovers.len().div_ceil(options.camps);
-    let mut spots = scenario.draw_from_floor(5 * camps, rng);
+    let mut spots = scenario.draw_from_floor(4 * rovers.len(), rng);
     if options.one_end {
         spots.sort_by(|a, b| a.x_m.total_cmp(&b.x_m));
     }
-    for (&id, place) in rovers.iter().zip(spots[..camps].iter().cycle()) {
+    let (mut camps, count) = (Vec::new(), rovers.len().div_ceil(options.camps));
+    // Camps that heard each other would be outside the class.
+    let apart_m = if options.camps > 1 { mesh.range_m } else { 0.0 };
+    for spot in spots {
+        if camps.len() < count
+            && (apart_m == 0.0 || camps.iter().all(|&it| spot.distance(it) > apart_m))
+        {
+            camps.push(spot);
+        }
+    }
+    for (&id, place) in rovers.iter().zip(camps.iter().cycle()) {
         mesh.stations[usize::from(id)] = *place;
     }
     if options.loss > 0.0 {

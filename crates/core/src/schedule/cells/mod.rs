@@ -37,7 +37,7 @@ struct Draft<'a> {
 
 /// The law of a cell's levels, in a fleet of so many rovers.
 pub fn cell_levels(rovers: usize) -> Vec<ContentionLevel> {
-    // A depot may hold every rover. The law for twice as many is off by a millionth for them.
+    // A depot may hold every rover. The law for twice as many is off by 0.004% for them.
     law(2 * (rovers + 1))
 }
 
