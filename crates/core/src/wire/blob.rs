@@ -161,20 +161,7 @@ impl Blob {
     /// A random combination of what is known of `generation`. It has the newest row, which is what
     /// a neighbour that is one step behind lacks.
     pub fn share(&self, generation: usize, draw: u64) -> Option<Share> {
-        let rank = self.generation(generation).count();
-        let choice = 1 + draw.checked_rem((1 << rank) - 1)?;
-        let rows = (0..).zip(self.generation(generation));
-        let mut chosen = rows
-            .filter(|&(bit, (&index, _))| choice >> bit & 1 == 1 || Some(index) == self.newest)
-            .map(|(_, (_, row))| row);
-        let mut sum = chosen.next()?.clone();
-        chosen.for_each(|row| sum.add(row));
-        Some(Share {
-            count: self.count,
-            is_whole: self.is_whole(),
-            generation,
-            combination: sum,
-        })
+        self.share_for(generation, &[], draw)
     }
 
     /// What it lacks of the first generation that is not whole.
@@ -200,8 +187,7 @@ impl Blob {
         (self.generation(gap.generation)).any(|(_, row)| gap.is_filled_by(row.pieces))
     }
 
-    /// A random combination of what is known of `generation`, that fills as many of `gaps` as can
-    /// be, and the first ones rather than the last.
+    /// The same, chosen to fill the first of `gaps`, and then as many of the others as may be.
     pub fn share_for(&self, generation: usize, gaps: &[Gap], draw: u64) -> Option<Share> {
         let rows = Vec::from_iter(self.generation(generation).map(|it| it.1));
         let pieces = |choice: u32| {
@@ -222,8 +208,9 @@ impl Blob {
             .generation(generation)
             .position(|it| Some(*it.0) == self.newest)
             .map_or(0, |it| 1 << it);
-        let choices = (0..TRIES)
-            .filter_map(|it| Some((1 + mix(draw, it).checked_rem(most)? as u32) | newest));
+        let others = (1..TRIES).map(|it| mix(draw, it));
+        let draws = others.filter(|_| !gaps.is_empty()).chain([draw]);
+        let choices = draws.filter_map(|it| Some((1 + it.checked_rem(most)? as u32) | newest));
         let choice = choices.max_by_key(filled)?;
         let mut chosen = (0..).zip(&rows).filter(|(bit, _)| choice >> bit & 1 == 1);
         let mut sum = (*chosen.next()?.1).clone();
@@ -307,6 +294,19 @@ mod tests {
             pass(&relay, &mut last);
         }
         assert_eq!(last.unpack(&7), Some(value));
+    }
+
+    #[test]
+    fn a_share_that_fills_a_gap_is_always_news() {
+        let whole = Blob::pack(&7, &Vec::from_iter(0..2000_u16), PIECE_LEN).unwrap();
+        let mut blob = Blob::default();
+        blob.add(whole.row(0).unwrap());
+        for draw in (1..whole.count as u64).map(|it| mix(2, it)) {
+            let gap = blob.gap(draw).unwrap();
+            assert!(whole.fills(gap) && !blob.fills(gap));
+            assert!(blob.add(whole.share_for(gap.generation, &[gap], draw).unwrap()));
+        }
+        assert!(blob.is_whole() && blob.gap(0).is_none());
     }
 
     #[test]
