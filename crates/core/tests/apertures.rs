@@ -332,10 +332,11 @@ fn a_plan_follows_the_duty_of_each_slots_packing() {
 
 /// The share of the links of this length, anywhere on the floor, for which a run has no aperture.
 fn unserved_links(site: &Site, link_m: f64) -> f64 {
-    let (rules, places) = (
-        ApertureRules::new(&class(9), site),
-        scatter(site, 100, 0.0, 9),
-    );
+    unserved_under(ApertureRules::new(&class(9), site), site, link_m)
+}
+
+fn unserved_under(rules: ApertureRules, site: &Site, link_m: f64) -> f64 {
+    let places = scatter(site, 100, 0.0, 9);
     let mut rng = StdRng::seed_from_u64(10);
     let (mut links, mut unserved) = (0.0, 0.0);
     for key in 0..5 {
@@ -410,4 +411,19 @@ fn one_hairpin_unsuits_a_long_ground_and_a_corner_does_not() {
     ] {
         assert_eq!(suits(hairpin), Err(Unsuited::Winding));
     }
+}
+
+#[test]
+fn a_long_link_is_served_inside_a_bend() {
+    let turns = (0..=60).map(|step| (f64::from(step) * 50.0 / 565.0).sin_cos());
+    let arc = turns.map(|(sin, cos)| at(1e3 + 565.0 * sin, 1e3 - 565.0 * cos));
+    let site = site(vec![line(100.0, arc)]);
+    let unserved = |tuning| {
+        let rules = ApertureRules::tuned(&class(9), &site, tuning);
+        unserved_under(rules, &site, 0.9 * RANGE_M)
+    };
+    let mut tuning = ApertureTuning::for_links(0.9);
+    assert!(unserved(tuning) < 0.01);
+    tuning.bend_throw = 0.0;
+    assert!(unserved(tuning) > 0.1);
 }

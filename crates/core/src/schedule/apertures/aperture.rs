@@ -114,6 +114,12 @@ impl Aperture {
         })
     }
 
+    /// About how much longer its outer rim is than its centre line.
+    pub(super) fn bend_m(&self) -> f64 {
+        let [from, to] = self.ends;
+        (from.outward + to.outward).length() * from.half_width_m
+    }
+
     /// Whether every corner is within `throw_m` of `place`.
     pub(super) fn is_within(&self, throw_m: f64, place: Vector) -> bool {
         let offsets = self.corners().map(|corner| Vector::from(corner) - place);
