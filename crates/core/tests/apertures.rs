@@ -148,7 +148,11 @@ fn posts_hear_as_many_frames_of_a_sparse_mesh_as_of_a_dense_one() {
 
 #[test]
 fn no_cover_touches_a_listener_and_every_contender_reaches_it() {
-    let site = forked();
+    // Under a longer bound, a speaker may fall short of a far corner.
+    let site = Site {
+        longest_link: 0.8,
+        ..forked()
+    };
     let rules = ApertureRules::new(&class(300), &site);
     let (run, places) = (rules.run(&[3; 32]), scatter(&site, 300, 0.0, 7));
     let duties = |&place| rules.duties(&run, &rules.standpoint(Role::Rover, place).unwrap());

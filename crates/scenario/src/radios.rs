@@ -1,4 +1,4 @@
-//! The radios that a fleet could carry. `docs/planning.md` has the source of each figure.
+//! The radios that a fleet could carry. `docs/radios.md` has the source of each figure.
 
 use quiet_mesh_core::RadioRate;
 use serde::Serialize;
