@@ -16,7 +16,8 @@ day's cut looked as new as the one that replaced it. And the log that kept order
 
 Every entry already names the last run that its rover committed, for the sake of [the book](the-book.md). If that is the run which carried the order, the
 addressee has it on its disk. So a receipt costs an entry nothing. The book keeps it, at about 15 bytes, until the sender's own entry shows that it has seen it.
-In a calm fleet the list is empty two runs after an order. It holds 64 at most, and is the first thing to go when a motion is short of room.
+In a calm fleet the list is empty two runs after an order. It holds 64 at most. A motion that is short of room first dropped them all, and with that forced on, no order ever ended in 57 of 60 seeds of the
+search. It now keeps the newest, and new orders wait a run.
 
 A receipt names the order's id, addressee and text together, so a second text under one key is another order.
 

@@ -71,7 +71,8 @@ as 0, until its rover has seen it and taken it off.
 
 - A rover with an order on its way asked for the whole motion too. That halved its requests, and an order of 512 bytes took 16 blocks to leave its sender, where it takes 10.
 - We took a disk for old if its last entry was two runs behind its row. A good disk is that far behind after any long recovery, and its orders were given up. The ledger now notes the last run that it ended as the owner.
-- We dropped the save at the start of a run, since nothing waits for it. A rover that restarted in every run then filled its ledger in 256 runs. It is back, for a rover that has inputs.
+- We dropped the save at the start of a run, since nothing waits for it. A rover that restarted in every run then filled its ledger in 256 runs. It is back, for a claimant that has inputs.
+- A term that had been moved up looked like a copy's claim to a disk from the middle of the run before: 4 of 300 seeds, with every motion forced short. Only a run that the disk saw end now shows a copy.
 
 ## Lending frames
 

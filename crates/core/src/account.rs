@@ -257,7 +257,7 @@ impl Account {
             }
             // An earlier start may have entered the run in which this one began.
             Standing::Claimant { since } if run <= since => {
-                counted.run == run && head.ledger.is_foreign(counted)
+                counted.run == run && head.shows_copy(counted)
             }
             Standing::Claimant { .. } => {
                 let claim = motion.claim(self.id);
@@ -300,8 +300,7 @@ impl Account {
                 if Some(run) > since && motion.claim(self.id).is_some() =>
             {
                 // The rover itself has been a member of no run after `since`.
-                outcome.clone_heard =
-                    counted.run > since || self.durable.head.ledger.is_foreign(counted);
+                outcome.clone_heard = counted.run > since || self.durable.head.shows_copy(counted);
                 outcome.recovery = self.recover(since, run, counted);
                 return outcome.recovery.is_some();
             }

@@ -210,7 +210,7 @@ fn a_key_that_was_never_sent_is_not_called_counted() {
 }
 
 #[test]
-fn a_crash_before_the_vote_leaves_the_mesh_nothing_to_correct() {
+fn a_crash_between_the_entry_and_the_vote_is_not_taken_for_a_lost_disk() {
     from_ten(|world| {
         add(world, 5);
         world.step();
@@ -219,7 +219,9 @@ fn a_crash_before_the_vote_leaves_the_mesh_nothing_to_correct() {
         world.act(Start(X));
         let run = world.play_run();
         let recovery = outcome(world, X, run).recovery.unwrap();
-        assert_eq!(recovery.disk_through, Some(entered));
+        assert_eq!(recovery.restored_through, Some(entered));
+        assert!(!recovery.shows_lost_disk());
+        assert_eq!(counted_in_next_run(world), Some(15));
     });
 }
 

@@ -78,8 +78,7 @@ impl Motion {
             return Err(newest.map_or(WhyNot::NoQuorum, WhyNot::NeedsBook));
         }
         let claims = entries.iter().filter(|it| it.1.claim.is_some()).count();
-        // Short of room, it forgets how long members have owned their rows and which orders
-        // arrived, and then it puts claims off.
+        // Short of room, it is brief, and then it puts claims off.
         let fewer = (0..=usize::BITS - claims.leading_zeros()).map(|cuts| (true, claims >> cuts));
         let drafts = [(false, claims)].into_iter().chain(fewer);
         drafts
@@ -123,6 +122,8 @@ impl Motion {
         orders::hash(&self.to_bytes(fleet))
     }
 
+    /// A brief motion forgets how long members have owned their rows, and all but the newest
+    /// receipts. Those take the room of any orders, which then wait a run.
     fn lay(
         fleet: &Fleet,
         head: Head,
@@ -172,8 +173,11 @@ impl Motion {
             dispatches: base.dispatches.clone(),
         };
         orders::confirm(fleet, &mut book.dispatches, entries);
-        let letters = letters(fleet, &book, papers);
-        book.dispatches.retain(|_| !is_brief);
+        let mut letters = letters(fleet, &book, papers);
+        if is_brief {
+            book.dispatches.retain(|it| Some(it.run) == base.run());
+            letters.retain(|_| book.dispatches.is_empty());
+        }
         Motion {
             book,
             follows: base.run(),

@@ -4,6 +4,7 @@ use core::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 
 use crate::algorithms::places;
+use crate::book::rows::Stamped;
 use crate::storage::index::Index;
 use crate::storage::intake::{Intake, Request, Staged};
 use crate::storage::ledger::Ledger;
@@ -105,6 +106,11 @@ impl Head {
         self.ledger.rearrange(&places(&self.fields, fields));
         self.fields = fields.to_vec();
         Ok(())
+    }
+
+    /// Whether the ledger shows that a copy of the station made `stamped`.
+    pub fn shows_copy(&self, stamped: Stamped) -> bool {
+        self.ledger.is_foreign(stamped, self.owned_through)
     }
 
     fn apply(&mut self, staged: &Staged) {

@@ -149,12 +149,12 @@ impl Ledger {
             .retain(|batch| Some(batch.first_run) > anchor.run);
     }
 
-    /// Whether the ledger shows that a copy of the station made `stamped`.
-    pub fn is_foreign(&self, stamped: Stamped) -> bool {
+    pub fn is_foreign(&self, stamped: Stamped, owned_through: Option<Run>) -> bool {
         let was_claiming =
             |batch: &Batch| (Some(batch.first_run)..=batch.claimed_through).contains(&stamped.run);
-        // Its claim was granted in a run that this ledger's owner entered.
-        let forks = (self.anchor.term + 1..=count(self.anchor.run)).contains(&stamped.term);
+        // Its claim was granted in a run that this ledger's owner entered, saw end, and did not commit.
+        let ended = self.anchor.run.min(owned_through);
+        let forks = (self.anchor.term + 1..=count(ended)).contains(&stamped.term);
         forks || self.batches.iter().any(was_claiming)
     }
 
