@@ -340,7 +340,7 @@ impl Account {
         Some(Recovery {
             since_run: since,
             restored_through,
-            disk_through: disk.run,
+            disk_through: disk.run.or(self.durable.head.owned_through),
             unbroken_from,
             follows_disk: unbroken_from.is_some_and(|run| run <= disk.term),
             disk_was_old: on_disk != restored,

@@ -37,7 +37,7 @@ pub struct Recovery {
     pub since_run: Option<Run>,
     /// The latest run whose entry for this station survived, on its disk or in the mesh.
     pub restored_through: Option<Run>,
-    /// The latest one on its disk.
+    /// The latest one on its disk, or else the last run that the disk saw it end as sound.
     pub disk_through: Option<Run>,
     /// Whether the mesh held inputs that the disk did not.
     pub disk_was_old: bool,
