@@ -6,7 +6,6 @@ use anyhow::Result;
 use quiet_mesh_audit::Glance;
 use quiet_mesh_core::{Algorithm, Class, RadioRate, ScheduleKind, Timing};
 use quiet_mesh_scenario::{Band, PowerDraw, RadioProfile, Scenario};
-use quiet_mesh_sim::player::setup;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -77,10 +76,8 @@ impl ScheduleCost {
     ) -> Result<Self> {
         let class = &scenario.class;
         let timing = Timing::of(class);
-        let duties = Duties::of(scenario, &setup(scenario, algorithm.clone(), 0)?);
-        let rovers = duties
-            .of_group(scenario, false, &timing)
-            .unwrap_or_default();
+        let duties = Duties::of(scenario, algorithm)?;
+        let rovers = duties.of_group(false, &timing).unwrap_or_default();
         let strays = scenario.strays().len();
         let on_radio = |profile: &RadioProfile| {
             let mut other = scenario.clone();
@@ -141,7 +138,7 @@ impl RunCost {
         algorithm: &Arc<dyn Algorithm>,
         antenna_m: f64,
     ) -> Result<Self> {
-        let duties = Duties::of(scenario, &setup(scenario, algorithm.clone(), 0)?);
+        let duties = Duties::of(scenario, algorithm)?;
         Ok(Self::with(scenario, &duties, antenna_m))
     }
 
@@ -167,7 +164,7 @@ impl RunCost {
         let reach = |it| RadioReach::of(it, scenario.range_m, antenna_m, duties.shortest_share());
         let reach = profile.and_then(reach);
         let station = |in_fence| {
-            let duty = duties.of_group(scenario, in_fence, &timing)?;
+            let duty = duties.of_group(in_fence, &timing)?;
             Some(StationCost::of(duty, &timing, profile, reach))
         };
         RunCost {

@@ -1,17 +1,23 @@
 //! What the core's own plans ask of the rovers' radios and the relays'.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
+use anyhow::Result;
 use quiet_mesh_core::{
-    Block, FULL_RANGE, PhaseKind, Plan, RadioUse, Role, Timing, insecure_secret,
+    Algorithm, Block, FULL_RANGE, FenceRelay, PhaseKind, Place, Plan, RadioUse, Role, Timing,
+    insecure_secret,
 };
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::{FenceDuty, Scenario, Station};
 use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::{Probe, Setup, Sim};
+use quiet_mesh_sim::{Probe, Sim, player::setup};
 use serde::Serialize;
 
 /// Without a fence, the runs whose plans are counted, one block of each.
 const SAMPLED_RUNS: u64 = 8;
+/// The piece that is played of a large fenced fleet.
+const PIECE_RELAYS: usize = 500;
+const PIECE_ROVERS: usize = 800;
 
 /// The shares of a run's air time in which a radio is on.
 #[derive(Clone, Copy, Default, Serialize)]
@@ -32,6 +38,7 @@ struct PhaseUse {
 
 /// The use of each station's radio, by phase, so that it carries over to another radio's timing.
 pub(crate) struct Duties {
+    stations: Vec<Station>,
     uses: Vec<HashMap<PhaseKind, PhaseUse>>,
     /// The shortest range of any transmission, in parts of [`FULL_RANGE`].
     shortest: u16,
@@ -48,14 +55,18 @@ pub(crate) struct GroupDuty {
 
 impl Duties {
     /// Behind a fence a rover's plan follows what it hears, so a run is played.
-    pub fn of(scenario: &Scenario, setup: &Setup) -> Self {
+    pub fn of(scenario: &Scenario, algorithm: &Arc<dyn Algorithm>) -> Result<Self> {
+        let piece = middle_piece(scenario)?;
+        let scenario = piece.as_ref().unwrap_or(scenario);
+        let setup = &setup(scenario, algorithm.clone(), 0)?;
         let mut duties = Duties {
+            stations: scenario.stations.clone(),
             uses: vec![HashMap::new(); scenario.stations.len()],
             shortest: FULL_RANGE,
         };
         if scenario.has_fence() {
             Sim::new(setup).play_run(&mut duties);
-            return duties;
+            return Ok(duties);
         }
         let (timing, mut planner) = (setup.fleet.timing(), setup.planner());
         let positions = scenario.positions();
@@ -66,7 +77,7 @@ impl Duties {
             planner.plan(block, |id| Some(positions[usize::from(id)]), &mut plans);
             duties.count(&plans, &timing.block(block));
         }
-        duties
+        Ok(duties)
     }
 
     /// The shortest range of any transmission, as a share of its sender's full range.
@@ -75,13 +86,8 @@ impl Duties {
     }
 
     /// The duty of the stations in the fence, or of the other rovers. None if there are none.
-    pub fn of_group(
-        &self,
-        scenario: &Scenario,
-        in_fence: bool,
-        timing: &Timing,
-    ) -> Option<GroupDuty> {
-        let stations = scenario.stations.iter().zip(&self.uses);
+    pub fn of_group(&self, in_fence: bool, timing: &Timing) -> Option<GroupDuty> {
+        let stations = self.stations.iter().zip(&self.uses);
         let members = Vec::from_iter(stations.filter(|(station, _)| {
             station.role != Role::Retired && station.is_in_fence() == in_fence
         }));
@@ -112,6 +118,42 @@ impl Duties {
             self.shortest = ranges.fold(self.shortest, u16::min);
         }
     }
+}
+
+/// The middle of a fenced fleet that is too large to play, with rovers beside its listeners. A
+/// station's share of each phase follows from the relays near it, and not from the fence's length.
+fn middle_piece(scenario: &Scenario) -> Result<Option<Scenario>> {
+    let is_large = scenario.stations.len() > 2 * (PIECE_RELAYS + PIECE_ROVERS);
+    let Some(map) = is_large
+        .then(|| scenario.fence_map())
+        .transpose()?
+        .flatten()
+    else {
+        return Ok(None);
+    };
+    let middle = map.by_rank().iter().take(PIECE_RELAYS);
+    let relays = middle.map(|&it| map.fence().relays[it]);
+    let beside = |it: FenceRelay| Place {
+        x_m: it.place.x_m + 0.2 * scenario.range_m,
+        ..it.place
+    };
+    let spots = relays.clone().filter(|it| it.listens).map(beside).cycle();
+    let mut piece = Scenario::new(
+        scenario.class.clone(),
+        scenario.range_m,
+        spots.take(PIECE_ROVERS),
+    );
+    piece.stations.extend(relays.map(|it| Station {
+        duty: Some(if it.listens {
+            FenceDuty::Listener
+        } else {
+            FenceDuty::Guard
+        }),
+        ..Station::new(it.place, Role::Relay)
+    }));
+    (piece.relays, piece.impairments) = (scenario.relays, scenario.impairments);
+    piece.fit_fence()?;
+    Ok(Some(piece))
 }
 
 impl Probe for Duties {

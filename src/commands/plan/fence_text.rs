@@ -66,7 +66,7 @@ pub(super) fn crew_lines(work: &CrewWork) -> Vec<String> {
     let errands = |verb: &str, all: &[Errand]| {
         let places = match all.len() {
             0 => return None,
-            ..=MAX_LISTED => list(all.iter().map(errand)),
+            1..=MAX_LISTED => list(all.iter().map(errand)),
             _ if work.is_planned => "--out writes where each goes, in relays.csv".to_owned(),
             _ => list(all.iter().map(errand)) + " (--json lists all)",
         };
