@@ -3,7 +3,7 @@
 use super::frames::{self, BARE_LEN, COUNT_HEADER_LEN, NAMING_LEN, PIECE_HEADER_LEN};
 use crate::book::{Bundle, Motion};
 use crate::fleet::timetable::{ROLL_CALL_PERIODS, ROUNDS};
-use crate::schedule::levels::law;
+use crate::schedule::cells::cell_levels;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
 use crate::{Class, FenceShape, Phase, PhaseKind, TAG_LEN};
 
@@ -17,8 +17,9 @@ const NOTICE_LEN: usize = 208;
 /// The bits that an entry takes on its way to the root, beyond its input.
 const ITEM_OVERHEAD_BITS: usize = 6;
 
-/// The cells in which a rover can be counted on to speak.
-const CELLS_IN_REACH: f64 = 2.0;
+/// With 5% of the relays down, one camp in forty has a single cell, and most have three or four. Many
+/// camps average out to this, where a fleet that is one camp must do with one.
+const CELLS_IN_REACH: f64 = 1.8;
 
 /// The periods between two members' times to propose.
 const DEPUTY_PERIODS: usize = 2;
@@ -63,8 +64,8 @@ pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
     // A fleet so large that it crowds every cell is not held to a smaller bound of its class.
     let spread_out = sizes.rovers * fence.colours * 2 / fence.relays;
     let crowd = (class.max_degree + 1).max(spread_out).min(sizes.rovers);
-    // A quorum is enough, so a crowd's last seats are not polled.
-    let seats = crowd.min(8).max(crowd * 2 / 5);
+    // A quorum is enough, so a crowd is polled in full only where it is most of the fleet.
+    let seats = (2 * crowd + 3 * crowd * crowd / sizes.rovers) / 5;
     [
         // An input that was acknowledged as the run began must reach the disk first.
         silence(class.save_ms.div_ceil(2)),
@@ -158,16 +159,17 @@ impl Sizes<'_> {
     }
 
     fn count(&self, window_len: usize) -> [Phase; 1] {
-        let periods = self.rovers.div_ceil(8 * window_len) * 3 / 2 + self.crossing;
+        let periods = self.rovers.div_ceil(8 * window_len) + 1 + self.crossing;
         [self.turns(PhaseKind::Count, periods, COUNT_HEADER_LEN + window_len)]
     }
 
     /// Time for a crowd on one spot, and for the last of it to be unlucky.
     fn contest_blocks(&self, crowd: usize) -> usize {
-        let levels = law(2 * (self.rovers + 1));
+        let levels = cell_levels(self.rovers);
         let success: f64 = levels.iter().map(|it| it.share * it.probability).sum();
         let frames = crowd as f64 + 2.0 * libm::sqrt(crowd as f64) + 8.0;
-        let blocks = frames / (success * CELLS_IN_REACH * ROUNDS as f64);
+        let cells = CELLS_IN_REACH - (CELLS_IN_REACH - 1.0) * crowd as f64 / self.rovers as f64;
+        let blocks = frames / (success * cells * ROUNDS as f64);
         libm::ceil(blocks) as usize + 1
     }
 }

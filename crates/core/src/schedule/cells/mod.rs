@@ -37,7 +37,7 @@ struct Draft<'a> {
 
 /// The law of a cell's levels, in a fleet of so many rovers.
 pub fn cell_levels(rovers: usize) -> Vec<ContentionLevel> {
-    // A depot may hold every rover. The law for twice as many is off by 0.004% for them.
+    // A depot may hold every rover. The law for twice as many is off by under 0.01% for them.
     law(2 * (rovers + 1))
 }
 
@@ -232,4 +232,27 @@ impl<'a> Draft<'a> {
         let words = bits.as_flattened().as_chunks().0;
         words.iter().map(|&it| u32::from_le_bytes(it)).collect()
     }
+}
+
+#[test]
+fn one_speaker_is_heard_as_often_from_a_depot_as_from_an_empty_cell() {
+    let worst_gap = |levels: &[ContentionLevel], rovers: i32| {
+        let heard = |speakers: i32| {
+            let alone = |p: f64| f64::from(speakers) * p * (1.0 - p).powi(speakers - 1);
+            levels
+                .iter()
+                .map(|it| it.share * alone(it.probability))
+                .sum::<f64>()
+        };
+        (1..=rovers + 1)
+            .map(|it| (heard(it) / heard(1) - 1.0).abs())
+            .fold(0.0, f64::max)
+    };
+    for rovers in [1, 12, 40, 100, 800, 10_000] {
+        assert!(
+            worst_gap(&cell_levels(rovers as usize), rovers) < 1e-4,
+            "{rovers}"
+        );
+    }
+    assert!(worst_gap(&cell_levels(40), 800) > 0.1);
 }

@@ -1,0 +1,212 @@
+//! Whole runs on a fence.
+
+use std::sync::Arc;
+
+use quiet_mesh_core::{
+    Census, Change, Decision, Gate, Input, PhaseKind, Place, Plan, Role, Run, Stall, StationId,
+    Timing,
+};
+use quiet_mesh_scenario::generate::{self, CanyonRecipe};
+use quiet_mesh_scenario::{FenceLayout, RadioProfile, Scenario};
+use quiet_mesh_sim::{Block, Probe, Sim, player};
+use serde_json::json;
+
+fn canyon(rovers: usize, length_m: f64, camp: usize) -> Scenario {
+    let recipe = CanyonRecipe {
+        length_m,
+        winding: true,
+        ..CanyonRecipe::new(rovers)
+    };
+    let mut scenario = Scenario::new(
+        generate::class(rovers),
+        250.0,
+        vec![Place::default(); rovers],
+    );
+    scenario.set_ground(Some(recipe.ground()));
+    scenario.lay_fence(FenceLayout::Sides).unwrap();
+    generate::scatter(&mut scenario, camp, 1);
+    scenario
+}
+
+/// Each rover's tally is near the top of its range, and has its id in it.
+fn fleet(scenario: &Scenario) -> Sim {
+    let mut sim = Sim::new(&player::setup(scenario, Arc::new(Census), 1).unwrap());
+    for id in scenario.rovers() {
+        sim.submit(id, 0, &Input::new("tally", Change::Add(tally(id))));
+    }
+    sim
+}
+
+fn tally(id: StationId) -> u32 {
+    u32::MAX - 1_000_003 * u32::from(id)
+}
+
+fn decision(sim: &Sim, id: StationId, run: Run) -> Option<Decision> {
+    sim.outcome(id, run).unwrap()?.decision
+}
+
+/// Plays a run that all of `rovers` must commit with their exact sum.
+fn counted(sim: &mut Sim, rovers: &[StationId]) -> Decision {
+    let run = sim.play_run(&mut ());
+    let first = decision(sim, rovers[0], run).expect("it commits");
+    assert!(
+        rovers
+            .iter()
+            .all(|&id| decision(sim, id, run).as_ref() == Some(&first))
+    );
+    let sum: u64 = rovers.iter().map(|&id| u64::from(tally(id))).sum();
+    assert_eq!(
+        (&first.result["count"], &first.result["sum"]),
+        (&json!(rovers.len()), &json!(sum))
+    );
+    first
+}
+
+/// The relays, from the west.
+fn relays(scenario: &Scenario) -> Vec<StationId> {
+    let mut relays = scenario.ids_of(Role::Relay);
+    let east_m = |id: &StationId| scenario.stations[usize::from(*id)].place.x_m;
+    relays.sort_by(|a, b| east_m(a).total_cmp(&east_m(b)));
+    relays
+}
+
+#[test]
+fn the_main_job_fits_half_a_second_of_air_and_the_slow_radios() {
+    let mut scenario = canyon(800, 30_000.0, 1);
+    for (radio, air_s) in [
+        ("reference", 0.5),
+        ("802.15.4", 15.0),
+        ("sx1262-sf5", 100.0),
+    ] {
+        scenario.class.radio = RadioProfile::named(radio).unwrap().radio;
+        scenario.class.validate().unwrap();
+        let timing = Timing::of(&scenario.class);
+        assert!(timing.air_seconds() <= air_s, "{radio}: {timing:?}");
+        assert!((timing.deadline_seconds() - timing.air_seconds() - 1.25).abs() < 1e-9);
+    }
+}
+
+#[test]
+fn a_camp_of_forty_is_counted_and_the_relays_that_are_down_are_named() {
+    let scenario = canyon(40, 2_000.0, 40);
+    let mut sim = fleet(&scenario);
+    assert_eq!(
+        counted(&mut sim, &scenario.rovers()).result["relays_down"],
+        json!([])
+    );
+    let mut down = [1, 17].map(|it| relays(&scenario)[it]);
+    down.sort();
+    down.iter().for_each(|&id| sim.crash(id));
+    let decision = counted(&mut sim, &scenario.rovers());
+    assert_eq!(decision.result["relays_down"], json!(down));
+    assert_eq!(decision.excluded, [0; 0]);
+}
+
+#[test]
+fn a_relay_that_was_moved_is_named() {
+    let scenario = canyon(20, 2_000.0, 1);
+    let (mut sim, moved) = (fleet(&scenario), relays(&scenario)[9]);
+    let mut place = scenario.stations[usize::from(moved)].place;
+    place.y_m += 20.0;
+    sim.medium().move_station(moved, place);
+    assert_eq!(
+        counted(&mut sim, &scenario.rovers()).result["relays_down"],
+        json!([moved])
+    );
+}
+
+#[test]
+fn a_missed_result_arrives_although_every_relay_has_lost_power_since() {
+    let scenario = canyon(40, 2_000.0, 1);
+    let (mut sim, rovers) = (fleet(&scenario), scenario.rovers());
+    counted(&mut sim, &rovers);
+    sim.pause(0);
+    let missed = counted(&mut sim, &rovers[1..]);
+    relays(&scenario)
+        .into_iter()
+        .for_each(|id| sim.restart(id).unwrap());
+    sim.resume(0);
+    for _ in 0..4 {
+        counted(&mut sim, &rovers);
+    }
+    assert_eq!(
+        sim.node(0).unwrap().learned(1, sim.store(0)).unwrap(),
+        Some(missed)
+    );
+}
+
+#[test]
+fn after_an_abort_a_rover_knows_how_many_were_heard_and_how_far() {
+    let scenario = canyon(60, 4_000.0, 1);
+    let (mut sim, relays) = (fleet(&scenario), relays(&scenario));
+    let (kept, lost) = relays.split_at(relays.len() / 3);
+    lost.iter().for_each(|&id| sim.crash(id));
+    let run = sim.play_run(&mut ());
+    let report = |id| sim.node(id).unwrap().status().last_run.unwrap();
+    let reports = Vec::from_iter(scenario.rovers().into_iter().map(report));
+    assert!(
+        scenario
+            .rovers()
+            .iter()
+            .all(|&id| decision(&sim, id, run).is_none())
+    );
+    assert!(reports.iter().any(|it| it.stall == Some(Stall::NoRollCall)));
+    let told = reports
+        .iter()
+        .find(|it| it.stall == Some(Stall::TooFewRovers))
+        .unwrap();
+    assert!((1..told.rovers_needed).contains(&told.rovers_heard.unwrap()));
+    assert_eq!(
+        told.relays_down.as_ref().unwrap().len(),
+        relays.len() - kept.len()
+    );
+}
+
+/// Every relay's plans, and the first rover's gate with a true fix, a stale one and none.
+#[derive(Default)]
+struct Watch {
+    relays: Vec<Plan>,
+    gates: Vec<Gate>,
+    scenario: Option<Scenario>,
+}
+
+impl Probe for Watch {
+    fn plans(&mut self, block: Block<'_>) {
+        let plans = block.plans.iter().zip(block.in_fence);
+        self.relays
+            .extend(plans.filter(|it| *it.1).map(|it| it.0.clone()));
+        if let Some(scenario) = self
+            .scenario
+            .take_if(|_| block.layout.kind == PhaseKind::Entries)
+        {
+            let (map, place) = (
+                scenario.fence_map().unwrap().unwrap(),
+                block.mesh.stations[0],
+            );
+            let stale = Place {
+                x_m: place.x_m + 300.0,
+                ..place
+            };
+            let cues = block.nodes[0].unwrap().cues().unwrap();
+            self.gates = [Some(place), Some(stale), None]
+                .map(|fix| cues.gate(&map, fix))
+                .into();
+        }
+    }
+}
+
+#[test]
+fn no_relays_plan_follows_from_the_rovers_and_a_stale_fix_shuts_the_gate() {
+    let [spread_out, camp] = [1, 40].map(|camp| {
+        let scenario = canyon(40, 2_000.0, camp);
+        let (mut sim, mut watch) = (fleet(&scenario), Watch::default());
+        watch.scenario = Some(scenario);
+        sim.play_run(&mut watch);
+        assert_eq!(watch.gates, [Gate::Open, Gate::Contradicted, Gate::NoFix]);
+        (watch.relays, sim)
+    });
+    assert!(spread_out.0 == camp.0);
+    let (mut next_run, mut sim) = (Watch::default(), camp.1);
+    sim.play_run(&mut next_run);
+    assert!(next_run.relays != spread_out.0);
+}
