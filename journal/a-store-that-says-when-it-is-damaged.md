@@ -50,3 +50,5 @@ that is paid again at every block.
 
 On a real 1 MiB file system that was filled up, a station refused input, missed no plan, served its old
 outcomes, restarted, and was counted in full once space was freed.
+
+The two phases, the guard and the reopening have since given way to [one sync a save](one-sync-a-save.md).

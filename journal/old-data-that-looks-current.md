@@ -29,4 +29,4 @@ the question, and one that has only lost its clock flags the answer as `stale`.
 
 We missed pauses. For 2 to 130 ms after SIGCONT a station gave a run up to three behind. Waiting for the radio's thread to drain
 its socket would need no constant, but the channel sends the time only after the station has answered what it owes. So the
-question waits for one second after a SIGCONT. A suspended virtual machine gets no such signal, and is not covered.
+question waits for one second after a SIGCONT. A suspended virtual machine gets no such signal, so the station now [asks its radio](asking-the-clock.md).

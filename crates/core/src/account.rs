@@ -135,9 +135,10 @@ impl Account {
             return None;
         }
         let (head, fleet) = (&mut self.durable.head, &*self.fleet);
-        // This spares a station that restarts in every run a batch for each. Any other station has
-        // its disk free for the motion.
-        if head.ledger.has_changes() && matches!(self.standing, Standing::Claimant { .. }) {
+        // This spares a station that restarts in every run a batch for each. On the fence the motion
+        // comes so soon that its save would wait, so a sound rover leaves it to that one.
+        let is_claimant = matches!(self.standing, Standing::Claimant { .. });
+        if head.ledger.has_changes() && (is_claimant || fleet.fence().is_none()) {
             self.saver.save_ledger();
         }
         let mut entry = Entry {

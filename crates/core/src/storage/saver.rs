@@ -134,7 +134,8 @@ impl Saver {
         let due = if self.failed {
             self.retry
         } else {
-            *ledger || !outcomes.is_empty() || !learned.is_empty()
+            // A learned result rides with the run's next write, or the motion's would wait for it.
+            *ledger || !outcomes.is_empty()
         };
         if self.in_flight.is_some() || (!due && self.requests.is_empty()) {
             return None;
