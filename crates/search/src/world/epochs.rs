@@ -32,7 +32,7 @@ impl<D: Drive> World<D> {
         let old = self.sim.fleet().clone();
         let relays = self.relays();
         let role = |(id, &role): (StationId, &Role)| match role {
-            _ if relays.contains(&id) => role,
+            _ if role == Role::Relay || relays.contains(&id) => role,
             _ if retired.contains(&id) => Role::Retired,
             _ => Role::Rover,
         };
