@@ -5,6 +5,7 @@
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +94,13 @@ impl Spread {
 
     pub fn is_endorsed_by(&self, majority: u32) -> bool {
         (self.followed).is_some_and(|it| it.strength() >= (true, majority))
+    }
+
+    /// Hashes what it follows, and what it would propose and has endorsed.
+    pub fn fingerprint(&self, mut state: &mut dyn Hasher) {
+        let member = self.member.as_ref();
+        let member = member.map(|it| (it.draft.as_ref().map(|it| it.0), it.endorsed));
+        (self.followed, self.motion.is_some(), member).hash(&mut state);
     }
 
     /// The digest of the motion that the station follows.

@@ -1,9 +1,10 @@
 //! The bounds of one exhaustive search, as a stateright model.
 
-use quiet_mesh_core::{Run, StationId};
-use quiet_mesh_search::clique;
+use quiet_mesh_core::{PhaseKind, Role, Run, StationId};
+use quiet_mesh_search::{clique, fenced, refit};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+use crate::air::Air;
 use crate::fleet::{Group, Move, State};
 use crate::history::{Sight, X};
 use crate::host::Hosts;
@@ -13,13 +14,16 @@ pub const UNLIMITED: u8 = u8::MAX;
 /// How many of each move a history may still have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct Budget {
-    /// In each run, or [`UNLIMITED`].
+    /// In each run, or [`UNLIMITED`]. On the fence: the changes of who hears whom, in all runs.
     pub talks: u8,
     pub adds: u8,
     pub restarts: u8,
     /// Wipes and rollbacks. All are of one disk, since these fleets have one to spare.
     pub disk_losses: u8,
     pub stalls: u8,
+    /// Each is 0 or 1. With an order the fleet keeps a state too.
+    pub orders: u8,
+    pub swaps: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,6 +34,9 @@ pub enum Talks {
     Groups,
     /// All meet, or all but one, or X and one other; or that other overhears the rest.
     Few,
+    /// The rovers are in a fence, of which so many relays at the centre are up, and the last rover
+    /// may have a copy. Any of these relays may be cut off or deaf, with no rover or with a few.
+    Fence { relays: usize, has_copy: bool },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +44,7 @@ pub struct Bounds {
     pub rovers: usize,
     pub runs: Run,
     pub talks: Talks,
-    /// The stations below this id can restart, stall or lose their disk.
+    /// The stations below this id can restart, stall or lose their disk. Any relay can restart.
     pub frail: StationId,
     pub budget: Budget,
     pub sights: &'static [Sight],
@@ -48,6 +55,8 @@ pub struct Point {
     state: State,
     left: Budget,
     lost_disk: Option<StationId>,
+    /// Whether the air has changed since the last block.
+    has_new_air: bool,
 }
 
 impl Bounds {
@@ -68,6 +77,15 @@ impl Bounds {
             Talks::Groups => {
                 let groups = (1..=everyone).filter(|group| group.count_ones() > 1);
                 groups.map(meet).chain(singles().map(overhear)).collect()
+            }
+            Talks::Fence { relays, has_copy } => {
+                let (first, copy) = (self.rovers, Group::from(has_copy) << self.rovers + relays);
+                let rovers = [0, 1 << X, last | 1 << X, (1 << first) - 1];
+                let rovers = rovers.map(|it| it | copy);
+                let groups = (0..1 << relays).flat_map(|it| rovers.map(|with| it << first | with));
+                let groups = groups.filter(|&it| it != 0 && it != everyone);
+                let airs = groups.flat_map(|it| [Air::Split(it), Air::Deaf(it)]);
+                airs.chain([Air::Whole]).map(Move::Air).collect()
             }
             Talks::Few => {
                 let groups = [everyone, everyone ^ last, everyone ^ 1 << X, last | 1 << X];
@@ -97,8 +115,20 @@ impl Model for Bounds {
     type Action = Move;
 
     fn init_states(&self) -> Vec<Point> {
-        let hosts = Hosts::new(clique(self.rovers).fleet);
-        let mut state = State::new(hosts.into());
+        let rovers = self.rovers as StationId;
+        let (fleet, ids) = match self.talks {
+            Talks::Fence { relays, has_copy } => {
+                let ids = (0..rovers + relays as StationId).chain(has_copy.then_some(rovers - 1));
+                (fenced(self.rovers, 0, 100.0, 1).fleet, ids.collect())
+            }
+            _ => (clique(self.rovers).fleet, Vec::from_iter(0..rovers)),
+        };
+        let mut roles = fleet.roles().to_vec();
+        if self.budget.swaps > 0 {
+            roles[self.rovers - 1] = Role::Retired;
+        }
+        let fleet = refit(&fleet, 0, roles, self.budget.orders > 0).unwrap();
+        let mut state = State::new(Hosts::new(fleet).into(), &ids);
         if self.budget.disk_losses > 0 {
             state.play(Move::Backup);
         }
@@ -106,6 +136,7 @@ impl Model for Bounds {
             state,
             left: self.budget,
             lost_disk: None,
+            has_new_air: false,
         }]
     }
 
@@ -114,8 +145,21 @@ impl Model for Bounds {
         let mut allow = |step, allowed: bool| moves.extend(allowed.then_some(step));
         let may_lose = |id| left.disk_losses > 0 && point.lost_disk.is_none_or(|lost| lost == id);
         allow(Move::Tick, state.run < self.runs || !state.is_at_deadline());
+        // Who hears whom matters only while something is said.
+        let is_idle = matches!(state.phase(), Some(PhaseKind::Silence | PhaseKind::Notice));
         for talk in self.talks(state.everyone()) {
-            allow(talk, left.talks > 0 && !state.is_closed());
+            let is_new = talk != Move::Air(state.air) && !point.has_new_air;
+            allow(
+                talk,
+                left.talks > 0 && !state.is_closed() && !is_idle && is_new,
+            );
+        }
+        allow(Move::Order, left.orders > 0 && state.is_at_deadline());
+        allow(Move::Swap, left.swaps > 0 && state.is_at_deadline());
+        if let Talks::Fence { relays, .. } = self.talks {
+            for relay in self.rovers..self.rovers + relays {
+                allow(Move::Restart(relay as StationId), left.restarts > 0);
+            }
         }
         allow(Move::Add, left.adds > 0 && !state.is_stalled(X));
         allow(
@@ -142,6 +186,10 @@ impl Model for Bounds {
                 return None;
             }
             Move::Talk(..) if left.talks != UNLIMITED => left.talks -= 1,
+            Move::Air(_) => (left.talks, point.has_new_air) = (left.talks - 1, true),
+            Move::Tick if point.state.is_fenced() => point.has_new_air = false,
+            Move::Order => left.orders -= 1,
+            Move::Swap => left.swaps -= 1,
             Move::Tick if point.state.is_closed() => left.talks = self.budget.talks,
             Move::Add => left.adds -= 1,
             Move::Restart(_) => left.restarts -= 1,
@@ -171,6 +219,14 @@ impl Model for Bounds {
                 }
                 Sight::RecoveryFromTheMesh => {
                     Property::sometimes("a recovery", |_, it| shown(it, Sight::RecoveryFromTheMesh))
+                }
+                Sight::Delivery => {
+                    Property::sometimes("a delivery", |_, it| shown(it, Sight::Delivery))
+                }
+                Sight::CommitOfANewRoster => {
+                    Property::sometimes("a new roster's commit", |_, it| {
+                        shown(it, Sight::CommitOfANewRoster)
+                    })
                 }
                 Sight::InputLostWithADisk => Property::sometimes("a lost input", |_, it| {
                     shown(it, Sight::InputLostWithADisk)

@@ -5,13 +5,14 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use quiet_mesh_core::{Run, Slot, StationId, Time};
+use quiet_mesh_core::{PhaseKind, Run, Slot, StationId, Time};
 
-use crate::history::{History, Sight, X};
+use crate::air::Air;
+use crate::history::{ADDRESSEE, History, Sight, X};
 use crate::host::{After, Backup, Befall, Host, Hosts, hash_of};
 
 /// A set of stations, a bit for each.
-pub type Group = u8;
+pub type Group = u16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Move {
@@ -19,7 +20,13 @@ pub enum Move {
     Tick,
     /// The second group hears the first until it has no more to learn.
     Talk(Group, Group),
+    /// On the fence: who hears whom from now on.
+    Air(Air),
     Add,
+    /// X sends an order to its addressee.
+    Order,
+    /// A new epoch retires station 1, and brings in the last.
+    Swap,
     Restart(StationId),
     Wipe(StationId),
     Backup,
@@ -36,6 +43,7 @@ pub struct State {
     hosts: Vec<Arc<Host>>,
     pub run: Run,
     pub slot: Slot,
+    pub air: Air,
     backup: Option<Backup>,
     pub history: History,
     recovered_from_mesh: bool,
@@ -43,7 +51,7 @@ pub struct State {
 
 impl Hash for State {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.history, &self.backup).hash(state);
+        (&self.history, &self.backup, self.air).hash(state);
         self.hosts.iter().for_each(|host| host.hash.hash(state));
     }
 }
@@ -67,10 +75,13 @@ impl fmt::Debug for State {
 
 impl State {
     /// A fleet at the deadline of run 0, which has counted X's first input.
-    pub fn new(known: Arc<Hosts>) -> Self {
-        let ids = 0..known.fleet.rovers() as StationId;
+    /// A station whose id is there twice has a copy.
+    pub fn new(known: Arc<Hosts>, ids: &[StationId]) -> Self {
+        let salt = |place: usize| 2 * u64::from(ids[..place].contains(&ids[place]));
+        let boot = |place| known.boot(ids[place], salt(place));
         let mut state = State {
-            hosts: ids.map(|id| known.boot(id)).collect(),
+            hosts: (0..ids.len()).map(boot).collect(),
+            air: Air::Whole,
             known,
             run: 0,
             slot: 0,
@@ -81,7 +92,9 @@ impl State {
         state.play(Move::Add);
         state.announce();
         while !state.is_at_deadline() {
-            state.play(Move::Talk(state.everyone(), state.everyone()));
+            if !state.is_fenced() {
+                state.play(Move::Talk(state.everyone(), state.everyone()));
+            }
             state.play(Move::Tick);
         }
         assert!(state.shows(Sight::Commit) && !state.shows(Sight::Abort));
@@ -90,6 +103,19 @@ impl State {
 
     pub fn everyone(&self) -> Group {
         (1 << self.hosts.len()) - 1
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.known.fleet.fence().is_some()
+    }
+
+    /// What the next block is for.
+    pub fn phase(&self) -> Option<PhaseKind> {
+        Some(self.known.fleet.timing().block_at(self.slot)?.kind)
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.host(X).fleet.epoch()
     }
 
     pub fn is_at_deadline(&self) -> bool {
@@ -113,6 +139,10 @@ impl State {
         match sight {
             Sight::RecoveryFromTheMesh => self.recovered_from_mesh,
             Sight::TwoProposals => backed().min() != backed().max(),
+            Sight::Delivery => self.host(X).delivered.is_some(),
+            Sight::CommitOfANewRoster => {
+                self.epoch() > 0 && self.shows(Sight::Commit) && self.run > 1
+            }
             _ => self.history.shows(sight),
         }
     }
@@ -122,6 +152,12 @@ impl State {
             Move::Tick => self.tick(),
             Move::Talk(speakers, listeners) => self.talk(speakers, listeners),
             Move::Add => self.befall(X, Befall::Add(self.history.next_amount())),
+            Move::Air(air) => self.air = air,
+            Move::Order => self.befall(X, Befall::Order(ADDRESSEE)),
+            Move::Swap => {
+                let last = self.hosts.len() as StationId - 1;
+                (self.ids(self.everyone())).for_each(|id| self.befall(id, Befall::Swap(1, last)));
+            }
             Move::Restart(id) => self.befall(id, Befall::Restart(None)),
             Move::Wipe(id) => self.lose_disk(id, Some(Backup::default())),
             Move::Backup => self.backup = Some(self.host(X).backup()),
@@ -159,9 +195,16 @@ impl State {
 
     /// Goes on to the next start, vote, guard or deadline. No rank is heard between the rank slot
     /// and the vote, so every station with a quorum's entries proposes: the worst that an election
-    /// can come to.
+    /// can come to. On the fence it plays one block.
     fn tick(&mut self) {
         let timing = self.known.fleet.timing();
+        if let Some(block) = timing.block_at(self.slot).filter(|_| self.is_fenced()) {
+            self.slot = block.end_slot();
+            for (place, after) in (0..).zip(self.known.play_block(&self.hosts, self.air)) {
+                self.replace(place, after);
+            }
+            return;
+        }
         let phases = [timing.vote_slot, timing.guard_slot, timing.slots_per_run];
         self.slot = phases.into_iter().find(|&it| it > self.slot).unwrap_or(0);
         if self.slot == 0 {
@@ -203,7 +246,9 @@ impl State {
             }
             self.history.tell(id, host.outcome.as_ref(), host.kept_disk);
             host.saved.into_iter().for_each(|it| self.history.saved(it));
+            host.motion.into_iter().for_each(|it| self.history.held(it));
         }
+        (self.host(X).delivered).inspect(|&run| self.history.delivered(run));
         // This is what X would enter next, so a wrong tally shows a run sooner than in a result.
         if let Some(tally) = self.host(X).tally {
             self.history.check_tally(Run::MAX, tally);

@@ -1,9 +1,18 @@
 //! What clients have been told so far, and whether it keeps the promises.
 
+use std::collections::BTreeMap;
+
 use quiet_mesh_core::{Outcome, Run, StationId};
+use quiet_mesh_search::keeps_state;
+use serde_json::Value;
+
+use crate::host::ORDER;
 
 /// The one rover whose tally changes.
 pub const X: StationId = 0;
+
+/// Whom X sends its order to.
+pub const ADDRESSEE: StationId = 3;
 
 /// Something that the checker must find to be reachable, or else it proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -14,6 +23,8 @@ pub enum Sight {
     TwoProposals,
     RecoveryFromTheMesh,
     InputLostWithADisk,
+    Delivery,
+    CommitOfANewRoster,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,18 +37,22 @@ struct Input {
     counted: Option<bool>,
 }
 
-/// An abort, or the excluded and the sum.
-type Answer = Option<(Vec<StationId>, u64)>;
+/// An abort, or the excluded and the result.
+type Answer = Option<(Vec<StationId>, Value)>;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct History {
     inputs: Vec<Input>,
     /// What each station told of the latest run.
-    told: [Option<Answer>; 5],
+    told: [Option<Answer>; 10],
     /// The motion that any station has saved in that run.
     saved: Option<u64>,
-    /// The last run before it that any station committed.
-    committed: Option<Run>,
+    /// The same for one that any station has held.
+    held: Option<u64>,
+    /// The last run before it that any station committed, with its result.
+    committed: BTreeMap<Run, Value>,
+    /// The runs that the addressee has committed with the order in them, a bit for each.
+    received: u8,
     pub broken: Option<&'static str>,
 }
 
@@ -63,15 +78,28 @@ impl History {
     }
 
     pub fn start_run(&mut self, run: Run) {
-        if self.shows(Sight::Commit) {
-            self.committed = Some(run - 1);
+        if let Some((_, result)) = self.told.iter().flatten().flatten().next() {
+            self.committed = BTreeMap::from([(run - 1, result.clone())]);
         }
-        (self.told, self.saved) = Default::default();
+        (self.told, self.saved, self.held) = Default::default();
     }
 
     pub fn saved(&mut self, motion: u64) {
         if *self.saved.get_or_insert(motion) != motion {
             self.breach("two motions were saved in one run");
+        }
+    }
+
+    pub fn held(&mut self, motion: u64) {
+        if *self.held.get_or_insert(motion) != motion {
+            self.breach("two motions were held in one run");
+        }
+    }
+
+    /// X says that `run` delivered its order.
+    pub fn delivered(&mut self, run: Run) {
+        if self.received >> run & 1 == 0 {
+            self.breach("an order was called delivered that had not arrived");
         }
     }
 
@@ -89,14 +117,21 @@ impl History {
             return;
         };
         let decision = outcome.decision.as_ref();
-        let now = decision.map(|it| (it.excluded.clone(), it.result["sum"].as_u64().unwrap()));
-        if decision.is_some_and(|it| it.result["follows"].as_u64() < self.committed) {
-            self.breach("a committed run was undone");
+        let now = decision.map(|it| (it.excluded.clone(), it.result.clone()));
+        if let Some(result) = decision.map(|it| &it.result) {
+            if result["follows"].as_u64() < self.committed.keys().next().copied() {
+                self.breach("a committed run was undone");
+            } else if !keeps_state(&self.committed, result) {
+                self.breach("a run started from another state than it follows");
+            }
+            let has_order = station == ADDRESSEE && result["orders"][0]["text"] == ORDER;
+            self.received |= u8::from(has_order) << outcome.run;
         }
         if before.is_some_and(|before| before != now) {
             self.breach("an outcome changed");
         }
-        if let Some((excluded, sum)) = &now {
+        if let Some((excluded, result)) = &now {
+            let sum = result["sum"].as_u64().unwrap();
             if self
                 .told
                 .iter()
@@ -107,9 +142,9 @@ impl History {
                 self.breach("two stations committed different results");
             }
             match excluded.contains(&X) {
-                true if *sum != 0 => self.breach("an excluded station was counted"),
+                true if sum != 0 => self.breach("an excluded station was counted"),
                 true => {}
-                false => self.count(outcome.run, *sum),
+                false => self.count(outcome.run, sum),
             }
         }
         self.told[usize::from(station)] = Some(now);
@@ -150,7 +185,7 @@ impl History {
             Sight::Abort => told(false),
             Sight::CommitBesideAbort => told(true) && told(false),
             Sight::InputLostWithADisk => self.inputs.iter().any(|it| it.counted == Some(false)),
-            Sight::TwoProposals | Sight::RecoveryFromTheMesh => false,
+            _ => false,
         }
     }
 }

@@ -9,9 +9,14 @@ use std::sync::Arc;
 
 use dashmap::DashMap;
 use quiet_mesh_core::{
-    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Record, Run, Slot, StationId,
-    Store, Time, Write, insecure_secret,
+    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, OldRoster, Order, OrderFate, OrderId,
+    Outcome, Record, Role, Run, Slot, StationId, Store, Time, Write, insecure_secret,
 };
+use quiet_mesh_search::refit;
+
+use crate::air::{Air, slots};
+
+pub const ORDER: &str = "go";
 
 /// Enough frames for a speaker to come to each of its topics.
 const FRAMES_PER_TURN: Slot = 12;
@@ -21,8 +26,11 @@ const QUIET_TURNS: usize = 2;
 
 #[derive(Clone)]
 pub struct Host {
-    id: StationId,
+    pub id: StationId,
+    pub fleet: Arc<Fleet>,
     node: Node,
+    /// Tells a copy from its original.
+    salt: u64,
     store: MemoryStore,
     time: Time,
     writing: Option<Write>,
@@ -37,6 +45,10 @@ pub struct Host {
     pub backs: Option<usize>,
     /// A hash of the motion that it has sent to its disk in this run.
     pub saved: Option<u64>,
+    /// Names the motion that it holds.
+    pub motion: Option<u64>,
+    /// The run in which it says that its order was delivered.
+    pub delivered: Option<Run>,
     pub hash: u64,
 }
 
@@ -56,6 +68,9 @@ pub enum Befall {
     /// The clock goes through every block up to this time.
     Clock(Time),
     Add(u32),
+    Order(StationId),
+    /// The next epoch begins, in which the second station has taken the first one's place.
+    Swap(StationId, StationId),
     /// With its own store, or with this one.
     Restart(Option<Backup>),
     Stall,
@@ -75,6 +90,7 @@ pub struct After {
 /// The hosts that one search has met, and the steps that it has played.
 pub struct Hosts {
     pub fleet: Arc<Fleet>,
+    blocks: DashMap<u64, Vec<After>>,
     known: DashMap<u64, Arc<Host>>,
     steps: DashMap<(u64, u64), After>,
     talks: DashMap<(u64, u64, bool), [After; 2]>,
@@ -86,20 +102,23 @@ pub fn hash_of(value: impl Hash) -> u64 {
 
 impl Hosts {
     pub fn new(fleet: Arc<Fleet>) -> Self {
-        let (known, steps, talks) = Default::default();
+        let (blocks, known, steps, talks) = Default::default();
         Hosts {
             fleet,
+            blocks,
             known,
             steps,
             talks,
         }
     }
 
-    pub fn boot(&self, id: StationId) -> Arc<Host> {
+    pub fn boot(&self, id: StationId, salt: u64) -> Arc<Host> {
         let (keys, store) = (Keys::new(&insecure_secret(0), 0), MemoryStore::default());
-        let boot = Boot::First { salt: 0 };
+        let boot = Boot::First { salt };
         let mut host = Host {
             id,
+            fleet: self.fleet.clone(),
+            salt,
             node: Node::boot(self.fleet.clone(), id, keys, boot, &store).unwrap(),
             store,
             time: Time::BeforeFirstRun,
@@ -110,6 +129,8 @@ impl Hosts {
             tally: None,
             backs: None,
             saved: None,
+            motion: None,
+            delivered: None,
             hash: 0,
         };
         host.advance();
@@ -122,7 +143,7 @@ impl Hosts {
             return known.clone();
         }
         let mut host = host.clone();
-        host.undergo(&self.fleet, what);
+        host.undergo(what);
         let after = self.finish(host);
         self.steps.entry(key).or_insert(after).clone()
     }
@@ -148,6 +169,30 @@ impl Hosts {
         self.talks.entry(key).or_insert(after).clone()
     }
 
+    /// Plays the block of the fence that `hosts` have advanced to.
+    pub fn play_block(&self, hosts: &[Arc<Host>], air: Air) -> Vec<After> {
+        let key = hash_of((Vec::from_iter(hosts.iter().map(|it| it.hash)), air));
+        if let Some(known) = self.blocks.get(&key) {
+            return known.clone();
+        }
+        let mut hosts = Vec::from_iter(hosts.iter().map(|it| Host::clone(it)));
+        let (timing, block) = (self.fleet.timing(), hosts[0].block().unwrap());
+        let mut frame = vec![0; block.frame_len];
+        for slot in slots(timing, self.fleet.fence().unwrap().shape().period, &block) {
+            for speaker in 0..hosts.len() {
+                hosts[speaker].node.frame(slot, &mut frame);
+                for (listener, host) in hosts.iter_mut().enumerate() {
+                    if air.carries(speaker, listener) {
+                        host.node.hear(slot, &frame);
+                    }
+                }
+            }
+        }
+        hosts.iter_mut().for_each(Host::tick);
+        let after = Vec::from_iter(hosts.into_iter().map(|host| self.finish(host)));
+        self.blocks.entry(key).or_insert(after).clone()
+    }
+
     fn finish(&self, mut host: Host) -> After {
         let (mut acks, mut recovered_from_mesh) = (Vec::new(), false);
         host.write();
@@ -166,10 +211,15 @@ impl Hosts {
         let status = host.node.status();
         host.tally = (!status.recovering).then(|| status.input[0]);
         host.backs = status.voted.then_some(status.entries);
+        host.motion = host.node.motion_digest();
+        host.delivered = match host.node.order_fate(OrderId::of_key(ORDER)) {
+            Some(OrderFate::Delivered { run, .. }) => Some(run),
+            _ => None,
+        };
         host.outcome = host.node.outcome(host.run(), &host.store).unwrap();
         host.hash = hash_of((
             &host.node,
-            host.stalled,
+            (host.stalled, host.salt, host.fleet.epoch()),
             host.kept_disk,
             host.saved,
             host.store_hash(),
@@ -199,11 +249,30 @@ impl Host {
         hash_of(records.map(|record| self.store.0.get(&record)))
     }
 
-    fn undergo(&mut self, fleet: &Arc<Fleet>, what: Befall) {
+    fn block(&self) -> Option<quiet_mesh_core::Block> {
+        match self.time {
+            Time::At { slot, .. } => self.fleet.timing().block_at(slot),
+            Time::BeforeFirstRun => None,
+        }
+    }
+
+    fn reboot(&mut self) -> Node {
+        let (keys, boot) = (
+            self.node.keys().clone(),
+            Boot::Restart {
+                salt: self.salt + 1,
+            },
+        );
+        let node = Node::boot(self.fleet.clone(), self.id, keys, boot, &self.store).unwrap();
+        (self.stalled, self.writing) = (false, None);
+        std::mem::replace(&mut self.node, node)
+    }
+
+    fn undergo(&mut self, what: Befall) {
         match what {
             Befall::Clock(until) => {
                 while self.time < until {
-                    self.tick(fleet);
+                    self.tick();
                 }
             }
             Befall::Add(amount) => {
@@ -213,9 +282,34 @@ impl Host {
                 if let Some(Backup(older, _)) = older {
                     (self.store, self.kept_disk) = ((*older).clone(), false);
                 }
-                let (keys, boot) = (self.node.keys().clone(), Boot::Restart { salt: 1 });
-                self.node = Node::boot(fleet.clone(), self.id, keys, boot, &self.store).unwrap();
-                (self.stalled, self.writing) = (false, None);
+                self.reboot();
+                self.advance();
+            }
+            Befall::Order(to) => {
+                let order = Order {
+                    id: OrderId::of_key(ORDER),
+                    to: Some(to),
+                    text: ORDER.to_owned(),
+                    last_run: None,
+                };
+                self.node.order(order).unwrap();
+            }
+            Befall::Swap(old, new) => {
+                let (fleet, mut roles) = (self.fleet.clone(), self.fleet.roles().to_vec());
+                roles.swap(old.into(), new.into());
+                let stays = |&id: &StationId| fleet.is_rover(id) && id != old;
+                let roster = OldRoster {
+                    epoch: 0,
+                    quorum: fleet.quorum(),
+                    voters: (0..roles.len() as StationId).filter(stays).collect(),
+                };
+                assert_eq!(roles[usize::from(old)], Role::Retired);
+                let next = refit(&fleet, 1, roles, fleet.class().order_bytes > 0);
+                self.fleet = next.unwrap().following(vec![roster], 0);
+                let previous = self.reboot();
+                if self.id != new {
+                    self.node.succeed(&previous);
+                }
                 self.advance();
             }
             Befall::Stall => self.stalled = true,
@@ -229,12 +323,10 @@ impl Host {
         }
     }
 
-    fn tick(&mut self, fleet: &Fleet) {
-        let (run, slot) = match self.time {
-            Time::At { run, slot } if slot < fleet.timing().slots_per_run => {
-                (run, slot + fleet.timing().block_slots)
-            }
-            between_runs => (between_runs.next_run(), 0),
+    fn tick(&mut self) {
+        let (run, slot) = match self.time.run().zip(self.block()) {
+            Some((run, block)) => (run, block.end_slot()),
+            None => (self.time.next_run(), 0),
         };
         self.kept_disk |= slot == 0;
         self.saved.take_if(|_| slot == 0);

@@ -3,6 +3,7 @@
 //! The quick cases run with the other tests. `.ci/steps/model-check` runs the deep ones, which take
 //! minutes on a small machine.
 
+mod air;
 mod bounds;
 mod fleet;
 mod history;
@@ -17,6 +18,8 @@ const NO_FAULTS: Budget = Budget {
     restarts: 0,
     disk_losses: 0,
     stalls: 0,
+    orders: 0,
+    swaps: 0,
 };
 
 /// One run of four rovers: the fewest that have two different quorums.
@@ -49,6 +52,95 @@ const RECOVERY: Bounds = Bounds {
     ],
     ..ONE_RUN
 };
+
+/// A root and two deputies, and two changes of who hears whom.
+const FENCE: Bounds = Bounds {
+    talks: Talks::Fence {
+        relays: 3,
+        has_copy: false,
+    },
+    frail: 1,
+    budget: Budget {
+        talks: 2,
+        ..NO_FAULTS
+    },
+    ..ONE_RUN
+};
+
+#[test]
+fn a_fence_with_a_cut_and_a_restart() {
+    let budget = Budget {
+        talks: 1,
+        restarts: 1,
+        ..NO_FAULTS
+    };
+    Bounds::check(Bounds { budget, ..FENCE });
+}
+
+#[test]
+#[ignore = "run by .ci/steps/model-check"]
+fn deep_fence_with_two_cuts_and_a_copy() {
+    let talks = Talks::Fence {
+        relays: 3,
+        has_copy: true,
+    };
+    Bounds::check(Bounds {
+        talks,
+        sights: &[Commit, Abort],
+        ..FENCE
+    });
+}
+
+#[test]
+#[ignore = "run by .ci/steps/model-check"]
+fn deep_fence_over_two_runs_with_an_order_and_a_lost_disk() {
+    let budget = Budget {
+        talks: 1,
+        orders: 1,
+        disk_losses: 1,
+        ..NO_FAULTS
+    };
+    Bounds::check(Bounds {
+        runs: 2,
+        budget,
+        sights: &[CommitBesideAbort, Delivery],
+        ..FENCE
+    });
+}
+
+#[test]
+#[ignore = "run by .ci/steps/model-check"]
+fn deep_an_order_and_a_state_through_a_lost_disk() {
+    let budget = Budget {
+        adds: 0,
+        orders: 1,
+        ..RECOVERY.budget
+    };
+    Bounds::check(Bounds {
+        budget,
+        sights: &[CommitBesideAbort, Delivery],
+        ..RECOVERY
+    });
+}
+
+#[test]
+#[ignore = "run by .ci/steps/model-check"]
+fn deep_a_change_of_roster_and_a_lost_disk() {
+    let budget = Budget {
+        talks: 1,
+        swaps: 1,
+        disk_losses: 1,
+        ..NO_FAULTS
+    };
+    Bounds::check(Bounds {
+        rovers: 5,
+        talks: Talks::Groups,
+        frail: 3,
+        budget,
+        sights: &[CommitBesideAbort, CommitOfANewRoster],
+        ..RECOVERY
+    });
+}
 
 #[test]
 fn three_rovers_in_every_order_of_messages() {
