@@ -73,6 +73,8 @@ pub(crate) struct StationFacts {
     pub interrupted: BTreeSet<i64>,
     /// The runs in or after which any fault of the station began or ended.
     pub troubles: BTreeSet<i64>,
+    /// Whether its disk has ever been slow, full or failing.
+    pub had_bad_disk: bool,
     /// How many of its faults have begun and not ended.
     pub open_faults: usize,
 }

@@ -363,6 +363,7 @@ impl Judge {
             let slept_long =
                 kind == RecordedFault::Pause && healed && at.run.abs_diff(last_trouble) >= 2;
             facts.troubles.insert(at.run);
+            facts.had_bad_disk |= kind == RecordedFault::Disk;
             facts.open_faults =
                 (facts.open_faults).saturating_add_signed(if healed { -1 } else { 1 });
             if loses_disk || slept_long || kind == RecordedFault::Crash {

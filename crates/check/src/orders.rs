@@ -84,7 +84,8 @@ fn untruth(
         ToldOrder::Withdrawn if kept_disk && carriers.iter().any(|&run| run as i64 > at.run) => {
             Some("a later run carried it")
         }
-        ToldOrder::Unknown if kept_disk => Some("it kept its disk"),
+        // A disk that missed whole runs of writes looks like an old one after a restart.
+        ToldOrder::Unknown if kept_disk && !sender.had_bad_disk => Some("its disk was sound"),
         _ => None,
     }
 }
