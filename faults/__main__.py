@@ -37,7 +37,7 @@ def arguments() -> Namespace:
 
     it = command("draw", "replace a scenario's faults.csv with faults of every kind")
     it.add_argument("scenario", type=Path)
-    it.add_argument("--share", type=float, default=0.05, help="of the rovers, struck in each run")
+    it.add_argument("--share", type=float, default=0.05, help="of the stations, struck in each run")
     it.add_argument("--seed", type=int, default=1)
 
     it = command("air", "run the channel, log its clock, and play the cuts and moves", live)
@@ -50,7 +50,7 @@ def arguments() -> Namespace:
     it = command("host", "run a machine's stations and clients; again after a power cut", live)
     it.add_argument("fleet", type=Path, help="a folder with this machine's station folders")
     it.add_argument("--name", required=True, help="this machine's name in the record")
-    it.add_argument("--channel", required=True, metavar="HOST:PORT")
+    it.add_argument("--channel", required=True, metavar="HOST:PORT", help="or a trunk's folder")
     it.add_argument("--load", type=float, default=2, help="inputs a second at the mean station")
     it.add_argument("--flood", type=int, default=0, help="more in each run, at every 7th station")
     it.add_argument("--seed", type=int, default=1, help="of the inputs")
@@ -83,6 +83,8 @@ def arguments() -> Namespace:
 async def collect(history: Path, program: str) -> None:
     no_channel = str(history / "channel")
     stations = stations_in(history / "fleet", program, no_channel, Path(os.devnull))
+    relays = json.loads((history / "summary.json").read_text()).get("decoys", [])
+    stations = [it for it in stations if it.id not in relays]
     reports: list[log.Line] = []
     for first in range(0, len(stations), 16):
         some = (it.reports_after_restart() for it in stations[first : first + 16])

@@ -19,9 +19,11 @@ FLOOD_BATCH = 16
 
 
 class Client:
-    def __init__(self, station: Station, log: Log, seed: int) -> None:
+    def __init__(self, station: Station, log: Log, seed: int, has_results: bool) -> None:
         self.station = station
         self.log = log
+        # A relay is asked only for its status.
+        self.has_results = has_results
         self.random = random.Random(f"{seed} {station.id} {len(log.earlier)}")
         self.offers: dict[int, Line] = {}
         self.unsent: dict[int, Line] = {}
@@ -157,7 +159,7 @@ class Client:
 
     async def ask_state(self) -> None:
         await self.ask("status", "/v1/status")
-        if self.is_upgraded:
+        if self.is_upgraded and self.has_results:
             await self.ask("latest", "/v1/runs/latest")
 
     async def follow(self, number: int) -> None:
@@ -187,5 +189,5 @@ class Client:
             with suppress(NoAnswerError):
                 await self.ask_fate(number)
         await self.ask("status", "/v1/status")
-        for report in await self.station.reports_after_restart():
+        for report in await self.station.reports_after_restart() if self.has_results else []:
             self.note("report", asked=time.time(), **report)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from .log import Line
 from .record import Record, rovers_of
@@ -130,27 +131,61 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "an epoch that never arrives", "epoch", with_event(epoch)
     retired = {"first_run": run, "retired": list(rovers)}
     yield "a retired rover that reads a result", "epoch", with_event(epoch | retired)
-    carried = next(
+    delivered = next(
         it
         for it in record.events
-        if it.get("status") == "carried" and not rovers[it["station"]].losses
+        if it.get("status") == "delivered" and not rovers[it["station"]].losses
     )
-    yield "an order in another run", "orders", with_event(carried | {"run": calm})
-    yield "an order that a sound disk forgot", "orders", with_event(carried | {"status": "unknown"})
+    sent = next(
+        it for it in record.events if it["type"] == "order" and it["text"] == delivered["text"]
+    )
+    yield "an order in another run", "orders", with_event(delivered | {"run": calm})
     yield (
-        "an order that is never carried",
+        "an order that a sound disk forgot",
         "orders",
-        with_event(later | {"type": "order", "text": ""}),
+        with_event(delivered | {"status": "unknown"}),
     )
-    for what, text in (
-        ("an order that nobody sent", ""),
-        ("an order in every run", carried["text"]),
-    ):
-        yield what, "orders", with_orders([{"from": carried["station"], "text": text}])
+    never_sent = {"type": "order", "text": "", "to": None}
+    yield "an order that is never delivered", "orders", with_event(later | never_sent)
+    yield (
+        "an order called delivered that its addressee lacks",
+        "orders",
+        changed(
+            lambda it: (
+                aborted(it)
+                if it["type"] == "outcome"
+                and it["run"] == delivered["run"]
+                and it["station"] != sent["station"]
+                else it
+            )
+        ),
+    )
+    for what, text in (("an order that nobody sent", ""), ("an order in every run", sent["text"])):
+        yield (
+            what,
+            "orders",
+            with_orders([{"from": sent["station"], "to": sent["to"], "text": text}]),
+        )
+    if "relays_down" in result:
+        for what, named in (("a dead relay", []), ("a sound relay", record.summary["decoys"])):
+            lie = partial(with_relays_down, named)
+            down: Line = later | {
+                "type": "relays",
+                "run": run,
+                "up": [],
+                "down": record.summary["decoys"][:1],
+            }
+            false_record = changed(lie)
+            false_record.events.append(down)
+            yield f"{what} told wrongly", "progress", false_record
     failing = changed(
         lambda it: aborted(it) if it["type"] == "outcome" and it["station"] % 10 == 0 else it
     )
     yield "one rover in ten always aborts", "progress", failing
+
+
+def with_relays_down(named: list[int], line: Line) -> Line:
+    return line | {"result": line["result"] | {"relays_down": named}} if "result" in line else line
 
 
 def run_controls(record: Record) -> bool:

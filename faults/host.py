@@ -22,7 +22,6 @@ from .station import NoAnswerError, Station, stations_in
 FLOODED_EVERY = 7
 # The runs between an epoch's announcement and its first.
 NOTICE_RUNS = 3
-ORDERS_A_RUN = 2
 POLL_S = 0.02
 
 
@@ -60,9 +59,10 @@ async def play(args: Namespace) -> None:
     stations = stations_in(
         args.fleet, args.previous if is_old else args.program, args.channel, stderr
     )
-    clients = [Client(station, log, args.seed) for station in stations]
+    clients = [Client(it, log, args.seed, it.id in scenario.rovers) for it in stations]
     close_faults_of_last_life(log, clients)
-    log.add("host", name=args.name, stations=[it.id for it in stations])
+    schedule = stations[0].schedule()
+    log.add("host", name=args.name, stations=[it.id for it in stations], schedule=schedule)
     last_run = scenario.runs - SETTLING_RUNS
     try:
         async with asyncio.TaskGroup() as group:
@@ -75,12 +75,12 @@ async def play(args: Namespace) -> None:
                     it for it in scenario.faults if station.id in it.stations and it.kind != "cut"
                 ]
                 faults += [Fault(args.upgrade_at, 0, "upgrade", [])] if is_old else []
-                jobs += [client.add_inputs(args.load * busyness, last_run), client.follow_runs()]
                 jobs += [supervise(client, faults, clock, args.program)]
+                if not client.has_results:
+                    continue
+                jobs += [client.add_inputs(args.load * busyness, last_run), client.follow_runs()]
                 if scenario.has_orders:
-                    jobs += [
-                        send_orders(client, ORDERS_A_RUN / len(scenario.first_places), last_run)
-                    ]
+                    jobs += [send_orders(client, scenario.rovers, last_run)]
                 if args.flood and station.id % FLOODED_EVERY == FLOODED_EVERY - 1:
                     jobs += [client.flood(args.flood, last_run)]
             if args.epoch and not any(it["type"] == "epoch" for it in log.earlier):

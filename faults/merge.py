@@ -10,6 +10,7 @@ from pathlib import Path
 
 from . import log
 from .log import Line
+from .record import quorum_of
 from .scenario import Scenario
 
 # A machine that is cut off from the channel hears no clock, as if it were paused.
@@ -18,16 +19,7 @@ NO_EPOCH: Line = {"epoch": 0, "first_run": math.inf, "retired": []}
 # How long a connection to a machine that has vanished stays open.
 NOTICE_S = 15
 # What only `verify` reads.
-NOTICES = (
-    "epoch",
-    "latest",
-    "order",
-    "order-fate",
-    "repeat",
-    "status",
-    "unsettled",
-    "unanswered-fate",
-)
+NOTICES = ("epoch", "latest", "repeat", "status", "unsettled", "unanswered-fate")
 
 
 class Timeline:
@@ -109,19 +101,37 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
     end = {"after": len(history), "at": timeline.latest(math.inf)}
     # A station that missed the announcement is on its own schedule until it has heard.
     late = [it for it in lines if it["type"] == "status" and not knows(it, epoch)]
+    on_apertures = any(it["schedule"] == "apertures" for it in lines if it["type"] == "host")
+    longest_link = scenario.longest_link if on_apertures else 1
     for run in sorted(timeline.of_run.keys() - {-1}):
-        quorum = quorum_of(roster - len(epoch["retired"]) * (run >= epoch["first_run"]))
+        quorum = quorum_of(
+            len(scenario.rovers) - len(epoch["retired"]) * (run >= epoch["first_run"])
+        )
         unaware = set()
         if run >= epoch["first_run"]:
             unaware = {
                 it["station"] for it in late if it["t"] > timeline.span(run - 1)[1] - 2 * skew
             }
-        for kind, reach in (("joined", scenario.reliable_reach), ("joined-by-long-links", 1)):
-            links = {a: b for a, b in scenario.links(run, reach).items() if a not in unaware}
-            owed = joined(run, timeline, air, faults, links, quorum)
-            events.append(end | {"type": kind, "run": run, "stations": owed})
+        steady = steady_in(run, timeline, air, faults, set(scenario.first_places) - unaware)
+        cut = {s for it in air if it["type"] == "cut" and it["run"] == run for s in it["stations"]}
+        about = end | {"run": run}
+        if scenario.fence:
+            owed, piece = served(scenario, run, steady, cut, quorum)
+            start, deadline = timeline.span(run)
+            lasting = (it for it in faults if it["t"] < start and it["until"] > deadline)
+            down = {it["station"] for it in lasting if not it["kind"].endswith("-disk")}
+            events.append(about | {"type": "joined", "stations": owed})
+            events.append(
+                about | {"type": "relays", "up": piece, "down": sorted(down & scenario.fence)}
+            )
+            continue
+        for kind, reach in (("joined", longest_link), ("joined-by-long-links", 1)):
+            links = scenario.links(run, reach * scenario.range_m, steady)
+            owed = next((it for it in parts(steady, links, cut) if len(it) >= quorum), [])
+            events.append(about | {"type": kind, "stations": owed})
 
-    summary = {"seed": 0, "air_seconds": 0, "transmit_share": 0, "stations": roster}
+    summary: Line = {"seed": 0, "air_seconds": 0, "transmit_share": 0, "stations": roster}
+    summary |= {"decoys": sorted(scenario.first_places.keys() - set(scenario.rovers))}
     summary |= {"runs": timeline.runs, "slots_per_run": timeline.slots}
     seen = figures(lines, air, timeline, faults, roster)
     out.mkdir(parents=True)
@@ -191,36 +201,46 @@ def knows(status: Line, epoch: Line) -> bool:
     return bool((status["next_epoch"] or status)["epoch"] >= epoch["epoch"])
 
 
-def quorum_of(rovers: int) -> int:
-    return (rovers + math.ceil(rovers / 20)) // 2 + 1
-
-
-def joined(
-    run: int,
-    timeline: Timeline,
-    air: list[Line],
-    faults: list[Line],
-    links: dict[int, set[int]],
-    quorum: int,
-) -> list[int]:
-    """The rovers that were on the air throughout, and linked to a quorum of such rovers."""
+def steady_in(
+    run: int, timeline: Timeline, air: list[Line], faults: list[Line], stations: set[int]
+) -> set[int]:
+    """Those of `stations` that were on the air throughout."""
     span = timeline.span(run)
     last_run_end = timeline.span(run - 1)[1] if run and run - 1 in timeline.of_run else span[0]
     if any(it["type"] == "start" and min(last_run_end, span[0]) < it["t"] < span[1] for it in air):
-        return []
-    steady = set(links) - {it["station"] for it in during(faults, span)}
+        return set()
+    steady = stations - {it["station"] for it in during(faults, span)}
     for sample in timeline.of_run[run]:
         steady -= set(sample["away"]) if sample["t"] < span[1] else set()
-    cut = {s for it in air if it["type"] == "cut" and it["run"] == run for s in it["stations"]}
-    while steady:
-        part = [steady.pop()]
+    return steady
+
+
+def parts(stations: set[int], links: dict[int, set[int]], cut: set[int]) -> Iterator[list[int]]:
+    """The sets of `stations` that links join, with none across the cut."""
+    left = set(stations)
+    while left:
+        part = [left.pop()]
         for station in part:
-            reached = {it for it in links[station] & steady if (it in cut) == (station in cut)}
-            steady -= reached
+            reached = {it for it in links[station] & left if (it in cut) == (station in cut)}
+            left -= reached
             part += reached
-        if len(part) >= quorum:
-            return sorted(part)
-    return []
+        yield sorted(part)
+
+
+def served(
+    scenario: Scenario, run: int, steady: set[int], cut: set[int], quorum: int
+) -> tuple[list[int], list[int]]:
+    """The rovers that one piece of the fence served, if they are a quorum, and that piece. A rover
+    counts as served if the piece lacks at most one of the relays in its range."""
+    in_range = scenario.links(run, scenario.range_m, scenario.fence)
+    links = scenario.links(run, scenario.relay_range_m, scenario.fence)
+    for piece in map(set, parts(steady & scenario.fence, links, cut)):
+        side = bool(piece & cut)
+        rovers = [it for it in scenario.rovers if it in steady and (it in cut) == side]
+        rovers = [it for it in rovers if in_range[it] & piece and len(in_range[it] - piece) <= 1]
+        if len(rovers) >= quorum:
+            return rovers, sorted(piece)
+    return [], []
 
 
 def figures(

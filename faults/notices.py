@@ -59,7 +59,8 @@ def judge_recoveries(
 
 def judge_freshness(record: Record, rovers: dict[int, Rover], verdict: Verdict) -> None:
     """What a station gives as current, with no flag, is no older than what it has told before."""
-    for it in (it for it in record.events if it["type"] in ("latest", "status")):
+    answers = (it for it in record.events if it["type"] in ("latest", "status"))
+    for it in (it for it in answers if it["station"] in rovers):
         station, run = it["station"], it["at"]["run"]
         rover = rovers[station]
         told = [run for run, t in rover.commit_told_at.items() if t < it["asked"]]
@@ -91,7 +92,7 @@ def judge_epoch(record: Record, rovers: dict[int, Rover], verdict: Verdict) -> N
     for epoch in (it for it in record.events if it["type"] == "epoch"):
         first = epoch["first_run"]
         last = {it["station"]: it for it in record.events if it["type"] == "status"}
-        for station in rovers.keys() - epoch["retired"]:
+        for station in (rovers.keys() | last.keys()) - set(epoch["retired"]):
             has_changed = last[station]["epoch"] == epoch["epoch"]
             verdict.figures["stations in the new epoch"] += has_changed
             verdict.require(has_changed, "epoch", station, first, "never took the new keys")

@@ -1,32 +1,39 @@
-"""Sends orders until they are carried, and judges them by docs/algorithms.md."""
+"""Sends orders until they are delivered, and judges them by docs/api.md."""
 
 import asyncio
 from collections import defaultdict
 from contextlib import suppress
 
 from .client import Client
-from .record import Record, Rover
+from .record import Record, Rover, quorum_of
 from .station import NoAnswerError
 from .verdict import Decision, Verdict
 
+ORDERS_A_RUN = 2
+OPEN = ("waiting", "carried")
 
-async def send_orders(client: Client, chance: float, last_run: int) -> None:
-    """Sends one in each run with that chance. Its text is its key."""
-    station = client.station
+
+async def send_orders(client: Client, rovers: list[int], last_run: int) -> None:
+    """Sends this rover's share of the orders, half of them to all. An order's text is its key."""
+    station, draw = client.station, client.random
     own = [it for it in client.log.earlier if it.get("station") == station.id]
-    ended = {it["text"] for it in own if it["type"] == "order-fate" and it["status"] == "carried"}
-    texts = {it["text"] for it in own if it["type"] == "order"} - ended
+    ended = {it["text"] for it in own if it["type"] == "order-fate" and it["status"] not in OPEN}
+    addressees = {
+        it["text"]: it["to"] for it in own if it["type"] == "order" and it["text"] not in ended
+    }
     while True:
         run = client.next_run
-        if run < last_run and client.random.random() < chance:
-            texts.add(text := f"order {client.random.getrandbits(64)}")
-            client.note("order", text=text)
-        for text in list(texts):
+        if run < last_run and draw.random() < ORDERS_A_RUN / len(rovers):
+            text = f"order {draw.getrandbits(64)}"
+            addressees[text] = draw.choice((None, draw.choice(rovers)))
+            client.note("order", text=text, to=addressees[text])
+        for text, to in list(addressees.items()):
             with suppress(NoAnswerError):
-                answer = await station.call("/v1/orders", {"text": text, "key": text})
+                answer = await station.call("/v1/orders", {"text": text, "key": text, "to": to})
                 if "error" not in answer:
                     client.note("order-fate", text=text, **answer)
-                    texts -= {text} if answer["status"] != "waiting" else set()
+                    if answer["status"] not in OPEN:
+                        del addressees[text]
         while client.next_run == run:
             await asyncio.sleep(0.1)
 
@@ -34,28 +41,55 @@ async def send_orders(client: Client, chance: float, last_run: int) -> None:
 def judge_orders(
     record: Record, rovers: dict[int, Rover], decisions: dict[int, Decision], verdict: Verdict
 ) -> None:
-    senders = {it["text"]: it["station"] for it in record.events if it["type"] == "order"}
-    fates = {it["text"]: it for it in record.events if it["type"] == "order-fate"}
-    followed: dict[int | None, set[int]] = defaultdict(set)
+    sent = {it["text"]: it for it in record.events if it["type"] == "order"}
     carriers: dict[str, set[int]] = defaultdict(set)
+    arrived: set[str] = set()
     for run, decision in sorted(decisions.items()):
-        followed[run] = {run} | followed[decision.result.get("follows")]
+        follows = decision.result.get("follows", -1)
+        witnesses = {
+            station
+            for station, it in rovers.items()
+            if it.outcomes.get(follows) == "committed" and station not in decision.excluded
+        }
+        for text in (it for it in sent if follows in carriers[it]):
+            to = sent[text]["to"]
+            if len(witnesses) >= quorum_of(len(rovers)) if to is None else to in witnesses:
+                arrived.add(text)
         for order in decision.result.get("orders", []):
             sender, text = order["from"], order["text"]
-            verdict.require(senders.get(text) == sender, "orders", sender, run, "was never sent")
-            is_new = not carriers[text] & followed[run] or bool(rovers[sender].losses)
-            verdict.require(is_new, "orders", sender, run, "carried twice")
+            was_sent = text in sent and (sent[text]["station"], sent[text]["to"]) == (
+                sender,
+                order["to"],
+            )
+            verdict.require(was_sent, "orders", sender, run, "was never sent")
+            is_due = text not in arrived or bool(rovers[sender].losses)
+            verdict.require(is_due, "orders", sender, run, "carried again after it had arrived")
             carriers[text].add(run)
-    last_runs = range(record.summary["runs"] - 3, record.summary["runs"])
-    for text, sender in senders.items():
-        fate = fates.get(text, {"status": "unanswered"})
-        verdict.figures[f"orders {fate['status']}"] += 1
+    last_status: dict[str, str] = {}
+    for fate in (it for it in record.events if it["type"] == "order-fate"):
+        text, sender, status, run = (
+            fate["text"],
+            fate["station"],
+            fate["status"],
+            fate.get("run", 0),
+        )
+        last_status[text], to = status, sent[text]["to"]
+        if status in ("carried", "delivered"):
+            verdict.require(run in carriers[text], "orders", sender, run, "is not in the run named")
+        if status == "delivered":
+            addressees = rovers.values() if to is None else [rovers[to]]
+            lacking = sum(it.outcomes.get(run) == "aborted" for it in addressees)
+            is_true = lacking <= fate.get("unconfirmed", 0)
+            verdict.require(is_true, "orders", sender, run, "never reached its addressee")
+        elif status not in OPEN:
+            is_excused = status == "unknown" and rovers[sender].may_have_lost_writes()
+            verdict.require(is_excused, "orders", sender, 0, f"a sound disk calls it {status}")
+    last_runs = range(record.summary["runs"] - 4, record.summary["runs"])
+    for text, order in sent.items():
+        sender, status = order["station"], last_status.get(text, "unanswered")
+        verdict.figures[f"orders {status}"] += 1
         verdict.figures["orders carried twice"] += len(carriers[text]) > 1
-        if fate["status"] == "carried":
-            is_true = fate["run"] in carriers[text]
-            verdict.require(is_true, "orders", sender, fate["run"], "is not in the run named")
-        elif fate["status"] == "unknown":
-            verdict.require(bool(rovers[sender].losses), "orders", sender, 0, "a sound disk forgot")
-        else:
-            is_steady = all(rovers[sender].outcomes.get(it) == "committed" for it in last_runs)
-            verdict.require(not is_steady, "orders", sender, last_runs[-1], "was never carried")
+        parties = [rovers[it] for it in (sender, order["to"]) if it is not None]
+        is_steady = all(it.outcomes.get(run) == "committed" for it in parties for run in last_runs)
+        has_ended = status not in (*OPEN, "unanswered") or not is_steady
+        verdict.require(has_ended, "orders", sender, last_runs[-1], "was never delivered")

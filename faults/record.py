@@ -79,6 +79,17 @@ class Rover:
     restarted_in: set[int] = field(default_factory=set)
     open_faults: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
 
+    def may_have_lost_writes(self) -> bool:
+        return bool(self.losses) or "disk" in self.open_faults
+
+
+def spare_disks(rovers: int) -> int:
+    return math.ceil(rovers / 20)
+
+
+def quorum_of(rovers: int) -> int:
+    return (rovers + spare_disks(rovers)) // 2 + 1
+
 
 def rovers_of(record: Record) -> dict[int, Rover]:
     rovers: dict[int, Rover] = defaultdict(Rover)

@@ -4,8 +4,9 @@ import csv
 import math
 import random
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from itertools import cycle
 from pathlib import Path
 
 DISK_LOSSES = ("wipe", "rollback")
@@ -31,10 +32,17 @@ class Scenario:
         settings = tomllib.loads((folder / "scenario.toml").read_text())
         self.runs: int = settings["runs"]
         self.range_m: float = settings["range_m"]
+        self.relay_range_m: float = settings.get("relays", {}).get("relay_range_m", self.range_m)
         # Apertures owe progress only over links of this share of the range.
-        self.reliable_reach = 0.8 if settings["class"].get("schedule") == "apertures" else 1
+        self.longest_link: float = settings.get("longest_link", 0.9)
         self.has_orders = "orders" in settings.get("algorithms", [])
-        self.first_places = {int(it["id"]): place_of(it) for it in self.rows("stations.csv")}
+        stations = {int(it["id"]): it for it in self.rows("stations.csv")}
+        self.first_places = {key: place_of(it) for key, it in stations.items()}
+        self.rovers = [key for key, it in stations.items() if it.get("role", "") in ("", "rover")]
+        # The relays, and the rovers that are parked in a relay's place.
+        self.fence = {
+            key for key, it in stations.items() if it.get("role") == "relay" or it.get("fence")
+        }
         self.moves = self.rows("moves.csv")
         self.faults = [
             Fault(
@@ -54,9 +62,23 @@ class Scenario:
         moved = {int(it["station"]): place_of(it) for it in self.moves if int(it["run"]) <= run}
         return self.first_places | moved
 
-    def links(self, run: int, reach: float) -> dict[int, set[int]]:
-        at, most = self.places(run), reach * self.range_m
-        return {a: {b for b in at if math.dist(at[a], at[b]) <= most} for a in at}
+    def links(self, run: int, most_m: float, ids: Collection[int]) -> dict[int, set[int]]:
+        """For each station, those of `ids` that are near enough."""
+        at = self.places(run)
+        return {a: {b for b in ids if math.dist(at[a], at[b]) <= most_m} for a in at}
+
+    def centre(self) -> list[int]:
+        """The relays with the fewest hops to the farthest. One of them is the root."""
+        links = self.links(0, self.relay_range_m, self.fence)
+
+        def depth(relay: int) -> int:
+            reached, edge, hops = {relay}, {relay}, 0
+            while edge := {it for near in edge for it in links[near]} - reached:
+                reached, hops = reached | edge, hops + 1
+            return hops
+
+        depths = {it: depth(it) for it in self.fence}
+        return sorted(it for it in depths if depths[it] == min(depths.values()))
 
 
 def place_of(row: dict[str, str]) -> Place:
@@ -68,11 +90,13 @@ def is_fragile(station: int) -> bool:
 
 
 def draw_faults(scenario: Scenario, share: float, draw: random.Random) -> Iterator[Fault]:
-    """Crashes and pauses of a share of the rovers, lost disks, and cuts across the mesh."""
+    """Crashes and pauses of a share of the stations, lost disks, and cuts across the mesh. On a
+    fence, the relays at its centre also die in turn in mid-run, and once they all lose power."""
     end = scenario.runs - SETTLING_RUNS
     for station in scenario.first_places:
-        kinds = ("crash", *DISK_LOSSES) if is_fragile(station) else ("crash", "pause")
-        rate = 0.4 if is_fragile(station) else share
+        loses_disks = is_fragile(station) and station in scenario.rovers
+        kinds = ("crash", *DISK_LOSSES) if loses_disks else ("crash", "pause")
+        rate = 0.4 if loses_disks else share
         until = 1.0
         while rate and (at := until + draw.expovariate(rate)) < end:
             until = min(at + draw.uniform(0.01, 3 if draw.random() < 0.1 else 1), end)
@@ -83,6 +107,10 @@ def draw_faults(scenario: Scenario, share: float, draw: random.Random) -> Iterat
         at = run + draw.random()
         stations = sorted(places, key=places.__getitem__)[:side]
         yield Fault(at, min(at + draw.random(), end), "cut", stations)
+    for run, relay in zip(range(1, end), cycle(scenario.centre()), strict=False):
+        yield Fault(run + draw.random(), run + 1, "crash", [relay])
+    if relays := sorted(scenario.fence - set(scenario.rovers)):
+        yield Fault(end // 2 + 0.9, end // 2 + 1, "crash", relays)
 
 
 def write_faults(scenario: Scenario, faults: Iterator[Fault]) -> None:

@@ -24,6 +24,10 @@ class Station:
         self.stderr = stderr
         self.process: subprocess.Popen[bytes] | None = None
 
+    def schedule(self) -> str:
+        identity = max(self.folder.glob("identity/epoch-*/station.json")).read_text()
+        return str(re.findall(r'"schedule": *"([a-z-]+)"', identity)[0])
+
     def start(self) -> None:
         with self.stderr.open("ab") as stderr:
             self.process = subprocess.Popen([self.program, *self.arguments], stderr=stderr)

@@ -17,7 +17,7 @@ from .notices import (
     judge_repeats,
 )
 from .orders import judge_orders
-from .record import Input, Record, Rover, rovers_of
+from .record import Input, Record, Rover, rovers_of, spare_disks
 from .verdict import Decision, Verdict
 
 
@@ -232,25 +232,28 @@ def judge_season(
     verdict: Verdict,
 ) -> None:
     """`season_sum` adds each excluded rover's last tally along the runs that follow each other."""
-    left: dict[int | None, dict[int, Tally]] = {None: {}}
+    left: dict[int | None, dict[int, Tally | None]] = {None: {}}
     seasonal = sorted(run for run, it in decisions.items() if "season_sum" in it.result)
     for run in seasonal:
         result = decisions[run].result
         follows = result["follows"]
-        skipped = [it for it in seasonal if (follows is None or follows < it) and it < run]
-        for station in counted[run]:
-            rover = rovers[station]
-            for known in (it for it in skipped if rover.outcomes.get(it) == "committed"):
-                is_lost = any(known <= it.run < run for it in rover.losses)
-                verdict.require(is_lost, "season", station, run, f"skips its commit of {known}")
-        if follows not in left:
+        for undone in (it for it in seasonal if (follows is None or follows < it) and it < run):
+            lost = {
+                key for key, it in rovers.items() for loss in it.losses if undone <= loss.run <= run
+            }
+            keepers = {it for it in counted[run] if rovers[it].outcomes.get(undone) == "committed"}
+            is_excused = len(lost) > spare_disks(len(rovers)) and keepers <= lost
+            verdict.require(is_excused, "season", None, run, f"undoes run {undone}")
+        # A run that nobody told leaves tallies that nobody knows.
+        before = left.get(follows, dict.fromkeys(rovers))
+        left[run] = before | counted[run]
+        tallies = [it for key, it in before.items() if key not in counted[run]]
+        if None in tallies:
             verdict.figures["season sums that follow an untold run"] += 1
             continue
-        absent = total([it for key, it in left[follows].items() if key not in counted[run]])
-        more = result["season_sum"] - result["sum"]
+        absent, more = total([it for it in tallies if it]), result["season_sum"] - result["sum"]
         verdict.require(absent.can_be(more), "season", None, run, f"adds {more}, not {absent}")
         verdict.figures["season sums compared"] += 1
-        left[run] = left[follows] | counted[run]
 
 
 def judge_progress(
@@ -284,7 +287,15 @@ def judge_progress(
             verdict.require(is_excused, "ends", station, run, "told no outcome")
             figures["outcomes over any link"] += run in rover.outcomes
             figures["commits over any link"] += rover.outcomes.get(run) == "committed"
-    for what in ("commits", "memberships"):
+    for event in (it for it in record.events if it["type"] == "relays" and it["run"] in decisions):
+        named = set(decisions[event["run"]].result["relays_down"])
+        for state, told_truly in (
+            ("up", set(event["up"]) - named),
+            ("down", named & set(event["down"])),
+        ):
+            figures[f"reports of relays {state} owed"] += len(event[state])
+            figures[f"reports of relays {state} made"] += len(told_truly)
+    for what in ("commits", "memberships", "reports of relays up", "reports of relays down"):
         made, owed = figures[f"{what} made"], figures[f"{what} owed"]
         if made < 0.99 * owed or not decisions:
             verdict.breaches["progress"].append(f"{made} of {owed} {what}")

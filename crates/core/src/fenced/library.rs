@@ -3,6 +3,7 @@
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 
 use serde::Serialize;
 
@@ -16,7 +17,7 @@ pub(super) type Recent = u32;
 const _: () = assert!(Recent::BITS as Run == LEARNABLE_RUNS);
 
 /// Names something that travels in pieces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub(super) enum Label {
     Book(Run),
     Orders { bid: u32, from: StationId },
@@ -85,6 +86,16 @@ impl Library {
             _ => None,
         });
         (ages.filter(|&age| age < LEARNABLE_RUNS)).fold(0, |all, age| all | 1 << age)
+    }
+
+    /// Hashes the book, and how much has arrived of each blob that a motion may need.
+    pub fn fingerprint(&self, mut state: &mut dyn Hasher) {
+        self.book.hash(&mut state);
+        let blobs = self
+            .blobs
+            .iter()
+            .filter(|it| !matches!(it.0, Label::Decision(_)));
+        blobs.for_each(|(label, blob)| (label, blob.rank()).hash(&mut state));
     }
 
     /// Returns whether the share is news.

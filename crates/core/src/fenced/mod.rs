@@ -315,8 +315,7 @@ impl Carrier for Fenced {
     }
 
     fn fingerprint(&self, mut state: &mut dyn Hasher) {
-        self.library.book.hash(&mut state);
-        self.library.partial_books().count().hash(&mut state);
+        self.library.fingerprint(state);
         if let Some(it) = &self.round {
             (it.is_barred, it.naming.standing, &it.own, &it.seats.seats).hash(&mut state);
             it.gather.items().for_each(|item| item.hash(&mut state));

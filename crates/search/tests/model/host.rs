@@ -90,7 +90,7 @@ pub struct After {
 /// The hosts that one search has met, and the steps that it has played.
 pub struct Hosts {
     pub fleet: Arc<Fleet>,
-    blocks: DashMap<u64, Vec<After>>,
+    blocks: DashMap<u64, Box<[After]>>,
     known: DashMap<u64, Arc<Host>>,
     steps: DashMap<(u64, u64), After>,
     talks: DashMap<(u64, u64, bool), [After; 2]>,
@@ -170,7 +170,7 @@ impl Hosts {
     }
 
     /// Plays the block of the fence that `hosts` have advanced to.
-    pub fn play_block(&self, hosts: &[Arc<Host>], air: Air) -> Vec<After> {
+    pub fn play_block(&self, hosts: &[Arc<Host>], air: Air) -> Box<[After]> {
         let key = hash_of((Vec::from_iter(hosts.iter().map(|it| it.hash)), air));
         if let Some(known) = self.blocks.get(&key) {
             return known.clone();
@@ -189,7 +189,7 @@ impl Hosts {
             }
         }
         hosts.iter_mut().for_each(Host::tick);
-        let after = Vec::from_iter(hosts.into_iter().map(|host| self.finish(host)));
+        let after = Box::from_iter(hosts.into_iter().map(|host| self.finish(host)));
         self.blocks.entry(key).or_insert(after).clone()
     }
 

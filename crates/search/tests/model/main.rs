@@ -68,7 +68,17 @@ const FENCE: Bounds = Bounds {
 };
 
 #[test]
-fn a_fence_with_a_cut_and_a_restart() {
+fn a_fence_with_one_cut() {
+    let budget = Budget {
+        talks: 1,
+        ..NO_FAULTS
+    };
+    Bounds::check(Bounds { budget, ..FENCE });
+}
+
+#[test]
+#[ignore = "run by .ci/steps/model-check"]
+fn deep_fence_with_a_cut_and_a_restart() {
     let budget = Budget {
         talks: 1,
         restarts: 1,
