@@ -20,8 +20,9 @@ from .scenario import DISK_LOSSES, SETTLING_RUNS, Fault, Scenario, is_fragile
 from .station import NoAnswerError, Station, stations_in
 
 FLOODED_EVERY = 7
-# The runs between an epoch's announcement and its first.
-NOTICE_RUNS = 3
+# The runs between an epoch's announcement and its first. With rovers alone it is less than `rekey`
+# asks for, so that some hear late. A rover on cells must have handed it to the fence by then.
+NOTICE_RUNS, NOTICE_RUNS_ON_CELLS = 3, 7
 POLL_S = 0.02
 
 
@@ -114,8 +115,8 @@ def close_faults_of_last_life(log: Log, clients: list[Client]) -> None:
 async def announce(epoch: Path, station: Station, log: Log, clock: Clock) -> None:
     """Hands one station what `provision --over-the-air` wrote."""
     roster = json.loads((epoch / "roster.json").read_text())
-    await clock.reach(roster["first_run"] - NOTICE_RUNS)
-    # The notice is shorter than `rekey` asks for, so that some stations hear late.
+    notice = NOTICE_RUNS_ON_CELLS if station.schedule() == "cells" else NOTICE_RUNS
+    await clock.reach(roster["first_run"] - notice)
     command = ["rekey", str(station.folder), "--catch-up", "--from", str(epoch / "announcement")]
     while await (await asyncio.create_subprocess_exec(station.program, *command)).wait():
         await asyncio.sleep(1)

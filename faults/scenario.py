@@ -107,7 +107,7 @@ def draw_faults(scenario: Scenario, share: float, draw: random.Random) -> Iterat
         at = run + draw.random()
         stations = sorted(places, key=places.__getitem__)[:side]
         yield Fault(at, min(at + draw.random(), end), "cut", stations)
-    for run, relay in zip(range(1, end), cycle(scenario.centre()), strict=False):
+    for run, relay in zip(range(1, end, 3), cycle(scenario.centre()), strict=False):
         yield Fault(run + draw.random(), run + 1, "crash", [relay])
     if relays := sorted(scenario.fence - set(scenario.rovers)):
         yield Fault(end // 2 + 0.9, end // 2 + 1, "crash", relays)

@@ -78,10 +78,12 @@ impl Round {
                 self.hear_request(sign, request, library);
             }
             PhaseKind::Parcels => {
-                if let (_, Load::Share(label, share)) = codec.take_load(bits, 0)?
-                    && library.add(&self.station.fleet, self.run, label, share)
-                {
-                    self.gather.carry(label);
+                for _ in 0..self.station.shares_a_parcel() {
+                    if let (_, Load::Share(label, share)) = codec.take_load(bits, 0)?
+                        && library.add(&self.station.fleet, self.run, label, share)
+                    {
+                        self.gather.carry(label);
+                    }
                 }
             }
             _ => {

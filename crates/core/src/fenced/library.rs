@@ -95,7 +95,7 @@ impl Library {
             .blobs
             .iter()
             .filter(|it| !matches!(it.0, Label::Decision(_)));
-        blobs.for_each(|(label, blob)| (label, blob.rank()).hash(&mut state));
+        blobs.for_each(|(label, blob)| (label, blob.rows().count()).hash(&mut state));
     }
 
     /// Returns whether the share is news.

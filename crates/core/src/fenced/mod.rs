@@ -101,6 +101,12 @@ impl Station {
         self.timetable().body_len(PhaseKind::Spread) - PIECE_HEADER_LEN
     }
 
+    /// A parcel is long enough for an announcement, which may be several pieces' worth.
+    fn shares_a_parcel(&self) -> usize {
+        let body_len = |phase| self.timetable().body_len(phase);
+        body_len(PhaseKind::Parcels) / body_len(PhaseKind::Spread)
+    }
+
     fn codec(&self, run: Run) -> Codec<'_> {
         let stations = self.fleet.class().stations;
         Codec {

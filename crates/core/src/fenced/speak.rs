@@ -62,15 +62,18 @@ impl Round {
             }
             (CellSlot::Contest { .. }, None) => codec.put_request(bits, self.request.as_ref()?),
             (CellSlot::Poll { pair, .. }, None) if block.kind == PhaseKind::Parcels => {
-                let (label, draw) = (self.parcel?, self.draw(slot));
+                let (label, shares) = (self.parcel?, self.station.shares_a_parcel());
                 let blob = library.get(label)?;
-                let generation = (draw >> 32) as usize % blob.pieces().div_ceil(GENERATION);
-                // Orders have a parcel for each piece. Many rovers send a book, so sums do better.
-                let share = match label {
-                    Label::Orders { .. } => blob.row(pair % blob.pieces()),
-                    _ => blob.share(generation, draw),
-                };
-                codec.put_load(bits, 0, &Load::Share(label, share?));
+                for nth in pair * shares..(pair + 1) * shares {
+                    let draw = mix(self.draw(slot), nth as u64);
+                    let generation = (draw >> 32) as usize % blob.pieces().div_ceil(GENERATION);
+                    // Orders have room for each piece. Many rovers send a book, so sums do better.
+                    let share = match label {
+                        Label::Orders { .. } => blob.row(nth % blob.pieces()),
+                        _ => blob.share(generation, draw),
+                    };
+                    codec.put_load(bits, 0, &Load::Share(label, share?));
+                }
             }
             (CellSlot::Poll { .. }, None) if self.has_voted => {}
             _ => return None,
