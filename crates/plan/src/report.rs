@@ -72,7 +72,8 @@ pub struct GroundSummary {
 }
 
 impl PlanReport {
-    /// Answers for a scenario, and calls `played` after each run that it plays.
+    /// Answers for a scenario, and calls `played` after each run that it plays and each kind of
+    /// fence that it tries.
     pub fn of(
         scenario: &Scenario,
         algorithm: &Arc<dyn Algorithm>,
@@ -115,7 +116,7 @@ impl PlanReport {
                 cover_backoff: scenario.cover_backoff,
                 advised_cover_backoff: cover_backoff(shadowing),
             }),
-            fences: schedules::fences(scenario, algorithm, asked),
+            fences: schedules::fences(scenario, algorithm, asked, played),
             crew: CrewWork::default(),
             long_links: if fence.is_some() {
                 LongLinks::default()

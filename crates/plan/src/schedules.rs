@@ -22,11 +22,18 @@ pub struct FenceOption {
     pub cost: RunCost,
 }
 
+impl FenceOption {
+    /// The kinds that a report compares.
+    pub const LAYOUTS: [Option<FenceLayout>; 3] =
+        [Some(FenceLayout::Sides), Some(FenceLayout::Floor), None];
+}
+
 /// The fences that can be laid on the scenario's floor, or on the one that its rovers suggest.
 pub(crate) fn fences(
     scenario: &Scenario,
     algorithm: &Arc<dyn Algorithm>,
     asked: &PlanQuestions,
+    step: &(dyn Fn() + Sync),
 ) -> Vec<FenceOption> {
     let mut bare = scenario.clone();
     if !bare.has_floor() {
@@ -50,10 +57,15 @@ pub(crate) fn fences(
             cost: RunCost::of(&choice, algorithm, asked.antenna_m)?,
         })
     };
-    let layouts = [Some(FenceLayout::Sides), Some(FenceLayout::Floor), None];
-    let layouts = layouts.into_par_iter().filter(|_| bare.has_floor());
+    let layouts = FenceOption::LAYOUTS
+        .into_par_iter()
+        .filter(|_| bare.has_floor());
     // One that does not fit the roster or the radio is no option.
-    layouts.filter_map(|it| option(it).ok()).collect()
+    layouts
+        .map(option)
+        .inspect(|_| step())
+        .filter_map(Result::ok)
+        .collect()
 }
 
 /// The scenario's own schedule and then, for rovers alone, their others.

@@ -16,7 +16,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use indicatif::ProgressBar;
 use quiet_mesh_core::{Catalog, ScheduleKind, Timing};
-use quiet_mesh_plan::{Commits, PlanQuestions, PlanReport, cover_backoff, covering_class};
+use quiet_mesh_plan::{
+    Commits, FenceOption, PlanQuestions, PlanReport, cover_backoff, covering_class,
+};
 use quiet_mesh_scenario::{RadioProfile, Scenario, Survey};
 
 use self::fencing::{Fencing, Wishes};
@@ -129,7 +131,7 @@ impl PlanOptions {
                 counted(questions.runs, "run")
             );
         }
-        let progress = ProgressBar::new(questions.runs + 1);
+        let progress = ProgressBar::new(questions.runs + FenceOption::LAYOUTS.len() as u64);
         progress.enable_steady_tick(Duration::from_millis(200));
         let mut report = PlanReport::of(&scenario, &algorithm, &questions, &|| progress.inc(1))?;
         progress.finish_and_clear();
