@@ -1,6 +1,5 @@
 //! Rovers with no fence commit on grounds that are hard for apertures.
 
-#[allow(dead_code)]
 mod common;
 
 use std::f64::consts::TAU;
