@@ -85,3 +85,12 @@ packings pass half as much again through the weakest place, but were not audited
 |---|---|---|
 | Throw 1.03, and 1,024 slots for each frame through the narrowest place | 35 s | 96.3% |
 | Throw 1.05, and 2,560 (`41541bc`) | 62 s | 98.4% |
+
+## The inside of a bend
+
+The runs that were still short hung on a link that worked one way only. In the tightest bend of a winding canyon, a fifth of the links of 0.9 had no aperture: a speaker on the
+inner rim does not reach the outer corner. Adding the outer rim's extra length to the throw (`ccff287`) served over 99% of them. Short runs fell from four to one in the
+same 72, and 36 on new seeds all committed. I landed it before its audit had finished, and that was wrong: on 6 pairs, hiding went from 60.7 under the old tuning to 84.6.
+A speaker 35 m short of a corner shows its own edge. It left again, and for long links an aperture's ends are square to the line instead, which costs two points.
+
+Moving the vote from 57% of the run to 72% mended the runs whose last entries were late. Moving the rank slot changed nothing.

@@ -418,7 +418,7 @@ fn one_hairpin_unsuits_a_long_ground_and_a_corner_does_not() {
 }
 
 #[test]
-fn a_long_link_is_served_inside_a_bend() {
+fn square_ends_serve_more_long_links_inside_a_bend() {
     let turns = (0..=60).map(|step| (f64::from(step) * 50.0 / 565.0).sin_cos());
     let arc = turns.map(|(sin, cos)| at(1e3 + 565.0 * sin, 1e3 - 565.0 * cos));
     let site = site(vec![line(100.0, arc)]);
@@ -427,7 +427,7 @@ fn a_long_link_is_served_inside_a_bend() {
         unserved_under(rules, &site, 0.9 * RANGE_M)
     };
     let mut tuning = ApertureTuning::for_links(0.9);
-    assert!(unserved(tuning) < 0.01);
-    tuning.bend_throw = 0.0;
-    assert!(unserved(tuning) > 0.1);
+    let square = unserved(tuning);
+    tuning.facing = 0.7;
+    assert!(square < 0.5 * unserved(tuning), "{square}");
 }

@@ -122,7 +122,7 @@ impl Timing {
         let share = |percent: u64| (blocks * percent).div_ceil(100) * block_slots;
         // On apertures the narrowest place is the limit, and only the entries queue there.
         let (rank, vote) = match class.schedule {
-            ScheduleKind::Apertures => (46, 66),
+            ScheduleKind::Apertures => (42, 72),
             _ => (38, 50),
         };
         // Inputs on their way to the disk hold up an entry, the motion the vote, and the outcome the

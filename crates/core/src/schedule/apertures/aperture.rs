@@ -5,10 +5,6 @@ use super::tuning::ApertureTuning;
 use crate::Place;
 use crate::vector::{Disc, Vector};
 
-/// An end faces the point this many ranges further along the line, where the covers that draw its
-/// edge stand. Square to a bend, it would leave the outer rim with no cover opposite.
-const FACING: f64 = 0.7;
-
 /// A stretch of floor in which, while it is open, everyone hears the same frames.
 #[derive(Clone, Debug)]
 pub struct Aperture {
@@ -51,7 +47,7 @@ impl Aperture {
         range_m: f64,
     ) -> Self {
         let taken_m = |floor_m| tuning.width_m(floor_m, range_m);
-        let facing_m = FACING * range_m / 2.0;
+        let facing_m = tuning.facing * range_m / 2.0;
         let ends = [(cuts[0], -1.0), (cuts[1], 1.0)].map(|(cut, way)| {
             let (centre, width_m) = line.at(cut.along * range_m);
             let heading = line.heading(cut.along * range_m + way * facing_m, facing_m);
@@ -112,12 +108,6 @@ impl Aperture {
             let aside_m = (place - self.middle).dot(self.across).abs();
             (aside_m - self.half_width_m - widen_m).max(0.0)
         })
-    }
-
-    /// About how much longer its outer rim is than its centre line.
-    pub(super) fn bend_m(&self) -> f64 {
-        let [from, to] = self.ends;
-        (from.outward + to.outward).length() * from.half_width_m
     }
 
     /// Whether every corner is within `throw_m` of `place`.

@@ -85,7 +85,7 @@ impl Standpoint {
             Some(fixed) if near > fixed => fixed,
             Some(_) => 0.0,
         };
-        let throw_m = tuning.throw * site.range_m + tuning.bend_throw * aperture.bend_m();
+        let throw_m = tuning.throw * site.range_m;
         // Inside a bend, two neighbours' anchors lie farther apart than they do. Near the floor
         // that is little, and allowing for it would show the speaker's edge.
         let stretch_m = (self.off_m - NEAR_FLOOR * site.range_m).max(0.0);

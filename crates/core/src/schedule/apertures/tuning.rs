@@ -42,9 +42,9 @@ pub struct ApertureTuning {
     pub gap: f64,
     /// A contender is at most this far from every corner.
     pub throw: f64,
-    /// The share of an outer rim's extra length that is added to that. Without it, a long link
-    /// inside a bend has no aperture, since its speaker does not reach the outer corner.
-    pub bend_throw: f64,
+    /// An end faces the point this much further along the line. That gives a bend's outer rim a
+    /// cover opposite, but moves a corner out of the reach of long links.
+    pub facing: f64,
     /// A station covers if it is at most this far from an open aperture.
     pub cover_zone: f64,
     /// A control that leaks: every cover has this range, and stations nearer than that keep quiet.
@@ -78,8 +78,8 @@ impl ApertureTuning {
             tickets: [0, 0, 1, 1, 2, 4, 8, 16],
             ticket_stages: 8,
             gap: 2.0,
-            throw: 1.0 + 0.4 * excess,
-            bend_throw: 7.0 * excess,
+            throw: 1.0 + 0.5 * excess,
+            facing: 0.7 - 6.0 * excess,
             cover_zone: 1.4,
             fixed_cover: None,
             shared_level: false,
