@@ -8,6 +8,7 @@ key, and are given up with the disk that may have taken them.
 import asyncio
 import random
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from .log import Line, Log
@@ -75,19 +76,19 @@ class Client:
         self.note("offer", offer=number, add=add, **defaults | fields)
         return self.offers[number]
 
-    async def add_inputs(self, per_second: float, last_run: int) -> None:
+    async def add_inputs(self, per_second: float, is_loaded: Callable[[], bool]) -> None:
         while True:
             for offer in list(self.unsent.values()):
                 await self.insist(offer)
-            is_loaded = self.next_run < last_run
-            await asyncio.sleep(self.random.expovariate(per_second) if is_loaded else 0.1)
-            if self.next_run < last_run:
+            await asyncio.sleep(self.random.expovariate(per_second) if is_loaded() else 0.1)
+            if is_loaded():
                 add = min(int(self.random.paretovariate(0.8)), LARGEST_INPUT)
                 self.offer(add, is_followed=self.is_upgraded and self.random.random() < 0.5)
 
-    async def flood(self, inputs: int, last_run: int) -> None:
+    async def flood(self, inputs: int, is_loaded: Callable[[], bool]) -> None:
         """Adds that many inputs in each run. The first of each batch has no key."""
-        while (run := self.next_run) < last_run:
+        while is_loaded():
+            run = self.next_run
             for _ in range(0, inputs, FLOOD_BATCH):
                 batch = [self.offer(1) for _ in range(FLOOD_BATCH - 1)]
                 with suppress(NoAnswerError):

@@ -64,7 +64,10 @@ async def play(args: Namespace) -> None:
     close_faults_of_last_life(log, clients)
     schedule = stations[0].schedule()
     log.add("host", name=args.name, stations=[it.id for it in stations], schedule=schedule)
-    last_run = scenario.runs - SETTLING_RUNS
+
+    def is_loaded() -> bool:
+        return clock.now < scenario.runs - SETTLING_RUNS
+
     try:
         async with asyncio.TaskGroup() as group:
             jobs = [clock.follow(stations)]
@@ -79,11 +82,11 @@ async def play(args: Namespace) -> None:
                 jobs += [supervise(client, faults, clock, args.program)]
                 if not client.has_results:
                     continue
-                jobs += [client.add_inputs(args.load * busyness, last_run), client.follow_runs()]
+                jobs += [client.add_inputs(args.load * busyness, is_loaded), client.follow_runs()]
                 if scenario.has_orders:
-                    jobs += [send_orders(client, scenario.rovers, last_run)]
+                    jobs += [send_orders(client, scenario.rovers, is_loaded)]
                 if args.flood and station.id % FLOODED_EVERY == FLOODED_EVERY - 1:
-                    jobs += [client.flood(args.flood, last_run)]
+                    jobs += [client.flood(args.flood, is_loaded)]
             if args.epoch and not any(it["type"] == "epoch" for it in log.earlier):
                 jobs += [announce(args.epoch, stations[0], log, clock)]
             tasks = [group.create_task(it) for it in jobs]

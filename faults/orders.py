@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 
 from .client import Client
@@ -13,7 +14,7 @@ ORDERS_A_RUN = 2
 OPEN = ("waiting", "carried")
 
 
-async def send_orders(client: Client, rovers: list[int], last_run: int) -> None:
+async def send_orders(client: Client, rovers: list[int], is_loaded: Callable[[], bool]) -> None:
     """Sends this rover's share of the orders, half of them to all. An order's text is its key."""
     station, draw = client.station, client.random
     own = [it for it in client.log.earlier if it.get("station") == station.id]
@@ -23,7 +24,7 @@ async def send_orders(client: Client, rovers: list[int], last_run: int) -> None:
     }
     while True:
         run = client.next_run
-        if run < last_run and draw.random() < ORDERS_A_RUN / len(rovers):
+        if is_loaded() and draw.random() < ORDERS_A_RUN / len(rovers):
             text = f"order {draw.getrandbits(64)}"
             addressees[text] = draw.choice((None, draw.choice(rovers)))
             client.note("order", text=text, to=addressees[text])
@@ -65,6 +66,7 @@ def judge_orders(
             is_due = text not in arrived or bool(rovers[sender].losses)
             verdict.require(is_due, "orders", sender, run, "carried again after it had arrived")
             carriers[text].add(run)
+    epochs = [it for it in record.events if it["type"] == "epoch"]
     last_status: dict[str, str] = {}
     for fate in (it for it in record.events if it["type"] == "order-fate"):
         text, sender, status, run = (
@@ -77,8 +79,11 @@ def judge_orders(
         if status in ("carried", "delivered"):
             verdict.require(run in carriers[text], "orders", sender, run, "is not in the run named")
         if status == "delivered":
-            addressees = rovers.values() if to is None else [rovers[to]]
-            lacking = sum(it.outcomes.get(run) == "aborted" for it in addressees)
+            retired = (
+                it for epoch in epochs if epoch["first_run"] <= run + 1 for it in epoch["retired"]
+            )
+            addressees = rovers.keys() - set(retired) if to is None else {to}
+            lacking = sum(rovers[it].outcomes.get(run) == "aborted" for it in addressees)
             is_true = lacking <= fate.get("unconfirmed", 0)
             verdict.require(is_true, "orders", sender, run, "never reached its addressee")
         elif status not in OPEN:

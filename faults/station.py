@@ -23,6 +23,7 @@ class Station:
         self.arguments = ["station", str(folder), "--channel", channel]
         self.stderr = stderr
         self.process: subprocess.Popen[bytes] | None = None
+        self.calls: set[object] = set()
 
     def schedule(self) -> str:
         identity = max(self.folder.glob("identity/epoch-*/station.json")).read_text()
@@ -41,12 +42,17 @@ class Station:
         if process:
             process.kill()
             await asyncio.to_thread(process.wait)
+        # Its last answers must be in the log before whatever follows its death.
+        under_way = set(self.calls)
+        while under_way & self.calls:
+            await asyncio.sleep(0.01)
 
     async def call(self, target: str, body: object = None) -> Line:
         """The answer's JSON, which has the key `error` if the station refused."""
         content = "" if body is None else json.dumps(body)
         method = "GET" if body is None else "POST"
         head = f"{method} {target} HTTP/1.1\r\nHost: station\r\nContent-Length: {len(content)}"
+        self.calls.add(call := object())
         try:
             async with asyncio.timeout(PATIENCE_S):
                 reader, writer = await asyncio.open_unix_connection(self.folder / "api.sock")
@@ -59,6 +65,8 @@ class Station:
             answer: Line = json.loads(text)
         except (OSError, ValueError) as error:
             raise NoAnswerError from error
+        finally:
+            self.calls.remove(call)
         if issued := re.search(r"\nFate-Key: (\S+)", headers, re.IGNORECASE):
             answer["fate_key"] = issued[1]
         return answer
