@@ -5,7 +5,9 @@ use serde_json::json;
 use crate::workbench::{STATIONS, Workbench, per_run};
 
 const DRIVING: &str =
-    "canyon --stations 40 --winding --post-layout random --moves 1 --move-reach 300";
+    "canyon --stations 40 --winding --fence none --post-layout random --moves 1 --move-reach 300";
+
+const FENCED: &str = "canyon --stations 30 --winding --post-layout random --moves 1";
 
 #[test]
 fn without_faults_both_backends_write_the_same_history_and_tap() {
@@ -17,6 +19,7 @@ fn without_faults_both_backends_write_the_same_history_and_tap() {
             "one-speaker",
         ),
         (DRIVING, "apertures"),
+        (FENCED, "cells"),
     ];
     for (mesh, schedule) in meshes {
         let bench = Workbench::generate(&format!("{mesh} --runs 2"));
@@ -25,13 +28,25 @@ fn without_faults_both_backends_write_the_same_history_and_tap() {
             let settings = bench.read("mesh/scenario.toml");
             bench.write("mesh/scenario.toml", &format!("{settings}\n{rough}\n"));
         }
+        if schedule == "cells" {
+            // A radio that needs two slots to turn round.
+            let settings = bench.read("mesh/scenario.toml");
+            assert!(settings.contains("\"reference\""));
+            bench.write(
+                "mesh/scenario.toml",
+                &settings.replace("reference", "lr2021"),
+            );
+        }
         let [simulated, real] = ["simulate", "cluster"]
             .map(|it| bench.play(&format!("{it} --tap csv --schedule {schedule}"), it));
         assert_eq!(simulated["committed_runs"], 2);
         for key in [
             "slots_per_run",
             "air_seconds",
+            "deadline_seconds",
             "transmit_share",
+            "listen_seconds",
+            "relays",
             "full_power_seconds",
             "schedule",
         ] {

@@ -103,6 +103,7 @@ fn replay(
     let (mut node, mut plan, mut frame) =
         (node.clone(), Plan::default(), vec![0; timing.frame_len]);
     let mut planner = match &setup.site {
+        _ if setup.fleet.fence().is_some() => Planner::cells(&setup.fleet, id),
         Some(site) => Planner::apertures(class, id, setup.fleet.roles()[usize::from(id)], site),
         None => Planner::new(class, id),
     };
@@ -112,7 +113,8 @@ fn replay(
         heard.iter().peekable(),
     );
     for block in 0..=timing.blocks_per_run() {
-        let start = block * timing.block_slots;
+        let layout = (block < timing.blocks_per_run()).then(|| timing.block(block));
+        let start = layout.map_or(timing.slots_per_run, |it| it.first_slot);
         advances.time(|| {
             _ = node.advance(Time::At {
                 run: RUN,
@@ -122,15 +124,15 @@ fn replay(
         while node.poll_write().is_some() {
             node.written(true);
         }
-        if block == timing.blocks_per_run() {
+        let Some(layout) = layout else {
             break;
-        }
-        plans.time(|| planner.plan(block, Some(fix), &mut plan));
-        for slot in start..start + timing.block_slots {
+        };
+        plans.time(|| planner.plan_cued(block, Some(fix), node.cues().as_ref(), &mut plan));
+        for slot in start..layout.end_slot() {
             if let Some((_, bytes)) = heard.next_if(|it| it.0 == slot) {
                 hears.time(|| node.hear(slot, bytes));
             } else if plan.speak.binary_search(&((slot - start) as u32)).is_ok() {
-                frames.time(|| node.frame(slot, &mut frame));
+                frames.time(|| node.frame(slot, &mut frame[..layout.frame_len]));
             }
         }
     }

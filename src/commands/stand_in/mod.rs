@@ -28,7 +28,7 @@ use steer::Steer;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Run a few censuses on real processes: 800 rovers that drive and crash, and their fence
+    /// Run a few censuses on real processes: 800 rovers and their relays, some of which crash
     Demo(DemoOptions),
     /// Play a scenario on a channel process and one process for each station
     Cluster(ClusterOptions),
