@@ -18,7 +18,7 @@ pub fn metres(text: &str) -> Result<f64, &'static str> {
 
 /// Parses a schedule's name.
 pub fn schedule_parser() -> impl TypedValueParser<Value = ScheduleKind> {
-    PossibleValuesParser::new(["apertures", "one-speaker", "aloha"])
+    PossibleValuesParser::new(["cells", "apertures", "one-speaker", "aloha"])
         .try_map(|name| serde_json::from_value(name.into()))
 }
 

@@ -169,8 +169,8 @@ fn the_demo_leaves_nothing_behind_whether_it_ends_or_is_interrupted() {
     }
     assert_eq!((entries(), children(&bench)), (1, vec![]));
 
-    let launcher = Running::start(&bench, "demo --stations 20 --pace 1000");
-    assert_eq!((entries(), children(&bench).len()), (3, 20 + 8 + 1));
+    let launcher = Running::start(&bench, "demo --stations 20 --fence none --pace 1000");
+    assert_eq!((entries(), children(&bench).len()), (3, 20 + 1));
     assert_eq!(launcher.end(Signal::INT).code(), Some(2));
     assert_eq!((entries(), children(&bench)), (2, vec![]));
 }

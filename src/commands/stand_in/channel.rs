@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use const_hex::FromHex;
+use quiet_mesh_core::Role;
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::Survey;
@@ -66,6 +67,7 @@ impl ChannelOptions {
         let defaults = Config::new(scenario.mesh(), &self.dir);
         let config = Config {
             post_ids: scenario.posts.iter().map(|post| post.id).collect(),
+            retired: scenario.ids_of(Role::Retired),
             listen: self.listen,
             shards: self.shards,
             shard: self.shard.unwrap_or(0),

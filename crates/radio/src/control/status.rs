@@ -33,7 +33,7 @@ pub struct ChannelStatus {
     pub tcp: SocketAddr,
     /// How many stations are connected, the unresponsive among them.
     pub attached: usize,
-    /// The stations that are not connected.
+    /// The stations that are not connected, apart from retired ones and other shards'.
     pub absent: Vec<StationId>,
     /// The stations that are connected, but stopped or not answering.
     pub unresponsive: Vec<StationId>,

@@ -118,9 +118,9 @@ impl PlayReport {
             ("per_run", json!(runs)),
         ];
         extra.extend(figures.map(|(key, value)| (key.to_owned(), value)));
-        if let Some(fence) = scenario.class.fence {
+        if let Some(fence) = experiment.setup.fleet.fence() {
             let figures = json!({
-                "count": fence.relays,
+                "count": fence.shape().relays,
                 "transmit_seconds": seconds(relays, relays.transmit),
                 "listen_seconds": seconds(relays, relays.listen),
                 "full_power_seconds": seconds(relays, relays.full_power),

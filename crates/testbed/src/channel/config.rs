@@ -2,6 +2,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use quiet_mesh_core::StationId;
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::Mesh;
@@ -12,6 +13,8 @@ use quiet_mesh_sim::air::{Medium, TapOptions};
 pub struct Config {
     /// Where the stations and posts are.
     pub mesh: Mesh,
+    /// The ids that no station is expected under.
+    pub retired: Vec<StationId>,
     /// What the tap calls each of the mesh's posts.
     pub post_ids: Vec<u32>,
     /// The folder for the sockets and the clock's mark.
@@ -45,6 +48,7 @@ impl Config {
         Config {
             post_ids: (0..).take(mesh.posts.len()).collect(),
             mesh,
+            retired: Vec::new(),
             dir: dir.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             shards: Vec::new(),

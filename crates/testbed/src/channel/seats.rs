@@ -51,6 +51,8 @@ pub(crate) struct Seat {
     pub connection: Option<Connection>,
     pub presence: Presence,
     pub planning: Planning,
+    /// Whether the scenario has no station under this id, though a later epoch may.
+    is_retired: bool,
     /// The process that attached last.
     pub boot: Option<u64>,
     /// Its id, if it runs on this machine.
@@ -79,6 +81,10 @@ pub(crate) struct Seat {
 }
 
 impl Seat {
+    pub fn is_missing(&self) -> bool {
+        self.presence == Presence::Absent && !self.is_retired
+    }
+
     pub fn is_on_air(&self) -> bool {
         matches!(self.presence, Presence::Present | Presence::Late)
     }
@@ -128,13 +134,17 @@ pub(crate) struct Seats {
 }
 
 impl Seats {
-    pub fn new(territory: &Territory) -> Self {
+    pub fn new(territory: &Territory, retired: &[StationId]) -> Self {
+        let seat = |id| Seat {
+            is_retired: retired.contains(&(id as StationId)),
+            ..Seat::default()
+        };
         let stations = territory.of_station.len();
         Seats {
             own: (0..stations as StationId)
                 .filter(|&id| territory.has(id))
                 .collect(),
-            seats: (0..stations).map(|_| Seat::default()).collect(),
+            seats: (0..stations).map(seat).collect(),
             to_flush: Vec::new(),
             now: Instant::now(),
         }

@@ -112,9 +112,13 @@ impl Channel {
         self.tcp_address
     }
 
-    /// How many stations it serves.
+    /// How many stations it waits for.
     pub fn stations(&self) -> usize {
-        self.conductor.seats.own.len()
+        self.conductor
+            .seats
+            .iter()
+            .filter(|it| it.is_missing())
+            .count()
     }
 
     /// Plays the air until a controller says to stop.

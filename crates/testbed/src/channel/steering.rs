@@ -142,7 +142,6 @@ fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
             .filter(|&id| test(&seats[id]))
             .collect()
     };
-    let absent = those(|seat| seat.presence == Presence::Absent);
     let since_epoch = conductor.time_set.duration_since(SystemTime::UNIX_EPOCH);
     ChannelStatus {
         clock: conductor.clock,
@@ -152,8 +151,8 @@ fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
         held: conductor.is_held(),
         timing: conductor.fleet.map(|fleet| fleet.timing),
         tcp,
-        attached: seats.own.len() - absent.len(),
-        absent,
+        attached: those(|seat| seat.presence != Presence::Absent).len(),
+        absent: those(Seat::is_missing),
         unresponsive: those(|seat| seat.presence != Presence::Absent && !seat.is_on_air()),
         absent_shards: conductor.peers.absent().collect(),
         refusals: conductor.refusals.0.clone(),

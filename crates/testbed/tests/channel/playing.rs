@@ -86,10 +86,11 @@ fn cuts_and_moves_start_at_the_held_block() {
 fn the_clock_starts_by_itself_once_the_roster_is_full() {
     let dir = tempfile::tempdir().unwrap();
     let mut config = config(dir.path());
-    config.hold = false;
+    (config.hold, config.retired) = (false, vec![1]);
     let mut channel = Running::start(&config);
-    let mut stations: Vec<Station> = (1..STATIONS).map(|id| station(&config, id)).collect();
-    channel.await_stations(&everyone()[1..]);
+    let mut stations: Vec<Station> = (2..STATIONS).map(|id| station(&config, id)).collect();
+    channel.await_stations(&everyone()[2..]);
+    assert_eq!(channel.control.status().unwrap().absent, [0]);
     let started = channel
         .control
         .wait_until(at(0, 0), Duration::from_millis(200));

@@ -127,7 +127,7 @@ impl Conductor {
     /// virtual clock does not race on through an empty mesh.
     fn waits_for_stations(&mut self) -> bool {
         if self.mustering {
-            let lacks_any = self.seats.iter().any(|seat| seat.connection.is_none());
+            let lacks_any = self.seats.iter().any(Seat::is_missing);
             self.mustering = (lacks_any || self.peers.absent().next().is_some())
                 && self.seats.now - self.last_newcomer < self.patience;
         }

@@ -85,7 +85,7 @@ impl Conductor {
             time: folder.mark(),
             time_set: SystemTime::now(),
             hold: config.hold.then_some(Time::BeforeFirstRun),
-            seats: Seats::new(&territory),
+            seats: Seats::new(&territory, &config.retired),
             flow: Flow::new(stations),
             medium: Medium::with_loss_key(config.mesh.clone(), config.loss_key),
             recorder: Recorder::new(config, &territory),
