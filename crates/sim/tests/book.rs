@@ -22,7 +22,7 @@ fn on_every_schedule(history: impl Fn(&mut Sim)) {
             .scenario;
         scenario.algorithms = ["census", "sites", "orders:64"].map(str::to_owned).into();
         match schedule {
-            Cells => _ = scenario.lay_fence(FenceLayout::Sides).unwrap(),
+            Cells => scenario.lay_fence(FenceLayout::Sides).unwrap(),
             _ => scenario.class.schedule = schedule,
         }
         let algorithm = scenario.algorithm(&Catalog::default()).unwrap();
