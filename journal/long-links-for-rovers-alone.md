@@ -94,3 +94,5 @@ same 72, and 36 on new seeds all committed. I landed it before its audit had fin
 A speaker 35 m short of a corner shows its own edge. It left again, and for long links an aperture's ends are square to the line instead, which costs two points.
 
 Moving the vote from 57% of the run to 72% mended the runs whose last entries were late. Moving the rank slot changed nothing.
+
+As it stands (`3443440`), 36 runs on new seeds made every owed commit, and 98.2% over links of any length. One of the 72 older runs still aborts with square ends. Hiding is 80% (92%).
