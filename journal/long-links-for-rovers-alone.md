@@ -96,3 +96,7 @@ A speaker 35 m short of a corner shows its own edge. It left again, and for long
 Moving the vote from 57% of the run to 72% mended the runs whose last entries were late. Moving the rank slot changed nothing.
 
 As it stands (`3443440`), 36 runs on new seeds made every owed commit, and 98.2% over links of any length. One of the 72 older runs still aborts with square ends. Hiding is 80% (92%).
+
+That is nine points worse than the rows above led me to expect. The throw of 1.05, square ends, dropped covers and a run twice as long were never audited together before,
+and I have not found which interaction it is. So the longer throw in bends was blamed for more than its share: it was not audited against this. A throw of 1.02 with facing
+ends scored 69.5, and with 1.03 it made 96% in 35 s. The last points of commits are the dearest.
