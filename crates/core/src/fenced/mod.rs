@@ -16,6 +16,8 @@ mod roll;
 mod seats;
 mod speak;
 mod spread;
+#[cfg(test)]
+mod tests;
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;
