@@ -100,7 +100,6 @@ impl CellSchedule {
         if !cues.contends && cues.seats.is_empty() {
             return;
         }
-        let mut rests = false;
         let mut cells = vec![None; self.map.colours()];
         for (listener, range) in cues.cells(&self.map, fix).unwrap_or_default() {
             let colour = self.map.colour(listener).expect("a listener has a colour");
@@ -113,12 +112,7 @@ impl CellSchedule {
             };
             let mut seats = cues.seats.iter().filter(|it| it.listener == *listener);
             let speaks = match slot {
-                CellSlot::Contest { round } => {
-                    let speaks = cues.contends && !rests && coins[round] < levels[round];
-                    // Few speak at a low level, so it has likely been heard, and leaves the block to others.
-                    rests |= speaks && levels[round] < u32::MAX / 10;
-                    speaks
-                }
+                CellSlot::Contest { round } => cues.contends && coins[round] < levels[round],
                 CellSlot::Poll { pair, .. } => seats.any(|seat| match draft.block.kind {
                     PhaseKind::Parcels => seat.has_parcels,
                     _ => seat.number == pair,
