@@ -127,7 +127,7 @@ impl Spread {
             None if self.blob.is_whole() => (draw >> 32) as usize % generations,
             None => progress.saturating_sub(1) / GENERATION,
         };
-        let share = |generation| self.blob.piece_for(generation, &gaps, draw);
+        let share = |generation| self.blob.share_for(generation, &gaps, draw);
         Some((
             self.blob.gap(draw),
             (generation..generations).find_map(share)?,

@@ -223,20 +223,6 @@ impl Blob {
         })
     }
 
-    /// One piece of `generation`, that as many of `gaps` as possible lack.
-    pub fn piece_for(&self, generation: usize, gaps: &[Gap], draw: u64) -> Option<Share> {
-        let worth = |&(&index, row): &(&usize, &Combination)| {
-            let gaps = gaps.iter().filter(|it| it.generation == generation);
-            let filled = gaps.filter(|gap| gap.is_filled_by(row.pieces)).count();
-            (
-                filled,
-                Some(index) == self.newest && !self.is_whole(),
-                mix(draw, index as u64),
-            )
-        };
-        self.row(*self.generation(generation).max_by_key(worth)?.0)
-    }
-
     /// Starts again, having found something false.
     pub fn reject(&mut self) {
         *self = Blob {
