@@ -28,7 +28,7 @@ use crate::commands::terminal::{counted, print, warned};
 /// The options of `plan`.
 #[derive(Debug, clap::Args)]
 pub struct PlanOptions {
-    /// A scenario folder, or a CSV or GeoJSON file of positions
+    /// A scenario folder, or a CSV, GeoJSON or GPX file of positions
     scenario: PathBuf,
     /// How far a radio is heard; needed with a file of positions
     #[arg(long, value_name = "METRES", value_parser = metres)]
@@ -36,9 +36,12 @@ pub struct PlanOptions {
     /// With a file of positions: links as CSV, an edge list or NetJSON, in place of distance
     #[arg(long, value_name = "FILE")]
     links: Option<PathBuf>,
-    /// With a file of positions: the canyon's centre lines as CSV or GeoJSON [default: a proposal]
+    /// With a file of positions: the canyon's centre lines as CSV, GeoJSON or GPX [default: a proposal]
     #[arg(long, value_name = "FILE")]
     ground: Option<PathBuf>,
+    /// How wide the floor is along those lines [default: their width_m, or what holds the rovers]
+    #[arg(long, value_name = "METRES", value_parser = metres, requires = "ground")]
+    floor_width: Option<f64>,
     /// How much the terrain varies a link's range, such as 0.15; sets the covers' back-off
     #[arg(long, value_name = "SHARE", value_parser = share)]
     shadowing: Option<f64>,
@@ -172,7 +175,7 @@ impl PlanOptions {
             return Survey::of_positions(
                 path,
                 self.links.as_deref(),
-                self.ground.as_deref(),
+                self.ground.as_deref().map(|it| (it, self.floor_width)),
                 range_m,
             );
         }

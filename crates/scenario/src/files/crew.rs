@@ -11,7 +11,7 @@ use gpx::{Gpx, GpxVersion, Route, Waypoint};
 use quiet_mesh_core::{MAX_STATIONS, Place, Role, StationId};
 use serde::Serialize;
 
-use super::frame::{LAT, LON, X, Y};
+use super::frame::{EAST_WEST, LAT, LON, NORTH_SOUTH, X, Y};
 use super::roster::{DUTIES, DUTY, ID, NAME, label};
 use super::table::{Column, Row, Schema};
 use super::text::{self, quote};
@@ -21,7 +21,19 @@ use crate::{FenceDuty, Located, Scenario, Station, Stop, Survey};
 /// Written for the crew, and of no use on the way back.
 const NOTES: [Column; 2] = [Column::plain(&["order"]), Column::plain(&["tolerance_m"])];
 const BUILT: Schema = Schema::new(
-    &[ID, NAME, DUTY, X, Y, LAT, LON, NOTES[0], NOTES[1]],
+    &[
+        ID,
+        NAME,
+        DUTY,
+        X,
+        Y,
+        LAT,
+        LON,
+        NORTH_SOUTH,
+        EAST_WEST,
+        NOTES[0],
+        NOTES[1],
+    ],
     MAX_STATIONS,
     "relays",
 );

@@ -7,6 +7,7 @@ use quiet_mesh_core::{Origin, Place};
 use serde::Serialize;
 
 use super::table::{Column, Row, Table};
+use super::text::quote;
 
 pub(super) const X: Column = Column::decimal(&["x_m", "x", "easting", "easting_m", "east_m"]);
 pub(super) const Y: Column = Column::decimal(&["y_m", "y", "northing", "northing_m", "north_m"]);
@@ -20,6 +21,11 @@ pub(super) const LON: Column = Column::decimal(&[
     "lon_deg",
     "longitude_deg",
 ]);
+/// The hemispheres of degrees that have no sign.
+pub(super) const NORTH_SOUTH: Column = Column::plain(&["north_south", "ns", "lat_ref"]);
+pub(super) const EAST_WEST: Column = Column::plain(&["east_west", "ew", "lon_ref"]);
+const NORTH_OR_SOUTH: &[(&str, f64)] = &[("N", 1.0), ("S", -1.0), ("north", 1.0), ("south", -1.0)];
+const EAST_OR_WEST: &[(&str, f64)] = &[("E", 1.0), ("W", -1.0), ("east", 1.0), ("west", -1.0)];
 /// The line that a point is on.
 pub(super) const LINE: Column = Column::plain(&["line", "line_id", "branch"]);
 
@@ -68,6 +74,7 @@ impl Frame {
         match self.origin {
             Some(origin) if has_degrees(table) || !(has_metres || self.takes_metres) => {
                 table.require(&[LAT, LON])?;
+                check_hemispheres(table)?;
                 let place = |row: Row| {
                     let [lat, lon] = lat_lon(row)?;
                     origin.place(lat, lon).map_err(|why| row.error(LAT, why))
@@ -100,7 +107,7 @@ impl Frame {
                 "0, 0 is over 500 km from all the others; is it a missing fix?",
             ));
         }
-        if !table.heading(X).ends_with('m') && self.is_heap(&places) {
+        if !table.heading(X).ends_with('m') && self.heap_spacing_m(&places).is_some() {
             return Err(table.error(
                 "as metres these positions are one heap, so they look like degrees or kilometres; \
                  call the columns `lon` and `lat`, or give metres in `x_m` and `y_m`",
@@ -109,8 +116,9 @@ impl Frame {
         Ok(places)
     }
 
-    /// Whether places lie as close as degrees or kilometres would. A few bad fixes change nothing.
-    pub(super) fn is_heap(self, places: &[Place]) -> bool {
+    /// How far apart most places are, if they lie as close as degrees or kilometres would. A few
+    /// bad fixes change nothing.
+    pub(super) fn heap_spacing_m(self, places: &[Place]) -> Option<f64> {
         let nearest_m = |from: &Place| {
             let distances = places.iter().map(|to| to.distance(*from));
             distances
@@ -118,17 +126,29 @@ impl Frame {
                 .fold(f64::INFINITY, f64::min)
         };
         let sample = places.iter().step_by(places.len() / HEAP_SAMPLES + 1);
-        places.len() > 1 && median(sample.map(nearest_m).collect()) < HEAP_SPACING * self.range_m
+        let spacing_m = median(sample.map(nearest_m).collect());
+        let middle = middle(places);
+        let spread_m = median(places.iter().map(|it| it.distance(middle)).collect());
+        (places.len() > 1 && spacing_m < HEAP_SPACING * self.range_m && spread_m < self.range_m)
+            .then_some(spacing_m)
+    }
+
+    pub(super) fn locate(self, place: Place) -> Located {
+        Located::new(place, self.origin)
+    }
+}
+
+fn middle(places: &[Place]) -> Place {
+    let along = |axis: fn(&Place) -> f64| median(places.iter().map(axis).collect());
+    Place {
+        x_m: along(|it| it.x_m),
+        y_m: along(|it| it.y_m),
     }
 }
 
 /// How many places are exactly alike, if that is most of them.
 pub(super) fn largest_pile(places: &[Place]) -> Option<usize> {
-    let middle = |axis: fn(&Place) -> f64| median(places.iter().map(axis).collect());
-    let spot = Place {
-        x_m: middle(|it| it.x_m),
-        y_m: middle(|it| it.y_m),
-    };
+    let spot = middle(places);
     let count = places.iter().filter(|&&it| it == spot).count();
     (count > 1 && 2 * count > places.len()).then_some(count)
 }
@@ -150,19 +170,58 @@ fn has_degrees(table: &Table) -> bool {
     table.rows().any(filled)
 }
 
+/// Refuses unsigned degrees beside a column of hemispheres under a heading that is not known. It
+/// may as well tell a river's banks apart, so it cannot simply be read.
+fn check_hemispheres(table: &Table) -> Result<()> {
+    for (degrees, column, words) in [
+        (LAT, NORTH_SOUTH, NORTH_OR_SOUTH),
+        (LON, EAST_WEST, EAST_OR_WEST),
+    ] {
+        let sign = |text: &str| {
+            words
+                .iter()
+                .find(|it| it.0.eq_ignore_ascii_case(text))
+                .map(|it| it.1)
+        };
+        let is_signed = table
+            .rows()
+            .any(|row| row.text(degrees).starts_with(['-', '−']));
+        let flips = |cells: &[&str]| {
+            cells.iter().all(|it| sign(it).is_some())
+                && cells.iter().any(|it| sign(it) == Some(-1.0))
+        };
+        if let Some((heading, _)) = table
+            .unread()
+            .find(|it| !is_signed && !table.has(column) && flips(&it.1))
+        {
+            return Err(table.error(format!(
+                "the column {} seems to give the hemisphere; rename it `{}`, or `notes` to have it skipped",
+                quote(heading),
+                column.name()
+            )));
+        }
+    }
+    Ok(())
+}
+
 fn lat_lon(row: Row) -> Result<[f64; 2]> {
-    let is_metres = |column| {
-        row.text(column)
-            .parse()
-            .is_ok_and(|it: f64| it.abs() > 360.0)
-    };
-    if is_metres(LAT) && is_metres(LON) {
-        let advice = "this looks like projected metres; export the file in WGS 84 (EPSG:4326)";
+    if row.number(LAT, f64::MIN, f64::MAX)?.abs() > 360.0 {
+        let advice = "this is not degrees, but perhaps projected metres, NMEA's ddmm.mm or degrees times 1e7; \
+                      export decimal degrees in WGS 84 (EPSG:4326)";
         return Err(row.error(LAT, advice));
     }
+    let signed = |degrees, most: f64, hemisphere, words| {
+        let value = row.number(degrees, -most, most)?;
+        match row.optional(hemisphere, |it| row.keyword(it, words))? {
+            Some(sign) if value < 0.0 && sign > 0.0 => {
+                Err(row.error(hemisphere, format!("this contradicts the sign of {value}")))
+            }
+            sign => Ok(sign.map_or(value, |it| value.copysign(it))),
+        }
+    };
     Ok([
-        row.number(LAT, -90.0, 90.0)?,
-        row.number(LON, -180.0, 180.0)?,
+        signed(LAT, 90.0, NORTH_SOUTH, NORTH_OR_SOUTH)?,
+        signed(LON, 180.0, EAST_WEST, EAST_OR_WEST)?,
     ])
 }
 

@@ -1,30 +1,104 @@
 //! The table of a ground's centre lines.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
 use quiet_mesh_core::{Ground, GroundPoint, Role};
 
 use super::Reader;
-use super::frame::{LAT, LINE, LON, X, Y};
-use super::geojson::Shapes;
+use super::frame::{EAST_WEST, LAT, LINE, LON, NORTH_SOUTH, X, Y};
 use super::roster::{self, Roster};
-use super::table::{Column, Schema};
+use super::shapes::Shapes;
+use super::table::{Column, Row, Schema, Table};
 use super::text::quote;
 
-const WIDTH: Column = Column::decimal(&["width_m", "width", "floor_width_m", "floor_width"]);
-const SCHEMA: Schema = Schema::new(&[LINE, X, Y, LAT, LON, WIDTH], 100_000, "points");
+const WIDTH: Column = Column::decimal(&["width_m", "floor_width_m", "floor_width", "width"]);
+const SCHEMA: Schema = Schema::new(
+    &[LINE, X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST, WIDTH],
+    100_000,
+    "points",
+);
 const MAX_WIDTH_M: f64 = 100_000.0;
+/// A width is public, so one that comes from the rovers is rounded up to this share of a range.
+const WIDTH_STEP: f64 = 0.2;
+/// A step is suspect if it is over a range, and this many times as long as the short ones.
+const LONG_STEP: f64 = 15.0;
+
+/// Where the floor's width comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Width {
+    /// The file, which must give it.
+    Stated,
+    /// The user, in metres.
+    Given(f64),
+    /// The file if it gives the floor's, or else the rovers.
+    StatedOrFitted,
+}
 
 /// Reads the points of each line in order. With no `line` column they are all one.
-pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster) -> Result<Ground> {
+pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) -> Result<Ground> {
     let frame = roster.frame;
-    let in_metres = frame.origin.is_none();
-    let table = reader.shapes(path, SCHEMA, Shapes::Lines { in_metres })?;
-    let places = frame.places(&table)?;
-    table.require(&[WIDTH])?;
-    let rows: Vec<_> = table.rows().zip(places).collect();
+    let table = reader.shapes(path, SCHEMA, Shapes::Lines, frame.origin.is_none())?;
+    let rovers = roster.stations.iter().filter(|it| it.role == Role::Rover);
+    let distances_m =
+        |ground: &Ground| Vec::from_iter(rovers.clone().map(|it| ground.distance_m(it.place)));
+    let with_width = |width_m: &dyn Fn(Row) -> Result<f64>| {
+        let ground = Ground {
+            lines: joined(lines(&table, roster, width_m)?),
+        };
+        ground
+            .validate()
+            .map_err(|why| anyhow!("{}: {why}", path.display()))?;
+        anyhow::Ok(ground)
+    };
+    let stated = || with_width(&|row| row.number(WIDTH, 1.0, MAX_WIDTH_M));
+    let ground = match width {
+        Width::Given(width_m) => with_width(&|_| Ok(width_m))?,
+        // On a map, a bare `width` is often that of the water.
+        Width::StatedOrFitted if matches!(&*table.heading(WIDTH), "" | "width") => match stated() {
+            Ok(ground) if distances_m(&ground).iter().all(|&it| it == 0.0) => ground,
+            _ => {
+                let offsets_m = distances_m(&with_width(&|_| Ok(1.0))?).into_iter();
+                let farthest_m = offsets_m
+                    .filter(|&it| it <= frame.range_m)
+                    .fold(0.0, f64::max);
+                let step_m = WIDTH_STEP * frame.range_m;
+                let width_m = ((2.0 * farthest_m + 1.0) / step_m).ceil() * step_m;
+                reader.warn(path, &format!(
+                    "there is no `width_m`, nor a `width` that holds the rovers, so the floor is taken as \
+                     {width_m:.0} m wide, which does; --floor-width METRES gives its true width"
+                ));
+                with_width(&|_| Ok(width_m))?
+            }
+        },
+        _ => table.require(&[WIDTH]).and_then(|()| stated())?,
+    };
+    let far = distances_m(&ground)
+        .iter()
+        .filter(|&&it| it > frame.range_m)
+        .count();
+    ensure!(
+        2 * far <= rovers.count(),
+        "{}: {far} rovers are out of range of this floor; are its units and axes those of the stations, and is it wide enough?",
+        path.display()
+    );
+    if let Some([from, to]) = long_step(&ground, frame.range_m) {
+        let km = from.place.distance(to.place) / 1e3;
+        let [from, to] = [from, to].map(|it| frame.locate(it.place));
+        reader.warn(path, &format!(
+            "the floor goes {km:.1} km in one step, from {from} to {to}; is one a stray point, or do two lines lack a `line` column?"
+        ));
+    }
+    Ok(ground)
+}
+
+fn lines(
+    table: &Table,
+    roster: &Roster,
+    width_m: &dyn Fn(Row) -> Result<f64>,
+) -> Result<Vec<Vec<GroundPoint>>> {
+    let rows: Vec<_> = table.rows().zip(roster.frame.places(table)?).collect();
     let (mut lines, mut seen) = (Vec::new(), HashSet::new());
     for rows in rows.chunk_by(|a, b| roster::label(a.0.text(LINE)) == roster::label(b.0.text(LINE)))
     {
@@ -45,25 +119,55 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster) -> Result<Grou
         }
         let mut line = Vec::new();
         for &(row, place) in rows {
-            let width_m = row.number(WIDTH, 1.0, MAX_WIDTH_M)?;
-            line.push(GroundPoint { place, width_m });
+            line.push(GroundPoint {
+                place,
+                width_m: width_m(row)?,
+            });
         }
         line.dedup_by_key(|point| point.place);
         lines.push(line);
     }
-    let ground = Ground { lines };
-    ground
-        .validate()
-        .map_err(|why| anyhow!("{}: {why}", path.display()))?;
-    let rovers = roster.stations.iter().filter(|it| it.role == Role::Rover);
-    let far = rovers
-        .clone()
-        .filter(|it| ground.distance_m(it.place) > frame.range_m)
-        .count();
-    ensure!(
-        2 * far <= rovers.count(),
-        "{}: {far} rovers are out of range of this floor; are its units and axes those of the stations?",
-        path.display()
-    );
-    Ok(ground)
+    Ok(lines)
+}
+
+/// Makes one line of pieces wherever exactly two ends meet, in whatever order and direction.
+fn joined(mut pieces: Vec<Vec<GroundPoint>>) -> Vec<Vec<GroundPoint>> {
+    let spot = |it: &GroundPoint| [it.place.x_m, it.place.y_m].map(|it| it.round() as i64);
+    let mut ends: HashMap<_, Vec<usize>> = HashMap::new();
+    for (index, piece) in pieces.iter().enumerate() {
+        for end in [&piece[0], &piece[piece.len() - 1]] {
+            ends.entry(spot(end)).or_default().push(index);
+        }
+    }
+    for index in 0..pieces.len() {
+        let mut line = std::mem::take(&mut pieces[index]);
+        for _each_end in 0..2 {
+            while let Some(end) = line.last().map(spot)
+                && let Some(pair @ [_, _]) = ends.get(&end).map(Vec::as_slice)
+                && let Some(&next) = pair.iter().find(|&&it| !pieces[it].is_empty())
+            {
+                let mut next = std::mem::take(&mut pieces[next]);
+                if spot(&next[0]) != end {
+                    next.reverse();
+                }
+                let joint = line.len() - 1;
+                line[joint].width_m = line[joint].width_m.max(next[0].width_m);
+                line.extend(&next[1..]);
+            }
+            line.reverse();
+        }
+        pieces[index] = line;
+    }
+    pieces.retain(|it| !it.is_empty());
+    pieces
+}
+
+/// The longest step of a ground, if it is out of keeping with the others.
+fn long_step(ground: &Ground, range_m: f64) -> Option<[GroundPoint; 2]> {
+    let length_m = |step: &[GroundPoint; 2]| step[0].place.distance(step[1].place);
+    let steps = ground.lines.iter().flat_map(|line| line.windows(2));
+    let mut steps: Vec<_> = steps.map(|it| [it[0], it[1]]).collect();
+    steps.sort_by(|a, b| length_m(a).total_cmp(&length_m(b)));
+    let limit_m = range_m.max(LONG_STEP * length_m(&steps[steps.len() / 4]));
+    steps.pop().filter(|it| length_m(it) > limit_m)
 }

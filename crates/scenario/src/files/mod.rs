@@ -1,7 +1,7 @@
 //! A scenario as a folder of files.
 //!
 //! Every format is first read into a [`table::Table`], so one set of rules and messages serves
-//! CSV, GeoJSON, NetJSON and edge lists.
+//! CSV, GeoJSON, GPX, NetJSON and edge lists.
 
 mod crew;
 mod delimited;
@@ -17,6 +17,8 @@ mod numbers;
 mod roster;
 mod save;
 mod settings;
+mod shapes;
+mod summaries;
 mod table;
 mod text;
 
@@ -29,10 +31,11 @@ use quiet_mesh_core::{Catalog, Class, Place, ScheduleKind};
 use self::folder::Folder;
 use self::frame::Frame;
 pub use self::frame::{Located, degrees};
-use self::geojson::Shapes;
+use self::ground::Width;
 use self::roster::{Ids, Roster};
 pub use self::save::create_private;
 use self::settings::Settings;
+use self::shapes::Shapes;
 use self::table::{Schema, Table};
 use crate::{Measures, Scenario};
 
@@ -92,7 +95,7 @@ impl Survey {
         let stations = folder.require("stations", PLACE_FORMATS)?;
         let roster = settings.roster(&reader, &stations)?;
         let ground = folder.find("ground", PLACE_FORMATS)?;
-        let ground = ground.map(|path| ground::read(&reader, &path, &roster));
+        let ground = ground.map(|path| ground::read(&reader, &path, &roster, Width::Stated));
         let mut scenario = settings.scenario(&roster, &stations, ground.transpose()?)?;
         let polygons = |stem| match folder.find(stem, PLACE_FORMATS)? {
             Some(path) => roster::polygons(&reader, &path, roster.frame),
@@ -138,12 +141,13 @@ impl Survey {
         Ok(reader.finish(scenario, &roster))
     }
 
-    /// Reads a file of positions, and perhaps one of links and one of a ground. The class is the tightest that holds
-    /// the mesh. An id of N or more takes a free number, and is kept as a name.
+    /// Reads a file of positions, and perhaps one of links and one of a ground, with or without
+    /// the floor's width. The class is the tightest that holds the mesh.
+    /// An id of N or more takes a free number, and is kept as a name.
     pub fn of_positions(
         path: &Path,
         links: Option<&Path>,
-        ground: Option<&Path>,
+        ground: Option<(&Path, Option<f64>)>,
         range_m: f64,
     ) -> Result<Self> {
         ensure!(
@@ -161,7 +165,14 @@ impl Survey {
         scenario.origin = roster.frame.origin;
         scenario.set_ground(
             ground
-                .map(|it| ground::read(&reader, it, &roster))
+                .map(|(path, width_m)| {
+                    ground::read(
+                        &reader,
+                        path,
+                        &roster,
+                        width_m.map_or(Width::StatedOrFitted, Width::Given),
+                    )
+                })
                 .transpose()?,
         );
         scenario.class = Measures::of(&scenario).tightest(&scenario.class);
@@ -178,7 +189,7 @@ impl Survey {
 }
 
 const TABLE_FORMATS: &[&str] = &["csv", "tsv"];
-const PLACE_FORMATS: &[&str] = &["csv", "tsv", "geojson", "json"];
+const PLACE_FORMATS: &[&str] = &["csv", "tsv", "geojson", "json", "gpx"];
 const LINK_FORMATS: &[&str] = &["csv", "tsv", "txt", "edgelist", "json", "netjson"];
 
 /// Reads tables and keeps the warnings.
@@ -188,15 +199,28 @@ struct Reader {
 }
 
 impl Reader {
-    /// Reads a CSV file, or a GeoJSON file of points.
+    /// Reads a CSV file, or the points of a GeoJSON or GPX file.
     fn table(&self, path: &Path, schema: Schema) -> Result<Table> {
-        self.shapes(path, schema, Shapes::Points)
+        self.shapes(path, schema, Shapes::Points, false)
     }
 
-    fn shapes(&self, path: &Path, schema: Schema, wanted: Shapes) -> Result<Table> {
+    /// GeoJSON's coordinates are degrees, unless `in_metres`.
+    fn shapes(
+        &self,
+        path: &Path,
+        schema: Schema,
+        wanted: Shapes,
+        in_metres: bool,
+    ) -> Result<Table> {
         let text = text::read(path, schema.max_rows)?;
+        let rows =
+            |in_metres, features| shapes::rows(self, path, schema, (wanted, in_metres), features);
         let cells = match text::extension(path).as_str() {
-            "geojson" | "json" | "netjson" => geojson::features(path, &text, schema, wanted)?,
+            "geojson" | "json" | "netjson" => rows(
+                in_metres,
+                geojson::features(path, &text, schema, in_metres)?,
+            )?,
+            "gpx" => rows(false, shapes::of_gpx(path, &text, wanted)?)?,
             _ => delimited::csv(path, &text, schema)?,
         };
         Table::new(self, path, schema, cells)

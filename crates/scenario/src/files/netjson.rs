@@ -27,6 +27,7 @@ struct Document<'a> {
 struct Node {
     id: Value,
     label: Option<String>,
+    local_addresses: Option<Vec<Value>>,
 }
 
 #[derive(Deserialize)]
@@ -38,7 +39,8 @@ struct Edge {
     others: Properties,
 }
 
-/// A row for each link of a NetJSON graph. A node whose id is no station's goes by its label.
+/// A row for each link of a NetJSON graph. A node is the station that its id names, or else its
+/// label or another of its addresses, and a link may call it by any address.
 pub(super) fn network_graph(
     reader: &Reader,
     path: &Path,
@@ -52,11 +54,27 @@ pub(super) fn network_graph(
             path.display()
         );
     };
-    let labels: HashMap<String, String> = (graph.nodes.into_iter())
-        .filter_map(|node| Some((cell(&node.id), node.label?)))
-        .filter(|(id, _)| !is_station(id))
-        .collect();
-    let edges = items::<Edge>(path, text, links)?;
+    let mut stations = HashMap::new();
+    for node in graph.nodes {
+        let others = node.local_addresses.unwrap_or_default();
+        let addresses = Vec::from_iter([&node.id].into_iter().chain(&others).map(cell));
+        let mut names = addresses[..1]
+            .iter()
+            .chain(&node.label)
+            .chain(&addresses[1..]);
+        if let Some(name) = names.find(|it| is_station(it)) {
+            stations.extend(addresses.iter().map(|it| (it.clone(), name.clone())));
+        }
+    }
+    let mut edges = items::<Edge>(path, text, links)?;
+    for end in edges
+        .iter_mut()
+        .flat_map(|(_, it)| [&mut it.source, &mut it.target])
+    {
+        if let Some(name) = stations.get(&cell(end)) {
+            *end = name.as_str().into();
+        }
+    }
     let losses = losses(reader, path, graph.metric.as_deref(), &edges)?;
     let mut rows = Vec::new();
     for (line, edge) in edges {
@@ -71,10 +89,7 @@ pub(super) fn network_graph(
                 .filter(|(key, _)| !key.starts_with("cost")),
         );
         row.extend(edge.properties.unwrap_or_default());
-        for (key, end) in [("a", edge.source), ("b", edge.target)] {
-            let label = labels.get(&cell(&end)).cloned();
-            row.insert(key.to_owned(), label.map_or(end, Value::String));
-        }
+        row.extend([("a".to_owned(), edge.source), ("b".to_owned(), edge.target)]);
         rows.push((line, row));
     }
     cells(path, rows)

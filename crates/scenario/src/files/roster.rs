@@ -6,11 +6,11 @@ use std::path::Path;
 use anyhow::Result;
 use quiet_mesh_core::{MAX_STATIONS, Origin, Place, Role, StationId};
 
-use super::frame::{Frame, LAT, LINE, LON, X, Y, largest_pile};
-use super::geojson::Shapes;
+use super::frame::{EAST_WEST, Frame, LAT, LINE, LON, NORTH_SOUTH, X, Y, largest_pile};
+use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
 use super::text::{fold, quote};
-use super::{Reader, numbers};
+use super::{Reader, numbers, summaries};
 use crate::{FenceDuty, Post, Station};
 
 pub(super) const ID: Column = Column::plain(&["id", "station_id", "rover_id", "station", "rover"]);
@@ -37,17 +37,23 @@ pub(super) const DUTIES: &[(&str, FenceDuty)] = &[
 pub(super) const FORMULA_SIGNS: [char; 5] = ['=', '+', '-', '@', '\''];
 
 const STATIONS: Schema = Schema::new(
-    &[ID, NAME, ROLE, DUTY, X, Y, LAT, LON],
+    &[ID, NAME, ROLE, DUTY, X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST],
     MAX_STATIONS,
     "stations",
 );
-const POSTS: Schema = Schema::new(&[POST_ID, NAME, X, Y, LAT, LON], 10_000, "posts");
-const CORNERS: Schema = Schema::new(&[ID, NAME, LINE, X, Y, LAT, LON], 10_000, "corners");
+const POSTS: Schema = Schema::new(
+    &[POST_ID, NAME, X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST],
+    10_000,
+    "posts",
+);
+const CORNERS: Schema = Schema::new(
+    &[ID, NAME, LINE, X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST],
+    10_000,
+    "corners",
+);
 
-/// What spreadsheets call the rows that they add.
-const SUMMARY_WORDS: &[&str] = &[
-    "total", "totals", "subtotal", "sum", "average", "avg", "mean",
-];
+/// No rovers are so small that they park closer.
+const LEAST_SPACING_M: f64 = 0.3;
 
 /// Which numbers may serve as the stations' ids.
 #[derive(Clone, Copy, PartialEq)]
@@ -79,10 +85,15 @@ impl Roster {
         if table.len() == 0 {
             return Err(table.error("no station follows"));
         }
+        summaries::check(&table, ID)?;
         let frame = Frame::of(&table, origin, range_m)?;
         let places = frame.places(&table)?;
-        check_summary_rows(&table, ID, &places)?;
-        if frame.is_heap(&places) {
+        let spacing_m = frame.heap_spacing_m(&places);
+        if spacing_m.is_some_and(|it| it < LEAST_SPACING_M) && frame.origin.is_none() {
+            return Err(table.error(format!(
+                "most stations are under {LEAST_SPACING_M} m from another, so these look like degrees or kilometres; give metres"
+            )));
+        } else if spacing_m.is_some() {
             reader.warn(path, "most stations are under a hundredth of the range from another; are the units right?");
         }
         if let Some(count) = largest_pile(&places) {
@@ -140,42 +151,6 @@ impl Roster {
     }
 }
 
-/// A row that sums up the others would be taken for a station. Its name gives it away, or in any
-/// language its numbers do.
-fn check_summary_rows(table: &Table, id: Column, places: &[Place]) -> Result<()> {
-    let totals =
-        [|it: &Place| it.x_m, |it: &Place| it.y_m].map(|axis| places.iter().map(axis).sum::<f64>());
-    let half = Place {
-        x_m: totals[0] / 2.0,
-        y_m: totals[1] / 2.0,
-    };
-    // A sum lies far out. A station in the middle of a fleet around 0, 0 does not.
-    let outermost = places
-        .iter()
-        .all(|it| it.x_m.hypot(it.y_m) < half.x_m.hypot(half.y_m) + 1.0);
-    for (row, place) in table.rows().zip(places) {
-        let is_summary = |&column: &Column| {
-            let last = row.text(column).split_whitespace().next_back();
-            last.is_some_and(|word| SUMMARY_WORDS.contains(&fold(word).as_str()))
-        };
-        let unnumbered = numbers::id(row.text(id)).is_none_or(|it| it as usize > places.len());
-        let adds_up = places.len() > 5
-            && outermost
-            && place.distance(half) < 1.0
-            && half.x_m.hypot(half.y_m) > 10.0;
-        let named = [NAME, id].into_iter().find(is_summary);
-        if unnumbered && (adds_up || named.is_some()) {
-            let column = named.unwrap_or(if row.text(NAME).is_empty() { id } else { NAME });
-            let name = quote(row.text(column));
-            return Err(row.error(
-                column,
-                format!("{name} looks like a row of totals; remove it"),
-            ));
-        }
-    }
-    Ok(())
-}
-
 /// An id or name in the one spelling by which it is looked up.
 pub(super) fn label(text: &str) -> String {
     numbers::id(text).map_or_else(|| unescaped(text).to_owned(), |number| number.to_string())
@@ -218,7 +193,7 @@ fn check_unique(table: &Table, column: Column) -> Result<()> {
 /// are all digits, while among numbers a word is a slip.
 fn numeric_ids(table: &Table, column: Column) -> Result<Option<Vec<u32>>> {
     check_unique(table, column)?;
-    if !table.has(column) {
+    if table.rows().all(|row| row.text(column).is_empty()) {
         return Ok(None);
     }
     let texts: Vec<&str> = table
@@ -335,9 +310,9 @@ fn labels(
 /// The posts, in ascending order of id. Posts without numbers are numbered as listed.
 pub(super) fn posts(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Post>> {
     let table = reader.table(path, POSTS)?;
+    summaries::check(&table, POST_ID)?;
     let ids = numeric_ids(&table, POST_ID)?.unwrap_or_else(|| (0..).take(table.len()).collect());
     let places = frame.places(&table)?;
-    check_summary_rows(&table, POST_ID, &places)?;
     let mut posts: Vec<Post> = ids
         .into_iter()
         .zip(places)
@@ -349,8 +324,7 @@ pub(super) fn posts(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Po
 
 /// The corners of each polygon, in order. With no `line` column they are all one.
 pub(super) fn polygons(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Vec<Place>>> {
-    let in_metres = frame.origin.is_none();
-    let table = reader.shapes(path, CORNERS, Shapes::Outlines { in_metres })?;
+    let table = reader.shapes(path, CORNERS, Shapes::Outlines, frame.origin.is_none())?;
     let rows: Vec<_> = table.rows().zip(frame.places(&table)?).collect();
     let polygon = |rows: &[(Row, Place)]| match rows.len() {
         count @ ..3 => Err(rows[0]

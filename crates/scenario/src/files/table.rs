@@ -155,11 +155,7 @@ impl Table {
     /// skipped. Any other is somebody's notes.
     fn check_unread_columns(&self, reader: &Reader, schema: Schema) -> Result<()> {
         let mut skipped = Vec::new();
-        for (index, heading) in self.cells.headings.iter().enumerate() {
-            let filled = |row: Row| row.cells.get(index).is_some_and(|it| !it.is_empty());
-            if self.reads(index) || !self.rows().any(filled) {
-                continue;
-            }
+        for (heading, cells) in self.unread() {
             let missing = schema.columns.iter().filter(|&&column| !self.has(column));
             if let Some(meant) = missing.clone().find(|it| resembles(heading, it.name())) {
                 return Err(self.error(format!(
@@ -168,15 +164,11 @@ impl Table {
                     meant.name()
                 )));
             }
-            if ["notes", "note", "comment", "comments"].contains(&fold(heading).as_str()) {
-                continue;
-            }
-            let cells = self.rows().filter_map(|row| row.cells.get(index));
             for meant in missing.filter(|it| !it.signs.is_empty()) {
-                let texts = [heading].into_iter().chain(cells.clone());
+                let texts = [heading].into_iter().chain(cells.iter().copied());
                 let mut words = texts.flat_map(|text| {
                     let words = text.split(|it: char| !it.is_alphabetic());
-                    words.chain([text.as_str()])
+                    words.chain([text])
                 });
                 if words.any(|word| meant.signs.contains(&fold(word).as_str())) {
                     return Err(self.error(format!(
@@ -196,6 +188,22 @@ impl Table {
             );
         }
         Ok(())
+    }
+
+    /// The heading and the filled cells of each column that is neither read, empty nor called notes.
+    pub(super) fn unread(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
+        let is_notes = |it| ["notes", "note", "comment", "comments"].contains(&fold(it).as_str());
+        let headings = self.cells.headings.iter().enumerate();
+        let others =
+            headings.filter(move |&(index, heading)| !self.reads(index) && !is_notes(heading));
+        others.filter_map(|(index, heading)| {
+            let cells = self.rows().filter_map(|row| row.cells.get(index));
+            let filled: Vec<&str> = cells
+                .map(String::as_str)
+                .filter(|it| !it.is_empty())
+                .collect();
+            (!filled.is_empty()).then_some((heading.as_str(), filled))
+        })
     }
 
     /// A decimal comma makes two cells of one, and pushes the row's numbers a column on. It shows

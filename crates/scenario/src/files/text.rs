@@ -39,8 +39,8 @@ pub(super) fn read(path: &Path, max_rows: usize) -> Result<String> {
     }
     let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    if text.trim_start().starts_with('<') {
-        let format = [("<gpx", "GPX"), ("<kml", "KML")]
+    if text.trim_start().starts_with('<') && extension(path) != "gpx" {
+        let format = [("<gpx", "GPX under another ending"), ("<kml", "KML")]
             .into_iter()
             .find(|it| text.contains(it.0));
         return Err(other_format(path, format.map_or("XML or HTML", |it| it.1)));

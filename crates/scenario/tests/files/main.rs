@@ -1,5 +1,6 @@
 //! Files as people save them read like clean ones, or get a message that names the cause.
 
+mod exports;
 mod reading;
 mod refusals;
 

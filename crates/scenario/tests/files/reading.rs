@@ -185,22 +185,8 @@ fn degrees_become_true_metres() {
     assert!((lat - 60.27).abs() < 1e-7 && (lon - 179.999).abs() < 1e-7);
 
     let [a, b, _] = points;
-    let twice = geojson([a.clone(), b.clone(), a.clone()]);
-    assert_refused(
-        "stations.geojson",
-        twice,
-        "line 4, `name`: \"A\" is a duplicate of line 2",
-    );
-    let line = b
-        .replace("Point", "LineString")
-        .replace(": [", ": [[")
-        .replace("900]", "900]]");
-    let line = geojson([a.clone(), line, a]);
-    assert_refused(
-        "stations.geojson",
-        line,
-        "line 3: each feature must be one Point",
-    );
+    let expected = "line 4, `name`: \"A\" is a duplicate of line 2";
+    assert_refused("stations.geojson", geojson([a.clone(), b, a]), expected);
 }
 
 #[test]

@@ -125,7 +125,7 @@ fn a_bad_station_is_named_by_line_and_field() {
         (
             STATIONS,
             "id,lon,lat\n0,400000,4000000\n1,400050,4000000\n2,400090,4000000",
-            "looks like projected metres",
+            "perhaps projected metres, NMEA",
         ),
         ("2,400,0,Cy", ",100,0,Avg", "looks like a row of totals"),
         (
@@ -141,7 +141,7 @@ fn a_bad_station_is_named_by_line_and_field() {
         (
             STATIONS,
             "<?xml version=\"1.0\"?>\n<gpx></gpx>",
-            "is GPX, which is not read",
+            "is GPX under another ending",
         ),
         (STATIONS, "<kml></kml>", "is KML"),
         (STATIONS, "PK\x03\x04", "such as XLSX"),
@@ -300,9 +300,9 @@ fn a_bad_event_or_link_is_named_by_line_and_field() {
         ),
         (
             "posts.geojson",
-            r#"{"crs": {"properties": {"name": "urn:ogc:def:crs:EPSG::3857"}}, "features": []}"#
+            r#"{"crs": {"properties": {"name": "urn:ogc:def:crs:EPSG::1"}}, "features": []}"#
                 .into(),
-            "projected GeoJSON, in \"EPSG:3857\"",
+            "EPSG::1\": this system is not known",
         ),
         ("faults.csv.txt", faults(""), "save it as faults.csv"),
         ("faults.xlsx", faults(""), "save it as faults.csv"),

@@ -1,0 +1,214 @@
+//! What map programs, receivers and spreadsheets write.
+
+use quiet_mesh_core::Ground;
+use quiet_mesh_scenario::Survey;
+use serde_json::{Value, json};
+
+use crate::{assert_refused, folder, read, survey};
+
+/// The farthest stands 44 m from the parallel 36.1.
+const ROVERS: &str = "name,lat,lon\nr0,36.1,-112.099\nr1,36.1004,-112.098\nr2,36.0999,-112.097";
+
+fn layer(features: &[(Value, Value)]) -> Value {
+    let feature = |(properties, geometry): &_| json!({"type": "Feature", "properties": properties, "geometry": geometry});
+    json!({"type": "FeatureCollection", "features": Vec::from_iter(features.iter().map(feature))})
+}
+
+/// A line along that parallel, with a point every 90 m.
+fn river(steps: impl Iterator<Item = u8>) -> Value {
+    let points = steps.map(|it| [-112.1 + 0.001 * f64::from(it), 36.1, 700.0]);
+    json!({"type": "LineString", "coordinates": Vec::from_iter(points)})
+}
+
+fn ground(name: &str, text: &str, width_m: Option<f64>) -> anyhow::Result<(Ground, String)> {
+    let folder = folder(&[("fleet.csv", ROVERS.as_bytes()), (name, text.as_bytes())]);
+    let [fleet, ground] = ["fleet.csv", name].map(|it| folder.path().join(it));
+    let found = Survey::of_positions(&fleet, None, Some((&ground, width_m)), 250.0)?;
+    Ok((found.scenario.ground.unwrap(), found.warnings.join("\n")))
+}
+
+fn ground_of(features: &[(Value, Value)], width_m: Option<f64>) -> (Ground, String) {
+    ground("river.geojson", &layer(features).to_string(), width_m).unwrap()
+}
+
+#[test]
+fn a_stream_s_width_is_not_the_floor_s() {
+    for (tags, given, width_m, is_warned) in [
+        (json!({"name": "creek", "lanes": 1}), None, 100.0, true),
+        (json!({"width": "8"}), None, 100.0, true),
+        (json!({"width": "8 m"}), None, 100.0, true),
+        (json!({"width": 120}), None, 120.0, false),
+        (json!({"width": 8, "width_m": 60}), None, 60.0, false),
+        (json!({"width": 8}), Some(300.0), 300.0, false),
+    ] {
+        let (ground, warnings) = ground_of(&[(tags, river(0..20))], given);
+        assert_eq!(ground.widest_m(), width_m);
+        assert_eq!(warnings.contains("--floor-width"), is_warned);
+    }
+}
+
+#[test]
+fn pieces_that_meet_are_one_line_and_other_shapes_are_skipped() {
+    let spring = json!({"type": "Point", "coordinates": [-112.1, 36.1]});
+    let pieces = [
+        river(5..=9),
+        Value::Null,
+        river((9..20).rev()),
+        spring,
+        river(0..=5),
+    ];
+    let (joined, warnings) = ground_of(&pieces.map(|it| (Value::Null, it)), Some(100.0));
+    assert_eq!(
+        joined,
+        ground_of(&[(Value::Null, river(0..20))], Some(100.0)).0
+    );
+    assert!(
+        warnings.contains("another geometry or none: 2"),
+        "{warnings}"
+    );
+
+    let branch =
+        json!({"type": "LineString", "coordinates": [[-112.095, 36.1], [-112.095, 36.101]]});
+    let fork = [river(0..=5), river(5..20), branch].map(|it| (Value::Null, it));
+    assert_eq!(ground_of(&fork, Some(100.0)).0.lines.len(), 3);
+}
+
+#[test]
+fn a_stray_point_is_named() {
+    let mut line = river(0..20);
+    line["coordinates"][10][1] = 36.3.into();
+    let (_, warnings) = ground_of(&[(Value::Null, line)], Some(100.0));
+    assert!(warnings.contains("22.2 km in one step") && warnings.contains("lat 36.30000"));
+}
+
+#[test]
+fn other_reference_systems_are_converted_or_refused() {
+    let start_in = |code: u16, [x, y]: [f64; 2], step: f64| {
+        let line = json!({"type": "LineString", "coordinates": [[x, y], [x + step, y]]});
+        let mut file = layer(&[(Value::Null, line)]);
+        file["crs"] = json!({"properties": {"name": format!("urn:ogc:def:crs:EPSG::{code}")}});
+        ground("river.geojson", &file.to_string(), Some(100.0)).map(|it| it.0.lines[0][0].place)
+    };
+    let start = [-112.1, 36.1];
+    let expected = start_in(4326, start, 0.01).unwrap();
+    // The projected figures are PROJ's.
+    for (code, point, step) in [
+        (4269, start, 0.01),
+        (4979, start, 0.01),
+        (32612, [400_983.05, 3_995_600.08], 900.0),
+        (3857, [-12_478_914.92, 4_314_389.96], 900.0),
+        (2223, [645_841.62, 1_855_719.60], 3000.0),
+    ] {
+        assert!(
+            start_in(code, point, step).unwrap().distance(expected) < 0.1,
+            "{code}"
+        );
+    }
+    // NAD27's shift needs a grid.
+    let refusal = start_in(4267, start, 0.01).unwrap_err().to_string();
+    assert!(refusal.contains("export it in WGS 84"), "{refusal}");
+}
+
+#[test]
+fn gpx_gives_stations_and_a_ground() {
+    let text = r#"<gpx version="1.1" creator="a receiver">
+        <wpt lat="36.1" lon="-112.099"><name>r0</name></wpt>
+        <wpt lat="36.1004" lon="-112.098"><ele>700</ele><name>r1</name></wpt>
+        <wpt lat="36.0999" lon="-112.097"><name>r2</name></wpt>
+        <trk><trkseg><trkpt lat="36.1" lon="-112.1"/><trkpt lat="36.1" lon="-112.09"/></trkseg>
+        <trkseg><trkpt lat="36.1" lon="-112.08"/></trkseg></trk></gpx>"#;
+    assert_eq!(read("stations.gpx", text), read("stations.csv", ROVERS));
+    assert_eq!(
+        ground("walk.gpx", text, None).unwrap().0.length_m().round(),
+        900.0
+    );
+    assert_refused("stations.gpx", text.replace("r2", "r0"), "line 4, `name`");
+}
+
+#[test]
+fn null_ids_are_no_ids() {
+    let point = |lat| {
+        (
+            json!({"id": null, "bank": "W"}),
+            json!({"type": "Point", "coordinates": [11, lat]}),
+        )
+    };
+    let text = layer(&[47.0, 47.001, 47.002].map(point)).to_string();
+    let listed = read(
+        "stations.csv",
+        "id,lat,lon\n0,47,11\n1,47.001,11\n2,47.002,11",
+    );
+    assert_eq!(read("stations.geojson", text), listed);
+}
+
+#[test]
+fn hemispheres_are_read_or_refused() {
+    let unsigned = "name,lat,N/S,lon,E/W\nr0,36.1,S,112.099,W\nr1,36.1004,s,112.098,West\nr2,36.0999,S,-112.097,W";
+    let signed = read("stations.csv", ROVERS.replace(",36", ",-36"));
+    assert_eq!(read("stations.csv", unsigned), signed);
+    assert_refused(
+        "stations.csv",
+        unsigned.replace("097,W", "097,E"),
+        "contradicts",
+    );
+    assert_refused(
+        "stations.csv",
+        unsigned.replace("N/S", "hem"),
+        "rename it `north_south`",
+    );
+    let renamed = unsigned.replace("E/W", "lon_dir");
+    assert_refused(
+        "stations.csv",
+        renamed.replace('-', ""),
+        "rename it `east_west`",
+    );
+    assert_refused("stations.csv", ROVERS.replace("36.1,", "3606.0,"), "NMEA");
+}
+
+#[test]
+fn summary_rows_are_no_rovers_in_any_language() {
+    let rovers = "r0,36.1,-112.1\nr1,36.102,-112.097\nr2,36.101,-112.099\nr3,36.107,-112.098\nr4,36.104,-112.091\n";
+    for (name, numbers) in [
+        ("Min", "36.1,-112.1"),
+        ("Máximo", "36.107,-112.091"),
+        ("Mittelwert", "36.1028,-112.097"),
+        ("Summe", "180.514,-560.485"),
+    ] {
+        let (row, expected) = (
+            format!("{name},{numbers}\n"),
+            format!("{name}\" looks like"),
+        );
+        assert_refused(
+            "stations.csv",
+            format!("name,lat,lon\n{rovers}{row}"),
+            &expected,
+        );
+        assert_refused(
+            "stations.csv",
+            format!("name,lat,lon\n{row}{rovers}"),
+            &expected,
+        );
+    }
+    for sound in ["Ada,0,0\nBo,90,0\nMax,200,0", "r0,0,90\nr1,90,0\nr2,90,90"] {
+        survey(&[("stations.csv", format!("name,x,y\n{sound}").as_bytes())]).unwrap();
+    }
+}
+
+#[test]
+fn kilometres_are_refused_whatever_their_heading() {
+    assert_refused(
+        "stations.csv",
+        "id,x_m,y_m\n0,0,0\n1,0.2,0\n2,0.4,0",
+        "kilometres",
+    );
+    let close_points = String::from_iter((0..2_000).map(|x| format!("{x},0,80\n")));
+    let ground = read("ground.csv", format!("x,y,width\n{close_points}")).ground;
+    assert_eq!(ground.unwrap().length_m(), 1_999.0);
+}
+
+#[test]
+fn a_node_may_be_linked_by_another_of_its_addresses() {
+    let graph = r#"{"nodes": [{"id": "10.0.0.2", "label": "Big Bo", "local_addresses": ["10.1.0.2"]}],
+        "links": [{"source": "Ada", "target": "10.0.0.2"}, {"source": "10.1.0.2", "target": "Cy"}]}"#;
+    assert_eq!(read("links.json", graph), read("links.txt", "0 1\n1 2"));
+}
