@@ -63,3 +63,39 @@ row has the same split cell still gets through if the header has a spare column,
 Nine million rows took 2.2 GiB before they were refused. A table now has a limit of rows, and from it one of
 bytes, and the same file is refused in 0.05 s. Another 235 variants of five samples, a ground among them,
 showed no silent misread.
+
+## Rivers as they are mapped
+
+No mapped river or recorded track loaded unedited: none has a `width_m`, and they come in pieces, among springs and banks,
+with heights and a national datum. Worse, three kinds of table were misread with at most a warning.
+
+**The floor's width.** A stream tagged `width=8` was taken as a floor 8 m wide, and 0 of 6 runs committed.
+
+| Option | Against it |
+|---|---|
+| Require an option | No river loads unedited, and the user must guess before seeing a map |
+| A fixed default, 100 m | Silently too narrow for a wide floor |
+| The exact width that holds the rovers | The fence is public, and would give away the farthest rover's offset |
+| That, rounded up to a fifth of a range, with a warning (chosen) | It still tells the offset to 25 m. `--floor-width` tells nothing |
+
+A folder must state its widths, since two meshes that are compared must have one fence. All eleven grounds that had been
+refused, misread or slow to commit now go unedited through `plan --out` and ten runs on `cells`, with every commit made.
+A line in ten pieces gets the 40 relays of the whole line. A stray vertex is only warned of, and its 46 km are fenced: a
+long straight reach looks the same, and dropping floor is the worse error.
+
+**Reference systems.** A list of the codes that are "near enough to WGS 84" was the short way, and a dialect by hand.
+`proj4rs` with the EPSG definitions is 25 lines, reads UTM and state planes too, and agrees with PROJ within 0.1 m on
+the three projections tested. Like PROJ, it applies no shift where a definition gives no datum, so those are refused.
+Geometry now comes from the `geojson` crate, which refuses coordinates written as text, as the standard does.
+
+**Hemispheres.** Reading any column that holds only E and W would have been general, and wrong for a column `bank`. So
+the usual headings are read, and any other such column beside unsigned degrees is refused. Rewriting six samples in 286
+ways then found one more silent misread: with the `E/W` column emptied or dropped, west was east again. A row that gives
+one hemisphere must now give both.
+
+**Summary rows.** "Max" is also a name, and the corner of a grid is the greatest x and y of the rows before it. A row
+within eight of either end is refused if it equals the sum or mean of the rows beyond it, or equals their least or
+greatest and is named unlike them. The test is on the numbers as written: on the plane, a mean of degrees is metres off.
+
+**Kilometres** under `x_m` had only a warning, to let a depot through. No rovers park 0.3 m apart, so that is now the
+line. The old test of spacing also refused a true line with a vertex every metre; a heap must now be small as well as dense.

@@ -210,11 +210,17 @@ fn lat_lon(row: Row) -> Result<[f64; 2]> {
                       export decimal degrees in WGS 84 (EPSG:4326)";
         return Err(row.error(LAT, advice));
     }
+    let has_hemisphere = [NORTH_SOUTH, EAST_WEST]
+        .iter()
+        .any(|&it| !row.text(it).is_empty());
     let signed = |degrees, most: f64, hemisphere, words| {
         let value = row.number(degrees, -most, most)?;
         match row.optional(hemisphere, |it| row.keyword(it, words))? {
             Some(sign) if value < 0.0 && sign > 0.0 => {
                 Err(row.error(hemisphere, format!("this contradicts the sign of {value}")))
+            }
+            None if has_hemisphere && value > 0.0 => {
+                Err(row.error(hemisphere, "a row that gives one hemisphere must give both"))
             }
             sign => Ok(sign.map_or(value, |it| value.copysign(it))),
         }

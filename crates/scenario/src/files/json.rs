@@ -20,7 +20,14 @@ const MAX_PROPERTIES: usize = 256;
 pub(super) type Properties = Map<String, Value>;
 
 pub(super) fn whole_file<'a, T: Deserialize<'a>>(path: &Path, text: &'a str) -> Result<T> {
-    serde_json::from_str(text).map_err(|error| anyhow!("{}: {error}", path.display()))
+    serde_json::from_str(text).map_err(|error| {
+        let kind = if error.is_data() {
+            ""
+        } else {
+            " is not valid JSON"
+        };
+        anyhow!("{}{kind}: {error}", path.display())
+    })
 }
 
 /// Parses `raw`, which are slices of `text` in order, and gives each its line.

@@ -156,6 +156,11 @@ fn hemispheres_are_read_or_refused() {
         unsigned.replace("N/S", "hem"),
         "rename it `north_south`",
     );
+    assert_refused(
+        "stations.csv",
+        unsigned.replace("099,W", "099,"),
+        "must give both",
+    );
     let renamed = unsigned.replace("E/W", "lon_dir");
     assert_refused(
         "stations.csv",
