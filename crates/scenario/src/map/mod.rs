@@ -1,5 +1,6 @@
 //! A mesh as a picture.
 
+mod labels;
 mod strips;
 
 use crate::Mesh;
@@ -8,6 +9,7 @@ use svg::node::element::path::Data;
 use svg::node::element::{Circle, Group, Path, Rectangle, SVG, Text, Title};
 use svg::{Document, Node};
 
+use self::labels::Labels;
 use self::strips::{PAGE_WIDTH, Strips};
 use crate::{Scenario, Station};
 
@@ -173,6 +175,7 @@ impl Map {
         self.draw_ground(&strips, &mut layers);
         self.draw_links(&strips, &mut layers);
         self.draw_pins(&strips, &mut layers);
+        self.draw_marks(&strips, &mut layers);
 
         let mut page = Group::new().set("transform", format!("translate({MARGIN})"));
         let mut top = MARGIN;
@@ -212,7 +215,7 @@ impl Map {
             }
             top += AXIS_HEIGHT;
         }
-        page.append(self.key(&strips, top + 12.0));
+        page.append(self.key(&strips, &mut top));
         let size = (
             0,
             0,
@@ -311,7 +314,7 @@ impl Map {
                 .zip(paths)
                 .filter(|(_, path)| !path.is_empty())
             {
-                layer.append(stroke(path, colour, width));
+                layer.append(stroke(path, colour, width).set("class", "links"));
             }
         }
     }
@@ -343,36 +346,34 @@ impl Map {
                 .set("data-post", index);
             layers[strips.at(x)].append(post.add(Title::new(&pin.tooltip)));
         }
-        for (nth, (place, label)) in self.marks.iter().enumerate() {
-            let (x, y) = strips.point(*place);
-            // Labels that would overlap are stacked.
-            let close = |it: &&(Place, String)| it.0.distance(*place) * strips.pixels_per_m < 90.0;
-            let below = 12.0 * self.marks[..nth].iter().filter(close).count() as f64;
-            let layer = &mut layers[strips.at(x)];
-            layer.append(
-                dot((x, y), 11.0, "none")
-                    .set("stroke", Self::ALERT)
-                    .set("stroke-width", 1.5),
-            );
-            let (anchor, shift) = if x % PAGE_WIDTH < 0.8 * PAGE_WIDTH {
-                ("start", 13.0)
-            } else {
-                ("end", -13.0)
-            };
-            let label =
-                text(label, x + shift, (y - 14.0).max(10.0) + below).set("text-anchor", anchor);
-            layer.append(label.set("fill", Self::ALERT).set("font-weight", "bold"));
+    }
+
+    fn draw_marks(&self, strips: &Strips, layers: &mut [Group]) {
+        let mut labels = Labels::new(strips, self.marks.iter().map(|it| strips.point(it.0)));
+        for (place, label) in &self.marks {
+            let point = strips.point(*place);
+            let layer = &mut layers[strips.at(point.0)];
+            let ring = dot(point, labels::RING_RADIUS, "none").set("stroke", Self::ALERT);
+            layer.append(ring.set("stroke-width", 1.5).add(Title::new(label)));
+            if let Some(spot) = labels.place(point, label) {
+                layer.append(line(spot.leader, Self::ALERT, 0.6));
+                let label = fitted_text(label, spot.left, spot.baseline);
+                layer.append(label.set("fill", Self::ALERT).set("font-weight", "bold"));
+            }
         }
     }
 
-    /// The legend, and an arrow to the north.
-    fn key(&self, strips: &Strips, baseline: f64) -> Group {
+    /// The legend, in as many lines as it needs, and an arrow to the north. Moves `top` to its last line.
+    fn key(&self, strips: &Strips, top: &mut f64) -> Group {
         let mut key = Group::new();
-        let mut left = 0.0;
+        let (baseline, mut left) = (*top + 12.0, 0.0);
         for (colour, meaning) in &self.legend {
-            key.append(dot((left + 4.0, baseline - 4.0), 4.0, colour));
-            key.append(text(meaning, left + 12.0, baseline));
-            left += 30.0 + 6.2 * meaning.chars().count() as f64;
+            if left + labels::width(meaning) > PAGE_WIDTH - 80.0 {
+                (*top, left) = (*top + LINE_HEIGHT, 0.0);
+            }
+            key.append(dot((left + 4.0, *top + 8.0), 4.0, colour));
+            key.append(text(meaning, left + 12.0, *top + 12.0));
+            left += 24.0 + labels::width(meaning);
         }
         let arrow = line(
             [
@@ -399,6 +400,12 @@ fn text(content: &str, x: f64, y: f64) -> Text {
         .set("x", x as f32)
         .set("y", y as f32)
         .set("fill", INK)
+}
+
+/// Text that has the width that was set aside for it, in whatever font it is shown.
+fn fitted_text(content: &str, x: f64, y: f64) -> Text {
+    let text = text(content, x, y).set("textLength", labels::width(content));
+    text.set("lengthAdjust", "spacingAndGlyphs")
 }
 
 fn dot((x, y): (f64, f64), radius: f64, fill: &str) -> Circle {
