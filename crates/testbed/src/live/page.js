@@ -1,192 +1,206 @@
-const REFRESH_MS = 500;
+import { draw, overlay, zoomBy, zoomTo } from "./map.js";
+
+const RETRY_MS = 500;
 const COLOURS = {
-  gathering: "#a9cce3",
+  gathering: "#3d9be0",
   voted: "#004c78",
-  excluded: "#cc79a7",
   recovering: "#cc79a7",
-  committed: "#009e73",
-  aborted: "#d55e00",
   "no answer": "#9aa3ad",
   paused: "#e69f00",
   down: "#d55e00",
-  decoy: "#444b54",
+  committed: "#009e73",
+  aborted: "#d55e00",
+  silent: "#9aa3ad",
+  "relay up": "#6b7480",
+  "relay paused": "#ffcf66",
+  "relay down": "#ff1f4b",
+  "relay cut off": "#ffb3c1",
   retired: "none",
 };
+let fleet, state, markup, chosen;
 
 const byId = (id) => document.getElementById(id);
 const number = (value) => value.toLocaleString("en");
 
-function element(tag, ...children) {
-  const made = document.createElement(tag);
+function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
   made.append(...children);
   return made;
 }
 
-function shape(tag, attributes) {
-  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
-  return made;
+function link(id) {
+  return element("button", { className: "link", onclick: () => choose(id) }, fleet.names[id] ?? `${id}`);
 }
 
-function duringRun(state, id) {
-  const { state: power, progress, recovering } = state.stations[id];
-  if (power !== "up") return power;
-  if (!progress) return "no answer";
+function choose(id) {
+  chosen = id;
+  zoomTo(id);
+  show();
+}
+
+function duringRun(id) {
+  const { power, progress, recovering } = state.stations[id];
+  if (fleet.roles[id] === "relay") return `relay ${power ?? "up"}`;
+  if (!progress) return power ?? "no answer";
   if (recovering) return "recovering";
   return progress.voted ? "voted" : "gathering";
 }
 
-function afterRun(state, id) {
-  const role = state.stations[id].state;
-  if (role === "decoy" || role === "retired") return role;
-  if (state.runs[0]?.excluded?.includes(id)) return "excluded";
-  if (state.committed[id] === null) return "no answer";
-  return state.committed[id] ? "committed" : "aborted";
-}
-
-function showClock({ run, slot, timing, fleet }) {
-  const seconds = (slot * timing.slot_ns) / 1e9;
-  byId("title").textContent = `Quiet Mesh: run ${run}`;
-  byId("clock").textContent =
-    `Slot ${number(slot)} of ${number(timing.slots_per_run)}: ` +
-    `${seconds.toFixed(1)} of ${fleet.air_seconds.toFixed(1)} s of air on the ${fleet.schedule} ` +
-    `schedule. A quorum is ${fleet.quorum} of the ${fleet.rovers} rovers.`;
-  byId("progress").value = slot / timing.slots_per_run;
-}
-
-function showMesh(state) {
-  const describe = byId("view-now").checked ? duringRun : afterRun;
-  const labels = state.stations.map((_, id) => describe(state, id));
-  const cut = new Set(state.cuts.flat());
-  for (const circle of document.querySelectorAll("circle.station")) {
-    const id = Number(circle.dataset.station);
-    const known = (state.stations[id].progress?.entries ?? 0) / state.fleet.rovers;
-    circle.dataset.state = labels[id];
-    circle.classList.toggle("cut", cut.has(id));
-    circle.style.fill =
-      labels[id] === "gathering"
-        ? `color-mix(in srgb, #56a0d3 ${100 * known}%, ${COLOURS.gathering})`
-        : COLOURS[labels[id]];
+function afterRun(id) {
+  if (fleet.roles[id] === "relay") {
+    if (state.fence?.run < state.runs[0]?.run || !state.fence) return duringRun(id);
+    if (state.fence.cut_off.includes(id)) return "relay cut off";
+    return state.fence.down.some((it) => it.station === id) ? "relay down" : "relay up";
   }
-  const entries = Object.entries(COLOURS).flatMap(([label, colour]) => {
-    const count = labels.filter((it) => it === label).length;
-    const dot = element("i");
-    dot.style.background = colour;
-    return count ? [element("li", dot, `${count} ${label}`)] : [];
+  return { true: "committed", false: "aborted", null: "silent" }[state.committed[id]];
+}
+
+function showClock({ run, slot, ns, phases, air_seconds, ended }) {
+  let [slots, current] = [0, "over"];
+  const parts = phases.map(({ kind, blocks, block_slots, slot_ns }) => {
+    const part = element("div", { title: kind.replace("-", " ") });
+    const done = (slot - slots) / (blocks * block_slots);
+    slots += blocks * block_slots;
+    if (done >= 0 && done < 1) [current, part.className] = [part.title, "current"];
+    // Silences are most of a run, and would leave the other phases no room.
+    part.style.flexGrow = kind === "silence" ? 4 : Math.sqrt((blocks * block_slots * slot_ns) / 1e6);
+    part.style.setProperty("--done", `${100 * done}%`);
+    part.append(part.title);
+    return part;
   });
-  if (cut.size) entries.push(element("li", `${cut.size} cut off (ringed)`));
-  const coordinator = state.runs.find((run) => run.committed)?.result?.coordinator;
-  if (Number.isInteger(coordinator)) entries.push(element("li", `coordinator: ${coordinator} (orange ring)`));
-  if (state.apertures.length) entries.push(element("li", `${state.apertures.length} apertures open in this slot (yellow)`));
-  byId("legend").replaceChildren(...entries);
-  showOverlay(state.apertures, coordinator);
+  byId("phases").replaceChildren(...parts);
+  byId("title").textContent = `Quiet Mesh: run ${run}, ${ended ? "the last" : current}`;
+  byId("clock").textContent =
+    `Slot ${number(slot)} of ${number(slots)}, at ${(ns / 1e9).toFixed(2)} s. A run has ${air_seconds.toFixed(2)} s of air ` +
+    `on the ${fleet.schedule} schedule. A quorum is ${fleet.quorum} of the ${fleet.rovers} rovers.`;
 }
 
-function showOverlay(apertures, coordinator) {
-  for (const stale of document.querySelectorAll(".aperture, .coordinator")) stale.remove();
-  const strips = document.querySelectorAll("svg.strip");
-  for (const corners of apertures) {
-    const points = corners.map(([, x, y]) => `${x},${y}`).join(" ");
-    for (const strip of new Set(corners.map(([strip]) => strip))) {
-      strips[strip]?.querySelector("circle.station")?.before(shape("polygon", { class: "aperture", points }));
-    }
+function showMesh({ stations, cuts, runs, apertures, unserved, fence }) {
+  const isNow = byId("view-now").checked;
+  const labels = fleet.roles.map((role, id) => (role === "retired" ? role : isNow ? duringRun(id) : afterRun(id)));
+  for (const { dataset, style } of document.querySelectorAll("circle.station")) {
+    dataset.state = labels[dataset.station];
+    style.fill = COLOURS[dataset.state];
   }
-  const seat = document.querySelector(`circle.station[data-station="${Number(coordinator)}"]`);
-  seat?.parentNode.append(
-    shape("circle", { class: "coordinator", cx: seat.cx.baseVal.value, cy: seat.cy.baseVal.value, r: 9 }),
+  const entry = (count, label, look) => (count ? [element("li", {}, element("i", look), `${count} ${label}`)] : []);
+  const entries = Object.entries(COLOURS).flatMap(([label, colour]) =>
+    entry(labels.filter((it) => it === label).length, label, { style: `background: ${colour}` }),
+  );
+  const coordinator = runs[0]?.result?.coordinator;
+  const rings = {
+    cut: [cuts.flat(), "behind a cut"],
+    excluded: [(!isNow && runs[0]?.excluded) || [], "excluded from the result"],
+    coordinator: [Number.isInteger(coordinator) ? [coordinator] : [], "coordinator"],
+    weak: [fence?.weak.map((it) => it.station) ?? [], "whose loss would break the fence"],
+    mend: [fence?.down.slice(0, 1).map((it) => it.station) ?? [], "to mend first"],
+  };
+  byId("legend").replaceChildren(
+    ...entries,
+    ...Object.entries(rings).flatMap(([className, [ids, label]]) => entry(ids.length, label, { className })),
+    ...entry(apertures.length, "apertures open", { className: "aperture" }),
+    ...entry(unserved.length, "stretches unserved", { className: "unserved" }),
+  );
+  const ringed = Object.fromEntries(Object.entries(rings).map(([kind, [ids]]) => [kind, ids]));
+  overlay({ aperture: apertures, unserved }, { ...ringed, chosen: [chosen] });
+  const facts = [fleet.names[chosen], labels[chosen], stations[chosen]?.progress?.entries && `knows ${stations[chosen].progress.entries} entries`];
+  byId("chosen").textContent = labels[chosen] ? `Station ${chosen}: ${facts.filter(Boolean).join(", ")}.` : "";
+}
+
+function showFence({ fence }) {
+  byId("fence").hidden = !fence;
+  if (!fence) return;
+  const { run, relays, down, cut_off, unserved, weak } = fence;
+  const item = (...parts) => element("li", {}, ...parts);
+  const gain = ({ rejoins, serves_floor }) =>
+    rejoins ? `: up to ${rejoins} relays lie behind it.` : serves_floor ? ": it serves floor again." : ".";
+  byId("upkeep").replaceChildren(
+    item(`In run ${run}, ${down.length} of ${relays} relays were down, and ${cut_off.length} cut off.`),
+    ...down.slice(0, 1).map((it) => item("Mend relay ", link(it.station), " first", gain(it))),
+    ...unserved.map(({ near }) => item("Floor is not served from relay ", link(near[0]), " to ", link(near[1]), ".")),
+    ...weak.map((it) => item("If relay ", link(it.station), ` fails too, it cuts off ${it.cuts_off}.`)),
   );
 }
 
 function showRuns({ runs }) {
+  const brief = (value) => (value?.length > 24 ? `${value.slice(0, 24).join(" ")} …` : value.join(" ") || "none");
+  const text = (value) => (Array.isArray(value) ? brief(value.map((it) => JSON.stringify(it))) : JSON.stringify(value));
   const result = (value) =>
-    value?.constructor === Object
-      ? Object.entries(value).map(([key, it]) => `${key} ${JSON.stringify(it)}`).join(", ")
-      : JSON.stringify(value);
+    value?.constructor === Object ? Object.entries(value).map(([key, it]) => `${key} ${text(it)}`).join(", ") : text(value);
   const row = (run) => [
     run.run,
     run.committed ? result(run.result) : "aborted",
     run.committed,
     run.aborted,
     run.silent,
-    run.committed ? run.excluded.join(" ") || "none" : "",
+    run.committed ? brief(run.excluded) : "",
   ];
-  const rows = runs.map((run) => element("tr", ...row(run).map((cell) => element("td", cell))));
-  byId("runs").replaceChildren(...rows);
+  byId("runs").replaceChildren(...runs.map((run) => element("tr", {}, ...row(run).map((cell) => element("td", {}, cell)))));
 }
 
-function showPosts({ heard, timing, fleet }) {
-  if (!heard) return;
-  const posts = fleet.post_ids.length;
+function showPosts({ heard, heard_block, stations }) {
   const canvas = byId("raster");
   [canvas.width, canvas.height] = [canvas.clientWidth, canvas.clientHeight];
   const pen = canvas.getContext("2d");
-  const rowHeight = canvas.height / posts;
+  const rowHeight = canvas.height / fleet.post_ids.length;
   pen.fillStyle = "#8a5fb0";
-  for (const [slot, post] of heard.recent) {
-    const x = ((slot % timing.block_slots) / timing.block_slots) * canvas.width;
+  for (const [slot, post] of heard_block ? heard.recent : []) {
+    const x = ((slot - heard_block[0]) / heard_block[1]) * canvas.width;
     pen.fillRect(Math.floor(x), post * rowHeight, 2, Math.max(1, rowHeight - 1));
   }
-
-  const [least, most] = [Math.min(...heard.frames), Math.max(...heard.frames)];
-  const bars = heard.frames.map((frames, index) => {
-    const bar = element("div");
-    bar.style.height = `${(100 * frames) / Math.max(1, most)}%`;
-    bar.title = `post ${fleet.post_ids[index]}: ${number(frames)} frames`;
-    return bar;
-  });
-  byId("counts").replaceChildren(...bars);
-  const expected = number(Math.round(heard.slots / timing.stations));
+  const counts = heard?.frames ?? [];
+  const [least, most] = [Math.min(...counts), Math.max(...counts)];
+  const bar = (frames, index) =>
+    element("div", {
+      style: `height: ${(100 * frames) / Math.max(1, most)}%`,
+      title: `post ${fleet.post_ids[index]}: ${number(frames)} frames`,
+    });
+  byId("counts").replaceChildren(...counts.map(bar));
   const law = {
+    cells: "What a post expects follows from the relays near it, which are public.",
     apertures: "The run's key moves a post's count far more than the stations near it do.",
-    "one-speaker": `A post with any live station in range expects ${expected}, however many it has.`,
+    "one-speaker": `A post with any live station in range expects ${number(Math.round(heard?.slots / stations.length))}, however many it has.`,
     aloha: "On this schedule the count shows how many stations are near a post.",
   }[fleet.schedule];
-  byId("heard").textContent = bars.length
-    ? `From ${number(least)} to ${number(most)}. ${law}`
-    : posts ? "Nothing yet." : "This scenario has no posts.";
+  byId("heard").textContent = counts.length ? `From ${number(least)} to ${number(most)}. ${law}` : "Nothing is heard.";
 }
 
-let state;
-for (const view of document.getElementsByName("view")) {
-  view.addEventListener("change", () => state && showMesh(state));
+function show() {
+  if (!state || document.hidden) return;
+  if (markup) draw(markup);
+  markup = undefined;
+  byId("view-now").disabled = state.ended;
+  byId("view-last").checked ||= state.ended;
+  for (const part of [showClock, showMesh, showFence, showRuns, showPosts]) part(state);
 }
 
-const pause = () => new Promise((wake) => setTimeout(wake, REFRESH_MS));
-const hasEnded = () => !byId("ended").hidden;
-
-async function get(path) {
-  const response = await fetch(path);
-  if (!response.ok) throw new Error(response.statusText);
-  return response;
+// The stream stays open in a hidden tab, which so learns of the end. After the end it is asked for
+// again, since another cluster may take the port.
+function follow() {
+  const events = new EventSource("events");
+  events.addEventListener("map", ({ data }) => {
+    ({ fleet, svg: markup } = JSON.parse(data));
+    state = undefined;
+  });
+  events.addEventListener("state", ({ data }) => {
+    state = JSON.parse(data);
+    document.body.dataset.link = state.ended ? "ended" : "live";
+    show();
+  });
+  events.addEventListener("error", () => {
+    events.close();
+    if (!state?.ended) document.body.dataset.link = "lost";
+    setTimeout(follow, RETRY_MS);
+  });
 }
 
-function show(latest) {
-  state = latest;
-  [showClock, showMesh, showRuns, showPosts].forEach((part) => part(state));
-}
-
-async function follow() {
-  for (let moves; !hasEnded(); await pause()) {
-    if (document.hidden && state) continue;
-    let latest;
-    try {
-      latest = await (await get("state")).json();
-      if (latest.moves !== moves) byId("map").innerHTML = await (await get("map.svg")).text();
-      moves = latest.moves;
-    } catch {
-      latest = undefined;
-    }
-    if (hasEnded()) return;
-    byId("lost").hidden = Boolean(latest);
-    if (latest) show(latest);
-  }
-}
-
-async function awaitEnd() {
-  let last;
-  while (!(last = await get("end").then((it) => it.json()).catch(() => undefined))) await pause();
-  [byId("ended").hidden, byId("lost").hidden, byId("view-last").checked] = [false, true, true];
-  show(last);
-}
-
-await Promise.all([follow(), awaitEnd()]);
+document.addEventListener("visibilitychange", show);
+for (const view of document.getElementsByName("view")) view.onchange = show;
+for (const button of document.querySelectorAll("[data-zoom]")) button.onclick = () => zoomBy(Number(button.dataset.zoom));
+byId("map").onclick = ({ target }) => target.matches(".station") && choose(Number(target.dataset.station));
+byId("find").onchange = ({ target }) => {
+  const text = target.value.trim();
+  const id = /^\d+$/.test(text) && text in fleet.roles ? Number(text) : fleet.names.indexOf(text);
+  target.setCustomValidity(id < 0 && text ? "No station has this id or name." : "");
+  if (target.reportValidity() && text) choose(id);
+};
+follow();

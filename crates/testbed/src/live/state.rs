@@ -1,30 +1,44 @@
 //! What the live page shows.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use quiet_mesh_core::{Role, StationId, Time, Timing};
+use hyper::body::Bytes;
+use quiet_mesh_client::{Client, FenceReport};
+use quiet_mesh_core::{FenceMap, Place, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::Control;
 use quiet_mesh_scenario::{Map, Scenario};
 use quiet_mesh_sim::Power;
+use quiet_mesh_sim::player::{Experiment, Scoreboard, Scores};
 use quiet_mesh_station::Folder;
 use serde_json::{Value, json};
 
 use super::apertures::OpenApertures;
 use crate::layout::{CHANNEL, FLEET};
 use crate::processes::ask_all;
-use quiet_mesh_sim::player::{Experiment, Scoreboard};
 
 /// A station that takes longer is shown as not answering.
 const ANSWER_WITHIN: Duration = Duration::from_millis(250);
+
+/// One moment, as server-sent events.
+#[derive(Clone, Default)]
+pub(super) struct View {
+    pub map: Bytes,
+    pub state: Bytes,
+    pub is_last: bool,
+}
 
 pub(super) struct Watcher {
     board: Scoreboard,
     out: PathBuf,
     timing: Timing,
-    roles: Vec<Role>,
     scenario: Scenario,
     apertures: Option<OpenApertures>,
+    fence: Option<Arc<FenceMap>>,
+    report: Option<FenceReport>,
+    /// The map after so many moves, and its event.
+    drawn: Option<(usize, Map, Bytes)>,
     fixed: Value,
 }
 
@@ -35,23 +49,122 @@ impl Watcher {
             board,
             out: out.to_owned(),
             timing: *experiment.timing(),
-            roles: scenario.roles(),
             scenario: scenario.clone(),
             apertures: OpenApertures::of(&experiment.setup),
+            fence: fleet.fence().cloned(),
+            report: None,
+            drawn: None,
             fixed: json!({
                 "rovers": fleet.rovers(),
                 "quorum": fleet.quorum(),
                 "schedule": scenario.class.schedule,
-                "air_seconds": experiment.timing().air_seconds(),
+                "roles": scenario.roles(),
+                "names": Vec::from_iter(scenario.stations.iter().map(|it| &it.name)),
                 "post_ids": Vec::from_iter(scenario.posts.iter().map(|post| post.id)),
             }),
         }
     }
 
-    /// The mesh as it stands in the latest run to have started.
-    pub fn map(&self) -> Map {
+    pub fn view(&mut self, is_last: bool) -> View {
+        let mut control = Control::connect(&self.out.join(CHANNEL), Duration::ZERO).ok();
+        let timing = control.as_mut().and_then(|it| it.status().ok()?.timing);
+        let timing = timing.unwrap_or(self.timing);
+        self.timing = timing;
+        let scores = self.board.lock().clone();
+        let (run, slot) = match (scores.time, scores.runs.front()) {
+            // The end may have cut short a run that began with moves.
+            (_, Some(last)) if is_last => (last.run, timing.slots_per_run),
+            (Time::BeforeFirstRun, _) => (0, 0),
+            (Time::At { run, slot }, _) => (run, slot.min(timing.slots_per_run)),
+        };
+        let mut up = self.scenario.rovers();
+        up.retain(|&id| scores.power[usize::from(id)] == Power::Up && !is_last);
+        let mut stations = Vec::from_iter(scores.power.iter().map(|power| match power {
+            Power::Up => json!({}),
+            Power::Down => json!({ "power": "down" }),
+            Power::Paused => json!({ "power": "paused" }),
+        }));
+        for (&id, status) in up
+            .iter()
+            .zip(ask_all(&up, |&id| self.client(id).begin_status()))
+        {
+            if let Ok(status) = status {
+                stations[usize::from(id)] =
+                    json!({ "progress": status.progress, "recovering": status.recovering });
+            }
+        }
+        self.follow_fence(&scores, &up);
+        let open = self.apertures.as_mut().zip(timing.block_at(slot));
+        let corners = open.map_or_else(Vec::new, |(it, block)| it.corners(run, block.index));
+        let stretches = self.report.iter().flat_map(|it| &it.upkeep.unserved);
+        let unserved: Vec<Place> = stretches.flat_map(|it| it.ends).collect();
+        let heard = control.and_then(|mut control| control.posts().ok());
+        let block = heard
+            .as_ref()
+            .and_then(|it| timing.block_at(it.recent.first()?.0));
+
+        let moves = self.scenario.moves.partition_point(|step| step.run <= run);
+        let drawn = self.drawn.take().filter(|it| it.0 == moves);
+        let drawn = drawn.unwrap_or_else(|| {
+            let map = self.map(run);
+            let event = event("map", &json!({ "svg": map.svg(), "fleet": self.fixed }));
+            (moves, map, event)
+        });
+        let (_, map, map_event) = self.drawn.insert(drawn);
+        let state = json!({
+            "ended": is_last,
+            "run": run,
+            "slot": slot,
+            "ns": timing.ns_at(slot),
+            "phases": Vec::from_iter(timing.phases()),
+            "air_seconds": timing.air_seconds(),
+            "apertures": Vec::from_iter(map.project(&corners).chunks(4)),
+            "fence": self.report,
+            "unserved": Vec::from_iter(map.project(&unserved).chunks(2)),
+            "stations": stations,
+            "cuts": scores.cuts,
+            "committed": scores.committed,
+            "runs": scores.runs,
+            "heard": heard,
+            "heard_block": block.map(|it| [it.first_slot, it.slots]),
+        });
+        View {
+            map: map_event.clone(),
+            state: event("state", &state),
+            is_last,
+        }
+    }
+
+    fn client(&self, id: StationId) -> Client {
+        Folder::of(&self.out.join(FLEET), id)
+            .client()
+            .with_timeout(ANSWER_WITHIN)
+    }
+
+    /// Takes the relays that are down from the last result, or after an abort from a rover.
+    fn follow_fence(&mut self, scores: &Scores, up: &[StationId]) {
+        let Some((fence, last)) = self.fence.as_ref().zip(scores.runs.front()) else {
+            return;
+        };
+        if self.report.as_ref().is_some_and(|it| it.run >= last.run) {
+            return;
+        }
+        let down = last.result.as_ref().and_then(|it| it.get("relays_down"));
+        let report = match down.and_then(|it| serde_json::from_value::<Vec<_>>(it.clone()).ok()) {
+            Some(down) => Some(FenceReport {
+                run: last.run,
+                upkeep: fence.upkeep(&down),
+            }),
+            None => (up.iter().step_by(up.len() / 8 + 1))
+                .filter_map(|&id| self.client(id).fence().ok()?)
+                .max_by_key(|it| (it.run, std::cmp::Reverse(it.upkeep.cut_off.len()))),
+        };
+        self.report = report.or(self.report.take());
+    }
+
+    fn map(&self, run: Run) -> Map {
         let mut scenario = self.scenario.clone();
-        let mesh = scenario.mesh_at(self.board.lock().time.run().unwrap_or(0));
+        let mesh = scenario.mesh_at(run);
         for (station, place) in scenario.stations.iter_mut().zip(mesh.stations) {
             station.place = place;
         }
@@ -59,55 +172,8 @@ impl Watcher {
         map.legend.clear();
         map
     }
+}
 
-    pub fn state(&mut self) -> Value {
-        let mut control = Control::connect(&self.out.join(CHANNEL), Duration::ZERO).ok();
-        let timing = control.as_mut().and_then(|it| it.status().ok()?.timing);
-        self.timing = timing.unwrap_or(self.timing);
-        let facts = self.board.lock().clone();
-        let (run, slot) = match facts.time {
-            Time::BeforeFirstRun => (0, 0),
-            Time::At { run, slot } => (run, slot),
-        };
-        let mut stations = Vec::from_iter(facts.power.iter().zip(&self.roles).map(|state| {
-            let state = match state {
-                (_, Role::Retired) => "retired",
-                (Power::Down, _) => "down",
-                (Power::Paused, _) => "paused",
-                (Power::Up, Role::Relay) => "relay",
-                (Power::Up, Role::Rover) => "up",
-            };
-            json!({ "state": state })
-        }));
-        let up = (0..).zip(&stations).filter(|(_, it)| it["state"] == "up");
-        let up: Vec<StationId> = up.map(|(id, _)| id).collect();
-        let fleet = self.out.join(FLEET);
-        let client = |id| Folder::of(&fleet, id).client().with_timeout(ANSWER_WITHIN);
-        for (&id, status) in up.iter().zip(ask_all(&up, |&id| client(id).begin_status())) {
-            if let Ok(status) = status {
-                stations[usize::from(id)]["progress"] = json!(status.progress);
-                stations[usize::from(id)]["recovering"] = json!(status.recovering);
-            }
-        }
-        let open = self
-            .apertures
-            .as_mut()
-            .filter(|_| slot < self.timing.slots_per_run);
-        let corners = open.map_or_else(Vec::new, |it| {
-            it.corners(run, slot / self.timing.block_slots)
-        });
-        json!({
-            "fleet": self.fixed,
-            "timing": self.timing,
-            "run": run,
-            "slot": slot,
-            "moves": self.scenario.moves.partition_point(|step| step.run <= run),
-            "apertures": Vec::from_iter(self.map().project(&corners).chunks(4)),
-            "stations": stations,
-            "cuts": facts.cuts,
-            "committed": facts.committed,
-            "runs": facts.runs,
-            "heard": control.and_then(|mut control| control.posts().ok()),
-        })
-    }
+fn event(name: &str, data: &Value) -> Bytes {
+    format!("event: {name}\ndata: {data}\n\n").into()
 }
