@@ -32,7 +32,12 @@ fn start(
     for (shard, ids) in shards.iter_mut().zip(everyone().chunks(4)) {
         shard.await_stations(ids);
     }
-    for shard in &mut shards {
+    await_peers(&mut shards);
+    (configs, shards, stations)
+}
+
+fn await_peers(shards: &mut [Running]) {
+    for shard in shards {
         eventually(|| {
             shard
                 .control
@@ -43,7 +48,6 @@ fn start(
                 .then_some(())
         });
     }
-    (configs, shards, stations)
 }
 
 fn play_to(shards: &mut [Running], time: Time) {
@@ -108,17 +112,7 @@ fn the_others_go_on_without_a_shard_and_it_catches_up() {
 
         shards.insert(1, Running::start(&configs[1]));
         shards[1].await_stations(&[4, 5, 6, 7]);
-        for shard in &mut shards {
-            eventually(|| {
-                shard
-                    .control
-                    .status()
-                    .unwrap()
-                    .absent_shards
-                    .is_empty()
-                    .then_some(())
-            });
-        }
+        await_peers(&mut shards);
         play_to(&mut shards, deadline(1));
         // A toy panics if its time goes back.
         assert!(
