@@ -3,6 +3,7 @@ use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::CatalogError;
 use super::census::{CENSUS, RESULT_KEYS};
 use super::combined::Combined;
 use super::orders::{self, Orders};
@@ -16,11 +17,6 @@ use crate::{Algorithm, Census, Stateful};
 pub struct Catalog {
     added: Vec<Arc<dyn Algorithm>>,
 }
-
-/// A choice of algorithms that cannot run.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct CatalogError(pub(super) String);
 
 impl Catalog {
     /// Adds `algorithm` under its own name.

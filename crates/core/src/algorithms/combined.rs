@@ -7,10 +7,9 @@ use alloc::vec::Vec;
 
 use serde_json::{Map, Value};
 
-use super::catalog::CatalogError;
 use super::census::{CENSUS, FOLLOWS};
 use super::orders::ORDERS;
-use super::{Needs, RunContext};
+use super::{CatalogError, Needs, RunContext};
 use crate::{Algorithm, Field, FieldKind, MAX_FIELDS, Member, Run, StationId};
 
 /// Runs each of its parts on the fields that it asks for. Fields of one name are one field.

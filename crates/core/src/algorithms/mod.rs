@@ -17,7 +17,7 @@ use core::str::FromStr;
 
 use serde_json::Value;
 
-pub use self::catalog::{Catalog, CatalogError};
+pub use self::catalog::Catalog;
 pub use self::census::Census;
 pub(crate) use self::census::{RELAYS_DOWN, TALLY_FIELD};
 pub use self::field::{Field, FieldKind, MAX_FIELDS};
@@ -25,6 +25,11 @@ pub(crate) use self::field::{Values, by_field, places, rearranged, shown};
 pub(crate) use self::orders::{BID_BITS, BID_FIELD, MAX_ORDER_BYTES};
 pub use self::stateful::{MAX_STATE_LEN, Needs, RunContext, Stateful};
 use crate::{Run, StationId};
+
+/// A choice of algorithms that cannot run.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct CatalogError(String);
 
 /// A station that a run counts, with its input.
 #[derive(Clone, Copy, Debug)]

@@ -5,11 +5,8 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::set::StationSet;
-use crate::{Run, StationId};
-
-/// How many runs back a station can learn a decision that it missed.
-pub const LEARNABLE_RUNS: Run = 32;
+use crate::StationId;
+use crate::basics::set::StationSet;
 
 /// The longest result that is passed on. With the number of runs held, it bounds a station's memory.
 const MAX_RESULT_LEN: usize = 16 * 1024;

@@ -2,18 +2,10 @@
 
 use super::count;
 use crate::algorithms::Values;
+pub(crate) use crate::fleet::lengths::room::Salt;
+use crate::fleet::lengths::room::{COMMIT_LAG_BITS, LONG_AGO, entry_room};
 use crate::wire::bits::{BitReader, BitWriter, number_len};
 use crate::{Field, FieldKind, Run};
-
-/// Tells the claims of two copies of a rover apart.
-pub(crate) type Salt = u16;
-
-/// A rover whose last commit is so many runs behind its book names none.
-const LONG_AGO: u32 = (1 << COMMIT_LAG_BITS) - 1;
-const COMMIT_LAG_BITS: u32 = 8;
-
-/// The room for the lags of a rover that has missed a few runs.
-const SHORT_LAG_BITS: u32 = 12;
 
 /// Where two copies of a rover both enter, a carrier keeps the greater entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,18 +38,6 @@ impl Entry {
         })
     }
 
-    /// The most bits that [`write`](Self::write) takes.
-    pub fn max_bits(fields: &[Field]) -> usize {
-        let longest = |field: &Field| number_len(field.stored_max().into(), field.bits);
-        let memos = || fields.iter().filter(|it| it.kind == FieldKind::Memo);
-        let (all, memo_bits): (u32, u32) =
-            (fields.iter().map(longest).sum(), memos().map(longest).sum());
-        let long_lags =
-            number_len(u32::MAX.into(), u32::BITS) + number_len(LONG_AGO.into(), COMMIT_LAG_BITS);
-        let without_memos = long_lags + (all - memo_bits + memos().count() as u32).max(Salt::BITS);
-        1 + without_memos.max(SHORT_LAG_BITS + all) as usize
-    }
-
     /// The bits that [`write`](Self::write) takes.
     pub fn bits(&self, fields: &[Field], run: Run) -> usize {
         self.fitted(fields, run).full_bits(fields, run)
@@ -87,7 +67,7 @@ impl Entry {
 
     /// Memos are hints from the last commit, so they make way for the lags of a very old one.
     fn fitted(mut self, fields: &[Field], run: Run) -> Self {
-        if self.full_bits(fields, run) > Entry::max_bits(fields) {
+        if self.full_bits(fields, run) > entry_room(fields) {
             clear(&mut self.values, fields, FieldKind::Memo);
         }
         self

@@ -89,3 +89,8 @@ impl Book {
 pub(crate) fn count(run: Option<Run>) -> Run {
     run.map_or(0, |run| run + 1)
 }
+
+pub(crate) fn hash(value: &impl Serialize) -> Digest {
+    let bytes = postcard::to_allocvec(value).expect("plain data");
+    Digest::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0])
+}

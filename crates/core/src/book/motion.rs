@@ -8,14 +8,8 @@ use super::entry::{Salt, clear};
 use super::orders::{self, Letter};
 use super::rows::{Row, Stamped};
 use super::{Book, Bundle, Digest, Entry, Head, count};
-use crate::set::StationSet;
-use crate::{Class, FieldKind, Fleet, Run, StationId};
-
-/// The bits that a run allows for each row beyond its input: its runs, and its share of claims.
-const ROW_OVERHEAD_BITS: usize = 4;
-
-/// The bytes that a run allows for a motion's head, its columns' codes, and a few wide memos.
-const HEAD_LEN: usize = 96;
+use crate::basics::set::StationSet;
+use crate::{FieldKind, Fleet, Run, StationId};
 
 /// All that a run's result and the next book follow from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,18 +47,6 @@ pub(crate) enum WhyNot {
 }
 
 impl Motion {
-    /// The room that the motions of a class need. Only a fleet with most of its values at their
-    /// full width, and many rovers long absent, can need more.
-    pub fn usual_max_len(class: &Class) -> usize {
-        let rovers = (class.stations).saturating_sub(class.fence.map_or(0, |fence| fence.relays));
-        let orders = match class.order_bytes {
-            0 => 0,
-            bytes => Bundle::max_len(bytes),
-        };
-        let rows = (rovers * (class.input_bits + ROW_OVERHEAD_BITS)).div_ceil(8);
-        HEAD_LEN + rows + class.state_bytes + orders
-    }
-
     /// Lays the entries of `run` on their base, in at most `room` bytes.
     pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>, room: usize) -> Result<Self, WhyNot> {
         let base = papers.base;
@@ -119,7 +101,7 @@ impl Motion {
 
     /// What a vote names. It covers every row, state and letter.
     pub fn digest(&self, fleet: &Fleet) -> Digest {
-        orders::hash(&self.to_bytes(fleet))
+        super::hash(&self.to_bytes(fleet))
     }
 
     /// A brief motion forgets how long members have owned their rows, and all but the newest

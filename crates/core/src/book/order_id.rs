@@ -4,7 +4,7 @@ use core::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::orders::hash;
+use super::hash;
 
 /// Names an order among those of its sender. As text it is 16 hex digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -6,15 +6,10 @@ use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, Entry};
+use super::{Digest, Entry, hash};
 use crate::algorithms::{BID_BITS, BID_FIELD};
+use crate::fleet::lengths::room::ORDER_OVERHEAD;
 use crate::{Fleet, OrderId, Run, StationId};
-
-/// The room that an order takes beyond its text.
-const ORDER_OVERHEAD: usize = 16;
-
-/// The most bytes that an order has beyond its text.
-const MAX_OVERHEAD: usize = 25;
 
 /// The most stations whose orders one run carries.
 const MAX_SENDERS: usize = 4;
@@ -79,12 +74,6 @@ impl Bundle {
         Some(Bundle(fitting.cloned().collect())).filter(|bundle| !bundle.0.is_empty())
     }
 
-    /// The most bytes that postcard makes of a bundle, in a class with room for `order_bytes`.
-    pub fn max_len(order_bytes: usize) -> usize {
-        let room = order_bytes + ORDER_OVERHEAD;
-        1 + room + room / ORDER_OVERHEAD * (MAX_OVERHEAD - ORDER_OVERHEAD)
-    }
-
     /// What the sender enters in `run`. From the top: the runs that the bundle has waited, a hash
     /// that breaks ties, and its size. It is never 0.
     pub fn bid(&self, fleet: &Fleet, run: Run) -> u32 {
@@ -146,9 +135,4 @@ pub(super) fn confirm(
 
 fn room(fleet: &Fleet) -> usize {
     fleet.needs().order_bytes + ORDER_OVERHEAD
-}
-
-pub(crate) fn hash(value: &impl Serialize) -> Digest {
-    let bytes = postcard::to_allocvec(value).expect("plain data");
-    Digest::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0])
 }

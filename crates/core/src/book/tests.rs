@@ -2,6 +2,7 @@ use alloc::sync::Arc;
 
 use super::*;
 use crate::algorithms::Values;
+use crate::fleet::lengths::room::entry_room;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::mix::mix;
 use crate::{Catalog, Class, OrderId, Role};
@@ -73,7 +74,7 @@ fn season(tally_bits: u32, room: usize) -> (usize, usize) {
 
 #[test]
 fn a_motion_fits_its_room_and_loses_no_member_even_with_every_value_at_its_full_width() {
-    let room = Motion::usual_max_len(fleet(&["census"]).class());
+    let room = fleet(&["census"]).class().motion_room();
     for bits in [10, 20, 32] {
         let [(longest, fewest), (unbounded, most)] = [room, usize::MAX].map(|it| season(bits, it));
         println!("{bits} bits: {longest} of {room} bytes, and {unbounded} with no bound");
@@ -154,9 +155,9 @@ fn any_entry_reads_back_within_its_bound() {
             number(2, 8) * (seed % 2) as u32,
         ];
         let entry = Entry::of_lags(run, lags, claim, values).unwrap();
-        let mut bytes = vec![0; Entry::max_bits(fields).div_ceil(8)];
+        let mut bytes = vec![0; entry_room(fields).div_ceil(8)];
         entry.write(fields, run, &mut BitWriter::new(&mut bytes));
-        assert!(entry.bits(fields, run) <= Entry::max_bits(fields));
+        assert!(entry.bits(fields, run) <= entry_room(fields));
         let mut read = Entry::read(fields, run, &mut BitReader::new(&bytes)).unwrap();
         // Only long lags cost an entry its memo.
         if lags[0] > 1 && read.values[2] == 0 {

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::keys::{Key, without_traces};
-use super::seal::{Cipher, TAG_LEN};
+use super::seal::Cipher;
+use crate::TAG_LEN;
 
 /// A place in the tree. Each piece of hardware gets its own, and none is given twice.
 pub type Leaf = u16;

@@ -5,10 +5,7 @@ use aes_gcm_siv::{AesGcmSiv, Nonce, Tag};
 use zeroize::Zeroize;
 
 use crate::crypto::keys::{Key, without_traces};
-use crate::{Fleet, Keys, Slot};
-
-/// The bytes of a frame that are its tag.
-pub const TAG_LEN: usize = 16;
+use crate::{Fleet, Keys, Slot, TAG_LEN};
 
 /// Part of the frames' key, so that a program never reads a frame of another layout as its own.
 pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 11";

@@ -8,7 +8,7 @@
 use alloc::vec::Vec;
 
 use super::ladder::{Ladder, Rung};
-use crate::vector::{Disc, Vector};
+use crate::basics::vector::{Disc, Vector};
 
 /// A set of a cell's guards.
 pub(super) type Guards = u64;

@@ -11,7 +11,7 @@ use super::grid::Grid;
 use super::ladder::{Ladder, Rung};
 use super::{Fence, FenceError, MAX_LINKS};
 use crate::Place;
-use crate::vector::{Disc, Vector};
+use crate::basics::vector::{Disc, Vector};
 
 /// How far a listener's call reaches, in rovers' ranges.
 const CALL: f64 = 0.45;

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use crate::vector::Vector;
+use crate::basics::vector::Vector;
 
 /// Places, sorted into rows from south to north and within a row from west to east.
 pub(super) struct Grid {

@@ -1,42 +1,7 @@
 use serde::{Deserialize, Serialize};
 
-use crate::book::Entry;
-use crate::{FenceShape, Timing};
-
-/// A station's place on the roster, from 0.
-pub type StationId = u16;
-
-/// The largest roster.
-pub const MAX_STATIONS: usize = 20_000;
-
-/// What a roster place is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Role {
-    /// Enters an input, relays and votes.
-    Rover,
-    /// Held by a rover of an earlier epoch, so that the other ids keep their meaning.
-    Retired,
-    /// Stands at a public place in the fence, covers, and passes frames on. It has no input and
-    /// no vote.
-    Relay,
-}
-
-/// A position on the ground.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Place {
-    /// Metres east.
-    pub x_m: f64,
-    /// Metres north.
-    pub y_m: f64,
-}
-
-impl Place {
-    /// The distance to `other` in metres.
-    pub fn distance(self, other: Place) -> f64 {
-        libm::hypot(self.x_m - other.x_m, self.y_m - other.y_m)
-    }
-}
+use super::lengths::room::{entry_room, motion_room};
+use crate::{Algorithm, Census, FenceShape};
 
 /// Who transmits when.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +63,7 @@ impl RadioRate {
     }
 }
 
-/// All that is public about a fleet. [`Timing`] follows from it alone.
+/// All that is public about a fleet. [`Timing`](crate::Timing) follows from it alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Class {
     /// The roster's size, relays included.
@@ -138,27 +103,9 @@ pub struct Class {
     pub fence: Option<FenceShape>,
 }
 
-/// A class that no fleet can have.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{key}` {fault}")]
-pub struct ClassError {
-    /// The key at fault.
-    pub key: &'static str,
-    fault: KeyFault,
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-enum KeyFault {
-    #[error("is {value}, but must be from {least} to {most}")]
-    Range { value: u64, least: u64, most: u64 },
-    #[error("sends frames of at most {most} bytes, but this class needs {needed}")]
-    Frame { needed: usize, most: usize },
-}
-
 impl Class {
     /// A class with these bounds that runs the census, with the default for every other key.
     pub fn new(stations: usize, max_diameter: usize, min_degree: usize, max_degree: usize) -> Self {
-        use crate::Algorithm;
         Class {
             stations,
             max_diameter,
@@ -169,9 +116,9 @@ impl Class {
             period_s: 600,
             radio: RadioRate::REFERENCE,
             schedule: ScheduleKind::default(),
-            input_bits: crate::Census.input_bits(),
+            input_bits: Census.input_bits(),
             order_bytes: 0,
-            entry_bits: Entry::max_bits(&crate::Census.fields()),
+            entry_bits: entry_room(&Census.fields()),
             state_bytes: 0,
             save_ms: usual_save_ms(),
             fence: None,
@@ -179,63 +126,22 @@ impl Class {
     }
 
     /// Makes room for what `algorithm` puts into a run.
-    pub fn fit(&mut self, algorithm: &dyn crate::Algorithm) {
+    pub fn fit(&mut self, algorithm: &dyn Algorithm) {
         self.input_bits = algorithm.input_bits();
-        self.entry_bits = Entry::max_bits(&algorithm.fields());
+        self.entry_bits = entry_room(&algorithm.fields());
         self.order_bytes = algorithm.needs().order_bytes;
-        let relays = self.fence.map_or(0, |fence| fence.relays);
-        self.state_bytes = algorithm.state_bytes(self.stations.saturating_sub(relays));
+        self.state_bytes = algorithm.state_bytes(self.rovers());
     }
 
-    /// Checks that every key is within its limits, and that the radio can send the frames.
-    pub fn validate(&self) -> Result<(), ClassError> {
-        let roster = MAX_STATIONS as u64;
-        let limits = [
-            ("stations", self.stations as u64, 1, roster),
-            ("max_diameter", self.max_diameter as u64, 1, roster),
-            ("max_degree", self.max_degree as u64, 1, roster),
-            (
-                "min_degree",
-                self.min_degree as u64,
-                0,
-                self.max_degree as u64,
-            ),
-            ("min_cut", self.min_cut as u64, 1, self.max_degree as u64),
-            ("laps", self.laps.unwrap_or(64), 64, 1_000_000),
-            (
-                "order_bytes",
-                self.order_bytes as u64,
-                0,
-                crate::algorithms::MAX_ORDER_BYTES.into(),
-            ),
-            ("period_s", self.period_s, 1, 31 * 86_400),
-            ("bits_per_s", self.radio.bits_per_s, 100, 10_000_000_000),
-            ("overhead_us", self.radio.overhead_us, 0, 1_000_000),
-            ("turnaround_slots", self.radio.turnaround_slots, 1, 64),
-            ("save_ms", self.save_ms, 1, 600_000),
-            (
-                "relays",
-                self.fence.map_or(0, |fence| fence.relays as u64),
-                (self.schedule == ScheduleKind::Cells).into(),
-                roster,
-            ),
-            (
-                "input_bits",
-                self.input_bits as u64,
-                1,
-                32 * crate::MAX_FIELDS as u64,
-            ),
-        ];
-        for (key, value, least, most) in limits {
-            if !(least..=most).contains(&value) {
-                let fault = KeyFault::Range { value, least, most };
-                return Err(ClassError { key, fault });
-            }
-        }
-        let (needed, most) = (Timing::of(self).frame_len, self.radio.max_frame_len);
-        let (key, fault) = ("radio", KeyFault::Frame { needed, most });
-        (needed <= most)
-            .then_some(())
-            .ok_or(ClassError { key, fault })
+    /// The bytes that its motions need. Only a fleet with most of its values at their full width,
+    /// and many rovers long absent, can need more.
+    pub(crate) fn motion_room(&self) -> usize {
+        motion_room(self.rovers(), self.input_bits, self.order_bytes) + self.state_bytes
+    }
+
+    /// The stations outside the fence.
+    pub(super) fn rovers(&self) -> usize {
+        let relays = self.fence.map_or(0, |fence| fence.relays);
+        self.stations.saturating_sub(relays)
     }
 }

@@ -1,8 +1,11 @@
+//! What all stations of a fleet share, and the timing that follows from its class.
+
 pub(crate) mod class;
-pub(crate) mod origin;
+pub(crate) mod lengths;
+pub(crate) mod levels;
+pub(crate) mod limits;
 pub(crate) mod past;
 pub(crate) mod phase;
-pub(crate) mod time;
 pub(crate) mod timetable;
 pub(crate) mod timing;
 
@@ -187,13 +190,8 @@ impl Fleet {
         self.rovers
     }
 
-    /// The disks that may be lost between two committed runs: 5% of the rovers, rounded up. A
-    /// lone rover has no other disk to spare.
-    pub fn spare_disks(&self) -> usize {
-        spare_disks_of(self.rovers)
-    }
-
-    /// The votes that decide a run. Any two quorums share more than [`Self::spare_disks`] rovers.
+    /// The votes that decide a run. Any two quorums share more than 5% of the rovers, so
+    /// that many disks may be lost between two committed runs.
     pub fn quorum(&self) -> usize {
         quorum_of(self.rovers)
     }
@@ -229,6 +227,7 @@ pub fn quorum_of(rovers: usize) -> usize {
     (rovers + spare_disks_of(rovers)) / 2 + 1
 }
 
+/// A lone rover has no other disk to spare.
 fn spare_disks_of(rovers: usize) -> usize {
     rovers.div_ceil(20).min(rovers.saturating_sub(1))
 }

@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::fenced::lengths::phases;
-use crate::{Block, Class, Direction, FenceShape, Phase, PhaseKind, TAG_LEN};
+use crate::{Block, Direction, FenceShape, Phase, PhaseKind, TAG_LEN};
 
 pub(crate) const ROLL_CALL_PERIODS: usize = 4;
 
@@ -38,9 +37,9 @@ pub enum CellSlot {
 }
 
 impl Timetable {
-    pub(crate) fn of(class: &Class, fence: &FenceShape) -> Self {
+    pub(crate) fn new(phases: [Phase; 14], fence: &FenceShape) -> Self {
         Timetable {
-            phases: phases(class, fence),
+            phases,
             period: fence.period,
             colours: fence.colours,
         }

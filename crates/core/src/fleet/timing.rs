@@ -1,42 +1,13 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, FenceShape, Phase, ScheduleKind, Slot, TAG_LEN, Timetable};
-
-/// Room for a report and the widest entry that an algorithm can have.
-const MIN_BODY_LEN: usize = 66;
-
-/// The bytes of a body that are no piece, in a frame of gossip that carries a blob.
-const PIECE_OVERHEAD: usize = 30;
-
-/// What a frame of entries spends on all else.
-const HEADER_LEN: usize = 24;
-
-/// Entries have half a run, and bridges pass up to 3.7 frames for each that the entries would fill.
-const BRIDGE_SLACK: f64 = 7.4;
-
-/// A station that alone joins two crowds passes as much as this many links would.
-const SHARED_STATION_LINKS: f64 = 2.4;
+use super::lengths::fenced::phases;
+use super::lengths::gossip::{APERTURE_LAP_SLOTS, body_len, needed_laps, with_orders};
+use crate::{Block, Class, FenceShape, Phase, PhaseKind, ScheduleKind, Slot, TAG_LEN, Timetable};
 
 const BLOCK_LAPS: u64 = 8;
 
 /// The second vote, as a share of the time that entries and the first take.
 const SECOND_VOTE_PERCENT: u64 = 20;
-
-/// A lap on apertures, where the roster's size plays no part.
-const APERTURE_LAP_SLOTS: Slot = 128;
-
-/// On apertures, a class's diameter must be at least this many hops for each range of the ground.
-pub const HOPS_PER_RANGE: usize = 3;
-
-/// On apertures, the slots that a run allows for each hop of the class's diameter.
-const APERTURE_HOP_SLOTS: Slot = 132;
-
-/// On apertures, the slots that a run allows for one frame to get through the narrowest place.
-const APERTURE_CUT_SLOTS: Slot = 2_560;
-
-/// On apertures, the shortest run. A link that few apertures serve is as slow in a fleet of any
-/// size, and the entries, the proposal, the votes and the decision must each cross it.
-const APERTURE_LEAST_LAPS: u64 = 768;
 
 /// The sizes and times of a run. They depend on the [`Class`] alone, so they hide nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +56,7 @@ impl Timing {
     }
 
     fn phased(class: &Class, fence: &FenceShape) -> Self {
-        let timetable = Timetable::of(class, fence);
+        let timetable = Timetable::new(phases(class, fence), fence);
         let on_air = || timetable.phases.iter().filter(|it| it.frame_len > 0);
         let slots_per_run: Slot = timetable.phases.iter().map(Phase::slots).sum();
         Timing {
@@ -152,90 +123,115 @@ impl Timing {
             timetable: None,
         }
     }
-}
 
-/// As near to the best length as the radio can send. Under the least, the class is not valid.
-fn body_len(class: &Class) -> usize {
-    let most = class.radio.max_frame_len.saturating_sub(TAG_LEN);
-    (best_body_len(class).min(most)).max(MIN_BODY_LEN + class.stations / 300)
-}
-
-/// Small frames make more laps of the same air time, which is what a deep mesh needs. So they are
-/// just large enough that the narrowest place is no slower than the depth.
-fn best_body_len(class: &Class) -> usize {
-    match class.schedule {
-        ScheduleKind::Apertures => 3 * ((36 + class.stations / 100) * (class.input_bits + 11) / 50),
-        _ => HEADER_LEN + bridge_byte_laps(class).div_ceil(chain_laps(class)) as usize,
+    /// The phases of a run, in order.
+    pub fn phases(&self) -> impl Iterator<Item = Phase> + '_ {
+        let gossip = self.timetable.is_none().then(|| Phase {
+            kind: PhaseKind::Gossip,
+            blocks: self.slots_per_run / self.block_slots,
+            block_slots: self.block_slots,
+            frame_len: self.frame_len,
+            slot_ns: self.slot_ns,
+        });
+        (self
+            .timetable
+            .iter()
+            .flat_map(|it| it.phases.iter().copied()))
+        .chain(gossip)
     }
-}
 
-fn needed_laps(class: &Class) -> u64 {
-    let room = (body_len(class) - HEADER_LEN) as u64;
-    let laps = chain_laps(class).max(bridge_byte_laps(class) / room);
-    match class.schedule {
-        ScheduleKind::Aloha => aloha_laps(class, laps) + 64,
-        ScheduleKind::OneSpeaker | ScheduleKind::Cells => laps,
-        ScheduleKind::Apertures => aperture_laps(class).max(APERTURE_LEAST_LAPS),
+    /// The blocks in a run.
+    pub fn blocks_per_run(&self) -> u64 {
+        self.phases().map(|phase| phase.blocks).sum()
     }
-}
 
-/// The laps that the deepest meshes of the class need with one speaker. The factors are fitted to
-/// the meshes of the `laps` benchmark.
-fn chain_laps(class: &Class) -> u64 {
-    let stations = class.stations as u64;
-    let degree = class.max_degree.min(class.stations) as u64;
-    let cut = class.min_cut.min(4) as u64;
-    // A chain takes about the same time for each station whatever it is made of, so depth matters
-    // only while it keeps the chain short.
-    let chain = (stations * 26 / 10).min(degree * class.max_diameter as u64 * 3 / 2);
-    // Each link fewer in the cut is felt more where a listener is shared by more neighbours.
-    let chain = chain + chain * (4 - cut) * (45 + 2 * degree) / (250 * cut);
-    // The last of a crowd to be heard, or the luck of a long chain.
-    let stragglers = (19 * degree).max(27 * stations.isqrt());
-    // Few links or few stations average out little luck.
-    let luck = if cut < 4 || stations < 100 { 184 } else { 64 };
-    chain + stragglers + luck
-}
-
-/// The laps that a run would need if a frame held one byte of entries. Each link of the narrowest
-/// cut passes one frame in as many laps as its listener has neighbours. However many links a
-/// cut has, they may all meet in one station.
-fn bridge_byte_laps(class: &Class) -> u64 {
-    let bytes = class.stations * (class.input_bits + 11) / 8;
-    let frame_laps = (class.max_degree.min(class.stations) + 1) as f64
-        / (class.min_cut as f64).min(SHARED_STATION_LINKS);
-    (bytes as f64 * frame_laps * BRIDGE_SLACK) as u64
-}
-
-/// An order must reach the proposer before the vote. It moves more slowly than an entry, and all
-/// its frames go through the narrowest place.
-fn with_orders(class: &Class, laps: u64) -> u64 {
-    let degree = class.max_degree.min(class.stations);
-    let (percent, frame_laps) = match class.schedule {
-        ScheduleKind::Apertures => (125, APERTURE_CUT_SLOTS / APERTURE_LAP_SLOTS),
-        _ => (140, (degree + 1).div_ceil(class.min_cut.min(4)) as u64),
-    };
-    let piece_len = piece_len(body_len(class) + TAG_LEN);
-    match class.order_bytes.div_ceil(piece_len) as u64 {
-        0 => laps,
-        frames => laps * percent / 100 + frames * frame_laps,
+    /// The block with this index.
+    ///
+    /// # Panics
+    /// If the run has no such block.
+    pub fn block(&self, index: u64) -> Block {
+        self.find_block(|first, _| index - first.index)
+            .expect("a block of the run")
     }
-}
 
-/// Time for news to cross the mesh, and for every entry to get through its narrowest place.
-fn aperture_laps(class: &Class) -> u64 {
-    let hops = class.max_diameter.min(HOPS_PER_RANGE * class.stations) as u64;
-    let frames = (class.stations * (class.input_bits + 11) / (8 * body_len(class))) as u64;
-    // A few frames more, since one may take several times its share.
-    (hops * APERTURE_HOP_SLOTS + (frames + 20) * APERTURE_CUT_SLOTS) / APERTURE_LAP_SLOTS
-}
+    /// The block that holds `slot`. None from the deadline on.
+    pub fn block_at(&self, slot: Slot) -> Option<Block> {
+        self.find_block(|first, phase| (slot - first.first_slot) / phase.block_slots)
+    }
 
-/// What `laps` of one speaker come to under `aloha`, where a listener hears more frames in a lap
-/// the more neighbours it has.
-fn aloha_laps(class: &Class, laps: u64) -> u64 {
-    laps * 8 / (4 + class.max_degree.min(24) as u64)
-}
+    /// The bytes in a frame of `slot`, or 0 where there is none.
+    pub fn frame_len_at(&self, slot: Slot) -> usize {
+        self.block_at(slot).map_or(0, |block| block.frame_len)
+    }
 
-pub(crate) fn piece_len(frame_len: usize) -> usize {
-    frame_len - TAG_LEN - PIECE_OVERHEAD
+    /// What a station does in `slot` may follow only from what it heard before the slot that this
+    /// returns. No radio has to turn round for a silence or for the deadline.
+    pub fn heard_by(&self, slot: Slot) -> Slot {
+        match self.turnaround_slots {
+            2.. if self.frame_len_at(slot) > 0 => slot.saturating_sub(self.turnaround_slots - 1),
+            _ => slot,
+        }
+    }
+
+    /// The time from a run's start to the start of `slot`, or to the deadline if that is sooner.
+    pub fn ns_at(&self, mut slot: Slot) -> u64 {
+        self.phases().fold(0, |ns, phase| {
+            let slots = slot.min(phase.slots());
+            slot -= slots;
+            ns + slots * phase.slot_ns
+        })
+    }
+
+    /// The slot under way `ns` after a run's start, or [`Self::slots_per_run`] from the deadline on.
+    pub fn slot_at(&self, mut ns: u64) -> Slot {
+        self.phases().fold(0, |slot, phase| {
+            let spent = ns.min(phase.ns());
+            ns -= spent;
+            slot + spent / phase.slot_ns
+        })
+    }
+
+    /// The time in a run in which any station may transmit.
+    pub fn air_seconds(&self) -> f64 {
+        let on_air = self.phases().filter(|it| it.kind != PhaseKind::Silence);
+        on_air.map(|phase| phase.ns()).sum::<u64>() as f64 / 1e9
+    }
+
+    /// The time from a run's first slot to its deadline.
+    pub fn deadline_seconds(&self) -> f64 {
+        self.ns_at(self.slots_per_run) as f64 / 1e9
+    }
+
+    /// `in_phase` counts the blocks from a phase's first to the one that is sought.
+    fn find_block(&self, in_phase: impl Fn(&Block, &Phase) -> u64) -> Option<Block> {
+        let (mut index, mut first_slot, mut roll_call) = (0, 0, None);
+        for phase in self.phases() {
+            roll_call = match phase.kind {
+                PhaseKind::RollCall => Some(index),
+                kind => roll_call.filter(|_| kind.opens_cells()),
+            };
+            let first = Block {
+                index,
+                in_phase: 0,
+                kind: phase.kind,
+                first_slot,
+                slots: phase.block_slots,
+                frame_len: phase.frame_len,
+                slot_ns: phase.slot_ns,
+                pledged_at: roll_call,
+            };
+            let in_phase = in_phase(&first, &phase);
+            if in_phase < phase.blocks {
+                return Some(Block {
+                    index: index + in_phase,
+                    in_phase,
+                    first_slot: first_slot + in_phase * phase.block_slots,
+                    ..first
+                });
+            }
+            index += phase.blocks;
+            first_slot += phase.slots();
+        }
+        None
+    }
 }

@@ -1,24 +1,20 @@
+mod clients;
 mod run;
+pub(crate) mod status;
 
 use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::sync::Arc;
-use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use serde::Serialize;
-
+use self::status::{Event, NodeStatus};
 use crate::account::Account;
 use crate::algorithms::shown;
-use crate::carrier::Carrier;
+use crate::carrier::{Carrier, carrier_of};
 use crate::crypto::seal::fill;
-use crate::fenced::Fenced;
-use crate::gossip::Gossiper;
-use crate::storage::intake::Request;
 use crate::{
-    Ack, Decision, Fate, Fleet, Input, Inquiry, Keys, LEARNABLE_RUNS, Order, OrderFate, OrderId,
-    OrderRefusal, Outcome, Refusal, Role, Run, RunReport, Screened, Slot, StationId, Store,
-    StoreError, Time, Write,
+    Decision, Fleet, Keys, LEARNABLE_RUNS, Outcome, Run, Slot, StationId, Store, StoreError, Time,
+    Write,
 };
 
 /// How a station came to be running.
@@ -36,58 +32,6 @@ pub enum Boot {
         /// Fresh randomness. It pads this start's frames, so that none repeats an earlier one.
         salt: u64,
     },
-}
-
-/// What a [`Node`] tells its driver.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Event {
-    /// The answer to [`Node::submit`].
-    Answer {
-        /// The caller's number for the input.
-        ticket: u64,
-        /// The acknowledgement or the refusal.
-        answer: Result<Ack, Refusal>,
-    },
-    /// A run's deadline has passed, and its outcome is on the disk.
-    Outcome(Outcome),
-    /// The decision of a run that the station did not commit is on the disk.
-    Learned(Run),
-    /// Orders are on the disk, so [`Node::order_fate`] has news.
-    OrdersSaved,
-    /// [`Node::keys`] have moved forward. Replace the saved ones, to erase them.
-    KeysAdvanced,
-    /// This run showed that another station runs, or has run, under this station's id.
-    CloneHeard(Run),
-    /// The mesh's tally and the inputs taken since the restart do not fit the field together. The
-    /// station stays excluded rather than count less.
-    RecoveryOverflow(Run),
-    /// The algorithm panicked on this run's inputs, or nested its result too deeply to be stored.
-    /// The run aborts.
-    AlgorithmFailed(Run),
-}
-
-/// A station's state. It names no neighbour.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct NodeStatus {
-    /// The radio's clock, if the station is in step with it.
-    pub time: Option<Time>,
-    /// Whether runs exclude the station until it has caught up.
-    pub recovering: bool,
-    /// Whether the last write failed.
-    pub disk_failing: bool,
-    /// The input with every acknowledged change, by field. While recovering it may be behind.
-    /// [`Field::reading`](crate::Field::reading) says whether a field is set.
-    pub input: Vec<u64>,
-    /// The entries known in the run under way.
-    pub entries: usize,
-    /// The votes known for that run's motion.
-    pub votes: usize,
-    /// Whether the station has voted in it.
-    pub voted: bool,
-    /// Whether it holds a motion that a quorum voted for. This is no outcome: only the deadline is.
-    pub decided: bool,
-    /// How far the last run got.
-    pub last_run: Option<RunReport>,
 }
 
 /// One station's protocol. Its driver owns the clock, the radio and the disk.
@@ -271,52 +215,6 @@ impl Node {
         }
     }
 
-    /// Offers an input. An [`Event::Answer`] with the same `ticket` follows.
-    pub fn submit(&mut self, ticket: u64, input: &Input, store: &(impl Store + ?Sized)) {
-        let answer = Err(Refusal::NotSaved);
-        match self.inquiry(None).screen(input.clone(), store) {
-            Ok(input) => self.submit_screened(ticket, input),
-            Err(_) => self.events.push_back(Event::Answer { ticket, answer }),
-        }
-    }
-
-    /// [`submit`](Self::submit), for a driver that reads the store away from its node.
-    pub fn submit_screened(&mut self, ticket: u64, input: Screened) {
-        let queued = if self.fleet.is_rover(self.id) {
-            Request::new(&self.fleet, ticket, input).and_then(|request| match self.in_step {
-                true => self.account.saver.request(request),
-                false => Err(Refusal::NoTimeLock),
-            })
-        } else {
-            Err(Refusal::NotARover)
-        };
-        if let Err(refusal) = queued {
-            let answer = Err(refusal);
-            self.events.push_back(Event::Answer { ticket, answer });
-        }
-    }
-
-    /// Offers an order. It is acknowledged once it has a [fate](Self::order_fate).
-    pub fn order(&mut self, order: Order) -> Result<(), OrderRefusal> {
-        let first_run = self.now.filter(|_| self.in_step).map(Time::next_run);
-        if (self.account.outbox).take(&self.fleet, self.id, order, first_run)? {
-            self.account.save_outbox();
-        }
-        Ok(())
-    }
-
-    /// Stops offering an order. Its [fate](Self::order_fate) says so once the disk has that. A run
-    /// that has started may still carry it.
-    pub fn withdraw(&mut self, id: OrderId) {
-        self.account.outbox.withdraw(id);
-        self.account.save_outbox();
-    }
-
-    /// What has become of an order. None unless the disk has it.
-    pub fn order_fate(&self, id: OrderId) -> Option<OrderFate> {
-        self.account.saved_outbox.fate(id, |run| self.is_over(run))
-    }
-
     /// The next write for [`Store::put`]. No other follows until [`written`](Self::written).
     pub fn poll_write(&mut self) -> Option<Write> {
         let Account { saver, durable, .. } = &mut self.account;
@@ -371,51 +269,6 @@ impl Node {
             .any(|outcome| outcome.run == run)
     }
 
-    /// The outcome of `run`. There is none before the deadline, or if the station has no record.
-    pub fn outcome(
-        &self,
-        run: Run,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Option<Outcome>, StoreError> {
-        if !self.is_over(run) || self.is_saving(run) {
-            return Ok(None);
-        }
-        Outcome::load(run, store)
-    }
-
-    /// The decision of a run that the station did not commit, if a neighbour has passed it on.
-    pub fn learned(
-        &self,
-        run: Run,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Option<Decision>, StoreError> {
-        Decision::learned(run, store)
-    }
-
-    /// What has become of the input that was acknowledged with `first_run` and had `key`.
-    pub fn fate(
-        &self,
-        first_run: Run,
-        key: Option<&str>,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Fate, StoreError> {
-        self.inquiry(None).fate(first_run, key, store)
-    }
-
-    /// What the station's memory says of its inputs. The driver may know of a later run to have
-    /// `ended` than the node does, which has no clock yet after a restart.
-    pub fn inquiry(&self, ended: Option<Run>) -> Inquiry {
-        let latest = self.now.max(self.account.saved_at()).and_then(Time::run);
-        let by_clock = latest.map(|run| run + Run::from(self.is_over(run)));
-        let under_way = by_clock.max(ended.map(|run| run + 1)).unwrap_or(0);
-        let unsaved = self.account.saver.unsaved().map(|outcome| outcome.run);
-        let (intake, open_run) = (
-            &self.account.durable.intake,
-            unsaved.fold(under_way, Run::min),
-        );
-        Inquiry::new(self.id, intake, self.account.is_recovering(), open_run)
-    }
-
     /// The clock at the last write.
     pub fn saved_at(&self) -> Option<Time> {
         self.account.saved_at()
@@ -466,15 +319,5 @@ impl Node {
             self.events
                 .extend(self.unpublished.pop_front().map(Event::Outcome));
         }
-    }
-}
-
-fn carrier_of(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Option<Box<dyn Carrier>> {
-    match (fleet.roles().get(usize::from(id))?, fleet.fence()) {
-        (Role::Rover | Role::Relay, Some(_)) => {
-            Some(Box::new(Fenced::new(fleet.clone(), id, salt)))
-        }
-        (Role::Rover, None) => Some(Box::new(Gossiper::new(fleet.clone(), id))),
-        _ => None,
     }
 }

@@ -10,7 +10,6 @@ mod coins;
 mod draws;
 #[cfg(test)]
 mod known_answers;
-pub(crate) mod levels;
 mod one_speaker;
 pub(crate) mod plan;
 pub(crate) mod radio_use;

@@ -2,9 +2,6 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-/// The range of a transmission at full power, in the units of [`Plan::ranges`].
-pub const FULL_RANGE: u16 = u16::MAX;
-
 /// What one radio does in each slot of one block. Slot `i` of the block is bit `i % 64` of word
 /// `i / 64`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,3 +6,6 @@ pub(crate) mod column;
 #[cfg(test)]
 pub(crate) mod golden;
 pub(crate) mod mix;
+
+/// The bytes of a frame that are its tag.
+pub const TAG_LEN: usize = 16;

@@ -3,7 +3,7 @@
 use super::ground::CentreLine;
 use super::tuning::ApertureTuning;
 use crate::Place;
-use crate::vector::{Disc, Vector};
+use crate::basics::vector::{Disc, Vector};
 
 /// A stretch of floor in which, while it is open, everyone hears the same frames.
 #[derive(Clone, Debug)]

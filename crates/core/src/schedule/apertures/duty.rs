@@ -4,7 +4,7 @@ use super::ApertureRules;
 use super::aperture::Aperture;
 use super::site::{Site, VERGE};
 use super::tuning::ApertureTuning;
-use crate::vector::Vector;
+use crate::basics::vector::Vector;
 use crate::{FULL_RANGE, Place, Role};
 
 /// In ranges: how far from its anchor a station is still taken to stand there exactly.

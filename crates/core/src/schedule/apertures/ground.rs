@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::Place;
-use crate::vector::{Disc, Vector};
+use crate::basics::vector::{Disc, Vector};
 
 /// No coordinate or width is larger: about the way round the Earth.
 const MAX_METRES: f64 = 1e8;

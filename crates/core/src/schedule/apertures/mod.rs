@@ -18,7 +18,6 @@ mod tuning;
 use alloc::vec;
 use alloc::vec::Vec;
 
-pub use super::levels::ContentionLevel;
 pub use aperture::Aperture;
 pub use duty::{ApertureDuty, Standpoint};
 use ground::{CentreLine, Stretches};
@@ -28,10 +27,10 @@ pub(super) use slots::ApertureSchedule;
 pub use smoothing::Unsuited;
 pub use tuning::ApertureTuning;
 
-use crate::vector::Disc;
+use crate::basics::vector::Disc;
 
 use super::draws::Draws;
-use super::levels;
+use crate::fleet::levels::{self, ContentionLevel};
 use crate::{Class, Place, Role, Timing};
 
 /// The consecutive apertures that a search passes over together.

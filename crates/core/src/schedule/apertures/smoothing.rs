@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use super::ground::{CentreLine, Ground, GroundPoint};
 use super::tuning::VERY_WIDE;
-use crate::vector::Vector;
+use crate::basics::vector::Vector;
 
 /// In ranges: between a smoothed line's points, and the radius under which a bend is eased.
 const STEP: f64 = 0.1;

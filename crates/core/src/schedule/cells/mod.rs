@@ -10,8 +10,8 @@ use alloc::vec::Vec;
 
 use self::cues::{Cues, Gate};
 use super::draws::{Bits, Draws, Purpose, Stream, WORD_VALUES};
-use super::levels::{ContentionLevel, law};
 use super::{Schedule, Senses};
+use crate::fleet::levels::cell_levels;
 use crate::fleet::timetable::{CellSlot, Timetable};
 use crate::{Block, FULL_RANGE, FenceMap, Fleet, PhaseKind, Place, Plan, Role, StationId};
 
@@ -33,12 +33,6 @@ struct Draft<'a> {
     block: &'a Block,
     id: StationId,
     plan: &'a mut Plan,
-}
-
-/// The law of a cell's levels, in a fleet of so many rovers.
-pub fn cell_levels(rovers: usize) -> Vec<ContentionLevel> {
-    // A depot may hold every rover. The law for twice as many is off by under 0.01% for them.
-    law(2 * (rovers + 1))
 }
 
 impl CellSchedule {
@@ -236,7 +230,7 @@ impl<'a> Draft<'a> {
 
 #[test]
 fn one_speaker_is_heard_as_often_from_a_depot_as_from_an_empty_cell() {
-    let worst_gap = |levels: &[ContentionLevel], rovers: i32| {
+    let worst_gap = |levels: &[crate::ContentionLevel], rovers: i32| {
         let heard = |speakers: i32| {
             let alone = |p: f64| f64::from(speakers) * p * (1.0 - p).powi(speakers - 1);
             levels

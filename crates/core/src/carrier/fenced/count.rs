@@ -1,0 +1,84 @@
+//! The votes, as a set that travels to the centre one window at a time.
+
+use alloc::vec::Vec;
+
+use crate::StationId;
+use crate::basics::set::StationSet;
+use crate::fleet::lengths::frames::COUNT_HEADER_LEN;
+use crate::wire::bits::{BitReader, BitWriter};
+
+#[derive(Clone)]
+pub(super) struct Count {
+    pub votes: StationSet,
+    /// The bytes of the set that one frame holds.
+    window_len: usize,
+    /// Those that the relay has sent, or has heard from nearer the centre.
+    passed: StationSet,
+}
+
+impl Count {
+    pub fn new(stations: usize, body_len: usize) -> Self {
+        let window_len = body_len - COUNT_HEADER_LEN;
+        Count {
+            votes: StationSet::new(stations),
+            window_len,
+            passed: StationSet::new(stations),
+        }
+    }
+
+    pub fn add(&mut self, voter: StationId) {
+        self.votes.insert(voter);
+    }
+
+    pub fn write(&self, bits: &mut BitWriter, period: usize, is_decided: bool) {
+        let window = self.next_window(period);
+        bits.put(is_decided.into(), 1);
+        bits.put(window as u64, u16::BITS - 1);
+        (self.places(window)).for_each(|place| bits.put(self.votes.byte(place).into(), 8));
+    }
+
+    /// Returns whether the sender knows that the run is decided.
+    pub fn read(&mut self, bits: &mut BitReader, is_nearer: bool) -> bool {
+        let (is_decided, window) = (bits.take_flag(), bits.take(u16::BITS - 1) as usize);
+        for place in self.places(window) {
+            let byte = bits.take(8) as u8;
+            self.votes.add_byte(place, byte);
+            if is_nearer {
+                self.passed.add_byte(place, byte);
+            }
+        }
+        is_decided
+    }
+
+    /// Notes that the relay has had its turn in `period`.
+    pub fn take_turn(&mut self, period: usize) {
+        for place in self.places(self.next_window(period)) {
+            self.passed.add_byte(place, self.votes.byte(place));
+        }
+    }
+
+    /// That with the most news. With none, each that has
+    /// votes in turn, in case a frame was lost.
+    fn next_window(&self, period: usize) -> usize {
+        let news = |window| self.len_in(&self.votes, window) - self.len_in(&self.passed, window);
+        let windows = 0..self.votes.0.len().div_ceil(8 * self.window_len);
+        let used = Vec::from_iter(windows.filter(|&it| self.len_in(&self.votes, it) > 0));
+        let newest = used
+            .iter()
+            .filter(|&&it| news(it) > 0)
+            .max_by_key(|&&it| news(it));
+        newest
+            .or(used.get(period % used.len().max(1)))
+            .map_or(0, |&it| it)
+    }
+
+    fn len_in(&self, set: &StationSet, window: usize) -> u32 {
+        let bytes = self.places(window).map(|place| set.byte(place));
+        bytes.map(u8::count_ones).sum()
+    }
+
+    fn places(&self, window: usize) -> core::ops::Range<usize> {
+        let first = window * self.window_len;
+        first..(first + self.window_len).min(self.votes.0.len().div_ceil(8))
+    }
+}

@@ -1,0 +1,52 @@
+//! What a member of the committee makes of all that it has gathered.
+
+use alloc::vec::Vec;
+
+use super::gather::{Gather, entries};
+use super::library::{Label, Library};
+use super::spread::Text;
+use crate::book::{Motion, Papers, WhyNot};
+use crate::{Fleet, Run, RunReport, Stall};
+
+pub(super) fn draft(
+    fleet: &Fleet,
+    run: Run,
+    own: usize,
+    gather: &Gather,
+    library: &Library,
+) -> Text {
+    let map = fleet.fence().expect("cells need a fence");
+    let down = gather
+        .items()
+        .filter_map(|it| it.0.checked_sub(fleet.class().stations));
+    let relays_down = map.unreached(own, &Vec::from_iter(down));
+    let bundles = gather.cargo().filter_map(|label| match label {
+        Label::Orders { from, .. } => Some((from, library.get(label)?.unpack(&label)?)),
+        _ => None,
+    });
+    let papers = Papers {
+        entries: &entries(gather.items()),
+        base: &library.book,
+        bundles: &Vec::from_iter(bundles),
+        relays_down: &relays_down,
+    };
+    // A longer motion than usual gets through wherever the fence is whole, so it is worth a try.
+    let usual = fleet.class().motion_room();
+    let motion = Motion::draft(fleet, run, papers, usual).or_else(|why| match why {
+        WhyNot::TooLong => Motion::draft(fleet, run, papers, 2 * usual),
+        why => Err(why),
+    });
+    let stall = match motion {
+        Ok(motion) => return Text::Motion(motion.to_bytes(fleet)),
+        Err(WhyNot::NoQuorum) => Stall::TooFewRovers,
+        Err(WhyNot::NeedsBook(_)) => Stall::FetchingBook,
+        Err(WhyNot::TooLong) => Stall::MotionTooLong,
+    };
+    Text::Report(RunReport {
+        run,
+        stall: Some(stall),
+        rovers_heard: Some(papers.entries.len()),
+        rovers_needed: fleet.quorum(),
+        relays_down: Some(relays_down),
+    })
+}

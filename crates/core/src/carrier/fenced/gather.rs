@@ -1,0 +1,178 @@
+//! What a relay sends toward the root.
+//!
+//! Each turn goes to whatever has been sent least, by the relay itself, by its peers and by those
+//! nearer the root. Nothing is left to another relay for good, since that one may fail.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+
+use super::Codec;
+use super::frames::Load;
+use super::items::Item;
+use super::library::{Label, Library};
+use crate::book::Entry;
+use crate::wire::blob::Blob;
+use crate::wire::mix::mix;
+
+/// How much it adds to a thing's score that it was sent by a peer, by the relay itself, and by a
+/// nearer relay, which has then surely got it.
+const BY_PEER: u32 = 1;
+const BY_SELF: u32 = 2;
+const BY_NEARER: u32 = 4;
+
+/// At this score a thing is not sent again.
+const ENOUGH: u32 = 10;
+
+/// From this score on, an announcement may have the turn.
+const SAFE: u32 = 4;
+
+/// No run carries the orders of more senders.
+const MOST_BUNDLES: usize = 4;
+
+#[derive(Clone, Default)]
+pub(super) struct Gather {
+    /// Items of one score go in order of their keys, which keeps those short. Each relay starts
+    /// somewhere else, so that peers share the work.
+    first_key: usize,
+    items: BTreeMap<usize, (Option<Entry>, u32)>,
+    /// By score, then in the relay's order.
+    queue: BTreeSet<(u32, (bool, bool), usize)>,
+    /// The blobs that it passes on, with the scores of their rows.
+    cargo: BTreeMap<Label, BTreeMap<usize, u32>>,
+}
+
+/// How a frame from a relay that is `nearer` by so many hops counts.
+fn weight(nearer: i8) -> u32 {
+    match nearer {
+        ..0 => 0,
+        0 => BY_PEER,
+        1.. => BY_NEARER,
+    }
+}
+
+impl Gather {
+    pub fn new(first_key: usize) -> Self {
+        Gather {
+            first_key,
+            ..Gather::default()
+        }
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        self.items.iter().map(|(&key, &(entry, _))| (key, entry))
+    }
+
+    pub fn cargo(&self) -> impl Iterator<Item = Label> {
+        self.cargo.keys().copied()
+    }
+
+    /// Takes an item from a cell, or from the relay itself.
+    pub fn add(&mut self, item: Item) {
+        self.score(item, 0, true);
+    }
+
+    /// A relay that may propose `keeps_all`. Any other leaves out what is already nearer the root.
+    pub fn hear(&mut self, items: &[Item], nearer: i8, keeps_all: bool) {
+        for &item in items {
+            self.score(item, weight(nearer), keeps_all || nearer <= 0);
+        }
+    }
+
+    /// Takes on a blob that the library has some of.
+    pub fn carry(&mut self, label: Label) {
+        self.cargo.entry(label).or_default();
+        let is_orders = |it: &Label| matches!(it, Label::Orders { .. });
+        if self.cargo().filter(is_orders).count() > MOST_BUNDLES {
+            let lowest_bid = self.cargo().find(is_orders).expect("there are some");
+            self.cargo.remove(&lowest_bid);
+        }
+    }
+
+    /// Notes that a neighbour has sent this row of a blob.
+    pub fn hear_row(&mut self, label: Label, row: usize, nearer: i8) {
+        // A decision is for the rovers in the sender's own range.
+        let travels = !matches!(label, Label::Decision(_));
+        if let Some(scores) = self.cargo.get_mut(&label).filter(|_| travels) {
+            *scores.entry(row).or_default() += weight(nearer);
+        }
+    }
+
+    /// What goes in the next turn.
+    pub fn load(&self, codec: &Codec, library: &Library) -> Load {
+        let share = |(label, row)| Some(Load::Share(label, library.get(label)?.row(row)?));
+        self.next_row(library).and_then(share).unwrap_or_else(|| {
+            let due = self
+                .queue
+                .iter()
+                .map(|&(_, _, key)| (key, self.items[&key].0));
+            Load::Items(codec.fitting(due))
+        })
+    }
+
+    /// Notes that the relay has had a turn, in which it sent its [`load`](Self::load).
+    pub fn take_turn(&mut self, codec: &Codec, library: &Library) {
+        match self.load(codec, library) {
+            Load::Share(label, share) => {
+                *self
+                    .cargo
+                    .entry(label)
+                    .or_default()
+                    .entry(share.row())
+                    .or_default() += BY_SELF;
+            }
+            Load::Items(items) => (items.into_iter()).for_each(|it| self.score(it, BY_SELF, false)),
+        }
+    }
+
+    pub fn spares(&self, library: &Library) -> bool {
+        let mut scores = self.rows(library).map(|it| it.0).chain(self.least_item());
+        scores.all(|score| score >= SAFE)
+    }
+
+    fn least_item(&self) -> Option<u32> {
+        self.queue.first().map(|it| it.0)
+    }
+
+    /// Every row that it carries, after its score. A decision waits for every item's first sending.
+    fn rows(&self, library: &Library) -> impl Iterator<Item = (u32, Label, usize)> {
+        self.cargo.iter().flat_map(|(&label, scores)| {
+            let wait = BY_SELF * u32::from(matches!(label, Label::Decision(_)));
+            let rows = library.get(label).into_iter().flat_map(Blob::rows);
+            rows.map(move |row| (wait + scores.get(&row).unwrap_or(&0), label, row))
+        })
+    }
+
+    fn next_row(&self, library: &Library) -> Option<(Label, usize)> {
+        let order = |&(score, label, row): &(u32, Label, usize)| {
+            (score, label, mix(self.first_key as u64, row as u64))
+        };
+        let (score, label, row) = self.rows(library).min_by_key(order)?;
+        (score <= self.least_item().unwrap_or(ENOUGH - 1)).then_some((label, row))
+    }
+
+    fn score(&mut self, (key, entry): Item, added: u32, may_be_new: bool) {
+        // That a relay is down is short, and goes first.
+        let lot = (entry.is_some(), key < self.first_key);
+        let score = match self.items.get_mut(&key) {
+            Some((held, score)) => {
+                *held = entry.max(*held);
+                if added == 0 || *score >= ENOUGH {
+                    return;
+                }
+                self.queue.remove(&(*score, lot, key));
+                *score += added;
+                *score
+            }
+            None if may_be_new => self.items.entry(key).or_insert((entry, added)).1,
+            None => return,
+        };
+        if score < ENOUGH {
+            self.queue.insert((score, lot, key));
+        }
+    }
+}
+
+/// The entries among `items`, in ascending order of rover.
+pub(super) fn entries(items: impl Iterator<Item = Item>) -> Vec<(crate::StationId, Entry)> {
+    (items.filter_map(|(key, entry)| Some((key as crate::StationId, entry?)))).collect()
+}

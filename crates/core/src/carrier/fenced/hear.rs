@@ -1,0 +1,153 @@
+//! What a station makes of a frame.
+
+use super::Round;
+use super::frames::{Load, RollCall};
+use super::library::{Label, Library};
+use super::naming::Standing;
+use super::seats::{Request, Sign};
+use crate::book::orders::bid_field;
+use crate::fleet::timetable::CellSlot;
+use crate::wire::bits::BitReader;
+use crate::{Block, PhaseKind, Slot};
+
+impl Round {
+    /// The block of `slot`. A slow radio hands over a block's last frames in the next.
+    pub(super) fn block_of(&self, slot: Slot) -> Option<Block> {
+        match (self.block.first_slot..self.block.end_slot()).contains(&slot) {
+            true => Some(self.block),
+            false => self.station.fleet.timing().block_at(slot),
+        }
+    }
+
+    pub(super) fn opens(&self, slot: Slot, library: &Library) -> bool {
+        let Some(phase) = self.block_of(slot).map(|block| block.kind) else {
+            return false;
+        };
+        let is_needed = match phase {
+            PhaseKind::Count | PhaseKind::Decision => !self.is_decided,
+            _ if self.station.relay.is_none() => {
+                phase.opens_cells() || self.listens(phase, library)
+            }
+            _ => true,
+        };
+        is_needed && self.binding(phase).is_some()
+    }
+
+    pub(super) fn hear(&mut self, slot: Slot, frame: &[u8], library: &mut Library) -> Option<()> {
+        let block = self
+            .block_of(slot)
+            .filter(|it| it.frame_len == frame.len())?;
+        if block.index > self.block.index || !self.opens(slot, library) {
+            return None;
+        }
+        let mut frame = frame.to_vec();
+        let body = (self.seal).open_bound(slot, self.binding(block.kind)?, &mut frame)?;
+        let bits = &mut BitReader::new(body);
+        let sign = self.station.codec(self.run).take_sign(bits)?;
+        self.take_turns_before(slot, library);
+        match block.kind.opens_cells() {
+            true => self.hear_cell(&block, slot, sign, bits, library),
+            false => self.hear_turn(&block, slot, sign, bits, library),
+        }
+    }
+
+    fn hear_cell(
+        &mut self,
+        block: &Block,
+        slot: Slot,
+        sign: Sign,
+        bits: &mut BitReader,
+        library: &mut Library,
+    ) -> Option<()> {
+        let codec = self.station.codec(self.run);
+        if self.station.cell_slot(block, slot)? == CellSlot::Echo {
+            let (own, listener) = (self.sign(), self.station.map().index_of(sign.id)?);
+            self.seats.hear(own, listener, &codec.take_echo(bits));
+            return Some(());
+        }
+        self.station.relay?;
+        match block.kind {
+            PhaseKind::Entries => {
+                let request = codec.take_request(bits)?;
+                self.hear_request(sign, request, library);
+            }
+            PhaseKind::Parcels => {
+                for _ in 0..self.station.shares_a_parcel() {
+                    if let (_, Load::Share(label, share)) = codec.take_load(bits, 0)?
+                        && library.add(&self.station.fleet, self.run, label, share)
+                    {
+                        self.gather.carry(label);
+                    }
+                }
+            }
+            _ => {
+                self.count.add(sign.id);
+                self.count_votes();
+            }
+        }
+        Some(())
+    }
+
+    fn hear_request(&mut self, sign: Sign, request: Request, library: &Library) {
+        let bid = bid_field(&self.station.fleet).map_or(0, |field| request.entry.values[field]);
+        (self.seating).hear(sign, request.want.map(|want| (want, bid)));
+        self.gather.add((sign.id.into(), Some(request.entry)));
+        let missed = (self.run.saturating_sub(request.missed)..self.run).map(Label::Decision);
+        (missed.filter(|&it| library.get(it).is_some())).for_each(|it| self.gather.carry(it));
+    }
+
+    fn hear_turn(
+        &mut self,
+        block: &Block,
+        slot: Slot,
+        sign: Sign,
+        bits: &mut BitReader,
+        library: &mut Library,
+    ) -> Option<()> {
+        let (fleet, map) = (&self.station.fleet, self.station.map());
+        let (codec, from) = (self.station.codec(self.run), map.index_of(sign.id)?);
+        match block.kind {
+            PhaseKind::Naming if self.is_naming() => {
+                self.naming.hear(map, from, Standing::read(bits));
+            }
+            PhaseKind::RollCall if self.roll.block == Some(block.index) => {
+                let frame = RollCall::read(bits, map.near(from).len());
+                self.roll.hear(map, from, &frame);
+                if self.is_naming() {
+                    self.naming.hear(map, from, frame.standing);
+                }
+            }
+            PhaseKind::Gather => match codec.take_load(bits, self.naming.standing.hops)? {
+                (nearer, Load::Items(items)) if self.station.relay.is_some() => {
+                    let keeps_all = self.place_in_committee().is_some();
+                    self.gather.hear(&items, nearer, keeps_all);
+                }
+                (_, Load::Share(label @ Label::Decision(_), share)) => {
+                    library.add(fleet, self.run, label, share);
+                }
+                (nearer, Load::Share(label, share)) if self.station.relay.is_some() => {
+                    let row = share.row();
+                    let is_news = library.add(fleet, self.run, label, share);
+                    if is_news && (nearer <= 0 || self.place_in_committee().is_some()) {
+                        self.gather.carry(label);
+                    }
+                    self.gather.hear_row(label, row, nearer);
+                }
+                _ => {}
+            },
+            PhaseKind::Spread => {
+                let (proposal, gap, share) = codec.take_spread(bits)?;
+                self.spread.hear(fleet, proposal, share);
+                self.spread.note_gap(from, gap, slot);
+            }
+            PhaseKind::Count => {
+                let is_nearer = map.depth(from) < map.depth(self.station.relay?);
+                self.is_decided |= self.count.read(bits, is_nearer);
+                self.count_votes();
+            }
+            PhaseKind::Decision => self.is_decided = true,
+            _ => {}
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,133 @@
+//! Seats: how a listener tells a rover that its entry has arrived, and where it may speak next.
+//!
+//! Two rovers in one seat would show on the air, so a seat is given once in a run, by a listener
+//! that has been up since the run began.
+
+use alloc::vec::Vec;
+
+use crate::book::Entry;
+use crate::fleet::lengths::frames::SEAT_BITS;
+use crate::{Run, Seat, StationId};
+
+/// All who come after the others share this number, which is never polled.
+const NO_SEAT: usize = (1 << SEAT_BITS) - 2;
+
+/// Starts every frame: the sender's id, and some bits of its start's salt. The slot is the nonce, so
+/// without it two senders in one slot could be seen to say the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Sign {
+    pub id: StationId,
+    pub salt: u32,
+}
+
+/// Why a rover asks for a cell's parcels, from the least pressing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Want {
+    /// For a decision that a listener lacks, or an announcement.
+    Idle = 1,
+    Orders,
+    Book,
+}
+
+/// What a rover says in a contest.
+#[derive(Clone, Copy)]
+pub(super) struct Request {
+    pub entry: Entry,
+    pub want: Option<Want>,
+    /// How many runs ago the oldest decision was that it lacks, or 0.
+    pub missed: Run,
+}
+
+pub(super) struct Echo {
+    /// The seat that has the cell's parcels.
+    pub parcels: Option<usize>,
+    pub seated: Vec<(Sign, usize)>,
+}
+
+/// A listener's side.
+#[derive(Clone, Default)]
+pub(super) struct Seating {
+    guests: Vec<Guest>,
+    parcels: Option<usize>,
+}
+
+#[derive(Clone)]
+struct Guest {
+    sign: Sign,
+    /// Since it was last heard, and so last known to have missed its echo.
+    echoes: u32,
+    /// Its want, and its bid for the room for orders.
+    claim: Option<(Want, u32)>,
+}
+
+impl Seating {
+    pub fn hear(&mut self, sign: Sign, claim: Option<(Want, u32)>) {
+        let guest = Guest {
+            sign,
+            echoes: 0,
+            claim,
+        };
+        match self.guests.iter_mut().find(|it| it.sign == sign) {
+            Some(known) => *known = guest,
+            None => self.guests.push(guest),
+        }
+    }
+
+    pub fn echo(&self, room: usize) -> Echo {
+        let seat = |place: usize| (self.guests[place].sign, place.min(NO_SEAT));
+        Echo {
+            parcels: self.parcels,
+            seated: self.due(room).into_iter().map(seat).collect(),
+        }
+    }
+
+    /// Notes that [`Self::echo`] has gone out.
+    pub fn echoed(&mut self, room: usize) {
+        for place in self.due(room) {
+            self.guests[place].echoes += 1;
+        }
+    }
+
+    /// Gives the parcels to the most pressing claim, unless they have been given.
+    pub fn grant_parcels(&mut self) {
+        let claims = self.guests.iter().take(NO_SEAT).enumerate();
+        let best = claims
+            .filter_map(|(place, it)| Some((it.claim?, place)))
+            .max();
+        self.parcels = self.parcels.or(best.map(|it| it.1));
+    }
+
+    fn due(&self, room: usize) -> Vec<usize> {
+        let mut places = Vec::from_iter(0..self.guests.len());
+        places.sort_by_key(|&place| self.guests[place].echoes);
+        places.truncate(room);
+        places
+    }
+}
+
+/// A rover's side.
+#[derive(Clone, Default)]
+pub(super) struct Seats {
+    pub seats: Vec<Seat>,
+    /// Whether a listener has seated another start under this rover's id.
+    pub has_heard_clone: bool,
+}
+
+impl Seats {
+    pub fn hear(&mut self, own: Sign, listener: usize, echo: &Echo) {
+        for &(sign, number) in echo.seated.iter().filter(|it| it.0.id == own.id) {
+            if sign != own {
+                self.has_heard_clone = true;
+            } else if self.seats.iter().all(|it| it.listener != listener) {
+                self.seats.push(Seat {
+                    listener,
+                    number,
+                    has_parcels: false,
+                });
+            }
+        }
+        for seat in self.seats.iter_mut().filter(|it| it.listener == listener) {
+            seat.has_parcels |= echo.parcels == Some(seat.number);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! What a station says in a slot that its plan gives it.
+
+use super::Round;
+use super::frames::{Load, RollCall};
+use super::library::{Label, Library};
+use crate::fleet::lengths::frames::echo_room;
+use crate::fleet::timetable::CellSlot;
+use crate::wire::bits::BitWriter;
+use crate::wire::blob::GENERATION;
+use crate::wire::mix::mix;
+use crate::{Block, PhaseKind, Slot, TAG_LEN};
+
+/// A neighbour that has been silent for so many periods holds nobody up.
+const FRESH_PERIODS: Slot = 3;
+
+impl Round {
+    /// None if the station has nothing to say, and sends filler.
+    pub(super) fn speak(&self, slot: Slot, library: &Library, frame: &mut [u8]) -> Option<()> {
+        let block = self
+            .block_of(slot)
+            .filter(|it| it.frame_len == frame.len())?;
+        let binding = self.binding(block.kind)?;
+        let bits = &mut BitWriter::new(&mut frame[..block.frame_len - TAG_LEN]);
+        self.station.codec(self.run).put_sign(bits, self.sign());
+        match block.kind.opens_cells() {
+            true => self.speak_in_cell(&block, slot, library, bits)?,
+            false => self.speak_in_turn(&block, slot, library, bits)?,
+        }
+        self.seal.seal_bound(slot, binding, frame);
+        Some(())
+    }
+
+    pub(super) fn spares(&self, slot: Slot, library: &Library) -> bool {
+        match self.block_of(slot).map(|block| block.kind) {
+            Some(PhaseKind::Parcels) => self.station.relay.is_none() && self.parcel.is_none(),
+            Some(PhaseKind::Gather) => self.gather.spares(library),
+            // Rovers that are behind cannot say so, but every other relay near them has a turn too.
+            Some(PhaseKind::Spread) => {
+                self.motion().is_some() && self.spread.is_done(self.fresh_since(slot))
+            }
+            Some(PhaseKind::Notice) => true,
+            _ => false,
+        }
+    }
+
+    fn speak_in_cell(
+        &self,
+        block: &Block,
+        slot: Slot,
+        library: &Library,
+        bits: &mut BitWriter,
+    ) -> Option<()> {
+        let codec = self.station.codec(self.run);
+        match (self.station.cell_slot(block, slot)?, self.station.relay) {
+            (CellSlot::Echo, Some(_)) if !self.is_barred => {
+                let room = echo_room(block.frame_len - TAG_LEN);
+                codec.put_echo(bits, &self.seating.echo(room));
+            }
+            (CellSlot::Contest { .. }, None) => codec.put_request(bits, self.request.as_ref()?),
+            (CellSlot::Poll { pair, .. }, None) if block.kind == PhaseKind::Parcels => {
+                let (label, shares) = (self.parcel?, self.station.shares_a_parcel());
+                let blob = library.get(label)?;
+                for nth in pair * shares..(pair + 1) * shares {
+                    let draw = mix(self.draw(slot), nth as u64);
+                    let generation = (draw >> 32) as usize % blob.pieces().div_ceil(GENERATION);
+                    // Orders have room for each piece. Many rovers send a book, so sums do better.
+                    let share = match label {
+                        Label::Orders { .. } => blob.row(nth % blob.pieces()),
+                        _ => blob.share(generation, draw),
+                    };
+                    codec.put_load(bits, 0, &Load::Share(label, share?));
+                }
+            }
+            (CellSlot::Poll { .. }, None) if self.has_voted => {}
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn speak_in_turn(
+        &self,
+        block: &Block,
+        slot: Slot,
+        library: &Library,
+        bits: &mut BitWriter,
+    ) -> Option<()> {
+        let (codec, map) = (self.station.codec(self.run), self.station.map());
+        let (relay, standing) = (self.station.relay?, self.naming.standing);
+        let period = (slot - block.first_slot) as usize / map.shape().period;
+        match block.kind {
+            PhaseKind::Naming if period == 0 => {
+                self.naming.greeting(map).write(bits);
+            }
+            PhaseKind::Naming => standing.write(bits),
+            PhaseKind::RollCall if self.roll.block == Some(block.index) => {
+                let frame = RollCall {
+                    standing,
+                    holds: library.recent(self.run),
+                    has_notice: self.station.has_notice,
+                    up: map
+                        .near(relay)
+                        .iter()
+                        .map(|&it| self.roll.is_up(it))
+                        .collect(),
+                };
+                frame.write(bits);
+            }
+            PhaseKind::Gather => {
+                let load = self.gather.load(&codec, library);
+                codec.put_load(bits, standing.hops, &load);
+            }
+            PhaseKind::Spread => {
+                let (gap, share) = self.spread.share(self.fresh_since(slot), self.draw(slot))?;
+                codec.put_spread(bits, self.spread.followed?, gap, &share);
+            }
+            PhaseKind::Count => self.count.write(bits, period, self.is_decided),
+            PhaseKind::Decision if self.is_decided => {}
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn fresh_since(&self, slot: Slot) -> Slot {
+        slot.saturating_sub(FRESH_PERIODS * self.station.timetable().period as Slot)
+    }
+
+    fn draw(&self, slot: Slot) -> u64 {
+        mix(mix(self.run, slot), self.station.id.into())
+    }
+}

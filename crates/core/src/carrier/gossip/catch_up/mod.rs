@@ -1,0 +1,278 @@
+//! Fetches from the neighbours what is too long for a frame.
+//!
+//! A station says how much it has of a blob that it wants, and a neighbour that has more answers,
+//! even while its own copy is still arriving. So a blob streams across any number of hops. What the
+//! run under way needs goes before the run's own frames, and the decisions of earlier runs get only
+//! the frames that it can spare. Only the inside of frames changes.
+
+mod message;
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) use self::message::Topic;
+use self::message::{Ask, Message};
+use crate::book::decision::PackedDecision;
+use crate::carrier::gossip::frames::header::CallSign;
+use crate::fleet::lengths::gossip::piece_len;
+use crate::wire::bits::BitReader;
+use crate::wire::blob::{Blob, GENERATION, Share};
+use crate::{Decision, Fleet, LEARNABLE_RUNS, Run, Slot};
+
+/// The most neighbours that a station answers at a time.
+const MAX_ASKERS: usize = 8;
+
+/// The frames in eight that go to a blob which the run under way needs. It moves as fast as its share,
+/// and is past all the sooner.
+const URGENT_EIGHTHS: u64 = 7;
+
+/// The frames in eight that ask for one. A thin link passes few frames in a run.
+const ASKING_EIGHTHS: u64 = 3;
+
+/// The frames in eight that the run under way can do without.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Spare {
+    None = 0,
+    Few = 1,
+    Most = 5,
+}
+
+#[derive(Clone)]
+struct Asker {
+    sign: CallSign,
+    ask: Ask,
+    until: Slot,
+}
+
+/// The blobs that a station holds or lacks, and who wants them.
+#[derive(Clone)]
+pub(crate) struct CatchUp {
+    stations: usize,
+    piece_len: usize,
+    /// How long an ask stands: about the time between two frames from one neighbour.
+    patience: Slot,
+    run: Run,
+    blobs: BTreeMap<Topic, Blob>,
+    /// The recent decisions that are not whole, as in [`Ask::Decisions`].
+    lacking: u32,
+    /// What the run under way needs and is not whole.
+    needed: Vec<Topic>,
+    /// How many such blobs have arrived.
+    arrivals: usize,
+    /// The generation of that which last grew, and until when it is news.
+    news: Option<(Topic, usize, Slot)>,
+    askers: Vec<Asker>,
+    learned: Vec<(Run, Decision)>,
+    /// The recent runs whose decision the station has committed or learned.
+    known: Vec<Run>,
+}
+
+impl CatchUp {
+    pub fn new(fleet: &Fleet) -> Self {
+        CatchUp {
+            stations: fleet.class().stations,
+            piece_len: piece_len(fleet.timing().frame_len),
+            patience: (fleet.class().max_degree as Slot + 8) * fleet.timing().lap_slots,
+            run: 0,
+            blobs: BTreeMap::new(),
+            lacking: 0,
+            needed: Vec::new(),
+            arrivals: 0,
+            news: None,
+            askers: Vec::new(),
+            learned: Vec::new(),
+            known: Vec::new(),
+        }
+    }
+
+    pub fn start_run(&mut self, run: Run) {
+        let oldest = run.saturating_sub(LEARNABLE_RUNS);
+        (self.blobs).retain(|topic, _| matches!(topic, Topic::Decision(it) if *it >= oldest));
+        self.known.retain(|&it| it >= oldest);
+        let lacking = (oldest..run).filter(|it| !self.known.contains(it));
+        self.lacking = lacking.fold(0, |ages, it| ages | 1 << (run - 1 - it));
+        (self.run, self.news) = (run, None);
+        self.needed.clear();
+        self.askers.clear();
+    }
+
+    /// Holds a decision that the station has committed.
+    pub fn keep(&mut self, run: Run, decision: &Decision) {
+        self.known.push(run);
+        if let Some(packed) = PackedDecision::of(decision) {
+            self.hold(Topic::Decision(run), &packed);
+        }
+    }
+
+    /// The decisions learned since the last call.
+    pub fn take_learned(&mut self) -> Vec<(Run, Decision)> {
+        core::mem::take(&mut self.learned)
+    }
+
+    /// Offers `value` to the neighbours.
+    pub fn hold(&mut self, topic: Topic, value: &impl Serialize) {
+        let blob = Blob::pack(&self.label(topic), value, self.piece_len);
+        self.blobs.extend(blob.map(|blob| (topic, blob)));
+    }
+
+    pub fn arrivals(&self) -> usize {
+        self.arrivals
+    }
+
+    pub fn has(&self, topic: Topic) -> bool {
+        self.blobs.get(&topic).is_some_and(Blob::is_whole)
+    }
+
+    /// The value of a blob that is whole.
+    pub fn get<T: DeserializeOwned>(&self, topic: Topic) -> Option<T> {
+        self.blobs.get(&topic)?.unpack(&self.label(topic))
+    }
+
+    pub fn discard(&mut self, topic: Topic) {
+        self.blobs.remove(&topic);
+    }
+
+    /// Sets what the run under way needs.
+    pub fn need(&mut self, topics: impl Iterator<Item = Topic>) {
+        self.needed = topics.filter(|&topic| !self.has(topic)).collect();
+    }
+
+    /// Whether there is nothing to ask and nobody to answer.
+    pub fn is_idle(&self) -> bool {
+        self.lacking == 0 && self.needed.is_empty() && self.news.is_none() && self.askers.is_empty()
+    }
+
+    /// What to say in `slot`, unless the frame is better left to the run.
+    pub fn message(&self, slot: Slot, spare: Spare, draws: [u64; 3]) -> Option<Message> {
+        let [turn, which, part] = draws;
+        let news = self.news.filter(|&(.., until)| until > slot);
+        let urgent = (self.answer(slot, true, which, part)).or_else(|| {
+            news.and_then(|(topic, generation, _)| self.share(topic, generation, part))
+        });
+        let is_urgent = urgent.is_some();
+        let share = urgent.or_else(|| self.answer(slot, false, which, part));
+        let eighths = match self.needed.is_empty() {
+            _ if is_urgent => URGENT_EIGHTHS,
+            false => ASKING_EIGHTHS,
+            true => spare as u64 * u64::from(share.is_some() || self.lacking != 0),
+        };
+        (turn % 8 < eighths).then(|| Message {
+            run: self.run,
+            ask: self.ask(turn / 8),
+            share,
+        })
+    }
+
+    /// Reads the message in a frame from `sender`.
+    pub fn hear(&mut self, sender: CallSign, slot: Slot, bits: &mut BitReader<'_>) {
+        let Some(Message { ask, share, .. }) = Message::read(bits, self.run, self.piece_len) else {
+            return;
+        };
+        self.askers
+            .retain(|it| it.sign != sender && it.until > slot);
+        if ask != Ask::Nothing {
+            if self.askers.len() == MAX_ASKERS {
+                self.askers.remove(0);
+            }
+            self.askers.push(Asker {
+                sign: sender,
+                ask,
+                until: slot + self.patience,
+            });
+        }
+        if let Some((topic, share)) = share.filter(|&(topic, _)| self.lacks(topic)) {
+            self.take(topic, share, slot);
+        }
+    }
+
+    fn lacks(&self, topic: Topic) -> bool {
+        match topic {
+            Topic::Decision(run) => self.lacking >> (self.run - 1 - run) & 1 == 1,
+            _ => self.needed.contains(&topic),
+        }
+    }
+
+    fn take(&mut self, topic: Topic, share: Share, slot: Slot) {
+        let (label, generation) = (self.label(topic), share.generation);
+        let blob = self.blobs.entry(topic).or_default();
+        if blob.add(share) && !matches!(topic, Topic::Decision(_)) {
+            self.news = Some((topic, generation, slot + self.patience / 2));
+        }
+        if !blob.is_whole() {
+            return;
+        }
+        match topic {
+            Topic::Decision(run) => {
+                let packed = blob.unpack::<PackedDecision>(&label);
+                let Some(decision) = packed.and_then(|it| it.unpack(self.stations)) else {
+                    return blob.reject();
+                };
+                self.lacking &= !(1 << (self.run - 1 - run));
+                self.known.push(run);
+                self.learned.push((run, decision));
+            }
+            _ if blob.unpack::<()>(&label).is_none() => blob.reject(),
+            _ => {
+                self.needed.retain(|&it| it != topic);
+                self.arrivals += 1;
+            }
+        }
+    }
+
+    fn ask(&self, draw: u64) -> Ask {
+        let begun = self.blobs.iter().filter(|(_, blob)| !blob.is_whole());
+        let begun = begun.map(|(&topic, _)| topic).filter(|&it| self.lacks(it));
+        let topic = pick(self.needed.iter().copied(), draw >> 1)
+            .or_else(|| pick(begun, draw >> 1).filter(|_| draw & 1 == 1));
+        match topic {
+            Some(topic) => Ask::Rest(topic, self.blobs.get(&topic).map_or(0, Blob::progress)),
+            None if self.lacking != 0 => Ask::Decisions(self.lacking),
+            None => Ask::Nothing,
+        }
+    }
+
+    /// Something that one of the neighbours lacks: for the run under way if `is_urgent`, or else of
+    /// an earlier one.
+    fn answer(&self, slot: Slot, is_urgent: bool, which: u64, part: u64) -> Option<(Topic, Share)> {
+        let is_ahead = |topic, progress| {
+            self.blobs
+                .get(&topic)
+                .is_some_and(|it| it.is_ahead_of(progress))
+        };
+        let askers = self.askers.iter().filter(|it| it.until > slot);
+        let answers = askers.filter_map(|asker| match asker.ask {
+            Ask::Decisions(ages) if !is_urgent => {
+                let ages = (0..LEARNABLE_RUNS).filter(|age| ages >> age & 1 == 1);
+                let runs = ages.filter_map(|age| self.run.checked_sub(age + 1));
+                let held = runs.map(Topic::Decision).filter(|&it| is_ahead(it, 0));
+                Some((pick(held, which >> 32)?, 0))
+            }
+            Ask::Rest(topic, progress) if is_urgent != matches!(topic, Topic::Decision(_)) => {
+                is_ahead(topic, progress).then_some((topic, progress / GENERATION))
+            }
+            _ => None,
+        });
+        let (topic, generation) = pick(answers, which)?;
+        self.share(topic, generation, part)
+    }
+
+    fn share(&self, topic: Topic, generation: usize, draw: u64) -> Option<(Topic, Share)> {
+        Some((topic, self.blobs.get(&topic)?.share(generation, draw)?))
+    }
+
+    /// Ties a blob to its topic and its run.
+    fn label(&self, topic: Topic) -> (Topic, Run) {
+        match topic {
+            Topic::Decision(run) => (topic, run),
+            _ => (topic, self.run),
+        }
+    }
+}
+
+fn pick<T>(mut items: impl Iterator<Item = T> + Clone, draw: u64) -> Option<T> {
+    let index = (draw as u32 as usize).checked_rem(items.clone().count())?;
+    items.nth(index)
+}

@@ -1,0 +1,184 @@
+//! The bytes of every kind of frame.
+
+use std::sync::Arc;
+
+use super::frame::{FrameReader, FrameWriter};
+use super::header::{CallSign, Header, Name, Progress, Proposal, Report, Stage, hint};
+use super::layout::Layout;
+use super::parity::Parities;
+use super::rows::RowCode;
+use super::sample::Sample;
+use super::widths::choose_widths;
+use crate::algorithms::Values;
+use crate::basics::set::StationSet;
+use crate::book::Entry;
+use crate::carrier::gossip::table::Table;
+use crate::crypto::keys::Key;
+use crate::crypto::seal::Cipher;
+use crate::wire::golden::pin;
+use crate::{Census, Class, Fleet, Role, Run, StationId};
+
+const STATIONS: StationId = 800;
+const RUN: Run = 70;
+
+/// No two neighbouring fields are alike, so that a swap shows.
+const PROPOSAL: Proposal = Proposal {
+    name: Name {
+        digest: 0x0123_4567_89AB_CDEF,
+        table: (771, 0x65_4321),
+    },
+    support: 338,
+    rank: 0x9_ABCD,
+    stage: Stage::Proposed,
+    held: true,
+};
+
+/// Pins the body that `write` adds to `header`, and has `read` check what follows the header.
+fn pin_frame(
+    name: &str,
+    header: Header,
+    write: impl FnOnce(&mut FrameWriter<'_>),
+    read: impl FnOnce(&mut FrameReader<'_>),
+) {
+    let layout = Layout::new(STATIONS.into(), fleet().fields());
+    let (mut body, sender) = ([0; 96], CallSign::new(5, 6));
+    let mut writer = FrameWriter::new(&mut body, layout, sender);
+    writer.header(header);
+    write(&mut writer);
+    pin(name, &body);
+    let mut reader = FrameReader::new(&body, layout);
+    assert_eq!(reader.header(), (sender, header));
+    read(&mut reader);
+}
+
+fn fleet() -> Arc<Fleet> {
+    let class = Class::new(STATIONS.into(), 400, 5, 40);
+    let roles = vec![Role::Rover; STATIONS.into()];
+    Fleet::new(class, 0, roles, Arc::new(Census)).unwrap()
+}
+
+fn set_of(ids: impl IntoIterator<Item = StationId>) -> StationSet {
+    let mut set = StationSet::new(STATIONS.into());
+    ids.into_iter().for_each(|id| set.insert(id));
+    set
+}
+
+/// Members whose books lag by `lag`, and then one entry of each other kind.
+fn table(lag: Run) -> Table {
+    let values = |tally, priority| {
+        let mut values = Values::default();
+        (values[0], values[1]) = (tally, priority);
+        values
+    };
+    let mut table = Table::new(&fleet(), RUN, Key([1; 32]));
+    for id in (0..STATIONS).step_by(7) {
+        let values = values(u32::from(id % 23), 0);
+        table.put(id, Entry::of_member(RUN, lag, values));
+    }
+    table.put(1, Entry::of_member(RUN, 3, values(u32::MAX, 100)));
+    for (id, lags, salt) in [(2, [70, 0], 0), (3, [0, 2], 0x1234), (799, [5, 4], 0xFFFF)] {
+        table.put(
+            id,
+            Entry::of_lags(RUN, lags, Some(salt), values(0, 0)).unwrap(),
+        );
+    }
+    table
+}
+
+fn report(table: &Table, best: Option<u32>) -> Report {
+    Report {
+        settled: best.is_none(),
+        len: table.len(),
+        hint: hint(table.digest()),
+        best,
+    }
+}
+
+#[test]
+fn plain_entries_and_a_sample() {
+    let seed = CallSign::new(5, 6).frame_seed(RUN, 1_234);
+    for (name, lag, best) in [("entries", 0, None), ("entries-lagging", 1, Some(0x1_2345))] {
+        let (table, ids) = (table(lag), set_of([1, 2, 3, 14, 350, 799]));
+        let rows = ids.iter().map(|id| table.row(id));
+        let code = rows.fold(RowCode::of(&table), RowCode::with);
+        let write = |writer: &mut FrameWriter<'_>| {
+            writer.entries(&table, &ids, &code);
+            writer.sample(table.present(), 12, seed, None);
+        };
+        pin_frame(
+            name,
+            Header::Entries(report(&table, best)),
+            write,
+            |reader| {
+                let mut read = Vec::new();
+                reader.entries(|id, row| read.extend(table.holds(id, row).then_some(id)));
+                assert_eq!(set_of(read), ids);
+                let sample = reader.sample(seed).unwrap();
+                let held = sample.asked.iter().filter(|&id| table.get(id).is_some());
+                assert_eq!(set_of(held), sample.held);
+            },
+        );
+    }
+}
+
+#[test]
+fn parities() {
+    let (table, seed) = (table(0), 7);
+    let mut sample = Sample::new(STATIONS.into());
+    for place in Sample::order(STATIONS.into(), seed).take(20) {
+        sample.add(place, table.present().byte(place));
+    }
+    let parities = Parities::of(&table, &sample.held, 9, choose_widths(&table, 4), seed);
+    let write = |writer: &mut FrameWriter<'_>| {
+        writer.entries(&table, &set_of([]), &RowCode::of(&table));
+        writer.sample(table.present(), sample.bytes, seed, Some(&parities));
+    };
+    pin_frame(
+        "parities",
+        Header::Entries(report(&table, None)),
+        write,
+        |reader| {
+            reader.entries(|_, _| panic!("there are none"));
+            assert_eq!(reader.sample(seed).as_ref(), Some(&sample));
+            assert_eq!(reader.parities().as_ref(), Some(&parities));
+        },
+    );
+}
+
+#[test]
+fn votes_and_absent_stations() {
+    let (few, many) = (set_of([3, 64, 65, 700]), set_of((0..STATIONS).step_by(3)));
+    let parts = || [12, 0, 5].into_iter();
+    let in_parts = |id: &StationId| parts().any(|part| usize::from(id / 64) == part);
+    let write = |writer: &mut FrameWriter<'_>| {
+        writer.excerpt(&many, [few.clone()].into_iter());
+        writer.set(&many, parts);
+    };
+    pin_frame("votes", Header::Votes(PROPOSAL), write, |reader| {
+        assert_eq!(reader.set(), few);
+        assert_eq!(reader.set(), set_of(many.iter().filter(in_parts)));
+    });
+    let decided = Header::Absent(Proposal {
+        held: false,
+        ..Proposal::new(PROPOSAL.name, Stage::Decided)
+    });
+    let write = |writer: &mut FrameWriter<'_>| writer.set(&few, parts);
+    pin_frame("absent", decided, write, |it| assert_eq!(it.set(), few));
+}
+
+#[test]
+fn the_header_of_a_frame_that_is_lent() {
+    let decided = Progress::Decided(PROPOSAL.name);
+    let undecided = Progress::Undecided(report(&table(0), Some(0x1_2345)));
+    for (name, progress) in [("lent-decided", decided), ("lent-undecided", undecided)] {
+        pin_frame(name, Header::CatchUp(progress), |_| {}, |_| {});
+    }
+}
+
+#[test]
+fn a_digest_and_a_seal() {
+    pin("digest", &table(0).digest().to_le_bytes());
+    let mut frame = *b"8 bytes!................";
+    Cipher::new(&Key([2; 32])).seal(0x0102_0304_0506, &mut frame);
+    pin("seal", &frame);
+}

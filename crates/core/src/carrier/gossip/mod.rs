@@ -1,0 +1,147 @@
+//! The carrier of a fleet with no fence: gather by gossip, endorse one motion, and vote for it.
+
+mod ballots;
+mod catch_up;
+mod election;
+mod frames;
+mod neighbours;
+mod round;
+mod spreading;
+mod table;
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use self::round::Round;
+use crate::book::{Book, Bundle, Entry, Motion};
+use crate::carrier::gossip::catch_up::{CatchUp, Topic};
+use crate::carrier::{Carrier, Progress};
+use crate::{Decision, Fleet, Keys, Run, RunReport, Slot, Stall, StationId};
+
+#[derive(Clone)]
+pub(super) struct Gossiper {
+    fleet: Arc<Fleet>,
+    id: StationId,
+    book: Arc<Book>,
+    catch_up: CatchUp,
+    round: Option<Round>,
+    last_report: Option<RunReport>,
+}
+
+impl Gossiper {
+    pub fn new(fleet: Arc<Fleet>, id: StationId) -> Self {
+        Gossiper {
+            book: Arc::default(),
+            catch_up: CatchUp::new(&fleet),
+            round: None,
+            last_report: None,
+            fleet,
+            id,
+        }
+    }
+}
+
+impl Carrier for Gossiper {
+    fn start_run(&mut self, keys: &Keys, under_way_at_boot: bool) {
+        self.catch_up.start_run(keys.run());
+        self.round = Round::new(self.fleet.clone(), self.id, keys, under_way_at_boot);
+    }
+
+    fn end_run(&mut self) {
+        self.last_report = self.round.take().map(|round| {
+            let (heard, needed) = (round.progress().entries, self.fleet.quorum());
+            RunReport {
+                run: round.run,
+                stall: (!round.is_decided()).then_some(match heard < needed {
+                    true => Stall::TooFewRovers,
+                    false => Stall::TooFewVotes,
+                }),
+                rovers_heard: Some(heard),
+                rovers_needed: needed,
+                relays_down: None,
+            }
+        });
+    }
+
+    fn last_report(&self) -> Option<&RunReport> {
+        self.last_report.as_ref()
+    }
+
+    fn hold_book(&mut self, book: Arc<Book>) {
+        self.book = book;
+    }
+
+    fn hold_decision(&mut self, run: Run, decision: &Decision) {
+        self.catch_up.keep(run, decision);
+    }
+
+    fn take_learned(&mut self) -> Vec<(Run, Decision)> {
+        self.catch_up.take_learned()
+    }
+
+    fn advance(&mut self, slot: Slot) {
+        if let Some(round) = &mut self.round {
+            round.advance(slot, &self.book, &mut self.catch_up);
+        }
+    }
+
+    fn takes_own_entry(&self) -> bool {
+        self.round.as_ref().is_some_and(Round::takes_own_entry)
+    }
+
+    fn enter(&mut self, entry: Entry, bundle: Option<Bundle>) {
+        if let Some(round) = &mut self.round {
+            round.enter(entry);
+        }
+        if let Some(bundle) = bundle {
+            self.catch_up.hold(Topic::Orders(self.id), &bundle);
+        }
+    }
+
+    fn motion(&self) -> Option<&Arc<Motion>> {
+        self.round.as_ref()?.motion()
+    }
+
+    fn cast_vote(&mut self) {
+        if let Some(round) = &mut self.round {
+            round.cast_vote();
+        }
+    }
+
+    fn is_decided(&self) -> bool {
+        self.round.as_ref().is_some_and(Round::is_decided)
+    }
+
+    fn has_foreign_own_entry(&self) -> bool {
+        (self.round.as_ref()).is_some_and(Round::has_foreign_own_entry)
+    }
+
+    fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        if let Some(round) = &mut self.round {
+            round.hear(slot, frame, &mut self.catch_up);
+        }
+    }
+
+    fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]) {
+        if let Some(round) = &self.round {
+            round.frame(slot, salt, &self.catch_up, frame);
+        }
+    }
+
+    fn opens(&self, slot: Slot) -> bool {
+        self.round.as_ref().is_some_and(|round| round.opens(slot))
+    }
+
+    fn spares(&self, slot: Slot) -> bool {
+        self.round.as_ref().is_none_or(|round| round.spares(slot))
+    }
+
+    fn progress(&self) -> Progress {
+        self.round.as_ref().map(Round::progress).unwrap_or_default()
+    }
+
+    fn fingerprint(&self, mut state: &mut dyn Hasher) {
+        self.round.hash(&mut state);
+    }
+}

@@ -1,0 +1,147 @@
+//! How a station comes by a motion: it drafts one from its table, or fetches what it lacks for that.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::Round;
+use crate::StationId;
+use crate::book::orders::bid_field;
+use crate::book::{Book, Bundle, Digest, Entry, Motion, Papers};
+use crate::carrier::gossip::catch_up::{CatchUp, Topic};
+use crate::carrier::gossip::table::row::FIRST_VALUE;
+
+/// A motion that this station holds.
+#[derive(Clone)]
+pub(super) struct Draft {
+    pub motion: Arc<Motion>,
+    pub digest: Digest,
+}
+
+/// All that a draft depends on: the table, the motion wanted, and the blobs that have arrived.
+pub(super) type Occasion = (Digest, Option<Digest>, bool, usize);
+
+impl Round {
+    /// Drafts, offers and asks for the motion of the table, once that seems final.
+    pub(super) fn follow(&mut self, book: &Book, catch_up: &mut CatchUp) {
+        let (table, wanted) = (self.table.digest(), self.target().map(|it| it.digest));
+        let before = self.occasion.map(|occasion| occasion.0);
+        // Most tables are complete long before the vote, and leave the frames idle until then.
+        let seems_final = match wanted {
+            Some(_) => self.is_settled(),
+            None => before == Some(table) && self.table.len() >= self.fleet.quorum(),
+        };
+        let occasion = Some((table, wanted, seems_final, catch_up.arrivals()));
+        if core::mem::replace(&mut self.occasion, occasion) == occasion {
+            return;
+        }
+        if let Some(before) = before.filter(|&before| before != table) {
+            catch_up.discard(Topic::motion(before));
+            self.draft = None;
+        }
+        let (senders, bundles) = self.bundles(catch_up);
+        let topic = Topic::motion(table);
+        if (self
+            .draft
+            .take_if(|it| wanted.is_some_and(|wanted| wanted != it.digest)))
+        .is_some()
+        {
+            catch_up.discard(topic);
+        }
+        if seems_final && self.draft.is_none() {
+            let entries = Vec::from_iter(self.table.entries());
+            let is_whole = bundles.len() == senders.len() && !self.lacks_book(book);
+            // The proposer may have lacked any of the bundles.
+            let choices = (0..1 << bundles.len()).rev().map(|choice: usize| {
+                let chosen = (0..)
+                    .zip(&bundles)
+                    .filter(|(bit, _)| choice >> bit & 1 == 1);
+                Vec::from_iter(chosen.map(|(_, bundle)| bundle.clone()))
+            });
+            let own = choices.take_while(|_| is_whole || wanted.is_some());
+            let own = own.filter_map(|bundles| self.drafted(book, &entries, &bundles));
+            let mut drafts = own.chain(self.fetched(&entries, catch_up));
+            match drafts.find(|it| wanted.is_none_or(|wanted| wanted == it.digest)) {
+                Some(draft) => self.offer(draft, &entries, catch_up),
+                None if catch_up.has(topic) => catch_up.discard(topic),
+                None => {}
+            }
+        }
+        // Before a proposal, a bundle that is still on its way is no reason to ask for more.
+        let is_lacking = seems_final && self.draft.is_none();
+        let lacking = (is_lacking && (wanted.is_some() || self.lacks_book(book))).then_some(topic);
+        catch_up.need(senders.into_iter().map(Topic::Orders).chain(lacking));
+    }
+
+    /// Drafts the best motion that it can, unless it holds one. That leaves out the orders that have
+    /// not arrived, and the entries whose book has not: no run waits for one station.
+    pub(super) fn draft_now(&mut self, book: &Book, catch_up: &mut CatchUp) {
+        if self.draft.is_none() {
+            let entries = Vec::from_iter(self.table.entries());
+            if let Some(draft) = self.drafted(book, &entries, &self.bundles(catch_up).1) {
+                self.offer(draft, &entries, catch_up);
+            }
+        }
+    }
+
+    /// Whether an entry names a newer book than this station's.
+    pub(super) fn lacks_book(&self, book: &Book) -> bool {
+        self.table.entries().any(|(_, it)| it.book > book.run())
+    }
+
+    /// The senders whose bundles the table wants, and those that have arrived.
+    fn bundles(&self, catch_up: &mut CatchUp) -> (Vec<StationId>, Vec<(StationId, Bundle)>) {
+        let (table, mut bundles) = (&self.table, Vec::new());
+        let bidders = bid_field(&self.fleet).into_iter().flat_map(|field| {
+            let present = table.present().iter();
+            present.filter(move |&id| table.row(id)[FIRST_VALUE + field] != 0)
+        });
+        let bidders = Vec::from_iter(bidders.filter_map(|id| Some((id, table.get(id)?))));
+        let wanted = Bundle::wanted(&self.fleet, &bidders);
+        for &(sender, bid) in &wanted {
+            match catch_up.get::<Bundle>(Topic::Orders(sender)) {
+                Some(it) if it.bid(&self.fleet, self.run) == bid => bundles.push((sender, it)),
+                // A copy of the sender has sent another.
+                Some(_) => catch_up.discard(Topic::Orders(sender)),
+                None => {}
+            }
+        }
+        (wanted.into_iter().map(|it| it.0).collect(), bundles)
+    }
+
+    fn drafted(
+        &self,
+        base: &Book,
+        entries: &[(StationId, Entry)],
+        bundles: &[(StationId, Bundle)],
+    ) -> Option<Draft> {
+        let papers = Papers {
+            entries,
+            base,
+            bundles,
+            relays_down: &[],
+        };
+        let motion = Motion::draft(&self.fleet, self.run, papers, usize::MAX);
+        motion.ok().map(|motion| self.named(motion))
+    }
+
+    fn fetched(&self, entries: &[(StationId, Entry)], catch_up: &CatchUp) -> Option<Draft> {
+        let (table, bytes): (Digest, Vec<u8>) = catch_up.get(Topic::motion(self.table.digest()))?;
+        let rest = Motion::from_bytes(&self.fleet, &bytes).filter(|_| table == self.table.digest());
+        rest.map(|rest| self.named(rest.xor(entries)))
+    }
+
+    fn named(&self, motion: Motion) -> Draft {
+        Draft {
+            digest: motion.digest(&self.fleet),
+            motion: Arc::new(motion),
+        }
+    }
+
+    /// Holds `draft`, and offers what it has beyond the table.
+    fn offer(&mut self, draft: Draft, entries: &[(StationId, Entry)], catch_up: &mut CatchUp) {
+        let rest = Motion::clone(&draft.motion).xor(entries);
+        let table = self.table.digest();
+        catch_up.hold(Topic::motion(table), &(table, rest.to_bytes(&self.fleet)));
+        self.draft = Some(draft);
+    }
+}

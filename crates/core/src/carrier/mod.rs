@@ -1,0 +1,105 @@
+//! How a run travels: over the [fence](fenced), or by [gossip] among rovers alone.
+
+mod fenced;
+mod gossip;
+pub(crate) mod report;
+
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::hash::Hasher;
+
+use self::fenced::Fenced;
+use self::gossip::Gossiper;
+use crate::book::{Book, Bundle, Entry, Motion};
+use crate::{Cues, Decision, Fleet, Keys, Role, Run, RunReport, Slot, StationId};
+
+/// How a run stands at one station.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Progress {
+    pub entries: usize,
+    pub votes: usize,
+    pub voted: bool,
+}
+
+/// Gathers a run's entries, makes one motion of them known, and counts its votes. It lasts from run
+/// to run, and has no disk. Right answers rest on two duties: no two stations get different
+/// [motions](Self::motion) in a run, and a motion is [decided](Self::is_decided) only by a quorum of
+/// [votes](Self::cast_vote).
+pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
+    /// Begins the run that `keys` are at. If it was `under_way_at_boot`, an earlier start may have
+    /// entered it, or helped to choose its motion.
+    fn start_run(&mut self, keys: &Keys, under_way_at_boot: bool);
+
+    /// Ends the run, at its guard slot or later. Nothing is asked of it until the next begins.
+    fn end_run(&mut self);
+
+    /// Gives it the newest book that the station holds: at boot, and after each run with a motion.
+    fn hold_book(&mut self, book: Arc<Book>);
+
+    /// Gives it the decision of a recent run, to pass on. It asks for those that it is not given.
+    fn hold_decision(&mut self, run: Run, decision: &Decision);
+
+    /// The decisions of earlier runs that have arrived since the last call.
+    fn take_learned(&mut self) -> Vec<(Run, Decision)>;
+
+    /// A block begins at `slot`, before the guard slot.
+    fn advance(&mut self, slot: Slot);
+
+    /// Whether a rover has yet to enter, and still may.
+    fn takes_own_entry(&self) -> bool;
+
+    fn enter(&mut self, entry: Entry, bundle: Option<Bundle>);
+
+    /// The run's one motion, once the station holds it. A rover then saves it.
+    fn motion(&self) -> Option<&Arc<Motion>>;
+
+    /// The motion is on the rover's disk.
+    fn cast_vote(&mut self);
+
+    /// Whether a quorum has voted for [`motion`](Self::motion).
+    fn is_decided(&self) -> bool;
+
+    /// Whether an entry under this station's id has come from someone else.
+    fn has_foreign_own_entry(&self) -> bool;
+
+    fn hear(&mut self, slot: Slot, frame: &[u8]);
+
+    /// Writes what the station says in `slot`. `salt` is its start's.
+    fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]);
+
+    /// Whether [`hear`](Self::hear) would look at a frame in `slot`.
+    fn opens(&self, slot: Slot) -> bool;
+
+    /// Whether the run can do without this station's frame in `slot`.
+    fn spares(&self, slot: Slot) -> bool;
+
+    fn progress(&self) -> Progress;
+
+    /// What a rover's plan for this block follows from, on the fence.
+    fn cues(&self) -> Option<Cues> {
+        None
+    }
+
+    /// Whether the station has an announcement to pass on, from the next run on.
+    fn ask_for_parcels(&mut self, _has_notice: bool) {}
+
+    /// How far the last run got.
+    fn last_report(&self) -> Option<&RunReport>;
+
+    /// Hashes all that bears on entries, motions and votes, for a model checker.
+    fn fingerprint(&self, state: &mut dyn Hasher);
+}
+
+dyn_clone::clone_trait_object!(Carrier);
+
+/// The carrier of station `id`. None for one that only sends filler.
+pub(crate) fn carrier_of(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Option<Box<dyn Carrier>> {
+    match (fleet.roles().get(usize::from(id))?, fleet.fence()) {
+        (Role::Rover | Role::Relay, Some(_)) => {
+            Some(Box::new(Fenced::new(fleet.clone(), id, salt)))
+        }
+        (Role::Rover, None) => Some(Box::new(Gossiper::new(fleet.clone(), id))),
+        _ => None,
+    }
+}

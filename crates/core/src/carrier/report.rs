@@ -1,0 +1,40 @@
+//! How far a run got.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Run, StationId};
+
+/// Why a run did not commit at a station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stall {
+    /// It heard no relay answer the roll call.
+    NoRollCall,
+    /// Neither a motion nor a report reached it.
+    NoWordFromRoot,
+    /// The root heard of too few rovers.
+    TooFewRovers,
+    /// The relays have lost the book, and rovers are handing it back.
+    FetchingBook,
+    /// The motion is longer than a run can carry.
+    MotionTooLong,
+    /// It had the motion, and did not hear that a quorum had voted.
+    TooFewVotes,
+}
+
+/// How far a run got, as one station heard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunReport {
+    /// The run.
+    pub run: Run,
+    /// None if the station heard that it was decided.
+    pub stall: Option<Stall>,
+    /// The rovers that the root heard of, if word of that arrived.
+    pub rovers_heard: Option<usize>,
+    /// The rovers that a run needs.
+    pub rovers_needed: usize,
+    /// The relays that the root did not hear of, if word of that arrived.
+    pub relays_down: Option<Vec<StationId>>,
+}

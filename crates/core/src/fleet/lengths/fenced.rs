@@ -1,0 +1,175 @@
+//! How long each phase of a run on the fence is. `docs/air-time.md` has the reasons and the floors.
+
+use super::frames::{self, BARE_LEN, COUNT_HEADER_LEN, NAMING_LEN, PIECE_HEADER_LEN};
+use super::room::bundle_room;
+use crate::fleet::levels::cell_levels;
+use crate::fleet::timetable::{ROLL_CALL_PERIODS, ROUNDS};
+use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
+use crate::{Class, FenceShape, Phase, PhaseKind, TAG_LEN};
+
+/// The shortest piece of a blob. An announcement's symbols need as much.
+const LEAST_PIECE_LEN: usize = 32;
+
+/// The room for an announcement in a cell's parcels, and in a relay's last turn. One that retires a
+/// rover then takes two or three runs to hand over.
+const NOTICE_LEN: usize = 208;
+
+/// The bits that an entry takes on its way to the root, beyond its input.
+const ITEM_OVERHEAD_BITS: usize = 6;
+
+/// With 5% of the relays down, one camp in forty has a single cell, and most have three or four. Many
+/// camps average out to this, where a fleet that is one camp must do with one.
+const CELLS_IN_REACH: f64 = 1.8;
+
+/// The periods between two members' times to propose.
+const DEPUTY_PERIODS: usize = 2;
+
+struct Sizes<'a> {
+    class: &'a Class,
+    fence: &'a FenceShape,
+    rovers: usize,
+    crossing: usize,
+}
+
+/// The periods that news takes between the centre and the farthest relay, round failed relays.
+fn crossing(fence: &FenceShape) -> usize {
+    (fence.sweep * 3 / 2).div_ceil(fence.period) + 1
+}
+
+pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
+    let sizes = Sizes {
+        class,
+        fence,
+        rovers: class.rovers().max(1),
+        crossing: crossing(fence),
+    };
+    let (period, colours) = (fence.period, fence.colours);
+    let silence = |ms: u64| Phase {
+        kind: PhaseKind::Silence,
+        blocks: 1,
+        block_slots: 1,
+        frame_len: 0,
+        slot_ns: ms * 1_000_000,
+    };
+    // A rover's next plan waits for the last frame of a roll call or an echo.
+    let pause = class.radio.turnaround_slots as usize - 1;
+    let roll_call = sizes.phase(
+        PhaseKind::RollCall,
+        [1, ROLL_CALL_PERIODS * period + pause],
+        frames::roll_call_len(fence.roll_len),
+    );
+    let [parcels, gather, spread] =
+        sizes.shortest(PIECE_HEADER_LEN, sizes.least_piece_len(), Sizes::table);
+    let [count] = sizes.shortest(COUNT_HEADER_LEN, 1, Sizes::count);
+    // A fleet so large that it crowds every cell is not held to a smaller bound of its class.
+    let spread_out = sizes.rovers * fence.colours * 2 / fence.relays;
+    let crowd = (class.max_degree + 1).max(spread_out).min(sizes.rovers);
+    // A quorum is enough, so a crowd is polled in full only where it is most of the fleet.
+    let seats = (2 * crowd + 3 * crowd * crowd / sizes.rovers) / 5;
+    [
+        // An input that was acknowledged as the run began must reach the disk first.
+        silence(class.save_ms.div_ceil(2)),
+        // The name goes on spreading in the roll call.
+        sizes.turns(PhaseKind::Naming, sizes.crossing, NAMING_LEN),
+        roll_call,
+        sizes.phase(
+            PhaseKind::Entries,
+            [sizes.contest_blocks(crowd), (ROUNDS + 1) * colours + pause],
+            frames::entry_len(class.entry_bits),
+        ),
+        parcels,
+        gather,
+        spread,
+        silence(class.save_ms),
+        roll_call,
+        sizes.phase(PhaseKind::Votes, [1, 2 * colours * seats], BARE_LEN),
+        count,
+        sizes.turns(PhaseKind::Decision, sizes.crossing, BARE_LEN),
+        sizes.turns(PhaseKind::Notice, 1, sizes.notice_len()),
+        silence(class.save_ms),
+    ]
+}
+
+impl Sizes<'_> {
+    fn phase(&self, kind: PhaseKind, [blocks, block_slots]: [usize; 2], body_len: usize) -> Phase {
+        Phase {
+            kind,
+            blocks: blocks as u64,
+            block_slots: block_slots as u64,
+            frame_len: body_len + TAG_LEN,
+            slot_ns: self.class.radio.slot_ns(body_len + TAG_LEN),
+        }
+    }
+
+    fn turns(&self, kind: PhaseKind, periods: usize, body_len: usize) -> Phase {
+        self.phase(kind, [1, periods * self.fence.period], body_len)
+    }
+
+    /// The phases for whichever load of a frame makes them shortest. Long frames waste less on
+    /// headers, and short ones cross the fence sooner.
+    fn shortest<const N: usize>(
+        &self,
+        header_len: usize,
+        least: usize,
+        phases: impl Fn(&Self, usize) -> [Phase; N],
+    ) -> [Phase; N] {
+        let most = (self.class.radio.max_frame_len).saturating_sub(TAG_LEN + header_len);
+        let choices = (least..=most.clamp(least, 1_024)).map(|len| phases(self, len));
+        let shortest = choices.min_by_key(|phases| phases.iter().map(Phase::ns).sum::<u64>());
+        shortest.expect("there is a choice")
+    }
+
+    fn notice_len(&self) -> usize {
+        NOTICE_LEN.min(self.class.radio.max_frame_len.saturating_sub(TAG_LEN))
+    }
+
+    fn least_piece_len(&self) -> usize {
+        let longest_motion = 2 * self.class.motion_room() + OVERHEAD;
+        let entry_len = self.class.entry_bits.div_ceil(8);
+        (longest_motion.div_ceil(MAX_PIECES).max(entry_len)).max(LEAST_PIECE_LEN)
+    }
+
+    /// A few relays that are down leave one to carry everything, at a frame a period.
+    fn table(&self, piece_len: usize) -> [Phase; 3] {
+        let (class, body_len) = (self.class, PIECE_HEADER_LEN + piece_len);
+        let pieces = |bytes: usize| (bytes + OVERHEAD).div_ceil(piece_len);
+        let parcels = match class.order_bytes {
+            0 => 1,
+            bytes => pieces(bundle_room(bytes)),
+        };
+        let items_len = self.rovers * (class.input_bits + ITEM_OVERHEAD_BITS) / 8;
+        // Where all the rovers are at one end, the narrowest place is seldom one relay.
+        let gather = (items_len * 2 / 3).div_ceil(body_len - 6) + 2 * parcels + self.crossing;
+        let motion = pieces(class.motion_room());
+        // Each generation ends with a few sums that are no news to someone.
+        let spread = motion + 2 * motion.div_ceil(GENERATION) + self.crossing + 2 * DEPUTY_PERIODS;
+        let spread = [
+            spread.div_ceil(DEPUTY_PERIODS),
+            DEPUTY_PERIODS * self.fence.period,
+        ];
+        [
+            self.phase(
+                PhaseKind::Parcels,
+                [1, 2 * self.fence.colours * parcels],
+                body_len.max(self.notice_len().div_ceil(parcels)),
+            ),
+            self.turns(PhaseKind::Gather, gather, body_len),
+            self.phase(PhaseKind::Spread, spread, body_len),
+        ]
+    }
+
+    fn count(&self, window_len: usize) -> [Phase; 1] {
+        let periods = self.rovers.div_ceil(8 * window_len) + 1 + self.crossing;
+        [self.turns(PhaseKind::Count, periods, COUNT_HEADER_LEN + window_len)]
+    }
+
+    /// Time for a crowd on one spot, and for the last of it to be unlucky.
+    fn contest_blocks(&self, crowd: usize) -> usize {
+        let levels = cell_levels(self.rovers);
+        let success: f64 = levels.iter().map(|it| it.share * it.probability).sum();
+        let frames = crowd as f64 + 2.0 * libm::sqrt(crowd as f64) + 8.0;
+        let cells = CELLS_IN_REACH - (CELLS_IN_REACH - 1.0) * crowd as f64 / self.rovers as f64;
+        let blocks = frames / (success * cells * ROUNDS as f64);
+        libm::ceil(blocks) as usize + 1
+    }
+}

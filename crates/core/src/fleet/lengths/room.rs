@@ -1,0 +1,54 @@
+//! The room that a run gives an entry, a bundle of orders and a motion.
+
+use crate::wire::bits::number_len;
+use crate::{Field, FieldKind};
+
+/// A rover whose last commit is so many runs behind its book names none.
+pub(crate) const LONG_AGO: u32 = (1 << COMMIT_LAG_BITS) - 1;
+
+pub(crate) const COMMIT_LAG_BITS: u32 = 8;
+
+/// Tells the claims of two copies of a rover apart.
+pub(crate) type Salt = u16;
+
+/// The room for the lags of a rover that has missed a few runs.
+const SHORT_LAG_BITS: u32 = 12;
+
+/// The room that an order takes beyond its text.
+pub(crate) const ORDER_OVERHEAD: usize = 16;
+
+/// The most bytes that an order has beyond its text.
+const MAX_OVERHEAD: usize = 25;
+
+/// The bits that a run allows for each row beyond its input: its runs, and its share of claims.
+const ROW_OVERHEAD_BITS: usize = 4;
+
+/// The bytes that a run allows for a motion's head, its columns' codes, and a few wide memos.
+const HEAD_LEN: usize = 96;
+
+/// The most bits that an entry takes.
+pub(crate) fn entry_room(fields: &[Field]) -> usize {
+    let longest = |field: &Field| number_len(field.stored_max().into(), field.bits);
+    let memos = || fields.iter().filter(|it| it.kind == FieldKind::Memo);
+    let (all, memo_bits): (u32, u32) =
+        (fields.iter().map(longest).sum(), memos().map(longest).sum());
+    let long_lags =
+        number_len(u32::MAX.into(), u32::BITS) + number_len(LONG_AGO.into(), COMMIT_LAG_BITS);
+    let without_memos = long_lags + (all - memo_bits + memos().count() as u32).max(Salt::BITS);
+    1 + without_memos.max(SHORT_LAG_BITS + all) as usize
+}
+
+/// The most bytes that postcard makes of a bundle, in a class with room for `order_bytes`.
+pub(crate) fn bundle_room(order_bytes: usize) -> usize {
+    let room = order_bytes + ORDER_OVERHEAD;
+    1 + room + room / ORDER_OVERHEAD * (MAX_OVERHEAD - ORDER_OVERHEAD)
+}
+
+/// The bytes that a motion needs beside the algorithms' state.
+pub(crate) fn motion_room(rovers: usize, input_bits: usize, order_bytes: usize) -> usize {
+    let orders = match order_bytes {
+        0 => 0,
+        bytes => bundle_room(bytes),
+    };
+    HEAD_LEN + (rovers * (input_bits + ROW_OVERHEAD_BITS)).div_ceil(8) + orders
+}

@@ -1,0 +1,74 @@
+//! The limits of a class.
+
+use crate::{Class, MAX_STATIONS, ScheduleKind, Timing};
+
+/// A class that no fleet can have.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{key}` {fault}")]
+pub struct ClassError {
+    /// The key at fault.
+    pub key: &'static str,
+    fault: KeyFault,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+enum KeyFault {
+    #[error("is {value}, but must be from {least} to {most}")]
+    Range { value: u64, least: u64, most: u64 },
+    #[error("sends frames of at most {most} bytes, but this class needs {needed}")]
+    Frame { needed: usize, most: usize },
+}
+
+impl Class {
+    /// Checks that every key is within its limits, and that the radio can send the frames.
+    pub fn validate(&self) -> Result<(), ClassError> {
+        let roster = MAX_STATIONS as u64;
+        let limits = [
+            ("stations", self.stations as u64, 1, roster),
+            ("max_diameter", self.max_diameter as u64, 1, roster),
+            ("max_degree", self.max_degree as u64, 1, roster),
+            (
+                "min_degree",
+                self.min_degree as u64,
+                0,
+                self.max_degree as u64,
+            ),
+            ("min_cut", self.min_cut as u64, 1, self.max_degree as u64),
+            ("laps", self.laps.unwrap_or(64), 64, 1_000_000),
+            (
+                "order_bytes",
+                self.order_bytes as u64,
+                0,
+                crate::algorithms::MAX_ORDER_BYTES.into(),
+            ),
+            ("period_s", self.period_s, 1, 31 * 86_400),
+            ("bits_per_s", self.radio.bits_per_s, 100, 10_000_000_000),
+            ("overhead_us", self.radio.overhead_us, 0, 1_000_000),
+            ("turnaround_slots", self.radio.turnaround_slots, 1, 64),
+            ("save_ms", self.save_ms, 1, 600_000),
+            (
+                "relays",
+                self.fence.map_or(0, |fence| fence.relays as u64),
+                (self.schedule == ScheduleKind::Cells).into(),
+                roster,
+            ),
+            (
+                "input_bits",
+                self.input_bits as u64,
+                1,
+                32 * crate::MAX_FIELDS as u64,
+            ),
+        ];
+        for (key, value, least, most) in limits {
+            if !(least..=most).contains(&value) {
+                let fault = KeyFault::Range { value, least, most };
+                return Err(ClassError { key, fault });
+            }
+        }
+        let (needed, most) = (Timing::of(self).frame_len, self.radio.max_frame_len);
+        let (key, fault) = ("radio", KeyFault::Frame { needed, most });
+        (needed <= most)
+            .then_some(())
+            .ok_or(ClassError { key, fault })
+    }
+}

@@ -1,0 +1,101 @@
+//! What a station takes from its clients, and how it answers them.
+
+use super::{Event, Node};
+use crate::storage::intake::Request;
+use crate::{
+    Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Refusal, Run,
+    Screened, Store, StoreError, Time,
+};
+
+impl Node {
+    /// Offers an input. An [`Event::Answer`] with the same `ticket` follows.
+    pub fn submit(&mut self, ticket: u64, input: &Input, store: &(impl Store + ?Sized)) {
+        let answer = Err(Refusal::NotSaved);
+        match self.inquiry(None).screen(input.clone(), store) {
+            Ok(input) => self.submit_screened(ticket, input),
+            Err(_) => self.events.push_back(Event::Answer { ticket, answer }),
+        }
+    }
+
+    /// [`submit`](Self::submit), for a driver that reads the store away from its node.
+    pub fn submit_screened(&mut self, ticket: u64, input: Screened) {
+        let queued = if self.fleet.is_rover(self.id) {
+            Request::new(&self.fleet, ticket, input).and_then(|request| match self.in_step {
+                true => self.account.saver.request(request),
+                false => Err(Refusal::NoTimeLock),
+            })
+        } else {
+            Err(Refusal::NotARover)
+        };
+        if let Err(refusal) = queued {
+            let answer = Err(refusal);
+            self.events.push_back(Event::Answer { ticket, answer });
+        }
+    }
+
+    /// Offers an order. It is acknowledged once it has a [fate](Self::order_fate).
+    pub fn order(&mut self, order: Order) -> Result<(), OrderRefusal> {
+        let first_run = self.now.filter(|_| self.in_step).map(Time::next_run);
+        if (self.account.outbox).take(&self.fleet, self.id, order, first_run)? {
+            self.account.save_outbox();
+        }
+        Ok(())
+    }
+
+    /// Stops offering an order. Its [fate](Self::order_fate) says so once the disk has that. A run
+    /// that has started may still carry it.
+    pub fn withdraw(&mut self, id: OrderId) {
+        self.account.outbox.withdraw(id);
+        self.account.save_outbox();
+    }
+
+    /// What has become of an order. None unless the disk has it.
+    pub fn order_fate(&self, id: OrderId) -> Option<OrderFate> {
+        self.account.saved_outbox.fate(id, |run| self.is_over(run))
+    }
+
+    /// The outcome of `run`. There is none before the deadline, or if the station has no record.
+    pub fn outcome(
+        &self,
+        run: Run,
+        store: &(impl Store + ?Sized),
+    ) -> Result<Option<Outcome>, StoreError> {
+        if !self.is_over(run) || self.is_saving(run) {
+            return Ok(None);
+        }
+        Outcome::load(run, store)
+    }
+
+    /// The decision of a run that the station did not commit, if a neighbour has passed it on.
+    pub fn learned(
+        &self,
+        run: Run,
+        store: &(impl Store + ?Sized),
+    ) -> Result<Option<Decision>, StoreError> {
+        Decision::learned(run, store)
+    }
+
+    /// What has become of the input that was acknowledged with `first_run` and had `key`.
+    pub fn fate(
+        &self,
+        first_run: Run,
+        key: Option<&str>,
+        store: &(impl Store + ?Sized),
+    ) -> Result<Fate, StoreError> {
+        self.inquiry(None).fate(first_run, key, store)
+    }
+
+    /// What the station's memory says of its inputs. The driver may know of a later run to have
+    /// `ended` than the node does, which has no clock yet after a restart.
+    pub fn inquiry(&self, ended: Option<Run>) -> Inquiry {
+        let latest = self.now.max(self.account.saved_at()).and_then(Time::run);
+        let by_clock = latest.map(|run| run + Run::from(self.is_over(run)));
+        let under_way = by_clock.max(ended.map(|run| run + 1)).unwrap_or(0);
+        let unsaved = self.account.saver.unsaved().map(|outcome| outcome.run);
+        let (intake, open_run) = (
+            &self.account.durable.intake,
+            unsaved.fold(under_way, Run::min),
+        );
+        Inquiry::new(self.id, intake, self.account.is_recovering(), open_run)
+    }
+}

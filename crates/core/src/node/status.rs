@@ -1,0 +1,59 @@
+//! What a node tells its driver.
+
+use alloc::vec::Vec;
+
+use serde::Serialize;
+
+use crate::{Ack, Outcome, Refusal, Run, RunReport, Time};
+
+/// What a [`Node`](crate::Node) tells its driver.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The answer to [`Node::submit`](crate::Node::submit).
+    Answer {
+        /// The caller's number for the input.
+        ticket: u64,
+        /// The acknowledgement or the refusal.
+        answer: Result<Ack, Refusal>,
+    },
+    /// A run's deadline has passed, and its outcome is on the disk.
+    Outcome(Outcome),
+    /// The decision of a run that the station did not commit is on the disk.
+    Learned(Run),
+    /// Orders are on the disk, so [`Node::order_fate`](crate::Node::order_fate) has news.
+    OrdersSaved,
+    /// [`Node::keys`](crate::Node::keys) have moved forward. Replace the saved ones, to erase them.
+    KeysAdvanced,
+    /// This run showed that another station runs, or has run, under this station's id.
+    CloneHeard(Run),
+    /// The mesh's tally and the inputs taken since the restart do not fit the field together. The
+    /// station stays excluded rather than count less.
+    RecoveryOverflow(Run),
+    /// The algorithm panicked on this run's inputs, or nested its result too deeply to be stored.
+    /// The run aborts.
+    AlgorithmFailed(Run),
+}
+
+/// A station's state. It names no neighbour.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct NodeStatus {
+    /// The radio's clock, if the station is in step with it.
+    pub time: Option<Time>,
+    /// Whether runs exclude the station until it has caught up.
+    pub recovering: bool,
+    /// Whether the last write failed.
+    pub disk_failing: bool,
+    /// The input with every acknowledged change, by field. While recovering it may be behind.
+    /// [`Field::reading`](crate::Field::reading) says whether a field is set.
+    pub input: Vec<u64>,
+    /// The entries known in the run under way.
+    pub entries: usize,
+    /// The votes known for that run's motion.
+    pub votes: usize,
+    /// Whether the station has voted in it.
+    pub voted: bool,
+    /// Whether it holds a motion that a quorum voted for. This is no outcome: only the deadline is.
+    pub decided: bool,
+    /// How far the last run got.
+    pub last_run: Option<RunReport>,
+}
