@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, Place, Role, ScheduleKind};
-use quiet_mesh_scenario::{FenceLayout, Scenario, degrees};
+use quiet_mesh_scenario::{FenceLayout, Located, Scenario};
 use serde::Serialize;
 
 use crate::advice::Cause;
@@ -63,9 +63,7 @@ pub struct Exposure {
 pub struct Hotspot {
     /// The middle of its most telling cluster of posts.
     #[serde(flatten)]
-    pub place: Place,
-    /// Its latitude and longitude, if the scenario has an origin.
-    pub degrees: Option<(f64, f64)>,
+    pub place: Located,
     /// The share of all the evidence that came from within two ranges of it.
     pub share: f64,
     /// The mesh's rovers within a range of it.
@@ -267,8 +265,7 @@ fn hotspots(scenario: &Scenario, best: &DeploymentScore) -> Vec<Hotspot> {
             .iter()
             .filter(|it| it.role == Role::Rover && near(it.place, place, 1.0));
         hotspots.push(Hotspot {
-            place,
-            degrees: scenario.origin.map(|origin| degrees(origin, place)),
+            place: scenario.locate(place),
             share: evidence / total,
             rovers: rovers.count(),
         });

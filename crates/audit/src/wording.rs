@@ -289,10 +289,7 @@ impl Exposure {
         let hotspots = (1..).zip(&self.hotspots).map(|(mark, it)| {
             [
                 mark.to_string(),
-                match it.degrees {
-                    Some((lat, lon)) => format!("{lat:.5}°, {lon:.5}°"),
-                    None => format!("x {:.0} m, y {:.0} m", it.place.x_m, it.place.y_m),
-                },
+                it.place.to_string(),
                 it.rovers.to_string(),
                 percent(it.share),
             ]

@@ -85,7 +85,7 @@ impl Exposure {
         map.marks.extend(
             (1..)
                 .zip(&self.hotspots)
-                .map(|(mark, it)| (it.place, format!("leak {mark}"))),
+                .map(|(mark, it)| (it.place.place(), format!("leak {mark}"))),
         );
         let caption = format!("{name}, with the best-placed posts against the first rival mesh");
         render(
