@@ -35,9 +35,9 @@ pub(crate) struct Cells {
     pub words: usize,
     /// For each roll call and colour, the slots that follow it.
     pledges: Vec<Vec<Beats>>,
-    /// The law of levels, and for each the draws below which a speaker speaks.
+    /// The law of levels, and for each level the scale of the gaps between those who speak.
     law: WeightedAliasIndex<f64>,
-    levels: Vec<u32>,
+    levels: Vec<f64>,
 }
 
 /// A block in which cells open.
@@ -98,7 +98,7 @@ impl Cells {
             });
         }
         let law: Vec<ContentionLevel> = cell_levels(rovers);
-        let level = |it: &ContentionLevel| (it.probability * f64::from(u32::MAX)) as u32;
+        let level = |it: &ContentionLevel| -1.0 / (-it.probability).ln_1p();
         let mut cells = Cells {
             relays: (0..).take(stations).map(|id| map.index_of(id)).collect(),
             words: counts

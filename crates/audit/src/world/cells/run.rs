@@ -1,10 +1,12 @@
 //! One run in the cells: who is up, whom the gate lets speak, and in which slots.
 
 use std::borrow::Cow;
+use std::iter::successors;
 
 use quiet_mesh_core::{CellSlot, Cues, Gate, PhaseKind, Place, Role, Run, Slot, StationId};
 use quiet_mesh_scenario::{Fault, FaultKind};
 use rand::prelude::*;
+use rand_distr::Exp1;
 
 use super::{Beats, Cells, Opening};
 use crate::features::{ALL_PARTS, Slots};
@@ -273,37 +275,37 @@ impl Cell {
         let is_voting = opening.block.kind == PhaseKind::Votes;
         let takes_part = |it: &&mut Voice| is_voting || !is_echoed[it.station];
         let mut voices: Vec<&mut Voice> = self.voices.iter_mut().filter(takes_part).collect();
-        let mut listener_half = 0;
+        let (mut listener_half, mut speakers) = (0, Vec::new());
         for &beat in &opening.beats[colour] {
-            let level = match beat.kind {
-                CellSlot::Contest { .. } => cells.levels[cells.law.sample(&mut levels)],
-                _ => 0,
-            };
-            if let CellSlot::Poll { half: 0, .. } = beat.kind {
-                listener_half = rng.next_u32() % 2;
-            }
-            let (mut speakers, mut last) = (0, listener);
-            for voice in voices
-                .iter_mut()
-                .filter(|it| beat.slot < on_air[it.station])
-            {
-                let speaks = match beat.kind {
-                    CellSlot::Poll { half, .. } if voice.station == listener => {
-                        half == listener_half
-                    }
-                    CellSlot::Poll { pair, .. } => {
-                        is_voting && self.seats.get(pair) == Some(&voice.station)
-                    }
-                    _ => rng.next_u32() < level,
-                };
-                if speaks {
-                    beat.add_to(&mut voice.beats);
-                    (speakers, last) = (speakers + 1, voice.station);
+            match beat.kind {
+                // Few speak, so the gaps between them are drawn, and not a coin for each.
+                CellSlot::Contest { .. } => {
+                    let gap = cells.levels[cells.law.sample(&mut levels)];
+                    let mut skip = || (gap * rng.sample::<f64, _>(Exp1)) as usize;
+                    let places = successors(Some(skip()), |at| Some(at + 1 + skip()));
+                    speakers.extend(places.take_while(|&at| at < voices.len()));
                 }
+                CellSlot::Poll { pair, half } => {
+                    if half == 0 {
+                        listener_half = rng.next_u32() % 2;
+                    }
+                    speakers.extend((half == listener_half).then_some(0));
+                    let rover = self.seats.get(pair).filter(|_| is_voting);
+                    speakers.extend(
+                        rover.and_then(|&id| voices.iter().position(|it| it.station == id)),
+                    );
+                }
+                CellSlot::Echo => {}
             }
-            if speakers == 1 && last != listener && echoes && !self.seats.contains(&last) {
-                self.seats.push(last);
+            speakers.retain(|&at| beat.slot < on_air[voices[at].station]);
+            if let [only] = speakers[..]
+                && only > 0
+                && echoes
+                && !self.seats.contains(&voices[only].station)
+            {
+                self.seats.push(voices[only].station);
             }
+            (speakers.drain(..)).for_each(|at| beat.add_to(&mut voices[at].beats));
         }
     }
 }
