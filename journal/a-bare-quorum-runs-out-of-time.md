@@ -2,8 +2,8 @@
 
 ## The problem
 
-We had tuned [the vote's timing](following-a-smaller-table.md) on generated ladders, and then played the `ladder` yardstick
-once more. It made 96.7% of its commits. Over 128 seeds it missed 99% in 25, and release 0.1.1 had missed in 13. Our
+We had tuned [the vote's timing](following-a-smaller-table.md) on generated ladders, and then played the yardstick
+once more: one fixed ladder with scripted faults, which is not in this repository. It made 96.7% of its commits. Over 128 seeds it missed 99% in 25, and release 0.1.1 had missed in 13. Our
 earlier plays of it had each used one seed.
 
 In its third run two faults break the ladder at lap 560, and leave 443 steady rovers on one side, for a quorum of 421.
@@ -58,7 +58,7 @@ ladder with no faults is decided 10 to 20 laps later, with 700 to spare.
 The six ladders of real processes made 99.00% before, and 98.93% in each of two plays after. Their short runs fell from 15 to 9 and
 10, but 220 runs cannot show a gain of 0.2 points, and did not.
 
-We had changed the layout of votes and kept its key, since the old layout had never been released. The checker ran a build of each
+We had changed the layout of votes and kept its key, since the old layout had never been released. The independent check ran a build of each
 side by side. The new one read the old one's salt as a second set of voters, and 5 stations of 12 committed ten runs with no
 quorum. The layout now has a key of its own. The checker also found that a part of the bitmap had never fitted the
 shortest frames of rosters over 9,216, so there are now 32 parts and not 16. That came two commits after the new key, so those

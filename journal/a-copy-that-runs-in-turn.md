@@ -106,7 +106,7 @@ rows alike, and its stamp ranks by run. With no copy that is the same order.
 
 **That a restarted station can tell no more than its last entry shows.** In four of the 84 plays with real processes,
 X entered run e, aborted it and was restarted, and its copy was counted in e + 1. Nobody raised an alarm. We first widened the
-exception in the promises, and the check's rule was loosened to match. A second reviewer showed that the old rule was
+exception in the promises, and the check's rule was loosened to match. A second model's review showed that the old rule was
 right: a term of e + 1 needs a commit of e, so that disk is no rollback.
 
 Reading the stored outcome of e would have needed no new field, but an abort there proves nothing. A start from a backup

@@ -91,7 +91,7 @@ An exact schedule fails on any significant difference, as before. Apertures alwa
 and with paired runs the audit sees it even at 51%. So there is a fourth verdict, `faint`: within the
 promise's 55%, exit 0, with the clue and the accuracy on pooled runs beside it.
 
-My first rule called any difference a leak once the upper bound passed 55%. Two yardstick canyons
+My first rule called any difference a leak once the upper bound passed 55%. Two canyons
 then got `leak` at 54.1%, with bounds of 52.2 and 55.9, which the runs did not show. A leak now needs
 the lower bound, and the audit plays on to 4,000 and 16,000 runs before it says `inconclusive`
 (5e7a66e). Three looks make a false pass likelier than 5% for a mesh that sits right at the limit.

@@ -1,7 +1,7 @@
 # Strengthening the rival against overlapping posts
 
-The first analysis came from the author of the window defence. It named a chokepoint about 19% of
-the time, just inside the target of 20%. This is a second look, by someone who did not write the
+The first analysis came from the model that wrote the window defence. It named a chokepoint about 19% of
+the time, just inside the target of 20%. This is a second look, by one that did not write the
 defence. In short: **the learner was already near its ceiling, and the posts were not.** Where they
 stand moves the score from 14% to over 80%.
 

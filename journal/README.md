@@ -1,0 +1,132 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their figures, what failed, and the wrong guesses. An entry is left as
+it was written, so its figures, commands and terms are those of its day. [The manual](../docs/overview.md) has today's. A hash names
+a commit in this repository.
+
+For the reasons behind today's design, read [a fence that relays](a-fence-that-relays.md), [the book](the-book.md) and
+[counting each input once](counting-each-input-once.md) first.
+
+| State | Means |
+|---|---|
+| Stands | The product works as the entry decided |
+| In part | The row says what stands, and what replaced the rest |
+| Replaced | The design has left the product |
+| Record | The entry reports a measurement or a check, and decides little |
+
+## The fence
+
+| Entry | Decides | State |
+|---|---|---|
+| [A fence that relays](a-fence-that-relays.md) | Fixed relays carry the run, and an exact gate lets a rover speak | Stands |
+| [Laying a fence](laying-a-fence.md) | Rows follow the floor's contours, and the gate's own rule proves them | Stands |
+| [Opening cells closer](opening-cells-closer.md) | A guard stops short of the nearest open listener, so fewer colours do | Stands |
+| [Ordering the turns](ordering-the-turns.md) | A beam search orders the relays, and allows a few collisions | Stands |
+| [Cells under shadowing](cells-under-shadowing.md) | What rough terrain would take | Record. Nothing is built |
+| [Choosing a radio](choosing-a-radio.md) | `plan` recommends by a season's energy | Stands |
+
+## Hiding with rovers alone
+
+| Entry | Decides | State |
+|---|---|---|
+| [Planning covers cheaply](planning-covers-cheaply.md) | Exact coins from about 10 random bits; sleeping with planned places | In part. The coins stand, and [apertures](apertures.md) replaced planned places |
+| [Posts that share stations](posts-that-share-stations.md) | Windows over planned places | Replaced by [apertures](apertures.md) |
+| [Apertures](apertures.md) | The key decides where a frame is heard | In part. It stands with no fence. [Relays](a-fence-that-relays.md) replaced its decoys, and [long links](long-links-for-rovers-alone.md) its tuning |
+| [A ground from positions](a-ground-from-positions.md) | A proposed ground has one width and smooth lines | In part. [Choosing a radio](choosing-a-radio.md) replaced its last section |
+| [A range for each transmission](a-range-for-each-transmission.md) | A plan has 16 bits of range for each slot | Stands |
+| [Long links and bends](long-links-for-rovers-alone.md) | Cuts follow a bound on links, at a price in hiding | Stands |
+
+## Gossip and its vote
+
+These apply to a fleet with no fence.
+
+| Entry | Decides | State |
+|---|---|---|
+| [Carrying entries](carrying-entries.md) | Short rows, and parities across a bridge | In part. [One speaker, for its whole class](one-speaker-for-its-whole-class.md) replaced its size of frame |
+| [Voting in one crossing](voting-in-one-crossing.md) | Vote once the table has been quiet | Replaced by [a vote at public slots](a-vote-at-public-slots.md) |
+| [A cut that heals during the vote](a-cut-that-heals-during-the-vote.md) | Relay what a proposal lacks, and wait longer after a lull | In part. The relaying stands, and [public slots](a-vote-at-public-slots.md) replaced the waits |
+| [Following a smaller table](following-a-smaller-table.md) | Which proposal to follow, and a quiet that grows with distance | Replaced by [a vote at public slots](a-vote-at-public-slots.md) |
+| [A bare quorum runs out of time](a-bare-quorum-runs-out-of-time.md) | News of the vote goes first | In part. That stands, and [public slots](a-vote-at-public-slots.md) replaced the waits |
+| [A vote at public slots](a-vote-at-public-slots.md) | The most central station proposes, and every other is a deputy | Stands. [The book](the-book.md) added a second vote |
+| [Sizing a run](sizing-a-run.md) | 30 s on apertures, and 299 s on `one-speaker` | Replaced by [long links](long-links-for-rovers-alone.md) and [one speaker, for its whole class](one-speaker-for-its-whole-class.md) |
+| [The shortest run on apertures](the-shortest-run-on-apertures.md) | No run is shorter than 768 laps | Stands. [Long links](long-links-for-rovers-alone.md) took up its open question |
+| [One speaker, for its whole class](one-speaker-for-its-whole-class.md) | Laps follow from depth, and frames from the narrowest cut | Stands |
+| [Learning a missed result](learning-a-missed-result.md) | Old results travel in frames that a run can spare | In part. [Coded pieces](streaming-a-blob.md) replaced its plain ones |
+| [Streaming a blob](streaming-a-blob.md) | Long data travels as random XORs of its pieces | In part. The coding stands, and [the book](the-book.md#lending-frames) replaced its shares of frames |
+
+## Right answers
+
+| Entry | Decides | State |
+|---|---|---|
+| [The book](the-book.md) | A quorum saves all that a result depends on, and one motion a run | Stands |
+| [What a run takes over](what-a-run-takes-over.md) | A run builds on the newest commit that its entries name | Replaced by [the book](the-book.md) and [receipts for orders](receipts-for-orders.md) |
+| [Receipts for orders](receipts-for-orders.md) | The next run's entries show who has an order | Stands |
+| [Recovering from a lost disk](recovering-from-a-lost-disk.md) | Entries rank by their run, and later inputs stay apart on the disk | In part. The ledger stands, and [the book](the-book.md) replaced the archive |
+| [A copy that runs in turn](a-copy-that-runs-in-turn.md) | Terms in entries shut out an older copy | Replaced by [the book](the-book.md)'s claims |
+| [Telling a fate after a flood](telling-a-fate-after-a-flood.md) | Lists of inputs around each restart | Replaced by [counting each input once](counting-each-input-once.md) |
+| [A station that keeps restarting](a-station-that-keeps-restarting.md) | A bound on the ledger's batches, and on those lists | In part. The first stands, and [numbered inputs](counting-each-input-once.md) replaced the lists |
+| [Counting each input once](counting-each-input-once.md) | Numbered inputs, receipts, and keys on the disk | In part. Those stand, and a row's term in [the book](the-book.md#what-a-row-holds) replaced streaks |
+| [Old data that looks current](old-data-that-looks-current.md) | A copy of the station's own entry beside its identity; no empty run at an epoch | In part. [Asking the clock](asking-the-clock.md) replaced the wait after a pause |
+| [Running a user's algorithm](running-a-users-algorithm.md) | Readings that are not set; a panic aborts the run | Stands. [A thread of its own](keeping-an-algorithm-off-the-air.md) has since answered its last section |
+
+## Keys, epochs and nonces
+
+| Entry | Decides | State |
+|---|---|---|
+| [Keys and epochs on disk](keys-and-epochs-on-disk.md) | Two copies overwritten in turn; the next epoch waits beside the current one | Stands, but for planned places |
+| [An epoch over the air](an-epoch-over-the-air.md) | A signed announcement, encrypted for all but the retired | In part. [Both rosters count](superseding-an-epoch.md#both-rosters-count) replaced its limit on retirements |
+| [Superseding an epoch](superseding-an-epoch.md) | The latest epoch wins, and needs the old quorum too | Stands |
+| [A salt in every frame](a-salt-in-every-frame.md) | A call sign of 24 bits | Stands |
+| [A note of used slots](a-note-of-used-slots.md) | An unsynced note that names the kernel's boot | Stands |
+| [Three defences of a nonce](three-defences-of-a-nonce.md) | The cipher, the salt and the note each cover a case of their own | Stands |
+
+## The station
+
+| Entry | Decides | State |
+|---|---|---|
+| [Three threads and one lock](three-threads-and-one-lock.md) | No lock is held across IO | In part. [The next entry](keeping-an-algorithm-off-the-air.md) split the lock |
+| [Keeping an algorithm off the air](keeping-an-algorithm-off-the-air.md) | The schedule has a lock of its own, and the node a thread | Stands |
+| [One station must not drag the fleet](one-station-must-not-drag-the-fleet.md) | Doubt a long step of the clock; the channel follows a majority | Stands. [Asking the clock](asking-the-clock.md) doubts shorter steps too |
+| [Asking the clock](asking-the-clock.md) | The radio confirms the time before a station names the latest run | Stands |
+| [A store that says when it is damaged](a-store-that-says-when-it-is-damaged.md) | Two syncs a write, and a guard on redb's flags | Replaced by [one sync a save](one-sync-a-save.md) |
+| [One sync a save](one-sync-a-save.md) | A count of commits in the store's first page | Stands |
+| [HTTP from a library](http-from-a-library.md) | `hyper` on one thread, where the oldest connection makes way | Stands |
+| [What a station tells its crew](what-a-station-tells-its-crew.md) | Corrections, a stream that resumes, and which relay to mend | Stands |
+| [A way onto hardware](a-way-onto-hardware.md) | A second driver, and a core without `std` | Stands |
+
+## The stand-in, planning and the tree
+
+| Entry | Decides | State |
+|---|---|---|
+| [The channel as a dataflow](the-channel-as-a-dataflow.md) | Resolve a block at once, and ask only for frames that somebody hears | Stands |
+| [The last block on the real clock](the-last-block-on-the-real-clock.md) | The last block is announced on time, like the deadline | Stands |
+| [One player, two stages](one-player-two-stages.md) | `cluster` and `simulate` follow one list of cues | Stands |
+| [What a cluster spends its time on](what-a-cluster-spends-its-time-on.md) | Waking a core is the cost, so the launcher packs its children | Stands |
+| [What a simulated run costs](what-a-simulated-run-costs.md) | Where the simulator's time went | Record |
+| [Reading files that people saved](reading-files-people-saved.md) | One table under every format, and whatever could be misread is refused | Stands |
+| [Measuring and sizing a mesh](measuring-and-sizing-a-mesh.md) | Exact depth and cut; a class with room to spare | In part. [Laying a fence](laying-a-fence.md) replaced its placing of decoys |
+| [Folders are layers](folders-are-layers.md) | Which crates there are | Stands |
+
+## The audit
+
+| Entry | Decides | State |
+|---|---|---|
+| [A rival worth beating](a-rival-worth-beating.md) | Planted leaks are the measure of a rival | In part. The controls stand, and [a later rival](a-rival-that-plays-the-schedule-alone.md) replaced its classifiers |
+| [What an audit may conclude](what-an-audit-may-conclude.md) | A bound for a pass, a test for a leak, and a verdict between | Stands. [A later rival](a-rival-that-plays-the-schedule-alone.md#what-a-verdict-means-now) added `faint` |
+| [Keeping features, not taps](keeping-features-not-taps.md) | A cache of each run's counts | Replaced by [a rival that plays the schedule alone](a-rival-that-plays-the-schedule-alone.md) |
+| [Strengthening the rival](strengthening-the-rival.md) | Where posts stand matters more than the learner | Record. Its target was [replaced](apertures.md), and its layouts of posts stand |
+| [A rival that plays the schedule alone](a-rival-that-plays-the-schedule-alone.md) | Runs are played from the stations' own duties, under shared keys | Stands |
+
+## Checks and milestones
+
+| Entry | Decides | State |
+|---|---|---|
+| [Judging a history](judging-a-history.md) | Subset sums settle the inputs in doubt | Stands |
+| [Searching for faults](searching-for-faults.md) | Real nodes in the search and the model check; bugs planted by edits | Stands |
+| [Pinning the frames](pinning-and-checking-the-vote.md) | Golden frames; a model check that remembers each station's steps | Stands |
+| [A second witness](a-second-witness.md) | A second judge, in another language, on real machines | Stands |
+| [What a sceptical user found](what-a-sceptical-user-found.md) | Faults in combination, on the real binary | Record. [A note of used slots](a-note-of-used-slots.md) replaced its saving of the clock |
+| [What the checks of 0.1.2 found](what-the-checks-of-0.1.2-found.md) | The figures of that release | Record |
+| [Checking a release from outside](checking-a-release-from-outside.md) | The check of 0.1.3 | Record |
+| [The first census](first-census.md) | The plainest design that did the whole job | Record |
+| [The first census on apertures](first-census-on-apertures.md) | The same, with rovers that drive | Record |
