@@ -77,6 +77,7 @@ fn every_kind_of_answer_fits_the_description() {
     roles[4] = Role::Relay;
     let mut site = Site::start(&with_orders(roster(&roles)));
     let api = Description(serde_json::from_str(&site.http(0, "GET /openapi.json", "").1).unwrap());
+    assert_eq!(api.0["info"]["version"], env!("CARGO_PKG_VERSION"));
     let submit = "POST /v1/inputs";
     api.ask(&site, 0, submit, r#"{"add":5,"key":"a"}"#, 200);
     api.ask(&site, 0, submit, r#"{"field":"priority","set":9}"#, 200);
