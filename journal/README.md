@@ -98,10 +98,13 @@ These apply to a fleet with no fence.
 
 | Entry | Decides | State |
 |---|---|---|
-| [The channel as a dataflow](the-channel-as-a-dataflow.md) | Resolve a block at once, and ask only for frames that somebody hears | Stands |
+| [The channel as a dataflow](the-channel-as-a-dataflow.md) | Resolve a block at once, and ask only for frames that somebody hears | Stands. [On a fence](playing-a-fence-on-processes.md) a rover's plan now depends on what it heard |
+| [Playing a fence on processes](playing-a-fence-on-processes.md) | Plans are made ahead, pledged or cued, and frames wait out the turnaround | Stands |
+| [A channel in shards](a-channel-in-shards.md) | Each machine has a whole channel for one stretch of the ground | Stands |
 | [The last block on the real clock](the-last-block-on-the-real-clock.md) | The last block is announced on time, like the deadline | Stands |
 | [One player, two stages](one-player-two-stages.md) | `cluster` and `simulate` follow one list of cues | Stands |
-| [What a cluster spends its time on](what-a-cluster-spends-its-time-on.md) | Waking a core is the cost, so the launcher packs its children | Stands |
+| [What a cluster spends its time on](what-a-cluster-spends-its-time-on.md) | Waking a core is the cost, so the launcher packs its children | Stands, [on 8 cores](playing-a-fence-on-processes.md#the-floor-and-what-a-wake-costs) where it chose 6 |
+| [One stream for the live page](one-stream-for-the-live-page.md) | The map and each state come in order, on one connection | Stands |
 | [What a simulated run costs](what-a-simulated-run-costs.md) | Where the simulator's time went | Record |
 | [Reading files that people saved](reading-files-people-saved.md) | One table under every format, and whatever could be misread is refused | Stands |
 | [Measuring and sizing a mesh](measuring-and-sizing-a-mesh.md) | Exact depth and cut; a class with room to spare | In part. [Laying a fence](laying-a-fence.md) replaced its placing of decoys |
@@ -115,7 +118,8 @@ These apply to a fleet with no fence.
 | [What an audit may conclude](what-an-audit-may-conclude.md) | A bound for a pass, a test for a leak, and a verdict between | Stands. [A later rival](a-rival-that-plays-the-schedule-alone.md#what-a-verdict-means-now) added `faint` |
 | [Keeping features, not taps](keeping-features-not-taps.md) | A cache of each run's counts | Replaced by [a rival that plays the schedule alone](a-rival-that-plays-the-schedule-alone.md) |
 | [Strengthening the rival](strengthening-the-rival.md) | Where posts stand matters more than the learner | Record. Its target was [replaced](apertures.md), and its layouts of posts stand |
-| [A rival that plays the schedule alone](a-rival-that-plays-the-schedule-alone.md) | Runs are played from the stations' own duties, under shared keys | Stands |
+| [A rival that plays the schedule alone](a-rival-that-plays-the-schedule-alone.md) | Runs are played from the stations' own duties, under shared keys | Stands. Its figures for decoys fell to [the next rival](a-rival-built-for-the-fence.md) |
+| [A rival built for the fence](a-rival-built-for-the-fence.md) | Posts are placed from the geometry, and the rival knows which relays fail | Stands |
 
 ## Checks and milestones
 

@@ -1,8 +1,8 @@
 # A rival built for the fence
 
 The audit of 0.1.3 passed its side fence at 53.8%. Its "best places" were the best of nine fixed families, and it took
-failures for noise. A model had already shown that such an audit can pass a fence that a better rival breaks. So the rival
-was rewritten first, by someone who had not written the defence, and tried on the old fence before that was removed.
+failures for noise. A throwaway model of the fence had already shown that such an audit can pass a fence that a better rival breaks. So the rival
+was rewritten first, by a model that had not written the defence, and tried on the old fence before that was removed.
 
 Figures are accuracies in percent on the median pair, with the worst in brackets: 800 rovers on 30 km, 5% of all stations
 failing, 500 runs of each mesh to train on and 500 scored, `--seed 9001`.
