@@ -133,7 +133,7 @@ class Play:
     async def play(self) -> Verdict:
         case, folder = self.case, self.folder
         await self.command("generate", "basin", "--stations", STATIONS, "--out", folder / "basin")
-        await self.command("provision", folder / "basin", "--out", folder / "fleet")
+        await self.command("provision", folder / "basin", "--out", folder / "fleet", "--unfenced")
         await self.start_channel(self.air)
         cable = Cable(self.air)
         server = await asyncio.start_server(cable.carry, "127.0.0.1", 0)
