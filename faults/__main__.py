@@ -50,7 +50,7 @@ def arguments() -> Namespace:
     it = command("host", "run a machine's stations and clients; again after a power cut", live)
     it.add_argument("fleet", type=Path, help="a folder with this machine's station folders")
     it.add_argument("--name", required=True, help="this machine's name in the record")
-    it.add_argument("--channel", required=True, metavar="HOST:PORT", help="or a trunk's folder")
+    it.add_argument("--channel", required=True, metavar="HOST:PORT")
     it.add_argument("--load", type=float, default=2, help="inputs a second at the mean station")
     it.add_argument("--flood", type=int, default=0, help="more in each run, at every 7th station")
     it.add_argument("--seed", type=int, default=1, help="of the inputs")

@@ -62,10 +62,8 @@ impl Ether {
             ));
         }
         let key = on_air.next().and_then(|node| node.keys().schedule_key(run));
-        if let Some(key) = key {
-            if *self.keys.entry(key).or_insert(run) != run {
-                self.faults.push(format!("run {run} reused a key"));
-            }
+        if key.is_some_and(|key| *self.keys.entry(key).or_insert(run) != run) {
+            self.faults.push(format!("run {run} reused a key"));
         }
     }
 

@@ -79,7 +79,7 @@ impl Bounds {
                 groups.map(meet).chain(singles().map(overhear)).collect()
             }
             Talks::Fence { relays, has_copy } => {
-                let (first, copy) = (self.rovers, Group::from(has_copy) << self.rovers + relays);
+                let (first, copy) = (self.rovers, Group::from(has_copy) << (self.rovers + relays));
                 let rovers = [0, 1 << X, last | 1 << X, (1 << first) - 1];
                 let rovers = rovers.map(|it| it | copy);
                 let groups = (0..1 << relays).flat_map(|it| rovers.map(|with| it << first | with));
