@@ -83,10 +83,14 @@ refused, misread or slow to commit now go unedited through `plan --out` and ten 
 A line in ten pieces gets the 40 relays of the whole line. A stray vertex is only warned of, and its 46 km are fenced: a
 long straight reach looks the same, and dropping floor is the worse error.
 
+A track of 8 km with a fix every metre and 2 m of jitter had no fence after 15 s of CPU. It is now thinned to even steps.
+Douglas-Peucker would keep fewer points, but its long straight steps would look like stray vertices.
+
 **Reference systems.** A list of the codes that are "near enough to WGS 84" was the short way, and a dialect by hand.
 `proj4rs` with the EPSG definitions is 25 lines, reads UTM and state planes too, and agrees with PROJ within 0.1 m on
 the three projections tested. Like PROJ, it applies no shift where a definition gives no datum, so those are refused.
-Geometry now comes from the `geojson` crate, which refuses coordinates written as text, as the standard does.
+Geometry now comes from the `geojson` crate, which refuses coordinates written as text, as the standard does. It panics
+on a position with one number inside a line, so that is checked first.
 
 **Hemispheres.** Reading any column that holds only E and W would have been general, and wrong for a column `bank`. So
 the usual headings are read, and any other such column beside unsigned degrees is refused. Rewriting six samples in 286

@@ -59,6 +59,7 @@ impl Frame {
             return Ok(frame);
         }
         table.require(&[LAT, LON])?;
+        check_hemispheres(table)?;
         let points: Vec<[f64; 2]> = table.rows().map(lat_lon).collect::<Result<_>>()?;
         // The median is not drawn away by a bad fix, nor by the antimeridian.
         let [lat, lon] =

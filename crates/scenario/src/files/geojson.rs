@@ -33,7 +33,7 @@ struct Document<'a> {
 #[derive(Default, Deserialize)]
 struct Item {
     id: Option<Value>,
-    geometry: Option<geojson::Geometry>,
+    geometry: Option<Value>,
     properties: Option<Properties>,
 }
 
@@ -78,7 +78,7 @@ pub(super) fn features(
         {
             properties.insert("id".to_owned(), id);
         }
-        let geometry = item.geometry.map(geo::Geometry::try_from).transpose();
+        let geometry = item.geometry.map(geometry).transpose();
         let geometry = geometry.map_err(|why| error_at(path, line, why))?;
         features.push(Feature {
             line,
@@ -93,6 +93,28 @@ pub(super) fn features(
             .map_err(|why| anyhow!("{shown} is in {}: {why}; {advice}", quote(&crs)))?;
     }
     Ok(features)
+}
+
+fn geometry(value: Value) -> Result<geo::Geometry> {
+    ensure!(!has_short_position(&value), "a position lacks a coordinate");
+    Ok(geojson::Geometry::deserialize(value)?.try_into()?)
+}
+
+/// The library's conversion panics on one of these inside a line.
+fn has_short_position(value: &Value) -> bool {
+    let is_short = |it: &Value| {
+        matches!(
+            it.as_array().map(Vec::as_slice),
+            Some([] | [Value::Number(_)])
+        )
+    };
+    match value {
+        Value::Array(items) => items
+            .iter()
+            .any(|it| is_short(it) || has_short_position(it)),
+        Value::Object(fields) => fields.values().any(has_short_position),
+        _ => false,
+    }
 }
 
 fn to_wgs84(crs: &str, features: &mut [Feature]) -> Result<()> {

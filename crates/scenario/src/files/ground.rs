@@ -22,6 +22,8 @@ const SCHEMA: Schema = Schema::new(
 const MAX_WIDTH_M: f64 = 100_000.0;
 /// A width is public, so one that comes from the rovers is rounded up to this share of a range.
 const WIDTH_STEP: f64 = 0.2;
+/// A receiver logs points far closer than this share of a range, and its jitter is no bend.
+const LEAST_STEP: f64 = 0.08;
 /// A step is suspect if it is over a range, and this many times as long as the short ones.
 const LONG_STEP: f64 = 15.0;
 
@@ -44,8 +46,15 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) 
     let distances_m =
         |ground: &Ground| Vec::from_iter(rovers.clone().map(|it| ground.distance_m(it.place)));
     let with_width = |width_m: &dyn Fn(Row) -> Result<f64>| {
+        let mut lines = lines(&table, roster, width_m)?;
+        if width != Width::Stated {
+            lines
+                .iter_mut()
+                .for_each(|it| thin(it, LEAST_STEP * frame.range_m));
+            lines.retain(|it| it.iter().any(|point| point.place != it[0].place));
+        }
         let ground = Ground {
-            lines: joined(lines(&table, roster, width_m)?),
+            lines: joined(lines),
         };
         ground
             .validate()
@@ -128,6 +137,15 @@ fn lines(
         lines.push(line);
     }
     Ok(lines)
+}
+
+/// Drops the points that add little to a line, and keeps its ends.
+fn thin(line: &mut Vec<GroundPoint>, least_m: f64) {
+    let end = line.pop();
+    line.dedup_by(|next, kept| {
+        next.width_m == kept.width_m && next.place.distance(kept.place) < least_m
+    });
+    line.extend(end);
 }
 
 /// Makes one line of pieces wherever exactly two ends meet, in whatever order and direction.

@@ -74,6 +74,25 @@ fn pieces_that_meet_are_one_line_and_other_shapes_are_skipped() {
 }
 
 #[test]
+fn a_receiver_s_jitter_is_no_bend() {
+    let fix = |at: u16| {
+        [
+            -112.1 + 1e-5 * f64::from(at),
+            36.1 + 3e-5 * f64::from(at % 2),
+        ]
+    };
+    let track = json!({"type": "LineString", "coordinates": Vec::from_iter((0..=1_000).map(fix))});
+    let (ground, _) = ground_of(&[(Value::Null, track)], None);
+    assert!((900.0..920.0).contains(&ground.length_m()));
+}
+
+#[test]
+fn a_position_that_is_cut_short_is_refused() {
+    let line = json!({"type": "LineString", "coordinates": [[0, 0], [400]]});
+    assert_refused("ground.geojson", line.to_string(), "lacks a coordinate");
+}
+
+#[test]
 fn a_stray_point_is_named() {
     let mut line = river(0..20);
     line["coordinates"][10][1] = 36.3.into();

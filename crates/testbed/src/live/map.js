@@ -1,5 +1,6 @@
 // The map: what is drawn over it, and which part of it is in view.
 const MOST_ZOOM = 80;
+const STATION_RADIUS = 6;
 const frame = document.getElementById("map");
 let svg, whole, view;
 
@@ -20,8 +21,8 @@ function look({ x, y, zoom }) {
   const within = (value, most) => Math.max(0, Math.min(value, most));
   view = { x: within(x, whole.width - width), y: within(y, whole.height - height), zoom };
   svg.setAttribute("viewBox", `${view.x} ${view.y} ${width} ${height}`);
-  // Marks grow more slowly than the ground, so that a crowd comes apart.
-  frame.style.setProperty("--shrink", zoom ** -0.65);
+  // A station grows to a size that can be pointed at, and no further, so that a crowd comes apart.
+  frame.style.setProperty("--shrink", Math.min(1, STATION_RADIUS / pin(0).r.baseVal.value / zoom));
 }
 
 const under = (x, y) => new DOMPoint(x, y).matrixTransform(svg.getScreenCTM().inverse());
