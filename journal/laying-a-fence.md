@@ -2,7 +2,7 @@
 
 **Problem.** The decoys' fence was laid along each centre line. A straight line in ten pieces got 178 decoys where the
 whole got 53, since each joint was fenced as two ends, and in tight bends posts at random scored 100%. The relays are
-also the customer's largest cost, and the fence's most crowded spot sets the length of every run.
+also a fleet's largest cost, and the fence's most crowded spot sets the length of every run.
 
 **Choice.** The floor becomes one polygon, and the rows follow its contours: listeners on the rim, more of them on insets,
 and guards on a contour outside. Pieces, forks, loops and camps then need no code of their own. `geo` does the unions

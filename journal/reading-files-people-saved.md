@@ -46,7 +46,7 @@ geodesic.
 
 ## Misreads that got through
 
-Users' files then showed five more kinds. Each old rule had tested for the one file that prompted it.
+Trials with files as people save them then showed five more kinds. Each old rule had tested for the one file that prompted it.
 
 | Misread | The old rule | Now |
 |---|---|---|
