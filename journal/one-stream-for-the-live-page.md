@@ -11,7 +11,7 @@ points on it, and asked every rover for its status again for each open page.
 | Option | Against it |
 |---|---|
 | Keep polling, and add a cluster's id and a map's version to each answer | Each new part needs its own check, and browsers slow the timers of hidden tabs |
-| Send the map with every state | Several times the bytes, and the browser redraws every link |
+| Send the map with every state | The browser parses and redraws every link each time |
 | One stream of server-sent events: the map when it changes, then each state (chosen) | A hidden tab keeps the watcher asking the stations |
 
 Only the last was built. Order on one connection does what versions would: a state always follows its map, a new

@@ -78,12 +78,13 @@ with heights and a national datum. Worse, three kinds of table were misread with
 | The exact width that holds the rovers | The fence is public, and would give away the farthest rover's offset |
 | That, rounded up to a fifth of a range, with a warning (chosen) | It still tells the offset to 25 m. `--floor-width` tells nothing |
 
-A folder must state its widths, since two meshes that are compared must have one fence. All eleven grounds that had been
-refused, misread or slow to commit now go unedited through `plan --out` and ten runs on `cells`, with every commit made.
+A folder must state its widths, since two meshes that are compared must have one fence. Twelve made-up grounds with these
+habits, meanders among them, now go unedited through `plan --out` and ten runs on `cells`, with every commit made.
 A line in ten pieces gets the 40 relays of the whole line. A stray vertex is only warned of, and its 46 km are fenced: a
 long straight reach looks the same, and dropping floor is the worse error.
 
-A track of 8 km with a fix every metre and 2 m of jitter had no fence after 15 s of CPU. It is now thinned to even steps.
+A made-up track of 10 km with a fix every metre and 2 m of jitter had no fence after 15 s of CPU. It is now thinned to even steps,
+and takes 3 s.
 Douglas-Peucker would keep fewer points, but its long straight steps would look like stray vertices.
 
 **Reference systems.** A list of the codes that are "near enough to WGS 84" was the short way, and a dialect by hand.
@@ -93,7 +94,7 @@ Geometry now comes from the `geojson` crate, which refuses coordinates written a
 on a position with one number inside a line, so that is checked first.
 
 **Hemispheres.** Reading any column that holds only E and W would have been general, and wrong for a column `bank`. So
-the usual headings are read, and any other such column beside unsigned degrees is refused. Rewriting six samples in 286
+the usual headings are read, and any other such column beside unsigned degrees is refused. Rewriting seven samples in 286
 ways then found one more silent misread: with the `E/W` column emptied or dropped, west was east again. A row that gives
 one hemisphere must now give both.
 
