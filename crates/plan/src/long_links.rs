@@ -1,7 +1,7 @@
 //! The links that a mesh needs and that apertures seldom carry.
 
 use petgraph::unionfind::UnionFind;
-use quiet_mesh_core::{FULL_RANGE, Place, Role, ScheduleKind, StationId};
+use quiet_mesh_core::{Place, Role, ScheduleKind, StationId};
 use quiet_mesh_scenario::Scenario;
 use serde::Serialize;
 
@@ -26,19 +26,9 @@ pub struct LongLink {
 
 /// The links between rovers that work both ways, each with the share of the range that it needs.
 fn two_way_links(scenario: &Scenario) -> Vec<(StationId, StationId, f64)> {
-    let paths = scenario.working_mesh().paths();
     let is_rover = |id: StationId| scenario.stations[usize::from(id)].role == Role::Rover;
-    let mut links = Vec::new();
-    for a in scenario.rovers() {
-        for path in paths[usize::from(a)]
-            .iter()
-            .filter(|it| a < it.station && is_rover(it.station))
-        {
-            let back = paths[usize::from(path.station)].binary_search_by_key(&a, |it| it.station);
-            let share = f64::from(path.needs) / f64::from(FULL_RANGE);
-            links.extend(back.is_ok().then_some((a, path.station, share)));
-        }
-    }
+    let mut links = scenario.mesh().working().two_way_links();
+    links.retain(|&(a, b, _)| is_rover(a) && is_rover(b));
     links
 }
 

@@ -50,7 +50,7 @@ impl Measures {
 
     /// Measures a mesh whose stations have `roles`, at least one of them a rover.
     pub fn of_mesh(mesh: Mesh, roles: &[Role]) -> Self {
-        let hearers = working(mesh).hearers();
+        let hearers = mesh.working().hearers();
         let rovers: Vec<StationId> = (0..)
             .zip(roles)
             .filter(|it| *it.1 == Role::Rover)
@@ -195,19 +195,7 @@ impl fmt::Display for Measures {
     }
 }
 
-fn working(mut mesh: Mesh) -> Mesh {
-    if let Some(links) = &mut mesh.links {
-        links.retain(|link| link.loss <= 0.5);
-    }
-    mesh
-}
-
 impl Scenario {
-    /// [`Self::mesh`] without the links that lose most frames.
-    pub fn working_mesh(&self) -> Mesh {
-        working(self.mesh())
-    }
-
     /// A sentence for each bound of the class that the mesh breaks, at the start or after moves.
     /// Such a mesh is as safe and as well hidden as any, but its runs may abort.
     /// On `cells` the only bounds are `max_degree` and the floor that is served.

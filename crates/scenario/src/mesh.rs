@@ -1,4 +1,4 @@
-use quiet_mesh_core::{Place, Run, StationId};
+use quiet_mesh_core::{FULL_RANGE, Place, Run, StationId};
 use serde::{Deserialize, Serialize};
 
 use crate::Impairments;
@@ -86,6 +86,29 @@ impl Mesh {
         rows
     }
 
+    /// The same mesh without the links that lose most frames.
+    #[must_use]
+    pub fn working(mut self) -> Mesh {
+        if let Some(links) = &mut self.links {
+            links.retain(|link| link.loss <= 0.5);
+        }
+        self
+    }
+
+    /// The pairs that hear each other, the lower id first, with the share of its range that it needs.
+    pub fn two_way_links(&self) -> Vec<(StationId, StationId, f64)> {
+        let (paths, mut links) = (self.paths(), Vec::new());
+        for (a, row) in (0..).zip(&paths) {
+            for path in row.iter().filter(|it| a < it.station) {
+                let back =
+                    paths[usize::from(path.station)].binary_search_by_key(&a, |it| it.station);
+                let share = f64::from(path.needs) / f64::from(FULL_RANGE);
+                links.extend(back.is_ok().then_some((a, path.station, share)));
+            }
+        }
+        links
+    }
+
     /// For each post, the paths from the stations [that it hears](Self::earshots).
     pub fn post_paths(&self) -> Vec<Vec<RadioPath>> {
         // A post's shadowing goes with its place, to the centimetre, so a search can keep a find.
@@ -154,7 +177,7 @@ impl Mesh {
 
 /// Never 0, which in a plan is no transmission.
 fn in_plan_units(share: f64) -> u16 {
-    ((share * f64::from(u16::MAX)).ceil() as u16).max(1)
+    ((share * f64::from(FULL_RANGE)).ceil() as u16).max(1)
 }
 
 fn ends(rows: Vec<Vec<RadioPath>>) -> Vec<Vec<StationId>> {

@@ -228,6 +228,14 @@ impl Scenario {
         self.mesh_of(places)
     }
 
+    /// The stations that have `role`, from west to east before any move.
+    pub fn west_to_east(&self, role: Role) -> Vec<StationId> {
+        let x_m = |id: &StationId| self.stations[usize::from(*id)].place.x_m;
+        let mut ids = self.ids_of(role);
+        ids.sort_by(|a, b| x_m(a).total_cmp(&x_m(b)));
+        ids
+    }
+
     /// Each station's position before any move, by id.
     pub fn positions(&self) -> Vec<Place> {
         self.stations.iter().map(|station| station.place).collect()

@@ -67,16 +67,15 @@ pub(crate) fn draw_fenced(rovers: Option<usize>, rng: &mut impl Rng) -> Setup {
     let [turnaround, parked] = [turnaround, parked].map(|it| it[rng.random_range(0..4)]);
     let mut setup = fenced(rovers, parked.min(12), length_m, turnaround as u64);
     let map = setup.fleet.fence().expect("it is fenced").clone();
-    let is_served = |&at: &Place| {
-        let mut listeners = map.listeners_for(at).into_iter();
-        listeners.any(|it| map.speaking_range(it, at, |_| true).is_some())
-    };
     for place in &mut setup.mesh.stations[parked.min(12)..rovers] {
         let floor = std::iter::repeat_with(|| Place {
             x_m: rng.random_range(0.0..length_m),
             y_m: rng.random_range(-50.0..50.0),
         });
-        *place = floor.take(100).find(is_served).unwrap_or(*place);
+        *place = floor
+            .take(100)
+            .find(|&at| map.is_served(at, |_| true))
+            .unwrap_or(*place);
     }
     setup.seed = rng.random();
     setup
@@ -162,12 +161,10 @@ pub fn clique(rovers: usize) -> Setup {
 
 fn mesh_of(stations: Vec<Place>, links: Option<Vec<Link>>) -> Mesh {
     Mesh {
-        ranges_m: Vec::new(),
         range_m: generate::RANGE_M,
-        impairments: Default::default(),
         stations,
         links,
-        posts: Vec::new(),
+        ..Mesh::default()
     }
 }
 

@@ -4,7 +4,9 @@
 use std::path::PathBuf;
 
 use clap::Parser;
-use quiet_mesh_core::{Catalog, Change, Event, Input, Order, OrderId, ScheduleKind, StationId};
+use quiet_mesh_core::{
+    Catalog, Change, Event, Input, Order, OrderId, Role, ScheduleKind, StationId,
+};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::Sim;
 use quiet_mesh_sim::player::setup;
@@ -46,22 +48,14 @@ fn main() -> anyhow::Result<()> {
     }
     let algorithm = scenario.algorithm(&Catalog::default())?;
     let setup = setup(&scenario, algorithm, options.seed)?;
-    let ids = 0..scenario.class.stations as StationId;
-    let mut rovers: Vec<_> = ids.filter(|&id| setup.fleet.is_rover(id)).collect();
-    let x_m = |&id: &StationId| setup.mesh.stations[usize::from(id)].x_m;
-    rovers.sort_by(|a, b| x_m(a).total_cmp(&x_m(b)));
+    let rovers = scenario.west_to_east(Role::Rover);
     let timing = *setup.fleet.timing();
     println!("a run has {} slots", timing.slots_per_run);
 
     let mut sim = Sim::new(&setup);
     for &id in &rovers {
         sim.submit(id, 0, &Input::add(1_000 + u32::from(id)));
-        let site = Input {
-            field: "site".to_owned(),
-            change: Change::Set(1 + u32::from(id)),
-            ..Input::add(0)
-        };
-        sim.submit(id, 0, &site);
+        sim.submit(id, 0, &Input::new("site", Change::Set(1 + u32::from(id))));
     }
     sim.medium().set_cuts(&[rovers[..options.west].to_vec()]);
     (0..options.missed).for_each(|_| _ = sim.play_run(&mut ()));

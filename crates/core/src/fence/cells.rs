@@ -48,8 +48,7 @@ impl FenceCells {
     pub fn new(fence: Fence) -> Result<FenceCells, FenceError> {
         fence.validate()?;
         let relays = 0..fence.relays.len();
-        let places = fence.relays.iter().map(|it| it.place.into()).collect();
-        let grid = Grid::new(places, 2.0 * fence.relay_range_m);
+        let grid = Grid::of(&fence);
         let is_crowded = |&at: &usize| grid.around(at, fence.relay_range_m).len() > MAX_LINKS;
         if let Some(at) = relays.clone().find(is_crowded) {
             return Err(FenceError::Crowded(fence.relays[at].id));

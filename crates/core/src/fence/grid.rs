@@ -2,6 +2,7 @@
 
 use alloc::vec::Vec;
 
+use super::Fence;
 use crate::basics::vector::Vector;
 
 /// Places, sorted into rows from south to north and within a row from west to east.
@@ -13,10 +14,10 @@ pub(super) struct Grid {
 }
 
 impl Grid {
-    pub fn new(places: Vec<Vector>, row_height_m: f64) -> Grid {
+    pub fn of(fence: &Fence) -> Grid {
         let mut grid = Grid {
-            places,
-            row_height_m,
+            places: fence.relays.iter().map(|it| it.place.into()).collect(),
+            row_height_m: 2.0 * fence.relay_range_m,
             sorted: Vec::new(),
         };
         let places = grid.places.iter().enumerate();

@@ -31,7 +31,7 @@ impl Links {
         let id = |index: usize| fence.relays[index].id;
         let all = |reach_m| Vec::from_iter(relays.clone().map(|at| grid.around(at, reach_m)));
         let possible = all(fence.relay_range_m + slack_m);
-        let sure = all(fence.relay_range_m - slack_m);
+        let sure = all(fence.sure_link_m());
 
         let paths = |from| earliest(&sure, from, |a, b, length| length + grid.millimetres(a, b));
         let farthest = |lengths: &[u64]| relays.clone().max_by_key(|&it| lengths[it]).unwrap_or(0);

@@ -21,6 +21,7 @@ pub use map::FenceMap;
 pub use turns::Direction;
 pub use upkeep::{DownRelay, Stretch, Upkeep, WeakRelay};
 
+use self::grid::Grid;
 use crate::{MAX_STATIONS, Place, StationId};
 
 /// What every station is told about the fence. All of it is public.
@@ -135,6 +136,19 @@ impl Fence {
                 .collect(),
             ..Fence::empty(range_m)
         }
+    }
+
+    /// The pairs of relays, by index, that hear each other however the survey is off. The fence need
+    /// not be whole.
+    pub fn links(&self) -> Vec<[usize; 2]> {
+        let grid = Grid::of(self);
+        let pairs = |a| (grid.around(a, self.sure_link_m()).into_iter()).map(move |b| [a, b]);
+        let pairs = (0..self.relays.len()).flat_map(pairs);
+        pairs.filter(|[a, b]| a < b).collect()
+    }
+
+    fn sure_link_m(&self) -> f64 {
+        self.relay_range_m - 2.0 * self.survey_error_m
     }
 
     fn validate(&self) -> Result<(), FenceError> {

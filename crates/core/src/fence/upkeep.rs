@@ -138,7 +138,8 @@ impl FenceMap {
         is_up
     }
 
-    fn is_served(&self, place: Place, is_up: impl Fn(usize) -> bool) -> bool {
+    /// Whether a rover whose fix is `place` may speak to some listener.
+    pub fn is_served(&self, place: Place, is_up: impl Fn(usize) -> bool) -> bool {
         let mut listeners = self.listeners_for(place).into_iter();
         listeners.any(|it| self.speaking_range(it, place, &is_up).is_some())
     }

@@ -7,7 +7,6 @@ use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::mending::index;
 use super::service::serves;
 use crate::Scenario;
 
@@ -33,19 +32,10 @@ impl Scenario {
             let rovers = self.stations.iter().filter(|it| it.is_free_rover());
             places.extend(rovers.map(|it| it.place).cycle().take(draws * PLACES));
         }
-        let fence = map.fence();
-        let links: Vec<[usize; 2]> = (0..fence.relays.len())
-            .flat_map(|a| {
-                map.links(a)
-                    .iter()
-                    .filter(move |&&b| a < b)
-                    .map(move |&b| [a, b])
-            })
-            .collect();
         Resilience {
             down_share,
             served_share: served_share(map, &places, down_share),
-            break_chance: break_chance(fence, &links, down_share, draws),
+            break_chance: break_chance(map.fence(), down_share, draws),
         }
     }
 }
@@ -65,26 +55,16 @@ fn who_is_up(fence: &Fence, down_share: f64, draw: usize) -> Vec<bool> {
     (fence.relays.iter().map(|_| !rng.random_bool(down_share))).collect()
 }
 
-fn break_chance(fence: &Fence, links: &[[usize; 2]], down_share: f64, draws: usize) -> f64 {
+fn break_chance(fence: &Fence, down_share: f64, draws: usize) -> f64 {
+    let links = fence.links();
     let breaks = |&draw: &usize| {
         let up = who_is_up(fence, down_share, draw);
-        let parts = parts(links, &up);
+        let parts = parts(&links, &up);
         let live = (0..up.len()).filter(|&it| up[it] && fence.relays[it].listens);
         let mut found = live.map(|it| parts.find(it));
         found.next().is_none_or(|first| found.any(|it| it != first))
     };
     (0..draws).into_par_iter().filter(breaks).count() as f64 / draws as f64
-}
-
-/// The pairs of relays that surely hear each other, in a fence that need not be whole.
-pub(super) fn links(fence: &Fence) -> Vec<[usize; 2]> {
-    let reach_m = fence.relay_range_m - 2.0 * fence.survey_error_m;
-    let all = index(fence.relays.iter().map(|it| it.place).enumerate());
-    let pairs = all.iter().flat_map(|from| {
-        let near = all.locate_within_distance(*from.geom(), reach_m * reach_m);
-        near.map(|to| [from.data, to.data])
-    });
-    pairs.filter(|[a, b]| a < b).collect()
 }
 
 /// Which of the relays that are `up` a chain of links joins.

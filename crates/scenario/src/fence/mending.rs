@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use super::failures::{links, parts, served_share};
+use super::failures::{parts, served_share};
 use super::outline::{Outline, coord, place};
 use super::rows::{CROWD, SPACING};
 use super::service::{needed_at, serves, unserved};
@@ -187,7 +187,7 @@ impl Terrain<'_> {
         let stride_m = SPACING * self.scenario.relay_range_m() / 2.0;
         loop {
             let parts = parts(
-                &links(&self.scenario.fence_at(stops)),
+                &self.scenario.fence_at(stops).links(),
                 &vec![true; stops.len()],
             );
             let (ours, others): (Vec<usize>, Vec<usize>) =

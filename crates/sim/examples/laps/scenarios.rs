@@ -1,5 +1,5 @@
 use anyhow::{Context, Result, bail};
-use quiet_mesh_core::{Change, Run, ScheduleKind, StationId};
+use quiet_mesh_core::{Change, Role, Run, ScheduleKind};
 use quiet_mesh_scenario::generate::{self, CanyonRecipe, Joint};
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput};
 use rand::rngs::SmallRng;
@@ -97,10 +97,7 @@ fn with_events(options: &Options, mut scenario: Scenario, seed: u64) -> Scenario
 
 /// Cuts off up to 40% of the mesh, in half of the runs from the start, for 10 to 60% of the run.
 fn cut(scenario: &Scenario, run: Run, rng: &mut SmallRng) -> Fault {
-    let places = scenario.positions();
-    let x_m = |&id: &StationId| places[usize::from(id)].x_m;
-    let mut stations = scenario.rovers();
-    stations.sort_by(|a, b| x_m(a).total_cmp(&x_m(b)));
+    let mut stations = scenario.west_to_east(Role::Rover);
     stations.truncate(rng.random_range(1..=stations.len() * 2 / 5));
     let at = run as f64 + rng.random_range(-0.4..0.4_f64).max(0.0);
     Fault {

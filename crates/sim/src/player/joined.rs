@@ -5,15 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use petgraph::unionfind::UnionFind;
 use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
-use quiet_mesh_core::{FULL_RANGE, FenceMap, Role, Run, ScheduleKind, Site, StationId};
-use quiet_mesh_scenario::{Mesh, RadioPath};
+use quiet_mesh_core::{FenceMap, Role, Run, ScheduleKind, Site, StationId};
 
 use super::Player;
 use super::backend::Backend;
 use crate::Setup;
-
-/// A link that loses more than this is not counted on.
-const MAX_LOSS: f64 = 0.5;
 
 /// The faults in force at one moment of a run.
 pub(super) struct Moment {
@@ -68,22 +64,19 @@ impl<S: Backend> Player<'_, S> {
     /// that need at most the `longest` share of the range.
     fn joined(&self, run: Run, site: Option<&Site>, longest: f64) -> Vec<StationId> {
         let fleet = &self.experiment.setup.fleet;
-        let mesh = self.sound_mesh(run);
+        let mesh = self.experiment.scenario.mesh_at(run).working();
         let on_air = |id| site.is_none_or(|it| it.is_on_ground(mesh.fix(id, run)));
-        let is_short = |path: &RadioPath| f64::from(path.needs) / f64::from(FULL_RANGE) <= longest;
-        let ends = |paths: Vec<RadioPath>| paths.into_iter().filter(is_short).map(|it| it.station);
-        let hearers = Vec::from_iter(mesh.paths().into_iter().map(|it| Vec::from_iter(ends(it))));
-        let links: Vec<_> = (0..)
-            .zip(&hearers)
-            .flat_map(|(a, hearers)| hearers.iter().map(move |&b| (a, b)))
-            .filter(|&(a, b)| a < b && has(&hearers[usize::from(b)], a))
-            .filter(|&(a, b)| on_air(a) && on_air(b))
-            .collect();
+        let mut links = mesh.two_way_links();
+        links.retain(|&(a, b, share)| share <= longest && on_air(a) && on_air(b));
 
         let mut joined = self.experiment.scenario.rovers();
         for Moment { up, cuts, .. } in &self.moments {
             let uncut = |&(a, b): &_| cuts.iter().all(|side| has(side, a) == has(side, b));
-            let part = joined_to_quorum(fleet.rovers(), up, links.iter().copied().filter(uncut));
+            let part = joined_to_quorum(
+                fleet.rovers(),
+                up,
+                links.iter().map(|it| (it.0, it.1)).filter(uncut),
+            );
             joined.retain(|&id| has(&part, id) && on_air(id));
         }
         if self.air_lost || joined.len() < fleet.quorum() {
@@ -95,7 +88,10 @@ impl<S: Backend> Player<'_, S> {
     /// The rovers that were up for all of `run`, and that one piece of the fence served together
     /// with a quorum, and that piece: relays that were up and uncut for all of it.
     fn served(&self, run: Run, map: &FenceMap) -> (Vec<StationId>, Vec<StationId>) {
-        let (fleet, mesh) = (&self.experiment.setup.fleet, self.sound_mesh(run));
+        let (fleet, mesh) = (
+            &self.experiment.setup.fleet,
+            self.experiment.scenario.mesh_at(run).working(),
+        );
         let hearers = mesh.hearers();
         let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
         let is_uncut = |a, b| cuts.iter().all(|side| has(side, a) == has(side, b));
@@ -138,15 +134,6 @@ impl<S: Backend> Player<'_, S> {
             true => has(&moment.up, id),
             false => !has(&moment.relays_down, id),
         }
-    }
-
-    /// The mesh of `run`, without the links that lose too much.
-    fn sound_mesh(&self, run: Run) -> Mesh {
-        let mut mesh = self.experiment.scenario.mesh_at(run);
-        if let Some(links) = &mut mesh.links {
-            links.retain(|link| link.loss <= MAX_LOSS);
-        }
-        mesh
     }
 }
 
