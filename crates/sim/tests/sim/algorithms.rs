@@ -1,7 +1,5 @@
 //! Shared algorithms over whole runs.
 
-mod strip;
-
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 
@@ -12,7 +10,8 @@ use quiet_mesh_core::{
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Probe, Sim};
 use serde_json::{Value, json};
-use strip::{committed, setup};
+
+use crate::fleets::{committed, setup};
 
 const STATIONS: StationId = 12;
 

@@ -1,13 +1,14 @@
 //! What the book promises, on every schedule that hides the mesh.
 
 use quiet_mesh_core::{
-    Catalog, Change, Decision, Input, MemoryStore, Order, OrderFate, OrderId, Run, ScheduleKind,
-    StationId, Time,
+    Catalog, Change, Input, MemoryStore, Order, OrderFate, OrderId, ScheduleKind, StationId, Time,
 };
 use quiet_mesh_scenario::{FenceLayout, generate};
+use quiet_mesh_sim::Sim;
 use quiet_mesh_sim::player::setup;
-use quiet_mesh_sim::{Power, Sim};
-use serde_json::{Value, json};
+use serde_json::json;
+
+use crate::fleets::{committed, end_alone, play};
 
 const ROVERS: StationId = 40;
 
@@ -36,41 +37,12 @@ fn on_every_schedule(history: impl Fn(&mut Sim)) {
     }
 }
 
-fn committed(sim: &Sim, id: StationId, run: Run) -> Option<Decision> {
-    sim.outcome(id, run).unwrap()?.decision
-}
-
-fn up(sim: &Sim) -> Vec<StationId> {
-    let stations = 0..sim.fleet().class().stations as StationId;
-    stations.filter(|&id| sim.power(id) == Power::Up).collect()
-}
-
-/// Plays a run that every rover which is up must commit.
-#[track_caller]
-fn play(sim: &mut Sim) -> Value {
-    let run = sim.play_run(&mut ());
-    let rovers = up(sim).into_iter().filter(|&id| id < ROVERS);
-    let decisions = Vec::from_iter(rovers.map(|id| committed(sim, id, run)));
-    assert!(decisions.iter().all(|it| *it == decisions[0]), "run {run}");
-    decisions[0].clone().expect("a commit").result
-}
-
 /// Plays the next run until its guard slot is next.
 fn play_to_guard(sim: &mut Sim) {
     let (run, slot) = (sim.time().next_run(), sim.fleet().timing().guard_slot);
     while sim.time() < (Time::At { run, slot }) {
         sim.step(&mut ());
     }
-}
-
-/// Plays a run that only `survivor` commits: every other station loses power at the guard slot.
-fn commit_alone(sim: &mut Sim, survivor: StationId) -> Value {
-    play_to_guard(sim);
-    let others = Vec::from_iter(up(sim).into_iter().filter(|&id| id != survivor));
-    others.iter().for_each(|&id| sim.crash(id));
-    let run = sim.play_run(&mut ());
-    others.iter().for_each(|&id| sim.restart(id).unwrap());
-    committed(sim, survivor, run).unwrap().result
 }
 
 #[test]
@@ -80,7 +52,8 @@ fn a_run_that_one_rover_committed_stands_though_that_rover_goes_away() {
         for id in [5, 9] {
             sim.submit(id, 0, &Input::new("site", Change::Set(99)));
         }
-        assert_eq!(commit_alone(sim, 5)["season_sum"], 4900);
+        play_to_guard(sim);
+        assert_eq!(end_alone(sim, 5)["season_sum"], 4900);
         sim.crash(5);
         for follows in 1..4 {
             let result = play(sim);
@@ -96,7 +69,8 @@ fn after_the_whole_fleet_restarts_all_commit_the_first_run_and_count_in_the_seco
         // Some have missed the last run, and some have lost their disks.
         (0..ROVERS).step_by(5).for_each(|id| sim.crash(id));
         sim.submit(1, 0, &Input::add(1));
-        commit_alone(sim, 1);
+        play_to_guard(sim);
+        end_alone(sim, 1);
         for id in [2, 3] {
             sim.crash(id);
             *sim.store_mut(id) = MemoryStore::default();

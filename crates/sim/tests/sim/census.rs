@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use quiet_mesh_core::{
     Algorithm, Census, Change, Class, Decision, Field, FieldKind, Fleet, Input, MAX_FIELDS,
-    MAX_STATIONS, Member, Place, Run, ScheduleKind, Slot, StationId, Timing,
+    MAX_STATIONS, Member, Place, Run, ScheduleKind, StationId, Timing,
 };
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_scenario::generate::{self, Joint, PostLayout};
-use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::{Probe, Setup, Sim};
+use quiet_mesh_sim::{Setup, Sim};
 use serde_json::{Value, json};
+
+use crate::fleets::Heard;
 
 fn start(scenario: &Scenario, algorithm: Arc<dyn Algorithm>) -> Sim {
     let mut class = scenario.class.clone();
@@ -150,18 +151,6 @@ fn the_widest_entry_fits_the_smallest_frame() {
         let run = sim.play_run(&mut ());
         let expected = (MAX_FIELDS - memos) as u64 + memos as u64 * u64::from(u32::MAX - 1);
         assert_eq!(unanimous(&sim, run, &[]).result, expected);
-    }
-}
-
-#[derive(Default, PartialEq)]
-struct Heard(Vec<(Slot, Vec<u16>, usize)>);
-
-impl Probe for Heard {
-    fn frame(&mut self, _: Run, delivery: Reception<'_>, frame: &mut [u8]) {
-        if !delivery.posts.is_empty() {
-            self.0
-                .push((delivery.slot, delivery.posts.to_vec(), frame.len()));
-        }
     }
 }
 

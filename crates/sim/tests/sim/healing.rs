@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{Census, Fleet, StationId};
+use quiet_mesh_core::{Census, Role};
 use quiet_mesh_scenario::generate;
-use quiet_mesh_sim::{Setup, Sim};
+use quiet_mesh_sim::Sim;
+use quiet_mesh_sim::player::setup;
 use rayon::prelude::*;
 
 const STATIONS: usize = 400;
@@ -15,25 +16,10 @@ const STEPS: u64 = 23;
 /// The members of the run, if all that were never cut off commit it.
 fn members_if_healed_at(step: u64) -> Option<usize> {
     let scenario = generate::canyon(STATIONS, 1).scenario;
-    let mesh = scenario.mesh();
-    let mut ids: Vec<StationId> = scenario.rovers();
-    let x_m = |id: &StationId| mesh.stations[usize::from(*id)].x_m;
-    ids.sort_by(|a, b| x_m(a).total_cmp(&x_m(b)));
+    let ids = scenario.west_to_east(Role::Rover);
     let (end, rest) = ids.split_at(CUT_OFF);
-    let fleet = Fleet::new(
-        scenario.class.clone(),
-        0,
-        scenario.roles(),
-        Arc::new(Census),
-    )
-    .unwrap();
-    let timing = *fleet.timing();
-    let mut sim = Sim::new(&Setup {
-        fleet,
-        mesh,
-        site: None,
-        seed: step,
-    });
+    let mut sim = Sim::new(&setup(&scenario, Arc::new(Census), step).unwrap());
+    let timing = *sim.fleet().timing();
     sim.medium().set_cuts(&[end.to_vec()]);
     for _ in 0..timing.deputy_slot * step / STEPS / timing.block_slots {
         sim.step(&mut ());

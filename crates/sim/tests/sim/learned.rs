@@ -1,7 +1,5 @@
 //! A station learns the decisions of runs that it missed.
 
-mod strip;
-
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,7 +10,8 @@ use quiet_mesh_core::{
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Disk, Probe, Setup, Sim, WriteFault};
 use serde_json::{Value, json};
-use strip::{committed, setup};
+
+use crate::fleets::{Heard, committed, setup};
 
 fn census(stations: usize) -> Sim {
     Sim::new(&setup(stations, Arc::new(Census)))
@@ -219,16 +218,8 @@ fn a_run_that_all_aborted_is_asked_for_only_in_spare_frames_and_not_for_ever() {
 
 #[test]
 fn learning_changes_nothing_that_a_post_hears() {
-    struct Heard(Vec<(Slot, usize, usize)>);
-    impl Probe for Heard {
-        fn frame(&mut self, _: Run, delivery: Reception<'_>, frame: &mut [u8]) {
-            let posts = delivery.posts.iter();
-            self.0
-                .extend(posts.map(|&post| (delivery.slot, post as usize, frame.len())));
-        }
-    }
     let [plain, learning] = [0..0, 0..4].map(|minority| {
-        let (mut sim, mut heard) = (census(12), Heard(Vec::new()));
+        let (mut sim, mut heard) = (census(12), Heard::default());
         cut_off(&mut sim, minority.clone());
         play(&mut sim, 1);
         cut_off(&mut sim, 0..0);

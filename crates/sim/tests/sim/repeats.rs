@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use quiet_mesh_core::{Census, Fleet, Run};
+use quiet_mesh_core::{Census, Run};
 use quiet_mesh_scenario::generate;
 use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::{Probe, Setup, Sim};
+use quiet_mesh_sim::player::setup;
+use quiet_mesh_sim::{Probe, Sim};
 
 #[derive(Default)]
 struct Frames(HashSet<Vec<u8>>);
@@ -21,18 +22,7 @@ impl Probe for Frames {
 fn frames_after(restarts: usize) -> HashSet<Vec<u8>> {
     // With so many stations, frames of entries have no room to spare.
     let scenario = generate::basin(800, 1);
-    let fleet = Fleet::new(
-        scenario.class.clone(),
-        0,
-        scenario.roles(),
-        Arc::new(Census),
-    );
-    let mut sim = Sim::new(&Setup {
-        fleet: fleet.unwrap(),
-        mesh: scenario.mesh(),
-        site: None,
-        seed: 1,
-    });
+    let mut sim = Sim::new(&setup(&scenario, Arc::new(Census), 1).unwrap());
     for id in scenario.rovers().repeat(restarts) {
         sim.restart(id).unwrap();
     }

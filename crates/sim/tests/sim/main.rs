@@ -1,0 +1,15 @@
+//! The simulator, and the protocol played in it.
+
+mod algorithms;
+mod book;
+mod census;
+mod fence;
+mod fleets;
+mod healing;
+mod learned;
+mod medium;
+mod orders;
+mod repeats;
+mod rosters;
+mod season;
+mod tap;

@@ -1,0 +1,389 @@
+//! Orders: when they are carried, and what their senders are told.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quiet_mesh_core::{
+    Catalog, Decision, Event, MemoryStore, Order, OrderFate, OrderId, OrderRefusal, Run, Slot,
+    StationId,
+};
+use quiet_mesh_sim::air::Reception;
+use quiet_mesh_sim::{Disk, Power, Probe, Sim, WriteFault};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::fleets::*;
+
+fn order(key: &str, to: Option<StationId>, len: usize) -> Order {
+    let text = key.chars().cycle().take(len).collect();
+    let id = OrderId::of_key(key);
+    Order {
+        id,
+        to,
+        text,
+        last_run: None,
+    }
+}
+
+fn fate(sim: &Sim, id: StationId, key: &str) -> Option<OrderFate> {
+    sim.node(id).unwrap().order_fate(OrderId::of_key(key))
+}
+
+fn delivered(run: Run, unconfirmed: u16) -> Option<OrderFate> {
+    Some(OrderFate::Delivered { run, unconfirmed })
+}
+
+#[test]
+fn after_many_orders_a_rover_that_missed_a_run_commits_the_next() {
+    let mut sim = fleet_of(40, &Catalog::default(), &["census", "orders"]);
+    for (id, index) in rovers(&sim).flat_map(|id| (0..29).map(move |index| (id, index))) {
+        sim.order(id, order(&index.to_string(), Some(0), 2))
+            .unwrap();
+    }
+    let mut carried = 0;
+    while carried < 40 * 29 {
+        carried += play(&mut sim)["orders"].as_array().unwrap().len();
+    }
+    assert_eq!(carried, 40 * 29);
+    play_without(&mut sim, 0..1);
+    play(&mut sim);
+    commit_alone(&mut sim, 20);
+    assert_eq!(play(&mut sim)["count"], 1);
+    assert_eq!(play(&mut sim)["count"], 40);
+}
+
+#[test]
+fn an_order_that_fills_the_room_crosses_the_mesh_in_one_run_and_is_told_at_the_deadline() {
+    let mut sim = fleet_of(90, &Catalog::default(), &ALL);
+    let sent = order("waypoint", Some(89), 512);
+    sim.order(0, sent.clone()).unwrap();
+    play_until_decided(&mut sim);
+    (0..2).for_each(|_| sim.step(&mut ()));
+    assert_eq!(fate(&sim, 0, "waypoint"), Some(OrderFate::Waiting));
+    let carried = json!([{ "id": sent.id, "from": 0, "to": 89, "text": sent.text, "given": 0, "last_run": null }]);
+    assert_eq!(play(&mut sim)["orders"], carried);
+    assert_eq!(fate(&sim, 0, "waypoint"), Some(OrderFate::Carried(0)));
+    sim.order(0, sent).unwrap();
+    assert_eq!(play(&mut sim)["orders"], json!([]));
+    assert_eq!(fate(&sim, 0, "waypoint"), delivered(0, 0));
+}
+
+#[test]
+fn every_order_of_many_senders_is_carried_once_and_in_its_senders_order() {
+    let mut sim = fleet(&ALL);
+    let key = |id, index| format!("{id}-{index}.");
+    for (id, index) in rovers(&sim).flat_map(|id| [0, 1].map(|index| (id, index))) {
+        let len = 5 + 11 * usize::from(id);
+        sim.order(id, order(&key(id, index), None, len)).unwrap();
+    }
+    let runs: Vec<Value> = (0..20).map(|_| play(&mut sim)["orders"].take()).collect();
+    let carried = (0..).zip(&runs).flat_map(|(run, orders)| {
+        let orders = orders.as_array().unwrap().iter();
+        orders.map(move |order| (run, order["id"].clone()))
+    });
+    let carried: Vec<(Run, Value)> = carried.collect();
+    assert_eq!(carried.len(), 48);
+    for id in rovers(&sim) {
+        let places = [0, 1].map(|index| {
+            let key = key(id, index);
+            let place = carried
+                .iter()
+                .position(|it| it.1 == json!(OrderId::of_key(&key)));
+            let run = carried[place.unwrap()].0;
+            assert_eq!(fate(&sim, id, &key), delivered(run, 0));
+            place
+        });
+        assert!(places.is_sorted());
+    }
+}
+
+#[test]
+fn a_sender_that_missed_the_run_is_told_of_it_and_repeats_nothing() {
+    for is_wiped in [false, true] {
+        let mut sim = fleet(&ALL);
+        sim.order(0, order("a", None, 100)).unwrap();
+        play_until_decided(&mut sim);
+        sim.crash(0);
+        assert_eq!(play(&mut sim)["orders"].as_array().unwrap().len(), 1);
+        let store = (!is_wiped).then(|| sim.store(0).clone());
+        restart_with(&mut sim, 0, store.unwrap_or_default());
+        assert_eq!(fate(&sim, 0, "a").is_none(), is_wiped);
+        sim.order(0, order("a", None, 100)).unwrap();
+        (0..3).for_each(|_| assert_eq!(play(&mut sim)["orders"], json!([])));
+        assert_eq!(fate(&sim, 0, "a"), delivered(0, 1));
+    }
+}
+
+/// Spoils each frame that station 0 sends from this slot of a run on.
+struct Fading(Slot);
+
+impl Probe for Fading {
+    fn frame(&mut self, _: Run, delivery: Reception<'_>, frame: &mut [u8]) {
+        if delivery.speaker == 0 && delivery.slot >= self.0 {
+            frame.fill(0);
+        }
+    }
+}
+
+#[test]
+fn a_sender_that_falls_silent_at_any_time_costs_the_others_no_commit() {
+    let is_out = |fate| {
+        matches!(
+            fate,
+            Some(OrderFate::Carried(_) | OrderFate::Delivered { .. })
+        )
+    };
+    let mut fates = BTreeSet::new();
+    for blocks in 1..12 {
+        let mut sim = fleet(&ALL);
+        let mut fading = Fading(blocks * sim.fleet().timing().block_slots);
+        sim.order(0, order("a", None, 512)).unwrap();
+        sim.order(20, order("b", None, 100)).unwrap();
+        for _ in 0..2 {
+            let run = sim.play_run(&mut fading);
+            let commits = (1..24).filter_map(|id| committed(&sim, id, run));
+            assert_eq!(commits.count(), 23, "silent after {blocks} blocks");
+        }
+        assert!(is_out(fate(&sim, 20, "b")));
+        fates.insert(fate(&sim, 0, "a") == Some(OrderFate::Waiting));
+        (0..2).for_each(|_| _ = play(&mut sim));
+        assert!(matches!(
+            fate(&sim, 0, "a"),
+            Some(OrderFate::Delivered { .. })
+        ));
+    }
+    assert_eq!(fates.len(), 2, "some orders were out in time, and some not");
+}
+
+/// The texts of the orders in the runs that `id` has committed, with their runs.
+fn inbox(sim: &Sim, id: StationId) -> Vec<(Run, String)> {
+    let results =
+        (0..sim.time().next_run()).filter_map(|run| Some((run, committed(sim, id, run)?)));
+    let orders = results.flat_map(|(run, it)| {
+        let orders = it.result["orders"].as_array().unwrap().clone().into_iter();
+        orders.map(move |order| (run, order["text"].as_str().unwrap().to_owned()))
+    });
+    orders.collect()
+}
+
+#[test]
+fn an_order_that_only_its_sender_committed_is_carried_again() {
+    for to in [None, Some(9)] {
+        let mut sim = fleet(&ALL);
+        sim.order(0, order("a", to, 1)).unwrap();
+        commit_alone(&mut sim, 0);
+        assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(0)));
+        (0..3).for_each(|_| _ = play(&mut sim));
+        assert_eq!(inbox(&sim, 9), [(2, "a".to_owned())]);
+        assert_eq!(fate(&sim, 0, "a"), delivered(2, 0));
+    }
+}
+
+#[test]
+fn an_order_reaches_a_rover_that_died_in_its_run_however_long_that_is_away() {
+    let mut sim = fleet_of(12, &Catalog::default(), &ALL);
+    sim.order(0, order("a", Some(7), 1)).unwrap();
+    play_until_decided(&mut sim);
+    sim.crash(7);
+    (0..40).for_each(|_| _ = play(&mut sim));
+    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(0)));
+    assert_eq!(inbox(&sim, 0).len(), 1);
+    sim.restart(7).unwrap();
+    (0..3).for_each(|_| _ = play(&mut sim));
+    assert_eq!(inbox(&sim, 7), [(41, "a".to_owned())]);
+    assert_eq!(fate(&sim, 0, "a"), delivered(41, 0));
+}
+
+#[test]
+fn a_wiped_sender_that_uses_a_key_again_is_not_told_of_the_first_order() {
+    let mut sim = fleet(&ALL);
+    sim.order(0, order("a", Some(9), 1)).unwrap();
+    play(&mut sim);
+    restart_with(&mut sim, 0, MemoryStore::default());
+    sim.order(0, order("a", Some(9), 2)).unwrap();
+    play(&mut sim);
+    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Waiting));
+    (0..2).for_each(|_| _ = play(&mut sim));
+    assert_eq!(inbox(&sim, 9), [(0, "a".to_owned()), (2, "aa".to_owned())]);
+    assert_eq!(fate(&sim, 0, "a"), delivered(2, 0));
+}
+
+#[test]
+fn an_order_that_waited_shows_its_age_unless_it_has_expired_or_was_withdrawn() {
+    let mut sim = fleet(&ALL);
+    let until = |run, order| Order {
+        last_run: Some(run),
+        ..order
+    };
+    sim.order(0, order("old", Some(3), 1)).unwrap();
+    sim.order(0, until(2, order("expired", Some(3), 1)))
+        .unwrap();
+    sim.order(0, until(4, order("in time", Some(3), 1)))
+        .unwrap();
+    sim.order(0, order("withdrawn", Some(3), 1)).unwrap();
+    (0..4).for_each(|_| _ = play_without(&mut sim, 0..1));
+    assert_eq!(fate(&sim, 0, "expired"), Some(OrderFate::Expired));
+    let late = sim.order(0, until(3, order("late", None, 1)));
+    assert_eq!(late, Err(OrderRefusal::TooLate(4)));
+    sim.withdraw(0, OrderId::of_key("withdrawn"));
+    let orders = play(&mut sim)["orders"].take();
+    let ages = orders.as_array().unwrap().iter();
+    let ages = Value::from_iter(ages.map(|it| json!([it["text"], it["given"], it["last_run"]])));
+    assert_eq!(ages, json!([["o", 0, null], ["i", 0, 4]]));
+    assert_eq!(play(&mut sim)["orders"], json!([]));
+    assert_eq!(fate(&sim, 0, "in time"), delivered(4, 0));
+    assert_eq!(fate(&sim, 0, "withdrawn"), Some(OrderFate::Withdrawn));
+}
+
+#[test]
+fn an_order_waits_out_a_cut_and_one_from_an_old_disk_is_never_carried_again() {
+    let mut sim = fleet(&ALL);
+    sim.order(0, order("a", None, 10)).unwrap();
+    let backup = sim.store(0).clone();
+    assert_eq!(play_without(&mut sim, 0..3)["orders"], json!([]));
+    play(&mut sim);
+    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(1)));
+    sim.order(0, order("b", None, 10)).unwrap();
+    (0..2).for_each(|_| _ = play(&mut sim));
+    restart_with(&mut sim, 0, backup);
+    (0..3).for_each(|_| assert_eq!(play(&mut sim)["orders"], json!([])));
+    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Unknown));
+}
+
+#[test]
+fn an_order_is_acknowledged_only_from_the_disk_and_a_bad_one_is_refused() {
+    let mut sim = fleet(&ALL);
+    let fault = Some(WriteFault::Lost);
+    let sound = Disk::default();
+    sim.set_disk(0, Disk { fault, ..sound });
+    sim.order(0, order("a", None, 10)).unwrap();
+    assert_eq!(fate(&sim, 0, "a"), None);
+    sim.set_disk(0, sound);
+    sim.step(&mut ());
+    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Waiting));
+
+    let (len, most) = (513, 512);
+    for (bad, refusal) in [
+        (order("a", None, 11), OrderRefusal::KeyReused),
+        (order("b", Some(24), 1), OrderRefusal::NotARover(24)),
+        (order("b", None, len), OrderRefusal::TooLong { len, most }),
+    ] {
+        assert_eq!(sim.order(0, bad), Err(refusal));
+    }
+    let answers = (0..64).map(|key| sim.order(0, order(&key.to_string(), None, 1)));
+    assert_eq!(
+        answers.filter(|it| *it == Err(OrderRefusal::Busy)).count(),
+        1
+    );
+    let plain = fleet(&["census"]).order(0, order("a", None, 1));
+    assert_eq!(plain, Err(OrderRefusal::NoRoom));
+}
+
+#[test]
+fn an_order_changes_nothing_that_a_post_hears() {
+    let [quiet, busy] = [0, 1].map(|orders| {
+        let (mut sim, mut heard) = (fleet(&ALL), Heard::default());
+        (0..orders).for_each(|_| sim.order(0, order("a", None, 500)).unwrap());
+        sim.play_run(&mut heard);
+        let result = committed(&sim, 23, 0).unwrap().result;
+        assert_eq!(result["orders"].as_array().unwrap().len(), orders);
+        heard.0
+    });
+    assert!(!quiet.is_empty());
+    assert_eq!(quiet, busy);
+}
+
+/// Each order that a client sent, with whether a disk that held it has been lost since.
+type Sent = Vec<(StationId, Order, bool)>;
+
+/// A run's decision, and how many rovers told it.
+type Commits = (Decision, usize);
+
+/// Plays faults and orders at random blocks, then calm runs. Returns every run's result, on which
+/// all who committed it agree.
+fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits>) {
+    let (mut sent, mut results) = (Sent::new(), BTreeMap::new());
+    let mut backup = MemoryStore::default();
+    let blocks = sim.fleet().timing().blocks_per_run();
+    for step in 0..40 * blocks {
+        let id = rng.random_range(rovers(sim));
+        match rng.random_range(0..2 * blocks) {
+            _ if step > 16 * blocks => {}
+            _ if step == 16 * blocks => {
+                sim.medium().set_cuts(&[]);
+                rovers(sim).for_each(|id| sim.restart(id).unwrap());
+            }
+            0..=2 => {
+                let order = order(&format!("{step}."), None, rng.random_range(0..300));
+                if sim.order(id, order.clone()).is_ok() {
+                    sent.push((id, order, false));
+                }
+            }
+            3 => sim.crash(id),
+            4..=7 => sim.restart(id).unwrap(),
+            8 => sim.medium().set_cuts(&[(0..id).collect()]),
+            9 => sim.medium().set_cuts(&[]),
+            10 => backup = sim.store(0).clone(),
+            11 => {
+                restart_with(sim, 0, backup.clone());
+                sent.iter_mut().for_each(|it| it.2 |= it.0 == 0);
+            }
+            12 if sim.power(id) == Power::Up => ask_for_site(sim, id, rng.random_range(0..4)),
+            _ => {}
+        }
+        sim.step(&mut ());
+        for (_, event) in sim.take_events() {
+            if let Event::Outcome(outcome) = event
+                && let Some(decision) = outcome.decision
+            {
+                let first = results.entry(outcome.run).or_insert((decision.clone(), 0));
+                assert_eq!(first.0, decision);
+                first.1 += 1;
+            }
+        }
+    }
+    (sent, results)
+}
+
+#[test]
+fn under_random_faults_no_run_is_undone_and_every_order_arrives_or_is_said_not_to_have() {
+    let (mut arrived, mut missing) = (0, 0);
+    for seed in 0..60 {
+        let mut sim = fleet_of(9, &Catalog::default(), &ALL);
+        let (sent, results) = play_storm(&mut sim, &mut SmallRng::seed_from_u64(seed));
+        for (&earlier, (decision, _)) in results.keys().zip(results.values().skip(1)) {
+            assert!(
+                decision.result["follows"].as_u64() >= Some(earlier),
+                "{seed}"
+            );
+        }
+        for (sender, order, lost_disk) in &sent {
+            let has_it = |(_, (decision, _)): &(&Run, &Commits)| {
+                let mut orders = decision.result["orders"].as_array().unwrap().iter();
+                orders.any(|it| it["id"] == json!(order.id) && it["text"] == order.text)
+            };
+            let carriers = Vec::from_iter(results.iter().filter(has_it));
+            // It is carried again only if the next run did not hear a quorum say that they had it.
+            for &(run, (_, commits)) in carriers.iter().rev().skip(1) {
+                let next = results.get(&(run + 1)).map(|it| it.0.excluded.len());
+                let confirmed = commits.saturating_sub(next.unwrap_or(9));
+                assert!(confirmed < sim.fleet().quorum() || *lost_disk, "{seed}");
+            }
+            match sim.node(*sender).unwrap().order_fate(order.id) {
+                Some(OrderFate::Delivered { run, .. }) => {
+                    assert!(carriers.iter().any(|it| *it.0 == run), "{seed}");
+                    let holders =
+                        rovers(&sim).filter(|&id| id == 0 || committed(&sim, id, run).is_some());
+                    assert!(holders.count() >= sim.fleet().quorum(), "{seed}");
+                    arrived += 1;
+                }
+                Some(OrderFate::Unknown) | None => {
+                    assert!(lost_disk, "{seed}");
+                    missing += 1;
+                }
+                open => panic!("seed {seed}: {order:?} is {open:?}"),
+            }
+        }
+    }
+    assert!(arrived > 500 && missing > 10, "{arrived}, {missing}");
+}
