@@ -30,13 +30,6 @@ pub struct Screened {
     pub(crate) keys_seen: u64,
 }
 
-impl Screened {
-    /// Whether the store has an input with its key.
-    pub fn is_repeat(&self) -> bool {
-        self.earlier.is_some()
-    }
-}
-
 /// An input that names a field of the right kind.
 #[derive(Clone, Debug)]
 pub(crate) struct Request {

@@ -1,23 +1,26 @@
 //! What the station answers to each call. Nothing here knows of connections.
 
+mod inputs;
+mod runs;
+
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quiet_mesh_client::{FenceReport, NewOrder, OrderReport, OrderStatus, RunStatus, Status};
-use quiet_mesh_core::{Ack, Event, Fate, Input, OrderId, Refusal, Run, StoreError, Tracked};
+use quiet_mesh_client::{FenceReport, NewOrder, OrderReport, OrderStatus, Status};
+use quiet_mesh_core::{Ack, Event, OrderId, StoreError};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
-use super::call::{Call, FateQuery, WhichRun};
-use super::cause::{Cause, Failure, bad_request};
+use super::call::Call;
+use super::cause::{Cause, Failure};
 use super::events::{Cursor, Events};
 use super::http::{Feed, Response};
 use super::journal::Journal;
 use super::lobby::Lobby;
-use super::records::{Records, is_settled};
+use super::records::Records;
 use super::{OPENAPI, alarms, metrics, orders, status};
 use crate::Folder;
 use crate::daemon::{Notice, Shared};
@@ -37,9 +40,6 @@ pub(super) const MAX_SAVING: usize = 256;
 
 /// How long a client waits for the disk.
 const SAVE_PATIENCE: Duration = Duration::from_secs(20);
-
-/// How long a client waits for the radio to tell the time.
-const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 const FATE_KEY: &str = "Fate-Key";
 
@@ -132,28 +132,6 @@ impl Handlers {
         let _: Option<Option<()>> = self.streams.wait(write).await;
     }
 
-    async fn submit(&self, input: Input) -> Answer {
-        let (ticket, has_key) = (self.new_ticket()?, input.key.is_some());
-        self.check_use()?;
-        // Otherwise each repeat would replace the one before it, and all would count.
-        let last_run = self.shared.lock().last_run;
-        if let Some(run) = input.replaces.filter(|&run| Some(run) > last_run) {
-            return Err(match self.shared.lock().in_step {
-                true => Cause::NotLost.because(format!(
-                    "`replaces` is {run}, but no input is lost before its first run has ended"
-                )),
-                false => Refusal::NoTimeLock.into(),
-            });
-        }
-        let input = self.read(|records| records.screen(input))?;
-        (self.shared).update(|state| state.node.submit_screened(ticket, input));
-        let response = self.saved(ticket).await?;
-        Ok(match has_key {
-            true => response.with_header(FATE_KEY, None),
-            false => response,
-        })
-    }
-
     /// Refuses what no run would ever count or carry.
     fn check_use(&self) -> Result<(), Failure> {
         if let Some(fault) = self.shared.store.condemned() {
@@ -189,56 +167,6 @@ impl Handlers {
         self.watch(wait, look, |it| !is_old(it.status)).await
     }
 
-    async fn run(&self, which: WhichRun, wait: Duration) -> Answer {
-        let is_current = matches!(which, WhichRun::Number(_)) || self.catch_up().await;
-        let run = self.number(which, is_current)?;
-        let look = || self.read(|records| records.report(run));
-        let report = self.watch(wait, look, |report| report.status != RunStatus::Pending);
-        let mut report = report.await?;
-        report.stale = which == WhichRun::Latest && !is_current;
-        Ok(Response::json(&report))
-    }
-
-    /// Whether the station knows the present time. It cannot tell by itself that it has been
-    /// frozen or cut off, so it asks the radio.
-    async fn catch_up(&self) -> bool {
-        let caught_up = async {
-            let ended = self.shared.ask_last_run().await;
-            while ended.is_some_and(|run| !is_settled(&self.shared.lock(), run)) {
-                self.news.notified().await;
-            }
-        };
-        timeout(CLOCK_PATIENCE, caught_up).await.is_ok() && self.shared.lock().in_step
-    }
-
-    async fn fate(&self, query: FateQuery) -> Answer {
-        let key = query.key.as_deref();
-        let has_news = |fate: &Fate| match fate {
-            Fate::Waiting { excluded_from, .. } => excluded_from.len() > query.known_exclusions,
-            _ => true,
-        };
-        match (query.receipt, query.first_run) {
-            (Some(receipt), None) => {
-                let look = || self.read(|records| records.track(receipt.clone(), key));
-                let has_news = |it: &Tracked| has_news(&it.fate) || it.receipt != receipt;
-                let tracked = self.watch(query.wait, look, has_news).await?;
-                if tracked.receipt.number.is_some() {
-                    self.note_fate(&tracked.fate);
-                }
-                Ok(Response::json(&tracked))
-            }
-            (None, Some(first_run)) => {
-                let look = || self.read(|records| records.fate(first_run, key));
-                let fate = self.watch(query.wait, look, has_news).await?;
-                self.note_fate(&fate);
-                Ok(Response::json(&fate))
-            }
-            _ => Err(bad_request(
-                "the query needs either `receipt` or `first_run`",
-            )),
-        }
-    }
-
     fn fence(&self) -> Answer {
         let state = self.shared.lock();
         if state.identity.fleet.fence().is_none() {
@@ -249,31 +177,6 @@ impl Handlers {
         drop(state);
         let (run, upkeep) = (news.run, news.map.upkeep(&news.unheard));
         Ok(Response::json(&FenceReport { run, upkeep }))
-    }
-
-    /// A rollback that took only uncounted inputs shows in nothing but a client's question.
-    fn note_fate(&self, fate: &Fate) {
-        if let Fate::Lost { run } = *fate {
-            self.journal.borrow_mut().note_loss(run);
-            self.publish();
-        }
-    }
-
-    fn number(&self, which: WhichRun, is_current: bool) -> Result<Run, Failure> {
-        let state = self.shared.lock();
-        match which {
-            WhichRun::Number(run) => Ok(run),
-            WhichRun::Latest if !state.in_step && state.node.status().recovering => {
-                let message = "the station has restarted and has no clock yet, so it cannot tell \
-                               which run is the latest: ask for a run by its number";
-                Err(Cause::NoTimeLock.because(message))
-            }
-            WhichRun::Latest => state
-                .last_run
-                .ok_or_else(|| Cause::NoRunYet.because("the station has seen no run end yet")),
-            WhichRun::Next if is_current => Ok(state.last_run.map_or(0, |run| run + 1)),
-            WhichRun::Next => Err(Refusal::NoTimeLock.into()),
-        }
     }
 
     /// What `look` finds as soon as it `has_news`, or after `wait`.

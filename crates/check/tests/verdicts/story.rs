@@ -1,0 +1,168 @@
+//! Writes a small history, one event at a time.
+
+use quiet_mesh_check::*;
+use serde_json::{Value, json};
+
+pub type Run = u64;
+pub type StationId = u16;
+
+pub const DEADLINE: u64 = 100;
+pub const ALL: [StationId; 3] = [0, 1, 2];
+
+/// A fleet of three, told run by run.
+pub struct Story {
+    pub judge: Judge,
+    pub clock: ClockReading,
+    offers: u64,
+}
+
+pub fn summary() -> Summary {
+    Summary {
+        runs: 1,
+        slots_per_run: DEADLINE,
+        stations: Some(ALL.len()),
+        ..Summary::default()
+    }
+}
+
+pub fn commit(station: StationId, run: Run, excluded: &[StationId], result: Value) -> OutcomeLine {
+    OutcomeLine {
+        station,
+        run,
+        status: ToldStatus::Committed,
+        end_slot: DEADLINE,
+        excluded: Some(excluded.to_vec()),
+        result: Some(result),
+    }
+}
+
+pub fn abort(station: StationId, run: Run) -> OutcomeLine {
+    OutcomeLine {
+        status: ToldStatus::Aborted,
+        excluded: None,
+        result: None,
+        ..commit(station, run, &[], Value::Null)
+    }
+}
+
+pub fn census(coordinator: StationId, count: usize, sum: u64) -> Value {
+    json!({ "coordinator": coordinator, "count": count, "sum": sum })
+}
+
+pub fn season(excluded: &[StationId], [sum, season_sum]: [u64; 2], follows: Option<Run>) -> Value {
+    let mut result = census(0, ALL.len() - excluded.len(), sum);
+    (result["season_sum"], result["follows"]) = (season_sum.into(), follows.into());
+    result
+}
+
+impl Story {
+    pub fn of(summary: Summary) -> Self {
+        Story {
+            judge: Judge::new(summary),
+            clock: ClockReading::BEFORE_FIRST_RUN,
+            offers: 0,
+        }
+    }
+
+    pub fn new() -> Self {
+        Story::of(summary())
+    }
+
+    pub fn next_run(&self) -> Run {
+        (self.clock.run + 1) as Run
+    }
+
+    pub fn event(mut self, event: RecordedEvent) -> Self {
+        self.judge.event(self.clock, event);
+        self
+    }
+
+    pub fn outcome(mut self, outcome: OutcomeLine) -> Self {
+        self.judge.line(Line::Outcome(outcome));
+        self
+    }
+
+    pub fn offer(mut self, station: StationId, field: &str, change: OfferedChange) -> Self {
+        let (offer, field) = (self.offers, field.to_owned());
+        self.offers += 1;
+        self.event(RecordedEvent::Offer {
+            offer,
+            station,
+            field,
+            change,
+        })
+    }
+
+    pub fn add_from(mut self, station: StationId, add: u64, first_run: Run) -> Self {
+        let offer = Some(self.offers);
+        self = self.offer(station, "tally", OfferedChange::Add(add));
+        self.judge.line(Line::Ack(AckLine {
+            station,
+            add,
+            first_run,
+            offer,
+        }));
+        self
+    }
+
+    pub fn add(self, station: StationId, add: u64) -> Self {
+        let first_run = self.next_run();
+        self.add_from(station, add, first_run)
+    }
+
+    pub fn priority(self, station: StationId, value: u64) -> Self {
+        let (offer, first_run) = (self.offers, self.next_run());
+        self.offer(station, "priority", OfferedChange::Set(value))
+            .event(RecordedEvent::Taken { offer, first_run })
+    }
+
+    pub fn fault(self, kind: RecordedFault, station: StationId) -> Self {
+        let stations = || vec![station];
+        self.event(RecordedEvent::Fault {
+            kind,
+            stations: stations(),
+        })
+        .event(RecordedEvent::Healed {
+            kind,
+            stations: stations(),
+        })
+    }
+
+    pub fn fate(self, offer: u64, fate: ToldFate) -> Self {
+        self.event(RecordedEvent::Fate { offer, fate })
+    }
+
+    /// Plays a run in which all stay joined and tell `outcome`.
+    pub fn play(mut self, outcome: impl Fn(StationId, Run) -> OutcomeLine) -> Self {
+        let run = self.next_run();
+        self.clock = ClockReading::at(run, DEADLINE);
+        for station in ALL {
+            self = self.outcome(outcome(station, run));
+        }
+        let stations = ALL.to_vec();
+        self.event(RecordedEvent::Joined { run, stations })
+    }
+
+    pub fn result(self, excluded: &[StationId], result: Value) -> Self {
+        self.play(|station, run| commit(station, run, excluded, result.clone()))
+    }
+
+    pub fn run(self, excluded: &[StationId], sum: u64) -> Self {
+        self.result(excluded, census(0, ALL.len() - excluded.len(), sum))
+    }
+
+    pub fn season(self, excluded: &[StationId], sums: [u64; 2], follows: Option<Run>) -> Self {
+        self.result(excluded, season(excluded, sums, follows))
+    }
+
+    pub fn report(self) -> Report {
+        self.judge.finish(None, MIN_PROGRESS)
+    }
+
+    #[track_caller]
+    pub fn breaks(self, rules: &[Rule]) {
+        let report = self.report();
+        let broken: Vec<Rule> = report.breach_counts.keys().copied().collect();
+        assert_eq!(broken, rules, "{report}");
+    }
+}

@@ -1,0 +1,186 @@
+//! The actions that make up each kind of fault.
+
+use quiet_mesh_core::{Change, PhaseKind, StationId};
+use quiet_mesh_scenario::{FaultKind, Link};
+use quiet_mesh_sim::{Disk, WriteFault};
+use rand::Rng;
+
+use super::{Kind, Nemesis};
+use crate::meshes::near;
+use crate::{Action, Drive, World};
+
+impl Nemesis {
+    pub(super) fn fault(&mut self, kind: Kind, world: &mut World<impl Drive>) {
+        let end = self.end(world);
+        match kind {
+            Kind::Named(FaultKind::Cut) => {
+                let size = self.side(world);
+                let side = self.some(size, world);
+                world.act(Action::Cut(vec![self.with_relays(side, world)]));
+                self.at(end, Action::Cut(Vec::new()));
+            }
+            Kind::Named(kind) => {
+                for station in self.group(world) {
+                    self.fell(kind, station, end, world);
+                }
+            }
+            Kind::Schism => {
+                let mut side = self.relays(world);
+                if self.rng.random() {
+                    let x_m = |id: &StationId| self.mesh.stations[usize::from(*id)].x_m;
+                    let (edge_m, all) = (x_m(&side[0]), 0..self.mesh.stations.len() as StationId);
+                    side = all.filter(|id| x_m(id) <= edge_m).collect();
+                }
+                world.act(Action::Cut(vec![side]));
+                self.at(end, Action::Cut(Vec::new()));
+            }
+            Kind::Blackout | Kind::Amnesia => {
+                let rovers = world.rovers().iter().filter(|_| kind == Kind::Blackout);
+                for station in Vec::from_iter(rovers.copied().chain(world.relays())) {
+                    let start = end + u64::from(self.rng.random_ratio(1, 4));
+                    self.fell(FaultKind::Crash, station, start, world);
+                }
+            }
+            Kind::Disk => {
+                for station in self.group(world) {
+                    self.spoil_disk(station, world);
+                    self.at(end, Action::Disk(station, Disk::default()));
+                }
+            }
+            Kind::Defect => self.defect(world),
+            Kind::Hush => self.hush(world),
+            Kind::Links => {
+                world.act(Action::Links(Some(self.poor_links())));
+                self.at(end, Action::Links(None));
+            }
+            Kind::Move => {
+                for station in self.group(world) {
+                    let home = self.mesh.stations[usize::from(station)];
+                    let away = near(home, 2.0 * self.mesh.range_m, &mut self.rng);
+                    world.act(Action::Move(station, away));
+                    self.at(end, Action::Move(station, home));
+                }
+            }
+            Kind::Deafen | Kind::Mute => {
+                let action = [Action::Deafen, Action::Mute][usize::from(kind == Kind::Mute)];
+                world.act(action(self.group(world)));
+                self.at(end, action(Vec::new()));
+            }
+            Kind::Jam => {
+                world.act(Action::Jam(1.0 - self.rng.random::<f64>().powi(3)));
+                self.at(end, Action::Jam(0.0));
+            }
+            Kind::Clock => {
+                let run = world.sim().fleet().timing().blocks_per_run();
+                let blocks = self.rng.random_range(1..3 * run);
+                self.each_of_group(world, |station| Action::ClockBack(station, blocks));
+            }
+        }
+    }
+
+    fn fell(
+        &mut self,
+        kind: FaultKind,
+        station: StationId,
+        end: u64,
+        world: &mut World<impl Drive>,
+    ) {
+        let may_lose_disk = self.may_lose_disk(station, world);
+        world.act(match kind {
+            FaultKind::Pause => Action::Pause(station),
+            FaultKind::Wipe if may_lose_disk => Action::Wipe(station),
+            FaultKind::Rollback if may_lose_disk => {
+                Action::Rollback(station, self.rng.random_range(0..3usize).pow(2))
+            }
+            _ if self.rng.random() => Action::CrashAfterWrite(station),
+            _ => Action::Crash(station),
+        });
+        self.at(end, Action::Start(station));
+    }
+
+    fn spoil_disk(&mut self, station: StationId, world: &mut World<impl Drive>) {
+        let run = world.sim().fleet().timing().blocks_per_run() as u32;
+        let delay_blocks = [0, 1, 2, 4, run][self.rng.random_range(0..5)];
+        let faults = [None, None, Some(WriteFault::Lost), Some(WriteFault::Landed)];
+        let disk = Disk {
+            delay_blocks,
+            fault: faults[self.rng.random_range(0..4)],
+        };
+        world.act(Action::Disk(station, disk));
+        if disk.fault.is_none() && self.rng.random_ratio(2, 3) {
+            world.act(Action::Tear(station));
+            // An input is a write for the disk to tear.
+            for amount in 1..self.rng.random_range(1..4) {
+                if world.rovers().contains(&station) {
+                    world.act(Action::Offer(station, Change::Add(amount)));
+                }
+            }
+            if self.rng.random() {
+                let cut = self.end(world);
+                self.at(cut, Action::Crash(station));
+                self.at(cut, Action::Start(station));
+            }
+        }
+    }
+
+    /// Two quorums, one after the other, that share as few rovers as can be. Those restart in
+    /// between: within a run, which invites a second vote, or after it with no disk.
+    fn defect(&mut self, world: &mut World<impl Drive>) {
+        let timing = *world.sim().fleet().timing();
+        let rovers = self.some(usize::MAX, world);
+        let spare = rovers.len() - world.sim().fleet().quorum();
+        let (first, second) = (&rovers[..spare], &rovers[rovers.len() - spare..]);
+        let start = self.next_start(world);
+        let run = timing.blocks_per_run();
+        let after_vote = vote_block(world) + self.rng.random_range(1..4);
+        let (turn, end, fall): (_, _, fn(_) -> _) = match self.rng.random() {
+            true => (after_vote, run, Action::Crash),
+            false => (run, 2 * run, Action::Wipe),
+        };
+        self.at(start, Action::Cut(vec![first.to_vec()]));
+        self.at(start + turn, Action::Cut(vec![second.to_vec()]));
+        for &station in &rovers[spare..rovers.len() - spare] {
+            self.at(start + turn, fall(station));
+            self.at(start + turn, Action::Start(station));
+        }
+        self.at(start + end, Action::Cut(Vec::new()));
+    }
+
+    fn hush(&mut self, world: &mut World<impl Drive>) {
+        let timing = *world.sim().fleet().timing();
+        let start = self.next_start(world);
+        let vote = vote_block(world);
+        let from = start + [vote, self.rng.random_range(1..=vote)][self.rng.random_range(0..2)];
+        let deaf = self.some(world.rovers().len() - 1, world);
+        self.at(from, Action::Deafen(deaf));
+        self.at(start + timing.blocks_per_run(), Action::Deafen(Vec::new()));
+    }
+
+    fn poor_links(&mut self) -> Vec<Link> {
+        let (one_way, most_loss) = (self.rng.random_range(0.0..0.7), self.rng.random::<f64>());
+        let mut links = Vec::new();
+        for (a, hearers) in (0..).zip(self.mesh.hearers()) {
+            for b in hearers.into_iter().filter(|&b| a < b) {
+                let (a, b) = if self.rng.random() { (a, b) } else { (b, a) };
+                links.push(Link {
+                    a,
+                    b,
+                    loss: most_loss * self.rng.random::<f64>(),
+                    one_way: self.rng.random_bool(one_way),
+                });
+            }
+        }
+        links
+    }
+}
+
+/// The block in which the vote begins.
+fn vote_block(world: &World<impl Drive>) -> u64 {
+    let timing = world.sim().fleet().timing();
+    let mut blocks = (0..timing.blocks_per_run()).map(|index| timing.block(index));
+    let is_vote = |it: &quiet_mesh_core::Block| match it.kind {
+        PhaseKind::Gossip => it.first_slot >= timing.vote_slot,
+        kind => kind == PhaseKind::Votes,
+    };
+    blocks.find(is_vote).expect("a run has a vote").index
+}
