@@ -68,3 +68,11 @@ fn a_run_commits_whichever_relays_at_the_centre_have_lost_the_book() {
     }
     assert_eq!(world.finish().failures(), [""; 0]);
 }
+
+#[test]
+fn a_fleet_that_is_mostly_parked_has_room_for_its_widest_tallies() {
+    let mut world: World = World::new(&fenced(130, 100, 12_000.0, 1));
+    let wide = |id| (u32::from(id) + 1).wrapping_mul(2_654_435_761);
+    (0..130).for_each(|id| world.act(Offer(id, Change::Add(wide(id)))));
+    assert!(world.play_calm_run());
+}

@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::links::Links;
 use super::turns::{Direction, Turns};
 use super::{Fence, FenceCells, FenceError, FenceShape};
-use crate::StationId;
+use crate::{Role, StationId};
 
 /// What follows from a [`Fence`]: its [`FenceCells`], links and turns. Every station computes the
 /// same map, on any machine.
@@ -39,6 +39,7 @@ impl FenceMap {
         let turns = Turns::new(&links, turnaround_slots.clamp(1, 64) as u32);
         Ok(FenceMap {
             shape: FenceShape {
+                parked: 0,
                 relays: fence.relays.len(),
                 period: turns.period,
                 sweep: turns.sweep,
@@ -61,6 +62,18 @@ impl FenceMap {
     /// The figures that set the length of a run.
     pub fn shape(&self) -> FenceShape {
         self.shape
+    }
+
+    /// The same for a class, with the rovers that are parked in it on a roster of these `roles`.
+    pub fn shape_among(&self, roles: &[Role]) -> FenceShape {
+        let ids = self.fence().relays.iter().map(|it| usize::from(it.id));
+        let parked = ids
+            .filter(|&id| roles.get(id) == Some(&Role::Rover))
+            .count();
+        FenceShape {
+            parked,
+            ..self.shape
+        }
     }
 
     /// The index of the station `id`, if it stands in the fence.

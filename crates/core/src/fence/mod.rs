@@ -59,6 +59,9 @@ pub struct FenceRelay {
 pub struct FenceShape {
     /// The relays, with any rover that holds a relay's place.
     pub relays: usize,
+    /// Those rovers.
+    #[serde(default)]
+    pub parked: usize,
     /// The slots in which every relay has one turn.
     pub period: usize,
     /// The slots that news takes between the centre and the farthest relay, with none down.

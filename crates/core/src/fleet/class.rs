@@ -139,9 +139,11 @@ impl Class {
         motion_room(self.rovers(), self.input_bits, self.order_bytes) + self.state_bytes
     }
 
-    /// The stations outside the fence.
+    /// The stations that are no relays.
     pub(super) fn rovers(&self) -> usize {
-        let relays = self.fence.map_or(0, |fence| fence.relays);
+        let relays = self
+            .fence
+            .map_or(0, |it| it.relays.saturating_sub(it.parked));
         self.stations.saturating_sub(relays)
     }
 }

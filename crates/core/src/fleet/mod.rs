@@ -103,7 +103,7 @@ impl Fleet {
         if let Some(id) = stranger.or_else(|| relays.find(|&id| fence.index_of(id).is_none())) {
             return Err(FleetError::NotARelay(id));
         }
-        (class.schedule, class.fence) = (ScheduleKind::Cells, Some(fence.shape()));
+        (class.schedule, class.fence) = (ScheduleKind::Cells, Some(fence.shape_among(&roles)));
         Self::build(class, epoch, roles, algorithm, Some(fence))
     }
 

@@ -113,7 +113,7 @@ impl Scenario {
         if self.has_fence() {
             self.class.schedule = ScheduleKind::Cells;
         }
-        self.class.fence = self.fence_map()?.map(|map| map.shape());
+        self.class.fence = self.fence_map()?.map(|map| map.shape_among(&self.roles()));
         Ok(self.class.validate()?)
     }
 

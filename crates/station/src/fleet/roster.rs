@@ -136,7 +136,7 @@ impl Roster {
         fence.relays.sort_by_key(|relay| relay.id);
         self.fence = Some(fence);
         self.class.schedule = ScheduleKind::Cells;
-        self.class.fence = self.map_fence()?.map(|map| map.shape());
+        self.class.fence = self.map_fence()?.map(|map| map.shape_among(&self.roles()));
         Ok(self)
     }
 

@@ -17,6 +17,7 @@ pub fn fleet(radio: RadioRate) -> PublicFleet {
             sweep: 20,
             colours: 4,
             roll_len: 6,
+            parked: 0,
         }),
         save_ms: 100,
         radio,
