@@ -1,4 +1,4 @@
-"""Sends orders until they are delivered, and judges them by docs/api.md."""
+"""Sends orders until they are delivered, and judges them by docs/orders.md."""
 
 import asyncio
 from collections import defaultdict

@@ -109,13 +109,13 @@ impl Facts {
     /// Whether `station` can be a rover, as far as the summary tells.
     pub fn is_rover(&self, station: StationId) -> bool {
         let on_roster = |stations| usize::from(station) < stations;
-        self.summary.stations.is_none_or(on_roster) && !self.summary.decoys.contains(&station)
+        self.summary.stations.is_none_or(on_roster) && !self.summary.non_rovers.contains(&station)
     }
 
     /// The number of rovers, if the summary tells it.
     pub fn rovers(&self) -> Option<usize> {
         let stations = self.summary.stations?;
-        Some(stations.saturating_sub(self.summary.decoys.len()))
+        Some(stations.saturating_sub(self.summary.non_rovers.len()))
     }
 
     /// How many stations lost a disk in the runs from `first` on, up to the end of `last`.

@@ -35,8 +35,8 @@ pub struct Summary {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stations: Option<usize>,
     /// The roster places that are not rovers: relays, and those that are retired.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub decoys: Vec<StationId>,
+    #[serde(default, rename = "decoys", skip_serializing_if = "Vec::is_empty")]
+    pub non_rovers: Vec<StationId>,
     /// The algorithms that ran. None means the census.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub algorithms: Vec<String>,

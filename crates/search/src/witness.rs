@@ -31,7 +31,7 @@ impl Witness {
         let summary = Summary {
             slots_per_run: fleet.timing().slots_per_run,
             stations: Some(fleet.class().stations),
-            decoys: others.map(|(id, _)| id).collect(),
+            non_rovers: others.map(|(id, _)| id).collect(),
             ..Summary::default()
         };
         Witness {

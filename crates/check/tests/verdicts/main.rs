@@ -293,7 +293,7 @@ fn relays_are_no_members_and_those_that_are_down_are_named() {
     let fenced = |excluded: &[StationId], relays_down: &[StationId]| {
         let story = Story::of(Summary {
             stations: Some(5),
-            decoys: vec![3, 4],
+            non_rovers: vec![3, 4],
             ..summary()
         });
         let mut result = census(0, 3, 0);

@@ -10,7 +10,9 @@ pub enum ScheduleKind {
     /// One speaker a slot in the whole mesh, under cover. Hides the shape.
     #[default]
     OneSpeaker,
-    /// Every station speaks with one fixed probability. Fast, and shows the shape.
+    /// Every station speaks with one fixed probability, so distant ones speak at once and a run is
+    /// shorter than on `OneSpeaker`. It is never the default, since any post tells two meshes apart
+    /// (`journal/a-rival-worth-beating.md`). Choose it as an audit's control, or with nothing to hide.
     Aloha,
     /// Keyed stretches of the ground open in turn, under cover. Hides the shape from posts that
     /// share stations too, and needs a [`Site`](crate::Site).
@@ -76,8 +78,10 @@ pub struct Class {
     pub max_degree: usize,
     /// The fewest links whose loss splits the mesh.
     pub min_cut: usize,
-    /// A run's length in laps, for an operator who has measured what the mesh needs. Without it a
-    /// run is long enough for the slowest meshes within the other bounds.
+    /// A run's length in laps, with no fence. Without it a run is long enough for the slowest meshes
+    /// within the other bounds, which is far more than a canyon needs. Too few laps abort runs, and
+    /// the number tells a rival how fast the mesh is, so set it only for a mesh that has been
+    /// measured (`journal/one-speaker-for-its-whole-class.md`).
     pub laps: Option<u64>,
     /// The time from one run's start to the next.
     pub period_s: u64,

@@ -210,8 +210,8 @@ impl Fleet {
         &self.needs
     }
 
-    /// A hash of the class, the epoch, the algorithm and the fence. It holds no secret, so a radio
-    /// can use it to turn away a station of another fleet.
+    /// A hash of the class, the epoch, the algorithm and the fence. It holds no secret. Stations
+    /// whose fingerprints differ cannot read each other's frames.
     pub fn fingerprint(&self) -> [u8; 32] {
         self.fingerprint
     }

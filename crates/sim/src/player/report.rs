@@ -138,7 +138,7 @@ impl PlayReport {
             air_seconds: timing.air_seconds(),
             transmit_share: rovers.share(rovers.transmit),
             stations: Some(timing.stations),
-            decoys: others.map(|(id, _)| id).collect(),
+            non_rovers: others.map(|(id, _)| id).collect(),
             algorithms: scenario.algorithms.clone(),
             outside_class: experiment.outside_class.clone(),
             open_to_clients: scenario.runs == Run::MAX,
