@@ -1,5 +1,7 @@
 //! Keys, the seal around every frame, and the encryption of an epoch for all but the retired.
 
 pub(crate) mod broadcast;
+#[cfg(test)]
+pub(crate) mod golden;
 pub(crate) mod keys;
 pub(crate) mod seal;

@@ -265,7 +265,7 @@ fn pieces_in(frame_len: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::golden::pin;
+    use crate::crypto::golden::pin;
     use crate::{Class, KeyTree};
 
     #[test]

@@ -3,7 +3,7 @@
 
 use std::vec;
 
-use crate::wire::golden::pin;
+use crate::crypto::golden::pin;
 use crate::{Class, FleetPlanner, Ground, GroundPoint, Place, Plan, Role, ScheduleKind, Site};
 
 const STATIONS: usize = 24;

@@ -3,8 +3,6 @@
 pub(crate) mod bits;
 pub(crate) mod blob;
 pub(crate) mod column;
-#[cfg(test)]
-pub(crate) mod golden;
 pub(crate) mod mix;
 
 /// The bytes of a frame that are its tag.

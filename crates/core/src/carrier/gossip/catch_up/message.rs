@@ -164,7 +164,7 @@ mod tests {
                 share,
             }
             .write(&mut BitWriter::new(&mut body));
-            crate::wire::golden::pin(&format!("catch-up-{name}"), &body);
+            crate::crypto::golden::pin(&format!("catch-up-{name}"), &body);
         }
     }
 

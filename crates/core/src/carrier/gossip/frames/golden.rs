@@ -13,9 +13,9 @@ use crate::algorithms::Values;
 use crate::basics::set::StationSet;
 use crate::book::Entry;
 use crate::carrier::gossip::table::Table;
+use crate::crypto::golden::pin;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::Cipher;
-use crate::wire::golden::pin;
 use crate::{Census, Class, Fleet, Role, Run, StationId};
 
 const STATIONS: StationId = 800;
