@@ -13,6 +13,7 @@ mod last_run;
 mod saves;
 mod shared;
 mod slot_note;
+mod solitude;
 mod state;
 mod timekeeper;
 mod used_slots;
