@@ -257,3 +257,18 @@ fn decoys_are_refused_until_they_are_laid_as_relays() {
     );
     assert_eq!(load(folder, "new").stations[2].role, Role::Relay);
 }
+
+#[test]
+fn fixes_beyond_the_fences_bound_get_a_warning_whose_advice_works() {
+    let dir = tempdir().unwrap();
+    let folder = dir.path();
+    printed(folder, "generate canyon --stations 20 --faults 0 --out a");
+    let settings = read(folder, "a/scenario.toml") + "\n[impairments]\nposition_error_m = 12.0\n";
+    fs::write(folder.join("a/scenario.toml"), settings).unwrap();
+    let warnings = |line| String::from_utf8(common::run(folder, line).stderr).unwrap();
+    let advice = "plan a --out NEW --fix-error 12";
+    assert!(warnings("simulate a --runs 1 --out first").contains(advice));
+    printed(folder, &format!("{advice} --runs 0"));
+    assert!(!warnings("simulate NEW --runs 1 --out second").contains("--fix-error"));
+    assert!(read(folder, "second/history.jsonl").contains("\"count\":20"));
+}

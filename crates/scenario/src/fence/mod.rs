@@ -125,6 +125,11 @@ impl Scenario {
         order.into_iter().map(|at| stops[at]).collect()
     }
 
+    /// The bound on a fix's error that the fence allows for.
+    pub(crate) fn fix_error_m(&self) -> f64 {
+        (self.relays.fix_error_m).unwrap_or(Fence::empty(self.range_m).fix_error_m)
+    }
+
     /// How far from its place the crew may put a relay, with every link along a row kept.
     pub fn tolerance_m(&self) -> f64 {
         (1.0 - rows::SPACING) * self.range_m / 2.0
@@ -162,7 +167,7 @@ impl Scenario {
             power_step_db: (stated_step_db.or(radio.map(|it| it.power_step_db)))
                 .unwrap_or(usual.power_step_db),
             power_span_db: radio.map_or(usual.power_span_db, |it| it.output_dbm - it.lowest_dbm),
-            fix_error_m: self.relays.fix_error_m.unwrap_or(usual.fix_error_m),
+            fix_error_m: self.fix_error_m(),
             survey_error_m: self.relays.survey_error_m.unwrap_or(usual.survey_error_m),
             relays: stops.into_iter().map(relay).collect(),
             ..usual

@@ -75,6 +75,13 @@ impl Survey {
                 || format!("{shown} has no working fence, and `{advice}` lays or mends one");
             ensure!(scenario.has_fence(), no_fence());
             scenario.fit_fence().with_context(no_fence)?;
+            let error_m = scenario.impairments.position_error_m;
+            if error_m > scenario.fix_error_m() {
+                survey.warnings.push(format!(
+                    "fixes are up to {error_m} m out, which is more than the fence allows for, so \
+                     runs abort and rovers are not hidden: {advice} --fix-error {error_m}"
+                ));
+            }
         }
         Ok(survey)
     }
