@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Census, Change, Decision, Gate, Input, PhaseKind, Place, Plan, Role, Run, Stall, StationId,
-    Timing,
+    Census, Change, Decision, Gate, Input, MemoryStore, PhaseKind, Place, Plan, Role, Run, Stall,
+    StationId, Timing,
 };
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
 use quiet_mesh_scenario::{FenceLayout, RadioProfile, Scenario};
 use quiet_mesh_sim::{Block, Probe, Sim, player};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 fn canyon(rovers: usize, length_m: f64, camp: usize) -> Scenario {
@@ -209,4 +211,48 @@ fn no_relays_plan_follows_from_the_rovers_and_a_stale_fix_shuts_the_gate() {
     let (mut next_run, mut sim) = (Watch::default(), camp.1);
     sim.play_run(&mut next_run);
     assert!(next_run.relays != spread_out.0);
+}
+
+/// Restarts every rover, wipes some, and gives each one more. Returns the runs until all count.
+fn runs_to_recover(scenario: &Scenario, tally_bits: u32) -> Run {
+    let mut sim = Sim::new(&player::setup(scenario, Arc::new(Census), 1).unwrap());
+    let (rovers, rng) = (scenario.rovers(), &mut SmallRng::seed_from_u64(1));
+    let tallies = Vec::from_iter(rovers.iter().map(|&id| {
+        let tally = rng.random::<u32>() >> (32 - tally_bits) & !1;
+        sim.submit(id, 0, &Input::add(tally));
+        let priority = Change::Set(rng.random_range(0..128));
+        sim.submit(id, 0, &Input::new("priority", priority));
+        u64::from(tally)
+    }));
+    sim.play_run(&mut ());
+    for &id in &rovers {
+        sim.crash(id);
+        if id % 7 == 0 {
+            *sim.store_mut(id) = MemoryStore::default();
+        }
+        sim.restart(id).unwrap();
+        sim.tell(id, sim.time());
+        sim.submit(id, 0, &Input::add(1));
+    }
+    let all_count = (1..10).find(|_| {
+        let run = sim.play_run(&mut ());
+        let first = decision(&sim, 0, run).expect("it commits");
+        assert!((rovers.iter()).all(|&id| decision(&sim, id, run).as_ref() == Some(&first)));
+        let members = Vec::from_iter(rovers.iter().filter(|id| !first.excluded.contains(id)));
+        let sum: u64 = members.iter().map(|&&id| tallies[id as usize] + 1).sum();
+        let season_sum = tallies.iter().sum::<u64>() + members.len() as u64;
+        assert_eq!(
+            [&first.result["sum"], &first.result["season_sum"]],
+            [sum, season_sum]
+        );
+        first.excluded.is_empty()
+    });
+    all_count.expect("every claim is granted in the end")
+}
+
+#[test]
+fn a_motion_that_is_cut_for_length_puts_claims_off_and_loses_no_input() {
+    let scenario = canyon(200, 4_000.0, 1);
+    assert_eq!(runs_to_recover(&scenario, 8), 2);
+    assert!(runs_to_recover(&scenario, 32) > 2, "nothing was cut");
 }
