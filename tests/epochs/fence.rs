@@ -116,6 +116,75 @@ fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
 }
 
 #[test]
+fn a_relay_that_hears_no_other_sends_one_frame_a_run_until_it_does() {
+    let mut fleet = Fleet::fenced(&["census"]);
+    let relays = Vec::from_iter(ROVERS..fleet.scenario().stations.len());
+    // The only post is in range of the first relay, which for five runs is the only one that is up.
+    fleet.change_scenario(|it| {
+        it.posts.truncate(1);
+        it.posts[0].place = it.stations[ROVERS].place;
+    });
+    fleet.start_channel("virtual");
+    fleet.start_station(ROVERS);
+    fleet.await_epoch(ROVERS, 0);
+    fleet.play_through(4);
+    let frames = [0, 1, 3, 4].map(|run| fleet.tap(run).len());
+    assert!(frames[1] > 10 && frames[2..] == [1, 1], "{frames:?}");
+    assert!((fleet.status(ROVERS)["alarms"].to_string()).contains("hears no other relay"));
+
+    // Then all are alone, and find each other.
+    for id in (0..ROVERS).chain(relays[1..].iter().copied()) {
+        fleet.start_station(id);
+        fleet.await_epoch(id, 0);
+    }
+    for &id in &relays {
+        let east_m = 5_000 * id;
+        printed(fleet.dir(), &format!("steer air move {id} {east_m} 0"));
+    }
+    fleet.play_through(8);
+    for &id in &relays {
+        let Place { x_m, y_m } = fleet.scenario().stations[id].place;
+        printed(fleet.dir(), &format!("steer air move {id} -- {x_m} {y_m}"));
+    }
+    fleet.play_through(11);
+    let result = fleet.result(0, 11);
+    assert_eq!(result["relays_down"], json!([]));
+    assert_eq!(result["count"], ROVERS);
+}
+
+#[test]
+fn a_retired_rovers_tally_is_corrected_by_a_station_that_takes_its_id() {
+    let mut fleet = counted_fleet();
+    fleet.stations.remove(&3);
+    fleet.announce(FIRST_RUN, "--retire 3");
+    fleet.play_through(FIRST_RUN);
+    assert_eq!(fleet.result(0, FIRST_RUN)["season_sum"], 255);
+    std::fs::rename(fleet.dir().join("next"), fleet.dir().join("last")).unwrap();
+    let run = 2 * FIRST_RUN;
+    let line = "provision mesh --out next --after last --over-the-air --reinstate 3 --first-run";
+    printed(fleet.dir(), &format!("{line} {run}"));
+    printed(
+        fleet.dir(),
+        "rekey fleet/station-0 --from next/announcement",
+    );
+    fleet.play_through(run - 1);
+    install_new_hardware(&mut fleet, 3);
+    fleet.start_station(3);
+    fleet.await_epoch(3, 2);
+    fleet.play_through(run + 1);
+    let correction = "submit fleet/station-3 --add -7 --key glitch";
+    assert!(printed(fleet.dir(), correction).contains("no run has counted it yet"));
+    fleet.play_through(run + 2);
+    let repeat = printed(fleet.dir(), correction);
+    assert!(
+        repeat.contains(&format!("run {} counted it", run + 2)),
+        "{repeat}"
+    );
+    fleet.play_through(run + 3);
+    assert_eq!(fleet.result(0, run + 3)["season_sum"], 255 - 7);
+}
+
+#[test]
 fn a_new_season_starts_from_nothing_and_keeps_the_old_results() {
     let fleet = counted_fleet();
     fleet.announce(FIRST_RUN, "--new-season");

@@ -116,7 +116,7 @@ fn describe(report: &RunReport, rovers: usize) -> String {
         }
         (_, Some(excluded)) if excluded.len() >= rovers => {
             format!(
-                "run {run} committed with no members, so it is no census: the fleet had restarted"
+                "run {run} committed with no members, so it is no census: the fleet had restarted, or a season began"
             )
         }
         (_, Some(excluded)) => {

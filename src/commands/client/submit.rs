@@ -84,6 +84,11 @@ impl Submit {
                 "station {station} {saved} the input: run {run} is the first that can count it"
             ))?;
         }
+        // A repeat may have been counted long ago.
+        if delivery.ack().is_some_and(|ack| ack.repeat) && delivery.fate().is_none() {
+            offer(&client, &mut delivery, offering)
+                .map_err(|error| advise(error, "not counted", &delivery))?;
+        }
         while self.wait && !delivery.is_over() {
             (limit.persist(|| step(&client, &mut delivery, limit.left())))
                 .map_err(|error| advise(error.into(), "not counted", &delivery))?;

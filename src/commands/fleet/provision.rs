@@ -187,10 +187,12 @@ impl Provision {
             ),
         }];
         if let Some(ids) = new_hardware {
-            let moves = ids
-                .iter()
-                .map(|id| format!("Move {out}/station-{id} to its station."));
-            steps.extend(moves);
+            if !ids.is_empty() {
+                let folders = counted(ids.len(), "folder");
+                steps.push(format!(
+                    "Move each {out}/station-ID to its new hardware ({folders})."
+                ));
+            }
             if Timing::of(&last.class) != Timing::of(&roster.class) {
                 steps.push(format!("The class's timing changes, so a station that has not heard by run {run} needs that command too, with --catch-up."));
             }

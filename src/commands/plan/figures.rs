@@ -17,13 +17,12 @@ pub(super) fn name(schedule: &ScheduleCost) -> String {
 }
 
 pub(super) fn list(items: impl ExactSizeIterator<Item = impl ToString>) -> String {
-    let more = if items.len() > MAX_LISTED {
-        ", ..."
-    } else {
-        ""
+    let more = match items.len().saturating_sub(MAX_LISTED) {
+        0 => String::new(),
+        more => format!(" and {more} more"),
     };
     let shown: Vec<String> = items.take(MAX_LISTED).map(|it| it.to_string()).collect();
-    shown.join(", ") + more
+    shown.join(", ") + &more
 }
 
 /// Three significant figures, and never fewer than the whole number.
