@@ -63,7 +63,7 @@ impl Timetable {
         let period = offset / self.period;
         let direction = match block.kind {
             PhaseKind::RollCall if period >= ROLL_CALL_PERIODS => return None,
-            PhaseKind::RollCall if period % 2 == 0 => Direction::Inward,
+            PhaseKind::RollCall if period.is_multiple_of(2) => Direction::Inward,
             PhaseKind::Gather | PhaseKind::Count => Direction::Inward,
             kind if kind == PhaseKind::Silence || kind.opens_cells() => return None,
             _ => Direction::Outward,
