@@ -1,36 +1,16 @@
 //! A channel and its stations as real processes, run by hand, under real signals.
 
+mod common;
+
 use std::collections::HashSet;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use common::process::Process;
 use serde_json::Value;
 
 const STATIONS: usize = 16;
-
-/// A process that ends with the test.
-struct Process(Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
-impl Process {
-    fn signal(&self, name: &str) {
-        let line = format!("kill -{name} {}", self.0.id());
-        assert!(
-            Command::new("sh")
-                .args(["-c", &line])
-                .status()
-                .unwrap()
-                .success()
-        );
-    }
-}
 
 struct Shell<'a>(&'a Path);
 
@@ -90,16 +70,16 @@ fn signals_cost_time_and_nothing_else() {
     shell.await_everyone();
     shell.run("submit fleet/station-2 --add 5");
 
-    stations[7].signal("STOP");
+    stations[7].pause();
     shell.run("steer air hold 0");
     let status = shell.status_when(|it| it["held"] == true && it["time"]["At"]["run"] == 0);
-    assert_eq!(status["unresponsive"][0], 7);
+    assert_eq!(status["unresponsive"][0], 7, "{status}");
     let outcome = shell.run("result fleet/station-0 --run 0 --json");
     assert_eq!(
         (&outcome["result"]["sum"], &outcome["excluded"][0]),
         (&5.into(), &7.into())
     );
-    stations[7].signal("CONT");
+    stations[7].resume();
     shell.await_everyone();
 
     let reading = |status: &Value| ["run", "slot"].map(|key| status["time"]["At"][key].as_u64());

@@ -142,12 +142,11 @@ fn a_station_that_wakes_from_a_pause_gives_no_old_run_as_the_latest() {
     let dir = dir.path();
     let processes = start_fleet(dir);
     play_through(dir, 0);
-    let sleeper = Pid::from_child(&processes[0].0);
-    kill_process(sleeper, Signal::STOP).unwrap();
+    processes[0].pause();
     play_through(dir, 3);
     let mut stream = UnixStream::connect(dir.join("fleet/station-0/api.sock")).unwrap();
     write!(stream, "GET /v1/runs/latest HTTP/1.1\r\n\r\n").unwrap();
-    kill_process(sleeper, Signal::CONT).unwrap();
+    processes[0].resume();
     let answer = std::io::read_to_string(stream).unwrap();
     assert!(answer.contains(r#""run":3,"#), "{answer}");
 }

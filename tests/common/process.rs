@@ -3,6 +3,7 @@ use std::path::Path;
 use std::process::{Child, Command};
 
 use quiet_mesh_testing::wait_until;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
 use super::run;
 
@@ -29,6 +30,19 @@ impl Process {
         let status = format!("status fleet/station-{id}");
         wait_until(|| String::from_utf8_lossy(&run(dir, &status).stdout).contains("attached"));
         process
+    }
+
+    /// Returns once every thread has stopped. They all run on until the one that takes the signal
+    /// gets a core, and on a busy machine they can play a whole run in that time.
+    pub fn pause(&self) {
+        let pid = Pid::from_child(&self.0);
+        kill_process(pid, Signal::STOP).unwrap();
+        let (_, status) = waitpid(Some(pid), WaitOptions::UNTRACED).unwrap().unwrap();
+        assert!(status.stopped());
+    }
+
+    pub fn resume(&self) {
+        kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
     }
 
     /// A line of /proc's status, in KiB.
