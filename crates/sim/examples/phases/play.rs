@@ -53,7 +53,7 @@ impl Probe for Sample {
             self.radios += RadioUse::of(&block.plans[id], &block.layout);
             let cues = node.and_then(|node| node.cues());
             waiting.extend(
-                cues.filter(|it| it.contends || it.listens)
+                cues.filter(|it| it.contends && it.seats.is_empty() || it.listens)
                     .map(|_| id as StationId),
             );
         }

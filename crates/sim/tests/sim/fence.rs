@@ -105,6 +105,30 @@ fn a_camp_of_forty_is_counted_and_the_relays_that_are_down_are_named() {
 }
 
 #[test]
+fn a_rover_is_counted_although_its_listener_dies_after_the_echo() {
+    let scenario = canyon(40, 2_000.0, 1);
+    let relays = scenario
+        .fence_map()
+        .unwrap()
+        .unwrap()
+        .fence()
+        .relays
+        .clone();
+    for rover in (0..40).step_by(5) {
+        let mut sim = fleet(&scenario);
+        let seat = loop {
+            sim.step(&mut ());
+            let cues = sim.node(rover).unwrap().cues();
+            if let Some(seat) = cues.and_then(|it| it.seats.first().cloned()) {
+                break seat;
+            }
+        };
+        sim.crash(relays[seat.listener].id);
+        counted(&mut sim, &scenario.rovers());
+    }
+}
+
+#[test]
 fn a_relay_that_was_moved_is_named() {
     let scenario = canyon(20, 2_000.0, 1);
     let (mut sim, moved) = (fleet(&scenario), relays(&scenario)[9]);

@@ -62,7 +62,8 @@ impl Round {
         let codec = self.station.codec(self.run);
         if self.station.cell_slot(block, slot)? == CellSlot::Echo {
             let (own, listener) = (self.sign(), self.station.map().index_of(sign.id)?);
-            self.seats.hear(own, listener, &codec.take_echo(bits));
+            self.seats
+                .hear(own, block.index, listener, &codec.take_echo(bits));
             return Some(());
         }
         self.station.relay?;

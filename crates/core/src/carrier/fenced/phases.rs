@@ -158,7 +158,8 @@ impl Round {
     pub(super) fn cues(&self, library: &Library) -> Cues {
         let wants_parcels = self.request.is_some_and(|it| it.want.is_some());
         let has_seats = match self.block.kind {
-            PhaseKind::Entries | PhaseKind::Parcels => wants_parcels,
+            PhaseKind::Entries => true,
+            PhaseKind::Parcels => wants_parcels,
             PhaseKind::Votes => self.has_voted,
             _ => false,
         };
@@ -167,7 +168,7 @@ impl Round {
             salt: self.station.salt,
             contends: self.block.kind == PhaseKind::Entries
                 && self.request.is_some()
-                && self.seats.seats.is_empty(),
+                && !self.seats.is_seated(self.block.index),
             listens: self.listens(self.block.kind, library),
             ..Cues::default()
         };

@@ -12,6 +12,10 @@ use crate::{Run, Seat, StationId};
 /// All who come after the others share this number, which is never polled.
 const NO_SEAT: usize = (1 << SEAT_BITS) - 2;
 
+/// A listener is taken to be dead once so many of its echoes in a row are missing. One alone might
+/// be lost, and a camp has no room for all who would then contend again.
+const MISSED_ECHOES: u64 = 2;
+
 /// Starts every frame: the sender's id, and some bits of its start's salt. The slot is the nonce, so
 /// without it two senders in one slot could be seen to say the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -111,10 +115,17 @@ pub(super) struct Seats {
     pub seats: Vec<Seat>,
     /// Whether a listener has seated another start under this rover's id.
     pub has_heard_clone: bool,
+    /// The last block with an echo from the listener of any of its seats.
+    last_echo: Option<u64>,
 }
 
 impl Seats {
-    pub fn hear(&mut self, own: Sign, listener: usize, echo: &Echo) {
+    /// Whether a listener that has the rover's entry still seems to be up as `block` begins.
+    pub fn is_seated(&self, block: u64) -> bool {
+        self.last_echo.is_some_and(|it| block <= it + MISSED_ECHOES)
+    }
+
+    pub fn hear(&mut self, own: Sign, block: u64, listener: usize, echo: &Echo) {
         for &(sign, number) in echo.seated.iter().filter(|it| it.0.id == own.id) {
             if sign != own {
                 self.has_heard_clone = true;
@@ -128,6 +139,7 @@ impl Seats {
         }
         for seat in self.seats.iter_mut().filter(|it| it.listener == listener) {
             seat.has_parcels |= echo.parcels == Some(seat.number);
+            self.last_echo = Some(block);
         }
     }
 }
