@@ -26,7 +26,7 @@ No history gave a wrong result, two motions, a decision without a quorum, or a s
 | Reading, then a test of every station as dead, deaf or mute | A deaf relay at the centre heard no greeting, named itself the root, and stopped every run | A relay claims the root only once it has been greeted |
 | Search, 1 seed of 6,000 | After all relays lost power, a book that few rovers held took three runs to return. A parcel of 208 bytes held one piece | It holds as many as fit. Calm commits rose from 99.32% to 99.86% |
 | Search, 1 of 4,000, then a count with no faults | An order of several pieces missed its run 6 to 27% of the time | A blob goes toward the root row by row, not as random sums. None of 1,260 then missed |
-| Real processes | A listener that dies after its echo loses the entries that it alone heard | None. A rover would have to contend for a second seat |
+| Real processes | A listener that dies after its echo loses the entries that it alone heard | The rover [contends again](a-listener-that-falls-silent.md) |
 
 The search missed the deaf root: it heals every fault before it asks for progress. Progress under one lasting fault needs its own test.
 

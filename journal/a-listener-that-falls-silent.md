@@ -1,0 +1,26 @@
+# A listener that falls silent
+
+A rover stopped contending at its first echo. If that listener died before its turn in the gathering, the entry died with it. CI's fault
+test on 44 rovers and 34 relays had 99.3 to 99.6% of members where it owes 99%, which is two or three exclusions from failing.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Every rover takes a second seat | Twice the contests and polls, in every run | Not built |
+| Contend again after one missing echo | With 10% loss, a tenth of a camp's rovers with one seat return in each block | Not built |
+| Contend again after two | A seated rover goes on listening to the echoes | Chosen |
+
+A listener echoes in every block of the entries, and a dead one's radio sends filler there, so the rover has the news for no air time.
+A post hears a cell alike for any number of speakers, so contending longer shows nothing.
+
+| | Before | After |
+|---|---|---|
+| Members, seed 1 | 12,059 of 12,114 | 12,104 |
+| Members, seed 2 | 12,038 of 12,090 | 12,083 |
+| Members, seed 3 | 12,013 of 12,068 | 12,062 |
+| A rover listens for, seed 1 | 23.9 ms | 24.5 ms |
+| Members in camps of 40 with 10% loss | 99.74% | 99.73% |
+
+The seeds are `generate canyon --stations 44 --runs 400 --moves 1` with `python3 -m faults draw`, played by `simulate` and judged by `check`.
+The camps are the example `phases` with `--seed 1000 --rovers 200 --km 7.5 --fleets 12 --runs 12 --camps 40 --loss 0.1`.
+
+A listener that dies in the last blocks of the entries, or in the parcels, still takes its entries with it.
