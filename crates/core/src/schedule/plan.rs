@@ -13,7 +13,7 @@ pub struct Plan {
     /// The slots of `transmit` that carry a frame, as ascending offsets into the block.
     pub speak: Vec<u32>,
     /// Empty if every transmission is at full range. Otherwise each slot's range, in parts of
-    /// [`FULL_RANGE`], and 0 where the radio does not transmit.
+    /// [`FULL_RANGE`](crate::FULL_RANGE), and 0 where the radio does not transmit.
     pub ranges: Vec<u16>,
 }
 
