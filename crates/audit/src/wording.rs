@@ -150,7 +150,7 @@ impl Comparison {
         let mut conclusion = format!(
             "{finding} On {}, the best classifier is right on {} of {} unseen runs, and at most {} with 95% \
              confidence. Chance is 50%, and the limit is {:.0}%.",
-            name(self.schedule),
+            self.schedule,
             percent(self.best.accuracy),
             self.best.trials,
             percent(self.best.upper),
@@ -250,7 +250,7 @@ impl Exposure {
         let mut conclusion = format!(
             "On {} with {fence}, the best-placed posts ({}) tell this mesh from another of its class in \
              {} of {} unseen runs, and at most {} with 95% confidence. Chance is 50%, and the limit is {:.0}%.",
-            name(self.schedule),
+            self.schedule,
             best.deployment.meaning(),
             percent(best.together.accuracy),
             best.together.trials,
@@ -349,12 +349,6 @@ impl Explanation {
 
 fn percent(share: f64) -> String {
     format!("{:.1}%", 100.0 * share)
-}
-
-/// What a scenario calls a schedule.
-fn name(kind: impl Serialize) -> String {
-    let name = serde_json::to_value(kind).unwrap_or_default();
-    name.as_str().unwrap_or_default().to_owned()
 }
 
 fn posts<'a>(ids: impl ExactSizeIterator<Item = &'a u32>) -> String {

@@ -178,12 +178,9 @@ fn a_fleet_on_modems_counts_a_rover_through_a_lost_fix_a_detour_and_a_pulled_plu
     });
     let place = |id| ORIGIN.place(fix(id).0, fix(id).1).unwrap();
     let mesh = Mesh {
-        ranges_m: Vec::new(),
         range_m: RANGE_M,
         stations: (0..STATIONS).map(place).collect(),
-        links: None,
-        posts: Vec::new(),
-        impairments: Default::default(),
+        ..Mesh::default()
     };
     let mut field = Field {
         modems: (0..STATIONS)

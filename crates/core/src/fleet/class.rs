@@ -1,3 +1,5 @@
+use core::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use super::lengths::room::{entry_room, motion_room};
@@ -20,6 +22,13 @@ pub enum ScheduleKind {
     /// Relays carry the table in turns, and a rover speaks only where their covers hide it exactly.
     /// Needs a fence.
     Cells,
+}
+
+/// Its name in a scenario.
+impl fmt::Display for ScheduleKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
 }
 
 /// A radio's timing.

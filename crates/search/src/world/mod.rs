@@ -8,9 +8,7 @@ mod epochs;
 use std::collections::BTreeMap;
 
 use quiet_mesh_check::{self as check, Report};
-use quiet_mesh_core::{
-    Class, Fate, Keys, MemoryStore, OldRoster, Run, ScheduleKind, StationId, Time,
-};
+use quiet_mesh_core::{Fate, Keys, MemoryStore, OldRoster, Run, StationId, Time};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::{Power, Setup, Sim};
 use rand::SeedableRng;
@@ -46,16 +44,6 @@ impl TrialReport {
         let breaches = breaches.map(|it| format!("promise {} ({:?}), {it}", it.promise, it.rule));
         breaches.chain(self.faults.iter().cloned()).collect()
     }
-}
-
-fn design(class: &Class) -> String {
-    match class.schedule {
-        ScheduleKind::Aloha => "aloha",
-        ScheduleKind::Apertures => "apertures",
-        ScheduleKind::Cells => "cells",
-        ScheduleKind::OneSpeaker => "one-speaker",
-    }
-    .to_owned()
 }
 
 /// What the world knows of one station.
@@ -303,7 +291,7 @@ impl<D: Drive> World<D> {
         coverage.add("inputs lost with a disk", report.lost_with_disks);
         let class = self.sim.fleet().class();
         TrialReport {
-            design: design(class),
+            design: class.schedule.to_string(),
             report,
             faults,
             coverage,

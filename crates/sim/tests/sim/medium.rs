@@ -158,12 +158,10 @@ fn a_lossy_link_loses_its_share_and_still_collides() {
         one_way: false,
     };
     let mesh = Mesh {
-        ranges_m: Vec::new(),
         range_m: 1.0,
-        impairments: Default::default(),
         stations: vec![Place::default(); 3],
         links: Some(vec![link(1, 0.25), link(2, 1.0)]),
-        posts: Vec::new(),
+        ..Mesh::default()
     };
     let plan = |speaks: bool| Plan {
         transmit: vec![if speaks { !0 } else { 0 }; SLOTS as usize / 64],

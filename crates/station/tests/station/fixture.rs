@@ -63,12 +63,10 @@ impl Air {
             y_m: 0.0,
         };
         let mesh = Mesh {
-            ranges_m: Vec::new(),
             range_m: 100.0,
-            impairments: Default::default(),
             stations: (0..stations).map(place).collect(),
-            links: None,
             posts: vec![place(0)],
+            ..Mesh::default()
         };
         let mut config = Config::new(mesh, dir);
         (config.hold, config.patience, config.clock) = (true, LONG, clock);

@@ -24,12 +24,9 @@ fn upgraded(dir: &Path, wiped: &[StationId]) -> Sim<RedbStore> {
     let setup = Setup {
         fleet: Fleet::new(class, 0, vec![Role::Rover; 6], algorithm).unwrap(),
         mesh: Mesh {
-            ranges_m: Vec::new(),
             range_m: 100.0,
-            impairments: Default::default(),
             stations: vec![Place::default(); 6],
-            links: None,
-            posts: Vec::new(),
+            ..Mesh::default()
         },
         site: None,
         seed: 1,

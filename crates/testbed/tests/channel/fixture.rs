@@ -51,14 +51,12 @@ pub fn everyone() -> Vec<StationId> {
 pub fn config(dir: &Path) -> Config {
     let place = |x_m| Place { x_m, y_m: 0.0 };
     let mesh = Mesh {
-        ranges_m: Vec::new(),
         range_m: 25.0,
-        impairments: Default::default(),
         stations: (0..STATIONS)
             .map(|id| place(f64::from(id) * 10.0))
             .collect(),
-        links: None,
         posts: [-20.0, 30.0, 90.0].map(place).into(),
+        ..Mesh::default()
     };
     let mut config = Config::new(mesh, dir);
     (config.hold, config.patience, config.tap.tap) = (true, LONG, TapFormat::Csv);
