@@ -25,11 +25,11 @@ geometry, carrier, planner, laying and rival are 6,300 new lines.
 | Runs of six or more like lines | 119 pairs. Nearly all are lists of constants, fields or arguments |
 | Unused public functions, constants and fields: mark each `#[deprecated]`, build every target, and see which raise no warning | Two functions that could go |
 | Unused dependencies, and examples that no page or benchmark uses | None |
-| One rule in different words | Two-way links, links that lose too much, the links of relays, the relays behind a break, a schedule's name, and the test fleets of `sim`. Each is now written once |
+| One rule in different words | Two-way links, links that lose too much, the links of relays, the relays behind a break, a schedule's name, reading GPX, and the test fleets of `sim`. Each is now written once |
 | Imports that run upward in the core | One circle of 24 files, through the timing |
 
-The merges removed 84 lines. The imports of smaller files added 151, and a test of the layers, a fix and comments 91. With the other work
-of that hour the tree came to 85,800 lines.
+The merges removed about 110 lines. The imports of smaller files added 151, and a test of the layers, a fix and comments 91. With the other work
+of that hour the tree came to about 86,100 lines.
 
 ## The circle
 

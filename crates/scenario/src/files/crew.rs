@@ -1,10 +1,9 @@
 //! The relays' places for the crew that lays them, and their positions as built.
 
-use std::fs::File;
-use std::io::{BufReader, Write};
+use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use geo::Point;
 use geojson::{Feature, FeatureCollection, Geometry};
 use gpx::{Gpx, GpxVersion, Route, Waypoint};
@@ -126,12 +125,7 @@ impl Survey {
     /// id or name there, and one whose name starts with `new` joins the roster.
     pub fn take_built(&mut self, path: &Path) -> Result<()> {
         let reader = Reader::default();
-        let built = match text::extension(path).as_str() {
-            "gpx" => self
-                .waypoints(path)
-                .with_context(|| path.display().to_string())?,
-            _ => self.rows(&reader, path)?,
-        };
+        let built = self.rows(&reader, path)?;
         let stations = &mut self.scenario.stations;
         let mut unseen: Vec<bool> = stations.iter().map(Station::is_in_fence).collect();
         let fault = |name: &str, how| anyhow!("{}: {} {how}", path.display(), quote(name));
@@ -194,22 +188,5 @@ impl Survey {
             .zip(self.frame.places(&table)?)
             .map(built)
             .collect()
-    }
-
-    fn waypoints(&self, path: &Path) -> Result<Vec<Built>> {
-        let origin = self
-            .frame
-            .origin
-            .context("GPX is in degrees, and scenario.toml has no `origin`")?;
-        let waypoints = gpx::read(BufReader::new(File::open(path)?))?.waypoints;
-        ensure!(
-            !waypoints.is_empty(),
-            "it has no waypoints; a track or a route is not read"
-        );
-        let built = |it: Waypoint| {
-            let place = origin.place(it.point().y(), it.point().x())?;
-            Ok((it.name.context("a waypoint has no name")?, place, None))
-        };
-        waypoints.into_iter().map(built).collect()
     }
 }

@@ -148,6 +148,11 @@ pub(super) fn of_gpx(path: &Path, text: &str, wanted: Shapes) -> Result<Vec<Feat
     let routes = file.routes.iter().map(|it| it.linestring().into());
     let tracks = tracks.chain(routes).map(|it| feature(1, it, None));
     let (points, tracks): (Vec<_>, Vec<_>) = (points.collect(), tracks.collect());
+    anyhow::ensure!(
+        wanted != Shapes::Points || !points.is_empty(),
+        "{}: it has no waypoints; a track or a route is not read",
+        path.display()
+    );
     let takes_tracks = points.is_empty() || (wanted == Shapes::Lines && !tracks.is_empty());
     Ok(if takes_tracks { tracks } else { points })
 }
