@@ -159,7 +159,7 @@ impl Sizes<'_> {
     }
 
     fn count(&self, window_len: usize) -> [Phase; 1] {
-        let periods = self.rovers.div_ceil(8 * window_len) + 1 + self.crossing;
+        let periods = self.rovers.div_ceil(8 * window_len) + 3 + self.crossing;
         [self.turns(PhaseKind::Count, periods, COUNT_HEADER_LEN + window_len)]
     }
 
