@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Census, Change, Decision, Gate, Input, MemoryStore, PhaseKind, Place, Plan, Role, Run, Stall,
-    StationId, Timing,
+    Census, Change, Decision, Fence, FenceMap, Fleet, Gate, Input, MemoryStore, PhaseKind, Place,
+    Plan, Role, Run, Stall, StationId, Timing,
 };
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
-use quiet_mesh_scenario::{FenceLayout, RadioProfile, Scenario};
-use quiet_mesh_sim::{Block, Probe, Sim, player};
+use quiet_mesh_scenario::{FenceLayout, RadioProfile, Scenario, Station};
+use quiet_mesh_sim::air::Reception;
+use quiet_mesh_sim::{Block, Probe, Setup, Sim, player};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -279,4 +280,49 @@ fn a_motion_that_is_cut_for_length_puts_claims_off_and_loses_no_input() {
     let scenario = canyon(200, 4_000.0, 1);
     assert_eq!(runs_to_recover(&scenario, 8), 2);
     assert!(runs_to_recover(&scenario, 32) > 2, "nothing was cut");
+}
+
+/// A digest of every frame that anyone receives.
+#[derive(Default)]
+struct Frames(blake3::Hasher);
+
+impl Probe for Frames {
+    fn frame(&mut self, _: Run, _: Reception<'_>, frame: &mut [u8]) {
+        self.0.update(frame);
+    }
+}
+
+/// Stations of two versions must not read each other's frames wrongly. If this changes, raise the
+/// core's `FRAME_LAYOUT` too.
+#[test]
+fn the_frames_of_two_runs_are_pinned() {
+    let class = generate::class(12);
+    let places = (0..12).map(|it| Place {
+        x_m: 80.0 * f64::from(it),
+        y_m: 10.0,
+    });
+    let mut scenario = Scenario::new(class, 250.0, places);
+    let map = Arc::new(FenceMap::new(Fence::straight(1_000.0, 250.0, 12), 1).unwrap());
+    let relays = &map.fence().relays;
+    scenario
+        .stations
+        .extend(relays.iter().map(|it| Station::new(it.place, Role::Relay)));
+    scenario.class.stations = scenario.stations.len();
+    let (class, roles) = (scenario.class.clone(), scenario.roles());
+    let mut sim = Sim::new(&Setup {
+        fleet: Fleet::fenced(class, 0, roles, Arc::new(Census), map.clone()).unwrap(),
+        mesh: scenario.mesh(),
+        site: None,
+        seed: 1,
+    });
+    let mut frames = Frames::default();
+    for run in 0..2 {
+        sim.submit(3, run, &Input::new("tally", Change::Add(1_000)));
+        sim.play_run(&mut frames);
+        assert_eq!(
+            decision(&sim, 0, run).unwrap().result["sum"],
+            1_000 * (run + 1)
+        );
+    }
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "eb394d2479ed3591");
 }
