@@ -95,7 +95,7 @@ These apply to a fleet with no fence.
 | [A store that says when it is damaged](a-store-that-says-when-it-is-damaged.md) | Two syncs a write, and a guard on redb's flags | Replaced by [one sync a save](one-sync-a-save.md) |
 | [One sync a save](one-sync-a-save.md) | A count of commits in the store's first page | Stands |
 | [HTTP from a library](http-from-a-library.md) | `hyper` on one thread, where the oldest connection makes way | Stands |
-| [What a station tells its crew](what-a-station-tells-its-crew.md) | Corrections, a stream that resumes, and which relay to mend | Stands |
+| [What a station tells its crew](what-a-station-tells-its-crew.md) | Corrections, a stream that resumes, and which relay to mend | Stands. [A trial](a-trial-from-the-docs.md#what-did-not) found a way to correct a retired rover's tally |
 | [A way onto hardware](a-way-onto-hardware.md) | A second driver, and a core without `std` | Stands |
 
 ## The stand-in, planning and the tree
@@ -138,5 +138,6 @@ These apply to a fleet with no fence.
 | [What a sceptical user found](what-a-sceptical-user-found.md) | Faults in combination, on the real binary | Record. [A note of used slots](a-note-of-used-slots.md) replaced its saving of the clock |
 | [What the checks of 0.1.2 found](what-the-checks-of-0.1.2-found.md) | The figures of that release | Record |
 | [Checking a release from outside](checking-a-release-from-outside.md) | The check of 0.1.3 | Record |
+| [A trial from the docs](a-trial-from-the-docs.md) | The check of 0.2.0 as an operator meets it; a relay that is alone falls silent | Stands |
 | [The first census](first-census.md) | The plainest design that did the whole job | Record |
 | [The first census on apertures](first-census-on-apertures.md) | The same, with rovers that drive | Record |
