@@ -76,7 +76,10 @@ Three guesses about cells were wrong:
   every relay had the announcement. With half of them, 120 rovers made every commit in 21 runs with 15% of
   frames lost. With none of them, the announcement was as fast, but the roll did not reach base camp whole in 199 runs.
 - **That an announcement can wait for idle parcels.** Base camp is the rover with orders to send, and an order to
-  the lost rover is never delivered. That was found by reading the code. The announcement now has every other run.
+  the lost rover is never delivered. That was found by reading the code. The announcement then got every other run.
+- **That every other run is enough.** It still bid against other rovers' orders, while the time to spread counted on every run.
+  In one play of the fault test a retired rover was counted for three runs more. In a camp of 20 where five others sent an order in every run,
+  the hand-over took 5, 6 and 9 runs, against 2 with no orders. An announcement that no relay in range has now goes before all orders, and takes 2.
 
 The node was to carry announcements itself, as one more kind of blob. It cannot check a signature, so a
 captured rover could have blocked its own retirement with a higher number.

@@ -3,6 +3,7 @@
 use quiet_mesh_core::{Place, Role};
 use quiet_mesh_scenario::Station;
 use quiet_mesh_station::Folder;
+use quiet_mesh_testing::wait_until;
 use serde_json::json;
 
 use crate::common::printed;
@@ -75,6 +76,22 @@ fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away(
         let store = Folder::of(&fleet.dir().join("fleet"), id as u16).store();
         assert_eq!(store.exists(), id < ROVERS, "a relay keeps no input");
     }
+}
+
+#[test]
+fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
+    let mut fleet = Fleet::fenced(&["census", "orders"]);
+    fleet.start("virtual");
+    fleet.play_through(1);
+    fleet.announce(FIRST_RUN, "");
+    for run in 2..4 {
+        for id in 0..ROVERS {
+            printed(fleet.dir(), &format!("order fleet/station-{id} go-{run}"));
+        }
+        fleet.play_through(run);
+    }
+    let has_it = |id| !fleet.status(id)["next_epoch"].is_null();
+    wait_until(|| (ROVERS..fleet.stations.len()).any(has_it));
 }
 
 #[test]

@@ -61,8 +61,12 @@ impl Codec<'_> {
 
     pub fn take_request(&self, bits: &mut BitReader) -> Option<Request> {
         Some(Request {
-            want: [None, Some(Want::Idle), Some(Want::Orders), Some(Want::Book)]
-                [bits.take(2) as usize],
+            want: [
+                None,
+                Some(Want::Idle),
+                Some(Want::Orders),
+                Some(Want::Urgent),
+            ][bits.take(2) as usize],
             missed: bits.take(AGE_BITS),
             entry: Entry::read(self.fields, self.run, bits)?,
         })

@@ -71,9 +71,12 @@ impl Round {
         let lacked = self.roll.lacked & library.recent(self.run);
         let want = if library.books() > name.books {
             self.parcel = library.offer_book(fleet);
-            Some(Want::Book)
+            Some(Want::Urgent)
+        } else if self.station.has_notice && !self.roll.has_notice {
+            // Its first run is fixed, and `runs_to_spread` counts on every run until then.
+            Some(Want::Urgent)
         } else if self.station.has_notice && self.run % 2 == 1 {
-            // Orders may never end, and must not keep an announcement out of the fence.
+            // Orders may never end, and must not keep a rover off an announcement's roll.
             Some(Want::Orders)
         } else if let Some(bundle) = bundle {
             let bid = bundle.bid(fleet, self.run);

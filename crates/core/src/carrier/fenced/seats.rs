@@ -27,10 +27,11 @@ pub(super) struct Sign {
 /// Why a rover asks for a cell's parcels, from the least pressing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Want {
-    /// For a decision that a listener lacks, or an announcement.
+    /// For a decision that a listener lacks, or an answer to an announcement.
     Idle = 1,
     Orders,
-    Book,
+    /// For a book or an announcement that the fence lacks.
+    Urgent,
 }
 
 /// What a rover says in a contest.
