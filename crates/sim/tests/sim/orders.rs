@@ -237,17 +237,20 @@ fn an_order_that_waited_shows_its_age_unless_it_has_expired_or_was_withdrawn() {
 
 #[test]
 fn an_order_waits_out_a_cut_and_one_from_an_old_disk_is_never_carried_again() {
-    let mut sim = fleet(&ALL);
-    sim.order(0, order("a", None, 10)).unwrap();
-    let backup = sim.store(0).clone();
-    assert_eq!(play_without(&mut sim, 0..3)["orders"], json!([]));
-    play(&mut sim);
-    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(1)));
-    sim.order(0, order("b", None, 10)).unwrap();
-    (0..2).for_each(|_| _ = play(&mut sim));
-    restart_with(&mut sim, 0, backup);
-    (0..3).for_each(|_| assert_eq!(play(&mut sim)["orders"], json!([])));
-    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Unknown));
+    // After one run the book still holds the receipt.
+    for (runs, told) in [(1, delivered(1, 0)), (2, Some(OrderFate::Unknown))] {
+        let mut sim = fleet(&ALL);
+        sim.order(0, order("a", None, 10)).unwrap();
+        let backup = sim.store(0).clone();
+        assert_eq!(play_without(&mut sim, 0..3)["orders"], json!([]));
+        play(&mut sim);
+        assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(1)));
+        sim.order(0, order("b", None, 10)).unwrap();
+        (0..runs).for_each(|_| _ = play(&mut sim));
+        restart_with(&mut sim, 0, backup);
+        (0..3).for_each(|_| assert_eq!(play(&mut sim)["orders"], json!([])));
+        assert_eq!(fate(&sim, 0, "a"), told);
+    }
 }
 
 #[test]
@@ -367,11 +370,11 @@ fn under_random_faults_no_run_is_undone_and_every_order_arrives_or_is_said_not_t
             for &(run, (_, commits)) in carriers.iter().rev().skip(1) {
                 let next = results.get(&(run + 1)).map(|it| it.0.excluded.len());
                 let confirmed = commits.saturating_sub(next.unwrap_or(9));
-                assert!(confirmed < sim.fleet().quorum() || *lost_disk, "{seed}");
+                assert!(confirmed < sim.fleet().quorum(), "{seed}");
             }
             match sim.node(*sender).unwrap().order_fate(order.id) {
                 Some(OrderFate::Delivered { run, .. }) => {
-                    assert!(carriers.iter().any(|it| *it.0 == run), "{seed}");
+                    assert_eq!(carriers.last().map(|it| *it.0), Some(run), "{seed}");
                     let holders =
                         rovers(&sim).filter(|&id| id == 0 || committed(&sim, id, run).is_some());
                     assert!(holders.count() >= sim.fleet().quorum(), "{seed}");
