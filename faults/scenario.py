@@ -91,7 +91,7 @@ def is_fragile(station: int) -> bool:
 
 def draw_faults(scenario: Scenario, share: float, draw: random.Random) -> Iterator[Fault]:
     """Crashes and pauses of a share of the stations, lost disks, and cuts across the mesh. On a
-    fence, the relays at its centre also die in turn in mid-run, and once they all lose power."""
+    fence, a relay at its centre also dies in every run, and once they all lose power."""
     end = scenario.runs - SETTLING_RUNS
     for station in scenario.first_places:
         loses_disks = is_fragile(station) and station in scenario.rovers
@@ -107,7 +107,7 @@ def draw_faults(scenario: Scenario, share: float, draw: random.Random) -> Iterat
         at = run + draw.random()
         stations = sorted(places, key=places.__getitem__)[:side]
         yield Fault(at, min(at + draw.random(), end), "cut", stations)
-    for run, relay in zip(range(1, end, 3), cycle(scenario.centre()), strict=False):
+    for run, relay in zip(range(1, end), cycle(scenario.centre()), strict=False):
         yield Fault(run + draw.random(), run + 1, "crash", [relay])
     if relays := sorted(scenario.fence - set(scenario.rovers)):
         yield Fault(end // 2 + 0.9, end // 2 + 1, "crash", relays)
