@@ -14,8 +14,9 @@ from .record import quorum_of
 from .scenario import Scenario
 
 # A machine that is cut off from the channel hears no clock, as if it were paused.
-KINDS = {"power": "crash", "partition": "pause", "slow-disk": "disk", "full-disk": "disk"}
-NO_EPOCH: Line = {"epoch": 0, "first_run": math.inf, "retired": []}
+KINDS = {"power": "crash", "partition": "pause", "freeze": "pause"}
+KINDS |= {"slow-disk": "disk", "full-disk": "disk"}
+FIRST_EPOCH: Line = {"epoch": 0, "retired": []}
 # How long a connection to a machine that has vanished stays open.
 NOTICE_S = 15
 # What only `verify` reads.
@@ -75,12 +76,12 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
     for note in (it for path in records.rglob("notes.jsonl") for it in log.read(path)):
         lines += [note | {"station": it} for host in note["hosts"] for it in stations_of[host]]
     timeline, roster = Timeline(air, skew), len(scenario.first_places)
-    epoch = next((it for it in lines if it["type"] == "epoch"), NO_EPOCH)
+    epochs = [it for it in lines if it["type"] == "epoch"]
     # A retired rover is silent for good.
-    since = timeline.span(min(epoch["first_run"], timeline.runs) - 1)[1] - 2 * skew
-    lines += [
-        {"t": since, "type": "fault", "kind": "retired", "station": it} for it in epoch["retired"]
-    ]
+    for epoch in epochs:
+        since = timeline.span(min(epoch["first_run"], timeline.runs) - 1)[1] - 2 * skew
+        retired = set(epoch["retired"]) - set(epoch_of(epoch["first_run"] - 1, epochs)["retired"])
+        lines += [{"t": since, "type": "fault", "kind": "retired", "station": it} for it in retired]
     lines.sort(key=lambda line: float(line["t"]))
     faults = list(fault_spans(lines))
 
@@ -92,26 +93,22 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
             line["type"] = "unanswered-fate"
         for it in translate(line, timeline):
             # The judges know one roster, in which a retired rover is excluded.
-            if "excluded" in it and it["run"] >= epoch["first_run"]:
-                it["excluded"] = sorted(it["excluded"] + epoch["retired"])
+            if "excluded" in it:
+                it["excluded"] = sorted(it["excluded"] + epoch_of(it["run"], epochs)["retired"])
             if "at" in it:
                 events.append(it | {"after": len(history)})
             else:
                 history.append(it)
     end = {"after": len(history), "at": timeline.latest(math.inf)}
-    # A station that missed the announcement is on its own schedule until it has heard.
-    late = [it for it in lines if it["type"] == "status" and not knows(it, epoch)]
+    statuses = [it for it in lines if it["type"] == "status"]
     on_apertures = any(it["schedule"] == "apertures" for it in lines if it["type"] == "host")
     longest_link = scenario.longest_link if on_apertures else 1
     for run in sorted(timeline.of_run.keys() - {-1}):
-        quorum = quorum_of(
-            len(scenario.rovers) - len(epoch["retired"]) * (run >= epoch["first_run"])
-        )
-        unaware = set()
-        if run >= epoch["first_run"]:
-            unaware = {
-                it["station"] for it in late if it["t"] > timeline.span(run - 1)[1] - 2 * skew
-            }
+        epoch = epoch_of(run, epochs)
+        quorum = quorum_of(len(scenario.rovers) - len(epoch["retired"]))
+        # A station that missed the announcement is on its own schedule until it has heard.
+        late = (it for it in statuses if not knows(it, epoch))
+        unaware = {it["station"] for it in late if it["t"] > timeline.span(run - 1)[1] - 2 * skew}
         steady = steady_in(run, timeline, air, faults, set(scenario.first_places) - unaware)
         cut = {s for it in air if it["type"] == "cut" and it["run"] == run for s in it["stations"]}
         about = end | {"run": run}
@@ -195,6 +192,11 @@ def fault_spans(lines: list[Line]) -> Iterator[Line]:
 
 def during(faults: list[Line], span: tuple[float, float]) -> list[Line]:
     return [it for it in faults if it["t"] < span[1] and it["until"] > span[0]]
+
+
+def epoch_of(run: int, epochs: list[Line]) -> Line:
+    begun = (it for it in epochs if it["first_run"] <= run)
+    return max(begun, key=lambda it: int(it["epoch"]), default=FIRST_EPOCH)
 
 
 def knows(status: Line, epoch: Line) -> bool:

@@ -89,11 +89,14 @@ def judge_repeats(record: Record, verdict: Verdict) -> None:
 
 def judge_epoch(record: Record, rovers: dict[int, Rover], verdict: Verdict) -> None:
     """Every station that stays takes the new keys from the air, and a retired one gets nothing."""
-    for epoch in (it for it in record.events if it["type"] == "epoch"):
+    epochs = [it for it in record.events if it["type"] == "epoch"]
+    for epoch in epochs:
         first = epoch["first_run"]
+        later = [it for it in epochs if it["epoch"] >= epoch["epoch"]]
         last = {it["station"]: it for it in record.events if it["type"] == "status"}
         for station in (rovers.keys() | last.keys()) - set(epoch["retired"]):
-            has_changed = last[station]["epoch"] == epoch["epoch"]
+            due = max(it["epoch"] for it in later if station not in it["retired"])
+            has_changed = last[station]["epoch"] == due
             verdict.figures["stations in the new epoch"] += has_changed
             verdict.require(has_changed, "epoch", station, first, "never took the new keys")
         for it in record.history + record.events:
