@@ -82,7 +82,7 @@ The phase has time for two thirds of the entries through one relay. Camps at ran
 
 10,000 rovers lost three runs in four, with nearly every vote cast. We guessed at too few seats, and then that the windows of the set needed a schedule.
 With a schedule every run was lost. The cause was that votes from nearer the centre counted as news, so relays passed them outward and had no turns
-left. With that mended, sending the window with the most news beat the schedule too: 263 stations knew of the quorum when the phase ended, against 214.
+left. With that mended, sending the window with the most news beat the schedule too: about 270 stations knew of the quorum when the phase ended, against 215.
 
 ## Toward 0.3 s
 
