@@ -25,7 +25,7 @@ For the reasons behind today's design, read [a fence that relays](a-fence-that-r
 | [One motion on the fence](one-motion-on-the-fence.md) | The entries name a committee, and its majority endorses | Stands |
 | [Sizing the phases](sizing-the-phases.md) | Contests and polls, sums chosen by gaps, and 0.47 s of air | Stands |
 | [The first census on cells](first-census-on-cells.md) | The first commit that did the whole job | Record |
-| [A listener that falls silent](a-listener-that-falls-silent.md) | A rover contends again after two missing echoes | Stands |
+| [A listener that falls silent](a-listener-that-falls-silent.md) | A rover seeks a second seat in quiet cells, and contends again after two missing echoes | Stands |
 | [Cells under shadowing](cells-under-shadowing.md) | What rough terrain would take | Record. Nothing is built |
 | [Choosing a radio](choosing-a-radio.md) | `plan` recommends by a season's energy | Stands |
 

@@ -24,3 +24,17 @@ The seeds are `generate canyon --stations 44 --runs 400 --moves 1` with `python3
 The camps are the example `phases` with `--seed 1000 --rovers 200 --km 7.5 --fleets 12 --runs 12 --camps 40 --loss 0.1`.
 
 A listener that dies in the last blocks of the entries, or in the parcels, still takes its entries with it.
+
+## A second seat after all
+
+That gap showed as soon as the fault test killed a relay at the centre in every run: one play had 375 of 379 members, and failed. So a rover now
+also seeks a second seat, but only until it hears of a cell that has given out more than 8. The phase is sized for camps, and a quiet cell has time to spare.
+It never contends in a cell where it has a seat, so a camp with one cell pays nothing.
+
+| `phases --seed 1000` | One seat, 1,000 runs | Two where quiet, 240 runs |
+|---|---|---|
+| Members, with 5% and the root failing in mid-run | 99.59%, with one run lost | 99.92% |
+| A rover sends for | 1.8 ms | 2.6 ms |
+| Echoed, in camps with 10% loss | 98.94% | 98.94% |
+
+The air time is unchanged. The first rule stays for crowded cells.

@@ -59,7 +59,7 @@ pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Ground, GroundError,
     GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited, advised_cover_backoff,
 };
-pub use schedule::cells::cues::{Cues, Gate, Seat};
+pub use schedule::cells::cues::{Cues, Gate, QUIET_SEATS, Seat};
 pub use schedule::plan::Plan;
 pub use schedule::radio_use::{FleetUse, RadioUse};
 pub use schedule::{FleetPlanner, Planner, aloha_share};

@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 use std::iter::successors;
 
-use quiet_mesh_core::{CellSlot, Cues, Gate, PhaseKind, Place, Role, Run, Slot, StationId};
+use quiet_mesh_core::{
+    CellSlot, Cues, Gate, PhaseKind, Place, QUIET_SEATS, Role, Run, Slot, StationId,
+};
 use quiet_mesh_scenario::{Fault, FaultKind};
 use rand::prelude::*;
 use rand_distr::Exp1;
@@ -108,7 +110,7 @@ impl<'a> CellRun<'a> {
             .flat_map(|id| visits(cells, trial, id, run))
             .collect();
         let mut seats = vec![Vec::new(); cells.map.fence().relays.len()];
-        let mut is_echoed = vec![false; cells.relays.len()];
+        let mut is_content = vec![false; cells.relays.len()];
         let mut voices = Vec::new();
         for roll_call in 0..cells.roll_calls.len() {
             let mut all = open(cells, subject, &lives, &visits, roll_call, seats);
@@ -116,9 +118,9 @@ impl<'a> CellRun<'a> {
                 let is_shared = subject.conditions.control == Some(Control::SharedLevel);
                 let shared_levels = is_shared.then(|| rng.random());
                 for cell in all.iter_mut().filter(|it| !it.voices.is_empty()) {
-                    cell.play(cells, opening, &lives, &is_echoed, shared_levels, rng);
+                    cell.play(cells, opening, &lives, &is_content, shared_levels, rng);
                 }
-                (all.iter().flat_map(|it| &it.seats)).for_each(|&id| is_echoed[id] = true);
+                is_content = content(&all, cells.relays.len());
             }
             voices.extend(all.iter_mut().flat_map(|it| it.voices.drain(..)));
             seats = all.into_iter().map(|it| it.seats).collect();
@@ -203,6 +205,19 @@ fn visits(cells: &Cells, trial: &Trial, rover: usize, run: Run) -> impl Iterator
     })
 }
 
+/// Whether each station has all the seats that it seeks.
+fn content(all: &[Cell], stations: usize) -> Vec<bool> {
+    let mut lacking = vec![2; stations];
+    for cell in all.iter().filter(|it| it.seats.len() > QUIET_SEATS) {
+        cell.voices
+            .iter()
+            .skip(1)
+            .for_each(|it| lacking[it.station] = 1);
+    }
+    (all.iter().flat_map(|it| &it.seats)).for_each(|&id| lacking[id] -= 1);
+    lacking.into_iter().map(|it: i32| it <= 0).collect()
+}
+
 /// Each relay's cell after a roll call, with the rovers that the gate lets in.
 fn open(
     cells: &Cells,
@@ -263,7 +278,7 @@ impl Cell {
         cells: &Cells,
         opening: &Opening,
         lives: &Lives,
-        is_echoed: &[bool],
+        is_content: &[bool],
         shared_levels: Option<u64>,
         rng: &mut SmallRng,
     ) {
@@ -273,7 +288,9 @@ impl Cell {
         let seed = shared_levels.map_or_else(|| rng.random(), |it: u64| it ^ colour as u64);
         let mut levels = SmallRng::seed_from_u64(seed);
         let is_voting = opening.block.kind == PhaseKind::Votes;
-        let takes_part = |it: &&mut Voice| is_voting || !is_echoed[it.station];
+        let takes_part = |it: &&mut Voice| {
+            is_voting || !(is_content[it.station] || self.seats.contains(&it.station))
+        };
         let mut voices: Vec<&mut Voice> = self.voices.iter_mut().filter(takes_part).collect();
         let (mut listener_half, mut speakers) = (0, Vec::new());
         for &beat in &opening.beats[colour] {

@@ -171,7 +171,7 @@ impl Round {
             salt: self.station.salt,
             contends: self.block.kind == PhaseKind::Entries
                 && self.request.is_some()
-                && !self.seats.is_seated(self.block.index),
+                && self.seats.seeks_one(self.block.index),
             listens: self.listens(self.block.kind, library),
             ..Cues::default()
         };

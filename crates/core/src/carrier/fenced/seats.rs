@@ -5,6 +5,7 @@
 
 use alloc::vec::Vec;
 
+use crate::QUIET_SEATS;
 use crate::book::Entry;
 use crate::fleet::lengths::frames::SEAT_BITS;
 use crate::{Run, Seat, StationId};
@@ -118,15 +119,20 @@ pub(super) struct Seats {
     pub has_heard_clone: bool,
     /// The last block with an echo from the listener of any of its seats.
     last_echo: Option<u64>,
+    /// Whether some cell in reach has given out many seats.
+    is_crowded: bool,
 }
 
 impl Seats {
-    /// Whether a listener that has the rover's entry still seems to be up as `block` begins.
-    pub fn is_seated(&self, block: u64) -> bool {
-        self.last_echo.is_some_and(|it| block <= it + MISSED_ECHOES)
+    /// Whether the rover offers its entry in `block`. A listener may fail before it passes an entry on,
+    /// so the rover seeks a second where there is time to spare, and another if its own fall silent.
+    pub fn seeks_one(&self, block: u64) -> bool {
+        let has_listener = self.last_echo.is_some_and(|it| block <= it + MISSED_ECHOES);
+        !has_listener || (self.seats.len() < 2 && !self.is_crowded)
     }
 
     pub fn hear(&mut self, own: Sign, block: u64, listener: usize, echo: &Echo) {
+        self.is_crowded |= echo.seated.iter().any(|it| it.1 >= QUIET_SEATS);
         for &(sign, number) in echo.seated.iter().filter(|it| it.0.id == own.id) {
             if sign != own {
                 self.has_heard_clone = true;

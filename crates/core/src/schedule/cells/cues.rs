@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FenceMap, Place};
 
+/// A cell that has given out more seats is crowded, and nobody near it seeks a second.
+pub const QUIET_SEATS: usize = 8;
+
 /// All of what a rover has heard that bears on one block's plan.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cues {
@@ -17,7 +20,7 @@ pub struct Cues {
     pub up: Vec<usize>,
     /// Those of them that the rover heard itself, ascending.
     pub heard: Vec<usize>,
-    /// Whether it has an entry that no listener has echoed.
+    /// Whether it offers its entry, in each cell where it has no seat.
     pub contends: bool,
     /// The seats in which it has something to say in this block.
     pub seats: Vec<Seat>,

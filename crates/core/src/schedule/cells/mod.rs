@@ -106,7 +106,9 @@ impl CellSchedule {
             };
             let mut seats = cues.seats.iter().filter(|it| it.listener == *listener);
             let speaks = match slot {
-                CellSlot::Contest { round } => cues.contends && coins[round] < levels[round],
+                CellSlot::Contest { round } => {
+                    cues.contends && seats.next().is_none() && coins[round] < levels[round]
+                }
                 CellSlot::Poll { pair, .. } => seats.any(|seat| match draft.block.kind {
                     PhaseKind::Parcels => seat.has_parcels,
                     _ => seat.number == pair,
