@@ -179,3 +179,23 @@ fn a_link_that_apertures_cannot_carry_is_marked() {
     let map = fs::read_to_string(folder.join("map.svg")).unwrap();
     assert!(map.contains("link too long") && map.contains("narrowest cut\n"));
 }
+
+#[test]
+fn relays_take_no_room_for_state() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    let room = |fence: &str| {
+        printed(
+            folder,
+            &format!("generate canyon --stations 20 --fence {fence} --out {fence}"),
+        );
+        let plan = json(
+            folder,
+            &format!("plan {fence} --algorithms census,sites --runs 0"),
+        );
+        plan["class"]["state_bytes"].as_u64().unwrap()
+    };
+    let alone = room("none");
+    assert!(alone > 0);
+    assert_eq!(room("sides"), alone);
+}

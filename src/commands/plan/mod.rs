@@ -117,6 +117,8 @@ impl PlanOptions {
             },
         )?;
         progress.finish_and_clear();
+        // Only now does the class know which stations are relays, and need no room for state.
+        scenario.class.fit(&*algorithm);
         if self.refit || !self.scenario.is_dir() {
             scenario.class = covering_class(&scenario);
         }
