@@ -139,5 +139,6 @@ These apply to a fleet with no fence.
 | [What the checks of 0.1.2 found](what-the-checks-of-0.1.2-found.md) | The figures of that release | Record |
 | [Checking a release from outside](checking-a-release-from-outside.md) | The check of 0.1.3 | Record |
 | [A trial from the docs](a-trial-from-the-docs.md) | The check of 0.2.0 as an operator meets it; a relay that is alone falls silent | Stands |
+| [Checking 0.2.0 from outside](checking-0.2.0-from-outside.md) | The fence over eight machines, and the fault tests that had been changed | Record |
 | [The first census](first-census.md) | The plainest design that did the whole job | Record |
 | [The first census on apertures](first-census-on-apertures.md) | The same, with rovers that drive | Record |
