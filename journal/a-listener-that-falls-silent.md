@@ -31,10 +31,11 @@ That gap showed as soon as the fault test killed a relay at the centre in every 
 also seeks a second seat, but only until it hears of a cell that has given out more than 8. The phase is sized for camps, and a quiet cell has time to spare.
 It never contends in a cell where it has a seat, so a camp with one cell pays nothing.
 
-| `phases --seed 1000` | One seat, 1,000 runs | Two where quiet, 240 runs |
+| `phases --seed 1000`, 1,000 runs | One seat | Two where quiet |
 |---|---|---|
-| Members, with 5% and the root failing in mid-run | 99.59%, with one run lost | 99.92% |
-| A rover sends for | 1.8 ms | 2.6 ms |
+| Members, with 5% and the root failing in mid-run | 99.59% | 99.82% |
+| A rover sends for | 1.8 ms | 2.7 ms |
 | Echoed, in camps with 10% loss | 98.94% | 98.94% |
+| Commits in camps, with no loss | 99.60% | 99.54%: one more run had too few votes |
 
 The air time is unchanged. The first rule stays for crowded cells.
