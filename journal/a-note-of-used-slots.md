@@ -50,7 +50,7 @@ on the radio's thread; sit out two runs; give back sealed slots at a hold; forge
 
 ## What is left
 
-- [The cases that remain](../docs/stations.md#used-slots). A whole old folder under an old clock cannot be closed
+- A whole old folder under an old clock cannot be closed
   on the station. A stalled note and unsynced keys could be, by the third option, at its price.
 - A station that reboots between its first start and run 0 sits that run out, and so recovers a run later.
 - The channel lists a station that sits out as attached. A checker that takes relays from that list owes progress

@@ -27,8 +27,8 @@ const RETUNE_PAUSE: Duration = Duration::from_millis(200);
 pub(super) struct Air<'a> {
     shared: &'a Shared,
     errands: Errands<'a>,
-    /// Wakes the thread that notes the used slots, and takes the gate into a new epoch.
-    note_bell: SyncSender<()>,
+    /// Wakes the thread that takes the gate into a new epoch.
+    epoch_bell: SyncSender<()>,
     /// The epoch that the radio was opened for. It is the next one for a station that slept through
     /// the changeover, which only listens for the time that tells it so.
     tuned: Arc<Identity>,
@@ -43,12 +43,12 @@ pub(super) struct Air<'a> {
 }
 
 impl<'a> Air<'a> {
-    pub fn new(shared: &'a Shared, errands: Errands<'a>, note_bell: SyncSender<()>) -> Self {
+    pub fn new(shared: &'a Shared, errands: Errands<'a>, epoch_bell: SyncSender<()>) -> Self {
         let tuned = shared.gate().identity.clone();
         Air {
             shared,
             errands,
-            note_bell,
+            epoch_bell,
             tuned,
             reading: None,
             questions: Vec::new(),
@@ -147,11 +147,11 @@ impl<'a> Air<'a> {
         }
     }
 
-    /// Acts on the gate, and then has any new alarm shown and the used slots noted.
+    /// Acts on the gate, and then has any new alarm shown, and any new epoch entered.
     fn with_gate<T>(&mut self, act: impl FnOnce(&Self, &mut Gate) -> T) -> T {
         let mut gate = self.shared.gate();
         let result = act(self, &mut gate);
-        let (silence, is_unnoted) = (gate.silence(), gate.used.is_unnoted());
+        let silence = gate.silence();
         let has_ended = gate.begun_epoch().is_some();
         drop(gate);
         if replace(&mut self.silence, silence) != silence {
@@ -160,11 +160,9 @@ impl<'a> Air<'a> {
                 state.tell(Notice::Changed);
             });
         }
-        if is_unnoted && self.errands.clock_waits {
-            self.shared.note_used_slots();
-        } else if is_unnoted || has_ended && !self.errands.clock_waits {
+        if has_ended && !self.errands.clock_waits {
             // A ring that is not answered yet serves for this one too.
-            let _ = self.note_bell.try_send(());
+            let _ = self.epoch_bell.try_send(());
         }
         result
     }
@@ -210,10 +208,7 @@ impl Host for Air<'_> {
     }
 
     fn settle(&mut self) {
-        match self.errands.clock_waits {
-            true => self.with_gate(|_, gate| gate.used.settle()),
-            false => self.errands.flush(),
-        }
+        self.errands.flush();
     }
 
     fn lose_time(&mut self) {

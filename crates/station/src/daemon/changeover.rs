@@ -98,7 +98,6 @@ pub(super) fn move_gate_if_due(folder: &Folder, shared: &Shared) -> Result<()> {
 }
 
 fn move_gate(shared: &Shared, next: &Arc<Identity>, keys: &Keys, last_run: Option<Run>) {
-    let _turn = shared.noting();
     if shared.gate().identity.fleet.epoch() < next.fleet.epoch() {
         let latest = last_run.map_or(next.begins(), |run| next.deadline(run));
         let gate = Gate::open(next.clone(), keys, latest, true);

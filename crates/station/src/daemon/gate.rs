@@ -10,7 +10,6 @@ use quiet_mesh_radio::{Fix, Planning};
 
 use super::solitude::Solitude;
 use super::timekeeper::{BadReading, Pace, Timekeeper};
-use super::used_slots::UsedSlots;
 use crate::fleet::Identity;
 
 /// Why a station whose radio has a clock is off the air.
@@ -21,8 +20,7 @@ pub(crate) enum Silence {
     #[error("the station is silent until epoch {0} begins, with run {1}")]
     Early(u32, Run),
     #[error(
-        "the station is silent until run {0} ends: after a reboot, or without a current note of \
-         used slots, it cannot tell which of that run's it has used"
+        "the relay is silent until run {0} ends, since it may have played part of it before it restarted"
     )]
     SitsOut(Run),
     #[error("the station is silent, and keeps its inputs: it has no fix")]
@@ -64,7 +62,9 @@ pub(super) struct Gate {
     /// The first run of an announced epoch that the station is not part of.
     pub shut_out_from: Option<Run>,
     pub clock: Timekeeper,
-    pub used: UsedSlots,
+    /// The run that a relay may have played in part before it restarted. If its clock has stepped
+    /// back, its draws would sound again with no rover beside them, and show where rovers had spoken.
+    sits_out: Option<Run>,
     /// The schedule's keys alone, moved forward with the clock.
     keys: Keys,
     planner: Planner,
@@ -78,15 +78,16 @@ impl Gate {
     /// `latest` is the latest time on the station's disk. A station that `is_entering` the epoch
     /// has used none of its slots.
     pub fn open(identity: Arc<Identity>, keys: &Keys, latest: Time, is_entering: bool) -> Self {
-        let used = UsedSlots::open(&identity, keys.run(), is_entering);
-        let latest = within_run(&identity, latest.max(used.seen()));
+        identity.mark_entered();
+        let latest = within_run(&identity, latest);
+        let is_relay = planning(&identity) == Planning::Pledged;
         Gate {
             clock: Timekeeper::new(*identity.fleet.timing(), latest),
             planner: planner(&identity),
             identity,
             next: None,
             shut_out_from: None,
-            used,
+            sits_out: (is_relay && !is_entering).then(|| keys.run()),
             keys: keys.without_seal(),
             planned_run: None,
             bad_reading: None,
@@ -101,8 +102,9 @@ impl Gate {
         self.bad_reading = (self.clock.read(now, self.keys.run(), pace)).err();
         if self.is_in_epoch() {
             self.keys.advance_to(now.run().unwrap_or(0));
-            self.used.follow(now, clock_waits);
         }
+        // Such a clock is the stand-in's, which must play as the simulator does.
+        self.sits_out.take_if(|_| clock_waits);
         self.bad_reading.is_none()
     }
 
@@ -136,7 +138,7 @@ impl Gate {
         let first = first.unwrap_or(block);
         let plays = self.clock.may_plan(run, first)
             && self.identity.card.roster.lost_cover().is_none()
-            && self.used.may_plan(run, first)
+            && self.sits_out != Some(run)
             && run >= self.identity.first_run()
             && self.shut_out_from.is_none_or(|first| run < first)
             && self.next.as_ref().is_none_or(|next| run < next.first_run());
@@ -160,7 +162,7 @@ impl Gate {
 
     /// Whether the frame for `slot` may be sealed, or must be filler.
     pub fn may_seal(&mut self, slot: Slot) -> bool {
-        self.is_in_epoch() && self.clock.take_slot(slot) && self.used.may_seal(slot)
+        self.is_in_epoch() && self.clock.take_slot(slot)
     }
 
     pub fn silence(&self) -> Option<Silence> {
@@ -173,7 +175,8 @@ impl Gate {
         let early = Silence::Early(self.identity.fleet.epoch(), self.identity.first_run());
         let early = (now < self.identity.begins()).then_some(early);
         let alone = self.solitude.is_alone.then_some(Silence::Alone);
-        (early.or(self.used.sits_out(now).map(Silence::SitsOut))).or(self.bad_fix.or(alone))
+        let sits_out = (self.sits_out).filter(|&run| now < self.identity.deadline(run));
+        (early.or(sits_out.map(Silence::SitsOut))).or(self.bad_fix.or(alone))
     }
 
     /// The next epoch, once this one has ended.

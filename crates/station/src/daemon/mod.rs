@@ -12,11 +12,9 @@ pub(crate) mod hearing;
 mod last_run;
 mod saves;
 mod shared;
-mod slot_note;
 mod solitude;
 mod state;
 mod timekeeper;
-mod used_slots;
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -147,12 +145,11 @@ impl Daemon {
         thread::scope(|scope| {
             let named = |name: &str| thread::Builder::new().name(name.into());
             let stop_on_leaving = shared.stop_on_drop();
-            // The note has a thread to itself, or it would fall behind during each slow sync.
-            let (note_bell, rings) = mpsc::sync_channel(1);
-            let note = named("note").spawn_scoped(scope, || {
+            // A thread to itself, or a slow sync would hold the schedule in an epoch that has ended.
+            let (epoch_bell, rings) = mpsc::sync_channel(1);
+            let epoch = named("epoch").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();
                 for () in rings {
-                    shared.note_used_slots();
                     // The change of epoch will meet the same fault, and report it.
                     let _ = changeover::move_gate_if_due(folder, shared);
                 }
@@ -166,7 +163,7 @@ impl Daemon {
             })?;
             let air = named("radio").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();
-                Air::new(shared, errands, note_bell).serve(&mut *self.driver, &mut self.air_poll)
+                Air::new(shared, errands, epoch_bell).serve(&mut *self.driver, &mut self.air_poll)
             })?;
             let disk = named("disk").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();
@@ -180,7 +177,7 @@ impl Daemon {
             self.server.serve();
             drop(stop_on_leaving);
             let panicked = |_| Err(anyhow!("a thread of the station panicked"));
-            let ended = [air, protocol, disk, saves, note]
+            let ended = [air, protocol, disk, saves, epoch]
                 .map(|thread| thread.join().unwrap_or_else(panicked));
             ended.into_iter().collect()
         })

@@ -17,8 +17,6 @@ pub(crate) struct Shared {
     /// Apart from the state, whose holder may be running an algorithm. Whoever needs both takes
     /// the state first.
     gate: Mutex<Gate>,
-    /// Held while the used slots are noted, so that no earlier marks land on later ones.
-    noting: Mutex<()>,
     disk_has_work: Condvar,
     save_is_due: Condvar,
     disk_has_worked: Condvar,
@@ -43,7 +41,6 @@ impl Shared {
             store,
             state: Mutex::new(state),
             gate: Mutex::new(gate),
-            noting: Mutex::new(()),
             disk_has_work: Condvar::new(),
             save_is_due: Condvar::new(),
             disk_has_worked: Condvar::new(),
@@ -122,15 +119,6 @@ impl Shared {
         drop(self.disk_has_worked.wait_while(state, busy));
     }
 
-    /// Brings the note of the used slots up to date. It may wait for the disk.
-    pub(super) fn note_used_slots(&self) {
-        let _turn = self.noting();
-        let unnoted = self.gate().used.take_unnoted();
-        if let Some((note, marks)) = unnoted {
-            note.write(marks, self.store.volume());
-        }
-    }
-
     /// The latest run to have ended. It waits for as long as the radio does not answer.
     pub async fn ask_last_run(&self) -> Option<Run> {
         let (question, answer) = oneshot::channel();
@@ -142,11 +130,6 @@ impl Shared {
 
     pub(super) fn questions(&self) -> MutexGuard<'_, Vec<Question>> {
         self.questions.lock().expect(NO_PANIC)
-    }
-
-    /// Held while the used slots are noted, or the gate is changed for another.
-    pub(super) fn noting(&self) -> MutexGuard<'_, ()> {
-        self.noting.lock().expect(NO_PANIC)
     }
 
     pub(super) fn wake_air(&self) {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use quiet_mesh_core::{Catalog, StationId};
 
 use super::Identity;
-use super::identity::{KEYS, RECIPIENT, USED_SLOTS};
+use super::identity::{ENTERED, KEYS, RECIPIENT};
 use super::install::check_succession;
 use super::key_file::overwrite;
 use crate::Folder;
@@ -133,7 +133,7 @@ pub(crate) fn finish_retiring(folder: &Folder) -> io::Result<()> {
 }
 
 fn is_entered(folder: &Folder, epoch: u32) -> bool {
-    folder.epoch(epoch).join(USED_SLOTS).exists()
+    folder.epoch(epoch).join(ENTERED).exists()
 }
 
 fn lock(folder: &Folder) -> io::Result<File> {

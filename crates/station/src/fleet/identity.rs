@@ -30,8 +30,8 @@ pub(super) const RECIPIENT: &str = "announcement-keys";
 const PLACES: &str = "places";
 pub(super) const SITE: &str = "site.json";
 pub(super) const FENCE: &str = "fence.json";
-/// A station makes it when it enters the epoch.
-pub(crate) const USED_SLOTS: &str = "used-slots";
+/// A station makes it when it enters the epoch. Formats 1 to 5 kept a note in it, which is not read.
+pub(super) const ENTERED: &str = "used-slots";
 
 /// The files that only some identities have.
 const EXTRAS: [&str; 5] = [ANNOUNCEMENT, RECIPIENT, FENCE, PLACES, SITE];
@@ -141,6 +141,11 @@ impl Identity {
             create_private_file(&path.join(name), &content)?;
         }
         Ok(())
+    }
+
+    /// Keeps a later epoch from superseding this one. A disk that cannot take the mark takes no epoch either.
+    pub fn mark_entered(&self) {
+        drop(create_private_file(&self.path.join(ENTERED), &[]));
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -14,7 +14,7 @@ mod succession;
 mod terrain;
 
 pub use epochs::station_of;
-pub(crate) use identity::{Identity, USED_SLOTS};
+pub(crate) use identity::Identity;
 pub use install::{Installed, check_time_to_spread, install_announcement, install_epoch};
 pub(crate) use install::{Outlook, ShutOut, signed_serial};
 pub(crate) use key_file::KeyFile;

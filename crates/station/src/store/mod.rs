@@ -187,10 +187,6 @@ impl RedbStore {
         }
     }
 
-    pub(crate) fn volume(&self) -> &dyn Volume {
-        &*self.volume
-    }
-
     /// A receipt for an input that an older format took, where it takes one to tell the fate.
     pub(crate) fn old_receipt(&self, run: Run, key: &str) -> Result<Option<Receipt>, StoreError> {
         self.read(|table| upgrade::receipt(table, run, key))

@@ -1,6 +1,5 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -16,11 +15,6 @@ pub trait Volume: Send + Sync + 'static {
 
     /// Makes a store that holds `image`, durably, and either whole or not at all.
     fn create(&self, image: &[u8]) -> io::Result<()>;
-
-    /// Writes a station's note of its used slots, which lies on the same disk, with no sync.
-    fn overwrite(&self, note: &File, bytes: &[u8]) -> io::Result<()> {
-        note.write_all_at(bytes, 0)
-    }
 }
 
 /// A store in the file at this path.

@@ -35,18 +35,6 @@ fn a_clock_that_steps_back_means_silence_even_after_a_wipe() {
 }
 
 #[test]
-fn a_restart_does_not_end_the_silence_after_a_step_back_within_a_run() {
-    let mut site = Site::provision(&rovers(3));
-    let (script, block_slots) = (Script::of(&site), site.timing().block_slots);
-    site.start_stations([0]);
-    script.start_block(5, 8, block_slots).unwrap();
-    assert!(script.start_block(5, 6, block_slots).is_none());
-    site.start_stations([0]);
-    assert!(script.start_block(5, 7, block_slots).is_none());
-    assert!(script.start_block(5, 9, block_slots).is_some());
-}
-
-#[test]
 fn a_clock_that_steps_forward_is_followed_unless_it_is_absurd() {
     let mut site = Site::provision(&rovers(3));
     let script = Script::of(&site);
