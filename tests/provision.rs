@@ -6,7 +6,8 @@ use std::fs;
 use std::path::Path;
 
 use common::{assert_refused, json, printed, run};
-use quiet_mesh_core::Catalog;
+use quiet_mesh_core::{Catalog, Timing};
+use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::Roster;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -231,6 +232,34 @@ fn a_new_period_counts_from_the_start_of_its_first_run() {
     assert_eq!(starts_s("a", 900, 7), 5 * 600 + 2 * 60);
     printed(dir, &format!("{line} 4 --out b"));
     assert_eq!(starts_s("b", 900, 4), 4 * 600);
+}
+
+#[test]
+fn runs_on_another_fence_never_overlap_those_of_a_station_that_missed_it() {
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    printed(dir, "generate canyon --stations 40 --out mesh");
+    printed(dir, "provision mesh --out fleet");
+    let air = |out: &str| {
+        let roster = Roster::load(&dir.join(out)).unwrap();
+        let (timing, shift_ns) = (Timing::of(&roster.class), roster.shift_ns);
+        shift_ns..shift_ns + timing.ns_at(timing.slots_per_run) as i64
+    };
+    let line = "provision mesh --first-run 9 --after";
+    printed(dir, &format!("{line} fleet --out same --retire 0"));
+    assert_eq!(air("same"), air("fleet"));
+    let spare = (40..50).find(|relay| {
+        let line = format!("{line} same --out other --retire {relay}");
+        run(dir, &line).status.success()
+    });
+    assert_eq!(air("other").start, air("fleet").end, "{spare:?}");
+
+    let mut scenario = Scenario::load(dir.join("mesh")).unwrap();
+    scenario.class.period_s = 7;
+    scenario.save(dir.join("quick")).unwrap();
+    let line = "provision quick --first-run 9 --after other --out shared";
+    assert_refused(dir, line, "common divisor");
+    printed(dir, &format!("{line} --share-air"));
 }
 
 #[test]

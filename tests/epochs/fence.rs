@@ -109,7 +109,7 @@ fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
         scenario.ground.as_mut().unwrap().lines[0][1].place.x_m = 1_100.0;
         scenario.extend_fence().unwrap();
     });
-    fleet.announce(FIRST_RUN, "");
+    fleet.announce(FIRST_RUN, "--share-air");
     fleet.play_until(1..FIRST_RUN - 1, |_| fleet.lacking() == json!([]));
     fleet.play_through(FIRST_RUN - 1);
     let after = fleet.scenario().stations.len();
@@ -133,7 +133,7 @@ fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
 }
 
 #[test]
-fn a_relay_that_hears_no_other_sends_one_frame_a_run_until_it_does() {
+fn a_relay_that_hears_no_other_says_so_and_keeps_its_slots() {
     let mut fleet = Fleet::fenced(&["census"]);
     let relays = Vec::from_iter(ROVERS..fleet.scenario().stations.len());
     // The only post is in range of the first relay, which for five runs is the only one that is up.
@@ -145,8 +145,8 @@ fn a_relay_that_hears_no_other_sends_one_frame_a_run_until_it_does() {
     fleet.start_station(ROVERS);
     fleet.await_epoch(ROVERS, 0);
     fleet.play_through(4);
-    let frames = [0, 1, 3, 4].map(|run| fleet.tap(run).len());
-    assert!(frames[1] > 10 && frames[2..] == [1, 1], "{frames:?}");
+    let frames = [1, 3, 4].map(|run| fleet.tap(run).len());
+    assert!(frames.iter().all(|&it| it > 10), "{frames:?}");
     assert!((fleet.status(ROVERS)["alarms"].to_string()).contains("hears no other relay"));
 
     // Then all are alone, and find each other.
@@ -163,8 +163,8 @@ fn a_relay_that_hears_no_other_sends_one_frame_a_run_until_it_does() {
         let Place { x_m, y_m } = fleet.scenario().stations[id].place;
         printed(fleet.dir(), &format!("steer air move {id} -- {x_m} {y_m}"));
     }
-    fleet.play_through(11);
-    let result = fleet.result(0, 11);
+    fleet.play_through(10);
+    let result = fleet.result(0, 10);
     assert_eq!(result["relays_down"], json!([]));
     assert_eq!(result["count"], ROVERS);
 }

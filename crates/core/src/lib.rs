@@ -43,6 +43,7 @@ pub use fence::{
     Direction, DownRelay, Fence, FenceCells, FenceError, FenceMap, FenceRelay, FenceShape,
     PATH_LOSS_EXPONENT, Stretch, Upkeep, WeakRelay,
 };
+pub use fleet::calendar::Calendar;
 pub use fleet::class::{Class, RadioRate, ScheduleKind};
 pub use fleet::lengths::gossip::HOPS_PER_RANGE;
 pub use fleet::levels::{ContentionLevel, cell_levels};

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId, Timing};
+use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{
     OperatorFolder, Roster, RosterChanges, Secret, announce, provision, random_secret, sync_tree,
@@ -59,6 +59,9 @@ pub struct Provision {
     /// Go on with no quorum of the old roster. Runs that only the others saved may be undone
     #[arg(long, requires = "after", conflicts_with = "over_the_air")]
     without_old_quorum: bool,
+    /// Let runs overlap the last epoch's if they must. A station that misses this one then exposes cells
+    #[arg(long, requires = "after")]
+    share_air: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -165,6 +168,7 @@ impl Provision {
             change_schedule: self.change_schedule || self.unfenced && is_fenced(last),
             without_old_quorum: self.without_old_quorum,
             new_season: self.new_season,
+            share_air: self.share_air,
             has_committed: self.has_committed,
         })
     }
@@ -193,8 +197,8 @@ impl Provision {
                     "Move each {out}/station-ID to its new hardware ({folders})."
                 ));
             }
-            if Timing::of(&last.class) != Timing::of(&roster.class) {
-                steps.push(format!("The class's timing changes, so a station that has not heard by run {run} needs that command too, with --catch-up."));
+            if roster.is_out_of_step_with(last) {
+                steps.push(format!("The timing or the fence changes, so a station that has not heard by run {run} needs that command too, with --catch-up."));
             }
         }
         if roster.epoch > 1 && !self.has_committed {

@@ -81,11 +81,6 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
         None
     }
 
-    /// The last run in which the station heard a relay's naming or roll call.
-    fn heard_fence_in(&self) -> Option<Run> {
-        None
-    }
-
     /// Whether the station has an announcement to pass on, from the next run on.
     fn ask_for_parcels(&mut self, _has_notice: bool) {}
 

@@ -1,5 +1,6 @@
 //! What all stations of a fleet share, and the timing that follows from its class.
 
+pub(crate) mod calendar;
 pub(crate) mod class;
 pub(crate) mod lengths;
 pub(crate) mod levels;

@@ -188,12 +188,6 @@ impl Node {
         self.active()?.cues()
     }
 
-    /// The last run in which the station heard a relay. That follows from the relays alone, so a
-    /// relay's plans may rest on it.
-    pub fn heard_fence_in(&self) -> Option<Run> {
-        self.carrier.as_ref()?.heard_fence_in()
-    }
-
     /// Says whether the station has an announcement to pass on, for which a rover on cells needs
     /// slots.
     pub fn ask_for_parcels(&mut self, has_notice: bool) {

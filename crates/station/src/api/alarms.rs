@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use quiet_mesh_core::{Role, Stall};
 use quiet_mesh_radio::LinkState;
 
 use crate::daemon::{Shared, State, hearing};
@@ -18,6 +19,7 @@ pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
         (condemned.or(state.saves.error.clone()))
             .map(|error| format!("the station cannot save, so it takes no input: {error}")),
         slow_disk(&state),
+        lone_relay(&state),
         (state.fence.as_ref().is_some_and(|it| it.needs_mending))
             .then(|| "relays are down: `quiet-mesh status` says which to mend first".to_owned()),
         (state.has_lost_store && state.node.status().recovering).then(|| {
@@ -47,6 +49,15 @@ pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
     });
     let alarms = alarms.into_iter().flatten();
     alarms.chain(lost_files).chain(lost_sockets).collect()
+}
+
+fn lone_relay(state: &State) -> Option<String> {
+    let stall = state.node.status().last_run?.stall?;
+    (stall == Stall::NoRollCall && state.identity.role() == Role::Relay).then(|| {
+        "the relay hears no other relay. Either they are down, or it has missed an epoch and may \
+         need `rekey --catch-up`"
+            .to_owned()
+    })
 }
 
 fn slow_disk(state: &State) -> Option<String> {

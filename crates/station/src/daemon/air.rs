@@ -235,11 +235,9 @@ impl Host for Air<'_> {
             Planning::Cued if is_this_run => self.errands.cues(),
             _ => None,
         };
-        let is_asked = self.planning() == Planning::Pledged && !self.shared.gate().has_planned(run);
-        let heard_fence_in = is_asked.then(|| self.errands.heard_fence_in()).flatten();
         let plan = self.with_gate(|air, gate| {
             air.is_tuned_to(&gate.identity)
-                .then(|| gate.plan(run, block, fix, cues.as_ref(), heard_fence_in))?
+                .then(|| gate.plan(run, block, fix, cues.as_ref()))?
         })?;
         if let Some(hears_little) = self.hearing.plan(run, &plan) {
             let doubts_fix = hears_little && self.tuned.site.is_some();

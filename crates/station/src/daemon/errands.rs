@@ -4,7 +4,7 @@ use std::mem::take;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::Duration;
 
-use quiet_mesh_core::{Cues, Run, Slot};
+use quiet_mesh_core::{Cues, Slot};
 
 use super::{Shared, State};
 
@@ -75,11 +75,6 @@ impl<'a> Errands<'a> {
     /// What a rover's next plan follows from, unless its node is out of step or stuck.
     pub fn cues(&mut self) -> Option<Cues> {
         self.ask(|state| state.node.cues().filter(|_| state.in_step))
-    }
-
-    /// The last run in which the node heard a relay, unless it is stuck.
-    pub fn heard_fence_in(&mut self) -> Option<Run> {
-        self.ask(|state| state.node.heard_fence_in())
     }
 
     /// Waits until the node has done all that it was told, unless it is stuck.

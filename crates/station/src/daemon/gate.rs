@@ -1,5 +1,5 @@
 //! All that decides when a station transmits. Of the node it sees only a rover's cues, without
-//! which the rover is silent, as it may be at any moment, and when a relay last heard another.
+//! which the rover is silent, as it may be at any moment.
 
 use std::sync::Arc;
 
@@ -8,7 +8,6 @@ use quiet_mesh_core::{
 };
 use quiet_mesh_radio::{Fix, Planning};
 
-use super::solitude::Solitude;
 use super::timekeeper::{BadReading, Pace, Timekeeper};
 use crate::fleet::Identity;
 
@@ -44,11 +43,6 @@ pub(crate) enum Silence {
     #[error("the relay is silent: its fix is not at its surveyed place")]
     Moved,
     #[error(
-        "the relay sends one frame a run, and listens: it hears no other relay. Either they are \
-         down, or it has missed an epoch and may need `rekey --catch-up`"
-    )]
-    Alone,
-    #[error(
         "the station is silent, and keeps its inputs: its hiding rests on {0}, which this release \
          does not have. Provision a new epoch with a fence, and `rekey` the station"
     )]
@@ -71,7 +65,6 @@ pub(super) struct Gate {
     planned_run: Option<Run>,
     bad_reading: Option<BadReading>,
     bad_fix: Option<Silence>,
-    solitude: Solitude,
 }
 
 impl Gate {
@@ -92,7 +85,6 @@ impl Gate {
             planned_run: None,
             bad_reading: None,
             bad_fix: None,
-            solitude: Solitude::default(),
         }
     }
 
@@ -113,18 +105,12 @@ impl Gate {
         (self.bad_reading, self.bad_fix) = (None, None);
     }
 
-    pub fn has_planned(&self, run: Run) -> bool {
-        self.planned_run == Some(run)
-    }
-
-    /// A relay's first plan of a run needs `heard_fence_in`, as [`Solitude::start_run`] does.
     pub fn plan(
         &mut self,
         run: Run,
         block: u64,
         fix: Option<Fix>,
         cues: Option<&Cues>,
-        heard_fence_in: Option<Run>,
     ) -> Option<Plan> {
         let layout =
             (self.clock.may_plan(run, block)).then(|| self.identity.fleet.timing().block(block))?;
@@ -145,17 +131,12 @@ impl Gate {
         if !plays {
             return None;
         }
-        if !self.has_planned(run) {
+        if self.planned_run != Some(run) {
             self.planner.start_run(&self.keys.schedule_key(run)?);
             self.planned_run = Some(run);
-            if planning == Planning::Pledged {
-                let ended = self.identity.last_run_at(self.clock.latest());
-                self.solitude.start_run(run, ended, heard_fence_in);
-            }
         }
         let mut plan = Plan::default();
         self.planner.plan_cued(block, place.ok(), cues, &mut plan);
-        self.solitude.restrain(&layout, &mut plan);
         let is_awake = plan.transmit.iter().chain(&plan.listen).any(|&it| it != 0);
         (is_awake || planning == Planning::Pledged).then_some(plan)
     }
@@ -174,9 +155,8 @@ impl Gate {
         };
         let early = Silence::Early(self.identity.fleet.epoch(), self.identity.first_run());
         let early = (now < self.identity.begins()).then_some(early);
-        let alone = self.solitude.is_alone.then_some(Silence::Alone);
         let sits_out = (self.sits_out).filter(|&run| now < self.identity.deadline(run));
-        (early.or(sits_out.map(Silence::SitsOut))).or(self.bad_fix.or(alone))
+        (early.or(sits_out.map(Silence::SitsOut))).or(self.bad_fix)
     }
 
     /// The next epoch, once this one has ended.

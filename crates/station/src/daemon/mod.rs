@@ -12,7 +12,6 @@ pub(crate) mod hearing;
 mod last_run;
 mod saves;
 mod shared;
-mod solitude;
 mod state;
 mod timekeeper;
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use quiet_mesh_core::{
-    Catalog, Class, Fence, FenceMap, Fleet, Leaf, OldRoster, Origin, Role, Run, ScheduleKind,
-    Serial, StationId,
+    Calendar, Catalog, Class, Fence, FenceMap, Fleet, Leaf, OldRoster, Origin, Role, Run,
+    ScheduleKind, Serial, StationId,
 };
 use serde::de::{Error, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -13,7 +13,6 @@ use serde_json::{Map, Value};
 
 use super::OperatorFolder;
 use super::identity::FORMAT;
-use super::succession::Calendar;
 
 /// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
 const ISSUED_BITS: u32 = 44;
@@ -39,7 +38,7 @@ pub struct Roster {
     /// The season, from 0.
     #[serde(default)]
     pub season: u32,
-    /// Run `r` starts `r` periods and this long after the fleet's run 0 did. A new period moves it.
+    /// Run `r` starts `r` periods and this long after the fleet's run 0 did. A new timing or fence moves it.
     #[serde(default)]
     pub shift_ns: i64,
     /// The public class.
@@ -75,7 +74,7 @@ pub struct Roster {
     /// If a station may lack this terrain, the ids whose places in the fence it may lack.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) moved: Option<BTreeSet<StationId>>,
-    /// The calendar until this epoch, if it brings a new one.
+    /// The calendar until this epoch, if it brings a new period.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) old_calendar: Option<Calendar>,
     /// Format 2 listed epochs here whose quorums all meet this one's.

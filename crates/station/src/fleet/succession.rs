@@ -3,8 +3,7 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::{Role, ScheduleKind, StationId, Timing, quorum_of};
-use serde::{Deserialize, Serialize};
+use quiet_mesh_core::{Calendar, Role, ScheduleKind, StationId, Timing, quorum_of};
 
 use super::Roster;
 use super::roster::MAX_EPOCH;
@@ -26,13 +25,9 @@ pub struct RosterChanges {
     pub without_old_quorum: bool,
     /// Whether tallies and state start again.
     pub new_season: bool,
-}
-
-/// When runs start: run `r` at `shift_ns + r * period_ns`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Calendar {
-    period_ns: u64,
-    shift_ns: i64,
+    /// Whether the epoch's runs may overlap the last one's, where the periods leave no room. A
+    /// station that misses the epoch then exposes the cells near it.
+    pub share_air: bool,
 }
 
 impl Roster {
@@ -119,12 +114,20 @@ impl Roster {
         Ok(())
     }
 
+    /// Whether a station that has missed this epoch would play other slots than the rest.
+    pub fn is_out_of_step_with(&self, last: &Roster) -> bool {
+        let air = |it: &Roster| (Timing::of(&it.class), it.shift_ns);
+        air(self) != air(last) || self.fence != last.fence
+    }
+
     /// Run numbers come from the clock, so a new period counts from the start of the first run.
     fn keep_time(&mut self, last: &Roster, changes: &RosterChanges) -> Result<()> {
-        let period_ns = |roster: &Roster| -> Result<_> {
+        let timing = |roster: &Roster| -> Result<_> {
             roster.class.validate().context("the class is not valid")?;
-            Ok(Timing::of(&roster.class).period_ns)
+            Ok(Timing::of(&roster.class))
         };
+        let (was, is) = (timing(last)?, timing(self)?);
+        let latest = Calendar::new(&was, last.shift_ns);
         let old = match last.old_calendar.filter(|_| !changes.has_committed) {
             Some(old) if self.first_run <= last.first_run => old,
             Some(_) => bail!(
@@ -132,15 +135,22 @@ impl Roster {
                 last.epoch,
                 last.first_run
             ),
-            None => Calendar {
-                period_ns: period_ns(last)?,
-                shift_ns: last.shift_ns,
-            },
+            None => latest,
         };
-        let change = i128::from(old.period_ns) - i128::from(period_ns(self)?);
-        let shift_ns = i128::from(old.shift_ns) + i128::from(self.first_run) * change;
-        self.shift_ns = (shift_ns.try_into()).context("the first run is centuries away")?;
-        self.old_calendar = (change != 0).then_some(old);
+        let calendar = old.continued(&is, self.first_run);
+        let calendar = calendar.context("the first run is centuries away")?;
+        self.old_calendar = (calendar.shift_ns != old.shift_ns).then_some(old);
+        self.shift_ns = calendar.shift_ns;
+        if (self.fence.is_some() || last.fence.is_some()) && self.is_out_of_step_with(last) {
+            let clear = calendar.clear_of(&[old, latest]);
+            let clear = clear.or(changes.share_air.then_some(calendar)).with_context(|| format!(
+                "this epoch changes the fence or the timing, and its runs cannot keep clear of the last one's, so a station that misses it would show posts the rovers near it. The two periods, {} s and {} s, need a common divisor of at least {:.1} s. Change `period_s`, or say --share-air and see that no station stays on the old epoch",
+                was.period_ns / 1_000_000_000,
+                is.period_ns / 1_000_000_000,
+                was.deadline_seconds() + is.deadline_seconds()
+            ));
+            self.shift_ns = clear?.shift_ns;
+        }
         Ok(())
     }
 

@@ -48,7 +48,6 @@ pub(super) struct Fenced {
     library: Library,
     round: Option<Box<Round>>,
     last_report: Option<RunReport>,
-    heard_fence_in: Option<Run>,
 }
 
 /// What stays the same from run to run.
@@ -150,7 +149,6 @@ impl Fenced {
             station,
             round: None,
             last_report: None,
-            heard_fence_in: None,
         }
     }
 }
@@ -290,11 +288,8 @@ impl Carrier for Fenced {
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        if let Some(round) = &mut self.round
-            && round.hear(slot, frame, &mut self.library).is_some()
-            && matches!(round.block.kind, PhaseKind::Naming | PhaseKind::RollCall)
-        {
-            self.heard_fence_in = Some(round.run);
+        if let Some(round) = &mut self.round {
+            round.hear(slot, frame, &mut self.library);
         }
     }
 
@@ -319,10 +314,6 @@ impl Carrier for Fenced {
 
     fn cues(&self) -> Option<Cues> {
         Some(self.round.as_ref()?.cues(&self.library))
-    }
-
-    fn heard_fence_in(&self) -> Option<Run> {
-        self.heard_fence_in
     }
 
     fn ask_for_parcels(&mut self, has_notice: bool) {

@@ -1,0 +1,107 @@
+//! When an epoch's runs are on the air, and how to keep two epochs' runs apart.
+//!
+//! A post in a hole hears a foreign frame only while nobody in the cell speaks, which shows the
+//! crowd. A station that has missed an epoch cannot know that, so the new epoch keeps out of its way.
+
+use num_integer::gcd;
+use serde::{Deserialize, Serialize};
+
+use crate::{Run, Timing};
+
+/// Run `r` starts at `shift_ns + r * period_ns`, and lasts `run_ns`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Calendar {
+    period_ns: u64,
+    /// When run 0 starts, or would have.
+    pub shift_ns: i64,
+    #[serde(default)]
+    run_ns: u64,
+}
+
+impl Calendar {
+    /// The calendar of an epoch.
+    pub fn new(timing: &Timing, shift_ns: i64) -> Self {
+        Calendar {
+            period_ns: timing.period_ns,
+            shift_ns,
+            run_ns: timing.ns_at(timing.slots_per_run),
+        }
+    }
+
+    /// The calendar of `timing` in which `first_run` starts when it does in this one. None if that
+    /// is centuries away.
+    pub fn continued(&self, timing: &Timing, first_run: Run) -> Option<Self> {
+        let change = i128::from(self.period_ns) - i128::from(timing.period_ns);
+        let shift_ns = i128::from(self.shift_ns) + i128::from(first_run).checked_mul(change)?;
+        Some(Calendar::new(timing, shift_ns.try_into().ok()?))
+    }
+
+    /// This calendar, put off until none of its runs ever overlaps one of the `earlier`, which are
+    /// in order. None if the periods leave no room.
+    pub fn clear_of(mut self, earlier: &[Calendar]) -> Option<Self> {
+        for other in earlier {
+            self.shift_ns = self.shift_ns.checked_add(self.wait_ns(other)?)?;
+        }
+        (earlier.iter().all(|it| self.wait_ns(it) == Some(0))).then_some(self)
+    }
+
+    /// The starts of two calendars' runs come to lie apart by every multiple of their periods'
+    /// common divisor, so both runs must fit in that.
+    fn wait_ns(&self, other: &Calendar) -> Option<i64> {
+        let cycle = gcd(self.period_ns, other.period_ns);
+        let room = cycle.checked_sub(self.run_ns + other.run_ns)?;
+        let other_ends = i128::from(other.shift_ns) + i128::from(other.run_ns);
+        let since = (i128::from(self.shift_ns) - other_ends).rem_euclid(cycle.into()) as u64;
+        Some(if since <= room { 0 } else { cycle - since } as i64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    fn overlap(a: &Calendar, b: &Calendar) -> bool {
+        let runs = |it: Calendar| {
+            let start = move |run: i64| it.shift_ns + run * it.period_ns as i64;
+            (-60..60).map(move |run| (start(run), start(run) + it.run_ns as i64))
+        };
+        runs(*a).any(|a| runs(*b).any(|b| a.0 < b.1 && b.0 < a.1))
+    }
+
+    #[test]
+    fn a_calendar_waits_just_until_it_overlaps_no_earlier_run() {
+        let rng = &mut SmallRng::seed_from_u64(1);
+        let mut draw = || Calendar {
+            period_ns: *[12, 20, 30, 60].choose(rng).unwrap(),
+            shift_ns: rng.random_range(-30..30),
+            run_ns: rng.random_range(1..8),
+        };
+        let (mut moved, mut refused) = (0, 0);
+        for (old, new) in (0..300).map(|_| (draw(), draw())) {
+            let later = |shift_ns| Calendar { shift_ns, ..new };
+            let mut choices = (new.shift_ns..new.shift_ns + 60).map(later);
+            let first_clear = choices.find(|it| !overlap(it, &old));
+            assert_eq!(new.clear_of(&[old]), first_clear, "{old:?} {new:?}");
+            moved += usize::from(first_clear.is_some_and(|it| it != new));
+            refused += usize::from(first_clear.is_none());
+        }
+        assert!(moved > 30 && refused > 30, "{moved} {refused}");
+    }
+
+    #[test]
+    fn an_epoch_is_clear_of_all_those_before_it_until_they_fill_the_period() {
+        let mut epochs = vec![Calendar {
+            period_ns: 100,
+            shift_ns: 0,
+            run_ns: 4,
+        }];
+        for run_ns in [9, 2, 30, 30, 25, 1] {
+            let last = epochs[epochs.len() - 1];
+            let next = Calendar { run_ns, ..last }.clear_of(&[last]).unwrap();
+            assert_eq!(epochs.iter().any(|it| overlap(it, &next)), run_ns == 1);
+            epochs.push(next);
+        }
+    }
+}
