@@ -45,8 +45,9 @@ pub use fence::{
 };
 pub use fleet::calendar::Calendar;
 pub use fleet::class::{Class, RadioRate, ScheduleKind};
+pub use fleet::contest::{Contest, ContestLaw};
 pub use fleet::lengths::gossip::HOPS_PER_RANGE;
-pub use fleet::levels::{ContentionLevel, cell_levels};
+pub use fleet::levels::ContentionLevel;
 pub use fleet::limits::ClassError;
 pub use fleet::past::OldRoster;
 pub use fleet::phase::{Block, Phase, PhaseKind};

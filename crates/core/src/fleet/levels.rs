@@ -7,19 +7,13 @@
 use alloc::vec::Vec;
 use core::f64::consts::PI;
 
-/// One value of the level of an open cell or aperture.
+/// One value of the level of an open aperture.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ContentionLevel {
     /// How often it is drawn.
     pub share: f64,
     /// The probability with which each contender then speaks.
     pub probability: f64,
-}
-
-/// The law of a cell's levels, in a fleet of so many rovers.
-pub fn cell_levels(rovers: usize) -> Vec<ContentionLevel> {
-    // A depot may hold every rover. The law for twice as many is off by under 0.01% for them.
-    law(2 * (rovers + 1))
 }
 
 /// The law for up to about `crowd` contenders.

@@ -2,6 +2,7 @@
 
 pub(crate) mod calendar;
 pub(crate) mod class;
+pub(crate) mod contest;
 pub(crate) mod lengths;
 pub(crate) mod levels;
 pub(crate) mod limits;

@@ -9,18 +9,29 @@ pub(crate) const ROLL_CALL_PERIODS: usize = 4;
 /// The rounds of contention between two echoes.
 pub(crate) const ROUNDS: usize = 16;
 
+/// The rovers of a crowd that speak at the ceiling. With fewer the listener takes their rounds, and
+/// with more they collide.
+const SPEAKERS_AT_CEILING: f64 = 3.5;
+
+/// The ceiling rises as a crowd on one spot dwindles, and `passed` is the share of the entries so far.
+pub(crate) fn ceiling(crowd: usize, passed: f64) -> f64 {
+    let left = crowd as f64 * (1.0 - passed);
+    1.0 - libm::exp(-SPEAKERS_AT_CEILING / (left + SPEAKERS_AT_CEILING))
+}
+
 /// The phases of a run on the fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timetable {
     pub(crate) phases: [Phase; 14],
     pub(crate) period: usize,
     colours: usize,
+    crowd: usize,
 }
 
 /// What a slot is for in the cells that are open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CellSlot {
-    /// Everyone in the cell speaks with one probability.
+    /// Who speaks follows from a [`Contest`](crate::Contest).
     Contest {
         /// Its place in the block.
         round: usize,
@@ -37,11 +48,12 @@ pub enum CellSlot {
 }
 
 impl Timetable {
-    pub(crate) fn new(phases: [Phase; 14], fence: &FenceShape) -> Self {
+    pub(crate) fn new(phases: [Phase; 14], fence: &FenceShape, crowd: usize) -> Self {
         Timetable {
             phases,
             period: fence.period,
             colours: fence.colours,
+            crowd,
         }
     }
 
@@ -69,6 +81,16 @@ impl Timetable {
             _ => Direction::Outward,
         };
         Some((direction, offset % self.period))
+    }
+
+    /// The rounds in each cell of a block of entries, and their [ceiling](crate::ContestLaw).
+    pub fn contests(&self, block: &Block) -> Option<(usize, f64)> {
+        let phase = self
+            .phases
+            .iter()
+            .find(|it| it.kind == PhaseKind::Entries)?;
+        let passed = (block.in_phase as f64 + 0.5) / phase.blocks as f64;
+        (block.kind == phase.kind).then(|| (ROUNDS, ceiling(self.crowd, passed)))
     }
 
     /// The colour that is open at `offset` in a block of cells, and what for.

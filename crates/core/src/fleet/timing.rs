@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use super::lengths::fenced::phases;
+use super::lengths::fenced::timetable;
 use super::lengths::gossip::{APERTURE_LAP_SLOTS, body_len, needed_laps, with_orders};
 use crate::{Block, Class, FenceShape, Phase, PhaseKind, ScheduleKind, Slot, TAG_LEN, Timetable};
 
@@ -56,7 +56,7 @@ impl Timing {
     }
 
     fn phased(class: &Class, fence: &FenceShape) -> Self {
-        let timetable = Timetable::new(phases(class, fence), fence);
+        let timetable = timetable(class, fence);
         let on_air = || timetable.phases.iter().filter(|it| it.frame_len > 0);
         let slots_per_run: Slot = timetable.phases.iter().map(Phase::slots).sum();
         Timing {

@@ -6,9 +6,7 @@ use aes::Aes128;
 use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
 
 use crate::StationId;
-
-/// How many values a 32-bit draw has.
-pub(super) const WORD_VALUES: f64 = (1u64 << 32) as f64;
+pub(super) use crate::fleet::contest::WORD_VALUES;
 
 /// One draw of 128 bits.
 pub(super) type Bits = [u8; 16];
@@ -62,6 +60,15 @@ impl Draws {
         out.clear();
         out.extend((0..count).map(|index| stream.counter(index)));
         self.resolve(out);
+    }
+
+    /// The draws of `stream`, each as four words, without end.
+    pub(super) fn words(&self, stream: Stream) -> impl Iterator<Item = [u32; 4]> {
+        (0..).step_by(8).flat_map(move |first| {
+            let mut bits: [Bits; 8] = core::array::from_fn(|at| stream.counter(first + at));
+            self.resolve(&mut bits);
+            bits.map(|it| core::array::from_fn(|at| u32::from_le_bytes(it.as_chunks().0[at])))
+        })
     }
 
     /// An endless row of numbers in [0, 1).

@@ -9,10 +9,7 @@ mod run;
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{
-    Block, CellSlot, ContentionLevel, FenceMap, PhaseKind, Slot, Timing, cell_levels,
-};
-use rand_distr::weighted::WeightedAliasIndex;
+use quiet_mesh_core::{Block, CellSlot, ContestLaw, FenceMap, PhaseKind, Slot, Timing};
 
 use crate::features::{PARTS, Slots};
 pub(super) use probes::{Spot, prospects, shifted};
@@ -35,9 +32,8 @@ pub(crate) struct Cells {
     pub words: usize,
     /// For each roll call and colour, the slots that follow it.
     pledges: Vec<Vec<Beats>>,
-    /// The law of levels, and for each level the scale of the gaps between those who speak.
-    law: WeightedAliasIndex<f64>,
-    levels: Vec<f64>,
+    law: ContestLaw,
+    rovers: usize,
 }
 
 /// A block in which cells open.
@@ -97,8 +93,6 @@ impl Cells {
                 beats,
             });
         }
-        let law: Vec<ContentionLevel> = cell_levels(rovers);
-        let level = |it: &ContentionLevel| -1.0 / (-it.probability).ln_1p();
         let mut cells = Cells {
             relays: (0..).take(stations).map(|id| map.index_of(id)).collect(),
             words: counts
@@ -106,9 +100,8 @@ impl Cells {
                 .flatten()
                 .max()
                 .map_or(0, |it| it.div_ceil(64)),
-            levels: law.iter().map(level).collect(),
-            law: WeightedAliasIndex::new(law.iter().map(|it| it.share).collect())
-                .expect("shares are positive"),
+            law: ContestLaw::new(rovers),
+            rovers,
             pledges: Vec::new(),
             map,
             timing,

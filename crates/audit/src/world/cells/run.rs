@@ -1,14 +1,13 @@
 //! One run in the cells: who is up, whom the gate lets speak, and in which slots.
 
 use std::borrow::Cow;
-use std::iter::successors;
+use std::iter::repeat_with;
 
 use quiet_mesh_core::{
     CellSlot, Cues, Gate, PhaseKind, Place, QUIET_SEATS, Role, Run, Slot, StationId,
 };
 use quiet_mesh_scenario::{Fault, FaultKind};
 use rand::prelude::*;
-use rand_distr::Exp1;
 
 use super::{Beats, Cells, Opening};
 use crate::features::{ALL_PARTS, Slots};
@@ -295,12 +294,15 @@ impl Cell {
         let (mut listener_half, mut speakers) = (0, Vec::new());
         for &beat in &opening.beats[colour] {
             match beat.kind {
-                // Few speak, so the gaps between them are drawn, and not a coin for each.
                 CellSlot::Contest { .. } => {
-                    let gap = cells.levels[cells.law.sample(&mut levels)];
-                    let mut skip = || (gap * rng.sample::<f64, _>(Exp1)) as usize;
-                    let places = successors(Some(skip()), |at| Some(at + 1 + skip()));
-                    speakers.extend(places.take_while(|&at| at < voices.len()));
+                    let timetable = cells.timing.timetable.as_ref().expect("cells have phases");
+                    let (_, ceiling) = timetable.contests(&opening.block).expect("entries");
+                    let mut draws = repeat_with(|| cells.law.draw(ceiling, levels.random()));
+                    let contest = draws.find_map(|it| it).expect("draws never end");
+                    speakers.extend(contest.listener_speaks().then_some(0));
+                    speakers.extend((1..voices.len()).filter(|&at| {
+                        contest.rover_speaks(voices[at].station % cells.rovers, rng.random())
+                    }));
                 }
                 CellSlot::Poll { pair, half } => {
                     if half == 0 {

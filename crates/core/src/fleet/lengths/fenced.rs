@@ -2,10 +2,9 @@
 
 use super::frames::{self, BARE_LEN, COUNT_HEADER_LEN, NAMING_LEN, PIECE_HEADER_LEN};
 use super::room::bundle_room;
-use crate::fleet::levels::cell_levels;
-use crate::fleet::timetable::{ROLL_CALL_PERIODS, ROUNDS};
+use crate::fleet::timetable::{ROLL_CALL_PERIODS, ROUNDS, ceiling};
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
-use crate::{Class, FenceShape, Phase, PhaseKind, TAG_LEN};
+use crate::{Class, ContestLaw, FenceShape, Phase, PhaseKind, TAG_LEN, Timetable};
 
 /// The shortest piece of a blob. An announcement's symbols need as much.
 const LEAST_PIECE_LEN: usize = 32;
@@ -36,7 +35,7 @@ fn crossing(fence: &FenceShape) -> usize {
     (fence.sweep * 3 / 2).div_ceil(fence.period) + 1
 }
 
-pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
+pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
     let sizes = Sizes {
         class,
         fence,
@@ -66,7 +65,7 @@ pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
     let crowd = (class.max_degree + 1).max(spread_out).min(sizes.rovers);
     // A quorum is enough, so a crowd is polled in full only where it is most of the fleet.
     let seats = (2 * crowd + 3 * crowd * crowd / sizes.rovers) / 5;
-    [
+    let phases = [
         // An input that was acknowledged as the run began must reach the disk first.
         silence(class.save_ms.div_ceil(2)),
         // The name goes on spreading in the roll call.
@@ -87,7 +86,8 @@ pub(crate) fn phases(class: &Class, fence: &FenceShape) -> [Phase; 14] {
         sizes.turns(PhaseKind::Decision, sizes.crossing, BARE_LEN),
         sizes.turns(PhaseKind::Notice, 1, sizes.notice_len()),
         silence(class.save_ms),
-    ]
+    ];
+    Timetable::new(phases, fence, crowd)
 }
 
 impl Sizes<'_> {
@@ -165,8 +165,7 @@ impl Sizes<'_> {
 
     /// Time for a crowd on one spot, and for the last of it to be unlucky.
     fn contest_blocks(&self, crowd: usize) -> usize {
-        let levels = cell_levels(self.rovers);
-        let success: f64 = levels.iter().map(|it| it.share * it.probability).sum();
+        let success = 1.0 / ContestLaw::rounds_a_frame(self.rovers, ceiling(crowd, 0.5));
         let frames = crowd as f64 + 2.0 * libm::sqrt(crowd as f64) + 8.0;
         let cells = CELLS_IN_REACH - (CELLS_IN_REACH - 1.0) * crowd as f64 / self.rovers as f64;
         let blocks = frames / (success * cells * ROUNDS as f64);

@@ -9,9 +9,9 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use self::cues::{Cues, Gate};
-use super::draws::{Bits, Draws, Purpose, Stream, WORD_VALUES};
+use super::draws::{Draws, Purpose, Stream};
 use super::{Schedule, Senses};
-use crate::fleet::levels::cell_levels;
+use crate::fleet::contest::{Contest, ContestLaw};
 use crate::fleet::timetable::{CellSlot, Timetable};
 use crate::{Block, FULL_RANGE, FenceMap, Fleet, PhaseKind, Place, Plan, Role, StationId};
 
@@ -21,8 +21,9 @@ pub(super) struct CellSchedule {
     map: Arc<FenceMap>,
     timetable: Timetable,
     first: StationId,
-    /// For each level, the draws below which it or a lower one is chosen, and a speaker speaks.
-    levels: Vec<(u32, u32)>,
+    law: ContestLaw,
+    /// Each station's place among the roster's rovers.
+    numbers: Vec<usize>,
     /// Whether each station was away from its place when the last roll call began.
     has_moved: Vec<bool>,
 }
@@ -37,15 +38,15 @@ struct Draft<'a> {
 
 impl CellSchedule {
     pub(super) fn new(fleet: &Arc<Fleet>, first: StationId, stations: usize) -> Self {
-        let mut below = 0.0;
-        let levels = cell_levels(fleet.rovers()).into_iter().map(|level| {
-            below += level.share;
-            [below, level.probability]
-                .map(|it| (it * WORD_VALUES) as u32)
-                .into()
+        let is_rover = |id: &usize| fleet.is_rover(*id as StationId);
+        let mut before = (0..first.into()).filter(is_rover).count();
+        let numbers = (first.into()..).take(stations).map(|id| {
+            let next = before + usize::from(is_rover(&id));
+            core::mem::replace(&mut before, next)
         });
         CellSchedule {
-            levels: levels.collect(),
+            numbers: numbers.collect(),
+            law: ContestLaw::new(fleet.rovers()),
             map: fleet.fence().expect("cells need a fence").clone(),
             timetable: fleet.timing().timetable.expect("cells have phases"),
             fleet: fleet.clone(),
@@ -69,9 +70,9 @@ impl CellSchedule {
 
     fn keep_cells(&self, relay: usize, draft: &mut Draft) {
         let (own, call) = (self.map.colour(relay), self.map.call(relay));
-        let draws = own.map(|_| (self.levels_of(relay, draft), draft.coins(0, relay)));
+        let draws = own.map(|_| (self.contests(relay, draft), draft.coins(0, relay)));
         for (offset, colour, slot) in self.timetable.cell_slots(draft.block) {
-            let Some((levels, coins)) = draws.as_ref().filter(|_| own == Some(colour)) else {
+            let Some((contests, coins)) = draws.as_ref().filter(|_| own == Some(colour)) else {
                 if slot != CellSlot::Echo {
                     draft.cover(offset, self.map.cover(relay, colour));
                 }
@@ -79,7 +80,7 @@ impl CellSchedule {
             };
             match slot {
                 CellSlot::Echo => draft.speak(offset, self.map.echo(relay)),
-                CellSlot::Contest { round } if coins[round] < levels[round] => {
+                CellSlot::Contest { round } if contests[round].listener_speaks() => {
                     draft.speak(offset, call);
                 }
                 CellSlot::Poll { pair, half } if coins[pair] % 2 == half => {
@@ -94,21 +95,25 @@ impl CellSchedule {
         if !cues.contends && cues.seats.is_empty() {
             return;
         }
+        let number = self.numbers[usize::from(draft.id - self.first)];
         let mut cells = vec![None; self.map.colours()];
         for (listener, range) in cues.cells(&self.map, fix).unwrap_or_default() {
             let colour = self.map.colour(listener).expect("a listener has a colour");
-            let coins = draft.coins(cues.salt, listener);
-            cells[colour] = Some((listener, range, self.levels_of(listener, draft), coins));
+            let contends = cues.contends && cues.seats.iter().all(|it| it.listener != listener);
+            let rounds = contends.then(|| {
+                let rounds = self.contests(listener, draft).into_iter();
+                let rounds = rounds.zip(draft.coins(cues.salt, listener));
+                Vec::from_iter(rounds.map(|(it, coin)| it.rover_speaks(number, coin)))
+            });
+            cells[colour] = Some((listener, range, rounds));
         }
         for (offset, colour, slot) in self.timetable.cell_slots(draft.block) {
-            let Some((listener, range, levels, coins)) = &cells[colour] else {
+            let Some((listener, range, rounds)) = &cells[colour] else {
                 continue;
             };
             let mut seats = cues.seats.iter().filter(|it| it.listener == *listener);
             let speaks = match slot {
-                CellSlot::Contest { round } => {
-                    cues.contends && seats.next().is_none() && coins[round] < levels[round]
-                }
+                CellSlot::Contest { round } => rounds.as_ref().is_some_and(|it| it[round]),
                 CellSlot::Poll { pair, .. } => seats.any(|seat| match draft.block.kind {
                     PhaseKind::Parcels => seat.has_parcels,
                     _ => seat.number == pair,
@@ -124,15 +129,15 @@ impl CellSchedule {
         }
     }
 
-    /// For each round, the coins below which a speaker of this cell speaks.
-    fn levels_of(&self, listener: usize, draft: &Draft) -> Vec<u32> {
+    /// The block's rounds of contention in one cell.
+    fn contests(&self, listener: usize, draft: &Draft) -> Vec<Contest> {
+        let Some((rounds, ceiling)) = self.timetable.contests(draft.block) else {
+            return Vec::new();
+        };
         let stream = Stream::new(Purpose::Level, draft.block.index, listener as StationId);
-        let mut words = draft.words(stream);
-        for word in &mut words {
-            let level = self.levels.partition_point(|&(below, _)| below <= *word);
-            *word = self.levels[level.min(self.levels.len() - 1)].1;
-        }
-        words
+        let draw = |[words @ .., _]: [u32; 4]| self.law.draw(ceiling, words);
+        let contests = draft.draws.words(stream).filter_map(draw);
+        contests.take(rounds).collect()
     }
 }
 
@@ -210,45 +215,15 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// This station's own coins in one cell.
+    /// This station's own coins in one cell: at least one for each round or pair of the block.
     fn coins(&self, salt: u64, listener: usize) -> Vec<u32> {
-        let position = self.block.index << 16 | listener as u64;
-        self.words(Stream::new(
-            Purpose::Coin,
-            position ^ salt.rotate_left(32),
-            self.id,
-        ))
+        let position = (self.block.index << 16 | listener as u64) ^ salt.rotate_left(32);
+        let words = self
+            .draws
+            .words(Stream::new(Purpose::Coin, position, self.id));
+        words
+            .flatten()
+            .take(self.block.slots as usize / 2)
+            .collect()
     }
-
-    /// At least one word for each round or pair of the block.
-    fn words(&self, stream: Stream) -> Vec<u32> {
-        let mut bits: Vec<Bits> = Vec::new();
-        let count = self.block.slots.div_ceil(4) as usize;
-        self.draws.fill(stream, count, &mut bits);
-        let words = bits.as_flattened().as_chunks().0;
-        words.iter().map(|&it| u32::from_le_bytes(it)).collect()
-    }
-}
-
-#[test]
-fn one_speaker_is_heard_as_often_from_a_depot_as_from_an_empty_cell() {
-    let worst_gap = |levels: &[crate::ContentionLevel], rovers: i32| {
-        let heard = |speakers: i32| {
-            let alone = |p: f64| f64::from(speakers) * p * (1.0 - p).powi(speakers - 1);
-            levels
-                .iter()
-                .map(|it| it.share * alone(it.probability))
-                .sum::<f64>()
-        };
-        (1..=rovers + 1)
-            .map(|it| (heard(it) / heard(1) - 1.0).abs())
-            .fold(0.0, f64::max)
-    };
-    for rovers in [1, 12, 40, 100, 800, 10_000] {
-        assert!(
-            worst_gap(&cell_levels(rovers as usize), rovers) < 1e-4,
-            "{rovers}"
-        );
-    }
-    assert!(worst_gap(&cell_levels(40), 800) > 0.1);
 }
