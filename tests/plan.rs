@@ -20,9 +20,8 @@ fn a_sound_mesh_commits_and_one_without_a_quorum_does_not() {
     );
     assert_eq!(sound["commits"]["member_share"], 1.0);
     assert_eq!(sound["fits_radio"], true);
-    let duty = sound["schedules"][0]["duty"]["transmit_share"]
-        .as_f64()
-        .unwrap();
+    let seconds = |key: &str| sound.pointer(key).unwrap().as_f64().unwrap();
+    let duty = seconds("/run/rover/transmit_seconds") / seconds("/air_seconds");
     assert!((duty - 0.5).abs() < 0.03);
 
     let halved = json(folder, "plan basin --runs 4 --down 1");
@@ -137,7 +136,7 @@ fn positions_alone_lead_to_a_ground_for_rovers_alone() {
     fs::write(settings, format!("longest_link = 0.7\n{text}")).unwrap();
     let compared = json(folder, "plan canyon --runs 1 --schedule apertures");
     let told_apart = |nth: usize| {
-        compared["schedules"][nth]["told_apart"]["random"]
+        compared["fences"][2 + nth]["told_apart"]["random"]
             .as_f64()
             .unwrap()
     };
@@ -198,4 +197,64 @@ fn relays_take_no_room_for_state() {
     let alone = room("none");
     assert!(alone > 0);
     assert_eq!(room("sides"), alone);
+}
+
+/// Plans a canyon, and holds each radio's row to what `simulate` makes of a fleet planned for it.
+fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
+    let folder = &tempdir().unwrap();
+    let folder = folder.path();
+    printed(folder, &format!("generate canyon {canyon} --out canyon"));
+    let options = match canyon.contains("--fence none") {
+        true => "--runs 0 --fence none",
+        false => "--runs 0",
+    };
+    let plan = json(folder, &format!("plan canyon {options}"));
+    for radio in radios {
+        let mut rows = plan["radios"].as_array().unwrap().iter();
+        let row = &rows.find(|it| it["name"] == *radio).unwrap()["cost"];
+        let own = format!("plan canyon {options} --radio {radio} --out {radio}");
+        assert_eq!(&json(folder, &own)["run"], row);
+        let played = json(
+            folder,
+            &format!("simulate {radio} --seed 1 --out {radio}/out"),
+        );
+        assert_eq!(row["air_seconds"], played["air_seconds"], "{radio}");
+        for (told, real) in [(&row["rover"], &played), (&row["relay"], &played["relays"])] {
+            for key in ["transmit_seconds", "listen_seconds"] {
+                let [told, real] = [told, real].map(|it| it[key].as_f64().unwrap_or_default());
+                assert!(
+                    (told - real).abs() <= 0.1 * real,
+                    "{radio}, {key}: {told} for {real}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn each_radio_s_figures_are_those_of_a_fleet_on_that_radio() {
+    assert_radios_as_simulated("--stations 200 --winding", &["802.15.4", "sx1262-sf5"]);
+    assert_radios_as_simulated("--stations 40 --fence none --runs 1", &["lr2021"]);
+}
+
+#[test]
+fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    printed(folder, "generate canyon --stations 60 --out canyon");
+    let plan = |antenna_m| {
+        json(
+            folder,
+            &format!("plan canyon --runs 0 --antenna {antenna_m}"),
+        )
+    };
+    let plans = [2.0, 0.5, 0.2].map(plan);
+    let sent = |role: &str| plans[1]["run"][role]["transmit_seconds"].as_f64().unwrap();
+    assert!(0.0 < sent("rover") && sent("rover") < sent("relay") / 4.0);
+    // It reaches the range under 10 dBm only if its fence asks for no attenuator.
+    let chosen = &json(folder, "plan canyon --runs 0 --radio lr2021")["run"];
+    assert_eq!(chosen["reach"]["attenuator_db"], 0.0);
+    assert_eq!(chosen["relay"]["europe"]["is_kept"], true);
+    let names = plans.map(|it| it["recommended_radio"].clone());
+    assert_eq!(names, ["nrf54l15", "lr2021", "sx1262-sf5"]);
 }

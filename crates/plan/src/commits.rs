@@ -1,23 +1,28 @@
 //! How often the real protocol commits in this scenario while stations are down.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use anyhow::Result;
 use quiet_mesh_core::{Algorithm, Change, FieldKind, Role, Run, StationId, Timing};
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput};
+use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::player::{rehearse, setup};
+use quiet_mesh_sim::{Block, Probe};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use rayon::prelude::*;
 use serde::Serialize;
+
+use crate::PlanQuestions;
+use crate::duty::Duty;
 
 /// The stations times runs that are played unless the user asks for more: twenty runs of 800.
 const USUAL_STATION_RUNS: u64 = 20 * 800;
 /// A run with more slots than this counts as several. One with fewer has busier slots.
 const USUAL_SLOTS: u64 = 1_500_000;
 const USUAL_RUNS: u64 = 100;
+/// Every station keeps a row for every rover, and the runs in play may have this many: about 7 GB.
+const ROWS_AT_ONCE: usize = 100_000_000;
 /// The tallies of a scenario that has no inputs go up to this, as late in a season.
 const SEASON_TALLY: u32 = 1 << 16;
 
@@ -31,70 +36,102 @@ pub struct Commits {
     pub member_share: f64,
 }
 
-#[derive(Default)]
-struct Trial {
-    up: usize,
-    committed: usize,
-    members: usize,
-}
-
 impl Commits {
-    /// How many runs take a few core-minutes at most. A fleet may be too large for even one.
-    pub fn usual_runs(timing: &Timing) -> u64 {
+    /// How many runs take a few core-minutes at most. Rovers alone may be too many for even one.
+    pub fn usual_runs(scenario: &Scenario) -> u64 {
+        let timing = Timing::of(&scenario.class);
         let work = timing.stations as u64 * timing.slots_per_run.max(USUAL_SLOTS);
-        (USUAL_STATION_RUNS * USUAL_SLOTS / work).min(USUAL_RUNS)
+        (USUAL_STATION_RUNS * USUAL_SLOTS / work).clamp(scenario.has_fence().into(), USUAL_RUNS)
     }
 
-    /// Plays `runs` runs, at least one, spread over the scenario's from its last back. Beside its own
-    /// faults, rovers and relays fail for good until a share of each is struck: half before the run,
-    /// the rest in it.
-    pub(crate) fn measure(
-        scenario: &Scenario,
-        algorithm: &Arc<dyn Algorithm>,
-        down_share: f64,
-        runs: u64,
-        seed: u64,
-        played: &(dyn Fn() + Sync),
-    ) -> Result<Self> {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let seeds: Vec<u64> = (0..runs).map(|_| rng.random()).collect();
-        let trial = |(nth, seed): (usize, u64)| {
-            let rng = &mut StdRng::seed_from_u64(seed);
-            let mut one = one_run(
-                scenario,
-                scenario.runs - 1 - nth as u64 * scenario.runs / runs,
-            );
-            if scenario.inputs.is_empty() {
-                one.inputs = late_tallies(scenario, algorithm.as_ref(), rng);
-            }
-            let [up, _] =
-                [Role::Rover, Role::Relay].map(|role| strike(&mut one, role, down_share, rng));
-            let setup = setup(&one, algorithm.clone(), seed)?;
-            let sim = rehearse(one, setup, &mut ())?;
-            let mut trial = Trial {
-                up: up.len(),
-                ..Trial::default()
-            };
-            for id in up {
-                if let Some(decision) = sim.outcome(id, 0)?.and_then(|outcome| outcome.decision) {
-                    trial.committed += 1;
-                    trial.members += usize::from(!decision.excluded.contains(&id));
-                }
-            }
-            played();
-            Ok(trial)
-        };
-        let trials: Vec<Trial> = seeds
-            .into_par_iter()
-            .enumerate()
-            .map(trial)
-            .collect::<Result<_>>()?;
+    pub(crate) fn of(trials: &[Trial]) -> Option<Self> {
         let total = |count: fn(&Trial) -> usize| trials.iter().map(count).sum::<usize>() as f64;
-        Ok(Commits {
+        (!trials.is_empty()).then(|| Commits {
             runs: trials.len(),
             committed: trials.iter().filter(|it| it.committed > 0).count(),
             member_share: total(|it| it.members) / total(|it| it.up).max(1.0),
         })
+    }
+}
+
+/// One run of the real protocol.
+#[derive(Default)]
+pub(crate) struct Trial {
+    up: usize,
+    committed: usize,
+    members: usize,
+    /// By station, and only for the first trial.
+    pub duties: Vec<Duty>,
+}
+
+impl Trial {
+    /// How many runs of a fleet fit in memory together.
+    pub fn at_once(scenario: &Scenario) -> usize {
+        (ROWS_AT_ONCE / scenario.stations.len().pow(2)).max(1)
+    }
+
+    /// Whether a fleet is small enough for a run of each of its options.
+    pub fn is_quick(scenario: &Scenario) -> bool {
+        Self::at_once(scenario) >= quiet_mesh_scenario::RadioProfile::ALL.len()
+    }
+
+    /// Plays the `nth` of `runs` that are spread over the scenario's from its last back. Beside its
+    /// own faults, rovers and relays fail for good until a share of each is struck: half before the
+    /// run, the rest in it. `played` hears the slots of each block.
+    pub fn play(
+        scenario: &Scenario,
+        asked: &PlanQuestions,
+        (nth, runs): (u64, u64),
+        played: &dyn Fn(u64),
+    ) -> Result<Self> {
+        let seed = asked.seed ^ nth.rotate_right(20);
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut one = one_run(scenario, scenario.runs - 1 - nth * scenario.runs / runs);
+        if scenario.inputs.is_empty() {
+            one.inputs = late_tallies(scenario, asked.algorithm.as_ref(), rng);
+        }
+        let [up, _] =
+            [Role::Rover, Role::Relay].map(|role| strike(&mut one, role, asked.down_share, rng));
+        let setup = setup(&one, asked.algorithm.clone(), seed)?;
+        let mut meter = Meter {
+            timing: *setup.fleet.timing(),
+            duties: vec![Duty::default(); if nth == 0 { one.stations.len() } else { 0 }],
+            played,
+        };
+        let sim = rehearse(one, setup, &mut meter)?;
+        let mut trial = Trial {
+            up: up.len(),
+            duties: meter.duties,
+            ..Trial::default()
+        };
+        for id in up {
+            if let Some(decision) = sim.outcome(id, 0)?.and_then(|outcome| outcome.decision) {
+                trial.committed += 1;
+                trial.members += usize::from(!decision.excluded.contains(&id));
+            }
+        }
+        Ok(trial)
+    }
+}
+
+/// Counts the plans of the stations that are up.
+struct Meter<'a> {
+    timing: Timing,
+    duties: Vec<Duty>,
+    played: &'a dyn Fn(u64),
+}
+
+impl Probe for Meter<'_> {
+    fn plans(&mut self, block: Block<'_>) {
+        let stations = self.duties.iter_mut().zip(&*block.plans).zip(block.nodes);
+        for ((duty, plan), _) in stations.filter(|it| it.1.is_some()) {
+            duty.count(plan, &block.layout, &self.timing);
+        }
+        (self.played)(block.layout.slots);
+    }
+
+    fn needs(&self, _: Reception<'_>) -> bool {
+        false
     }
 }
 
@@ -194,8 +231,8 @@ mod tests {
 
     #[test]
     fn a_large_fleet_plays_few_runs_however_short_they_are() {
-        let mut class = generate::ladder(800, 0).class;
-        class.schedule = ScheduleKind::Apertures;
-        assert_eq!(Commits::usual_runs(&Timing::of(&class)), 20);
+        let mut scenario = generate::ladder(800, 0);
+        scenario.class.schedule = ScheduleKind::Apertures;
+        assert_eq!(Commits::usual_runs(&scenario), 20);
     }
 }

@@ -1,201 +1,95 @@
 //! What the core's own plans ask of the rovers' radios and the relays'.
 
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::ops::Range;
 
-use anyhow::Result;
-use quiet_mesh_core::{
-    Algorithm, Block, FULL_RANGE, FenceRelay, PhaseKind, Place, Plan, RadioUse, Role, Timing,
-    insecure_secret,
-};
-use quiet_mesh_scenario::{FenceDuty, Scenario, Station};
-use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::{Probe, Sim, player::setup};
-use serde::Serialize;
+use quiet_mesh_core::{Block, FULL_RANGE, Plan, RadioUse, Timing, insecure_secret};
+use quiet_mesh_sim::Setup;
 
-/// Without a fence, the runs whose plans are counted, one block of each.
-const SAMPLED_RUNS: u64 = 8;
-/// The piece that is played of a large fenced fleet.
-const PIECE_RELAYS: usize = 500;
-const PIECE_ROVERS: usize = 800;
+/// Without a fence all blocks are alike, so this many are counted, or a few seconds' worth.
+const SAMPLED: (u64, u64) = (8, 2_000_000_000);
+/// EN 300 328 takes a shorter pause for part of a burst.
+const LEAST_GAP_NS: u64 = 3_500_000;
+const TENTH_NS: u64 = 100_000_000;
 
-/// The shares of a run's air time in which a radio is on.
-#[derive(Clone, Copy, Default, Serialize)]
-pub struct RadioDuty {
-    pub transmit_share: f64,
-    pub listen_share: f64,
-    /// The transmit share, with each slot weighted by its share of the full power.
-    pub full_power_share: f64,
+/// One station's use of its radio.
+#[derive(Clone, Default)]
+pub(crate) struct Duty {
+    pub radio: RadioUse,
+    /// The longest time without a gap that is as long as what went before it.
+    pub longest_burst_ns: u64,
+    /// The most in any second, with each slot weighted by its share of the full power.
+    pub busiest_second_ns: f64,
+    /// The range of its shortest transmission, as a share of its full range.
+    pub shortest: Option<f64>,
+    burst: Range<u64>,
+    /// The same weighted time in each tenth of the last second.
+    tenths: [f64; 10],
 }
 
-/// One station's use of its radio in one kind of phase.
-#[derive(Clone, Copy, Default)]
-struct PhaseUse {
-    radio: RadioUse,
-    /// The most slots in a row in which it transmitted.
-    burst_slots: u64,
-}
-
-/// The use of each station's radio, by phase, so that it carries over to another radio's timing.
-pub(crate) struct Duties {
-    stations: Vec<Station>,
-    uses: Vec<HashMap<PhaseKind, PhaseUse>>,
-    /// The shortest range of any transmission, in parts of [`FULL_RANGE`].
-    shortest: u16,
-}
-
-/// The duty of some stations under one timing.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct GroupDuty {
-    pub mean: RadioDuty,
-    /// That of the one that transmits the most.
-    pub busiest: RadioDuty,
-    pub burst_seconds: f64,
-}
-
-impl Duties {
-    /// Behind a fence a rover's plan follows what it hears, so a run is played.
-    pub fn of(scenario: &Scenario, algorithm: &Arc<dyn Algorithm>) -> Result<Self> {
-        let piece = middle_piece(scenario)?;
-        let scenario = piece.as_ref().unwrap_or(scenario);
-        let setup = &setup(scenario, algorithm.clone(), 0)?;
-        let mut duties = Duties {
-            stations: scenario.stations.clone(),
-            uses: vec![HashMap::new(); scenario.stations.len()],
-            shortest: FULL_RANGE,
-        };
-        if scenario.has_fence() {
-            Sim::new(setup).play_run(&mut duties);
-            return Ok(duties);
-        }
+impl Duty {
+    /// Each station's, from the key alone. A rover on cells waits for cues, and so does nothing here.
+    pub fn as_planned(setup: &Setup) -> Vec<Duty> {
         let (timing, mut planner) = (setup.fleet.timing(), setup.planner());
-        let positions = scenario.positions();
-        let mut plans = vec![Plan::default(); positions.len()];
-        for run in 0..SAMPLED_RUNS {
-            planner.start_run(&insecure_secret(run));
-            let block = run * timing.blocks_per_run() / SAMPLED_RUNS;
-            planner.plan(block, |id| Some(positions[usize::from(id)]), &mut plans);
-            duties.count(&plans, &timing.block(block));
-        }
-        Ok(duties)
-    }
-
-    /// The shortest range of any transmission, as a share of its sender's full range.
-    pub fn shortest_share(&self) -> f64 {
-        f64::from(self.shortest) / f64::from(FULL_RANGE)
-    }
-
-    /// The duty of the stations in the fence, or of the other rovers. None if there are none.
-    pub fn of_group(&self, in_fence: bool, timing: &Timing) -> Option<GroupDuty> {
-        let stations = self.stations.iter().zip(&self.uses);
-        let members = Vec::from_iter(stations.filter(|(station, _)| {
-            station.role != Role::Retired && station.is_in_fence() == in_fence
-        }));
-        let mut group = GroupDuty::default();
-        for (_, uses) in &members {
-            let mut own = RadioDuty::default();
-            for phase in timing.phases().filter(|it| it.kind != PhaseKind::Silence) {
-                let used = uses.get(&phase.kind).copied().unwrap_or_default();
-                let weight = phase.ns() as f64 / 1e9 / timing.air_seconds();
-                own.add(RadioDuty::of(used.radio), weight);
-                let burst_seconds = (used.burst_slots * phase.slot_ns) as f64 / 1e9;
-                group.burst_seconds = group.burst_seconds.max(burst_seconds);
-            }
-            group.mean.add(own, 1.0 / members.len() as f64);
-            if own.transmit_share > group.busiest.transmit_share {
-                group.busiest = own;
+        let places = &setup.mesh.stations;
+        let mut plans = vec![Plan::default(); places.len()];
+        let mut duties = vec![Duty::default(); places.len()];
+        let is_counted = |it: &Block| {
+            let is_early = it.index < SAMPLED.0 || timing.ns_at(it.first_slot) < SAMPLED.1;
+            is_early || setup.fleet.fence().is_some()
+        };
+        planner.start_run(&insecure_secret(setup.seed));
+        let blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
+        for block in blocks.take_while(is_counted) {
+            planner.plan(block.index, |id| Some(places[usize::from(id)]), &mut plans);
+            for (duty, plan) in duties.iter_mut().zip(&plans) {
+                duty.count(plan, &block, timing);
             }
         }
-        (!members.is_empty()).then_some(group)
+        duties
     }
 
-    fn count(&mut self, plans: &[Plan], block: &Block) {
-        for (uses, plan) in self.uses.iter_mut().zip(plans) {
-            let used = uses.entry(block.kind).or_default();
-            used.radio += RadioUse::of(plan, block);
-            used.burst_slots = used.burst_slots.max(longest_burst(&plan.transmit));
-            let ranges = plan.ranges.iter().copied().filter(|&it| it > 0);
-            self.shortest = ranges.fold(self.shortest, u16::min);
-        }
-    }
-}
-
-/// The middle of a fenced fleet that is too large to play, with rovers beside its listeners. A
-/// station's share of each phase follows from the relays near it, and not from the fence's length.
-fn middle_piece(scenario: &Scenario) -> Result<Option<Scenario>> {
-    let is_large = scenario.stations.len() > 2 * (PIECE_RELAYS + PIECE_ROVERS);
-    let Some(map) = is_large
-        .then(|| scenario.fence_map())
-        .transpose()?
-        .flatten()
-    else {
-        return Ok(None);
-    };
-    let middle = map.by_rank().iter().take(PIECE_RELAYS);
-    let relays = middle.map(|&it| map.fence().relays[it]);
-    let beside = |it: FenceRelay| Place {
-        x_m: it.place.x_m + 0.2 * scenario.range_m,
-        ..it.place
-    };
-    let spots = relays.clone().filter(|it| it.listens).map(beside).cycle();
-    let mut piece = Scenario::new(
-        scenario.class.clone(),
-        scenario.range_m,
-        spots.take(PIECE_ROVERS),
-    );
-    piece.stations.extend(relays.map(|it| Station {
-        duty: Some(if it.listens {
-            FenceDuty::Listener
-        } else {
-            FenceDuty::Guard
-        }),
-        ..Station::new(it.place, Role::Relay)
-    }));
-    (piece.relays, piece.impairments) = (scenario.relays, scenario.impairments);
-    piece.fit_fence()?;
-    Ok(Some(piece))
-}
-
-impl Probe for Duties {
-    fn plans(&mut self, block: quiet_mesh_sim::Block<'_>) {
-        self.count(block.plans, &block.layout);
-    }
-
-    fn needs(&self, _: Reception<'_>) -> bool {
-        false
-    }
-}
-
-impl RadioDuty {
-    fn of(used: RadioUse) -> Self {
-        RadioDuty {
-            transmit_share: used.share(used.transmit),
-            listen_share: used.share(used.listen),
-            full_power_share: used.share(used.full_power),
+    /// Adds the plan of the next block.
+    pub fn count(&mut self, plan: &Plan, block: &Block, timing: &Timing) {
+        self.radio += RadioUse::of(plan, block);
+        let start_ns = timing.ns_at(block.first_slot);
+        for (at, &word) in plan.transmit.iter().enumerate().filter(|it| *it.1 != 0) {
+            for bit in (0..64).filter(|bit| word >> bit & 1 == 1) {
+                let slot = 64 * at + bit;
+                let range = plan.ranges.get(slot).copied().unwrap_or(FULL_RANGE);
+                let from_ns = start_ns + slot as u64 * block.slot_ns;
+                let share = f64::from(range) / f64::from(FULL_RANGE);
+                self.transmit(from_ns..from_ns + block.slot_ns, share);
+            }
         }
     }
 
-    fn add(&mut self, other: RadioDuty, weight: f64) {
-        self.transmit_share += weight * other.transmit_share;
-        self.listen_share += weight * other.listen_share;
-        self.full_power_share += weight * other.full_power_share;
+    fn transmit(&mut self, Range { start, end }: Range<u64>, range_share: f64) {
+        let last = self.burst.clone();
+        for tenth in (last.end / TENTH_NS + 1..=end / TENTH_NS).take(10) {
+            self.tenths[tenth as usize % 10] = 0.0;
+        }
+        self.tenths[(end / TENTH_NS) as usize % 10] += (end - start) as f64 * range_share.powi(3);
+        self.busiest_second_ns = self.busiest_second_ns.max(self.tenths.iter().sum());
+        let has_rested = start - last.end >= LEAST_GAP_NS.max(last.end - last.start);
+        let is_new = has_rested || last.is_empty();
+        self.burst = if is_new { start } else { last.start }..end;
+        self.longest_burst_ns = self.longest_burst_ns.max(end - self.burst.start);
+        self.shortest = Some(range_share.min(self.shortest.unwrap_or(1.0)));
     }
-}
-
-/// The longest row of ones in a mask.
-fn longest_burst(mask: &[u64]) -> u64 {
-    let (mut longest, mut open) = (0, 0);
-    for &word in mask {
-        let halved = |&it: &u64| Some(it & (it >> 1));
-        let within = std::iter::successors(Some(word), halved).take_while(|&it| it != 0);
-        longest = (longest.max(within.count() as u32)).max(open + word.trailing_ones());
-        open = word.leading_ones() + if word == u64::MAX { open } else { 0 };
-    }
-    longest.into()
 }
 
 #[test]
-fn a_burst_runs_on_across_words() {
-    assert_eq!(longest_burst(&[0, 0b0111_0011_1101]), 4);
-    assert_eq!(longest_burst(&[0b11 << 62, !0, 0b10111]), 2 + 64 + 3);
+fn a_burst_ends_only_at_a_gap_as_long_and_a_second_slides() {
+    let after = |spans_ms: &[(u64, u64)], share| {
+        let mut duty = Duty::default();
+        for (from, to) in spans_ms {
+            duty.transmit(from * 1_000_000..to * 1_000_000, share);
+        }
+        let burst_ms = duty.longest_burst_ns / 1_000_000;
+        (burst_ms, duty.busiest_second_ns / 1e6)
+    };
+    assert_eq!(after(&[(1, 2), (6, 7)], 1.0), (1, 2.0));
+    assert_eq!(after(&[(1, 2), (5, 6)], 1.0), (5, 2.0));
+    assert_eq!(after(&[(0, 8), (15, 16)], 1.0), (16, 9.0));
+    assert_eq!(after(&[(0, 8), (900, 908), (1_200, 1_204)], 0.5), (8, 2.0));
 }

@@ -3,14 +3,16 @@
 use std::f64::consts::PI;
 
 use quiet_mesh_core::Timing;
-use quiet_mesh_scenario::{Band, RadioProfile};
+use quiet_mesh_scenario::{Band, RadioProfile, Scenario};
 use serde::Serialize;
 
-use crate::duty::GroupDuty;
+use crate::duty::Duty;
 
 /// EN 300 328 V2.2.2 sets no duty limit under this power, and from there allows bursts this long.
 const FREE_DBM: f64 = 10.0;
-const BURST_SECONDS: f64 = 0.01;
+const BURST_NS: f64 = 10e6;
+/// With this span, the lowest power reaches a fifth of the range, and so stays inside a cell.
+const LEAST_SPAN_DB: f64 = 20.0;
 
 /// A radio over flat, open ground, with no margin for fading.
 #[derive(Clone, Copy, Serialize)]
@@ -53,6 +55,15 @@ impl RadioReach {
     }
 }
 
+/// The span of power that a fence may count on, if the radio has range to spare and so reaches the
+/// range below its greatest output. With too little left, attenuators must restore all of it.
+pub fn power_span_db(scenario: &Scenario, antenna_m: f64) -> Option<f64> {
+    let profile = RadioProfile::of(scenario.class.radio)?;
+    let needed_dbm = RadioReach::of(profile, scenario.range_m, antenna_m, 1.0)?.needed_dbm;
+    let span_db = (needed_dbm - profile.lowest_dbm).floor();
+    (needed_dbm < profile.output_dbm && span_db >= LEAST_SPAN_DB).then_some(span_db)
+}
+
 /// The strictest of Europe's limits on a radio that does not listen before it talks.
 #[derive(Clone, Copy, Serialize)]
 pub struct DutyLimit {
@@ -64,38 +75,26 @@ pub struct DutyLimit {
 }
 
 impl DutyLimit {
-    pub(crate) fn of(band: Band, output_dbm: f64, duty: GroupDuty, timing: &Timing) -> Self {
-        let (air_seconds, busiest) = (timing.air_seconds(), duty.busiest);
-        let of_an_hour = (air_seconds / (timing.period_ns as f64 / 1e9).min(3_600.0)).min(1.0);
-        let of_a_second = air_seconds.min(1.0);
-        let watts = 10_f64.powf(output_dbm / 10.0) / 1e3;
-        let utilisation = busiest.full_power_share * of_a_second * watts / 0.1;
-        let limits: &[_] = match band {
-            Band::Mhz868 => &[("duty in an hour", busiest.transmit_share * of_an_hour, 0.01)],
-            Band::Mhz2400 if output_dbm < FREE_DBM => &[(
-                "duty under 10 dBm",
-                busiest.transmit_share * of_a_second,
+    pub(crate) fn of(band: Band, output_dbm: f64, duties: &[&Duty], timing: &Timing) -> Self {
+        let most = |of: fn(&Duty) -> f64| duties.iter().map(|it| of(it)).fold(0.0, f64::max);
+        let [sent, planned] = [
+            most(|it| it.radio.transmit.as_secs_f64()),
+            most(|it| it.radio.planned.as_secs_f64()),
+        ];
+        let seconds = sent / planned.max(1e-9) * timing.air_seconds();
+        let duty = (seconds / (timing.period_ns as f64 / 1e9).min(3_600.0)).min(1.0);
+        let utilisation = most(|it| it.busiest_second_ns) / 1e9 * 10_f64.powf(output_dbm / 10.0);
+        let (utilisation, burst) = (utilisation / 100.0, most(|it| it.longest_burst_ns as f64));
+        let (measure, share, limit) = match band {
+            Band::Mhz868 => ("duty in an hour", duty, 0.01),
+            Band::Mhz2400 if output_dbm < FREE_DBM => ("duty under 10 dBm", duty, 1.0),
+            _ if utilisation / 0.1 > burst / BURST_NS => ("medium utilisation", utilisation, 0.1),
+            _ => (
+                "the longest burst, as a share of 10 ms,",
+                burst / BURST_NS,
                 1.0,
-            )],
-            Band::Mhz2400 => &[
-                // Every burst must be followed by a gap as long.
-                (
-                    "duty in a second",
-                    busiest.transmit_share * of_a_second,
-                    0.5,
-                ),
-                ("medium utilisation", utilisation, 0.1),
-                (
-                    "the longest burst, as a share of 10 ms,",
-                    duty.burst_seconds / BURST_SECONDS,
-                    1.0,
-                ),
-            ],
+            ),
         };
-        let strictest = limits
-            .iter()
-            .max_by(|a, b| (a.1 / a.2).total_cmp(&(b.1 / b.2)));
-        let &(measure, share, limit) = strictest.expect("each band has a limit");
         DutyLimit {
             measure,
             share,
@@ -136,20 +135,19 @@ mod tests {
     #[test]
     fn each_of_europe_s_limits_can_bind() {
         let timing = Timing::of(&quiet_mesh_scenario::generate::class(100));
-        let kept = |band, dbm, transmit_share: f64, burst_seconds| {
-            let mut duty = GroupDuty {
-                burst_seconds,
-                ..GroupDuty::default()
-            };
-            duty.busiest.transmit_share = transmit_share;
-            duty.busiest.full_power_share = transmit_share / 2.0;
-            DutyLimit::of(band, dbm, duty, &timing).is_kept
+        let kept = |band, dbm, transmit_share: f64, burst_ms: u64| {
+            let mut duty = Duty::default();
+            duty.radio.planned = std::time::Duration::from_secs(1);
+            duty.radio.transmit = duty.radio.planned.mul_f64(transmit_share);
+            duty.busiest_second_ns = 1e9 * transmit_share / 2.0;
+            duty.longest_burst_ns = burst_ms * 1_000_000;
+            DutyLimit::of(band, dbm, &[&Duty::default(), &duty], &timing).is_kept
         };
         let (high, low) = (Band::Mhz2400, Band::Mhz868);
-        assert!(kept(high, 9.0, 0.9, 1.0) && !kept(high, 10.0, 0.6, 0.001));
-        assert!(kept(high, 20.0, 0.19, 0.001) && !kept(high, 20.0, 0.21, 0.001));
-        assert!(kept(high, 12.0, 0.1, 0.009) && !kept(high, 12.0, 0.1, 0.011));
+        assert!(kept(high, 9.0, 0.9, 1_000) && !kept(high, 10.0, 0.9, 1_000));
+        assert!(kept(high, 20.0, 0.19, 1) && !kept(high, 20.0, 0.21, 1));
+        assert!(kept(high, 12.0, 0.1, 9) && !kept(high, 12.0, 0.1, 11));
         let most = 0.01 * 600.0 / timing.air_seconds();
-        assert!(kept(low, 14.0, 0.99 * most, 1.0) && !kept(low, 14.0, 1.01 * most, 1.0));
+        assert!(kept(low, 14.0, 0.99 * most, 1_000) && !kept(low, 14.0, 1.01 * most, 1_000));
     }
 }

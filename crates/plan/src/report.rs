@@ -1,23 +1,33 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use quiet_mesh_core::{Algorithm, Class, Origin, ScheduleKind, Timing, advised_cover_backoff};
+use indicatif::ProgressBar;
+use quiet_mesh_core::{
+    Algorithm, Class, Origin, RadioRate, ScheduleKind, Timing, advised_cover_backoff,
+};
 use quiet_mesh_scenario::{Measures, Scenario};
+use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::commits::Trial;
+use crate::cost::rate_needed;
 use crate::{
-    Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, ScheduleCost, Splits,
-    covering_class, schedules,
+    Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, RadioOption, RunCost,
+    Splits, covering_class, options,
 };
 
 /// What the user asks beyond the scenario.
-pub struct PlanQuestions {
+pub struct PlanQuestions<'a> {
+    pub algorithm: Arc<dyn Algorithm>,
     pub down_share: f64,
     /// How many to play.
     pub runs: u64,
     pub seed: u64,
     /// How high the antennas are.
     pub antenna_m: f64,
+    /// The fleet as it would be planned for another radio.
+    pub on_radio: &'a (dyn Fn(RadioRate) -> Result<Scenario> + Sync),
+    pub progress: ProgressBar,
 }
 
 /// Everything that `plan` says.
@@ -33,14 +43,15 @@ pub struct PlanReport {
     pub slots_per_run: u64,
     pub air_seconds: f64,
     pub fits_radio: bool,
+    pub run: RunCost,
+    /// The least rate that fits the period at the class's overhead a slot, if any does.
+    pub bits_per_s_needed: Option<u64>,
     pub ground: Option<GroundSummary>,
     pub fence: Option<FenceSummary>,
     pub crew: CrewWork,
-    /// Each fence that the floor could have, and none.
     pub fences: Vec<FenceOption>,
+    pub radios: Vec<RadioOption>,
     pub long_links: LongLinks,
-    /// The fleet's own first.
-    pub schedules: Vec<ScheduleCost>,
     pub recommended_schedule: ScheduleKind,
     /// Why apertures would not suit these rovers alone.
     pub obstacle_to_apertures: Option<String>,
@@ -66,68 +77,62 @@ pub struct GroundSummary {
     pub lines: usize,
     pub length_m: f64,
     pub widest_m: f64,
-    pub shadowing: f64,
     pub cover_backoff: f64,
     pub advised_cover_backoff: f64,
 }
 
 impl PlanReport {
-    /// Answers for a scenario, and calls `played` after each run that it plays and each kind of
-    /// fence that it tries.
-    pub fn of(
-        scenario: &Scenario,
-        algorithm: &Arc<dyn Algorithm>,
-        asked: &PlanQuestions,
-        played: &(dyn Fn() + Sync),
-    ) -> Result<Self> {
-        let fleet = quiet_mesh_sim::player::setup(scenario, algorithm.clone(), asked.seed)?.fleet;
+    pub fn of(scenario: &Scenario, asked: &PlanQuestions) -> Result<Self> {
+        let fleet = quiet_mesh_sim::player::setup(scenario, asked.algorithm.clone(), 0)?.fleet;
+        asked.progress.set_length(options::COUNT as u64);
+        let mut grounded = scenario.clone();
+        if !scenario.has_floor() {
+            grounded.ground = scenario.proposed_ground();
+        }
+        let (radios, fences) = rayon::join(
+            || options::radios(scenario, asked),
+            || options::fences(&grounded, asked),
+        );
+        let trials = trials(scenario, asked)?;
+        let run = match trials.first() {
+            Some(first) if scenario.has_fence() => RunCost::with(scenario, asked, Some(first))?,
+            _ => RunCost::of(scenario, asked)?,
+        };
         let fence = fleet.fence().map(|map| FenceSummary::of(scenario, map));
-        let mesh = Measures::of(scenario);
-        let covering_class = covering_class(scenario);
-        let schedules = schedules::compare(scenario, algorithm, asked)?;
-        let own = &schedules[0];
+        let (mesh, covering_class) = (Measures::of(scenario), covering_class(scenario));
         let down = (asked.down_share * mesh.rovers as f64).round() as usize;
-        let commits = (asked.runs > 0).then(|| {
-            Commits::measure(
-                scenario,
-                algorithm,
-                asked.down_share,
-                asked.runs,
-                asked.seed,
-                played,
-            )
-        });
         let shadowing = scenario.impairments.shadowing;
-        let (recommended_schedule, obstacle_to_apertures) = schedules::recommend(scenario);
         Ok(PlanReport {
             class: scenario.class.clone(),
             outside_class: scenario.class_warnings(),
             covering_air_seconds: Timing::of(&covering_class).air_seconds(),
             covering_class,
-            slots_per_run: own.slots_per_run,
-            air_seconds: own.cost.air_seconds,
-            fits_radio: own.cost.fits_period && own.cost.fits_frame,
+            slots_per_run: run.slots_per_run,
+            air_seconds: run.air_seconds,
+            fits_radio: run.fits_period,
+            run,
+            bits_per_s_needed: rate_needed(&scenario.class),
             ground: scenario.ground.as_ref().map(|ground| GroundSummary {
                 proposed: false,
                 lines: ground.lines.len(),
                 length_m: ground.length_m(),
                 widest_m: ground.widest_m(),
-                shadowing,
                 cover_backoff: scenario.cover_backoff,
                 advised_cover_backoff: cover_backoff(shadowing),
             }),
-            fences: schedules::fences(scenario, algorithm, asked, played),
+            fences,
             crew: CrewWork::default(),
             long_links: if fence.is_some() {
                 LongLinks::default()
             } else {
                 LongLinks::of(scenario)
             },
-            recommended_schedule,
-            obstacle_to_apertures,
-            recommended_radio: own.recommended_radio(),
+            recommended_schedule: grounded.default_schedule(),
+            obstacle_to_apertures: grounded.obstacle_to_apertures(),
+            recommended_radio: options::cheapest(&radios),
+            radios,
             down,
-            commits: commits.transpose()?,
+            commits: Commits::of(&trials),
             splits: (fence.is_none())
                 .then(|| Splits::measure(scenario, down, fleet.quorum(), asked.seed)),
             fence,
@@ -137,9 +142,22 @@ impl PlanReport {
             antenna_m: asked.antenna_m,
             origin: scenario.origin,
             mesh,
-            schedules,
         })
     }
+}
+
+/// Plays the runs that were asked for, as many at a time as fit in memory.
+fn trials(scenario: &Scenario, asked: &PlanQuestions) -> Result<Vec<Trial>> {
+    let (runs, progress) = (asked.runs, &asked.progress);
+    progress.reset();
+    progress.set_length(runs * Timing::of(&scenario.class).slots_per_run);
+    progress.set_message("Playing runs (--runs sets how many)");
+    let play = |&nth: &u64| Trial::play(scenario, asked, (nth, runs), &|it| progress.inc(it));
+    let mut trials = Vec::new();
+    for together in Vec::from_iter(0..runs).chunks(Trial::at_once(scenario)) {
+        trials.par_extend(together.par_iter().map(play));
+    }
+    trials.into_iter().collect()
 }
 
 /// The covers' back-off for terrain with this `shadowing`, to two places.

@@ -90,7 +90,7 @@ impl RadioProfile {
         Self::new("sx1262-fsk", rate(300_000, 1_750, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).usable(-102.0, false).drawing(3.3, [45.0, 4.2, 1.6, 0.0006]),
         Self::new("802.15.4", rate(250_000, 350, 1, 125), Band::Mhz2400, [0.0, -20.0, 4.0]).drawing(3.0, [4.8, 4.6, 0.5, 0.0015]),
         Self::new("sx1262-sf5", rate(62_500, 3_400, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).usable(-111.0, false).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
-        Self::new("lora", rate(5_470, 27_200, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
+        Self::new("lora", rate(5_470, 29_300, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
     ];
 
     const fn new(
@@ -175,15 +175,24 @@ mod tests {
     /// The times on air are by the formulas in the makers' drivers.
     #[test]
     fn a_slot_holds_its_frame_and_the_switch_to_transmit() {
-        let on_air_us = [
-            ("lora", 241_000 + 92),
-            ("sx1262-sf5", 21_000 + 92),
-            ("sx1262-fsk", 3_947 + 267 + 92),
-            ("lr2021", 660 + 107),
-        ];
-        for (name, least_us) in on_air_us {
-            let radio = RadioProfile::named(name).unwrap().radio;
-            assert!(radio.slot_ns(148) >= 1_000 * least_us, "{name}");
+        let lora_us = |symbol_us: u64, symbols: u64, bits: u64, per_five: u64| {
+            symbol_us * (4 * symbols + 1 + 20 * bits.div_ceil(per_five)) / 4
+        };
+        for bytes in 1..=125 {
+            let bits = 8 * bytes + 16;
+            for (name, least_us) in [
+                ("lora", lora_us(1_024, 20, bits, 28) + 92),
+                ("sx1262-sf5", lora_us(64, 26, bits, 20) + 92),
+                ("sx1262-fsk", 8_000 * bytes / 300 + 267 + 92),
+                ("802.15.4", 32 * bytes + 192 + 64 + 40),
+                ("lr2021", 8_000 * bytes / 1_950 + 52 + 107),
+            ] {
+                let slot_ns = RadioProfile::named(name)
+                    .unwrap()
+                    .radio
+                    .slot_ns(bytes as usize);
+                assert!(slot_ns >= 1_000 * least_us, "{name}, {bytes} bytes");
+            }
         }
     }
 }

@@ -1,11 +1,10 @@
 //! What a report says of fences.
 
-use comfy_table::{Table, presets};
 use quiet_mesh_core::ScheduleKind;
-use quiet_mesh_plan::{CrewWork, Errand, FenceOption, PlanReport};
-use quiet_mesh_scenario::{FenceDuty, FenceLayout};
+use quiet_mesh_plan::{CrewWork, Errand, FenceOption, PlanReport, StationCost};
+use quiet_mesh_scenario::FenceDuty;
 
-use super::figures::{MAX_LISTED, duration, figure, list, percent};
+use super::figures::{self, MAX_LISTED, duration, figure, list, name, percent};
 use crate::commands::terminal::counted;
 
 pub(super) fn lines(report: &PlanReport) -> Vec<String> {
@@ -93,43 +92,38 @@ pub(super) fn crew_lines(work: &CrewWork) -> Vec<String> {
 }
 
 /// Each fence's price beside what it hides.
-pub(super) fn table(options: &[FenceOption]) -> Table {
-    let mut table = Table::new();
-    table.load_preset(presets::NOTHING);
-    table.set_header([
-        "--fence",
-        "relays",
-        "air",
-        "a rover",
-        "a relay",
-        "5% down: served, breaks",
-        "hides the rovers from",
-    ]);
-    for option in options {
-        let joules = |it: Option<f64>| it.map_or("?".to_owned(), |it| format!("{} J", figure(it)));
-        let name = match option.layout {
-            Some(FenceLayout::Sides) => "sides",
-            Some(FenceLayout::Floor) => "floor",
-            None => "none",
-        };
-        let down = option
-            .resilience
-            .map(|it| format!("{}, {}", percent(it.served_share), percent(it.break_chance)));
-        let hides = match option.schedule {
+pub(super) fn table(options: &[FenceOption]) -> String {
+    let joules = |cost: Option<StationCost>| Some(format!("{} J", figure(cost?.joules?)));
+    let row = |option: &FenceOption| {
+        let (cost, down) = (&option.cost, option.resilience);
+        let down = down.map(|it| [it.served_share, it.break_chance].map(percent).join(", "));
+        let hides = match cost.schedule {
             ScheduleKind::Cells => "posts anywhere",
             ScheduleKind::Apertures => "posts on worked floor, in part",
             ScheduleKind::OneSpeaker => "posts that share no rover",
             ScheduleKind::Aloha => "no post",
         };
-        table.add_row([
-            name.to_owned(),
-            option.relays.to_string(),
-            duration(option.cost.air_seconds),
-            joules(option.cost.rover.joules),
-            (option.cost.relay.as_ref()).map_or(String::new(), |it| joules(it.joules)),
+        [
+            name(option.layout),
+            name(cost.schedule),
+            cost.relays.to_string(),
+            duration(cost.air_seconds),
+            joules(cost.rover).unwrap_or_default(),
+            joules(cost.relay).unwrap_or_default(),
             down.unwrap_or_default(),
             hides.to_owned(),
-        ]);
-    }
-    table
+        ]
+    };
+    let down = "5% down: served, breaks";
+    let header = [
+        "--fence",
+        "--schedule",
+        "relays",
+        "air",
+        "a rover",
+        "a relay",
+        down,
+        "hides the rovers from",
+    ];
+    figures::table(header, options.iter().map(row))
 }

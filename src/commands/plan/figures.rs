@@ -1,19 +1,24 @@
 //! Numbers and names as a report gives them.
 
-use quiet_mesh_core::ScheduleKind;
-use quiet_mesh_plan::ScheduleCost;
+use comfy_table::{Table, presets};
+use serde::Serialize;
 
 /// Longer lists are left to `--json` and `--out`.
 pub(super) const MAX_LISTED: usize = 10;
 
-pub(super) fn name(schedule: &ScheduleCost) -> String {
-    match schedule.schedule {
-        ScheduleKind::Apertures => "apertures",
-        ScheduleKind::Cells => "cells",
-        ScheduleKind::OneSpeaker => "one-speaker",
-        ScheduleKind::Aloha => "aloha (leaks)",
-    }
-    .to_owned()
+/// A schedule or a layout, as the options spell it.
+pub(super) fn name(choice: impl Serialize) -> String {
+    let name = serde_json::to_value(choice).unwrap_or_default();
+    name.as_str().unwrap_or("none").to_owned()
+}
+
+pub(super) fn table<const N: usize>(
+    header: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header);
+    table.add_rows(rows).trim_fmt()
 }
 
 pub(super) fn list(items: impl ExactSizeIterator<Item = impl ToString>) -> String {
@@ -33,6 +38,7 @@ pub(super) fn figure(value: f64) -> String {
 
 pub(super) fn duration(seconds: f64) -> String {
     match seconds {
+        ..1.0 => format!("{} ms", figure(seconds * 1e3)),
         ..10_000.0 => format!("{} s", figure(seconds)),
         _ => format!("{} h", figure(seconds / 3_600.0)),
     }

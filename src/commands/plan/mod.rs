@@ -14,16 +14,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
-use indicatif::ProgressBar;
-use quiet_mesh_core::{Catalog, ScheduleKind, Timing};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use quiet_mesh_core::{Catalog, ScheduleKind};
 use quiet_mesh_plan::{
-    Commits, FenceOption, PlanQuestions, PlanReport, cover_backoff, covering_class,
+    Commits, PlanQuestions, PlanReport, cover_backoff, covering_class, power_span_db,
 };
 use quiet_mesh_scenario::{RadioProfile, Scenario, Survey};
 
 use self::fencing::{Fencing, Wishes};
 use crate::commands::arguments::{metres, schedule_parser, share};
-use crate::commands::terminal::{counted, print, warned};
+use crate::commands::terminal::{print, warned};
 
 /// The options of `plan`.
 #[derive(Debug, clap::Args)]
@@ -101,45 +101,44 @@ impl PlanOptions {
         let (had_ground, had_decoys) = (survey.scenario.ground.is_some(), survey.had_decoys);
         let before = survey.scenario.stations.clone();
         self.fencing.read_files(&mut survey)?;
-        let mut scenario = warned(survey);
-        self.adjust(&mut scenario)?;
-        let algorithm = scenario.algorithm(catalog)?;
-        let progress = ProgressBar::new_spinner().with_message("Laying and checking the fence");
+        let mut given = warned(survey);
+        self.adjust(&mut given)?;
+        let algorithm = given.algorithm(catalog)?;
+        let wishes = Wishes {
+            schedule: self.schedule,
+            had_decoys,
+            is_open: !self.scenario.is_dir(),
+        };
+        let planned = |radio| {
+            let mut scenario = given.clone();
+            scenario.class.radio = radio;
+            let stated = (given.relays.power_span_db).filter(|_| radio == given.class.radio);
+            scenario.relays.power_span_db = power_span_db(&scenario, self.antenna).or(stated);
+            let crew = self.fencing.apply(&mut scenario, &before, wishes)?;
+            // Only now does the class know which stations are relays, and need no room for state.
+            scenario.class.fit(&*algorithm);
+            if self.refit || wishes.is_open {
+                scenario.class = covering_class(&scenario);
+            }
+            anyhow::Ok((scenario, crew))
+        };
+        let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}% {elapsed}")?;
+        let progress = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
+        progress.set_style(style);
+        progress.set_message("Planning for each radio and fence");
         progress.enable_steady_tick(Duration::from_millis(200));
-        let is_open = !self.scenario.is_dir();
-        let crew = self.fencing.apply(
-            &mut scenario,
-            &before,
-            Wishes {
-                schedule: self.schedule,
-                had_decoys,
-                is_open,
-            },
-        )?;
-        progress.finish_and_clear();
-        // Only now does the class know which stations are relays, and need no room for state.
-        scenario.class.fit(&*algorithm);
-        if self.refit || !self.scenario.is_dir() {
-            scenario.class = covering_class(&scenario);
-        }
+        let (scenario, crew) = planned(self.radio.map_or(given.class.radio, |it| it.radio))?;
         let questions = PlanQuestions {
+            algorithm: algorithm.clone(),
             down_share: self.down,
-            runs: self
-                .runs
-                .unwrap_or_else(|| Commits::usual_runs(&Timing::of(&scenario.class))),
+            runs: self.runs.unwrap_or_else(|| Commits::usual_runs(&scenario)),
             seed: self.seed,
             antenna_m: self.antenna,
+            on_radio: &|radio| Ok(planned(radio)?.0),
+            progress,
         };
-        if questions.runs > 0 {
-            eprintln!(
-                "Playing {} (--runs sets how many)",
-                counted(questions.runs, "run")
-            );
-        }
-        let progress = ProgressBar::new(questions.runs + FenceOption::LAYOUTS.len() as u64);
-        progress.enable_steady_tick(Duration::from_millis(200));
-        let mut report = PlanReport::of(&scenario, &algorithm, &questions, &|| progress.inc(1))?;
-        progress.finish_and_clear();
+        let mut report = PlanReport::of(&scenario, &questions)?;
+        drop(questions);
         report.crew = crew;
         if let Some(ground) = &mut report.ground {
             ground.proposed = !had_ground;
@@ -206,9 +205,7 @@ impl PlanOptions {
         if !self.algorithms.is_empty() {
             scenario.algorithms.clone_from(&self.algorithms);
         }
-        let class = &mut scenario.class;
-        class.radio = self.radio.map_or(class.radio, |it| it.radio);
-        class.period_s = self.period.unwrap_or(class.period_s);
+        scenario.class.period_s = self.period.unwrap_or(scenario.class.period_s);
         Ok(())
     }
 

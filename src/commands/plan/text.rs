@@ -1,7 +1,7 @@
 //! A [`PlanReport`] for the terminal.
 
 use quiet_mesh_core::{Class, Place, ScheduleKind};
-use quiet_mesh_plan::{PlanReport, ScheduleCost};
+use quiet_mesh_plan::PlanReport;
 use quiet_mesh_scenario::Located;
 
 use super::figures::{duration, figure, list, name, percent, rate};
@@ -36,13 +36,11 @@ pub(super) fn of(report: &PlanReport) -> String {
             text += &(textwrap::fill(paragraph, options) + "\n");
         }
     }
-    if !report.fences.is_empty() {
-        let table = fence_text::table(&report.fences).trim_fmt();
-        text += &format!("\nEach fence, with the energy of one run:\n{table}\n");
-    }
-    let (period_s, table) = (report.class.period_s, radio_text::table(report).trim_fmt());
     format!(
-        "{text}\nWhether a run fits {period_s} s, its air time, and the radio's energy for a season:\n{table}"
+        "{text}\nEach fence, with the energy of one run:\n{}\n\n\
+         Each radio, with the fence that it needs and its energy for a season:\n{}",
+        fence_text::table(&report.fences),
+        radio_text::table(report)
     )
 }
 
@@ -63,7 +61,7 @@ fn ground_lines(report: &PlanReport) -> Vec<String> {
         return lines;
     }
     let (own, advised) = (ground.cover_backoff, ground.advised_cover_backoff);
-    lines.push(match ground.shadowing {
+    lines.push(match report.shadowing {
         0.0 if own == 1.0 => "Covers go their whole range, as on open ground. In rough terrain, --shadowing sets their back-off.".to_owned(),
         shadowing if own == advised => format!("Covers back off to {own}, as advised for shadowing of {shadowing}."),
         shadowing => format!("Shadowing of {shadowing} calls for cover_backoff = {advised}, and it is {own}. --refit sets it."),
@@ -72,41 +70,20 @@ fn ground_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn schedule_lines(report: &PlanReport) -> Vec<String> {
-    let line = |schedule: &ScheduleCost| {
-        let ScheduleCost { cost, duty, .. } = schedule;
-        let energy = cost.rover.joules.map_or(String::new(), |joules| {
-            let watt_hours_a_day = joules * 24.0 / cost.cycle_seconds;
-            format!(
-                ": at most {} J, {} Wh a day",
-                figure(joules),
-                figure(watt_hours_a_day)
-            )
-        });
-        let audit = schedule.told_apart.map_or(String::new(), |it| {
-            format!(
-                " By a rough audit, posts at random tell this mesh from another in {:.0}% of runs, and spaced posts in {:.0}%; chance is 50%, give or take 6 in so few runs.",
-                100.0 * it.random, 100.0 * it.spaced
-            )
-        });
-        format!(
-            "{}: in a run of {} a rover transmits {} ({}; as {} at full power) and listens {}{energy}.{audit}",
-            name(schedule),
-            duration(cost.air_seconds),
-            duration(cost.rover.transmit_seconds),
-            percent(duty.transmit_share),
-            duration(cost.rover.full_power_seconds),
-            duration(cost.rover.listen_seconds),
-        )
-    };
-    let mut scores = report
-        .schedules
-        .iter()
-        .filter_map(|it| it.told_apart)
-        .peekable();
-    let all_leak = scores.peek().is_some() && scores.all(|it| it.random.max(it.spaced) > PROMISED);
+    let (mut lines, mut all_leak) = (Vec::new(), true);
+    for option in &report.fences {
+        let Some(score) = option.told_apart else {
+            continue;
+        };
+        all_leak &= score.random.max(score.spaced) > PROMISED;
+        lines.push(format!(
+            "{}: by a rough audit, posts at random tell this mesh from another in {:.0}% of runs, and spaced posts in {:.0}%; chance is 50%, give or take 6 in so few runs.",
+            name(option.cost.schedule), 100.0 * score.random, 100.0 * score.spaced
+        ));
+    }
     let advice = match report.recommended_schedule {
-        ScheduleKind::Cells => return report.schedules.iter().map(line).collect(),
-        ScheduleKind::Apertures if all_leak => {
+        ScheduleKind::Cells => return lines,
+        ScheduleKind::Apertures if all_leak && !lines.is_empty() => {
             "For rovers alone: apertures, though as planned it misses the promised 55%. A fence keeps it, and `quiet-mesh audit` says where the leak is."
         }
         ScheduleKind::Apertures => {
@@ -117,12 +94,8 @@ fn schedule_lines(report: &PlanReport) -> Vec<String> {
             report.obstacle_to_apertures.as_deref().unwrap_or_default()
         ),
     };
-    report
-        .schedules
-        .iter()
-        .map(line)
-        .chain([advice.to_owned()])
-        .collect()
+    lines.push(advice.to_owned());
+    lines
 }
 
 fn class_lines(report: &PlanReport) -> Vec<String> {
@@ -172,26 +145,17 @@ fn class_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn run_lines(report: &PlanReport) -> Vec<String> {
-    let ScheduleCost {
-        cost,
-        slots_per_run,
-        frame_len,
-        bits_per_s_needed,
-        ..
-    } = &report.schedules[0];
-    let (period, overhead) = (report.class.period_s, cost.radio.overhead_us);
-    let mut lines = vec![format!(
-        "{} on the {} radio ({}, {overhead} µs a slot): {slots_per_run} slots of {frame_len} bytes, {}.",
+    let (cost, period) = (&report.run, report.class.period_s);
+    let length = format!(
+        "{} on the {} radio ({}, {} µs a slot): {} slots of up to {} bytes, {}.",
         duration(cost.air_seconds),
         cost.name.unwrap_or("given"),
         rate(cost.radio.bits_per_s),
-        name(&report.schedules[0]),
-    )];
-    if !cost.fits_frame {
-        lines.push(format!(
-            "This radio cannot send a frame of {frame_len} bytes."
-        ));
-    }
+        cost.radio.overhead_us,
+        cost.slots_per_run,
+        cost.frame_len,
+        name(cost.schedule),
+    );
     let fit = match cost.fits_period {
         true => format!("It fits the period of {period} s"),
         false => format!(
@@ -199,11 +163,11 @@ fn run_lines(report: &PlanReport) -> Vec<String> {
             duration(cost.cycle_seconds)
         ),
     };
-    lines.push(match bits_per_s_needed {
-        Some(needed) => format!("{fit}. That period needs {} or more.", rate(*needed)),
+    let fit = match report.bits_per_s_needed {
+        Some(needed) => format!("{fit}. That period needs {} or more.", rate(needed)),
         None => format!("{fit}. No rate would fit at that overhead."),
-    });
-    lines
+    };
+    vec![length, fit]
 }
 
 fn commit_lines(report: &PlanReport) -> Vec<String> {

@@ -57,6 +57,9 @@ pub struct RelaySettings {
     pub fix_error_m: Option<f64>,
     /// A relay is never further than this from its surveyed place.
     pub survey_error_m: Option<f64>,
+    /// How far the radio's lowest power lies below the one that spans the range, if that is less
+    /// than its greatest.
+    pub power_span_db: Option<f64>,
 }
 
 /// A place in a fence.
@@ -161,12 +164,13 @@ impl Scenario {
             Fence::empty(self.range_m),
             RadioProfile::of(self.class.radio),
         );
+        let span_db = radio.map_or(usual.power_span_db, |it| it.output_dbm - it.lowest_dbm);
         let stated_step_db = Some(self.impairments.power_step_db).filter(|&it| it > 0.0);
         Fence {
             relay_range_m: self.relay_range_m(),
             power_step_db: (stated_step_db.or(radio.map(|it| it.power_step_db)))
                 .unwrap_or(usual.power_step_db),
-            power_span_db: radio.map_or(usual.power_span_db, |it| it.output_dbm - it.lowest_dbm),
+            power_span_db: (self.relays.power_span_db).map_or(span_db, |it| it.min(span_db)),
             fix_error_m: self.fix_error_m(),
             survey_error_m: self.relays.survey_error_m.unwrap_or(usual.survey_error_m),
             relays: stops.into_iter().map(relay).collect(),

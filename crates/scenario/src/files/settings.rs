@@ -144,6 +144,7 @@ impl Settings {
                 relays.survey_error_m,
                 0.0..=range_m / 10.0,
             ),
+            ("power_span_db", relays.power_span_db, 0.0..=200.0),
             ("lat", keys.origin.map(|it| it.lat), -90.0..=90.0),
             ("lon", keys.origin.map(|it| it.lon), -180.0..=180.0),
         ];

@@ -1,0 +1,210 @@
+//! What a run costs in time and energy.
+
+use anyhow::Result;
+use quiet_mesh_core::{Class, RadioRate, RadioUse, Role, ScheduleKind, Timing};
+use quiet_mesh_scenario::{PowerDraw, RadioProfile, Scenario};
+use quiet_mesh_sim::player::setup;
+use serde::Serialize;
+
+use crate::commits::Trial;
+use crate::duty::Duty;
+use crate::{DutyLimit, PlanQuestions, RadioReach};
+
+/// The season that energy is given for.
+pub const SEASON_DAYS: f64 = 90.0;
+
+/// One run of a fleet.
+#[derive(Serialize)]
+pub struct RunCost {
+    pub name: Option<&'static str>,
+    #[serde(flatten)]
+    pub radio: RadioRate,
+    pub schedule: ScheduleKind,
+    pub relays: usize,
+    pub slots_per_run: u64,
+    pub frame_len: usize,
+    pub air_seconds: f64,
+    /// From one run's start to the next.
+    pub cycle_seconds: f64,
+    pub fits_period: bool,
+    pub reach: Option<RadioReach>,
+    /// Behind a fence a rover's radio follows what it hears, so this takes a run that was played.
+    pub rover: Option<StationCost>,
+    pub relay: Option<StationCost>,
+}
+
+/// What the radio of a rover or a relay does, as a mean over the fleet.
+#[derive(Clone, Copy, Serialize)]
+pub struct StationCost {
+    pub count: usize,
+    pub transmit_seconds: f64,
+    pub full_power_seconds: f64,
+    pub listen_seconds: f64,
+    /// For one run, with every transmission at the current of full power.
+    pub joules: Option<f64>,
+    /// For [`SEASON_DAYS`] of runs, and the sleep between them.
+    pub season_watt_hours: Option<f64>,
+    /// For the busiest station, at the least output that spans the range.
+    pub europe: Option<DutyLimit>,
+}
+
+impl RunCost {
+    /// The cost of a fleet that is only for comparison. A fenced one plays a run, unless it is large.
+    pub(crate) fn of(scenario: &Scenario, asked: &PlanQuestions) -> Result<Self> {
+        let is_played = scenario.has_fence() && Trial::is_quick(scenario);
+        let trial = is_played.then(|| Trial::play(scenario, asked, (0, 1), &|_| ()));
+        Self::with(scenario, asked, trial.transpose()?.as_ref())
+    }
+
+    pub(crate) fn with(
+        scenario: &Scenario,
+        asked: &PlanQuestions,
+        trial: Option<&Trial>,
+    ) -> Result<Self> {
+        let duties = match trial {
+            Some(trial) => &trial.duties,
+            None => &Duty::as_planned(&setup(scenario, asked.algorithm.clone(), asked.seed)?),
+        };
+        let class = &scenario.class;
+        let (profile, timing) = (RadioProfile::of(class.radio), Timing::of(class));
+        let shortest = duties.iter().filter_map(|it| it.shortest);
+        let shortest = shortest.fold(1.0, f64::min);
+        let reach = |it| RadioReach::of(it, scenario.range_m, asked.antenna_m, shortest);
+        let reach = profile.and_then(reach);
+        let group = |in_fence| {
+            let all = scenario.stations.iter().zip(duties);
+            let members = all.filter(|(it, _)| it.role != Role::Retired);
+            let members = members.filter(|(it, _)| it.is_in_fence() == in_fence);
+            let duties = Vec::from_iter(members.map(|it| it.1));
+            let is_known = in_fence || trial.is_some() || !scenario.has_fence();
+            (is_known && !duties.is_empty())
+                .then(|| StationCost::of(&duties, &timing, profile, reach))
+        };
+        Ok(RunCost {
+            name: profile.map(|it| it.name),
+            radio: class.radio,
+            schedule: class.schedule,
+            relays: scenario.ids_of(Role::Relay).len(),
+            slots_per_run: timing.slots_per_run,
+            frame_len: timing.frame_len,
+            air_seconds: timing.air_seconds(),
+            cycle_seconds: timing.period_ns as f64 / 1e9,
+            fits_period: fits_period(class),
+            reach,
+            rover: group(false),
+            relay: group(true),
+        })
+    }
+
+    /// Whether rovers and relays both keep Europe's limits.
+    pub fn keeps_limits(&self) -> bool {
+        (self.stations()).all(|it| it.europe.is_some_and(|it| it.is_kept))
+    }
+
+    /// The energy of a season for the whole fleet, if its radio can be bought, reaches the range,
+    /// and plays a run within the period.
+    pub(crate) fn price(&self) -> Option<f64> {
+        self.reach.filter(|it| it.is_enough && self.fits_period)?;
+        let watt_hours = |it: StationCost| Some(it.count as f64 * it.season_watt_hours?);
+        self.stations().map(watt_hours).sum()
+    }
+
+    fn stations(&self) -> impl Iterator<Item = StationCost> {
+        self.rover.into_iter().chain(self.relay)
+    }
+}
+
+fn fits_period(class: &Class) -> bool {
+    Timing::of(class).deadline_seconds() <= class.period_s as f64
+}
+
+/// The least rate at which a run ends within the period, at the class's overhead a slot.
+pub(crate) fn rate_needed(class: &Class) -> Option<u64> {
+    let fits = |bits_per_s| {
+        let mut class = class.clone();
+        class.radio.bits_per_s = bits_per_s;
+        fits_period(&class)
+    };
+    let (mut slow, mut fast) = (99, Some(10_000_000_000).filter(|&it| fits(it))?);
+    while slow + 1 < fast {
+        let middle = u64::midpoint(slow, fast);
+        *(if fits(middle) { &mut fast } else { &mut slow }) = middle;
+    }
+    Some(fast)
+}
+
+impl StationCost {
+    fn of(
+        duties: &[&Duty],
+        timing: &Timing,
+        profile: Option<&RadioProfile>,
+        reach: Option<RadioReach>,
+    ) -> Self {
+        let mut used = RadioUse::default();
+        duties.iter().for_each(|it| used += it.radio);
+        let (air_seconds, cycle_seconds) = (timing.air_seconds(), timing.period_ns as f64 / 1e9);
+        let [transmit_seconds, listen_seconds, full_power_seconds] =
+            [used.transmit, used.listen, used.full_power].map(|it| used.share(it) * air_seconds);
+        let idle_seconds = air_seconds - transmit_seconds - listen_seconds;
+        let joules = |power: PowerDraw| {
+            (transmit_seconds * power.transmit_mw
+                + listen_seconds * power.listen_mw
+                + idle_seconds * power.idle_mw)
+                / 1e3
+        };
+        let season_watt_hours = |power: PowerDraw| {
+            let asleep = (cycle_seconds - air_seconds) * power.sleep_mw / 1e3;
+            (joules(power) + asleep) / cycle_seconds * 24.0 * SEASON_DAYS
+        };
+        let europe = |profile: &RadioProfile| {
+            let dbm = reach.map_or(f64::MAX, |it| it.needed_dbm + it.attenuator_db);
+            DutyLimit::of(profile.band, dbm.min(profile.output_dbm), duties, timing)
+        };
+        let power = profile.and_then(|it| it.power);
+        StationCost {
+            count: duties.len(),
+            transmit_seconds,
+            full_power_seconds,
+            listen_seconds,
+            joules: power.map(joules),
+            season_watt_hours: power.map(season_watt_hours),
+            europe: profile.map(europe),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use quiet_mesh_scenario::generate;
+
+    use super::*;
+
+    #[test]
+    fn the_rate_needed_is_the_least_that_fits() {
+        let mut class = generate::class(800);
+        let needed = rate_needed(&class).unwrap();
+        let seconds = [needed - 1, needed].map(|bits_per_s| {
+            class.radio.bits_per_s = bits_per_s;
+            Timing::of(&class).deadline_seconds()
+        });
+        assert!(seconds[0] > 600.0 && seconds[1] <= 600.0);
+        class.period_s = 1;
+        assert_eq!(rate_needed(&class), None);
+    }
+
+    #[test]
+    fn energy_is_each_state_s_time_by_its_power() {
+        let mut duty = Duty::default();
+        [duty.radio.transmit, duty.radio.listen, duty.radio.planned] =
+            [1, 2, 4].map(Duration::from_secs);
+        let timing = Timing::of(&generate::class(100));
+        let profile = RadioProfile::of(RadioRate::REFERENCE);
+        let cost = StationCost::of(&[&duty], &timing, profile, None);
+        let (air, joules) = (timing.air_seconds(), cost.joules.unwrap());
+        assert!((joules / air - 3.3 * (0.25 * 0.310 + 0.5 * 0.063 + 0.25 * 0.014)).abs() < 1e-9);
+        let season = 12_960.0 * (joules + (600.0 - air) * 3.3 * 20e-6) / 3_600.0;
+        assert!((cost.season_watt_hours.unwrap() - season).abs() < 1e-6);
+    }
+}

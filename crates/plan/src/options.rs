@@ -1,0 +1,101 @@
+//! The radios, fences and schedules that a fleet could have instead. Each is planned as a fleet of
+//! its own.
+
+use anyhow::{Result, ensure};
+use quiet_mesh_audit::{Glance, glance};
+use quiet_mesh_core::ScheduleKind;
+use quiet_mesh_scenario::{FenceLayout, RadioProfile, Resilience, Scenario};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::{PlanQuestions, RunCost};
+
+/// What a fleet would cost on one radio.
+#[derive(Serialize)]
+pub struct RadioOption {
+    pub name: &'static str,
+    pub cost: Option<RunCost>,
+    /// Why there can be no such fleet.
+    pub obstacle: Option<String>,
+}
+
+/// What a fleet would cost with one kind of fence, or with none on one schedule.
+#[derive(Serialize)]
+pub struct FenceOption {
+    pub layout: Option<FenceLayout>,
+    #[serde(flatten)]
+    pub cost: RunCost,
+    /// With 5% of the relays down.
+    pub resilience: Option<Resilience>,
+    /// How well posts tell this mesh from others, by a rough audit of a fleet with no fence.
+    pub told_apart: Option<Glance>,
+}
+
+const FENCES: [(Option<FenceLayout>, ScheduleKind); 5] = [
+    (Some(FenceLayout::Sides), ScheduleKind::Cells),
+    (Some(FenceLayout::Floor), ScheduleKind::Cells),
+    (None, ScheduleKind::Apertures),
+    (None, ScheduleKind::OneSpeaker),
+    (None, ScheduleKind::Aloha),
+];
+
+/// How many options a report has at most.
+pub(crate) const COUNT: usize = RadioProfile::ALL.len() + FENCES.len();
+
+pub(crate) fn radios(scenario: &Scenario, asked: &PlanQuestions) -> Vec<RadioOption> {
+    let strays = scenario.strays().len();
+    let cost = |profile: &RadioProfile| {
+        let other = (asked.on_radio)(profile.radio)?;
+        ensure!(
+            other.strays().len() <= strays,
+            "its power is too coarse for this fence"
+        );
+        RunCost::of(&other, asked)
+    };
+    let option = |profile: &RadioProfile| {
+        let cost = cost(profile);
+        asked.progress.inc(1);
+        RadioOption {
+            name: profile.name,
+            obstacle: cost.as_ref().err().map(|it| it.root_cause().to_string()),
+            cost: cost.ok(),
+        }
+    };
+    RadioProfile::ALL.par_iter().map(option).collect()
+}
+
+/// The radio that takes the least energy among those that keep Europe's limits, or among all if
+/// none does.
+pub(crate) fn cheapest(radios: &[RadioOption]) -> Option<&'static str> {
+    let priced = radios.iter().filter_map(|it| {
+        let cost = it.cost.as_ref()?;
+        Some(((!cost.keeps_limits(), cost.price()?), it.name))
+    });
+    let best = priced.reduce(|best, it| if it.0 < best.0 { it } else { best });
+    best.map(|it| it.1)
+}
+
+/// The options that fit the floor of `grounded`, the roster and the radio.
+pub(crate) fn fences(grounded: &Scenario, asked: &PlanQuestions) -> Vec<FenceOption> {
+    let is_audited = !grounded.has_fence() && grounded.ground.is_some() && asked.runs > 0;
+    let option = |(layout, schedule): (Option<FenceLayout>, _)| -> Result<FenceOption> {
+        let mut choice = grounded.clone();
+        match layout {
+            Some(_) if layout == choice.relays.layout && choice.has_fence() => {}
+            Some(layout) => choice.lay_fence(layout)?,
+            None if choice.has_fence() => choice.remove_fence(),
+            None => {}
+        }
+        choice.class.schedule = schedule;
+        let hides = matches!(schedule, ScheduleKind::Apertures | ScheduleKind::OneSpeaker);
+        Ok(FenceOption {
+            layout,
+            cost: RunCost::of(&choice, asked)?,
+            resilience: (choice.fence_map()?).map(|it| choice.resilience(&it, 0.05, 10_000)),
+            told_apart: ((is_audited && hides).then(|| glance(&choice, asked.seed))).transpose()?,
+        })
+    };
+    let options = FENCES.into_par_iter().map(option);
+    let options = options.inspect(|_| asked.progress.inc(1));
+    options.filter_map(Result::ok).collect()
+}
