@@ -62,6 +62,9 @@ fn every_flaw_in_the_gate_or_the_levels_is_caught() {
         ("too-quiet", Population::Canyons, Deployment::Corners),
         ("shared-level", Population::Canyons, Deployment::Holes),
         ("few-levels", Population::Depots, Deployment::Holes),
+        ("fixed-poll", Population::Canyons, Deployment::Holes),
+        ("half-vote", Population::Canyons, Deployment::Holes),
+        ("stale-relay", Population::Camps, Deployment::Holes),
     ];
     for (flaw, population, deployment) in flaws {
         let verdict = verdict(population, &[deployment], &[&format!("control={flaw}")]);

@@ -35,6 +35,7 @@ pub use basics::station::{MAX_STATIONS, Role, StationId};
 pub use basics::time::{LEARNABLE_RUNS, Run, Slot, Time};
 pub use book::decision::Decision;
 pub use book::order_id::OrderId;
+pub use carrier::fenced::seats::{Echo, Seating, Seats, Sign, Want};
 pub use carrier::report::{RunReport, Stall};
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};
@@ -61,7 +62,9 @@ pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Ground, GroundError,
     GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited, advised_cover_backoff,
 };
-pub use schedule::cells::cues::{Cues, Gate, QUIET_SEATS, Seat};
+pub use schedule::cells::cues::{Cues, Gate, Seat};
+pub use schedule::cells::open::{CellRule, OpenCell};
+pub use schedule::draws::Draws;
 pub use schedule::plan::Plan;
 pub use schedule::radio_use::{FleetUse, RadioUse};
 pub use schedule::{FleetPlanner, Planner, aloha_share};

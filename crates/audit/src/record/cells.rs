@@ -7,7 +7,7 @@ use quiet_mesh_scenario::RadioPath;
 
 use super::channel::CAPTURE_RANGE_RATIO;
 use crate::features::{Counts, Groups, Slots};
-use crate::world::{CellRun, Receiver};
+use crate::world::{CellRun, Receiver, voices_of};
 
 /// One station's frames or covers, as they reach a post.
 struct Arrival<'a> {
@@ -28,7 +28,7 @@ pub(super) fn listen(
     let mut order: Vec<usize> = (0..earshots.len()).collect();
     order.sort_by_key(|&post| groups.component[post]);
     for colour in 0..run.cells.map.colours() {
-        let arrive = |earshot: &Vec<_>| arrivals(run, colour, earshot, receiver);
+        let arrive = |earshot: &Vec<_>| arrivals(run, colour, earshot);
         let arrivals: Vec<Vec<Arrival>> = earshots.iter().map(arrive).collect();
         let mut hearing = order.clone();
         hearing.retain(|&post| !arrivals[post].is_empty());
@@ -36,6 +36,7 @@ pub(super) fn listen(
         for word in 0..run.cells.words {
             for &post in &hearing {
                 heard[post] = frames(&arrivals[post], word, receiver);
+                counts.poll(post, heard[post], Slots(heard[post].0.map(|it| it << 1)));
                 if receiver == Receiver::Energy {
                     counts.sense(post, any(arrivals[post].iter(), word));
                 }
@@ -53,30 +54,20 @@ pub(super) fn listen(
 }
 
 /// All that reaches a post while a colour is open, or nothing if it is covered throughout.
-fn arrivals<'a>(
-    run: &'a CellRun,
-    colour: usize,
-    earshot: &[RadioPath],
-    receiver: Receiver,
-) -> Vec<Arrival<'a>> {
-    let covers = || {
-        earshot
-            .iter()
-            .filter(|it| run.cover(it.station, colour) >= it.needs)
-    };
+fn arrivals<'a>(run: &'a CellRun, colour: usize, earshot: &[RadioPath]) -> Vec<Arrival<'a>> {
     let mut arrivals = Vec::new();
-    if receiver == Receiver::Packet && covers().any(|it| run.never_fails(it.station)) {
+    if run.is_covered(earshot, colour) {
         return arrivals;
     }
-    for path in covers() {
+    for (path, range) in run.cells.covers(earshot, colour) {
         arrivals.extend(run.on_air(path.station, colour).map(|beats| Arrival {
             speaker: None,
-            strength: f32::from(run.cover(path.station, colour)) / f32::from(path.needs),
+            strength: f32::from(range) / f32::from(path.needs),
             beats,
         }));
     }
     for path in earshot {
-        let voices = run.voices(path.station).iter();
+        let voices = run.voices.iter().flat_map(|it| voices_of(it, path.station));
         let voices = voices.filter(|it| it.colour == colour && it.range >= path.needs);
         arrivals.extend(voices.map(|voice| Arrival {
             speaker: Some(path.station),

@@ -277,7 +277,7 @@ impl<'a> Air<'a> {
         // The slots in which a contender's frame, and its cover, have at least a range.
         let within = |arrival: &Arrival, least: u16| {
             let on_air = &self.on_air[usize::from(arrival.contender)];
-            let reaching = |range: u16| Slots::of_parts(u8::from(range >= least) * ALL_PARTS);
+            let reaching = |range: u16| Slots::all_if(range >= least);
             [
                 on_air[0] & reaching(arrival.ranges[0]),
                 on_air[1] & reaching(arrival.ranges[1]),

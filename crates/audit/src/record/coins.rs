@@ -59,13 +59,7 @@ impl Coins {
 
 fn constant(probability: f64) -> Planes {
     let digits = (probability * f64::from(u32::MAX)) as u32;
-    std::array::from_fn(|plane| {
-        if digits << plane >> 31 == 1 {
-            !Slots::NONE
-        } else {
-            Slots::NONE
-        }
-    })
+    std::array::from_fn(|plane| Slots::all_if(digits << plane >> 31 == 1))
 }
 
 fn draw_levels(law: &[[Planes; 2]], rng: &mut SmallRng) -> Box<Planes> {

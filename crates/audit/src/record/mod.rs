@@ -17,10 +17,10 @@ use std::ops::Range;
 
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, Place, Run};
-use quiet_mesh_scenario::{Fault, Mesh, RadioPath};
+use quiet_mesh_scenario::{Fault, RadioPath};
 use rayon::prelude::*;
 
-use crate::features::{Counts, Failure, Groups, Heard};
+use crate::features::{Failure, Groups, Heard};
 use crate::world::{CellRun, Lives, Subject};
 use channel::PackedRun;
 use key::RunKey;
@@ -52,24 +52,10 @@ pub(crate) fn groups(layouts: &[&[Place]], subject: &Subject) -> Groups {
 
 /// The failures of the relays in each post's earshot, given a run's faults.
 fn failures(subject: &Subject, faults: &[Fault], earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
-    let Some(cells) = &subject.cells else {
-        return Vec::new();
-    };
-    let lives = Lives::of(cells, faults, subject.conditions.sudden);
-    let mut failures = Vec::new();
-    for (post, earshot) in earshots.iter().enumerate() {
-        let stations = earshot.iter().map(|it| it.station);
-        for station in stations.filter(|&it| cells.relays[usize::from(it)].is_some()) {
-            let silence = lives.silence(cells, station.into());
-            failures.extend(silence.map(|(parts, is_sudden)| Failure {
-                is_sudden,
-                post,
-                station,
-                parts,
-            }));
-        }
-    }
-    failures
+    subject.cells.as_ref().map_or_else(Vec::new, |cells| {
+        let lives = Lives::of(cells, faults, subject.conditions.sudden);
+        lives.failures(cells, earshots)
+    })
 }
 
 /// Plays one run of a subject to each deployment, from the schedule alone.
@@ -80,30 +66,30 @@ fn play(
     key: &mut Option<RunKey>,
 ) -> Vec<Heard> {
     let mut trial = subject.trial(run);
-    let mut listen: Box<Listen> = match &subject.cells {
-        Some(fence) => {
-            let run = CellRun::play(fence, subject, &trial, run);
-            Box::new(move |_, groups, paths| {
-                cells::listen(&run, groups, paths, subject.conditions.receiver)
-            })
-        }
-        None => {
-            let mut run = PackedRun::new(subject, &trial, run, RunKey::of(subject, run, key));
-            Box::new(move |mesh, groups, paths| run.listen(mesh, groups, paths))
-        }
+    let places = Vec::from_iter(deployments.iter().flat_map(|it| &it.places).copied());
+    let all = subject.earshots(&mut trial.mesh, &places);
+    let mut rest = &all[..];
+    let earshots = deployments.iter().map(|it| {
+        let own = rest.split_off(..it.places.len());
+        (&it.groups, own.expect("each post has an earshot"))
+    });
+    let heard = |counts, failures| Heard {
+        counts,
+        details: Vec::new(),
+        failures,
     };
-    let heard = |posts: &Posts| {
-        let paths = subject.earshots(&mut trial.mesh, &posts.places);
-        Heard {
-            counts: listen(&trial.mesh, &posts.groups, &paths),
-            details: Vec::new(),
-            failures: failures(subject, &trial.faults, &paths),
-        }
-    };
-    deployments.iter().map(heard).collect()
+    if subject.cells.is_some() {
+        let run = CellRun::play(subject, &trial, run, &all);
+        let listen = |(groups, earshots)| {
+            let counts = cells::listen(&run, groups, earshots, subject.conditions.receiver);
+            heard(counts, run.lives.failures(run.cells, earshots))
+        };
+        return earshots.map(listen).collect();
+    }
+    let mut run = PackedRun::new(subject, &trial, run, RunKey::of(subject, run, key));
+    let listen = |(groups, earshots)| heard(run.listen(&trial.mesh, groups, earshots), Vec::new());
+    earshots.map(listen).collect()
 }
-
-type Listen<'a> = dyn FnMut(&Mesh, &Groups, &[Vec<RadioPath>]) -> Counts + 'a;
 
 /// How far an audit has got.
 #[derive(Clone, Copy, Debug)]

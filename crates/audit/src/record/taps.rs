@@ -18,8 +18,8 @@ use crate::world::{Subject, scripted_faults};
 pub(super) struct TapReader<'a> {
     groups: &'a Groups,
     slots_per_run: Slot,
-    /// On cells, the part that each slot counts in. A run with none is cut in quarters.
-    parts: Option<Vec<Option<usize>>>,
+    /// On cells, what each slot counts as. A run with none is cut in quarters.
+    marks: Option<Vec<Slots>>,
     counts: Counts,
     details: Details,
     hasher: RandomState,
@@ -27,14 +27,14 @@ pub(super) struct TapReader<'a> {
     slot: Slot,
     hearing: Vec<usize>,
     heard: Vec<Slots>,
-    digests: Vec<u64>,
+    last_frames: Vec<Option<(Slot, u64)>>,
 }
 
 impl<'a> TapReader<'a> {
     pub fn new(groups: &'a Groups, subject: &Subject) -> Self {
         let timing = Timing::of(&subject.scenario.class);
         TapReader {
-            parts: subject.cells.as_ref().map(|it| it.parts()),
+            marks: subject.cells.as_ref().map(|it| it.marks()),
             groups,
             slots_per_run: timing.slots_per_run,
             counts: Counts::new(groups),
@@ -43,7 +43,7 @@ impl<'a> TapReader<'a> {
             slot: 0,
             hearing: Vec::new(),
             heard: vec![Slots::NONE; groups.posts()],
-            digests: vec![0; groups.posts()],
+            last_frames: vec![None; groups.posts()],
         }
     }
 
@@ -54,11 +54,15 @@ impl<'a> TapReader<'a> {
         }
         self.slot = slot;
         self.hearing.push(post);
-        let quarter = Some((slot * PARTS as Slot / self.slots_per_run) as usize);
-        if let Some(part) = self.parts.as_ref().map_or(quarter, |it| it[slot as usize]) {
-            self.heard[post].0[part] = 1;
+        if let Some(marks) = &self.marks {
+            self.heard[post] = marks[slot as usize];
+            let follows = self.last_frames[post].is_some_and(|it| it.0 + 1 == slot);
+            self.counts
+                .poll(post, self.heard[post], Slots::all_if(follows));
+        } else {
+            self.heard[post].0[(slot * PARTS as Slot / self.slots_per_run) as usize] = 1;
         }
-        self.digests[post] = self.hasher.hash_one(frame);
+        self.last_frames[post] = Some((slot, self.hasher.hash_one(frame)));
         self.details.hear(slot, post, len, frame);
     }
 
@@ -74,13 +78,7 @@ impl<'a> TapReader<'a> {
     fn close_slot(&mut self) {
         self.hearing
             .sort_by_key(|&post| self.groups.component[post]);
-        let same = |a: usize, b: usize| {
-            if self.digests[a] == self.digests[b] {
-                !Slots::NONE
-            } else {
-                Slots::NONE
-            }
-        };
+        let same = |a: usize, b: usize| Slots::all_if(self.last_frames[a] == self.last_frames[b]);
         self.counts
             .add(self.groups, &self.hearing, &self.heard, same);
         self.hearing

@@ -5,7 +5,7 @@ use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceLayout, Impairments, Scenario};
 
 use super::*;
-use crate::features::PARTS;
+use crate::features::{Counts, PARTS};
 use crate::world::{Conditions, Deployment, MAX_POSTS};
 
 const KEYS: u64 = 40;

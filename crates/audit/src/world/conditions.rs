@@ -97,6 +97,12 @@ pub(crate) enum Control {
     TooQuiet,
     /// The law of levels is sized for a camp of 40, and not for the roster.
     FewLevels,
+    /// In the votes the listener takes the first half of every poll, and tosses no coin.
+    FixedPoll,
+    /// A rover votes in the second half of its poll alone.
+    HalfVote,
+    /// A relay that is down takes its turns in the cells' slots, as on an epoch that shares the air.
+    StaleRelay,
     /// A shared probability for each slot gives every post one rate, with several speakers.
     Mixture,
     /// Every station speaks exactly once a lap.
@@ -130,7 +136,8 @@ Conditions, for --with:
   reach=FACTOR      The posts hear this many times as far as the stations do
   tuning.NAME=VALUE Change one number of the aperture schedule
   control=KIND      Plant a leak: `aloha`, `fixed-cover`, `no-masks` or `shared-level`, or on cells
-                    `no-roll-call`, `dead-listener`, `wide-fixes`, `too-quiet`, `shared-level` or `few-levels`
+                    `no-roll-call`, `dead-listener`, `wide-fixes`, `too-quiet`, `shared-level`, `few-levels`,
+                    `fixed-poll`, `half-vote` or `stale-relay`
 These play the protocol, with real frames, and take far longer:
   protocol=on       With nothing else changed
   inputs=KIND       Fresh inputs are `random` [default], `zero` or `huge`
@@ -170,10 +177,19 @@ These play the protocol, with real frames, and take far longer:
 
     /// Whether they make sense only on a fence.
     pub(crate) fn need_cells(&self) -> bool {
-        use Control::{DeadListener, FewLevels, NoRollCall, TooQuiet, WideFixes};
+        use Control::*;
         let in_gate = matches!(
             self.control,
-            Some(NoRollCall | DeadListener | WideFixes | TooQuiet | FewLevels)
+            Some(
+                NoRollCall
+                    | DeadListener
+                    | WideFixes
+                    | TooQuiet
+                    | FewLevels
+                    | FixedPoll
+                    | HalfVote
+                    | StaleRelay
+            )
         );
         self.sudden || in_gate
     }

@@ -9,7 +9,7 @@ mod scouting;
 mod subject;
 mod terrain;
 
-pub(crate) use cells::{CellRun, Lives};
+pub(crate) use cells::{CellRun, Lives, voices_of};
 pub use conditions::Conditions;
 pub(crate) use conditions::{Control, Inputs, Receiver, Secret, a_step_lower};
 pub use deployment::{Deployment, MAX_POSTS, POSTS};

@@ -2,7 +2,7 @@ use std::f64::consts::TAU;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{ApertureTuning, Fence, FenceMap, Place, Run, ScheduleKind, Site, Timing};
+use quiet_mesh_core::{ApertureTuning, Fence, FenceMap, Place, Run, ScheduleKind, Site};
 use quiet_mesh_scenario::{Fault, Mesh, RadioPath, RadioProfile, Scenario};
 use rand::prelude::*;
 
@@ -81,14 +81,11 @@ impl Subject {
             map.as_ref().map(|it| it.fence()),
         );
         let map = map.filter(|_| scenario.class.schedule == ScheduleKind::Cells);
-        let cells = map.map(|map| {
-            let crowd = match conditions.control {
-                Some(Control::FewLevels) => 40,
-                _ => scenario.rovers().len(),
-            };
-            let timing = Timing::of(&scenario.class);
-            Arc::new(Cells::new(map, timing, scenario.stations.len(), crowd))
-        });
+        let most_rovers = match conditions.control {
+            Some(Control::FewLevels) => 40,
+            _ => usize::MAX,
+        };
+        let cells = map.map(|map| Arc::new(Cells::new(map, &scenario, most_rovers)));
         let mut sections = Vec::new();
         if scenario.ground.is_some() && conditions.drift > 0.0 {
             let terrain = Terrain::of(&scenario);
@@ -105,6 +102,10 @@ impl Subject {
         };
         subject.check()?;
         Ok(subject)
+    }
+
+    pub(super) fn cells(&self) -> &Cells {
+        self.cells.as_ref().expect("the mesh is on cells")
     }
 
     /// The same mesh with another kind of secret.

@@ -1,6 +1,6 @@
 //! How a run travels: over the [fence](fenced), or by [gossip] among rovers alone.
 
-mod fenced;
+pub(crate) mod fenced;
 mod gossip;
 pub(crate) mod report;
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::lengths::frames::echo_room;
 use crate::{Block, Direction, FenceShape, Phase, PhaseKind, TAG_LEN};
 
 pub(crate) const ROLL_CALL_PERIODS: usize = 4;
@@ -61,6 +62,11 @@ impl Timetable {
     pub(crate) fn body_len(&self, kind: PhaseKind) -> usize {
         let phase = self.phases.iter().find(|it| it.kind == kind);
         phase.map_or(0, |it| it.frame_len - TAG_LEN)
+    }
+
+    /// The rovers that one echo names.
+    pub fn echo_room(&self) -> usize {
+        echo_room(self.body_len(PhaseKind::Entries))
     }
 
     /// The index of the last block of the first phase of this kind.

@@ -41,10 +41,11 @@ impl Stream {
 
 /// The source of all draws under one key.
 #[derive(Clone)]
-pub(super) struct Draws(Aes128);
+pub struct Draws(Aes128);
 
 impl Draws {
-    pub(super) fn new(key: &[u8; 32]) -> Self {
+    /// The draws of the run with this schedule key.
+    pub fn new(key: &[u8; 32]) -> Self {
         let derived = blake3::derive_key("quiet-mesh schedule draws", key);
         Draws(Aes128::new(&Array::from_fn(|byte| derived[byte])))
     }

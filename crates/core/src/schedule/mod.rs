@@ -7,7 +7,7 @@ mod aloha;
 pub(crate) mod apertures;
 pub(crate) mod cells;
 mod coins;
-mod draws;
+pub(crate) mod draws;
 #[cfg(test)]
 mod known_answers;
 mod one_speaker;

@@ -1,19 +1,24 @@
 //! What goes on the air in a fence's cells, without the protocol.
 //!
-//! The slots, covers, calls, law of levels and gate are the stations' own. The cues are modelled:
-//! a rover learns of every relay that answers a roll call, and hears every echo of a live listener.
+//! The slots, covers, calls, gate, draws and seats are the stations' own. The cues are modelled: a
+//! rover learns of every relay that answers a roll call, and hears every echo of a live listener.
 //! Turns and echoes are left out, since no rover can change what a post hears of them.
 
+mod lives;
 mod probes;
 mod run;
+mod voices;
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{Block, CellSlot, ContestLaw, FenceMap, PhaseKind, Slot, Timing};
+use quiet_mesh_core::{Block, CellRule, CellSlot, FenceMap, PhaseKind, Slot, Timing};
+use quiet_mesh_scenario::{RadioPath, Scenario};
 
 use crate::features::{PARTS, Slots};
+pub(crate) use lives::Lives;
 pub(super) use probes::{Spot, prospects, shifted};
-pub(crate) use run::{CellRun, Lives};
+pub(crate) use run::CellRun;
+pub(crate) use voices::voices_of;
 
 /// A set of one colour's slots. The first part is the start of the entries, when most rovers
 /// contend, and the others are the rest of them, the parcels and the votes.
@@ -32,8 +37,10 @@ pub(crate) struct Cells {
     pub words: usize,
     /// For each roll call and colour, the slots that follow it.
     pledges: Vec<Vec<Beats>>,
-    law: ContestLaw,
-    rovers: usize,
+    rule: CellRule,
+    /// Each rover's number in the law of contests, by station.
+    numbers: Vec<usize>,
+    echo_room: usize,
 }
 
 /// A block in which cells open.
@@ -56,13 +63,20 @@ struct Beat {
 
 impl Beat {
     fn add_to(self, beats: &mut Beats) {
-        beats[self.number / 64].0[self.part] |= 1 << (self.number % 64);
+        if let Some(word) = beats.get_mut(self.number / 64) {
+            word.0[self.part] |= 1 << (self.number % 64);
+        }
     }
 }
 
 impl Cells {
-    /// For a roster of `stations`, with a law of levels that is sized for so many `rovers`.
-    pub fn new(map: Arc<FenceMap>, timing: Timing, stations: usize, rovers: usize) -> Self {
+    /// With a law of contests that is sized for at most `most_rovers`.
+    pub fn new(map: Arc<FenceMap>, scenario: &Scenario, most_rovers: usize) -> Self {
+        let (timing, stations) = (Timing::of(&scenario.class), scenario.stations.len());
+        let (rovers, mut numbers) = (scenario.rovers(), vec![0; stations]);
+        for (number, &id) in rovers.iter().enumerate() {
+            numbers[usize::from(id)] = number % most_rovers;
+        }
         let timetable = timing.timetable.expect("cells have phases");
         let (mut roll_calls, mut openings) = (Vec::new(), Vec::new());
         let mut counts = vec![[0; PARTS]; map.colours()];
@@ -100,8 +114,9 @@ impl Cells {
                 .flatten()
                 .max()
                 .map_or(0, |it| it.div_ceil(64)),
-            law: ContestLaw::new(rovers),
-            rovers,
+            rule: CellRule::new(timetable, rovers.len().min(most_rovers)),
+            echo_room: timetable.echo_room(),
+            numbers,
             pledges: Vec::new(),
             map,
             timing,
@@ -116,17 +131,32 @@ impl Cells {
         cells
     }
 
-    /// For each slot of a run, the part that it counts in, if rovers may speak in it.
-    pub fn parts(&self) -> Vec<Option<usize>> {
-        let mut parts = vec![None; self.timing.slots_per_run as usize];
+    /// For each slot of a run in which rovers may speak, a bit in its part that is even in the first
+    /// half of a poll.
+    pub fn marks(&self) -> Vec<Slots> {
+        let mut marks = vec![Slots::NONE; self.timing.slots_per_run as usize];
         for beat in self
             .openings
             .iter()
             .flat_map(|it| it.beats.iter().flatten())
         {
-            parts[beat.slot as usize] = Some(beat.part);
+            marks[beat.slot as usize].0[beat.part] = 1 << (beat.number % 2);
         }
-        parts
+        marks
+    }
+
+    /// The covers of a colour that reach a post, each with its range.
+    pub fn covers<'a>(
+        &'a self,
+        earshot: &'a [RadioPath],
+        colour: usize,
+    ) -> impl Iterator<Item = (&'a RadioPath, u16)> {
+        earshot.iter().filter_map(move |path| {
+            let range = self
+                .map
+                .cover(self.relays[usize::from(path.station)]?, colour);
+            (range >= path.needs).then_some((path, range))
+        })
     }
 
     /// The share of a run at which the second block of entries starts.

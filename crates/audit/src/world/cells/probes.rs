@@ -11,7 +11,8 @@ use quiet_mesh_scenario::RadioPath;
 use rand::prelude::*;
 use rayon::prelude::*;
 
-use super::CellRun;
+use super::voices::{Voice, voices};
+use super::{Cells, Lives, voices_of};
 use crate::world::{Prospect, Subject, a_step_lower};
 
 /// The most cells that are scouted, and the runs of each mesh that are rehearsed.
@@ -121,19 +122,29 @@ fn edges(map: &FenceMap, listener: usize) -> Vec<Place> {
 /// For each probe, how much it would tell of a mesh that stands still, summed over some runs.
 fn rehearse(subject: &Subject, probes: &[Probe], spot: Spot) -> Vec<f64> {
     let subject = subject.rehearsing();
-    let cells = subject.cells.as_deref().expect("both meshes are on cells");
+    let cells = subject.cells();
     let places: Vec<Place> = probes.iter().map(|it| it.place).collect();
     let earshots = subject.earshots(&mut subject.trial(0).mesh, &places);
     let mut tells = vec![0.0; probes.len()];
     for run in 0..REHEARSALS {
-        let run = CellRun::play(cells, &subject, &subject.trial(run), run);
-        let crowds = run.crowds();
+        let trial = subject.trial(run);
+        let lives = Lives::of(cells, &trial.faults, subject.conditions.sudden);
+        let rovers = (0..cells.relays.len()).filter(|&id| cells.relays[id].is_none());
+        let voices = voices((&subject, &trial, run), &lives, 0, rovers);
+        let mut crowds = vec![0; cells.map.shape().relays];
+        voices.iter().for_each(|it| crowds[it.listener] += 1);
         for ((tell, probe), earshot) in tells.iter_mut().zip(probes).zip(&earshots) {
             let crowd = crowds[probe.listener];
             *tell += match spot {
                 // A dead listener shows whether there is any rover, and a poor law how many.
                 Spot::Hole => (crowd as f64).sqrt(),
-                _ => discord(&run, probe.listener, crowd, earshot, spot),
+                _ => discord(
+                    (cells, &lives, &voices),
+                    probe.listener,
+                    crowd,
+                    earshot,
+                    spot,
+                ),
             };
         }
     }
@@ -141,8 +152,14 @@ fn rehearse(subject: &Subject, probes: &[Probe], spot: Spot) -> Vec<f64> {
 }
 
 /// The chance that a post hears some of a cell's speakers and not others.
-fn discord(run: &CellRun, listener: usize, crowd: usize, earshot: &[RadioPath], spot: Spot) -> f64 {
-    let map = &run.cells.map;
+fn discord(
+    (cells, lives, voices): (&Cells, &Lives, &[Voice]),
+    listener: usize,
+    crowd: usize,
+    earshot: &[RadioPath],
+    spot: Spot,
+) -> f64 {
+    let map = &cells.map;
     let (id, colour) = (
         map.fence().relays[listener].id,
         map.colour(listener).unwrap_or(0),
@@ -151,10 +168,11 @@ fn discord(run: &CellRun, listener: usize, crowd: usize, earshot: &[RadioPath], 
     if is_called != (spot == Spot::Corner) {
         return 0.0;
     }
-    let (mut covers, mut rovers, mut is_marginal) = (0, 0, false);
-    for &RadioPath { station, needs, .. } in earshot.iter().filter(|it| it.station != id) {
-        covers += i32::from(run.cover(station, colour) >= needs && run.never_fails(station));
-        let voices = run.voices(station).iter().filter(|it| it.roll_call == 0);
+    let covers = cells.covers(earshot, colour);
+    let covers = covers.filter(|it| lives.never_fails(it.0.station.into()));
+    let (mut rovers, mut is_marginal) = (0, false);
+    for &RadioPath { station, needs, .. } in earshot {
+        let voices = voices_of(voices, station).iter();
         for voice in voices.filter(|it| it.listener == listener && it.range >= needs) {
             rovers += 1;
             is_marginal |= a_step_lower(voice.range, map.fence().power_step_db) < needs;
@@ -166,7 +184,7 @@ fn discord(run: &CellRun, listener: usize, crowd: usize, earshot: &[RadioPath], 
         true => 0.0,
         false => 1.0,
     };
-    worth * UNNOTICED.powi(covers)
+    worth * UNNOTICED.powi(covers.count() as i32)
 }
 
 pub(in crate::world) fn shifted(from: Place, distance_m: f64, angle: f64) -> Place {

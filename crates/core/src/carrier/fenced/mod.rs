@@ -12,7 +12,7 @@ mod library;
 mod naming;
 mod phases;
 mod roll;
-mod seats;
+pub(crate) mod seats;
 mod speak;
 mod spread;
 #[cfg(test)]

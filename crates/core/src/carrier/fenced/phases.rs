@@ -5,7 +5,6 @@ use super::draft::draft;
 use super::library::{Label, Library, Recent};
 use super::roll::Roll;
 use super::seats::{Request, Want};
-use crate::fleet::lengths::frames::echo_room;
 use crate::wire::mix::mix;
 use crate::{Block, Cues, PhaseKind, Run, Slot};
 
@@ -21,7 +20,7 @@ impl Round {
         let before = core::mem::replace(&mut self.block, block);
         let timetable = self.station.timetable();
         if before.kind == PhaseKind::Entries {
-            (self.seating).echoed(echo_room(timetable.body_len(before.kind)));
+            (self.seating).echoed(timetable.echo_room());
         }
         match block.kind {
             PhaseKind::RollCall => self.roll = Roll::new(block.index, self.station.relay),

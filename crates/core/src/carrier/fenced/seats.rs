@@ -3,15 +3,19 @@
 //! Two rovers in one seat would show on the air, so a seat is given once in a run, by a listener
 //! that has been up since the run began.
 
+#![allow(missing_docs, reason = "it is public for the audit alone")]
+
 use alloc::vec::Vec;
 
-use crate::QUIET_SEATS;
 use crate::book::Entry;
 use crate::fleet::lengths::frames::SEAT_BITS;
 use crate::{Run, Seat, StationId};
 
 /// All who come after the others share this number, which is never polled.
 const NO_SEAT: usize = (1 << SEAT_BITS) - 2;
+
+/// A cell that has given out more seats is crowded, and nobody near it seeks a second.
+const QUIET_SEATS: usize = 8;
 
 /// A listener is taken to be dead once so many of its echoes in a row are missing. One alone might
 /// be lost, and a camp has no room for all who would then contend again.
@@ -20,14 +24,14 @@ const MISSED_ECHOES: u64 = 2;
 /// Starts every frame: the sender's id, and some bits of its start's salt. The slot is the nonce, so
 /// without it two senders in one slot could be seen to say the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Sign {
+pub struct Sign {
     pub id: StationId,
     pub salt: u32,
 }
 
 /// Why a rover asks for a cell's parcels, from the least pressing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Want {
+pub enum Want {
     /// For a decision that a listener lacks, or an answer to an announcement.
     Idle = 1,
     Orders,
@@ -44,7 +48,7 @@ pub(super) struct Request {
     pub missed: Run,
 }
 
-pub(super) struct Echo {
+pub struct Echo {
     /// The seat that has the cell's parcels.
     pub parcels: Option<usize>,
     pub seated: Vec<(Sign, usize)>,
@@ -52,7 +56,7 @@ pub(super) struct Echo {
 
 /// A listener's side.
 #[derive(Clone, Default)]
-pub(super) struct Seating {
+pub struct Seating {
     guests: Vec<Guest>,
     parcels: Option<usize>,
 }
@@ -113,7 +117,7 @@ impl Seating {
 
 /// A rover's side.
 #[derive(Clone, Default)]
-pub(super) struct Seats {
+pub struct Seats {
     pub seats: Vec<Seat>,
     /// Whether a listener has seated another start under this rover's id.
     pub has_heard_clone: bool,
@@ -131,12 +135,20 @@ impl Seats {
         !has_listener || (self.seats.len() < 2 && !self.is_crowded)
     }
 
+    /// Its seat in the cell of `listener`.
+    pub fn at(&self, listener: usize) -> Option<Seat> {
+        self.seats
+            .iter()
+            .find(|it| it.listener == listener)
+            .copied()
+    }
+
     pub fn hear(&mut self, own: Sign, block: u64, listener: usize, echo: &Echo) {
         self.is_crowded |= echo.seated.iter().any(|it| it.1 >= QUIET_SEATS);
         for &(sign, number) in echo.seated.iter().filter(|it| it.0.id == own.id) {
             if sign != own {
                 self.has_heard_clone = true;
-            } else if self.seats.iter().all(|it| it.listener != listener) {
+            } else if self.at(listener).is_none() {
                 self.seats.push(Seat {
                     listener,
                     number,

@@ -3,7 +3,6 @@
 use super::Round;
 use super::frames::{Load, RollCall};
 use super::library::{Label, Library};
-use crate::fleet::lengths::frames::echo_room;
 use crate::fleet::timetable::CellSlot;
 use crate::wire::bits::BitWriter;
 use crate::wire::blob::GENERATION;
@@ -53,7 +52,7 @@ impl Round {
         let codec = self.station.codec(self.run);
         match (self.station.cell_slot(block, slot)?, self.station.relay) {
             (CellSlot::Echo, Some(_)) if !self.is_barred => {
-                let room = echo_room(block.frame_len - TAG_LEN);
+                let room = self.station.timetable().echo_room();
                 codec.put_echo(bits, &self.seating.echo(room));
             }
             (CellSlot::Contest { .. }, None) => codec.put_request(bits, self.request.as_ref()?),

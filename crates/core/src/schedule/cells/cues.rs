@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FenceMap, Place};
 
-/// A cell that has given out more seats is crowded, and nobody near it seeks a second.
-pub const QUIET_SEATS: usize = 8;
-
 /// All of what a rover has heard that bears on one block's plan.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cues {

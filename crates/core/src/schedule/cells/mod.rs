@@ -4,14 +4,15 @@
 //! too, and is such that what any post hears does not.
 
 pub(crate) mod cues;
+pub(crate) mod open;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use self::cues::{Cues, Gate};
-use super::draws::{Draws, Purpose, Stream};
+use self::open::CellRule;
+use super::draws::Draws;
 use super::{Schedule, Senses};
-use crate::fleet::contest::{Contest, ContestLaw};
 use crate::fleet::timetable::{CellSlot, Timetable};
 use crate::{Block, FULL_RANGE, FenceMap, Fleet, PhaseKind, Place, Plan, Role, StationId};
 
@@ -21,7 +22,7 @@ pub(super) struct CellSchedule {
     map: Arc<FenceMap>,
     timetable: Timetable,
     first: StationId,
-    law: ContestLaw,
+    rule: CellRule,
     /// Each station's place among the roster's rovers.
     numbers: Vec<usize>,
     /// Whether each station was away from its place when the last roll call began.
@@ -44,11 +45,12 @@ impl CellSchedule {
             let next = before + usize::from(is_rover(&id));
             core::mem::replace(&mut before, next)
         });
+        let timetable = fleet.timing().timetable.expect("cells have phases");
         CellSchedule {
             numbers: numbers.collect(),
-            law: ContestLaw::new(fleet.rovers()),
+            rule: CellRule::new(timetable, fleet.rovers()),
             map: fleet.fence().expect("cells need a fence").clone(),
-            timetable: fleet.timing().timetable.expect("cells have phases"),
+            timetable,
             fleet: fleet.clone(),
             first,
             has_moved: vec![false; stations],
@@ -70,23 +72,17 @@ impl CellSchedule {
 
     fn keep_cells(&self, relay: usize, draft: &mut Draft) {
         let (own, call) = (self.map.colour(relay), self.map.call(relay));
-        let draws = own.map(|_| (self.contests(relay, draft), draft.coins(0, relay)));
+        let cell = own.map(|_| self.rule.open(draft.draws, draft.block, relay));
+        let mut calls = cell.as_ref().map(|it| it.listener(draft.id));
         for (offset, colour, slot) in self.timetable.cell_slots(draft.block) {
-            let Some((contests, coins)) = draws.as_ref().filter(|_| own == Some(colour)) else {
-                if slot != CellSlot::Echo {
-                    draft.cover(offset, self.map.cover(relay, colour));
-                }
-                continue;
-            };
-            match slot {
-                CellSlot::Echo => draft.speak(offset, self.map.echo(relay)),
-                CellSlot::Contest { round } if contests[round].listener_speaks() => {
-                    draft.speak(offset, call);
-                }
-                CellSlot::Poll { pair, half } if coins[pair] % 2 == half => {
-                    draft.speak(offset, call);
-                }
-                _ => draft.listen(offset),
+            match (calls.as_mut().filter(|_| own == Some(colour)), slot) {
+                (None, CellSlot::Echo) => {}
+                (None, _) => draft.cover(offset, self.map.cover(relay, colour)),
+                (Some(_), CellSlot::Echo) => draft.speak(offset, self.map.echo(relay)),
+                (Some(calls), _) => match calls(slot) {
+                    true => draft.speak(offset, call),
+                    false => draft.listen(offset),
+                },
             }
         }
     }
@@ -96,48 +92,24 @@ impl CellSchedule {
             return;
         }
         let number = self.numbers[usize::from(draft.id - self.first)];
-        let mut cells = vec![None; self.map.colours()];
         for (listener, range) in cues.cells(&self.map, fix).unwrap_or_default() {
-            let colour = self.map.colour(listener).expect("a listener has a colour");
-            let contends = cues.contends && cues.seats.iter().all(|it| it.listener != listener);
-            let rounds = contends.then(|| {
-                let rounds = self.contests(listener, draft).into_iter();
-                let rounds = rounds.zip(draft.coins(cues.salt, listener));
-                Vec::from_iter(rounds.map(|(it, coin)| it.rover_speaks(number, coin)))
-            });
-            cells[colour] = Some((listener, range, rounds));
-        }
-        for (offset, colour, slot) in self.timetable.cell_slots(draft.block) {
-            let Some((listener, range, rounds)) = &cells[colour] else {
-                continue;
-            };
-            let mut seats = cues.seats.iter().filter(|it| it.listener == *listener);
-            let speaks = match slot {
-                CellSlot::Contest { round } => rounds.as_ref().is_some_and(|it| it[round]),
-                CellSlot::Poll { pair, .. } => seats.any(|seat| match draft.block.kind {
-                    PhaseKind::Parcels => seat.has_parcels,
-                    _ => seat.number == pair,
-                }),
-                CellSlot::Echo => {
+            let seat = cues.seats.iter().find(|it| it.listener == listener);
+            let number = (cues.contends && seat.is_none()).then_some(number);
+            let cell = self.rule.open(draft.draws, draft.block, listener);
+            let mut speaks = cell.rover(draft.id, cues.salt, number, seat.copied());
+            let (own, slots) = (
+                self.map.colour(listener),
+                self.timetable.cell_slots(draft.block),
+            );
+            for (offset, _, slot) in slots.filter(|it| own == Some(it.1)) {
+                if slot == CellSlot::Echo {
                     draft.listen(offset);
-                    false
+                } else if speaks(slot) {
+                    draft.speak(offset, range);
                 }
-            };
-            if speaks {
-                draft.speak(offset, *range);
             }
         }
-    }
-
-    /// The block's rounds of contention in one cell.
-    fn contests(&self, listener: usize, draft: &Draft) -> Vec<Contest> {
-        let Some((rounds, ceiling)) = self.timetable.contests(draft.block) else {
-            return Vec::new();
-        };
-        let stream = Stream::new(Purpose::Level, draft.block.index, listener as StationId);
-        let draw = |[words @ .., _]: [u32; 4]| self.law.draw(ceiling, words);
-        let contests = draft.draws.words(stream).filter_map(draw);
-        contests.take(rounds).collect()
+        draft.plan.speak.sort_unstable();
     }
 }
 
@@ -213,17 +185,5 @@ impl<'a> Draft<'a> {
         if self.block.kind != PhaseKind::Silence {
             (0..self.block.slots as usize).for_each(|offset| self.listen(offset));
         }
-    }
-
-    /// This station's own coins in one cell: at least one for each round or pair of the block.
-    fn coins(&self, salt: u64, listener: usize) -> Vec<u32> {
-        let position = (self.block.index << 16 | listener as u64) ^ salt.rotate_left(32);
-        let words = self
-            .draws
-            .words(Stream::new(Purpose::Coin, position, self.id));
-        words
-            .flatten()
-            .take(self.block.slots as usize / 2)
-            .collect()
     }
 }
