@@ -1,12 +1,13 @@
 use std::collections::VecDeque;
 use std::io;
+use std::mem::take;
 use std::time::{Duration, Instant};
 
 use mio::{Registry, Token};
-use quiet_mesh_core::{Slot, StationId, Time};
+use quiet_mesh_core::{Plan, RadioUse, Slot, StationId, Time};
 
 use crate::control::Clock;
-use crate::wire::{self, FromStation, Hello, ToStation, WireError};
+use crate::wire::{self, FromStation, Hello, Overheard, ToStation, WireError};
 use crate::{
     Address, Connection, Driver, Fix, Host, LinkState, Planning, PublicFleet, Radio, Received,
 };
@@ -35,6 +36,9 @@ struct Session {
     state: LinkState,
     /// Frames that the radio is too slow to have passed on yet.
     heard: VecDeque<(Slot, Vec<u8>)>,
+    /// The current block's first slot and [`Plan::listen`], if the channel leaves that to the radio.
+    listening: Option<(Slot, Vec<u64>)>,
+    overheard: Overheard,
 }
 
 impl Driver for Address {
@@ -63,6 +67,8 @@ impl Driver for Address {
                 },
                 state: LinkState::Connecting,
                 heard: VecDeque::new(),
+                listening: None,
+                overheard: Overheard::default(),
             },
         }))
     }
@@ -169,6 +175,7 @@ impl Session {
                 ToStation::Time(_) if output.len() > unsent => break,
                 ToStation::Time(now) => {
                     (self.state, self.hello.returning) = (LinkState::Attached, true);
+                    self.listening = None;
                     if let Time::At { slot, .. } = now {
                         self.pass_on(slot, host);
                     }
@@ -180,6 +187,9 @@ impl Session {
                 ToStation::AskPlan { run, block, place } => {
                     let plan = host.plan(run, block, Some(Fix::Metres(place)));
                     wire::encode(&FromStation::Plan(plan.map(Into::into)), output);
+                }
+                ToStation::Overhear { run, block, place } => {
+                    self.overhear(block, host.plan(run, block, Some(Fix::Metres(place))));
                 }
                 ToStation::Missed => {
                     self.heard.clear();
@@ -193,13 +203,44 @@ impl Session {
                 }
                 ToStation::AskDone => {
                     host.settle();
-                    wire::encode(&FromStation::Done, output);
+                    self.confirm(output);
                 }
-                ToStation::Heard(slot, frame) => self.heard.push_back((slot, frame.into())),
+                ToStation::Ping => self.confirm(output),
+                ToStation::Heard(slot, frame) if self.listens(slot) => {
+                    self.heard.push_back((slot, frame.into()));
+                }
+                ToStation::Heard(..) => {}
             }
             used += length;
         }
         Ok(used)
+    }
+
+    fn overhear(&mut self, block: u64, plan: Option<Plan>) {
+        let timing = &self.hello.fleet.timing;
+        let Some(plan) = plan.filter(|_| block < timing.blocks_per_run()) else {
+            return self.listening = Some((0, Vec::new()));
+        };
+        let (block, sum) = (timing.block(block), &mut self.overheard);
+        let used = RadioUse::of(&plan, &block);
+        sum.slots = sum.slots.saturating_add(block.slots as u32);
+        sum.planned_ns += used.planned.as_nanos() as u64;
+        sum.listen_ns += used.listen.as_nanos() as u64;
+        self.listening = Some((block.first_slot, plan.listen));
+    }
+
+    fn listens(&self, slot: Slot) -> bool {
+        self.listening.as_ref().is_none_or(|(first, mask)| {
+            let offset = slot.wrapping_sub(*first);
+            (mask.get((offset / 64) as usize)).is_some_and(|word| word >> (offset % 64) & 1 == 1)
+        })
+    }
+
+    fn confirm(&mut self, output: &mut Vec<u8>) {
+        if self.overheard.slots > 0 {
+            wire::encode(&FromStation::Overheard(take(&mut self.overheard)), output);
+        }
+        wire::encode(&FromStation::Done, output);
     }
 
     /// Passes on the frames that the turnaround lets the station act on in `slot`.

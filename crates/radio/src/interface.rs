@@ -65,7 +65,7 @@ pub enum Planning {
     /// whatever becomes of the station. Otherwise play none.
     Pledged,
     /// A rover on a fence, whose plan follows what it has heard. Ask at each block's start, after
-    /// [`Host::advance`].
+    /// [`Host::advance`]. It transmits only where [cells open](quiet_mesh_core::PhaseKind::opens_cells).
     Cued,
 }
 

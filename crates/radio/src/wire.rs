@@ -11,7 +11,7 @@ use crate::Planning;
 use crate::control::Clock;
 
 /// The version of this protocol.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// The limit on a message that carries no plan and no frame.
 pub const MAX_SMALL_MESSAGE: usize = 1024;
@@ -81,6 +81,18 @@ pub enum ToStation<'a> {
     Missed,
     /// Answers [`FromStation::AskTime`].
     Now(Time),
+    /// A rover on a fence gets every frame that reaches it in this block, in which it may not
+    /// transmit. Its radio keeps those that its plan listens for, so nobody waits for that plan.
+    Overhear {
+        /// The block's run.
+        run: Run,
+        /// The block's number in its run.
+        block: u64,
+        /// The station's own position.
+        place: Place,
+    },
+    /// Asks for [`FromStation::Done`] from the radio alone, to see whether it still answers.
+    Ping,
 }
 
 /// A message from a station to the channel.
@@ -99,6 +111,19 @@ pub enum FromStation<'a> {
     /// In place of a hello, from another shard of the channel: the version, its number, and how
     /// many shards there are.
     Shard(u32, usize, usize),
+    /// Comes before a [`FromStation::Done`].
+    Overheard(Overheard),
+}
+
+/// The sum of the plans that a radio has kept to itself, since it last reported them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Overheard {
+    /// Their slots.
+    pub slots: u32,
+    /// The length of those.
+    pub planned_ns: u64,
+    /// The part of it with the receiver on.
+    pub listen_ns: u64,
 }
 
 /// A [`Plan`] with its masks as plain bytes, since postcard would spend a varint on each word.

@@ -1,4 +1,4 @@
-//! The thread that serves the radio. On a real clock it never takes the node's lock.
+//! The thread that serves the radio. On a real clock it never waits for the node's lock.
 
 use std::io::ErrorKind;
 use std::mem::{replace, take};
@@ -186,11 +186,19 @@ impl Host for Air<'_> {
             };
             (epoch, now.filter(|&now| gate.advance(now, waits)))
         });
-        self.reading = Some((reading, epoch));
-        self.errands.tell(move |state| match now {
+        let before = self.reading.replace((reading, epoch));
+        let follow = move |state: &mut State| match now {
             Some(now) if state.identity.fleet.epoch() == epoch => state.advance(now),
             _ => state.lose_time(),
-        });
+        };
+        // A run's end calls the algorithm, and before that a rover on a fence may be silent at will.
+        let is_in_mid_run = matches!(reading, Time::At { run, slot }
+            if slot < self.tuned.fleet.timing().guard_slot
+                && before.is_some_and(|it| it.0.run() == Some(run)));
+        match is_in_mid_run && self.planning() == Planning::Cued {
+            true => self.errands.tell_briefly(follow),
+            false => self.errands.tell(follow),
+        }
         if waits {
             self.shared.wait_for_disk();
             self.catch_up_new_epoch();

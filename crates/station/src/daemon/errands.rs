@@ -1,7 +1,9 @@
 //! How the radio's thread reaches the node, which may be busy with an algorithm for any time.
 
 use std::mem::take;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use quiet_mesh_core::{Cues, Slot};
@@ -17,14 +19,17 @@ const MAX_UNHEARD: usize = 4096;
 
 type Errand = Box<dyn FnOnce(&mut State) + Send>;
 
-/// Work for the node, done in order: at once under a clock that waits, and otherwise by the
-/// protocol's thread.
+/// Work for the node, done in order. What may take long goes to the protocol's thread, unless the
+/// clock waits. The rest is done at once if the node is free, since two more wakes would cost most of
+/// a turnaround.
 pub(super) struct Errands<'a> {
     shared: &'a Shared,
     pub clock_waits: bool,
     queue: Sender<Vec<Errand>>,
     /// Heard frames go with the next errand, to wake the protocol's thread less often.
     batch: Vec<Errand>,
+    /// The errands that are not done yet.
+    pending: Arc<AtomicUsize>,
     /// Closes once the node has got past the question that it did not answer in time.
     overdue: Option<Receiver<()>>,
     /// The frames heard since the node last kept up.
@@ -35,35 +40,61 @@ impl<'a> Errands<'a> {
     /// The radio's end, and the body of the protocol's thread, which ends when that is dropped.
     pub fn new(shared: &'a Shared) -> (Self, impl FnOnce() + Send) {
         let (queue, batches) = mpsc::channel::<Vec<Errand>>();
+        let pending = Arc::new(AtomicUsize::new(0));
         let errands = Errands {
             shared,
             clock_waits: false,
             queue,
             batch: Vec::new(),
+            pending: pending.clone(),
             overdue: None,
             unheard: 0,
         };
-        let run = |batch: Vec<Errand>| batch.into_iter().for_each(|errand| shared.update(errand));
-        (errands, move || batches.into_iter().for_each(run))
+        let run = move |errand| {
+            shared.update(errand);
+            pending.fetch_sub(1, Ordering::Release);
+        };
+        (errands, move || batches.into_iter().flatten().for_each(run))
+    }
+
+    /// The node, if the radio may have it now.
+    fn node(&self) -> Option<MutexGuard<'a, State>> {
+        match self.clock_waits {
+            true => Some(self.shared.lock()),
+            false => (self.pending.load(Ordering::Acquire) == 0).then(|| self.shared.try_lock())?,
+        }
+    }
+
+    fn add(&mut self, errand: Errand) {
+        self.pending.fetch_add(1, Ordering::Relaxed);
+        self.batch.push(errand);
+    }
+
+    /// As [`Self::tell`], for an errand whose length can delay no plan that hiding rests on.
+    pub fn tell_briefly(&mut self, errand: impl FnOnce(&mut State) + Send + 'static) {
+        match self.node() {
+            Some(state) => self.shared.update_locked(state, errand),
+            None => self.tell(errand),
+        }
     }
 
     pub fn tell(&mut self, errand: impl FnOnce(&mut State) + Send + 'static) {
         if self.clock_waits {
             return self.shared.update(errand);
         }
-        self.batch.push(Box::new(errand));
+        self.add(Box::new(errand));
         // The protocol's thread is gone only when the station stops.
         let _ = self.queue.send(take(&mut self.batch));
     }
 
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        if self.clock_waits {
-            return self.shared.lock().hear(slot, frame);
+        if let Some(mut state) = self.node() {
+            return state.hear(slot, frame);
         }
         self.unheard = if self.is_stuck() { self.unheard + 1 } else { 0 };
         if self.unheard < MAX_UNHEARD {
             let frame = frame.to_vec();
-            (self.batch).push(Box::new(move |state| state.hear(slot, &frame)));
+            self.add(Box::new(move |state| state.hear(slot, &frame)));
         }
     }
 
@@ -86,8 +117,8 @@ impl<'a> Errands<'a> {
         &mut self,
         question: impl FnOnce(&mut State) -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        if self.clock_waits {
-            return question(&mut self.shared.lock());
+        if let Some(mut state) = self.node() {
+            return question(&mut state);
         }
         if self.is_stuck() {
             return None;

@@ -1,6 +1,6 @@
 //! One running station: six threads, around the node's [`State`] and the schedule's [`Gate`].
 //!
-//! On a real clock the radio's thread holds only the gate, and does no IO but the radio's. So
+//! On a real clock the radio's thread waits only for the gate, and does no IO but the radio's. So
 //! neither the disk, nor a client, nor an algorithm can delay a plan.
 
 mod air;

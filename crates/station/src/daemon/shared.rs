@@ -56,6 +56,10 @@ impl Shared {
         self.state.lock().expect(NO_PANIC)
     }
 
+    pub(super) fn try_lock(&self) -> Option<Locked<'_>> {
+        self.state.try_lock().ok()
+    }
+
     /// Do no IO while holding this either.
     pub(super) fn gate(&self) -> MutexGuard<'_, Gate> {
         self.gate.lock().expect(NO_PANIC)
@@ -63,7 +67,14 @@ impl Shared {
 
     /// Changes the state, and wakes whichever thread has something to do about it.
     pub fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.lock();
+        self.update_locked(self.lock(), change)
+    }
+
+    pub(super) fn update_locked<T>(
+        &self,
+        mut state: Locked,
+        change: impl FnOnce(&mut State) -> T,
+    ) -> T {
         let run = state.node.keys().run();
         let result = change(&mut state);
         if state.node.keys().run() != run {

@@ -22,8 +22,10 @@ pub(crate) struct Block {
     pub reaches: Vec<Shards>,
     /// The frames of this shard's own stations.
     pub spoken: usize,
-    /// The deliveries before this one have had their slot's time come.
+    /// The deliveries before this one may be asked for.
     pub due: usize,
+    /// Those before this one have been on the air, and may be heard.
+    pub audible: usize,
     /// The stations that have steps left.
     pub unfinished: usize,
     /// Each station's steps in slot order, one station after another.
@@ -79,6 +81,7 @@ impl Block {
             run,
             layout,
             due: 0,
+            audible: 0,
             unfinished: stations,
             steps,
             starts,
@@ -88,6 +91,23 @@ impl Block {
             spoken: receptions.iter().filter_map(|it| own(it.speaker)).count(),
             reaches,
             receptions,
+        }
+    }
+
+    /// Puts each station's frames ahead of those that it hears too late to act on by then.
+    pub fn allow_for(&mut self, turnaround_slots: u64) {
+        let slot = |step: Step| self.receptions.get(step.delivery as usize).slot;
+        for own in self.starts.windows(2).filter(|_| turnaround_slots > 1) {
+            let steps = &mut self.steps[own[0]..own[1]];
+            for at in 0..steps.len() {
+                let step = steps[at];
+                if step.speaks {
+                    let is_unheeded =
+                        |it: &&Step| !it.speaks && slot(**it) + turnaround_slots > slot(step);
+                    let passed = steps[..at].iter().rev().take_while(is_unheeded).count();
+                    steps[at - passed..=at].rotate_right(1);
+                }
+            }
         }
     }
 

@@ -88,6 +88,12 @@ impl Calendar {
         self.later(time, self.past_pledge(serial) - serial)
     }
 
+    /// The time that a run leaves stations to save their outcomes.
+    pub fn save_time(&self) -> Duration {
+        let timing = &self.0;
+        Duration::from_nanos(timing.ns_at(timing.slots_per_run) - timing.ns_at(timing.guard_slot))
+    }
+
     /// The air time from the first run's start to `time`.
     pub fn air_time(&self, time: Time) -> Duration {
         let (run, slot): (Run, Slot) = match time {

@@ -1,12 +1,15 @@
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use quiet_mesh_core::{StationId, Time};
+use quiet_mesh_core::{PhaseKind, Slot, StationId, Time};
+use quiet_mesh_radio::Planning;
 use quiet_mesh_radio::control::Counts;
 use quiet_mesh_radio::wire::ToStation;
 use rand::RngCore;
 
 use crate::channel::block::{Block, Shards};
-use crate::channel::calendar::Serial;
+use crate::channel::calendar::{Calendar, Serial};
+use crate::channel::pace::WORK_LEAD;
 use crate::channel::peers::Message;
 use crate::channel::seats::{FrameRef, Owed, Presence, Seats};
 
@@ -14,7 +17,8 @@ use crate::channel::seats::{FrameRef, Owed, Presence, Seats};
 #[derive(Clone, Copy, Debug, Default)]
 struct Cursor {
     serial: Serial,
-    done: usize,
+    /// The steps that it has taken, once it has been told of the block.
+    done: Option<usize>,
 }
 
 /// The blocks in play. Each station goes through its own steps in slot order, and waits only for
@@ -26,6 +30,8 @@ pub(crate) struct Flow {
     cursors: Vec<Cursor>,
     /// Stations that may be able to go on.
     woken: Vec<StationId>,
+    /// Stations that have got through every block in play, since these were last taken.
+    pub arrivals: Vec<StationId>,
     /// Where the newest block that was ever in play ends.
     opened_until: Time,
     /// Frames that have come in and that other shards wait for.
@@ -40,6 +46,7 @@ impl Flow {
             first: 0,
             cursors: vec![Cursor::default(); stations],
             woken: Vec::new(),
+            arrivals: Vec::new(),
             opened_until: Time::BeforeFirstRun,
             exports: Vec::new(),
             counts: Counts::default(),
@@ -58,7 +65,7 @@ impl Flow {
     pub fn open(&mut self, serial: Serial, block: Block) {
         if self.blocks.is_empty() {
             self.first = serial;
-            self.cursors.fill(Cursor { serial, done: 0 });
+            self.cursors.fill(Cursor { serial, done: None });
         }
         self.counts.frames += block.spoken as u64;
         let (run, slot) = (block.run, block.layout.end_slot());
@@ -67,21 +74,46 @@ impl Flow {
         self.woken.extend(0..self.cursors.len() as StationId);
     }
 
-    /// Lets frames be asked for, in order, as far as `has_come` says that their time has come.
-    /// Returns the time of the first that must still wait.
-    pub fn release(&mut self, has_come: impl Fn(Time) -> bool) -> Option<Time> {
+    /// Whether a station has no step left in any block in play.
+    pub fn is_through(&self, id: StationId) -> bool {
+        self.is_empty() || self.cursors[usize::from(id)].serial == self.first + self.len() as u64
+    }
+
+    /// Lets frames be asked for and heard, as far as the real clock's `air` time allows. Returns
+    /// the air time at which it will allow more.
+    pub fn release(&mut self, air: Option<Duration>, calendar: &Calendar) -> Option<Duration> {
+        let mut next = None;
         for block in &mut self.blocks {
+            let (start, layout) = (calendar.air_time(block.start()), block.layout);
+            let time = |slot: Slot| {
+                start + Duration::from_nanos((slot - layout.first_slot) * layout.slot_ns)
+            };
+            let mut has_come = |time: Duration| {
+                let has_come = air.is_none_or(|air| time <= air);
+                next = next.into_iter().chain((!has_come).then_some(time)).min();
+                has_come
+            };
             while block.due < block.receptions.len() {
                 let delivery = block.receptions.get(block.due);
-                let (run, slot) = (block.run, delivery.slot);
-                if !has_come(Time::At { run, slot }) {
-                    return Some(Time::At { run, slot });
+                if !has_come(time(delivery.slot).saturating_sub(WORK_LEAD)) {
+                    break;
                 }
                 self.woken.push(delivery.speaker);
                 block.due += 1;
             }
+            while block.audible < block.due {
+                let delivery = block.receptions.get(block.audible);
+                // A frame is on time until then, so no listener may gain from one that is early.
+                if !has_come(time(delivery.slot + calendar.0.turnaround_slots)) {
+                    break;
+                }
+                if block.frame(block.audible).is_some() {
+                    self.woken.extend(delivery.listeners);
+                }
+                block.audible += 1;
+            }
         }
-        None
+        next
     }
 
     /// When a frame in play goes on the air, and its block.
@@ -99,7 +131,9 @@ impl Flow {
             None => rand::rng().fill_bytes(block.arrive(frame.delivery)),
         }
         let delivery = block.receptions.get(frame.delivery);
-        self.woken.extend(delivery.listeners);
+        if frame.delivery < block.audible {
+            self.woken.extend(delivery.listeners);
+        }
         let shards = block.reaches[usize::from(delivery.speaker)];
         if let Some(bytes) = block.frame(frame.delivery).filter(|_| shards != 0) {
             let (run, slot) = (block.run, delivery.slot);
@@ -170,8 +204,8 @@ impl Flow {
     }
 
     /// Takes every station to its last step. A frame that has not arrived is not heard.
-    pub fn hurry(&mut self, seats: &mut Seats) {
-        self.release(|_| true);
+    pub fn hurry(&mut self, seats: &mut Seats, calendar: &Calendar) {
+        self.release(None, calendar);
         self.advance(seats);
         for id in seats.ids() {
             self.advance_station(id, seats, true);
@@ -185,12 +219,16 @@ impl Flow {
         } = self.cursors[usize::from(id)];
         while let Some(block) = self.blocks.get_mut((serial - self.first) as usize) {
             let plays = seats[id].plays(serial);
-            if plays {
-                seats.tell(id, block.start());
+            if plays && done.is_none() {
+                enter(id, block, seats);
             }
-            let Some(step) = block.step(id, done) else {
+            let taken = done.get_or_insert(0);
+            let Some(step) = block.step(id, *taken) else {
                 block.unfinished -= 1;
-                (serial, done) = (serial + 1, 0);
+                (serial, done) = (serial + 1, None);
+                if serial == self.first + self.len() as u64 {
+                    self.arrivals.push(id);
+                }
                 continue;
             };
             let delivery = step.delivery as usize;
@@ -206,13 +244,13 @@ impl Flow {
                     self.fill(frame, seats[id].presence);
                 }
             } else if plays {
-                match block.frame(delivery) {
+                match block.frame(delivery).filter(|_| delivery < block.audible) {
                     Some(frame) => seats.send(id, &ToStation::Heard(slot, frame)),
                     None if hurry => {}
                     None => break,
                 }
             }
-            done += 1;
+            *taken += 1;
         }
         self.cursors[usize::from(id)] = Cursor { serial, done };
     }
@@ -222,5 +260,21 @@ impl Flow {
         let block = self.blocks.pop_front_if(|block| block.is_finished())?;
         self.first += 1;
         Some(block)
+    }
+}
+
+/// Tells a station that it has come to `block`.
+fn enter(id: StationId, block: &Block, seats: &mut Seats) {
+    seats.tell(id, block.start());
+    let (run, kind) = (block.run, block.layout.kind);
+    if seats[id].planning != Planning::Cued || kind.opens_cells() {
+        return;
+    }
+    if kind == PhaseKind::Silence {
+        // It has something to save.
+        seats.flush_soon(id);
+    } else if let Some(place) = seats[id].fix {
+        let block = block.layout.index;
+        seats.send(id, &ToStation::Overhear { run, block, place });
     }
 }

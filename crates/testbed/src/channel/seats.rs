@@ -3,7 +3,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Instant;
 
-use quiet_mesh_core::{StationId, Time};
+use quiet_mesh_core::{Place, StationId, Time};
 use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
@@ -40,7 +40,7 @@ pub(crate) enum Presence {
     Frozen,
     /// As away, until a controller says otherwise.
     Stopped,
-    /// Its plans are played, with filler in place of its frames.
+    /// Not waited for. The plans that it has handed over are played, with filler for its frames.
     Late,
     Present,
 }
@@ -63,8 +63,8 @@ pub(crate) struct Seat {
     pub wish: Option<(PublicFleet, Instant)>,
     /// The latest time that it knew when it last asked to attach.
     pub latest: Option<Time>,
-    /// In the order of the questions, each with when it was asked.
-    pub owed: VecDeque<(Owed, Instant)>,
+    /// In the order of the questions, each with when it was sent, if it has been.
+    pub owed: VecDeque<(Owed, Option<Instant>)>,
     /// How many of `owed` are [`Owed::Done`].
     pub unconfirmed: usize,
     pub told: Option<Time>,
@@ -77,6 +77,8 @@ pub(crate) struct Seat {
     pub pledge: VecDeque<PackedPlan>,
     /// The first block whose plan has not been asked for.
     pub unasked: Serial,
+    /// Where it believes itself to be, in the newest block that it overhears.
+    pub fix: Option<Place>,
     queued: bool,
 }
 
@@ -87,6 +89,11 @@ impl Seat {
 
     pub fn is_on_air(&self) -> bool {
         matches!(self.presence, Presence::Present | Presence::Late)
+    }
+
+    /// Since when it has owed the answer to a question that was sent.
+    pub fn owes_since(&self) -> Option<Instant> {
+        self.owed.front()?.1
     }
 
     /// Whether it hears and speaks in a block. Frames of an earlier attachment's plan are filler.
@@ -172,8 +179,7 @@ impl Seats {
     /// As [`Self::send`], for a message that has an answer.
     pub fn ask(&mut self, id: StationId, question: &ToStation, answer: Owed) {
         self.send(id, question);
-        let now = self.now;
-        self[id].owed.push_back((answer, now));
+        self[id].owed.push_back((answer, None));
     }
 
     /// Sends a time, unless the station has had it or a later one.
@@ -187,7 +193,11 @@ impl Seats {
     /// Tells the time at once, and has the station confirm that it acted on it.
     pub fn announce(&mut self, id: StationId, time: Time) {
         self.tell(id, time);
-        self.ask(id, &ToStation::AskDone, Owed::Done);
+        self.ask_to_confirm(id, &ToStation::AskDone);
+    }
+
+    pub fn ask_to_confirm(&mut self, id: StationId, question: &ToStation) {
+        self.ask(id, question, Owed::Done);
         self[id].unconfirmed += 1;
         self.flush_soon(id);
     }
@@ -203,6 +213,8 @@ impl Seats {
         let stage = |id: StationId| {
             let seat = &mut self.seats[usize::from(id)];
             seat.queued = false;
+            let unsent = seat.owed.iter_mut().rev().take_while(|it| it.1.is_none());
+            unsent.for_each(|debt| debt.1 = Some(self.now));
             Some(seat.connection.as_mut()?.stage().clone())
         };
         self.to_flush.drain(..).filter_map(stage).collect()

@@ -62,14 +62,18 @@ impl Toy {
         });
         let block = Some(self.timing.block(block)).filter(|it| it.kind != PhaseKind::Silence)?;
         let sparse = |_| rng.random::<u64>() & rng.random::<u64>() & rng.random::<u64>();
-        let transmit: Vec<u64> = (0..block.slots.div_ceil(64)).map(sparse).collect();
+        let mut transmit: Vec<u64> = (0..block.slots.div_ceil(64)).map(sparse).collect();
+        let listen = transmit.iter().map(|word| !word).collect();
+        if self.planning() == Planning::Cued && !block.kind.opens_cells() {
+            transmit.fill(0);
+        }
         let speak = (0..block.slots as u32)
             .filter(|slot| transmit[*slot as usize / 64] >> (slot % 64) & 1 == 1)
             .filter(|_| rng.random_ratio(1, 2));
         Some(Plan {
             ranges: Vec::new(),
             speak: speak.collect(),
-            listen: transmit.iter().map(|word| !word).collect(),
+            listen,
             transmit,
         })
     }

@@ -6,11 +6,11 @@ use anyhow::Result;
 use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{self, FromStation, Hello, ToStation, WireError};
-use quiet_mesh_radio::{Connection, PublicFleet};
+use quiet_mesh_radio::{Connection, Planning, PublicFleet};
 
 use super::{Awaited, Conductor, Phase};
 use crate::channel::calendar::Calendar;
-use crate::channel::pace::Pace;
+use crate::channel::pace::{PLAN_LEAD, Pace};
 use crate::channel::process::{self, Activity};
 use crate::channel::seats::{Owed, Presence};
 
@@ -20,6 +20,9 @@ const AUDIT_EVERY: Duration = Duration::from_millis(2);
 
 /// A station that has owed an answer for this long is looked at, though others still answer.
 const SLOW: Duration = Duration::from_millis(50);
+
+/// The longest that the real clock keeps what nobody waits on from a station.
+const TRICKLE: Duration = Duration::from_millis(500);
 
 /// The most unsent bytes at which a station's question is still answered.
 const MAX_BACKLOG: usize = 1 << 20;
@@ -161,6 +164,12 @@ impl Conductor {
         while let Some((answer, length)) = wire::decode(&input[used..], fleet.max_message())? {
             match answer {
                 FromStation::AskTime => questions += 1,
+                FromStation::Overheard(sum) => {
+                    let counts = &mut self.flow.counts;
+                    counts.planned_slots += u64::from(sum.slots);
+                    counts.radios.rovers.planned += Duration::from_nanos(sum.planned_ns);
+                    counts.radios.rovers.listen += Duration::from_nanos(sum.listen_ns);
+                }
                 answer => self.take_answer(id, answer, &calendar)?,
             }
             used += length;
@@ -175,7 +184,7 @@ impl Conductor {
         let seat = &mut self.seats[id];
         seat.connection = Some(connection);
         match seat.presence {
-            Presence::Late if seat.owed.is_empty() => seat.presence = Presence::Present,
+            Presence::Late if seat.owes_since().is_none() => seat.presence = Presence::Present,
             Presence::Away | Presence::Frozen if seat.owed.is_empty() => self.join(id),
             _ => {}
         }
@@ -232,48 +241,81 @@ impl Conductor {
             return;
         }
         let gap = now - std::mem::replace(&mut self.last_audit, now);
-        if gap > 10 * SLOW {
+        if gap > SLOW {
             // The channel itself was held up, perhaps with questions unsent or answers unread.
             self.last_answer = now;
             for id in self.seats.ids() {
-                self.seats[id].owed.iter_mut().for_each(|debt| debt.1 = now);
+                let sent = self.seats[id].owed.iter_mut().flat_map(|debt| &mut debt.1);
+                sent.for_each(|sent| *sent = now);
             }
         }
-        let (stalled, grace) = (now - self.last_answer, grace(calendar));
+        let (stalled, grace, is_real) = (
+            now - self.last_answer,
+            grace(calendar),
+            self.clock == Clock::Real,
+        );
+        let mut has_lost_any = false;
         for id in self.seats.ids() {
             let seat = &self.seats[id];
-            let Some(&(_, asked)) = seat.owed.front().filter(|_| seat.is_on_air()) else {
+            let Some(sent) = seat.owes_since().filter(|_| seat.is_on_air()) else {
                 continue;
             };
-            let waited = now - asked;
-            let overdue = |&(owed, asked): &(Owed, _)| {
-                matches!(owed, Owed::Frame(Some(_))) && now - asked > grace
-            };
-            if self.clock == Clock::Real && seat.owed.iter().any(overdue) {
+            let waited = now - sent;
+            if is_real && waited > grace && seat.presence == Presence::Present {
                 self.seats[id].presence = Presence::Late;
                 self.flow.cover_for(id, &mut self.seats);
+                has_lost_any = true;
             }
-            // On the virtual clock a question may lie unsent for as long as others are answered.
             let holds_up = match self.clock {
                 Clock::Virtual => waited.min(stalled) > SLOW || waited > self.patience,
                 Clock::Real => waited.min(stalled) > AUDIT_EVERY || waited > SLOW,
             };
-            if holds_up
-                && self.seats[id]
-                    .looked_at
-                    .is_none_or(|at| now - at >= LOOK_EVERY)
-            {
+            if holds_up && (self.seats[id].looked_at).is_none_or(|at| now - at >= LOOK_EVERY) {
                 self.look_at(id, waited, stalled);
+            }
+        }
+        if has_lost_any && now - self.last_ping > grace {
+            self.ping_speakers();
+        }
+        if is_real {
+            self.trickle(gap);
+        }
+    }
+
+    /// Stations fail together, as when a machine freezes. If each were found out only at its turn to
+    /// speak, after the one before it, the waits would add up.
+    fn ping_speakers(&mut self) {
+        self.last_ping = self.seats.now;
+        for id in self.seats.ids() {
+            let seat = &self.seats[id];
+            if seat.is_on_air() && seat.planning != Planning::Cued && seat.owes_since().is_none() {
+                self.seats.ask_to_confirm(id, &ToStation::Ping);
+            }
+        }
+    }
+
+    /// Sends a few stations what waits for them. Waking them all at once would make frames late.
+    fn trickle(&mut self, gap: Duration) {
+        let stations = self.seats.own.len();
+        let end = self.trickled + gap.div_duration_f64(TRICKLE).min(1.0);
+        let [first, last] = [self.trickled, end].map(|it| (it * stations as f64) as usize);
+        self.trickled = end.fract();
+        for place in first..last {
+            let id = self.seats.own[place % stations];
+            if (self.seats[id].connection.as_ref()).is_some_and(|it| !it.output.is_empty()) {
+                self.seats.flush_soon(id);
             }
         }
     }
 
     fn look_at(&mut self, id: StationId, waited: Duration, stalled: Duration) {
         self.seats[id].looked_at = Some(self.seats.now);
-        self.seats.flush_soon(id);
+        let is_paced_rover = self.pace.air().is_some() && self.seats[id].planning == Planning::Cued;
         let presence = match process::activity(self.seats[id].pid) {
             Activity::Stopped => Presence::Frozen,
             Activity::Unknown if waited.min(stalled) > self.patience => Presence::Away,
+            // The others are taken off when their plans run out, which takes as long.
+            _ if is_paced_rover && waited > PLAN_LEAD => Presence::Away,
             _ if waited > BUSY_PATIENCES * self.patience => Presence::Away,
             _ => return,
         };
@@ -281,7 +323,9 @@ impl Conductor {
     }
 }
 
-/// How long the real clock waits for a late answer. Others wait too, so a short run affords less.
+/// How long the real clock waits for an answer. The air stands still for at most twice this, which
+/// is less than a run can make up for at its end.
 pub(super) fn grace(calendar: &Calendar) -> Duration {
-    Duration::from_secs_f64((calendar.0.air_seconds() / 50.0).clamp(0.05, 1.0))
+    let turnaround = Duration::from_nanos(calendar.0.turnaround_slots * calendar.0.slot_ns);
+    (calendar.save_time() / 5).max(SLOW).max(turnaround)
 }

@@ -138,7 +138,7 @@ impl Conductor {
         let is_exported = |id: StationId| reaches[usize::from(id)] != 0;
         let receptions = (self.medium).resolve_keeping(run, layout.first_slot, &plans, is_exported);
         let has_tap = self.recorder.has_tap();
-        let block = Block::new(
+        let mut block = Block::new(
             run,
             layout,
             receptions.clone(),
@@ -146,6 +146,7 @@ impl Conductor {
             &self.territory,
             has_tap,
         );
+        block.allow_for(calendar.0.turnaround_slots);
         self.flow.open(serial, block);
         for (time, speaker, frame) in take(&mut self.early_frames) {
             self.import(time, speaker, frame);

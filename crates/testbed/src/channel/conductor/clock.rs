@@ -3,13 +3,12 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use quiet_mesh_core::Time;
+use quiet_mesh_core::{PhaseKind, Time};
 use quiet_mesh_radio::control::Clock;
 
-use super::attendance::grace;
 use super::{Conductor, Phase};
 use crate::channel::calendar::Calendar;
-use crate::channel::pace::{PLAN_LEAD, Pace};
+use crate::channel::pace::{PLAN_LEAD, Pace, WORK_LEAD};
 use crate::channel::seats::Seat;
 
 /// How many blocks the virtual clock has in play at once.
@@ -64,22 +63,20 @@ impl Conductor {
         match phase {
             Phase::Playing => {
                 let next = calendar.next(self.time);
-                if self.offered.is_some() || !self.has_come(calendar, next) {
+                if self.offered.is_some() || !self.may_begin(calendar, next) {
                     return Ok(false);
                 }
                 self.set_time(next)?;
+                let air = self.pace.air().unwrap_or(Duration::MAX);
+                self.time_set += calendar.air_time(next).saturating_sub(air);
             }
             Phase::Reached if barrier || is_urgent => {
-                if is_urgent {
-                    self.hurry();
+                if is_urgent && (idle || self.is_time_to_save(calendar)) {
+                    self.hurry(calendar);
                 } else if !self.flow.is_empty() {
                     return Ok(false);
                 }
                 self.announce();
-                if !idle && calendar.0.timetable.is_some() {
-                    // The rovers are woken in any case, and what a hold changes is asked again.
-                    self.cue(calendar);
-                }
             }
             Phase::Announced if standing || self.clock == Clock::Virtual => {
                 let is_unconfirmed = |seat: &Seat| seat.is_on_air() && seat.unconfirmed > 0;
@@ -113,10 +110,13 @@ impl Conductor {
         Ok(true)
     }
 
-    /// Whether the real clock has reached the slot at which stations save their outcomes.
+    /// Whether the real clock can wait no longer to have stations save their outcomes. On a fence the
+    /// last frames are the decision and the notice, so air that is behind may take half of that time.
     pub(super) fn is_time_to_save(&self, calendar: &Calendar) -> bool {
         let (run, slot) = (self.time.run().unwrap_or(0), calendar.0.guard_slot);
-        self.has_come(calendar, Time::At { run, slot })
+        let spare = calendar.save_time() / 2 * u32::from(calendar.0.timetable.is_some());
+        let due = calendar.air_time(Time::At { run, slot }) + spare;
+        self.pace.air().is_none_or(|air| due <= air)
     }
 
     pub(super) fn is_at_run_start(&self) -> bool {
@@ -151,29 +151,22 @@ impl Conductor {
             .is_none_or(|air| calendar.air_time(time) <= air)
     }
 
-    /// Whether the next block has the plans that it waits for. The real clock waits only on a
-    /// fence, while answers still come and the stations are not due to save their outcomes.
+    fn may_begin(&self, calendar: &Calendar, time: Time) -> bool {
+        (self.pace.air()).is_none_or(|air| begins(calendar, time) <= air)
+    }
+
     fn is_ready_for_block(&mut self, calendar: &Calendar) -> bool {
-        let is_fenced = calendar.0.timetable.is_some();
-        if self.clock == Clock::Real {
-            let is_given_up = self.seats.now - self.last_answer > grace(calendar);
-            if !is_fenced || self.is_time_to_save(calendar) || self.awaited.is_cued && is_given_up {
-                return true;
-            }
+        match self.clock {
+            Clock::Real => self.is_time_to_save(calendar) || self.has_all_plans(calendar),
+            Clock::Virtual => self.flow.len() < WINDOW && self.has_all_plans(calendar),
         }
-        if is_fenced {
-            self.cue(calendar);
-        }
-        self.awaited.is_cued == is_fenced
-            && self.flow.len() < WINDOW
-            && self.has_all_plans(calendar)
     }
 
     fn is_time_for_block(&mut self, calendar: &Calendar) -> bool {
         let start = calendar.start(self.next_serial(calendar));
         match (self.clock, self.pace) {
             (Clock::Virtual, _) => true,
-            (Clock::Real, Pace::Going { .. }) => self.has_come(calendar, start),
+            (Clock::Real, Pace::Going { .. }) => self.may_begin(calendar, start),
             (Clock::Real, Pace::Standing(free)) => {
                 let (seen, air) = (self.seats.now, calendar.air_time(start));
                 let free = free.unwrap_or(seen);
@@ -207,16 +200,15 @@ impl Conductor {
     pub(super) fn time_to_next_event(
         &self,
         calendar: &Calendar,
-        next_frame: Option<Time>,
+        next_frame: Option<Duration>,
     ) -> Duration {
         let Some(air) = self.pace.air() else {
             return Duration::MAX;
         };
-        let until = |time| calendar.air_time(time).saturating_sub(air);
-        let plans = until(calendar.start(self.horizon)).saturating_sub(PLAN_LEAD);
-        let block = until(calendar.start(self.next_serial(calendar)));
-        let events = [plans, block, until(calendar.next(self.time))];
-        let events = events.into_iter().chain(next_frame.map(until));
+        let plans = (calendar.air_time(calendar.start(self.horizon))).saturating_sub(PLAN_LEAD);
+        let block = begins(calendar, calendar.start(self.next_serial(calendar)));
+        let events = [plans, block, begins(calendar, calendar.next(self.time))];
+        let events = (events.into_iter().chain(next_frame)).map(|it| it.saturating_sub(air));
         // What is overdue waits for an answer, or for its station to be given up on.
         let sleep = |wait: Duration| match wait.is_zero() {
             true => TICK,
@@ -226,4 +218,12 @@ impl Conductor {
         let longest = if is_owed { TICK } else { Duration::MAX };
         events.map(sleep).fold(longest, Duration::min)
     }
+}
+
+/// The air time at which the real clock gives a reading. Those at which stations save are not early.
+fn begins(calendar: &Calendar, time: Time) -> Duration {
+    let is_early = matches!(time, Time::At { slot, .. }
+        if (1..calendar.0.guard_slot).contains(&slot)
+            && calendar.0.block_at(slot).is_some_and(|it| it.kind != PhaseKind::Silence));
+    (calendar.air_time(time)).saturating_sub(WORK_LEAD * u32::from(is_early))
 }

@@ -73,6 +73,9 @@ pub(crate) struct Conductor {
     last_newcomer: Instant,
     last_answer: Instant,
     last_audit: Instant,
+    last_ping: Instant,
+    /// How far the round has got in which every station is sent what waits for it, from 0 to 1.
+    trickled: f64,
 }
 
 impl Conductor {
@@ -107,6 +110,8 @@ impl Conductor {
             last_newcomer: now,
             last_answer: now,
             last_audit: now,
+            last_ping: now,
+            trickled: 0.0,
         }
     }
 
@@ -124,6 +129,7 @@ impl Conductor {
         self.ask_for_plans(&calendar);
         let had_blocks = !self.flow.is_empty();
         let next_frame = self.carry_frames(&calendar)?;
+        self.cue(&calendar);
         self.export();
         self.log_lateness();
         Ok(match moved || self.flow.is_empty() && had_blocks {
@@ -141,11 +147,9 @@ impl Conductor {
         self.lateness_logged.0 = frames;
     }
 
-    /// Moves frames and records the finished blocks. Returns the time of the next frame to come due.
-    fn carry_frames(&mut self, calendar: &Calendar) -> Result<Option<Time>> {
-        let air = self.pace.air();
-        let has_come = |time| air.is_none_or(|air| calendar.air_time(time) <= air);
-        let next_frame = self.flow.release(has_come);
+    /// Moves frames and records the finished blocks. Returns the air time when more will move.
+    fn carry_frames(&mut self, calendar: &Calendar) -> Result<Option<Duration>> {
+        let next_frame = self.flow.release(self.pace.air(), calendar);
         self.flow.advance(&mut self.seats);
         while let Some(block) = self.flow.pop_finished() {
             self.recorder.record(&block, &calendar.0)?;
@@ -157,7 +161,7 @@ impl Conductor {
     pub fn finish_blocks(&mut self) -> Result<()> {
         if let Some(calendar) = self.calendar() {
             self.open_block(&calendar);
-            self.hurry();
+            self.hurry(&calendar);
             for id in self.seats.ids() {
                 self.flow.cover_for(id, &mut self.seats);
             }
@@ -167,9 +171,9 @@ impl Conductor {
     }
 
     /// Has nobody wait for a frame any longer.
-    fn hurry(&mut self) {
+    fn hurry(&mut self, calendar: &Calendar) {
         self.flow.give_up_on(|id| !self.territory.has(id));
-        self.flow.hurry(&mut self.seats);
+        self.flow.hurry(&mut self.seats, calendar);
     }
 
     pub fn move_station(&mut self, id: StationId, place: Place) {

@@ -1,6 +1,8 @@
 //! Collecting plans, and putting a block of them into play.
 
-use quiet_mesh_core::{Plan, RadioUse, StationId};
+use std::mem::{replace, take};
+
+use quiet_mesh_core::{Block, PhaseKind, Plan, RadioUse, StationId};
 use quiet_mesh_radio::Planning;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{PackedPlan, ToStation};
@@ -8,7 +10,7 @@ use quiet_mesh_radio::wire::{PackedPlan, ToStation};
 use super::{Conductor, Phase};
 use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::pace::PLAN_LEAD;
-use crate::channel::seats::{Owed, Presence};
+use crate::channel::seats::{Owed, Presence, Seat};
 
 /// How many blocks ahead the virtual clock asks for plans, so that most of the questions can ride
 /// along with one for a frame.
@@ -28,7 +30,7 @@ pub(super) struct Awaited {
     checked: StationId,
     /// Whether the stations that owe one have had the question sent.
     is_chased: bool,
-    /// Whether the rovers on a fence have been asked.
+    /// Whether the rovers on a fence are being asked.
     pub is_cued: bool,
 }
 
@@ -56,14 +58,13 @@ impl Conductor {
         }
     }
 
-    /// Asks the rovers on a fence for the next block, once they have heard all before it.
+    /// If the next block opens cells, asks each rover for its plan once it has heard all before it.
     pub(super) fn cue(&mut self, calendar: &Calendar) {
-        if !self.awaited.is_cued && self.flow.is_empty() {
-            self.awaited = Awaited {
-                is_cued: true,
-                ..Awaited::default()
-            };
-            self.last_answer = self.seats.now;
+        let (next, mut arrivals) = (self.next_serial(calendar), take(&mut self.flow.arrivals));
+        if self.awaited.is_cued {
+            (arrivals.drain(..)).for_each(|id| self.ask_station(id, next, calendar));
+        } else if self.phase != Phase::Playing && calendar.locate(next).1.kind.opens_cells() {
+            self.awaited.is_cued = true;
             self.ask_everyone(calendar);
         }
     }
@@ -79,7 +80,7 @@ impl Conductor {
         let seat = &self.seats[id];
         let (first, is_cued) = (seat.unasked.max(next), seat.planning == Planning::Cued);
         let horizon = match is_cued {
-            true => next + u64::from(self.awaited.is_cued),
+            true => next + u64::from(self.awaited.is_cued && self.flow.is_through(id)),
             false => self.horizon,
         };
         if !seat.is_on_air() || first >= horizon {
@@ -101,7 +102,9 @@ impl Conductor {
             self.seats.ask(id, &question, Owed::Plan(Some(serial)));
         }
         self.seats[id].unasked = end;
-        if self.clock == Clock::Real || self.awaited.is_chased || is_cued {
+        let is_awaited = self.awaited.is_chased && self.pace.air().is_none();
+        let is_paced = self.clock == Clock::Real && calendar.0.timetable.is_none();
+        if is_awaited || is_paced || is_cued {
             self.seats.flush_soon(id);
         }
     }
@@ -112,78 +115,81 @@ impl Conductor {
         self.awaited.checked = self.awaited.checked.min(id);
         if let Some(calendar) = self.calendar() {
             self.ask_station(id, self.next_serial(&calendar), &calendar);
+            self.seats.flush_soon(id);
         }
     }
 
-    /// Whether every station on the air has handed over what the next block needs.
+    /// Whether the next block has every plan that it waits for. A running real clock waits only
+    /// for those that could not be asked for sooner, and not for a station that is late.
     pub(super) fn has_all_plans(&mut self, calendar: &Calendar) -> bool {
-        let pledge = self.coming_pledge(calendar);
-        if !std::mem::replace(&mut self.awaited.is_chased, true) {
+        let (needs, is_running) = (self.needs(calendar), self.pace.air().is_some());
+        let holds_up = |seat: &Seat| {
+            let is_prompt = seat.planning == Planning::Cued && seat.presence == Presence::Present;
+            needs.lacks(seat) && (is_prompt || !is_running)
+        };
+        if !replace(&mut self.awaited.is_chased, true) {
             for id in self.seats.ids() {
-                if self.owes_plan(id, pledge) {
+                if self.seats[id].planning != Planning::Cued && holds_up(&self.seats[id]) {
                     self.seats.flush_soon(id);
                 }
             }
         }
         let stations = self.seats.ids().end;
-        while self.awaited.checked < stations && !self.owes_plan(self.awaited.checked, pledge) {
+        while self.awaited.checked < stations && !holds_up(&self.seats[self.awaited.checked]) {
             self.awaited.checked += 1;
         }
         self.awaited.checked == stations
     }
 
-    /// If the next block begins a roll call, how many blocks that binds a relay to.
-    fn coming_pledge(&self, calendar: &Calendar) -> Option<usize> {
+    fn needs(&self, calendar: &Calendar) -> Needs {
         let next = self.next_serial(calendar);
         let (_, block) = calendar.locate(next);
-        (block.pledged_at == Some(block.index))
-            .then(|| (calendar.past_pledge(next + 1) - next) as usize)
-    }
-
-    fn owes_plan(&self, id: StationId, pledge: Option<usize>) -> bool {
-        let needed = match self.seats[id].planning {
-            Planning::Ahead => 1,
-            Planning::Pledged => pledge.unwrap_or(1),
-            Planning::Cued => self.awaited.is_cued.into(),
-        };
-        self.seats[id].is_on_air() && self.seats[id].plans.len() < needed
+        let pledge = (block.pledged_at == Some(block.index))
+            .then(|| (calendar.past_pledge(next + 1) - next) as usize);
+        Needs { block, pledge }
     }
 
     /// Plays each plan that is in, whole. A radio without one is silent for the whole block.
     pub(super) fn play_block(&mut self, calendar: &Calendar) {
-        let (serial, pledge) = (self.next_serial(calendar), self.coming_pledge(calendar));
-        let (_, layout) = calendar.locate(serial);
+        let (serial, needs) = (self.next_serial(calendar), self.needs(calendar));
+        let (run, layout) = calendar.locate(serial);
+        let words = layout.slots.div_ceil(64) as usize;
+        let overhearing = Plan {
+            transmit: vec![0; words],
+            listen: vec![!0; words],
+            ..Plan::default()
+        };
         let mut plays = vec![false; self.plans.len()];
         for id in self.seats.ids() {
-            let is_relay = self.seats[id].planning == Planning::Pledged;
-            let Some(packed) = self.take_plan(id, pledge, is_relay && layout.pledged_at.is_some())
-            else {
+            let packed = self.take_plan(id, &needs);
+            let (seat, plan) = (&mut self.seats[id], &mut self.plans[usize::from(id)]);
+            if let Some(packed) = packed {
+                packed.unpack(plan);
+                let counts = &mut self.flow.counts;
+                counts.planned_slots += layout.slots;
+                *counts.radios.of(seat.planning == Planning::Pledged) +=
+                    RadioUse::of(plan, &layout);
+            } else if seat.is_on_air() && needs.is_overheard_by(seat) {
+                plan.transmit.clone_from(&overhearing.transmit);
+                plan.listen.clone_from(&overhearing.listen);
+                plan.speak.clear();
+                plan.ranges.clear();
+                seat.fix = Some(self.medium.fix(id, run));
+            } else {
                 continue;
-            };
-            let (plan, counts) = (&mut self.plans[usize::from(id)], &mut self.flow.counts);
-            match &packed {
-                Some(packed) => packed.unpack(plan),
-                None => *plan = Plan::default(),
             }
-            plays[usize::from(id)] = packed.is_some();
-            counts.planned_slots += layout.slots * u64::from(packed.is_some());
-            *counts.radios.of(is_relay) += RadioUse::of(plan, &layout);
+            plays[usize::from(id)] = true;
         }
         self.offer(serial, plays, calendar);
         self.awaited = Awaited::default();
     }
 
-    /// The station's answer for the next block, if its radio has one.
-    fn take_plan(
-        &mut self,
-        id: StationId,
-        pledge: Option<usize>,
-        is_pledged: bool,
-    ) -> Option<Option<PackedPlan>> {
+    /// The station's plan for the next block, if its radio has one.
+    fn take_plan(&mut self, id: StationId, needs: &Needs) -> Option<PackedPlan> {
         let seat = &self.seats[id];
-        let had_time = seat.planning == Planning::Cued
-            || (seat.joined).is_some_and(|(at, _)| self.seats.now - at > PLAN_LEAD);
-        if self.owes_plan(id, pledge) && had_time {
+        let (is_cued, is_missed) = (seat.planning == Planning::Cued, needs.lacks(seat));
+        let had_time = (seat.joined).is_some_and(|(at, _)| self.seats.now - at > PLAN_LEAD);
+        if is_missed && had_time && !is_cued {
             self.withdraw(id, Presence::Away);
         }
         if self.clock == Clock::Real && self.seats[id].planning == Planning::Ahead {
@@ -191,14 +197,39 @@ impl Conductor {
             self.seats.flush_soon(id);
         }
         let seat = &mut self.seats[id];
-        self.flow.counts.missed_plans += u64::from(seat.presence == Presence::Away);
-        if let Some(blocks) = pledge.filter(|_| is_pledged) {
+        let is_missed = is_missed && is_cued || seat.presence == Presence::Away;
+        self.flow.counts.missed_plans += u64::from(is_missed);
+        let is_pledged = seat.planning == Planning::Pledged && needs.block.pledged_at.is_some();
+        if let Some(blocks) = needs.pledge.filter(|_| is_pledged) {
             seat.take_pledge(blocks);
         }
-        let plan = seat.plans.pop_front();
+        let plan = seat.plans.pop_front().flatten();
         match is_pledged {
-            true => seat.pledge.pop_front().map(Some),
+            true => seat.pledge.pop_front(),
             false => plan,
         }
+    }
+}
+
+/// What the next block needs of the stations.
+struct Needs {
+    block: Block,
+    /// If it begins a roll call, how many blocks that binds a relay to.
+    pledge: Option<usize>,
+}
+
+impl Needs {
+    fn lacks(&self, seat: &Seat) -> bool {
+        let plans = match seat.planning {
+            Planning::Ahead => 1,
+            Planning::Pledged => self.pledge.unwrap_or(1),
+            Planning::Cued => self.block.kind.opens_cells().into(),
+        };
+        seat.is_on_air() && seat.plans.len() < plans
+    }
+
+    fn is_overheard_by(&self, seat: &Seat) -> bool {
+        let kind = self.block.kind;
+        seat.planning == Planning::Cued && !kind.opens_cells() && kind != PhaseKind::Silence
     }
 }
