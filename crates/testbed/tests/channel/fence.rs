@@ -1,14 +1,20 @@
 //! Runs with phases: cued plans, pledges, the turnaround and the real clock's lateness.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use quiet_mesh_core::{Class, FenceShape, PhaseKind, RadioRate, ScheduleKind, Slot, Time, Timing};
 use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::Clock;
 
 use crate::fixture::*;
+use crate::toy::Station;
 
 pub fn fleet(radio: RadioRate) -> PublicFleet {
+    fleet_saving_in(100, radio)
+}
+
+fn fleet_saving_in(save_ms: u64, radio: RadioRate) -> PublicFleet {
     let class = Class {
         schedule: ScheduleKind::Cells,
         fence: Some(FenceShape {
@@ -19,7 +25,7 @@ pub fn fleet(radio: RadioRate) -> PublicFleet {
             roll_len: 6,
             parked: 0,
         }),
-        save_ms: 100,
+        save_ms,
         radio,
         ..Class::new(STATIONS.into(), 6, 2, 4)
     };
@@ -136,14 +142,89 @@ fn the_real_clock_counts_what_it_cannot_keep_and_ends_the_run_all_the_same() {
         let (mut channel, stations) = Running::with_fleet(&config, fleet);
         let deadline = in_run_0(fleet.timing.slots_per_run);
         channel.play_to(deadline);
-        let has_ended = |it: &crate::toy::Station| it.toy().times.last() == Some(&deadline);
+        let has_ended = |it: &Station| it.toy().times.last() == Some(&deadline);
         eventually(|| stations.iter().all(has_ended).then_some(()));
         let counts = channel.control.status().unwrap().counts;
         channel.stop();
-        counts
+        let replies = |it: &Station| it.toy().spoken.iter().filter(|it| it.2).count() as u64;
+        (counts, stations.iter().map(replies).sum())
     };
-    // No process answers within a slot of under a microsecond.
-    let real = counts(Clock::Real);
-    assert!(real.frames > 100 && real.late_frames == real.frames);
-    assert_eq!(counts(Clock::Virtual).late_frames, 0);
+    // No process replies to a frame within a slot of under a microsecond.
+    let (real, replies) = counts(Clock::Real);
+    assert!(replies > 100.max(real.frames * 9 / 10));
+    assert!((replies..=real.frames).contains(&real.late_frames));
+    assert_eq!(counts(Clock::Virtual).0.late_frames, 0);
+}
+
+/// A fleet whose slots last a millisecond, and whose stations have a second to save.
+fn slow_fleet() -> PublicFleet {
+    let radio = RadioRate {
+        bits_per_s: 10_000_000_000,
+        overhead_us: 1_000,
+        turnaround_slots: 1,
+        ..RadioRate::REFERENCE
+    };
+    fleet_saving_in(1_000, radio)
+}
+
+#[test]
+fn stations_that_freeze_together_cost_the_others_no_block() {
+    let (fleet, dir) = (slow_fleet(), tempfile::tempdir().unwrap());
+    let (timing, mut config) = (fleet.timing, config(dir.path()));
+    config.clock = Clock::Real;
+    let (mut channel, stations) = Running::with_fleet(&config, fleet);
+    let blocks = || (0..timing.blocks_per_run()).map(|index| timing.block(index));
+    let votes = blocks().rfind(|it| it.kind.opens_cells()).unwrap();
+    let deadline = in_run_0(timing.slots_per_run);
+    channel.control.hold_at(deadline).unwrap();
+    let last_roll_call = timing.block(votes.pledged_at.unwrap());
+    let freezes = in_run_0(timing.block(last_roll_call.index - 1).first_slot);
+    assert!(channel.control.wait_until(freezes, LONG).unwrap());
+    let (frozen, others) = stations.split_at(8);
+    let frozen = Vec::from_iter(frozen.iter().map(|it| it.toy()));
+    let has_ended = |it: &Station| it.toy().times.last() == Some(&deadline);
+    eventually(|| others.iter().all(has_ended).then_some(()));
+
+    let last = blocks().rfind(|it| it.frame_len > 0).unwrap();
+    assert!(
+        others
+            .iter()
+            .any(|it| it.toy().last_heard >= last.first_slot)
+    );
+    for toy in others.iter().map(Station::toy) {
+        assert!(toy.last_heard >= votes.end_slot());
+        let has_voted = toy
+            .spoken
+            .iter()
+            .any(|it| it.0 == in_run_0(votes.first_slot));
+        assert!(has_voted);
+    }
+    drop(frozen);
+    channel.stop();
+}
+
+#[test]
+fn air_that_is_behind_still_carries_the_last_frames_of_a_run() {
+    let (fleet, dir) = (slow_fleet(), tempfile::tempdir().unwrap());
+    let (timing, mut config) = (fleet.timing, config(dir.path()));
+    config.clock = Clock::Real;
+    let (mut channel, stations) = Running::with_fleet(&config, fleet);
+    // As across a network, a reply takes longer than a slot.
+    let last = timing.block(timing.blocks_per_run() - 2);
+    let from = timing.block(last.index - 1).first_slot;
+    stations
+        .iter()
+        .for_each(|it| it.delay_frames(from, Duration::from_millis(15)));
+    channel.play_to(in_run_0(timing.slots_per_run));
+    assert!(channel.control.status().unwrap().counts.late_frames > 0);
+    let expected = tempfile::tempdir().unwrap();
+    let toys = reference_for(timing, &config, 1, expected.path(), |_, _| {});
+    assert!(toys.iter().any(|it| it.last_heard >= last.first_slot));
+    assert!(
+        stations
+            .iter()
+            .zip(&toys)
+            .all(|(it, toy)| it.toy().last_heard == toy.last_heard)
+    );
+    channel.stop();
 }

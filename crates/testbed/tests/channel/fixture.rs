@@ -4,7 +4,7 @@ use std::thread::{self, JoinHandle};
 
 use quiet_mesh_core::{Class, Place, Run, Slot, StationId, Time, Timing};
 use quiet_mesh_radio::control::Control;
-use quiet_mesh_radio::{Address, PublicFleet};
+use quiet_mesh_radio::{Address, Planning, PublicFleet};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::{Medium, Tap, TapFormat};
 use quiet_mesh_testbed::channel::{Channel, Config};
@@ -156,12 +156,26 @@ pub fn reference_for(
             before_block(Time::At { run, slot }, &mut medium);
             let plan = |(id, toy): (_, &mut Toy)| toy.plan(run, block, medium.fix(id, run));
             let plans: Vec<_> = (0..).zip(&mut toys).map(plan).collect();
-            let plans: Vec<_> = plans.iter().map(Option::as_ref).collect();
+            let listens = |id: StationId, heard: Slot| {
+                let (plan, offset) = (plans[usize::from(id)].as_ref(), (heard - slot) as usize);
+                plan.is_some_and(|it| it.listen[offset / 64] >> (offset % 64) & 1 == 1)
+            };
+            // The channel asks for every frame that reaches a rover which cannot transmit.
+            let mut overheard = plans.clone();
+            for (toy, plan) in toys.iter().zip(&mut overheard) {
+                if toy.planning() == Planning::Cued && !timing.block(block).kind.opens_cells() {
+                    plan.iter_mut().for_each(|it| it.listen.fill(!0));
+                }
+            }
+            let plans: Vec<_> = overheard.iter().map(Option::as_ref).collect();
             for delivery in medium.resolve(run, slot, &plans).iter() {
                 pass_on(&mut toys, &mut unheard, delivery.slot);
                 let speaker = &mut toys[usize::from(delivery.speaker)];
                 let frame = speaker.frame(delivery.slot).unwrap();
-                let listeners = delivery.listeners.iter();
+                let listeners = delivery
+                    .listeners
+                    .iter()
+                    .filter(|&&id| listens(id, delivery.slot));
                 unheard.extend(listeners.map(|&id| (delivery.slot, id, frame.clone())));
                 tap.record(delivery.slot, delivery.posts, &frame).unwrap();
             }

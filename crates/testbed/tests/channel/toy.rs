@@ -21,7 +21,10 @@ pub struct Toy {
     digest: [u8; 32],
     pub times: Vec<Time>,
     pub heard: usize,
-    pub spoken: Vec<(Time, Slot)>,
+    pub last_heard: Slot,
+    /// Each with whether it is a reply: built after hearing a frame, with no silence between.
+    pub spoken: Vec<(Time, Slot, bool)>,
+    has_news: bool,
 }
 
 impl Toy {
@@ -32,7 +35,9 @@ impl Toy {
             digest: *blake3::hash(&id.to_le_bytes()).as_bytes(),
             times: Vec::new(),
             heard: 0,
+            last_heard: 0,
             spoken: Vec::new(),
+            has_news: false,
         }
     }
 
@@ -43,6 +48,7 @@ impl Toy {
     pub fn advance(&mut self, now: Time) {
         assert!(self.times.last() < Some(&now), "time went back");
         self.times.push(now);
+        self.has_news &= matches!(now, Time::At { slot, .. } if self.timing.frame_len_at(slot) > 0);
         self.absorb(now);
     }
 
@@ -79,7 +85,8 @@ impl Toy {
     }
 
     pub fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
-        self.spoken.push((*self.times.last().unwrap(), slot));
+        self.spoken
+            .push((*self.times.last().unwrap(), slot, self.has_news));
         let mut frame = vec![0; self.timing.frame_len_at(slot)];
         let mut body = blake3::Hasher::new_keyed(&self.digest);
         body.update(&slot.to_le_bytes())
@@ -90,7 +97,7 @@ impl Toy {
     }
 
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        self.heard += 1;
+        (self.heard, self.last_heard, self.has_news) = (self.heard + 1, slot, true);
         self.absorb((slot, frame));
     }
 }
@@ -107,6 +114,8 @@ struct Shared {
     state: Mutex<Option<LinkState>>,
     /// Locked by a test to stall the station at its next frame.
     frame_gate: Mutex<()>,
+    /// From this slot on, each frame takes so long.
+    delay: Mutex<(Slot, Duration)>,
     /// The times that the channel sent at once and had confirmed, and did not leave to ride along.
     announced: Mutex<Vec<Time>>,
     killed: AtomicBool,
@@ -120,6 +129,7 @@ impl Station {
             latest_at_start: latest,
             state: Mutex::default(),
             frame_gate: Mutex::default(),
+            delay: Mutex::default(),
             announced: Mutex::default(),
             killed: AtomicBool::new(false),
             lost_time: AtomicBool::new(false),
@@ -148,6 +158,10 @@ impl Station {
     /// The station does nothing from its next frame on, while this is held.
     pub fn stall_at_frame(&self) -> MutexGuard<'_, ()> {
         self.shared.frame_gate.lock().unwrap()
+    }
+
+    pub fn delay_frames(&self, from: Slot, delay: Duration) {
+        *self.shared.delay.lock().unwrap() = (from, delay);
     }
 
     pub fn announced(&self) -> Vec<Time> {
@@ -210,6 +224,8 @@ impl Host for &Shared {
 
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
         drop(self.frame_gate.lock());
+        let (from, delay) = *self.delay.lock().unwrap();
+        thread::sleep(delay * u32::from(slot >= from));
         self.toy.lock().unwrap().frame(slot)
     }
 
