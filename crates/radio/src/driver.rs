@@ -188,6 +188,13 @@ impl Session {
                     let plan = host.plan(run, block, Some(Fix::Metres(place)));
                     wire::encode(&FromStation::Plan(plan.map(Into::into)), output);
                 }
+                ToStation::Overhear { block, .. }
+                    if block >= self.hello.fleet.timing.blocks_per_run() =>
+                {
+                    return Err(broken(WireError::Invalid(
+                        "a block past the end of the run",
+                    )));
+                }
                 ToStation::Overhear { run, block, place } => {
                     self.overhear(block, host.plan(run, block, Some(Fix::Metres(place))));
                 }
@@ -218,12 +225,12 @@ impl Session {
 
     fn overhear(&mut self, block: u64, plan: Option<Plan>) {
         let timing = &self.hello.fleet.timing;
-        let Some(plan) = plan.filter(|_| block < timing.blocks_per_run()) else {
-            return self.listening = Some((0, Vec::new()));
-        };
         let (block, sum) = (timing.block(block), &mut self.overheard);
+        sum.slots = sum
+            .slots
+            .saturating_add(block.slots as u32 * u32::from(plan.is_some()));
+        let plan = plan.unwrap_or_default();
         let used = RadioUse::of(&plan, &block);
-        sum.slots = sum.slots.saturating_add(block.slots as u32);
         sum.planned_ns += used.planned.as_nanos() as u64;
         sum.listen_ns += used.listen.as_nanos() as u64;
         self.listening = Some((block.first_slot, plan.listen));
@@ -237,7 +244,7 @@ impl Session {
     }
 
     fn confirm(&mut self, output: &mut Vec<u8>) {
-        if self.overheard.slots > 0 {
+        if self.overheard.planned_ns > 0 {
             wire::encode(&FromStation::Overheard(take(&mut self.overheard)), output);
         }
         wire::encode(&FromStation::Done, output);

@@ -19,7 +19,7 @@ pub struct Plan {
 
 impl Plan {
     /// Makes it a plan of no slots, and keeps its memory.
-    pub(super) fn clear(&mut self) {
+    pub fn clear(&mut self) {
         self.transmit.clear();
         self.listen.clear();
         self.speak.clear();

@@ -67,10 +67,8 @@ pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
         match message {
             FromStation::Plan(plan) => answers.push(plan.is_some()),
             FromStation::Frame(frame) => answers.push(frame.is_some()),
-            FromStation::Done | FromStation::AskTime | FromStation::Overheard(_) => {
-                answers.push(true)
-            }
-            FromStation::Hello(..) | FromStation::Shard(..) => {}
+            FromStation::Done | FromStation::AskTime => answers.push(true),
+            FromStation::Hello(..) | FromStation::Shard(..) | FromStation::Overheard(_) => {}
         }
         input.drain(..used);
     }

@@ -2,7 +2,7 @@
 
 use std::mem::{replace, take};
 
-use quiet_mesh_core::{Block, PhaseKind, Plan, RadioUse, StationId};
+use quiet_mesh_core::{Block, PhaseKind, RadioUse, StationId};
 use quiet_mesh_radio::Planning;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{PackedPlan, ToStation};
@@ -154,38 +154,32 @@ impl Conductor {
         let (serial, needs) = (self.next_serial(calendar), self.needs(calendar));
         let (run, layout) = calendar.locate(serial);
         let words = layout.slots.div_ceil(64) as usize;
-        let overhearing = Plan {
-            transmit: vec![0; words],
-            listen: vec![!0; words],
-            ..Plan::default()
-        };
         let mut plays = vec![false; self.plans.len()];
         for id in self.seats.ids() {
             let packed = self.take_plan(id, &needs);
             let (seat, plan) = (&mut self.seats[id], &mut self.plans[usize::from(id)]);
-            if let Some(packed) = packed {
-                packed.unpack(plan);
+            let is_overhearing = seat.is_on_air() && needs.is_overheard_by(seat);
+            plays[usize::from(id)] = is_overhearing || matches!(packed, Some(Some(_)));
+            if is_overhearing {
+                plan.clear();
+                plan.transmit.resize(words, 0);
+                plan.listen.resize(words, !0);
+                seat.fix = Some(self.medium.fix(id, run));
+            } else if let Some(packed) = packed {
+                plan.clear();
+                packed.iter().for_each(|it| it.unpack(plan));
                 let counts = &mut self.flow.counts;
-                counts.planned_slots += layout.slots;
+                counts.planned_slots += layout.slots * u64::from(packed.is_some());
                 *counts.radios.of(seat.planning == Planning::Pledged) +=
                     RadioUse::of(plan, &layout);
-            } else if seat.is_on_air() && needs.is_overheard_by(seat) {
-                plan.transmit.clone_from(&overhearing.transmit);
-                plan.listen.clone_from(&overhearing.listen);
-                plan.speak.clear();
-                plan.ranges.clear();
-                seat.fix = Some(self.medium.fix(id, run));
-            } else {
-                continue;
             }
-            plays[usize::from(id)] = true;
         }
         self.offer(serial, plays, calendar);
         self.awaited = Awaited::default();
     }
 
-    /// The station's plan for the next block, if its radio has one.
-    fn take_plan(&mut self, id: StationId, needs: &Needs) -> Option<PackedPlan> {
+    /// The station's answer for the next block, if its radio has one.
+    fn take_plan(&mut self, id: StationId, needs: &Needs) -> Option<Option<PackedPlan>> {
         let seat = &self.seats[id];
         let (is_cued, is_missed) = (seat.planning == Planning::Cued, needs.lacks(seat));
         let had_time = (seat.joined).is_some_and(|(at, _)| self.seats.now - at > PLAN_LEAD);
@@ -203,9 +197,9 @@ impl Conductor {
         if let Some(blocks) = needs.pledge.filter(|_| is_pledged) {
             seat.take_pledge(blocks);
         }
-        let plan = seat.plans.pop_front().flatten();
+        let plan = seat.plans.pop_front();
         match is_pledged {
-            true => seat.pledge.pop_front(),
+            true => seat.pledge.pop_front().map(Some),
             false => plan,
         }
     }
