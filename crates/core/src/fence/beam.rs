@@ -59,8 +59,17 @@ struct Beam {
     costs: Vec<u64>,
 }
 
-/// One way to go on: its score, the way that it continues, the next relay's time, and its cost.
-type Choice = (u64, u32, u32, u64);
+/// The ways to go on from a beam.
+#[derive(Default)]
+struct Choices {
+    /// The way that each continues, the next relay's time, and its cost.
+    all: Vec<(u32, u32, u64)>,
+    /// Each one's score above its place in `all`. Every station sorts these as it starts, and
+    /// single words sort several times as fast as tuples.
+    ranked: Vec<u64>,
+}
+
+const PLACE_BITS: u32 = 20;
 
 impl Walk {
     /// Follows `by_rank`, but takes one branch to its end before the next. A relay's `sources` are
@@ -116,7 +125,7 @@ impl Walk {
             fronts: vec![Given::default(); self.seats],
             costs: vec![0],
         };
-        let (mut next, mut choices) = (Beam::default(), Vec::new());
+        let (mut next, mut choices) = (Beam::default(), Choices::default());
         let mut trail = Vec::with_capacity(self.steps.len());
         for step in &self.steps {
             self.offer(&beam, step, search, &mut choices);
@@ -131,8 +140,9 @@ impl Walk {
         labels
     }
 
-    fn offer(&self, beam: &Beam, step: &Step, search: Search, choices: &mut Vec<Choice>) {
-        choices.clear();
+    fn offer(&self, beam: &Beam, step: &Step, search: Search, choices: &mut Choices) {
+        choices.all.clear();
+        choices.ranked.clear();
         let mut clashes = vec![0; search.labels as usize];
         for ((way, front), before) in (0..).zip(beam.fronts.chunks(self.seats)).zip(&beam.costs) {
             clashes.fill(0);
@@ -147,10 +157,13 @@ impl Walk {
             };
             clashes.rotate_left((first % search.labels) as usize);
             let times: u64 = front.iter().map(|it| u64::from(it.time)).sum();
-            choices.extend((first..first + count).zip(&clashes).map(|(time, clash)| {
+            for (time, clash) in (first..first + count).zip(&clashes) {
                 let (cost, late) = (before + clash, times + u64::from(time));
-                (cost * step.seated + search.lateness * late, way, time, cost)
-            }));
+                let score = cost * step.seated + search.lateness * late;
+                let place = choices.all.len() as u64;
+                (choices.ranked).push(score.min(u64::MAX >> PLACE_BITS) << PLACE_BITS | place);
+                choices.all.push((way, time, cost));
+            }
         }
     }
 
@@ -160,16 +173,17 @@ impl Walk {
         beam: &Beam,
         step: &Step,
         search: Search,
-        choices: &mut [Choice],
+        Choices { all, ranked }: &mut Choices,
         next: &mut Beam,
     ) -> Vec<(u16, u16)> {
-        let count = choices.len().min(2 * search.width);
-        choices.select_nth_unstable(count - 1);
-        choices[..count].sort_unstable();
+        let count = all.len().min(2 * search.width);
+        ranked.select_nth_unstable(count - 1);
+        ranked[..count].sort_unstable();
         next.fronts.clear();
         next.costs.clear();
         let (mut kept, mut marks) = (Vec::with_capacity(search.width), Vec::with_capacity(count));
-        for &(_, way, time, cost) in &choices[..count] {
+        for rank in &ranked[..count] {
+            let (way, time, cost) = all[(rank % (1 << PLACE_BITS)) as usize];
             let (start, label) = (next.fronts.len(), time % search.labels);
             next.fronts
                 .extend(&beam.fronts[way as usize * self.seats..][..self.seats]);
