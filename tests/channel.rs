@@ -32,13 +32,17 @@ impl Shell<'_> {
         serde_json::from_slice(&output.stdout).unwrap_or_default()
     }
 
+    /// What the command prints, whether or not it succeeds.
+    fn answer(&self, line: &str) -> Value {
+        serde_json::from_slice(&self.command(line).output().unwrap().stdout).unwrap_or_default()
+    }
+
     /// The channel's status, once it passes `test`.
     #[track_caller]
     fn status_when(&self, test: impl Fn(&Value) -> bool) -> Value {
         let started = Instant::now();
         loop {
-            let output = self.command("steer air status --json").output().unwrap();
-            let status = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            let status = self.answer("steer air status --json");
             if test(&status) {
                 return status;
             }
@@ -117,54 +121,119 @@ fn signals_cost_time_and_nothing_else() {
     assert!(frames.len() > 100);
 }
 
-#[test]
-fn a_dead_shard_costs_runs_and_no_input() {
-    let dir = tempfile::tempdir().unwrap();
-    let shell = Shell(dir.path());
-    shell.run("generate canyon --stations 20 --faults 0 --out mesh");
-    shell.run("provision mesh --out fleet");
-    let start_shard = |n, name| {
-        let shards = format!("--shards ./air,./far --shard {n}");
-        shell.spawn(&format!(
-            "channel mesh --dir {name} --clock virtual --hold {shards}"
+/// A fence in the two shards `air` and `far`, after a run that counted an input of each rover.
+struct Sharded<'a> {
+    shell: Shell<'a>,
+    options: &'a str,
+    /// A rover of each shard.
+    rovers: [usize; 2],
+    _stations: Vec<Process>,
+}
+
+const SHARDS: [&str; 2] = ["air", "far"];
+
+impl<'a> Sharded<'a> {
+    fn start(dir: &'a Path, options: &'a str) -> (Self, [Process; 2]) {
+        let mut it = Sharded {
+            shell: Shell(dir),
+            options,
+            rovers: [0; 2],
+            _stations: Vec::new(),
+        };
+        it.shell
+            .run("generate canyon --stations 20 --faults 0 --out mesh");
+        it.shell.run("provision mesh --out fleet");
+        let [far, near] = [1, 0].map(|shard| it.start_shard(shard));
+        let own = it.shell.status_when(Value::is_object)["absent"].clone();
+        let own: Vec<usize> = serde_json::from_value(own).unwrap();
+        for id in (0..).take_while(|id| dir.join(format!("fleet/station-{id}")).exists()) {
+            let shard = usize::from(!own.contains(&id));
+            let line = format!("station fleet/station-{id} --channel {}", SHARDS[shard]);
+            it._stations.push(it.shell.spawn(&line));
+            it.rovers[shard] = if id < 20 { id } else { it.rovers[shard] };
+        }
+        it.await_shards();
+        (0..20).for_each(|id| {
+            drop(
+                it.shell
+                    .run(&format!("submit fleet/station-{id} --add {id}")),
+            )
+        });
+        assert_eq!(it.play(0, &[0, 1])["result"]["sum"], 190);
+        (it, [near, far])
+    }
+
+    fn start_shard(&self, shard: usize) -> Process {
+        let (name, options) = (SHARDS[shard], self.options);
+        let shards = format!("--shards ./air,./far --shard {shard}");
+        self.shell.spawn(&format!(
+            "channel mesh --dir {name} {options} --hold {shards}"
         ))
-    };
-    let far = start_shard(1, "far");
-    let _near = start_shard(0, "air");
-    let near = shell.status_when(Value::is_object)["absent"].clone();
-    let near: Vec<usize> = serde_json::from_value(near).unwrap();
-    let is_station = |id: &usize| dir.path().join(format!("fleet/station-{id}")).exists();
-    let start = |id| {
-        let shard = if near.contains(&id) { "air" } else { "far" };
-        shell.spawn(&format!("station fleet/station-{id} --channel {shard}"))
-    };
-    let _stations: Vec<Process> = (0..).take_while(is_station).map(start).collect();
-    let await_shard = |name: &str| {
-        let status = format!("steer {name} status --json");
-        quiet_mesh_testing::wait_until(|| {
-            let output = shell.command(&status).output().unwrap().stdout;
-            let status: Value = serde_json::from_slice(&output).unwrap_or_default();
+    }
+
+    fn await_shards(&self) {
+        let is_ready = |name| {
+            let status = self.shell.answer(&format!("steer {name} status --json"));
             status["held"] == true
                 && status["absent"][0].is_null()
                 && status["absent_shards"][0].is_null()
-        });
-    };
-    ["air", "far"].into_iter().for_each(await_shard);
-    (0..20).for_each(|id| drop(shell.run(&format!("submit fleet/station-{id} --add {id}"))));
-    let outcome = |run, shards: &[&str]| {
-        shards
-            .iter()
-            .for_each(|it| drop(shell.run(&format!("steer {it} hold {run}"))));
-        shell.run(&format!("steer air hold {run} --wait"));
-        let result = format!("result fleet/station-{} --run {run} --json", near[0]);
-        serde_json::from_slice::<Value>(&shell.command(&result).output().unwrap().stdout).unwrap()
-    };
-    assert_eq!(outcome(0, &["far"])["result"]["sum"], 190);
+        };
+        quiet_mesh_testing::wait_until(|| SHARDS.into_iter().all(is_ready));
+    }
 
+    /// Lets `shards` play through `run`. Gives its outcome in the first of them.
+    fn play(&self, run: u64, shards: &[usize]) -> Value {
+        for wait in ["", " --wait"] {
+            for &shard in shards {
+                self.shell
+                    .run(&format!("steer {} hold {run}{wait}", SHARDS[shard]));
+            }
+        }
+        self.outcome(run, shards[0])
+    }
+
+    fn outcome(&self, run: u64, shard: usize) -> Value {
+        let rover = self.rovers[shard];
+        self.shell
+            .answer(&format!("result fleet/station-{rover} --run {run} --json"))
+    }
+}
+
+#[test]
+fn a_dead_shard_costs_runs_and_no_input() {
+    let dir = tempfile::tempdir().unwrap();
+    let (fleet, [_near, far]) = Sharded::start(dir.path(), "--clock virtual");
     drop(far);
-    assert_ne!(outcome(2, &[])["result"]["count"], 20);
-    let _far = start_shard(1, "far");
-    await_shard("far");
-    let result = &outcome(8, &["far"])["result"];
+    assert_ne!(fleet.play(2, &[0])["result"]["count"], 20);
+    let _far = fleet.start_shard(1);
+    fleet.await_shards();
+    let result = &fleet.play(8, &[0, 1])["result"];
     assert!(result["sum"] == 190 && result["count"] == 20, "{result}");
+}
+
+#[test]
+fn shards_that_each_go_on_alone_never_disagree() {
+    let dir = tempfile::tempdir().unwrap();
+    let (fleet, shards) = Sharded::start(dir.path(), "--clock virtual --patience 2");
+    // A stopped shard closes no connection, so to the other it is as good as cut off.
+    for (shard, last_run) in [(0, 2), (1, 4)] {
+        shards[1 - shard].pause();
+        shards[shard].resume();
+        let rover = fleet.rovers[shard];
+        fleet
+            .shell
+            .run(&format!("submit fleet/station-{rover} --add 100"));
+        fleet.play(last_run, &[shard]);
+    }
+    shards[0].resume();
+    fleet.await_shards();
+    let result = &fleet.play(10, &[0, 1])["result"];
+    assert!(result["sum"] == 390 && result["count"] == 20, "{result}");
+    for run in 1..=10 {
+        let [near, far] = [0, 1].map(|shard| fleet.outcome(run, shard)["result"].clone());
+        assert!(
+            near.is_null() || far.is_null() || near == far && run > 4,
+            "{near} {far}"
+        );
+    }
 }

@@ -1,8 +1,9 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use quiet_mesh_core::StationId;
+use quiet_mesh_core::{FenceMap, StationId};
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::Mesh;
@@ -13,6 +14,8 @@ use quiet_mesh_sim::air::{Medium, TapOptions};
 pub struct Config {
     /// Where the stations and posts are.
     pub mesh: Mesh,
+    /// The fence among them, by which shards place their borders.
+    pub fence: Option<Arc<FenceMap>>,
     /// The ids that no station is expected under.
     pub retired: Vec<StationId>,
     /// What the tap calls each of the mesh's posts.
@@ -48,6 +51,7 @@ impl Config {
         Config {
             post_ids: (0..).take(mesh.posts.len()).collect(),
             mesh,
+            fence: None,
             retired: Vec::new(),
             dir: dir.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),

@@ -19,6 +19,7 @@ pub const MAX_SHARDS: usize = 64;
 pub(crate) const FIRST_PEER: Token = Token(MAX_STATIONS + 1);
 
 const REDIAL: Duration = Duration::from_millis(100);
+const BEAT: Duration = Duration::from_millis(50);
 const MAX_MESSAGE: usize = 1 << 28;
 
 /// The plans with which one shard's stations reach into another, for one block. Every shard sends
@@ -27,29 +28,34 @@ const MAX_MESSAGE: usize = 1 << 28;
 pub(crate) struct Offer {
     pub start: Time,
     pub fingerprint: [u8; 32],
-    /// The sender's real clock.
+    /// Every frame that these speak follows.
+    pub plans: Vec<(StationId, PackedPlan)>,
+    /// With a roll call, the later plans that it binds relays to. They outlive their shard.
+    pub pledges: Vec<(StationId, Vec<PackedPlan>)>,
+}
+
+/// Sent all the while that a shard has a fleet. It is waited for as long as these come.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    /// The sender's real clock, if that is running.
     pub air: Option<Duration>,
     /// Whether any of its stations is on the air.
     pub is_manned: bool,
-    /// Every frame that these speak follows.
-    pub plans: Vec<(StationId, PackedPlan)>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// The sender has a fleet, and is to be waited for from now on.
-    Ready,
+    Beat(Beat),
     Offer(Offer),
     Frame(Time, StationId, #[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 #[derive(Default)]
 pub(crate) struct Peer {
-    connection: Option<Connection>,
-    /// Whether this shard has said that it is ready, and whether the peer has.
-    pub is_greeted: bool,
-    pub is_ready: bool,
-    pub is_manned: bool,
+    /// With when it was made, or last brought a message.
+    connection: Option<(Connection, Instant)>,
+    /// The latest. Until the first, the peer is sent nothing else.
+    pub beat: Option<Beat>,
     pub offers: VecDeque<Offer>,
 }
 
@@ -60,6 +66,7 @@ pub(crate) struct Peers {
     own: usize,
     addresses: Vec<Address>,
     last_dial: Instant,
+    last_beat: Instant,
 }
 
 impl Peers {
@@ -69,15 +76,26 @@ impl Peers {
             own,
             addresses: addresses.into(),
             last_dial: Instant::now(),
+            last_beat: Instant::now(),
         }
     }
 
     pub fn ready(&self) -> impl Iterator<Item = &Peer> {
-        self.all.iter().filter(|peer| peer.is_ready)
+        self.all.iter().filter(|peer| peer.beat.is_some())
     }
 
     pub fn absent(&self) -> impl Iterator<Item = usize> {
-        (0..self.all.len()).filter(|&shard| shard != self.own && !self.all[shard].is_ready)
+        (0..self.all.len()).filter(|&shard| shard != self.own && self.all[shard].beat.is_none())
+    }
+
+    pub fn are_manned(&self) -> bool {
+        (self.all.iter().flat_map(|peer| peer.beat)).any(|beat| beat.is_manned)
+    }
+
+    /// A shard that has sent nothing since `since`: it is stopped, cut off or without power.
+    pub fn silent(&self, since: Instant) -> Option<usize> {
+        let is_silent = |peer: &Peer| peer.connection.as_ref().is_some_and(|it| it.1 < since);
+        self.all.iter().position(is_silent)
     }
 
     /// Whether a connection may be that of `shard`, which thinks that there are `shards`.
@@ -86,17 +104,24 @@ impl Peers {
     }
 
     pub fn connect(&mut self, shard: usize, connection: Connection) {
-        self.all[shard].connection = Some(connection);
+        self.all[shard].connection = Some((connection, Instant::now()));
     }
 
     pub fn send(&mut self, shard: usize, message: &Message) {
-        if let Some(connection) = &mut self.all[shard].connection {
+        let peer = &mut self.all[shard];
+        if let (Some((connection, _)), Some(_)) = (&mut peer.connection, peer.beat) {
             wire::encode(message, &mut connection.output);
         }
     }
 
-    pub fn is_connected(&self, shard: usize) -> bool {
-        self.all[shard].connection.is_some()
+    /// Sends a beat on every connection, if one is due.
+    pub fn beat(&mut self, now: Instant, beat: impl Fn() -> Beat) {
+        if now - self.last_beat > BEAT {
+            self.last_beat = now;
+            for (connection, _) in self.all.iter_mut().flat_map(|peer| &mut peer.connection) {
+                wire::encode(&Message::Beat(beat()), &mut connection.output);
+            }
+        }
     }
 
     /// Sends what is waiting, and dials the earlier shards that are not connected.
@@ -106,7 +131,7 @@ impl Peers {
             let hello = FromStation::Shard(wire::VERSION, self.own, self.all.len());
             for shard in 0..self.own {
                 let token = Token(FIRST_PEER.0 + shard);
-                if !self.is_connected(shard)
+                if self.all[shard].connection.is_none()
                     && let Ok(mut connection) =
                         Connection::to(&self.addresses[shard], registry, token)
                 {
@@ -115,7 +140,7 @@ impl Peers {
                 }
             }
         }
-        for connection in self.all.iter_mut().flat_map(|peer| &mut peer.connection) {
+        for (connection, _) in self.all.iter_mut().flat_map(|peer| &mut peer.connection) {
             // A broken socket raises an event of its own.
             let _ = connection.flush(registry);
         }
@@ -123,7 +148,7 @@ impl Peers {
 
     /// Adds to `messages` those that have come from `shard`. An error means that it is gone.
     pub fn receive(&mut self, shard: usize, messages: &mut Vec<Message>) -> io::Result<()> {
-        while let Some(connection) = &mut self.all[shard].connection {
+        while let Some((connection, heard)) = &mut self.all[shard].connection {
             let received = connection.receive();
             let (input, mut used) = (connection.buffers().0, 0);
             while let Some((message, length)) =
@@ -132,6 +157,7 @@ impl Peers {
                 if matches!(&message, Message::Offer(offer) if !is_playable(offer.start)) {
                     return Err(io::Error::other("its clock is out of range"));
                 }
+                *heard = Instant::now();
                 messages.push(message);
                 used += length;
             }

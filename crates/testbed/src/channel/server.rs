@@ -248,7 +248,7 @@ impl Channel {
                     let mut connection = newcomer.connection;
                     connection.consume(length);
                     connection.rename(registry, Token(FIRST_PEER.0 + shard))?;
-                    conductor.drop_peer(shard);
+                    conductor.lose_peer(shard, "it has connected again");
                     conductor.peers.connect(shard, connection);
                     conductor.read_peer(shard);
                 } else {

@@ -41,7 +41,7 @@ fn in_run_0(slot: Slot) -> Time {
 }
 
 /// The slots of the first roll call, and of the cells that it binds a relay to.
-fn first_pledge(timing: &Timing) -> [Range<Slot>; 2] {
+pub fn first_pledge(timing: &Timing) -> [Range<Slot>; 2] {
     let blocks = || (0..timing.blocks_per_run()).map(|index| timing.block(index));
     let first = blocks().find(|it| it.kind == PhaseKind::RollCall).unwrap();
     let last = blocks().rfind(|it| it.pledged_at == Some(first.index));

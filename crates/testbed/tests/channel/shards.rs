@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use quiet_mesh_core::{Place, RadioRate, Time};
+use quiet_mesh_core::{Place, RadioRate, Slot, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::{Address, PublicFleet};
 use quiet_mesh_testbed::channel::Config;
@@ -16,16 +16,16 @@ const SHARDS: usize = 3;
 fn start(
     dir: &Path,
     fleet: PublicFleet,
-    clock: Clock,
+    adjust: impl Fn(&mut Config),
 ) -> (Vec<Config>, Vec<Running>, Vec<Station>) {
     let folder = |shard| dir.join(format!("shard-{shard}"));
     let of_shard = |shard| Config {
         shards: (0..SHARDS).map(|it| Address::Unix(folder(it))).collect(),
         shard,
-        clock,
         ..config(&folder(shard))
     };
-    let configs = Vec::from_iter((0..SHARDS).map(of_shard));
+    let mut configs = Vec::from_iter((0..SHARDS).map(of_shard));
+    configs.iter_mut().for_each(adjust);
     let mut shards = Vec::from_iter(configs.iter().map(Running::start));
     let start = |id| station_of(fleet, &configs[usize::from(id / 4)], id);
     let stations = (0..STATIONS).map(start).collect();
@@ -61,7 +61,7 @@ fn play_to(shards: &mut [Running], time: Time) {
 fn shards_give_the_simulators_states_and_tap_though_a_station_drives_across_them() {
     for fleet in [toy_fleet(), crate::fence::fleet(RadioRate::REFERENCE)] {
         let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let (configs, mut shards, stations) = start(dir.path(), fleet, Clock::Virtual);
+        let (configs, mut shards, stations) = start(dir.path(), fleet, |_| {});
         let (slot, place) = (fleet.timing.slots_per_run, Place { x_m: 5.0, y_m: 1.0 });
         play_to(&mut shards, Time::At { run: 0, slot });
         for shard in &mut shards {
@@ -102,7 +102,7 @@ fn shards_give_the_simulators_states_and_tap_though_a_station_drives_across_them
 fn the_others_go_on_without_a_shard_and_it_catches_up() {
     for clock in [Clock::Virtual, Clock::Real] {
         let dir = tempfile::tempdir().unwrap();
-        let (configs, mut shards, stations) = start(dir.path(), toy_fleet(), clock);
+        let (configs, mut shards, stations) = start(dir.path(), toy_fleet(), |it| it.clock = clock);
         shards
             .iter_mut()
             .for_each(|it| it.control.hold_at(at(1, 5)).unwrap());
@@ -127,4 +127,38 @@ fn the_others_go_on_without_a_shard_and_it_catches_up() {
         );
         shards.into_iter().for_each(Running::stop);
     }
+}
+
+#[test]
+fn a_dead_shards_relay_plays_out_the_cells_of_its_roll_call() {
+    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let fleet = crate::fence::fleet(RadioRate::REFERENCE);
+    // The post is the first shard's, and hears only a relay of the second.
+    let raise_mast = |config: &mut Config| {
+        config.mesh.posts[0] = Place {
+            x_m: 0.0,
+            y_m: 90.0,
+        };
+        config.mesh.ranges_m =
+            Vec::from_iter((0..STATIONS).map(|id| if id == 4 { 100.0 } else { 25.0 }));
+    };
+    let (configs, mut shards, _stations) = start(dir.path(), fleet, raise_mast);
+    let [_, cells] = crate::fence::first_pledge(&fleet.timing);
+    let in_run_0 = |slot| Time::At { run: 0, slot };
+    play_to(&mut shards, in_run_0(cells.start));
+    shards.remove(1).stop();
+    play_to(&mut shards, in_run_0(fleet.timing.slots_per_run));
+    shards.into_iter().for_each(Running::stop);
+
+    reference_for(fleet.timing, &configs[0], 1, expected.path(), |_, _| {});
+    let heard = |dir: &Path, until| {
+        let rows = tap_rows(dir, 0).into_iter().filter(|row| row.post == 0);
+        Vec::from_iter(
+            rows.map(|row| row.slot)
+                .filter(|it| (cells.start..until).contains(it)),
+        )
+    };
+    let faultless = heard(expected.path(), cells.end);
+    assert!(faultless.len() > 10);
+    assert_eq!(heard(&configs[0].tap_dir, Slot::MAX), faultless);
 }

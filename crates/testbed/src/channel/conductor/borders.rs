@@ -4,21 +4,25 @@
 //! those offers as transmitters that hear nothing, and whose frames come by themselves.
 
 use std::mem::take;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use quiet_mesh_core::{Plan, StationId, Time};
 use quiet_mesh_radio::control::Clock;
+use quiet_mesh_radio::wire::PackedPlan;
 
 use super::Conductor;
 use super::attendance::grace;
 use crate::channel::block::{Block, Shards};
 use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::pace::Pace;
-use crate::channel::peers::{Message, Offer, Peer};
+use crate::channel::peers::{Beat, Message, Offer};
 
 /// The real clock goes on without a shard that is held. One that is this far behind will skip.
 const MAX_OFFERS: usize = 1024;
+
+/// How long the real clock waits for a shard that sends nothing at all.
+const REAL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A block whose own plans are taken, and which waits for the other shards' offers.
 pub(super) struct Offered {
@@ -31,16 +35,37 @@ pub(super) struct Offered {
     offers: Vec<Offer>,
 }
 
+/// What other shards' relays are bound to by the latest roll call. Rovers here count on their
+/// covers, so these are played with filler where a shard makes no offer.
+#[derive(Default)]
+pub(super) struct Pledges {
+    first: Serial,
+    plans: Vec<(StationId, Vec<PackedPlan>)>,
+}
+
+impl Pledges {
+    fn plans_for(&self, serial: Serial) -> Vec<(StationId, PackedPlan)> {
+        let plan = |(id, plans): &(_, Vec<PackedPlan>)| {
+            Some((
+                *id,
+                plans.get(serial.checked_sub(self.first)? as usize)?.clone(),
+            ))
+        };
+        self.plans.iter().filter_map(plan).collect()
+    }
+}
+
 impl Conductor {
     /// Offers the other shards the plans that reach them.
     pub(super) fn offer(&mut self, serial: Serial, plays: Vec<bool>, calendar: &Calendar) {
         let offer = Offer {
             start: calendar.start(serial),
             fingerprint: self.fleet.expect("a fleet plays").fingerprint,
-            air: self.pace.air(),
-            is_manned: self.seats.iter().any(|seat| seat.is_on_air()),
             plans: Vec::new(),
+            pledges: Vec::new(),
         };
+        let (_, layout) = calendar.locate(serial);
+        let calls_roll = layout.pledged_at == Some(layout.index);
         let mut offers = vec![offer; self.peers.all.len()];
         let mut reaches = vec![0; plays.len()];
         let has_peers = offers.len() > 1;
@@ -53,13 +78,17 @@ impl Conductor {
             for (_, offer) in
                 (offers.iter_mut().enumerate()).filter(|it| reaches[id] >> it.0 & 1 == 1)
             {
-                offer.plans.push((id as StationId, plan.clone().into()));
+                let id = id as StationId;
+                offer.plans.push((id, plan.clone().into()));
+                if calls_roll {
+                    offer
+                        .pledges
+                        .push((id, self.seats[id].pledge.clone().into()));
+                }
             }
         }
         for (shard, offer) in offers.iter().enumerate() {
-            if self.peers.all[shard].is_greeted {
-                self.peers.send(shard, &Message::Offer(offer.clone()));
-            }
+            self.peers.send(shard, &Message::Offer(offer.clone()));
         }
         self.offered = Some(Offered {
             serial,
@@ -119,12 +148,29 @@ impl Conductor {
         };
         let ((run, layout), start) = (calendar.locate(serial), calendar.start(serial));
         let fingerprint = self.fleet.map(|fleet| fleet.fingerprint);
+        if layout.pledged_at == Some(layout.index) {
+            self.pledges = Pledges {
+                first: serial + 1,
+                plans: Vec::new(),
+            };
+        }
+        let mut unoffered: Shards = 0;
         for (shard, peer) in self.peers.all.iter_mut().enumerate() {
             let offer = peer.offers.pop_front_if(|it| it.start == start);
-            let offer = offer.filter(|it| Some(it.fingerprint) == fingerprint);
-            for (id, packed) in offer.into_iter().flat_map(|it| it.plans) {
+            let plans = match offer.filter(|it| Some(it.fingerprint) == fingerprint) {
+                Some(offer) => {
+                    self.pledges.plans.extend(offer.pledges);
+                    offer.plans
+                }
+                None => {
+                    unoffered |= u64::from(shard != self.territory.own) << shard;
+                    self.pledges.plans_for(serial)
+                }
+            };
+            for (id, packed) in plans {
                 let id = usize::from(id);
                 if self.territory.of_station.get(id) == Some(&shard)
+                    && shard != self.territory.own
                     && packed.check(layout.slots).is_ok()
                 {
                     packed.unpack(&mut self.plans[id]);
@@ -151,19 +197,27 @@ impl Conductor {
         for (time, speaker, frame) in take(&mut self.early_frames) {
             self.import(time, speaker, frame);
         }
+        self.give_up_on(unoffered);
     }
 
-    /// Greets new peers, and sends on the frames that have come in for any.
-    pub(super) fn export(&mut self) {
-        for shard in 0..self.peers.all.len() {
-            if self.peers.is_connected(shard) && !self.peers.all[shard].is_greeted {
-                self.peers.all[shard].is_greeted = true;
-                self.peers.send(shard, &Message::Ready);
-                if let Some(offered) = &self.offered {
-                    (self.peers).send(shard, &Message::Offer(offered.offers[shard].clone()));
-                }
-            }
+    /// Tells the other shards that this one is alive, and gives up on those that do not.
+    pub(super) fn keep_in_touch(&mut self) {
+        self.peers.beat(self.seats.now, || Beat {
+            // A restarted shard must not bring the others' next run forward.
+            air: self.pace.air().filter(|_| !self.is_starting),
+            is_manned: self.seats.iter().any(|seat| seat.is_on_air()),
+        });
+        let limit = match self.clock {
+            Clock::Virtual => self.patience,
+            Clock::Real => REAL_PATIENCE,
+        };
+        while let Some(shard) = self.peers.silent(self.seats.now - limit) {
+            self.lose_peer(shard, &format!("it has been silent for {limit:?}"));
         }
+    }
+
+    /// Sends on the frames that have come in for other shards.
+    pub(super) fn export(&mut self) {
         for (shards, frame) in self.flow.exports.drain(..) {
             for shard in (0..self.peers.all.len()).filter(|shard| shards >> shard & 1 == 1) {
                 self.peers.send(shard, &frame);
@@ -177,10 +231,16 @@ impl Conductor {
         let received = self.peers.receive(shard, &mut messages);
         for message in messages {
             match message {
-                Message::Ready => self.peers.all[shard].is_ready = true,
+                Message::Beat(beat) => {
+                    self.pace.keep_up_with(beat.air, self.seats.now);
+                    if self.peers.all[shard].beat.replace(beat).is_none()
+                        && let Some(offered) = &self.offered
+                    {
+                        let offer = Message::Offer(offered.offers[shard].clone());
+                        self.peers.send(shard, &offer);
+                    }
+                }
                 Message::Offer(offer) => {
-                    self.pace.keep_up_with(offer.air, self.seats.now);
-                    self.peers.all[shard].is_manned = offer.is_manned;
                     let offers = &mut self.peers.all[shard].offers;
                     offers.push_back(offer);
                     if offers.len() > MAX_OFFERS {
@@ -195,18 +255,23 @@ impl Conductor {
             }
         }
         if let Err(error) = received {
-            if self.peers.all[shard].is_ready {
-                log::warn!("going on without shard {shard}: {error}");
-            }
-            self.drop_peer(shard);
+            self.lose_peer(shard, &error.to_string());
         }
     }
 
-    pub fn drop_peer(&mut self, shard: usize) {
-        self.peers.all[shard] = Peer::default();
-        let of_station = &self.territory.of_station;
-        self.flow
-            .give_up_on(|id| of_station[usize::from(id)] == shard);
+    /// Closes the connection to a shard, and stops waiting for its offers and its frames.
+    pub fn lose_peer(&mut self, shard: usize, why: &str) {
+        if take(&mut self.peers.all[shard]).beat.is_some() {
+            log::warn!("going on without shard {shard}: {why}");
+        }
+        self.give_up_on(1 << shard);
+    }
+
+    fn give_up_on(&mut self, shards: Shards) {
+        if shards != 0 {
+            let of_station = &self.territory.of_station;
+            (self.flow).give_up_on(|id| shards >> of_station[usize::from(id)] & 1 == 1);
+        }
     }
 
     fn import(&mut self, time: Time, speaker: StationId, frame: Vec<u8>) {

@@ -135,7 +135,7 @@ impl Conductor {
             || self.clock == Clock::Virtual
                 && self.hold.is_none()
                 && !self.seats.iter().any(|seat| seat.is_on_air())
-                && !self.peers.ready().any(|peer| peer.is_manned)
+                && !self.peers.are_manned()
     }
 
     /// A real clock keeps its beat through a hold that ends before the next block is due.

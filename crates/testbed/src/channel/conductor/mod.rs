@@ -23,7 +23,7 @@ use crate::channel::peers::Peers;
 use crate::channel::recorder::Recorder;
 use crate::channel::seats::Seats;
 use crate::channel::territory::Territory;
-use borders::Offered;
+use borders::{Offered, Pledges};
 use plans::Awaited;
 
 /// What has happened at the clock's present reading.
@@ -53,6 +53,7 @@ pub(crate) struct Conductor {
     pub peers: Peers,
     territory: Territory,
     offered: Option<Offered>,
+    pledges: Pledges,
     /// Other shards' frames for a block that is not in play yet.
     early_frames: Vec<(Time, StationId, Vec<u8>)>,
     /// Whether the real clock has played no block since it last stood.
@@ -81,7 +82,7 @@ pub(crate) struct Conductor {
 impl Conductor {
     pub fn new(config: &Config, folder: Folder) -> Self {
         let (stations, now) = (config.mesh.stations.len(), Instant::now());
-        let territory = Territory::new(&config.mesh, config.shard, config.shards.len());
+        let territory = Territory::new(config);
         Conductor {
             clock: config.clock,
             fleet: None,
@@ -96,6 +97,7 @@ impl Conductor {
             peers: Peers::new(config.shard, &config.shards),
             territory,
             offered: None,
+            pledges: Pledges::default(),
             early_frames: Vec::new(),
             is_starting: false,
             plans: vec![Plan::default(); stations],
@@ -123,6 +125,7 @@ impl Conductor {
         self.seats.now = Instant::now();
         self.flow.counts.clock_slips += u64::from(self.pace.catch_up(self.seats.now));
         self.audit_debts(&calendar);
+        self.keep_in_touch();
         self.carry_frames(&calendar)?;
         // One move a turn, so that controllers are heard even when no station holds the clock up.
         let moved = self.move_clock(&calendar)? | self.join_shards(&calendar)?;
