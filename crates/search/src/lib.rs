@@ -5,30 +5,19 @@
 
 #![warn(missing_docs)]
 
-mod action;
-mod clients;
-mod coverage;
-mod deliveries;
 mod drive;
-mod ether;
-mod floods;
 mod lineage;
 mod meshes;
 mod nemesis;
-mod senders;
 mod sweep;
 mod torn_disk;
 mod trial;
-mod witness;
 mod world;
 
-pub use action::Action;
-pub use coverage::Coverage;
-pub use deliveries::Manner;
 pub use drive::Drive;
 pub use lineage::{keeps_state, with_orders_and_state};
-pub use meshes::{clique, fenced, refit};
+pub use meshes::{clique, fenced, next_epoch, refit};
 pub use sweep::{Calm, Failure, Sweep};
 pub use torn_disk::Redb;
 pub use trial::Trial;
-pub use world::{TrialReport, World};
+pub use world::{Action, Coverage, Manner, TrialReport, World};

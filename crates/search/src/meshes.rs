@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Census, Class, Fence, FenceMap, Fleet, Place, Role, ScheduleKind, StationId,
+    Algorithm, Census, Class, Fence, FenceMap, Fleet, OldRoster, Place, Role, ScheduleKind,
+    StationId,
 };
-use quiet_mesh_scenario::{Link, Mesh};
-use quiet_mesh_scenario::{Measures, generate};
+use quiet_mesh_scenario::{Link, Measures, Mesh, generate};
 use quiet_mesh_sim::Setup;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -129,18 +129,26 @@ pub fn refit(fleet: &Fleet, epoch: u32, roles: Vec<Role>, has_orders: bool) -> O
     }
 }
 
+/// The epoch that follows the `earlier` ones, with these `roles`. None if it would have no rover.
+pub fn next_epoch(earlier: &[&Fleet], roles: Vec<Role>) -> Option<Arc<Fleet>> {
+    let last = earlier.last()?;
+    let new = refit(last, last.epoch() + 1, roles, last.class().order_bytes > 0)?;
+    let stations = 0..last.roles().len() as StationId;
+    let roster = |old: &&Fleet| OldRoster {
+        epoch: old.epoch(),
+        quorum: old.quorum(),
+        voters: Vec::from_iter(
+            (stations.clone()).filter(|&id| old.is_rover(id) && new.is_rover(id)),
+        ),
+    };
+    let rosters = earlier.iter().map(roster).collect();
+    Some(new.following(rosters, 0))
+}
+
 fn on_apertures(stations: usize, seed: u64) -> Setup {
     let canyon = generate::CanyonRecipe::new(stations).generate(seed);
     let scenario = canyon.expect("the plain recipe suits any roster").scenario;
-    Setup {
-        site: scenario.site(),
-        ..setup(
-            scenario.class.clone(),
-            scenario.roles(),
-            scenario.mesh(),
-            seed,
-        )
-    }
+    quiet_mesh_sim::player::setup(&scenario, Arc::new(Census), seed).expect("it has a ground")
 }
 
 fn setup(class: Class, roles: Vec<Role>, mesh: Mesh, seed: u64) -> Setup {

@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::panic::catch_unwind;
 
-use quiet_mesh_check::{MIN_PROGRESS, Progress, Share};
+use quiet_mesh_check::{MIN_PROGRESS, Share};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -37,6 +37,13 @@ pub struct Calm {
     pub short_seeds: Vec<u64>,
 }
 
+impl Calm {
+    fn suffices(&self) -> bool {
+        let shares = [self.commits, self.members, self.relays];
+        shares.iter().all(|share| share.reaches(MIN_PROGRESS))
+    }
+}
+
 /// What a range of seeds came to.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Sweep {
@@ -66,11 +73,7 @@ impl Sweep {
 
     /// Whether no seed failed, and the calm runs made progress.
     pub fn passed(&self) -> bool {
-        let mut shares = self
-            .progress
-            .values()
-            .flat_map(|it| [it.commits, it.members, it.relays]);
-        self.failed == 0 && shares.all(|share| share.reaches(MIN_PROGRESS))
+        self.failed == 0 && self.progress.values().all(Calm::suffices)
     }
 
     fn of_one<D: Drive>(trial: Trial) -> Self {
@@ -81,22 +84,15 @@ impl Sweep {
         let wrongs = match catch_unwind(|| trial.play::<D>()) {
             Ok(verdict) => {
                 let failures = verdict.failures();
-                let Progress {
-                    commits,
-                    members,
-                    relays_heard: relays,
-                    ..
-                } = verdict.report.progress;
-                let is_short = [commits, members, relays]
-                    .iter()
-                    .any(|it| !it.reaches(MIN_PROGRESS));
-                let short_seeds = Vec::from_iter(is_short.then_some(trial.seed));
-                let calm = Calm {
+                let it = verdict.report.progress;
+                let (commits, members, relays) = (it.commits, it.members, it.relays_heard);
+                let mut calm = Calm {
                     commits,
                     members,
                     relays,
-                    short_seeds,
+                    short_seeds: Vec::new(),
                 };
+                (calm.short_seeds).extend((!calm.suffices()).then_some(trial.seed));
                 sweep.progress.insert(verdict.design, calm);
                 sweep.coverage = verdict.coverage;
                 failures
@@ -132,47 +128,34 @@ impl Sweep {
             total.short_seeds.extend(calm.short_seeds);
             total.short_seeds.truncate(MAX_SHORT_SEEDS);
         }
-        self.coverage.merge(&later.coverage);
+        for (what, times) in later.coverage {
+            *self.coverage.entry(what).or_default() += times;
+        }
         self
     }
 }
 
 impl fmt::Display for Sweep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (what, times) in &self.coverage.0 {
+        for (what, times) in &self.coverage {
             writeln!(f, "{times:>13}  {what}")?;
         }
         for (design, calm) in &self.progress {
-            let Calm {
-                commits,
-                members,
-                relays,
-                short_seeds,
-            } = calm;
-            writeln!(
-                f,
-                "after the faults, {design}: commits {commits}, members {members}"
-            )?;
-            if relays.owed > 0 {
-                writeln!(f, "  relays heard of: {relays}")?;
+            let shares = format!("commits {}, members {}", calm.commits, calm.members);
+            writeln!(f, "after the faults, {design}: {shares}")?;
+            if calm.relays.owed > 0 {
+                writeln!(f, "  relays heard of: {}", calm.relays)?;
             }
-            if !short_seeds.is_empty() {
-                writeln!(f, "  the first seeds that fell short: {short_seeds:?}")?;
+            if let seeds @ [_, ..] = &calm.short_seeds[..] {
+                writeln!(f, "  the first seeds that fell short: {seeds:?}")?;
             }
         }
-        for failure in self.failures.values() {
-            let Failure {
-                seeds,
-                first_seed,
-                what,
-            } = failure;
-            writeln!(f, "{seeds} seeds fail like seed {first_seed}: {what}")?;
+        for it in self.failures.values() {
+            let (seeds, first) = (it.seeds, it.first_seed);
+            writeln!(f, "{seeds} seeds fail like seed {first}: {}", it.what)?;
         }
+        let (failed, seeds) = (self.failed, self.seeds);
         let verdict = if self.passed() { "PASS" } else { "FAIL" };
-        write!(
-            f,
-            "{verdict}: {} of {} seeds failed",
-            self.failed, self.seeds
-        )
+        write!(f, "{verdict}: {failed} of {seeds} seeds failed")
     }
 }

@@ -4,9 +4,8 @@ use quiet_mesh_check::Rule;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::floods::Floods;
 use crate::nemesis::Nemesis;
-use crate::witness::WRONG_STATE;
+use crate::world::WRONG_STATE;
 use crate::{Action, Drive, TrialReport, World, meshes};
 
 /// One run ends every recovery and the next counts everyone. The rest allow for bad luck on the air.
@@ -47,21 +46,12 @@ impl Trial {
         if self.trace {
             world.keep_trace();
         }
-        let nemesis_rng = SmallRng::seed_from_u64(rng.random());
-        let mut nemesis = Nemesis::new(&setup.mesh, &world, nemesis_rng);
-        let mut floods = Floods::new(SmallRng::seed_from_u64(rng.random()));
-        for _ in 0..self.runs * setup.fleet.timing().blocks_per_run() {
-            if self.epochs {
-                nemesis.rekey(&mut world);
-            }
-            nemesis.strike(&mut world);
-            floods.strike(&mut world);
-            world.step();
-        }
+        let seeds = [rng.random(), rng.random()];
+        let is_reckless = Nemesis::new(&mut world, &setup.mesh, seeds).rage(self.runs, self.epochs);
         world.heal();
         let recovered = (0..MAX_CALM_RUNS).any(|_| world.play_calm_run());
         world.act(Action::AskFates);
-        let delivered = world.finish_deliveries(MAX_CALM_RUNS).is_some();
+        let delivered = world.finish_deliveries(MAX_CALM_RUNS);
         let has_sent_all = recovered && world.finish_orders(MAX_CALM_RUNS);
         let mut verdict = world.finish();
         if !recovered {
@@ -72,7 +62,7 @@ impl Trial {
         } else if !has_sent_all {
             verdict.faults.push("an order never ended".to_owned());
         }
-        if nemesis.is_reckless {
+        if is_reckless {
             // With too many disks gone inputs may go too, but stations must still agree.
             let mut needs_disks = vec![Rule::Exact, Rule::Season, Rule::Counted, Rule::Reported];
             // The judge allows for the spare disks of the whole roster, and an epoch may have fewer.
@@ -80,8 +70,7 @@ impl Trial {
             verdict.faults.retain(|it| !it.ends_with(WRONG_STATE));
             let breaches = &mut verdict.report.breaches;
             breaches.retain(|breach| !needs_disks.contains(&breach.rule));
-            let coverage = &mut verdict.coverage;
-            coverage.add("seeds with no limit on lost disks, judged on agreement", 1);
+            (verdict.coverage).insert("seeds with no limit on lost disks, judged on agreement", 1);
         }
         if self.trace {
             let (class, timing) = (setup.fleet.class(), setup.fleet.timing());

@@ -1,6 +1,6 @@
 //! Histories that broke simpler rules for recovery.
 
-use quiet_mesh_core::{Change, Fate, Outcome, Run, Slot, StationId, Time};
+use quiet_mesh_core::{Change, Fate, Outcome, Run, Slot, StationId};
 use quiet_mesh_search::Action::*;
 use quiet_mesh_search::{World, clique};
 use quiet_mesh_sim::Disk;
@@ -27,11 +27,6 @@ fn add(world: &mut World, amount: u32) {
     world.act(Offer(X, Change::Add(amount)));
 }
 
-fn come_back_from_backup(world: &mut World) {
-    world.act(Rollback(X, 0));
-    world.act(Start(X));
-}
-
 fn outcome(world: &World, station: StationId, run: Run) -> Outcome {
     world.sim().outcome(station, run).unwrap().unwrap()
 }
@@ -44,11 +39,11 @@ fn counted_in_next_run(world: &mut World) -> Option<u64> {
     (!decision.excluded.contains(&X)).then_some(sum)
 }
 
-fn play_to(world: &mut World, slot: Slot) {
-    world.step();
-    while !matches!(world.sim().time(), Time::At { slot: now, .. } if now == slot) {
-        world.step();
-    }
+/// The next run excludes X, and the one after it counts this `tally`.
+#[track_caller]
+fn recovers_at(world: &mut World, tally: u64) {
+    assert_eq!(counted_in_next_run(world), None);
+    assert_eq!(counted_in_next_run(world), Some(tally));
 }
 
 fn fate(world: &mut World, offer: usize) -> Fate {
@@ -59,13 +54,12 @@ fn fate(world: &mut World, offer: usize) -> Fate {
 #[test]
 fn committing_the_run_under_way_does_not_end_a_recovery() {
     from_ten(|world| {
-        play_to(world, world.sim().fleet().timing().entry_slot);
+        world.play_to(world.sim().fleet().timing().entry_slot);
         add(world, 5);
-        come_back_from_backup(world);
+        world.act_all([Rollback(X, 0), Start(X)]);
         assert_eq!(counted_in_next_run(world), Some(10));
         assert!(world.sim().node(X).unwrap().status().recovering);
-        assert_eq!(counted_in_next_run(world), None);
-        assert_eq!(counted_in_next_run(world), Some(10));
+        recovers_at(world, 10);
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Lost { .. }));
     });
 }
@@ -75,10 +69,9 @@ fn an_input_taken_on_an_old_disk_is_laid_on_the_meshs_tally() {
     from_ten(|world| {
         add(world, 5);
         assert_eq!(counted_in_next_run(world), Some(15));
-        come_back_from_backup(world);
+        world.act_all([Rollback(X, 0), Start(X)]);
         add(world, 3);
-        assert_eq!(counted_in_next_run(world), None);
-        assert_eq!(counted_in_next_run(world), Some(18));
+        recovers_at(world, 18);
     });
 }
 
@@ -86,7 +79,7 @@ fn an_input_taken_on_an_old_disk_is_laid_on_the_meshs_tally() {
 /// in the first block, and vote in the next.
 fn let_only_y_hear(world: &mut World, blocks: Slot) -> Run {
     let timing = *world.sim().fleet().timing();
-    play_to(world, timing.vote_slot + blocks * timing.block_slots);
+    world.play_to(timing.vote_slot + blocks * timing.block_slots);
     world.act(Deafen(ROVERS.into_iter().filter(|&id| id != Y).collect()));
     let run = world.play_run();
     world.act(Deafen(Vec::new()));
@@ -99,14 +92,10 @@ fn a_tally_that_one_station_committed_outlives_that_stations_absence() {
         add(world, 5);
         let run = let_only_y_hear(world, 2);
         let committed = |&id: &StationId| outcome(world, id, run).decision.is_some();
-        assert_eq!(
-            ROVERS.into_iter().filter(committed).collect::<Vec<_>>(),
-            [Y]
-        );
+        assert!(ROVERS.into_iter().filter(committed).eq([Y]));
         world.act(Crash(Y));
-        come_back_from_backup(world);
-        assert_eq!(counted_in_next_run(world), None);
-        assert_eq!(counted_in_next_run(world), Some(15));
+        world.act_all([Rollback(X, 0), Start(X)]);
+        recovers_at(world, 15);
     });
 }
 
@@ -115,15 +104,14 @@ fn recover_without_a_minority(world: &mut World) {
     add(world, 5);
     let_only_y_hear(world, 0);
     world.act(Cut(vec![vec![Y]]));
-    come_back_from_backup(world);
+    world.act_all([Rollback(X, 0), Start(X)]);
     assert_eq!(counted_in_next_run(world), None);
     add(world, 3);
 }
 
 fn restart_and_meet_the_minority(world: &mut World) {
     world.act(Cut(Vec::new()));
-    world.act(Crash(X));
-    world.act(Start(X));
+    world.act_all([Crash(X), Start(X)]);
     assert_eq!(counted_in_next_run(world), None);
 }
 
@@ -154,20 +142,13 @@ fn a_book_that_one_station_saved_and_none_committed_may_be_followed() {
     from_ten(|world| {
         add(world, 5);
         let saved = let_only_y_hear(world, 0);
-        assert!(
-            ROVERS
-                .iter()
-                .all(|&id| outcome(world, id, saved).decision.is_none())
-        );
-        come_back_from_backup(world);
-        assert_eq!(counted_in_next_run(world), None);
-        assert_eq!(counted_in_next_run(world), Some(15));
+        let decisions = ROVERS.map(|id| outcome(world, id, saved).decision);
+        assert!(decisions.iter().all(Option::is_none));
+        world.act_all([Rollback(X, 0), Start(X)]);
+        recovers_at(world, 15);
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Counted { .. }));
-        let learned = world
-            .sim()
-            .node(X)
-            .unwrap()
-            .learned(saved, world.sim().store(X));
+        let x = &world.sim()[X];
+        let learned = x.node.learned(saved, &x.store);
         assert_eq!(learned.unwrap().unwrap().result["sum"], 15);
     });
 }
@@ -176,9 +157,7 @@ fn a_book_that_one_station_saved_and_none_committed_may_be_followed() {
 fn a_fleet_that_restarts_all_at_once_recovers_in_one_run() {
     from_ten(|world| {
         add(world, 5);
-        for action in ROVERS.map(Crash).into_iter().chain(ROVERS.map(Start)) {
-            world.act(action);
-        }
+        world.act_all(ROVERS.map(Crash).into_iter().chain(ROVERS.map(Start)));
         let run = world.play_run();
         let decision = outcome(world, X, run).decision.unwrap();
         assert_eq!(decision.excluded, ROVERS);
@@ -191,8 +170,7 @@ fn a_fleet_that_restarts_all_at_once_recovers_in_one_run() {
 #[test]
 fn a_wiped_station_has_no_record_of_earlier_runs() {
     from_ten(|world| {
-        world.act(Wipe(X));
-        world.act(Start(X));
+        world.act_all([Wipe(X), Start(X)]);
         assert_eq!(counted_in_next_run(world), None);
         assert_eq!(world.sim().outcome(X, 0).unwrap(), None);
         assert_eq!(counted_in_next_run(world), Some(10));
@@ -202,9 +180,9 @@ fn a_wiped_station_has_no_record_of_earlier_runs() {
 #[test]
 fn a_key_that_was_never_sent_is_not_called_counted() {
     from_ten(|world| {
-        let (node, store) = (world.sim().node(X).unwrap(), world.sim().store(X));
+        let (node, store) = (world.sim().node(X).unwrap(), &world.sim()[X].store);
         let fate = |key| node.fate(0, Some(key), store).unwrap();
-        assert_eq!(fate("0"), Fate::Counted { run: 0 });
+        assert_eq!(fate("stand-in-0"), Fate::Counted { run: 0 });
         assert_eq!(fate("a typo"), Fate::Unknown { run: 0 });
     });
 }
@@ -230,15 +208,13 @@ fn a_later_reading_does_not_hide_that_an_old_disks_reading_was_lost() {
     from_ten(|world| {
         world.act(Offer(X, Change::Set(39)));
         world.act(Backup(X));
-        world.act(Wipe(X));
-        world.act(Start(X));
+        world.act_all([Wipe(X), Start(X)]);
         world.play_run();
         world.play_run();
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Lost { .. }));
-        come_back_from_backup(world);
+        world.act_all([Rollback(X, 0), Start(X)]);
         world.act(Offer(X, Change::Set(56)));
-        assert_eq!(counted_in_next_run(world), None);
-        assert_eq!(counted_in_next_run(world), Some(10));
+        recovers_at(world, 10);
     });
 }
 
@@ -246,12 +222,10 @@ fn a_later_reading_does_not_hide_that_an_old_disks_reading_was_lost() {
 fn a_second_wipe_does_not_turn_a_lost_input_into_a_counted_one() {
     from_ten(|world| {
         add(world, 5);
-        world.act(Wipe(X));
-        world.act(Start(X));
+        world.act_all([Wipe(X), Start(X)]);
         assert_eq!(counted_in_next_run(world), None);
-        play_to(world, world.sim().fleet().timing().entry_slot);
-        world.act(Wipe(X));
-        world.act(Start(X));
+        world.play_to(world.sim().fleet().timing().entry_slot);
+        world.act_all([Wipe(X), Start(X)]);
         assert_eq!(counted_in_next_run(world), Some(10));
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Waiting { .. }));
     });
@@ -261,18 +235,11 @@ fn a_second_wipe_does_not_turn_a_lost_input_into_a_counted_one() {
 fn a_station_enters_nothing_until_its_recovery_is_on_the_disk() {
     from_ten(|world| {
         add(world, 5);
-        come_back_from_backup(world);
+        world.act_all([Rollback(X, 0), Start(X)]);
         let timing = *world.sim().fleet().timing();
-        play_to(world, timing.guard_slot);
-        let delay_blocks = 2 * timing.blocks_per_run() as u32;
-        let fault = None;
-        world.act(Disk(
-            X,
-            Disk {
-                delay_blocks,
-                fault,
-            },
-        ));
+        world.play_to(timing.guard_slot);
+        let two_runs = 2 * timing.blocks_per_run() as u32;
+        world.act(Disk(X, Disk::new(two_runs, None)));
         world.play_run();
         let run = world.play_run();
         assert_eq!(outcome(world, Y, run).decision.unwrap().excluded, [X]);
@@ -283,10 +250,8 @@ fn a_station_enters_nothing_until_its_recovery_is_on_the_disk() {
 fn an_input_taken_around_a_restart_keeps_its_fate_after_thousands_more() {
     from_ten(|world| {
         add(world, 5);
-        world.act(Crash(X));
-        world.act(Start(X));
-        assert_eq!(counted_in_next_run(world), None);
-        assert_eq!(counted_in_next_run(world), Some(15));
+        world.act_all([Crash(X), Start(X)]);
+        recovers_at(world, 15);
         for _ in 0..4096 {
             add(world, 1);
         }

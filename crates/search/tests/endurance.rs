@@ -1,6 +1,8 @@
 //! A fleet that runs for weeks: memory stays flat, and the disk grows only by outcomes and keys.
 
-use quiet_mesh_core::{Event, Fate, Input, MemoryStore, Receipt, Record, Store, StoreError, Write};
+use quiet_mesh_core::{
+    Event, Fate, Input, MemoryStore, Receipt, Record, Refusal, Run, Store, StoreError, Write,
+};
 use quiet_mesh_search::clique;
 use quiet_mesh_sim::Sim;
 
@@ -42,11 +44,7 @@ fn bytes_after(runs: u64) -> i64 {
         sim.medium().set_cuts(&[vec![0]]);
         for run in 0..runs {
             for ticket in 0..INPUTS_PER_RUN * u64::from(ROVERS) {
-                let key = Some(format!("{run} {ticket}"));
-                let input = Input {
-                    key,
-                    ..Input::add(1)
-                };
+                let input = Input::add(1).key(format!("{run} {ticket}"));
                 sim.submit(ticket as u16 % ROVERS, ticket, &input);
             }
             match run % 100 {
@@ -58,10 +56,7 @@ fn bytes_after(runs: u64) -> i64 {
             sim.play_run(&mut ());
             sim.take_events();
         }
-        assert_eq!(
-            sim.node(3).unwrap().status().input[0],
-            runs * INPUTS_PER_RUN
-        );
+        assert_eq!(sim[3].node.status().input[0], runs * INPUTS_PER_RUN);
         assert!(!sim.node(1).unwrap().status().recovering);
         std::mem::forget(sim);
     };
@@ -82,24 +77,19 @@ fn a_million_inputs_around_a_restart_are_counted_and_leave_one_record() {
     const INPUTS: u64 = (1 << 20) + 1000;
     let mut sim = Sim::new(&clique(4));
     sim.play_run(&mut ());
-    let (records, mut receipts) = (sim.store(0).0.len(), Vec::new());
+    let (records, mut receipts) = (sim[0].store.0.len(), Vec::new());
     for ticket in 0..INPUTS {
         if ticket == INPUTS / 2 {
             sim.restart(0).unwrap();
         }
-        receipts.extend(Some(add_one(&mut sim)).filter(|_| ticket % 1000 == 0));
+        let receipt = add_one(&mut sim).unwrap();
+        receipts.extend((ticket % 1000 == 0).then_some(receipt));
     }
-    assert_eq!(sim.store(0).0.len(), records + 1);
+    assert_eq!(sim[0].store.0.len(), records + 1);
 
     sim.play_run(&mut ());
-    let run = sim.play_run(&mut ());
-    let counted = sim.outcome(0, run).unwrap().unwrap().counted;
-    assert_eq!(u64::from(counted.unwrap()[0]), INPUTS);
-    let inquiry = sim.node(0).unwrap().inquiry(None);
-    for receipt in receipts {
-        let tracked = inquiry.track(receipt, None, sim.store(0)).unwrap();
-        assert_eq!(tracked.fate, Fate::Counted { run });
-    }
+    let run = counts(&mut sim, INPUTS);
+    (receipts.into_iter()).for_each(|it| assert_eq!(fate(&sim, it), Fate::Counted { run }));
 }
 
 #[test]
@@ -110,7 +100,7 @@ fn after_five_thousand_runs_and_fifty_restarts_every_runs_inputs_are_still_calle
     for run in 0..RUNS {
         sim.step(&mut ());
         for ticket in 0..INPUTS {
-            let receipt = add_one(&mut sim);
+            let receipt = add_one(&mut sim).unwrap();
             receipts.extend([0, INPUTS - 1].contains(&ticket).then_some(receipt));
         }
         if run % 100 == 10 {
@@ -118,20 +108,72 @@ fn after_five_thousand_runs_and_fifty_restarts_every_runs_inputs_are_still_calle
         }
         sim.play_run(&mut ());
     }
-    let run = sim.play_run(&mut ());
-    let counted = sim.outcome(0, run).unwrap().unwrap().counted;
-    assert_eq!(u64::from(counted.unwrap()[0]), RUNS * INPUTS);
-    let inquiry = sim.node(0).unwrap().inquiry(None);
-    for receipt in receipts {
-        let tracked = inquiry.track(receipt, None, sim.store(0)).unwrap();
-        assert!(matches!(tracked.fate, Fate::Counted { .. }), "{tracked:?}");
-    }
+    counts(&mut sim, RUNS * INPUTS);
+    (receipts.into_iter()).for_each(|it| assert!(matches!(fate(&sim, it), Fate::Counted { .. })));
 }
 
-fn add_one(sim: &mut Sim) -> Receipt {
+/// Station 0's receipt for an input of 1. If it gives none, it must say to try again.
+fn add_one(sim: &mut Sim) -> Option<Receipt> {
     sim.submit(0, 0, &Input::add(1));
-    let Some((0, Event::Answer { answer, .. })) = sim.take_events().pop() else {
+    let Some((0, Event::Answer { answer, .. })) =
+        sim.take_events().into_iter().rfind(|it| it.0 == 0)
+    else {
         panic!("no answer");
     };
-    answer.unwrap().receipt
+    assert!(matches!(answer, Ok(_) | Err(Refusal::Busy)), "{answer:?}");
+    Some(answer.ok()?.receipt)
+}
+
+/// Plays a run, and returns it. It must count station 0 at `tally`.
+#[track_caller]
+fn counts(sim: &mut Sim, tally: u64) -> Run {
+    let run = sim.play_run(&mut ());
+    let counted = sim.outcome(0, run).unwrap().unwrap().counted;
+    assert_eq!(u64::from(counted.unwrap()[0]), tally);
+    run
+}
+
+fn fate(sim: &Sim, receipt: Receipt) -> Fate {
+    let inquiry = sim[0].node.inquiry(None);
+    (inquiry.track(receipt, None, &sim[0].store).unwrap()).fate
+}
+
+/// Station 0 restarts in each of 600 runs, and is cut off so that it never recovers. Returns the
+/// inputs acknowledged, and the bytes of the ledger, after each run.
+fn restart_in_every_run(is_down_as_runs_start: bool) -> Vec<(u64, usize)> {
+    let mut sim = Sim::new(&clique(4));
+    sim.medium().set_cuts(&[vec![0]]);
+    let (mut acknowledged, mut sizes) = (0, Vec::new());
+    for _ in 0..600 {
+        if is_down_as_runs_start {
+            sim.crash(0);
+        }
+        sim.play_to(sim.fleet().timing().entry_slot + 1, &mut ());
+        sim.restart(0).unwrap();
+        sim.step(&mut ());
+        acknowledged += u64::from(add_one(&mut sim).is_some());
+        sim.play_run(&mut ());
+        sizes.push((acknowledged, sim[0].store.0[&Record::Ledger].len()));
+    }
+    sim.medium().set_cuts(&[]);
+    sim.play_run(&mut ());
+    counts(&mut sim, acknowledged);
+    assert!(add_one(&mut sim).is_some());
+    sizes
+}
+
+#[test]
+fn restarts_within_runs_take_every_input_and_do_not_grow_the_ledger() {
+    let sizes = restart_in_every_run(false);
+    let [(_, early), (acknowledged, late)] = [sizes[200], sizes[599]];
+    assert_eq!(acknowledged, 600);
+    assert_eq!(early, late);
+}
+
+#[test]
+fn restarts_across_the_starts_of_runs_fill_the_ledger_and_then_inputs_are_refused() {
+    let sizes = restart_in_every_run(true);
+    assert!(sizes[100].1 < sizes[200].1, "the scale sees no batch");
+    assert_eq!(sizes[300], sizes[599]);
+    assert_eq!(sizes[599].0, 256);
 }

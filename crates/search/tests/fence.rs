@@ -28,7 +28,7 @@ fn the_others_commit_while_any_one_station_is_dead_deaf_or_mute() {
         [Crash, |id| Deafen(vec![id]), |id| Mute(vec![id])];
     for (parked, turnaround_slots) in [(0, 1), (2, 3)] {
         let mut world = world(parked, turnaround_slots);
-        for station in 0..world.sim().fleet().roles().len() as StationId {
+        for station in world.stations() {
             for ailment in ailments.map(|it| it(station)) {
                 world.act(ailment.clone());
                 let mut others = aborting(&mut world);
@@ -58,11 +58,10 @@ fn a_run_commits_whenever_its_root_dies() {
 #[test]
 fn a_run_commits_whichever_relays_at_the_centre_have_lost_the_book() {
     let mut world = world(0, 1);
-    let relays = world.relays();
+    let relays = world.relays().to_vec();
     for restarted in 1..1 << 7 {
         for (_, &relay) in (0..7).zip(&relays).filter(|it| restarted >> it.0 & 1 == 1) {
-            world.act(Crash(relay));
-            world.act(Start(relay));
+            world.act_all([Crash(relay), Start(relay)]);
         }
         assert_eq!(aborting(&mut world), [0; 0], "{restarted:b}");
     }

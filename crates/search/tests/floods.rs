@@ -22,12 +22,20 @@ use Step::*;
 
 /// Plays `steps` with X cut off, then heals the fleet. Returns a letter for each offer's fate.
 fn fates(steps: &[Step]) -> String {
-    let mut world = World::new(&clique(6));
+    let mut world: World = World::new(&clique(6));
     world.play_run();
     world.act(Cut(vec![vec![X]]));
     let mut amount = 1;
     for step in steps {
-        play(&mut world, step, &mut amount);
+        amount <<= u32::from(matches!(step, Add));
+        match step {
+            Add => world.act(Offer(X, Change::Add(amount))),
+            Block => world.step(),
+            Runs(count) => (0..*count).for_each(|_| _ = world.play_run()),
+            Do(action) => world.act(action.clone()),
+            Restart => world.act_all([Crash(X), Start(X)]),
+            Restore => world.act_all([Rollback(X, 0), Start(X)]),
+        }
     }
     world.heal();
     assert!((0..3).any(|_| world.play_calm_run()));
@@ -42,21 +50,6 @@ fn fates(steps: &[Step]) -> String {
     let letters = world.fates().into_iter().map(letter).collect();
     assert_eq!(world.finish().failures(), [""; 0], "{steps:?}");
     letters
-}
-
-fn play(world: &mut World, step: &Step, amount: &mut u32) {
-    let actions = match step {
-        Add => {
-            *amount *= 2;
-            vec![Offer(X, Change::Add(*amount))]
-        }
-        Block => return world.step(),
-        Runs(count) => return (0..*count).for_each(|_| _ = world.play_run()),
-        Do(action) => vec![action.clone()],
-        Restart => vec![Crash(X), Start(X)],
-        Restore => vec![Rollback(X, 0), Start(X)],
-    };
-    actions.into_iter().for_each(|action| world.act(action));
 }
 
 /// Expects the same fates with a flood before any one step, and after the last.
@@ -107,10 +100,7 @@ fn a_wipe_loses_just_what_came_before_it() {
 
 #[test]
 fn a_refused_write_that_a_rollback_brings_back_is_counted() {
-    let landing = Disk {
-        fault: Some(WriteFault::Landed),
-        delay_blocks: 0,
-    };
+    let landing = Disk::new(0, Some(WriteFault::Landed));
     let refused = [Do(Action::Disk(X, landing)), Add, Do(Backup(X)), Runs(1)];
     let taken = [Do(Action::Disk(X, Disk::default())), Restore, Do(Flood(X))];
     assert_eq!(fates(&[&refused[..], &taken].concat()), "c");
@@ -119,10 +109,7 @@ fn a_refused_write_that_a_rollback_brings_back_is_counted() {
 #[test]
 fn a_flood_that_lands_on_a_failing_disk_erases_no_earlier_input() {
     // A slow disk gathers many inputs into one write.
-    let landing = Disk {
-        fault: Some(WriteFault::Landed),
-        delay_blocks: 1,
-    };
+    let landing = Disk::new(1, Some(WriteFault::Landed));
     let taken = [Restart, Runs(3), Add, Do(Flood(X))];
     let refused = [Do(Action::Disk(X, landing)), Block, Do(Flood(X)), Runs(3)];
     let mended = [Do(Action::Disk(X, Disk::default())), Runs(1), Restart];

@@ -1,6 +1,6 @@
 //! Histories in which a run once aborted where it need not have.
 
-use quiet_mesh_core::{Change, Time};
+use quiet_mesh_core::Change;
 use quiet_mesh_search::Action::*;
 use quiet_mesh_search::{World, clique};
 
@@ -41,10 +41,7 @@ fn a_small_table_from_behind_a_cut_does_not_displace_the_rest() {
         }
         world.act(Cut(vec![behind.clone().collect()]));
         world.act(Mute(Vec::new()));
-        let slot = healed_at;
-        while world.sim().time() < (Time::At { run: 0, slot }) {
-            world.step();
-        }
+        world.play_to(healed_at);
         assert!(healed_at < late_slot || behind.clone().all(|id| status(&world, id).voted));
         world.act(Cut(Vec::new()));
         let run = world.play_run();

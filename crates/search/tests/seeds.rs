@@ -18,10 +18,7 @@ fn passes(trial: Trial, seeds: u64, reached: &[&str]) {
     let sweep = Sweep::of::<MemoryStore>(trial, 0..seeds, || ());
     assert!(sweep.passed(), "{sweep}");
     for &what in reached {
-        assert!(
-            sweep.coverage.0.contains_key(what),
-            "no seed reached: {what}"
-        );
+        assert!(sweep.coverage.contains_key(what), "none reached: {what}");
     }
 }
 
@@ -70,29 +67,18 @@ fn small_fences_keep_it_all_while_their_relays_fail() {
         "orders delivered",
         "changes of roster",
     ];
-    let (cells, orders, epochs) = (true, true, true);
+    let (cells, mut trial) = (true, SMALL);
     passes(Trial { cells, ..SMALL }, 100, &reached[..3]);
-    passes(
-        Trial {
-            cells,
-            orders,
-            epochs,
-            ..SMALL
-        },
-        60,
-        &reached,
-    );
+    (trial.cells, trial.orders, trial.epochs) = (true, true, true);
+    passes(trial, 60, &reached);
 }
 
 #[test]
 fn the_daemons_store_keeps_them_through_torn_writes() {
-    let four = Trial {
-        stations: Some(4),
-        ..SMALL
-    };
-    let sweep = Sweep::of::<Redb>(four, 0..30, || ());
+    let stations = Some(4);
+    let sweep = Sweep::of::<Redb>(Trial { stations, ..SMALL }, 0..30, || ());
     assert_eq!(sweep.failed, 0, "{sweep}");
-    assert!(sweep.coverage.0.contains_key("power cuts in a torn write"));
+    assert!(sweep.coverage.contains_key("power cuts in a torn write"));
 }
 
 #[test]
@@ -104,16 +90,9 @@ fn they_hold_through_changes_of_epoch() {
 
 #[test]
 fn a_seed_replays_step_for_step() {
-    let trace = |seed| {
-        let trace = true;
-        Trial {
-            seed,
-            trace,
-            ..SMALL
-        }
-        .play::<MemoryStore>()
-        .trace
-    };
+    let mut traced = SMALL;
+    traced.trace = true;
+    let trace = |seed| Trial { seed, ..traced }.play::<MemoryStore>().trace;
     assert_eq!(trace(1), trace(1));
     assert_ne!(trace(1), trace(2));
 }

@@ -1,7 +1,16 @@
+//! One simulated station. A [`Sim`](crate::Sim) has one for each id, and a test that plays the air
+//! itself, or a copy of a station, drives its own.
+
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
-use quiet_mesh_core::{Event, Keys, Node, Run, Slot, StationId, Store, Write};
+use quiet_mesh_core::{
+    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Run, Slot, StationId, Store,
+    StoreError, Time, Write,
+};
+
+use crate::player::RunAnswer;
 
 /// Whether a station's process runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,8 +32,18 @@ pub struct Disk {
     pub fault: Option<WriteFault>,
 }
 
+impl Disk {
+    /// A disk whose writes take so many blocks, and then end in `fault`.
+    pub const fn new(delay_blocks: u32, fault: Option<WriteFault>) -> Self {
+        Disk {
+            delay_blocks,
+            fault,
+        }
+    }
+}
+
 /// A write that is reported as failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum WriteFault {
     /// It changed nothing.
     Lost,
@@ -33,76 +52,154 @@ pub enum WriteFault {
 }
 
 /// What the daemon is to a real station: its process, its disk and its key file.
-pub(crate) struct Host<S> {
+#[derive(Clone)]
+pub struct Host<S = MemoryStore> {
+    /// Its place on the roster.
     pub id: StationId,
-    pub node: Option<Node>,
-    pub paused: bool,
-    pub on_air: bool,
+    /// Its protocol. That of a station that is down is as it died.
+    pub node: Node,
+    /// Its store. A copy of it is a backup.
     pub store: S,
+    /// Its saved keys, which outlive the store.
     pub keys: Keys,
+    /// How the store's writes go from now on.
     pub disk: Disk,
+    /// What it has reported, until someone takes that.
+    pub events: Vec<Event>,
     /// The write in flight, and the blocks that it has waited.
     pub writing: Option<(Write, u32)>,
+    pub(crate) power: Power,
+    pub(crate) on_air: bool,
     /// What the radio has received and not passed on: each frame's slot, and where its bytes are.
-    pub inbox: VecDeque<(Slot, Range<u32>)>,
+    pub(crate) inbox: VecDeque<(Slot, Range<u32>)>,
     /// The last roll call that the radio began as a relay's: its run and its block.
-    pub pledge: Option<(Run, u64)>,
+    pub(crate) pledge: Option<(Run, u64)>,
 }
 
 impl<S: Store> Host<S> {
-    pub fn power(&self) -> Power {
-        match (&self.node, self.paused) {
-            (None, _) => Power::Down,
-            (_, true) => Power::Paused,
-            (_, false) => Power::Up,
+    /// A station in its first start, which has yet to read a clock.
+    pub fn new(
+        fleet: &Arc<Fleet>,
+        id: StationId,
+        (keys, salt): (Keys, u64),
+        store: S,
+    ) -> Result<Self, StoreError> {
+        let boot = Boot::First { salt };
+        Ok(Host {
+            node: Node::boot(fleet.clone(), id, keys.clone(), boot, &store)?,
+            id,
+            store,
+            keys,
+            disk: Disk::default(),
+            events: Vec::new(),
+            writing: None,
+            power: Power::Up,
+            on_air: false,
+            inbox: VecDeque::new(),
+            pledge: None,
+        })
+    }
+
+    /// Kills it. A write in flight is lost.
+    pub fn crash(&mut self) {
+        (self.power, self.on_air, self.writing) = (Power::Down, false, None);
+        self.inbox.clear();
+    }
+
+    /// Kills it, and starts it from its store and its keys. Returns the node that it had.
+    pub fn restart(&mut self, fleet: &Arc<Fleet>, salt: u64) -> Result<Node, StoreError> {
+        self.crash();
+        let (keys, boot) = (self.keys.clone(), Boot::Restart { salt });
+        let node = Node::boot(fleet.clone(), self.id, keys, boot, &self.store)?;
+        self.power = Power::Up;
+        Ok(std::mem::replace(&mut self.node, node))
+    }
+
+    /// Its protocol, if it is up.
+    pub fn running(&self) -> Option<&Node> {
+        (self.power == Power::Up).then_some(&self.node)
+    }
+
+    /// Calls its protocol if it is up, and then does the disk work that is due.
+    pub fn call<T>(&mut self, call: impl FnOnce(&mut Node, &S) -> T) -> Option<T> {
+        self.running()?;
+        let answer = call(&mut self.node, &self.store);
+        loop {
+            if self.writing.is_none() {
+                self.writing = self.node.poll_write().map(|write| (write, 0));
+            }
+            match self.writing {
+                Some((_, waited)) if waited >= self.disk.delay_blocks => {
+                    self.end_write(self.disk.fault);
+                }
+                _ => break,
+            }
+        }
+        while let Some(event) = self.node.poll_event() {
+            match event {
+                Event::KeysAdvanced => self.keys = self.node.keys().clone(),
+                event => self.events.push(event),
+            }
+        }
+        Some(answer)
+    }
+
+    /// Ends any write in flight, at once.
+    pub fn end_write(&mut self, fault: Option<WriteFault>) {
+        if let Some((write, _)) = self.writing.take() {
+            let landed = fault != Some(WriteFault::Lost) && self.store.put(&write).is_ok();
+            self.node.written(landed && fault.is_none());
         }
     }
 
-    pub fn running(&mut self) -> Option<&mut Node> {
-        self.node.as_mut().filter(|_| !self.paused)
+    /// Shows it a clock. Returns whether it would go on the air.
+    pub fn advance(&mut self, time: Time) -> bool {
+        self.on_air = self.call(|node, _| node.advance(time)) == Some(true);
+        self.on_air
+    }
+
+    /// Offers it an input, and returns false unless it is up. The answer is an event, at once
+    /// unless the disk is slow.
+    pub fn submit(&mut self, ticket: u64, input: &Input) -> bool {
+        let taken = self.call(|node, store| node.submit(ticket, input, store));
+        taken.is_some()
+    }
+
+    /// Its own outcome of `run`. One that is down has none to tell.
+    pub fn outcome(&self, run: Run) -> Result<Option<Outcome>, StoreError> {
+        match self.power {
+            Power::Down => Ok(None),
+            _ => self.node.outcome(run, &self.store),
+        }
+    }
+
+    /// What it tells a client that asks about `run`.
+    pub fn answer(&self, run: Run) -> Result<RunAnswer, StoreError> {
+        let Some(node) = self.running() else {
+            return Ok(RunAnswer::Silent("it is not up".to_owned()));
+        };
+        Ok(match self.outcome(run)? {
+            None if !node.is_over(run) || node.is_saving(run) => RunAnswer::Pending,
+            outcome => RunAnswer::of(outcome, node.learned(run, &self.store)?),
+        })
     }
 
     /// Passes on what the radio received in the slots before `end`.
-    pub fn catch_up(&mut self, end: Slot, frames: &[u8]) {
+    pub(crate) fn catch_up(&mut self, end: Slot, frames: &[u8]) {
         while let Some((slot, at)) = self.inbox.pop_front_if(|(slot, _)| *slot < end) {
-            if let Some(node) = self.running() {
-                node.hear(slot, &frames[at.start as usize..at.end as usize]);
+            if self.power == Power::Up {
+                (self.node).hear(slot, &frames[at.start as usize..at.end as usize]);
             }
         }
     }
 
     /// Whether the station may open a frame in `slot`. What it has yet to hear may wake it, and
     /// of that it can be told what came before `end`.
-    pub fn opens(&mut self, slot: Slot, end: Slot, frames: &[u8]) -> bool {
-        let opens = |host: &Self| host.node.as_ref().is_some_and(|node| node.opens(slot));
+    pub(crate) fn opens(&mut self, slot: Slot, end: Slot, frames: &[u8]) -> bool {
+        let opens = |host: &Self| host.power != Power::Down && host.node.opens(slot);
         opens(self) || {
             self.catch_up(end, frames);
             opens(self) || self.inbox.front().is_some_and(|(first, _)| *first < slot)
-        }
-    }
-
-    /// Does the disk work that is due, and collects the node's events.
-    pub fn serve(&mut self, events: &mut Vec<(StationId, Event)>) {
-        let Some(node) = self.node.as_mut().filter(|_| !self.paused) else {
-            return;
-        };
-        loop {
-            if self.writing.is_none() {
-                self.writing = node.poll_write().map(|write| (write, 0));
-            }
-            let delay = self.disk.delay_blocks;
-            let Some((write, _)) = self.writing.take_if(|(_, waited)| *waited >= delay) else {
-                break;
-            };
-            let landed =
-                self.disk.fault != Some(WriteFault::Lost) && self.store.put(&write).is_ok();
-            node.written(landed && self.disk.fault.is_none());
-        }
-        while let Some(event) = node.poll_event() {
-            match event {
-                Event::KeysAdvanced => self.keys = node.keys().clone(),
-                event => events.push((self.id, event)),
-            }
         }
     }
 }

@@ -11,6 +11,6 @@ pub mod player;
 mod probe;
 mod sim;
 
-pub use host::{Disk, Power, WriteFault};
+pub use host::{Disk, Host, Power, WriteFault};
 pub use probe::{Block, Probe};
 pub use sim::{Setup, Sim};

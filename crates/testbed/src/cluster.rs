@@ -56,7 +56,7 @@ impl ClusterSettings {
         stop: &AtomicBool,
     ) -> Result<PlayReport> {
         let mut page = self.live.map(LivePage::bind).transpose()?;
-        let history = History::create(out, experiment.timing().stations)?;
+        let history = History::create(out)?;
         let stations = experiment.timing().stations;
         observer.note(&format!(
             "starting a channel and {stations} station processes"

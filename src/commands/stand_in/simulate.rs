@@ -15,7 +15,7 @@ pub(super) fn simulate(options: &PlayOptions, catalog: &Catalog, stop: &AtomicBo
     let experiment = options.open(catalog)?;
     out::claim(&options.out, &[])?;
     let console = Console::introduce(&experiment, options.json)?;
-    let history = History::create(&options.out, experiment.timing().stations)?;
+    let history = History::create(&options.out)?;
     let mut no_probe = ();
     let mut backend = Simulated::new(
         &experiment,

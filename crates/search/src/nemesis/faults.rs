@@ -1,92 +1,95 @@
 //! The actions that make up each kind of fault.
 
-use quiet_mesh_core::{Change, PhaseKind, StationId};
+use quiet_mesh_core::{Change, PhaseKind, StationId, Timing};
 use quiet_mesh_scenario::{FaultKind, Link};
 use quiet_mesh_sim::{Disk, WriteFault};
 use rand::Rng;
 
 use super::{Kind, Nemesis};
 use crate::meshes::near;
-use crate::{Action, Drive, World};
+use crate::{Action, Drive};
 
-impl Nemesis {
-    pub(super) fn fault(&mut self, kind: Kind, world: &mut World<impl Drive>) {
-        let end = self.end(world);
+impl<D: Drive> Nemesis<'_, D> {
+    pub(super) fn fault(&mut self, kind: Kind) {
+        let end = self.end();
         match kind {
             Kind::Named(FaultKind::Cut) => {
-                let size = self.side(world);
-                let side = self.some(size, world);
-                world.act(Action::Cut(vec![self.with_relays(side, world)]));
-                self.at(end, Action::Cut(Vec::new()));
+                let size = self.side();
+                let side = self.some(size);
+                self.until(
+                    Action::Cut(vec![self.with_relays(side)]),
+                    end,
+                    Action::Cut(Vec::new()),
+                );
             }
             Kind::Named(kind) => {
-                for station in self.group(world) {
-                    self.fell(kind, station, end, world);
+                for station in self.group() {
+                    self.fell(kind, station, end);
                 }
             }
             Kind::Schism => {
-                let mut side = self.relays(world);
+                let mut side = self.relays();
                 if self.rng.random() {
                     let x_m = |id: &StationId| self.mesh.stations[usize::from(*id)].x_m;
                     let (edge_m, all) = (x_m(&side[0]), 0..self.mesh.stations.len() as StationId);
                     side = all.filter(|id| x_m(id) <= edge_m).collect();
                 }
-                world.act(Action::Cut(vec![side]));
-                self.at(end, Action::Cut(Vec::new()));
+                self.until(Action::Cut(vec![side]), end, Action::Cut(Vec::new()));
             }
             Kind::Blackout | Kind::Amnesia => {
-                let rovers = world.rovers().iter().filter(|_| kind == Kind::Blackout);
-                for station in Vec::from_iter(rovers.copied().chain(world.relays())) {
+                let rovers = self
+                    .world
+                    .rovers()
+                    .iter()
+                    .filter(|_| kind == Kind::Blackout);
+                for station in Vec::from_iter(rovers.chain(self.world.relays()).copied()) {
                     let start = end + u64::from(self.rng.random_ratio(1, 4));
-                    self.fell(FaultKind::Crash, station, start, world);
+                    self.fell(FaultKind::Crash, station, start);
                 }
             }
             Kind::Disk => {
-                for station in self.group(world) {
-                    self.spoil_disk(station, world);
+                for station in self.group() {
+                    self.spoil_disk(station);
                     self.at(end, Action::Disk(station, Disk::default()));
                 }
             }
-            Kind::Defect => self.defect(world),
-            Kind::Hush => self.hush(world),
+            Kind::Defect => self.defect(),
+            Kind::Hush => self.hush(),
             Kind::Links => {
-                world.act(Action::Links(Some(self.poor_links())));
-                self.at(end, Action::Links(None));
+                let links = self.poor_links();
+                self.until(Action::Links(Some(links)), end, Action::Links(None));
             }
             Kind::Move => {
-                for station in self.group(world) {
+                for station in self.group() {
                     let home = self.mesh.stations[usize::from(station)];
                     let away = near(home, 2.0 * self.mesh.range_m, &mut self.rng);
-                    world.act(Action::Move(station, away));
-                    self.at(end, Action::Move(station, home));
+                    self.until(
+                        Action::Move(station, away),
+                        end,
+                        Action::Move(station, home),
+                    );
                 }
             }
             Kind::Deafen | Kind::Mute => {
                 let action = [Action::Deafen, Action::Mute][usize::from(kind == Kind::Mute)];
-                world.act(action(self.group(world)));
-                self.at(end, action(Vec::new()));
+                let group = self.group();
+                self.until(action(group), end, action(Vec::new()));
             }
             Kind::Jam => {
-                world.act(Action::Jam(1.0 - self.rng.random::<f64>().powi(3)));
-                self.at(end, Action::Jam(0.0));
+                let share = 1.0 - self.rng.random::<f64>().powi(3);
+                self.until(Action::Jam(share), end, Action::Jam(0.0));
             }
             Kind::Clock => {
-                let run = world.sim().fleet().timing().blocks_per_run();
+                let run = self.run_blocks;
                 let blocks = self.rng.random_range(1..3 * run);
-                self.each_of_group(world, |station| Action::ClockBack(station, blocks));
+                self.each_of_group(|station| Action::ClockBack(station, blocks));
             }
         }
     }
 
-    fn fell(
-        &mut self,
-        kind: FaultKind,
-        station: StationId,
-        end: u64,
-        world: &mut World<impl Drive>,
-    ) {
-        let may_lose_disk = self.may_lose_disk(station, world);
-        world.act(match kind {
+    fn fell(&mut self, kind: FaultKind, station: StationId, end: u64) {
+        let may_lose_disk = self.may_lose_disk(station);
+        self.world.act(match kind {
             FaultKind::Pause => Action::Pause(station),
             FaultKind::Wipe if may_lose_disk => Action::Wipe(station),
             FaultKind::Rollback if may_lose_disk => {
@@ -98,25 +101,22 @@ impl Nemesis {
         self.at(end, Action::Start(station));
     }
 
-    fn spoil_disk(&mut self, station: StationId, world: &mut World<impl Drive>) {
-        let run = world.sim().fleet().timing().blocks_per_run() as u32;
+    fn spoil_disk(&mut self, station: StationId) {
+        let run = self.run_blocks as u32;
         let delay_blocks = [0, 1, 2, 4, run][self.rng.random_range(0..5)];
         let faults = [None, None, Some(WriteFault::Lost), Some(WriteFault::Landed)];
-        let disk = Disk {
-            delay_blocks,
-            fault: faults[self.rng.random_range(0..4)],
-        };
-        world.act(Action::Disk(station, disk));
+        let disk = Disk::new(delay_blocks, faults[self.rng.random_range(0..4)]);
+        self.world.act(Action::Disk(station, disk));
         if disk.fault.is_none() && self.rng.random_ratio(2, 3) {
-            world.act(Action::Tear(station));
+            self.world.act(Action::Tear(station));
             // An input is a write for the disk to tear.
             for amount in 1..self.rng.random_range(1..4) {
-                if world.rovers().contains(&station) {
-                    world.act(Action::Offer(station, Change::Add(amount)));
+                if self.world.rovers().contains(&station) {
+                    self.world.act(Action::Offer(station, Change::Add(amount)));
                 }
             }
             if self.rng.random() {
-                let cut = self.end(world);
+                let cut = self.end();
                 self.at(cut, Action::Crash(station));
                 self.at(cut, Action::Start(station));
             }
@@ -125,14 +125,14 @@ impl Nemesis {
 
     /// Two quorums, one after the other, that share as few rovers as can be. Those restart in
     /// between: within a run, which invites a second vote, or after it with no disk.
-    fn defect(&mut self, world: &mut World<impl Drive>) {
-        let timing = *world.sim().fleet().timing();
-        let rovers = self.some(usize::MAX, world);
-        let spare = rovers.len() - world.sim().fleet().quorum();
+    fn defect(&mut self) {
+        let timing = self.timing;
+        let rovers = self.some(usize::MAX);
+        let spare = rovers.len() - self.world.sim().fleet().quorum();
         let (first, second) = (&rovers[..spare], &rovers[rovers.len() - spare..]);
-        let start = self.next_start(world);
+        let start = self.next_start();
         let run = timing.blocks_per_run();
-        let after_vote = vote_block(world) + self.rng.random_range(1..4);
+        let after_vote = vote_block(&timing) + self.rng.random_range(1..4);
         let (turn, end, fall): (_, _, fn(_) -> _) = match self.rng.random() {
             true => (after_vote, run, Action::Crash),
             false => (run, 2 * run, Action::Wipe),
@@ -146,12 +146,12 @@ impl Nemesis {
         self.at(start + end, Action::Cut(Vec::new()));
     }
 
-    fn hush(&mut self, world: &mut World<impl Drive>) {
-        let timing = *world.sim().fleet().timing();
-        let start = self.next_start(world);
-        let vote = vote_block(world);
+    fn hush(&mut self) {
+        let timing = self.timing;
+        let start = self.next_start();
+        let vote = vote_block(&timing);
         let from = start + [vote, self.rng.random_range(1..=vote)][self.rng.random_range(0..2)];
-        let deaf = self.some(world.rovers().len() - 1, world);
+        let deaf = self.some(self.world.rovers().len() - 1);
         self.at(from, Action::Deafen(deaf));
         self.at(start + timing.blocks_per_run(), Action::Deafen(Vec::new()));
     }
@@ -175,8 +175,7 @@ impl Nemesis {
 }
 
 /// The block in which the vote begins.
-fn vote_block(world: &World<impl Drive>) -> u64 {
-    let timing = world.sim().fleet().timing();
+fn vote_block(timing: &Timing) -> u64 {
     let mut blocks = (0..timing.blocks_per_run()).map(|index| timing.block(index));
     let is_vote = |it: &quiet_mesh_core::Block| match it.kind {
         PhaseKind::Gossip => it.first_slot >= timing.vote_slot,

@@ -6,11 +6,11 @@ mod victims;
 
 use std::collections::BTreeMap;
 
-use quiet_mesh_core::{Change, StationId, Time};
+use quiet_mesh_core::{Change, StationId, Time, Timing};
 use quiet_mesh_scenario::{FaultKind, Mesh};
-use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::{Action, Drive, Manner, World};
 
@@ -63,8 +63,16 @@ const KINDS: [Kind; 15] = {
 /// Over this many rovers a fault strikes a share of them, and not one or two.
 const LARGE_FLEET: usize = 30;
 
-pub(crate) struct Nemesis {
+/// A flood costs as much as a small trial, so few seeds have any.
+const FLOODS_ONE_SEED_IN: u32 = 8;
+const FLOODS_PER_RUN: f64 = 0.5;
+
+pub(crate) struct Nemesis<'a, D: Drive> {
+    world: &'a mut World<D>,
+    timing: Timing,
+    run_blocks: u64,
     rng: SmallRng,
+    floods: Option<SmallRng>,
     mesh: Mesh,
     kinds: Vec<Kind>,
     faults_per_run: f64,
@@ -74,22 +82,20 @@ pub(crate) struct Nemesis {
     /// The rover that gets more than its share of inputs and faults, so that they pile up.
     victim: Option<StationId>,
     /// Whether to lose more disks than promise 3 allows for.
-    pub is_reckless: bool,
+    is_reckless: bool,
     block: u64,
     later: BTreeMap<u64, Vec<Action>>,
 }
 
-impl Nemesis {
-    pub fn new(mesh: &Mesh, world: &World<impl Drive>, mut rng: SmallRng) -> Self {
+impl<'a, D: Drive> Nemesis<'a, D> {
+    pub fn new(world: &'a mut World<D>, mesh: &Mesh, seeds: [u64; 2]) -> Self {
+        let [mut rng, mut floods] = seeds.map(SmallRng::seed_from_u64);
+        let timing = *world.sim().fleet().timing();
         let (rovers, share) = (world.rovers(), rng.random_range(0.2..0.9));
         let mut kinds = KINDS.to_vec();
         kinds.extend(FENCE_KINDS.iter().filter(|_| !world.relays().is_empty()));
         kinds.retain(|_| rng.random_bool(share));
-        let most_faults = if rovers.len() > LARGE_FLEET {
-            4.0
-        } else {
-            10.0
-        };
+        let most_faults = [10.0, 4.0][usize::from(rovers.len() > LARGE_FLEET)];
         Nemesis {
             mesh: mesh.clone(),
             kinds,
@@ -100,69 +106,97 @@ impl Nemesis {
             is_reckless: rng.random_ratio(1, 16),
             block: 0,
             later: BTreeMap::new(),
+            floods: floods.random_ratio(1, FLOODS_ONE_SEED_IN).then_some(floods),
+            run_blocks: timing.blocks_per_run(),
+            timing,
+            world,
             rng,
         }
     }
 
-    /// Acts before the next block.
-    pub fn strike(&mut self, world: &mut World<impl Drive>) {
-        self.block += 1;
-        self.act_due(world);
-        for _ in 0..self.times(self.inputs_per_run, world) {
-            self.input(world);
+    /// Plays so many runs. Returns whether it may have lost more disks than promise 3 allows for.
+    pub fn rage(mut self, runs: u64, has_epochs: bool) -> bool {
+        for _ in 0..runs * self.run_blocks {
+            if has_epochs {
+                self.rekey();
+            }
+            self.strike();
+            self.flood();
+            self.world.step();
         }
-        for _ in 0..self.times(self.faults_per_run, world) {
+        self.is_reckless
+    }
+
+    /// Most floods go to a rover that is recovering.
+    fn flood(&mut self) {
+        if let Some(rng) = &mut self.floods
+            && rng.random_bool(FLOODS_PER_RUN / self.run_blocks as f64)
+        {
+            let is_recovering = |id| self.world.sim().node(id).map(|it| it.status().recovering);
+            let weight = |&id: &_| 1 + 7 * i32::from(is_recovering(id) == Some(true));
+            let station = self.world.rovers().choose_weighted(rng, weight);
+            (self.world).act(Action::Flood(*station.expect("a fleet has a rover")));
+        }
+    }
+
+    fn strike(&mut self) {
+        self.block += 1;
+        self.act_due();
+        for _ in 0..self.times(self.inputs_per_run) {
+            self.input();
+        }
+        for _ in 0..self.times(self.faults_per_run) {
             if let Some(&kind) = self.kinds.choose(&mut self.rng) {
-                self.fault(kind, world);
+                self.fault(kind);
             }
         }
         if self.kinds.contains(&Kind::Named(FaultKind::Rollback)) {
-            for _ in 0..self.times(2.0, world) {
-                self.each_of_group(world, Action::Backup);
+            for _ in 0..self.times(2.0) {
+                self.each_of_group(Action::Backup);
             }
         }
-        if world.is_between_runs() && self.rng.random_bool(self.curiosity) {
-            world.act(Action::AskFates);
+        if self.world.sim().is_between_runs() && self.rng.random_bool(self.curiosity) {
+            self.world.act(Action::AskFates);
         }
-        self.act_due(world);
+        self.act_due();
     }
 
     /// Now and then begins an epoch: with new keys alone, or with rovers retired and reinstated.
-    pub fn rekey(&mut self, world: &mut World<impl Drive>) {
-        if !world.is_between_runs() || !self.rng.random_ratio(1, 3) {
+    fn rekey(&mut self) {
+        if !self.world.sim().is_between_runs() || !self.rng.random_ratio(1, 3) {
             return;
         }
-        let mut retired = world.retired();
-        if self.rng.random_ratio(2, 3) && (self.is_reckless || world.has_no_disk_at_stake()) {
+        let mut retired = self.world.retired();
+        if self.rng.random_ratio(2, 3) && (self.is_reckless || self.world.has_no_disk_at_stake()) {
             retired.retain(|_| self.rng.random());
             if self.rng.random_ratio(2, 3) {
-                retired.extend(self.group(world));
+                retired.extend(self.group());
             }
         }
-        world.act(Action::NewEpoch(retired));
+        self.world.act(Action::NewEpoch(retired));
     }
 
-    fn act_due(&mut self, world: &mut World<impl Drive>) {
+    fn act_due(&mut self) {
         for action in self.later.remove(&self.block).unwrap_or_default() {
             match action {
-                Action::Wipe(station) if !self.may_lose_disk(station, world) => {}
-                action => world.act(action),
+                Action::Wipe(station) if !self.may_lose_disk(station) => {}
+                action => self.world.act(action),
             }
         }
     }
 
-    fn may_lose_disk(&self, station: StationId, world: &World<impl Drive>) -> bool {
-        self.is_reckless || world.can_spare_disk(station)
+    fn may_lose_disk(&self, station: StationId) -> bool {
+        self.is_reckless || self.world.can_spare_disk(station)
     }
 
     /// How often to do now what is done `per_run` times a run. Half goes to the edges of phases.
-    fn times(&mut self, per_run: f64, world: &World<impl Drive>) -> u64 {
-        let timing = world.sim().fleet().timing();
+    fn times(&mut self, per_run: f64) -> u64 {
+        let timing = self.timing;
         // On the fence every block is the edge of a phase, or near one.
         if timing.timetable.is_some() {
-            return (per_run / timing.blocks_per_run() as f64 + self.rng.random::<f64>()) as u64;
+            return (per_run / self.run_blocks as f64 + self.rng.random::<f64>()) as u64;
         }
-        let slot = match world.sim().time() {
+        let slot = match self.world.sim().time() {
             Time::At { slot, .. } => slot,
             Time::BeforeFirstRun => timing.slots_per_run,
         };
@@ -177,41 +211,46 @@ impl Nemesis {
             timing.slots_per_run,
         ];
         let on_edge = f64::from(u8::from(edges.contains(&slot))) / edges.len() as f64;
-        let mean = per_run / 2.0 * (on_edge + 1.0 / timing.blocks_per_run() as f64);
+        let mean = per_run / 2.0 * (on_edge + 1.0 / self.run_blocks as f64);
         (mean + self.rng.random::<f64>()) as u64
     }
 
-    fn input(&mut self, world: &mut World<impl Drive>) {
-        let station = self.rover(world);
+    fn input(&mut self) {
+        let station = self.rover();
         // Amounts that differ widely let the judge tell from a sum which of them it holds.
         let bits = self.rng.random_range(1..=22);
-        if world.has_orders() && self.rng.random_ratio(1, 3) {
-            let to = Some(self.rover(world)).filter(|_| self.rng.random_ratio(3, 4));
-            let last_run = world.sim().time().next_run() + self.rng.random_range(0..4);
-            return world.act(match self.rng.random_range(0..8) {
+        let has_orders = self.world.sim().fleet().class().order_bytes > 0;
+        let action = if has_orders && self.rng.random_ratio(1, 3) {
+            let to = Some(self.rover()).filter(|_| self.rng.random_ratio(3, 4));
+            let last_run = self.world.sim().time().next_run() + self.rng.random_range(0..4);
+            match self.rng.random_range(0..8) {
                 0 => Action::Offer(station, Change::Clear),
-                1..=3 => Action::Offer(
-                    station,
-                    Change::Subtract(self.rng.random_range(1..1 << bits)),
-                ),
+                1..=3 => Action::Offer(station, Change::Subtract(self.amount(bits))),
                 4 => Action::Withdraw(station),
                 5 => Action::Order(station, to, Some(last_run)),
                 _ => Action::Order(station, to, None),
-            });
-        }
-        world.act(match self.rng.random_range(0..10) {
-            0 => Action::Repeat(station),
-            1 => Action::Offer(station, Change::Set(self.rng.random_range(0..128))),
-            kind => {
-                let amount = self.rng.random_range(1..1 << bits);
-                match kind {
-                    2 | 3 => Action::Deliver(station, amount, Manner::Waits),
-                    4 => Action::Deliver(station, amount, Manner::Asks),
-                    5 => Action::Deliver(station, amount, Manner::MissesAck),
-                    _ => Action::Offer(station, Change::Add(amount)),
-                }
             }
-        });
+        } else {
+            match self.rng.random_range(0..10) {
+                0 => Action::Repeat(station),
+                1 => Action::Offer(station, Change::Set(self.rng.random_range(0..128))),
+                2 | 3 => Action::Deliver(station, self.amount(bits), Manner::Waits),
+                4 => Action::Deliver(station, self.amount(bits), Manner::Asks),
+                5 => Action::Deliver(station, self.amount(bits), Manner::MissesAck),
+                _ => Action::Offer(station, Change::Add(self.amount(bits))),
+            }
+        };
+        self.world.act(action);
+    }
+
+    fn amount(&mut self, bits: i32) -> u32 {
+        self.rng.random_range(1..1 << bits)
+    }
+
+    /// Does `action` now, and `undo` before block `end`.
+    fn until(&mut self, action: Action, end: u64, undo: Action) {
+        self.world.act(action);
+        self.at(end, undo);
     }
 
     fn at(&mut self, block: u64, action: Action) {
@@ -219,14 +258,14 @@ impl Nemesis {
     }
 
     /// The turn just before the next run's first block.
-    fn next_start(&self, world: &World<impl Drive>) -> u64 {
-        self.block + world.sim().fleet().timing().blocks_per_run() - world.block()
+    fn next_start(&self) -> u64 {
+        self.block + self.run_blocks - self.world.block()
     }
 
     /// When a fault that begins now ends: at once, soon, around a run's start, or runs later.
-    fn end(&mut self, world: &World<impl Drive>) -> u64 {
-        let run = world.sim().fleet().timing().blocks_per_run();
-        let start = self.next_start(world);
+    fn end(&mut self) -> u64 {
+        let run = self.run_blocks;
+        let start = self.next_start();
         let end = match self.rng.random_range(0..8) {
             0 | 1 => self.block,
             2 => self.block + self.rng.random_range(1..4),

@@ -6,31 +6,29 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{LARGE_FLEET, Nemesis};
-use crate::{Action, Drive, World};
+use crate::{Action, Drive};
 
 /// The root, its deputies, and those that would follow them.
 const CENTRE: usize = 7;
 
-impl Nemesis {
-    pub(super) fn rover(&mut self, world: &World<impl Drive>) -> StationId {
-        let any = *world
-            .rovers()
-            .choose(&mut self.rng)
-            .expect("a fleet has a rover");
-        let small = world.rovers().len() <= LARGE_FLEET;
+impl<D: Drive> Nemesis<'_, D> {
+    pub(super) fn rover(&mut self) -> StationId {
+        let any = self.world.rovers().choose(&mut self.rng);
+        let any = *any.expect("a fleet has a rover");
+        let small = self.world.rovers().len() <= LARGE_FLEET;
         (self.victim.filter(|_| small && self.rng.random())).unwrap_or(any)
     }
 
     /// The size of one side of a cut: an even split, just over or under a quorum, or any.
-    pub(super) fn side(&mut self, world: &World<impl Drive>) -> usize {
-        let (rovers, quorum) = (world.rovers().len(), world.sim().fleet().quorum());
+    pub(super) fn side(&mut self) -> usize {
+        let (rovers, quorum) = (self.world.rovers().len(), self.world.sim().fleet().quorum());
         let any = self.rng.random_range(1..=rovers);
         [rovers / 2, quorum, quorum - 1, 1, any][self.rng.random_range(0..5)]
     }
 
     /// Up to `count` rovers: a stretch of the mesh, or any.
-    pub(super) fn some(&mut self, count: usize, world: &World<impl Drive>) -> Vec<StationId> {
-        let mut rovers = world.rovers().to_vec();
+    pub(super) fn some(&mut self, count: usize) -> Vec<StationId> {
+        let mut rovers = self.world.rovers().to_vec();
         rovers.shuffle(&mut self.rng);
         if rovers.len() > LARGE_FLEET || self.rng.random() {
             let x_m = |id: &StationId| self.mesh.stations[usize::from(*id)].x_m;
@@ -41,54 +39,43 @@ impl Nemesis {
     }
 
     /// The rovers on one `side` of a cut, and the relays that are nearest to them.
-    pub(super) fn with_relays(
-        &self,
-        mut side: Vec<StationId>,
-        world: &World<impl Drive>,
-    ) -> Vec<StationId> {
+    pub(super) fn with_relays(&self, mut side: Vec<StationId>) -> Vec<StationId> {
         let place = |id: &StationId| self.mesh.stations[usize::from(*id)];
-        for relay in world.relays() {
+        for &relay in self.world.relays() {
             let apart_m = |id: &&StationId| place(id).distance(place(&relay)) as u64;
-            let nearest = world.rovers().iter().min_by_key(apart_m);
+            let nearest = self.world.rovers().iter().min_by_key(apart_m);
             side.extend(nearest.is_some_and(|it| side.contains(it)).then_some(relay));
         }
         side
     }
 
     /// The first root, or a few relays at the centre, or a few anywhere.
-    pub(super) fn relays(&mut self, world: &World<impl Drive>) -> Vec<StationId> {
-        let mut relays = world.relays();
+    pub(super) fn relays(&mut self) -> Vec<StationId> {
+        let mut relays = self.world.relays().to_vec();
         relays.truncate([1, CENTRE, CENTRE, usize::MAX][self.rng.random_range(0..4)]);
         let count = self.rng.random_range(1..=4);
         (relays.choose_multiple(&mut self.rng, count).copied()).collect()
     }
 
     /// Whom one fault strikes.
-    pub(super) fn group(&mut self, world: &World<impl Drive>) -> Vec<StationId> {
-        if !world.relays().is_empty() && self.rng.random() {
-            return self.relays(world);
+    pub(super) fn group(&mut self) -> Vec<StationId> {
+        if !self.world.relays().is_empty() && self.rng.random() {
+            return self.relays();
         }
-        let rovers = world.rovers();
+        let rovers = self.world.rovers();
         let count = match self.rng.random_range(0..8) {
             0 if rovers.len() > LARGE_FLEET => rovers.len() * 3 / 10,
             _ if rovers.len() > LARGE_FLEET => self.rng.random_range(1..=rovers.len() / 20),
             0 | 1 => self.rng.random_range(1..=rovers.len()),
-            _ => return vec![self.rover(world)],
+            _ => return vec![self.rover()],
         };
-        rovers
-            .choose_multiple(&mut self.rng, count)
-            .copied()
-            .collect()
+        Vec::from_iter(rovers.choose_multiple(&mut self.rng, count).copied())
     }
 
-    pub(super) fn each_of_group(
-        &mut self,
-        world: &mut World<impl Drive>,
-        action: impl Fn(StationId) -> Action,
-    ) {
-        for station in self.group(world) {
-            if world.sim().power(station) == Power::Up {
-                world.act(action(station));
+    pub(super) fn each_of_group(&mut self, action: impl Fn(StationId) -> Action) {
+        for station in self.group() {
+            if self.world.sim().power(station) == Power::Up {
+                self.world.act(action(station));
             }
         }
     }

@@ -1,13 +1,17 @@
 //! Carries out each [`Action`].
 
-use quiet_mesh_check::{RecordedEvent, RecordedFault};
-use quiet_mesh_core::{Role, StationId, Time};
+use quiet_mesh_check::RecordedFault;
+use quiet_mesh_core::{Change, Input, Order, OrderId, StationId, Time};
 use quiet_mesh_sim::air::Medium;
 use quiet_mesh_sim::{Disk, Power};
 use rand::Rng;
 
-use super::World;
-use crate::{Action, Drive};
+use super::answers::FLOOD;
+use super::{Action, Client, Manner, Sender, World};
+use crate::Drive;
+
+/// One more than a station holds in memory.
+const FLOOD_KEYS: usize = 4097;
 
 impl<D: Drive> World<D> {
     /// Does `action` now, between two blocks.
@@ -17,34 +21,51 @@ impl<D: Drive> World<D> {
         }
         match action {
             Action::Offer(station, change) => {
-                self.coverage
-                    .count_if("inputs offered mid-run", !self.is_between_runs());
-                self.clients.offer(station, change, &mut self.witness);
+                (self.witness).count("inputs offered mid-run", !self.sim.is_between_runs());
+                self.offer(station, change, None);
             }
-            Action::Deliver(station, amount, manner) => {
-                (self.deliveries).begin(station, amount, manner, &mut self.witness);
+            Action::Deliver(station, add, how) => self.offer(station, Change::Add(add), Some(how)),
+            Action::Order(station, to, last_run) => {
+                let number = self.senders.len();
+                let text = format!("order {number}{}", "!".repeat(number * 7 % 32));
+                let id = OrderId::of_key(&text);
+                let order = Order {
+                    id,
+                    to,
+                    text,
+                    last_run,
+                };
+                (self.senders).push(Sender::new(station, order, &self.witness));
             }
-            Action::Order(from, to, last_run) => {
-                (self.senders).begin((from, to), last_run, &mut self.witness);
+            Action::Withdraw(station) => {
+                if let Some(latest) = self.senders.iter().rfind(|it| it.station == station) {
+                    self.sim[station].call(|node, _| node.withdraw(latest.order.id));
+                }
             }
-            Action::Withdraw(station) => self.senders.withdraw(station, &mut self.sim),
-            Action::Repeat(station) => self.clients.repeat(station),
+            Action::Repeat(station) => {
+                let mut own = self
+                    .clients
+                    .iter_mut()
+                    .filter(|it| it.offer.station == station);
+                let latest = own.rfind(|it| it.delivery.is_none() && it.first_run.is_some());
+                latest
+                    .into_iter()
+                    .for_each(|it| it.is_due = !it.has_lost_disk);
+            }
             Action::Flood(station) => {
-                let flooded = self.clients.flood(station, &mut self.sim);
-                let is_recovering =
-                    (self.sim.node(station)).is_some_and(|it| it.status().recovering);
-                self.coverage.count_if("floods", flooded);
-                self.coverage
-                    .count_if("floods during recovery", flooded && is_recovering);
+                let (host, flood) = (&mut self.sim[station], self.rng.random::<u64>());
+                let input = |number| Input::add(0).key(format!("flood {flood} {number}"));
+                if (0..FLOOD_KEYS).all(|number| host.submit(FLOOD, &input(number))) {
+                    self.witness.count("floods", true);
+                    (self.witness).count("floods during recovery", host.node.status().recovering);
+                }
             }
-            Action::AskFates => {
-                self.clients.ask_fates(&self.sim, false, &mut self.witness);
-                self.track_deliveries(None);
-            }
+            Action::AskFates => self.ask_fates(false),
             Action::Crash(station) => self.crash(station),
             Action::CrashAfterWrite(station) => {
                 // A write that fails as the power goes is one more way to lose it.
-                let _ = self.sim.crash_after_write(station);
+                let host = &mut self.sim[station];
+                host.writing.take().map(|(write, _)| host.store.put(&write));
                 self.crash(station);
             }
             Action::Start(station) => self.start(station),
@@ -54,42 +75,47 @@ impl<D: Drive> World<D> {
             }
             Action::Pause(_) => {}
             Action::Backup(station) => {
-                let image = self.sim.store(station).image(self.rng.random());
-                let backup = (image, self.sim.keys_mut(station).clone());
+                let host = &self.sim[station];
+                let backup = (host.store.image(self.rng.random()), host.keys.clone());
                 self.dossiers[usize::from(station)].backups.push(backup);
             }
             Action::Wipe(station) => {
-                self.lose_disk(station, RecordedFault::Wipe, "wipes", D::Image::default());
+                self.ail(station, RecordedFault::Wipe, "wipes");
+                self.power_off(station, D::Image::default(), true);
             }
-            Action::Rollback(station, age) => self.roll_back(station, age),
+            Action::Rollback(station, age) => {
+                let all = &self.dossiers[usize::from(station)].backups;
+                if let Some((image, keys)) = all.iter().rev().nth(age).or(all.first()).cloned() {
+                    self.ail(station, RecordedFault::Rollback, "rollbacks");
+                    self.power_off(station, image, true);
+                    self.sim[station].keys = keys;
+                }
+            }
             Action::Disk(station, disk) => {
-                self.sim.set_disk(station, disk);
-                self.sim.store_mut(station).break_down(None);
+                self.sim[station].disk = disk;
+                self.sim[station].store.break_down(None);
                 self.mark_disk(station, disk != Disk::default());
-                self.coverage.count_if("slow disks", disk.delay_blocks > 0);
-                self.coverage
-                    .count_if("failing disks", disk.fault.is_some());
+                self.witness.count("slow disks", disk.delay_blocks > 0);
+                self.witness.count("failing disks", disk.fault.is_some());
             }
             Action::Tear(station) => {
-                let seed = Some(self.rng.random());
-                self.sim.store_mut(station).break_down(seed);
+                self.sim[station].store.break_down(Some(self.rng.random()));
                 self.mark_disk(station, true);
             }
             Action::Cut(groups) => {
-                self.coverage.count_if("cuts", !groups.is_empty());
+                self.witness.count("cuts", !groups.is_empty());
                 self.sim.medium().set_cuts(&groups);
                 self.cuts = groups;
             }
             Action::Links(links) => {
-                self.coverage
-                    .count_if("changes to lossy and one-way links", links.is_some());
+                (self.witness).count("changes to lossy and one-way links", links.is_some());
                 let mut mesh = self.first_mesh.clone();
                 mesh.links = links.or(mesh.links);
                 *self.sim.medium() = Medium::new(mesh, self.rng.random());
                 self.sim.medium().set_cuts(&self.cuts);
             }
             Action::Move(station, place) => {
-                self.coverage.add("moves", 1);
+                self.witness.count("moves", true);
                 self.sim.medium().move_station(station, place);
             }
             Action::Deafen(stations) => self.ether.deaf = stations,
@@ -101,22 +127,20 @@ impl<D: Drive> World<D> {
         self.serve_clients();
     }
 
+    /// Does each of `actions` in turn.
+    pub fn act_all(&mut self, actions: impl IntoIterator<Item = Action>) {
+        actions.into_iter().for_each(|action| self.act(action));
+    }
+
     /// Ends every fault, and puts the mesh and the roster back as they began.
     pub fn heal(&mut self) {
-        let air = [
-            Action::Cut(Vec::new()),
-            Action::Links(None),
-            Action::Deafen(Vec::new()),
-            Action::Mute(Vec::new()),
-            Action::Jam(0.0),
-        ];
-        for action in air {
-            self.act(action);
-        }
+        self.act_all([Action::Cut(Vec::new()), Action::Links(None)]);
+        self.act_all([Action::Deafen(Vec::new()), Action::Mute(Vec::new())]);
+        self.act(Action::Jam(0.0));
         if !self.retired().is_empty() {
             self.act(Action::NewEpoch(Vec::new()));
         }
-        for station in [self.rovers.clone(), self.relays()].concat() {
+        for station in [self.rovers(), self.relays()].concat() {
             if self.dossiers[usize::from(station)].has_bad_disk {
                 self.act(Action::Disk(station, Disk::default()));
             }
@@ -126,100 +150,80 @@ impl<D: Drive> World<D> {
         }
     }
 
-    fn ail(&mut self, station: StationId, kind: RecordedFault, name: &'static str) {
-        self.coverage.add(name, 1);
-        let status = self.sim.node(station).map(|node| node.status());
-        let between_runs = self.is_between_runs();
-        if let Some(status) = status {
-            self.coverage
-                .count_if("faults during recovery", status.recovering);
-            self.coverage.count_if("faults after a vote", status.voted);
+    fn offer(&mut self, station: StationId, change: Change, manner: Option<Manner>) {
+        let field = change.amount().map_or("priority", |_| "tally");
+        // Which of two readings in flight came last is not for a client to know.
+        let mut open = self
+            .clients
+            .iter()
+            .filter(|it| it.is_due)
+            .map(|it| &it.offer);
+        if field == "tally" || !open.any(|it| it.station == station && it.input.field == field) {
+            let offer = self.witness.offer(station, field, change);
+            self.clients.push(Client::new(offer, manner));
         }
-        self.coverage.count_if("faults between runs", between_runs);
+    }
+
+    fn ail(&mut self, station: StationId, kind: RecordedFault, name: &'static str) {
+        self.witness.count(name, true);
+        if let Some(status) = self.sim.node(station).map(|node| node.status()) {
+            (self.witness).count("faults during recovery", status.recovering);
+            self.witness.count("faults after a vote", status.voted);
+        }
+        (self.witness).count("faults between runs", self.sim.is_between_runs());
         let dossier = &mut self.dossiers[usize::from(station)];
         dossier.ailments.push(kind);
         dossier.troubled_in = self.sim.time().run();
-        let stations = vec![station];
-        self.witness.event(RecordedEvent::Fault { kind, stations });
+        self.witness.fault(kind, &[station], false);
     }
 
     fn mark_disk(&mut self, station: StationId, is_bad: bool) {
-        let (kind, stations) = (RecordedFault::Disk, vec![station]);
         let was_bad = &mut self.dossiers[usize::from(station)].has_bad_disk;
-        match (std::mem::replace(was_bad, is_bad), is_bad) {
-            (false, true) => self.witness.event(RecordedEvent::Fault { kind, stations }),
-            (true, false) => self.witness.event(RecordedEvent::Healed { kind, stations }),
-            _ => {}
+        if std::mem::replace(was_bad, is_bad) != is_bad {
+            self.witness.fault(RecordedFault::Disk, &[station], !is_bad);
         }
     }
 
     pub(super) fn crash(&mut self, station: StationId) {
         self.ail(station, RecordedFault::Crash, "crashes");
-        let is_torn = self.sim.store(station).is_torn();
-        self.coverage
-            .count_if("power cuts in a torn write", is_torn);
-        let image = self.sim.store(station).image(self.rng.random());
-        self.power_off(station, image);
-        let all_down = (self.rovers.iter()).all(|&id| self.sim.power(id) == Power::Down);
-        self.coverage.count_if("whole fleet down", all_down);
-        let relays = self.relays();
-        let all_down = relays.iter().all(|&id| self.sim.power(id) == Power::Down);
-        (self.coverage).count_if("whole fence down", all_down && relays.contains(&station));
-        let is_root = relays.first() == Some(&station) && !self.is_between_runs();
-        self.coverage.count_if("roots killed in mid-run", is_root);
+        let store = &self.sim[station].store;
+        (self.witness).count("power cuts in a torn write", store.is_torn());
+        let image = store.image(self.rng.random());
+        self.power_off(station, image, false);
+        let are_down = |ids: &[_]| ids.iter().all(|&id| self.sim.power(id) == Power::Down);
+        let is_fence_down = self.relays.contains(&station) && are_down(&self.relays);
+        let is_root = self.relays.first() == Some(&station) && !self.sim.is_between_runs();
+        (self.witness).count("whole fleet down", are_down(&self.rovers));
+        self.witness.count("whole fence down", is_fence_down);
+        self.witness.count("roots killed in mid-run", is_root);
     }
 
-    fn power_off(&mut self, station: StationId, image: D::Image) {
+    fn power_off(&mut self, station: StationId, image: D::Image, is_lost: bool) {
         self.sim.crash(station);
-        self.clients.hang_up(station);
-        self.deliveries.hang_up(station);
-        match D::open(image) {
-            Ok(store) => *self.sim.store_mut(station) = store,
-            Err(error) => self
-                .witness
-                .fault(station, format!("lost its store: {error}")),
+        let clients = (self.clients.iter_mut()).filter(|it| it.offer.station == station);
+        clients.for_each(|client| client.hang_up(is_lost));
+        if is_lost {
+            self.dossiers[usize::from(station)].lost_disk_in = Some(self.witness.clock().run);
         }
-    }
-
-    fn lose_disk(
-        &mut self,
-        station: StationId,
-        kind: RecordedFault,
-        name: &'static str,
-        to: D::Image,
-    ) {
-        self.ail(station, kind, name);
-        self.power_off(station, to);
-        self.clients.give_up(station);
-        self.deliveries.lose_disk(station);
-        self.dossiers[usize::from(station)].lost_disk_in = Some(self.witness.clock.run);
-    }
-
-    fn roll_back(&mut self, station: StationId, age: usize) {
-        let backups = &self.dossiers[usize::from(station)].backups;
-        let backup = backups.iter().rev().nth(age).or(backups.first());
-        if let Some((image, keys)) = backup.cloned() {
-            self.lose_disk(station, RecordedFault::Rollback, "rollbacks", image);
-            *self.sim.keys_mut(station) = keys;
+        match D::open(image) {
+            Ok(store) => self.sim[station].store = store,
+            Err(error) => (self.witness).flaw(station, format!("lost its store: {error}")),
         }
     }
 
     pub(super) fn start(&mut self, station: StationId) {
-        if self.sim.fleet().roles()[usize::from(station)] == Role::Retired {
+        if self.retired().contains(&station) {
             return;
         }
-        let ailments = std::mem::take(&mut self.dossiers[usize::from(station)].ailments);
-        for kind in ailments {
-            let stations = vec![station];
-            self.witness.event(RecordedEvent::Healed { kind, stations });
+        for kind in self.dossiers[usize::from(station)].ailments.drain(..) {
+            self.witness.fault(kind, &[station], true);
         }
         match self.sim.power(station) {
             Power::Up => return,
             Power::Paused => self.sim.resume(station),
             Power::Down => {
                 if let Err(error) = self.sim.restart(station) {
-                    self.witness
-                        .fault(station, format!("could not boot: {error}"));
+                    (self.witness).flaw(station, format!("could not boot: {error}"));
                 }
             }
         }
@@ -227,7 +231,7 @@ impl<D: Drive> World<D> {
         if self.sim.fleet().is_rover(station) {
             self.ask_every_run(station);
         }
-        self.track_deliveries(Some(station));
+        self.wake_clients(station);
     }
 
     fn show_earlier_clock(&mut self, station: StationId, blocks: u64) {
@@ -240,14 +244,13 @@ impl<D: Drive> World<D> {
         let Some(block) = (run * per_run + self.block()).checked_sub(blocks + 1) else {
             return;
         };
-        let earlier = Time::At {
-            run: block / per_run,
-            slot: timing.block(block % per_run).first_slot,
-        };
-        self.coverage.add("clock steps back", 1);
-        if self.sim.tell(station, earlier) {
-            self.witness
-                .fault(station, format!("would play {earlier:?} again"));
+        let (run, slot) = (block / per_run, timing.block(block % per_run).first_slot);
+        self.witness.count("clock steps back", true);
+        if self.sim[station].advance(Time::At { run, slot }) {
+            (self.witness).flaw(
+                station,
+                format!("would play slot {slot} of run {run} again"),
+            );
         }
     }
 }

@@ -1,100 +1,88 @@
 //! Passes what the stations say to the clients and the judge.
 
-use quiet_mesh_check as check;
-use quiet_mesh_core::{Event, Outcome, Run, StationId};
-use quiet_mesh_sim::Power;
+use quiet_mesh_core::{Decision, Event, Fate, Outcome, Role, Run, StationId};
+use quiet_mesh_sim::player::RunAnswer;
 
-use super::World;
+use super::{Manner, World};
 use crate::Drive;
-use crate::clients::FLOOD;
-use crate::deliveries::FIRST_TICKET;
+
+/// The ticket of a flood's inputs. They add nothing, so the judge need not hear of them.
+pub(super) const FLOOD: u64 = u64::MAX;
 
 impl<D: Drive> World<D> {
     pub(super) fn serve_clients(&mut self) {
         self.take_events();
-        self.clients.send(&mut self.sim);
-        self.deliveries.send(&mut self.sim);
-        (self.senders).serve(&mut self.sim, &mut self.witness, &mut self.coverage);
+        for (ticket, client) in (0..).zip(&mut self.clients) {
+            client.send(ticket, &mut self.sim[client.offer.station]);
+        }
+        for sender in &mut self.senders {
+            sender.serve(&mut self.sim, &mut self.witness);
+        }
         self.take_events();
     }
 
-    pub(super) fn track_deliveries(&mut self, woken_by: Option<StationId>) {
-        let told = (&mut self.witness, &mut self.coverage);
-        self.deliveries.ask(woken_by, &self.sim, told);
+    /// Every client asks after an input that is still waiting. With `again`, those that have only a
+    /// key ask after any.
+    pub(super) fn ask_fates(&mut self, again: bool) {
+        for client in &mut self.clients {
+            let host = &self.sim[client.offer.station];
+            let is_open = matches!(client.fate, None | Some(Fate::Waiting { .. }));
+            match client.delivery {
+                None if again || is_open => client.ask(host, &mut self.witness),
+                Some(_) if !again => client.track(host, &mut self.witness),
+                _ => None,
+            };
+        }
+    }
+
+    /// The clients that wait on `station` ask it.
+    pub(super) fn wake_clients(&mut self, station: StationId) {
+        for client in (self.clients.iter_mut()).filter(|it| it.offer.station == station) {
+            if let Some((_, Manner::Waits)) = client.delivery {
+                client.track(&self.sim[station], &mut self.witness);
+            }
+        }
     }
 
     pub(super) fn take_events(&mut self) {
-        for (station, event) in self.sim.take_events() {
-            if matches!(event, Event::Answer { ticket: FLOOD, .. }) {
-                continue;
-            }
-            self.witness
-                .note(format_args!("station {station}: {event:?}"));
+        let events = self.sim.take_events().into_iter();
+        for (station, event) in
+            events.filter(|it| !matches!(it.1, Event::Answer { ticket: FLOOD, .. }))
+        {
+            (self.witness).note(format_args!("station {station}: {event:?}"));
             match event {
                 Event::Answer { ticket, answer } => {
-                    self.coverage.count_if("inputs refused", answer.is_err());
-                    match ticket {
-                        FIRST_TICKET.. => {
-                            self.deliveries.answered(ticket, answer, &mut self.witness)
-                        }
-                        _ => self.clients.answered(ticket, answer, &mut self.witness),
-                    }
+                    self.witness.count("inputs refused", answer.is_err());
+                    self.clients[ticket as usize].answered(answer, &mut self.witness);
                 }
                 Event::Outcome(outcome) => {
                     if let Some(recovery) = &outcome.recovery {
-                        self.coverage.add("recoveries", 1);
-                        self.coverage
-                            .count_if("recoveries from the mesh", recovery.disk_was_old);
+                        self.witness.count("recoveries", true);
+                        (self.witness).count("recoveries from the mesh", recovery.disk_was_old);
                     }
-                    self.tell(station, outcome);
-                    self.track_deliveries(Some(station));
+                    self.tell(station, outcome.run, RunAnswer::Outcome(outcome));
+                    self.wake_clients(station);
                 }
-                Event::Learned(run) => self.ask_learned(station, run),
-                Event::KeysAdvanced | Event::OrdersSaved => {}
-                alarm => self.witness.fault(station, format!("raised {alarm:?}")),
+                Event::Learned(run) => {
+                    let host = &self.sim[station];
+                    if let Ok(Some(mut decision)) = host.node.learned(run, &host.store) {
+                        self.witness.count("results learned later", true);
+                        self.take_decision(run, &mut decision);
+                        self.witness.learned(station, run, decision);
+                    }
+                }
+                Event::OrdersSaved => {}
+                alarm => self.witness.flaw(station, format!("raised {alarm:?}")),
             }
         }
     }
 
-    fn tell(&mut self, station: StationId, mut outcome: Outcome) {
-        if let Some(decision) = &mut outcome.decision {
-            self.witness.exclude_retired(outcome.run, decision);
-        }
-        let (committed, aborted) = self.endings.entry(outcome.run).or_default();
-        match &outcome.decision {
-            Some(decision) if !std::mem::replace(committed, true) => {
-                for (id, dossier) in (0..).zip(&mut self.dossiers) {
-                    if decision.excluded.binary_search(&id).is_err() {
-                        dossier.counted_in = dossier.counted_in.max(Some(outcome.run));
-                    }
-                }
-            }
-            Some(_) => {}
-            None => *aborted = true,
-        }
-        self.witness.outcome(station, outcome);
-    }
-
-    /// Asks a station for its outcome of `run`, and returns whether it told one.
+    /// Asks a station about `run`, and returns whether it told an outcome of its own.
     pub(super) fn ask(&mut self, station: StationId, run: Run) -> bool {
-        let up = self.sim.power(station) == Power::Up;
-        let Some(node) = self.sim.node(station).filter(|_| up) else {
-            return false;
-        };
-        match node.outcome(run, self.sim.store(station)) {
-            Ok(Some(outcome)) => {
-                self.tell(station, outcome);
-                return true;
-            }
-            Ok(None) if node.is_over(run) && !node.is_saving(run) => {
-                self.witness
-                    .event(check::RecordedEvent::NoRecord { station, run });
-            }
-            Err(error) if !self.dossiers[usize::from(station)].has_bad_disk => {
-                self.witness
-                    .fault(station, format!("could not read: {error}"));
-            }
-            Ok(None) | Err(_) => {}
+        match self.sim[station].answer(run) {
+            Ok(answer) => return self.tell(station, run, answer),
+            Err(_) if self.dossiers[usize::from(station)].has_bad_disk => {}
+            Err(error) => (self.witness).flaw(station, format!("could not read: {error}")),
         }
         false
     }
@@ -105,21 +93,40 @@ impl<D: Drive> World<D> {
         }
     }
 
-    fn ask_learned(&mut self, station: StationId, run: Run) {
-        let node = self.sim.node(station);
-        let learned = node.and_then(|node| node.learned(run, self.sim.store(station)).ok()?);
-        if let Some(mut decision) = learned {
-            self.witness.exclude_retired(run, &mut decision);
-            self.coverage.add("results learned later", 1);
-            (self.witness.results.entry(run)).or_insert_with(|| decision.result.clone());
-            self.witness.event(check::RecordedEvent::Learned {
-                station,
-                run,
-                excluded: decision.excluded,
-                result: decision.result,
-            });
-            self.witness
-                .event(check::RecordedEvent::Seen { station, run });
+    fn tell(&mut self, station: StationId, run: Run, mut answer: RunAnswer) -> bool {
+        if let RunAnswer::Learned(_, decision) = &mut answer {
+            self.take_decision(run, decision);
         }
+        if let RunAnswer::Outcome(it) | RunAnswer::Learned(Some(it), _) = &mut answer {
+            self.take_outcome(it);
+        }
+        self.witness.told(station, run, self.sim.time(), &answer);
+        answer.outcome().is_some()
+    }
+
+    fn take_outcome(&mut self, Outcome { run, decision, .. }: &mut Outcome) {
+        let Some(decision) = decision else {
+            self.aborted.insert(*run);
+            return;
+        };
+        self.take_decision(*run, decision);
+        if self.committed.insert(*run) {
+            for (id, dossier) in (0..).zip(&mut self.dossiers) {
+                let is_member = decision.excluded.binary_search(&id).is_err();
+                dossier.counted_in = dossier.counted_in.max(is_member.then_some(*run));
+            }
+        }
+    }
+
+    /// The judge knows one roster, so to it a retired rover is an excluded one.
+    fn take_decision(&mut self, run: Run, decision: &mut Decision) {
+        if let Some((_, fleet)) = self.epochs[1..].iter().rfind(|it| it.0 <= run) {
+            let retired = (0..).zip(fleet.roles()).filter(|it| *it.1 == Role::Retired);
+            decision
+                .excluded
+                .extend(retired.map(|it: (StationId, _)| it.0));
+            decision.excluded.sort_unstable();
+        }
+        (self.results.entry(run)).or_insert_with(|| decision.result.clone());
     }
 }

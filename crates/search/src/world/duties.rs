@@ -25,10 +25,7 @@ impl<D: Drive> World<D> {
         };
         let duties = &mut self.duties;
         if duties.run != run {
-            *duties = Duties {
-                run,
-                ..Duties::default()
-            };
+            (*duties, duties.run) = (Duties::default(), run);
         }
         let (fleet, mut decided_at) = (self.sim.fleet(), None);
         for id in 0..fleet.roles().len() as StationId {
@@ -46,12 +43,12 @@ impl<D: Drive> World<D> {
             {
                 duties.holders.insert(id);
                 if *duties.motion.get_or_insert(motion) != motion {
-                    self.witness.fault(id, "holds a second motion");
+                    self.witness.flaw(id, "holds a second motion");
                 }
             }
         }
         if let Some(id) = decided_at.filter(|_| duties.voters.len() < fleet.quorum()) {
-            self.witness.fault(id, "decided on too few votes");
+            self.witness.flaw(id, "decided on too few votes");
         }
     }
 }

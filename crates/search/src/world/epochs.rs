@@ -1,17 +1,17 @@
 //! A change of epoch: new keys for the whole fleet, and perhaps another roster.
 
-use quiet_mesh_core::{OldRoster, Role, StationId};
+use quiet_mesh_core::{Role, StationId};
 use quiet_mesh_sim::Power;
 
 use super::World;
-use crate::{Drive, refit};
+use crate::{Drive, next_epoch};
 
 impl<D: Drive> World<D> {
     /// The rovers that the present epoch has retired.
     pub fn retired(&self) -> Vec<StationId> {
-        let roles = (0..).zip(self.sim.fleet().roles());
-        let retired = roles.filter(|(_, role)| **role == Role::Retired);
-        retired.map(|(id, _)| id).collect()
+        let is_retired =
+            |&id: &StationId| self.sim.fleet().roles()[usize::from(id)] == Role::Retired;
+        self.stations().filter(is_retired).collect()
     }
 
     /// Whether every rover has been counted since the last disk was lost. Only then is each tally
@@ -21,77 +21,51 @@ impl<D: Drive> World<D> {
         self.dossiers.iter().all(|it| it.lost_disk_in < Some(since))
     }
 
-    /// Whether the fleet runs orders and a state beside the census.
-    pub fn has_orders(&self) -> bool {
-        self.sim.fleet().class().order_bytes > 0
-    }
-
     /// In every other epoch the whole fleet crashes at the changeover. In the rest only stations
     /// that are paused or have a bad disk do, and the others go on as daemons do.
     pub(super) fn change_epoch(&mut self, retired: &[StationId]) {
-        let old = self.sim.fleet().clone();
-        let relays = self.relays();
+        let (old, reinstated) = (self.sim.fleet().clone(), self.retired());
         let role = |(id, &role): (StationId, &Role)| match role {
-            _ if role == Role::Relay || relays.contains(&id) => role,
+            _ if self.relays.contains(&id) || role == Role::Relay => role,
             _ if retired.contains(&id) => Role::Retired,
             _ => Role::Rover,
         };
-        let roles: Vec<Role> = (0..).zip(old.roles()).map(role).collect();
-        let new = refit(&old, old.epoch() + 1, roles, self.has_orders());
-        let (Some(new), true) = (new, self.is_between_runs()) else {
+        let earlier = Vec::from_iter(self.epochs.iter().map(|it| &*it.1));
+        let new = next_epoch(&earlier, (0..).zip(old.roles()).map(role).collect());
+        let Some(new) = new.filter(|_| self.sim.is_between_runs()) else {
             return;
         };
-        self.rosters.push(OldRoster {
-            epoch: old.epoch(),
-            quorum: old.quorum(),
-            voters: self.rovers.clone(),
-        });
-        let mut rosters = self.rosters.clone();
-        (rosters.iter_mut()).for_each(|it| it.voters.retain(|&id| new.is_rover(id)));
-        let new = new.following(rosters, 0);
-        let stations = 0..old.roles().len() as StationId;
-        let is_due = |&id: &StationId| {
-            self.sim.power(id) == Power::Up || old.roles()[usize::from(id)] == Role::Retired
-        };
-        let due: Vec<StationId> = stations.clone().filter(is_due).collect();
+        let is_due = |id: &StationId| self.sim.power(*id) == Power::Up || reinstated.contains(id);
+        let due = Vec::from_iter(self.stations().filter(is_due));
         let mut going_on = Vec::new();
-        for station in stations.clone() {
-            let is_well = self.sim.power(station) == Power::Up
-                && !self.dossiers[usize::from(station)].has_bad_disk
-                && (self.sim.node(station)).is_some_and(|node| !node.status().disk_failing);
-            if is_well
-                && (new.is_rover(station) || relays.contains(&station))
-                && new.epoch() % 2 == 1
-            {
-                going_on.extend(self.sim.node(station).map(|node| (station, node.clone())));
+        for station in self.stations() {
+            let is_well = !self.dossiers[usize::from(station)].has_bad_disk
+                && (self.sim[station].running()).is_some_and(|node| !node.status().disk_failing);
+            let stays = new.is_rover(station) || self.relays.contains(&station);
+            if is_well && stays && new.epoch() % 2 == 1 {
+                going_on.push(station);
             } else if self.sim.power(station) != Power::Down {
                 self.crash(station);
             }
         }
 
-        let first_run = self.sim.time().next_run();
-        self.coverage.add("changes of epoch", 1);
-        if new.roles() != old.roles() {
-            self.coverage.add("changes of roster", 1);
-            self.roster_from = Some(first_run as i64);
-        }
-        self.rovers = stations.filter(|&id| new.is_rover(id)).collect();
+        let (first_run, has_new_roster) = (self.sim.time().next_run(), new.roles() != old.roles());
+        self.witness.count("changes of epoch", true);
+        self.witness.count("changes of roster", has_new_roster);
+        self.roster_from = (self.roster_from).max(has_new_roster.then_some(first_run as i64));
+        self.rovers = self.stations().filter(|&id| new.is_rover(id)).collect();
+        self.epochs.push((first_run, new.clone()));
         self.sim.begin_epoch(new);
-        self.witness.retire(first_run, self.retired());
         // With an ended epoch's keys a station would only be off the air.
         for (id, dossier) in (0..).zip(&mut self.dossiers) {
-            for (_, keys) in &mut dossier.backups {
-                *keys = self.sim.keys_mut(id).clone();
+            (dossier.backups.iter_mut()).for_each(|it| it.1 = self.sim[id].keys.clone());
+        }
+        for station in going_on {
+            self.witness.count("changeovers with no restart", true);
+            if let Err(error) = self.sim.succeed(station) {
+                (self.witness).flaw(station, format!("could not change over: {error}"));
             }
         }
-        for (station, previous) in going_on {
-            self.coverage.add("changeovers with no restart", 1);
-            if let Err(error) = self.sim.succeed(station, &previous) {
-                (self.witness).fault(station, format!("could not change over: {error}"));
-            }
-        }
-        for station in due {
-            self.start(station);
-        }
+        due.into_iter().for_each(|station| self.start(station));
     }
 }

@@ -1,26 +1,34 @@
 //! A simulated fleet with its clients, and a judge that hears all that they are told.
 
 mod act;
+mod action;
 mod answers;
+mod clients;
 mod duties;
 mod epochs;
+mod ether;
+mod senders;
+mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
 
-use quiet_mesh_check::{self as check, Report};
-use quiet_mesh_core::{Fate, Keys, MemoryStore, OldRoster, Run, StationId, Time};
+use quiet_mesh_check::{RecordedEvent, RecordedFault, Report, disks_tolerated};
+use quiet_mesh_core::{Fate, Fleet, Keys, MemoryStore, Run, Slot, StationId, Time};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::{Power, Setup, Sim};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use serde_json::Value;
 
-use self::duties::Duties;
-use crate::clients::Clients;
-use crate::deliveries::Deliveries;
-use crate::ether::Ether;
-use crate::senders::Senders;
-use crate::witness::Witness;
-use crate::{Coverage, Drive};
+pub use self::action::Action;
+pub use self::clients::Manner;
+pub use self::witness::Coverage;
+use self::{clients::Client, duties::Duties, ether::Ether, senders::Sender, witness::Witness};
+use crate::{Drive, keeps_state};
+
+pub(crate) const WRONG_STATE: &str = "started from another state than it follows";
 
 /// What a history came to.
 #[derive(Debug)]
@@ -47,10 +55,11 @@ impl TrialReport {
 }
 
 /// What the world knows of one station.
-struct Dossier<D: Drive> {
-    backups: Vec<(D::Image, Keys)>,
+#[derive(Default)]
+struct Dossier<Image> {
+    backups: Vec<(Image, Keys)>,
     /// The faults that its next start heals.
-    ailments: Vec<check::RecordedFault>,
+    ailments: Vec<RecordedFault>,
     has_bad_disk: bool,
     /// The latest run in which it was not up with a sound disk throughout.
     troubled_in: Option<Run>,
@@ -60,26 +69,29 @@ struct Dossier<D: Drive> {
     counted_in: Option<Run>,
 }
 
-/// A fleet that is played block by block, with an [`Action`](crate::Action) between any two.
+/// A fleet that is played block by block, with an [`Action`] between any two.
 pub struct World<D: Drive = MemoryStore> {
     sim: Sim<D>,
     first_mesh: Mesh,
     cuts: Vec<Vec<StationId>>,
     rovers: Vec<StationId>,
+    relays: Vec<StationId>,
+    /// Each epoch so far, with its first run.
+    epochs: Vec<(Run, Arc<Fleet>)>,
     /// The first run of the present roster, if an epoch has changed it.
     roster_from: Option<i64>,
-    /// Those of the epochs that have ended.
-    rosters: Vec<OldRoster>,
-    dossiers: Vec<Dossier<D>>,
-    /// For each run, whether some station committed it and whether some station aborted it.
-    endings: BTreeMap<Run, (bool, bool)>,
-    clients: Clients,
-    deliveries: Deliveries,
-    senders: Senders,
+    dossiers: Vec<Dossier<D::Image>>,
+    /// The runs that some station committed, and that some station aborted.
+    committed: BTreeSet<Run>,
+    aborted: BTreeSet<Run>,
+    /// Each run's result, as it was first told.
+    results: BTreeMap<Run, Value>,
+    /// A client's place here is its ticket.
+    clients: Vec<Client>,
+    senders: Vec<Sender>,
     duties: Duties,
     ether: Ether,
     witness: Witness,
-    coverage: Coverage,
     rng: SmallRng,
 }
 
@@ -89,30 +101,25 @@ impl<D: Drive> World<D> {
         let fleet = &setup.fleet;
         let stations = 0..fleet.class().stations as StationId;
         let empty = |_| D::open(D::Image::default()).expect("an empty store opens");
-        let dossier = |_| Dossier {
-            backups: Vec::new(),
-            ailments: Vec::new(),
-            has_bad_disk: false,
-            troubled_in: None,
-            lost_disk_in: None,
-            counted_in: None,
-        };
+        let fence = fleet.fence().into_iter();
+        let relays = fence.flat_map(|it| it.by_rank().iter().map(|&at| it.fence().relays[at].id));
         World {
             sim: Sim::with_stores(setup, empty).expect("a station boots on an empty store"),
             first_mesh: setup.mesh.clone(),
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
+            relays: relays.collect(),
+            epochs: vec![(0, fleet.clone())],
             roster_from: None,
-            rosters: Vec::new(),
-            dossiers: stations.map(dossier).collect(),
-            endings: BTreeMap::new(),
-            clients: Clients::default(),
-            deliveries: Deliveries::default(),
-            senders: Senders::default(),
+            dossiers: stations.map(|_| Dossier::default()).collect(),
+            committed: BTreeSet::new(),
+            aborted: BTreeSet::new(),
+            results: BTreeMap::new(),
+            clients: Vec::new(),
+            senders: Vec::new(),
             duties: Duties::default(),
             ether: Ether::new(fleet.class().schedule, setup.seed),
             witness: Witness::new(fleet),
-            coverage: Coverage::default(),
             rng: SmallRng::seed_from_u64(!setup.seed),
         }
     }
@@ -133,27 +140,21 @@ impl<D: Drive> World<D> {
     }
 
     /// The stations of the fence, from its centre outward.
-    pub fn relays(&self) -> Vec<StationId> {
-        let Some(map) = self.sim.fleet().fence() else {
-            return Vec::new();
-        };
-        (map.by_rank().iter().map(|&it| map.fence().relays[it].id)).collect()
+    pub fn relays(&self) -> &[StationId] {
+        &self.relays
+    }
+
+    /// Every id on the roster.
+    pub fn stations(&self) -> Range<StationId> {
+        0..self.dossiers.len() as StationId
     }
 
     /// The index of the next block, which between runs is one past the last.
     pub fn block(&self) -> u64 {
         let timing = self.sim.fleet().timing();
-        let block = match self.sim.time() {
-            Time::At { slot, .. } => timing.block_at(slot),
-            Time::BeforeFirstRun => None,
-        };
+        let block = timing.block_at(self.sim.next_block().1);
+        let block = block.filter(|_| !self.sim.is_between_runs());
         block.map_or(timing.blocks_per_run(), |it| it.index)
-    }
-
-    /// Whether the clock is before the first run or at a deadline.
-    pub fn is_between_runs(&self) -> bool {
-        let deadline = self.sim.fleet().timing().slots_per_run;
-        !matches!(self.sim.time(), Time::At { slot, .. } if slot < deadline)
     }
 
     /// Whether the promises' assumption would still hold if `station` lost its disk: no more than
@@ -165,8 +166,7 @@ impl<D: Drive> World<D> {
         };
         self.rovers.contains(&station)
             && since >= self.roster_from
-            && self.rovers.iter().filter(is_lost).count()
-                <= check::disks_tolerated(self.rovers.len())
+            && self.rovers.iter().filter(is_lost).count() <= disks_tolerated(self.rovers.len())
     }
 
     /// The earliest of the rovers' last counted runs, or -1.
@@ -178,10 +178,7 @@ impl<D: Drive> World<D> {
 
     /// Plays one block.
     pub fn step(&mut self) {
-        let run = match self.is_between_runs() {
-            true => self.sim.time().next_run(),
-            false => self.sim.time().next_run() - 1,
-        };
+        let (run, _) = self.sim.next_block();
         for (id, dossier) in (0..).zip(&mut self.dossiers) {
             if self.sim.power(id) != Power::Up || dossier.has_bad_disk {
                 dossier.troubled_in = Some(run);
@@ -191,111 +188,99 @@ impl<D: Drive> World<D> {
         self.witness.set_time(self.sim.time());
         self.watch_duties();
         self.serve_clients();
-        let is_over = self.is_between_runs();
+        let is_over = self.sim.is_between_runs();
         for station in self.rovers.clone() {
             let told = self.ask(station, run);
             if is_over && !told && self.dossiers[usize::from(station)].troubled_in < Some(run) {
-                self.witness
-                    .fault(station, "had no outcome at the deadline");
+                (self.witness).flaw(station, "had no outcome at the deadline");
             }
         }
     }
 
-    /// Plays on to the next deadline, and returns its run.
-    pub fn play_run(&mut self) -> Run {
-        self.step();
-        while !self.is_between_runs() {
+    /// Plays on until the next block's run has reached `slot`, and returns that run.
+    pub fn play_to(&mut self, slot: Slot) -> Run {
+        let (run, _) = self.sim.next_block();
+        while self.sim.time() < (Time::At { run, slot }) {
             self.step();
         }
-        self.sim.time().next_run() - 1
+        run
+    }
+
+    /// Plays on to the next deadline, and returns its run.
+    pub fn play_run(&mut self) -> Run {
+        self.play_to(self.sim.fleet().timing().slots_per_run)
     }
 
     /// Plays a whole run that every rover is owed. Returns whether each committed it as a member.
     pub fn play_calm_run(&mut self) -> bool {
         let run = self.play_run();
-        let stations = self.rovers.clone();
-        self.witness
-            .event(check::RecordedEvent::Joined { run, stations });
-        let (up, down) = (self.relays(), Vec::new());
-        (self.witness).event(check::RecordedEvent::Relays { run, up, down });
+        let (stations, up, down) = (self.rovers.clone(), self.relays.clone(), Vec::new());
+        self.witness.event(RecordedEvent::Joined { run, stations });
+        self.witness.event(RecordedEvent::Relays { run, up, down });
         let outcome = |&id| self.sim.outcome(id, run).ok().flatten();
         (self.rovers.iter()).all(|id| outcome(id).is_some_and(|it| it.counted.is_some()))
     }
 
-    /// What each offer's client was last told of it, in the order of the offers.
+    /// What each offer's client was last told of it by its key, in the order of the offers.
     pub fn fates(&self) -> Vec<Option<Fate>> {
-        self.clients.fates().map(|fate| fate.cloned()).collect()
+        self.clients.iter().map(|it| it.fate.clone()).collect()
     }
 
-    /// Plays calm runs until every delivery is over. Returns what each client was told, or None if
-    /// that takes more than `runs`.
-    pub fn finish_deliveries(&mut self, runs: usize) -> Option<Vec<Fate>> {
+    /// Plays calm runs until every delivery is over. Returns false if that takes more than `runs`.
+    pub fn finish_deliveries(&mut self, runs: usize) -> bool {
         for _ in 0..runs {
-            self.act(crate::Action::AskFates);
-            if self.deliveries.are_over() {
-                return self.deliveries.fates().map(|fate| fate.cloned()).collect();
+            self.act(Action::AskFates);
+            if (self.clients.iter().flat_map(|it| &it.delivery)).all(|it| it.0.is_over()) {
+                return true;
             }
             self.play_run();
         }
-        None
+        false
     }
 
     /// Plays calm runs until every order has ended. Returns false if `runs` in a row end none.
     pub fn finish_orders(&mut self, runs: usize) -> bool {
-        while let open @ 1.. = self.senders.open() {
-            let mut ends_one = |_| {
-                self.play_run();
-                self.senders.open() < open
-            };
-            if !(0..runs).any(&mut ends_one) {
-                return false;
-            }
+        let open = |world: &Self| world.senders.iter().filter(|it| it.is_open).count();
+        let mut idle_runs = 0;
+        while let (before @ 1.., true) = (open(self), idle_runs < runs) {
+            self.play_run();
+            idle_runs = (idle_runs + 1) * usize::from(open(self) == before);
         }
-        true
+        open(self) == 0
     }
 
     /// Asks every station about every run and input once more, and judges the history.
     pub fn finish(mut self) -> TrialReport {
-        for station in self.rovers.clone() {
-            self.ask_every_run(station);
+        (self.rovers.clone().into_iter()).for_each(|station| self.ask_every_run(station));
+        self.ask_fates(true);
+        let is_unknown = |it: &&Client| matches!(it.fate, Some(Fate::Unknown { .. }));
+        let unknown = self.clients.iter().filter(is_unknown).count() as u64;
+        let split = self.committed.intersection(&self.aborted).count() as u64;
+        let followed = (self.results.values()).filter_map(|it| it["follows"].as_u64());
+        let adopted = followed.filter(|run| !self.committed.contains(run)).count() as u64;
+        let mut witness = self.witness;
+        if let Some((run, _)) = (self.results.iter()).find(|it| !keeps_state(&self.results, it.1)) {
+            witness.faults.push(format!("run {run} {WRONG_STATE}"));
         }
-        self.clients.ask_fates(&self.sim, true, &mut self.witness);
-        let mut coverage = self.coverage;
-        let split = self
-            .endings
-            .values()
-            .filter(|&&ending| ending == (true, true));
-        coverage.add(
-            "runs that some committed and some aborted",
-            split.count() as u64,
-        );
-        coverage.add("frames", self.ether.frames);
-        let fates = self.clients.fates().flatten();
-        let unknown = fates.filter(|fate| matches!(fate, Fate::Unknown { .. }));
-        coverage.add(
-            "inputs whose fate was told as unknown",
-            unknown.count() as u64,
-        );
-        let results = &self.witness.results;
-        let followed = results.values().filter_map(|it| it["follows"].as_u64());
-        let adopted = followed.filter(|run| self.endings.get(run).is_none_or(|it| !it.0));
-        coverage.add(
+        // Progress is a share over many trials, so one trial is held to none.
+        let report = witness.take_judge().expect("it has one").finish(None, 0.0);
+        witness.count("runs that some committed and some aborted", split);
+        witness.count(
             "runs that were followed though nobody committed them",
-            adopted.count() as u64,
+            adopted,
         );
-        let (report, mut faults, trace) = self.witness.finish();
-        faults.extend(self.ether.faults);
-        coverage.add("runs", report.runs);
-        coverage.add("runs committed", report.committed_runs);
-        coverage.add("inputs acknowledged", report.acks);
-        coverage.add("inputs lost with a disk", report.lost_with_disks);
-        let class = self.sim.fleet().class();
+        witness.count("inputs whose fate was told as unknown", unknown);
+        witness.count("frames", self.ether.frames);
+        witness.count("runs", self.sim.time().next_run());
+        witness.count("runs committed", report.committed_runs);
+        witness.count("inputs acknowledged", report.acks);
+        witness.count("inputs lost with a disk", report.lost_with_disks);
         TrialReport {
-            design: class.schedule.to_string(),
+            design: self.sim.fleet().class().schedule.to_string(),
             report,
-            faults,
-            coverage,
-            trace,
+            faults: [witness.faults, self.ether.faults].concat(),
+            coverage: witness.coverage,
+            trace: witness.trace.unwrap_or_default(),
         }
     }
 }

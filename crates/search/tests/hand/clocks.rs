@@ -2,18 +2,14 @@
 
 use quiet_mesh_core::{MAX_RUN_JUMP, MemoryStore, Time};
 use quiet_mesh_search::clique;
-use quiet_mesh_sim::Setup;
+use quiet_mesh_sim::{Host, Setup};
 
-use crate::{Station, play_run};
-
-fn at(run: u64, slot: u64) -> Time {
-    Time::At { run, slot }
-}
+use crate::{at, frame, play_run, restarted, start};
 
 /// A lone rover at the deadline of run 1.
-fn after_two_runs() -> (Setup, Station) {
+fn after_two_runs() -> (Setup, Host) {
     let setup = clique(1);
-    let mut stations = [Station::new(&setup, 0, 1, 10)];
+    let mut stations = [start(&setup, 0, 1, 10)];
     play_run(&setup, &mut stations, 0);
     play_run(&setup, &mut stations, 1);
     let [station] = stations;
@@ -23,7 +19,7 @@ fn after_two_runs() -> (Setup, Station) {
 #[test]
 fn a_step_back_means_silence_until_the_clock_has_caught_up() {
     let (setup, station) = after_two_runs();
-    for mut station in [station.restarted(&setup, 2), station] {
+    for mut station in [restarted(&setup, &station, 2), station] {
         for earlier in [Time::BeforeFirstRun, at(0, 0), at(1, 0)] {
             assert!(!station.advance(earlier));
         }
@@ -38,18 +34,18 @@ fn the_runs_that_a_step_forward_skipped_are_never_played() {
     assert!(station.advance(at(9, 0)));
     assert!(!station.advance(at(2, 0)));
     station.store = MemoryStore::default();
-    assert!(!station.restarted(&setup, 2).advance(at(2, 0)));
+    assert!(!restarted(&setup, &station, 2).advance(at(2, 0)));
 }
 
 #[test]
 fn an_old_disk_under_an_old_clock_repeats_no_frame() {
     let (setup, mut station) = after_two_runs();
     station.store = MemoryStore::default();
-    let frame = |salt| {
-        let mut station = station.restarted(&setup, salt);
+    let sent = |salt| {
+        let mut station = restarted(&setup, &station, salt);
         assert!(!station.advance(at(0, 0)), "the keys of run 0 are gone");
         assert!(station.advance(at(1, 0)));
-        station.frame(&setup, 0)
+        frame(&setup, &station, 0)
     };
-    assert_ne!(frame(2), frame(3));
+    assert_ne!(sent(2), sent(3));
 }

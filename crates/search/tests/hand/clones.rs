@@ -1,33 +1,32 @@
 //! Two stations started from one copied folder.
 
-use quiet_mesh_core::{Event, Fate, Input, Time};
+use quiet_mesh_core::{Event, Fate, Input};
 use quiet_mesh_search::clique;
-use quiet_mesh_sim::Setup;
+use quiet_mesh_sim::{Host, Setup};
 
 use crate::turns::{COPY, Turns, X, Y};
-use crate::{Station, play_run};
+use crate::{at, frame, play_run, restarted, start};
 
 const ROVERS: u16 = 5;
 
 /// Only station 0 has a tally.
-fn fleet(tally: u32) -> (Setup, Vec<Station>) {
+fn fleet(tally: u32) -> (Setup, Vec<Host>) {
     let setup = clique(ROVERS.into());
-    let station = |id| Station::new(&setup, id, 1, if id == 0 { tally } else { 0 });
+    let station = |id| start(&setup, id, 1, if id == 0 { tally } else { 0 });
     let stations = (0..ROVERS).map(station).collect();
     (setup, stations)
 }
 
-fn is_reported(stations: &[Station]) -> bool {
+fn is_reported(stations: &[Host]) -> bool {
     let mut events = stations.iter().flat_map(|station| &station.events);
     events.any(|event| matches!(event, Event::CloneHeard(_)))
 }
 
 /// Plays `runs`, and checks that each commit counts station 0 once at most, at one of `tallies`.
-fn play(setup: &Setup, stations: &mut [Station], runs: std::ops::Range<u64>, tallies: &[u64]) {
+fn play(setup: &Setup, stations: &mut [Host], runs: std::ops::Range<u64>, tallies: &[u64]) {
     for run in runs {
         play_run(setup, stations, run);
-        let Station { node, store, .. } = &stations[1];
-        let decision = node.outcome(run, store).unwrap().unwrap().decision.unwrap();
+        let decision = stations[1].outcome(run).unwrap().unwrap().decision.unwrap();
         let (count, sum) = (&decision.result["count"], &decision.result["sum"]);
         match &decision.excluded[..] {
             [] => assert!(*count == ROVERS && tallies.iter().any(|&tally| *sum == tally)),
@@ -39,15 +38,12 @@ fn play(setup: &Setup, stations: &mut [Station], runs: std::ops::Range<u64>, tal
 #[test]
 fn copies_of_a_new_folder_are_reported_and_counted_once() {
     let (setup, mut stations) = fleet(10);
-    stations.push(Station::new(&setup, 0, 2, 3));
+    stations.push(start(&setup, 0, 2, 3));
     play(&setup, &mut stations, 0..4, &[10, 3]);
     assert!(is_reported(&stations));
-    let Station { node, store, .. } = stations.last().unwrap();
+    let Host { node, store, .. } = stations.last().unwrap();
     let fate = node.fate(0, Some("first"), store).unwrap();
-    assert!(
-        !matches!(fate, Fate::Counted { .. }),
-        "no run counted the 3"
-    );
+    assert!(!matches!(fate, Fate::Counted { .. }), "none counted the 3");
 }
 
 #[test]
@@ -55,9 +51,9 @@ fn a_copy_of_a_running_station_is_reported_and_counted_once() {
     let (setup, mut stations) = fleet(10);
     play(&setup, &mut stations, 0..2, &[10]);
     assert!(!is_reported(&stations));
-    let mut copy = stations[0].restarted(&setup, 2);
+    let mut copy = restarted(&setup, &stations[0], 2);
     let slot = setup.fleet.timing().slots_per_run;
-    copy.advance(Time::At { run: 1, slot });
+    copy.advance(at(1, slot));
     stations.push(copy);
     play(&setup, &mut stations, 2..6, &[10]);
     assert!(is_reported(&stations));
@@ -70,16 +66,15 @@ fn a_station_that_wakes_after_its_copy_was_counted_keeps_the_copys_tally() {
         let (setup, mut stations) = fleet(10);
         let timing = setup.fleet.timing();
         play(&setup, &mut stations, 0..1, &[10]);
-        let mut copy = stations[0].restarted(&setup, 2);
+        let mut copy = restarted(&setup, &stations[0], 2);
         let slot = timing.slots_per_run;
-        copy.advance(Time::At { run: 0, slot });
-        copy.submit(&Input::add(5));
-        copy.advance(Time::At { run: 0, slot });
+        copy.advance(at(0, slot));
+        copy.submit(0, &Input::add(5));
         let mut sleeper = std::mem::replace(&mut stations[0], copy);
         play(&setup, &mut stations, 1..3, &[15]);
 
         for slot in [wakes_in * timing.block_slots, slot] {
-            sleeper.advance(Time::At { run: 2, slot });
+            sleeper.advance(at(2, slot));
         }
         stations[0] = sleeper;
         play(&setup, &mut stations, 3..5, &[15]);
@@ -92,9 +87,7 @@ fn a_snapshot_of_a_machine_that_is_resumed_two_runs_later_keeps_what_was_counted
     let (setup, mut stations) = fleet(10);
     play(&setup, &mut stations, 0..1, &[10]);
     let snapshot = stations[0].clone();
-    stations[0].submit(&Input::add(5));
-    let slot = setup.fleet.timing().slots_per_run;
-    stations[0].advance(Time::At { run: 0, slot });
+    stations[0].submit(0, &Input::add(5));
     play(&setup, &mut stations, 1..2, &[15]);
     play_run(&setup, &mut stations[1..], 2);
     stations[0] = snapshot;
@@ -105,13 +98,13 @@ fn a_snapshot_of_a_machine_that_is_resumed_two_runs_later_keeps_what_was_counted
 #[test]
 fn copies_in_the_same_state_send_different_frames() {
     let (setup, _) = fleet(0);
-    let frame = |salt| {
-        let mut station = Station::new(&setup, 0, salt, 10);
-        station.advance(Time::At { run: 0, slot: 0 });
-        station.frame(&setup, 0)
+    let sent = |salt| {
+        let mut station = start(&setup, 0, salt, 10);
+        station.advance(at(0, 0));
+        frame(&setup, &station, 0)
     };
-    assert_eq!(frame(1), frame(1));
-    assert_ne!(frame(1), frame(2));
+    assert_eq!(sent(1), sent(1));
+    assert_ne!(sent(1), sent(2));
 }
 
 /// X has been counted at 10. While `cut_off` stay away, a copy recovers and is counted at 15.
@@ -123,29 +116,37 @@ fn count_a_copy(turns: &mut Turns, cut_off: &[usize]) {
     turns.stop(COPY);
 }
 
-/// X is reported in the first run that hears it, recovers in the second, and counts in the third.
-fn come_back(turns: &mut Turns) -> Option<u64> {
-    assert!(!turns.has_reported(X));
+/// X has been counted at 10. While it is cut off, a copy takes 5 more and recovers.
+fn with_a_recovered_copy() -> Turns {
+    let mut turns = Turns::from_ten();
+    turns.copy(X);
+    turns.add(COPY, 5);
+    turns.play(&[X]);
+    turns
+}
+
+/// X is reported as it recovers, and is then counted with its copy's tally.
+#[track_caller]
+fn recovers_at_fifteen(turns: &mut Turns) {
     assert_eq!(turns.play(&[]), None);
     assert!(turns.has_reported(X));
-    assert_eq!(turns.play(&[]), None);
-    turns.play(&[])
+    assert_eq!(turns.play(&[]), Some(15));
 }
 
 #[test]
-fn a_station_that_was_cut_off_alone_keeps_its_copys_tally() {
-    let mut turns = Turns::from_ten();
-    count_a_copy(&mut turns, &[X]);
-    assert_eq!(come_back(&mut turns), Some(15));
-}
-
-#[test]
-fn a_minority_that_saved_later_entries_does_not_displace_the_copys_tally() {
-    let mut turns = Turns::from_ten();
-    count_a_copy(&mut turns, &[X, Y]);
-    turns.play(&[X, Y]);
-    turns.play(&[X, Y]);
-    assert_eq!(come_back(&mut turns), Some(15));
+fn a_station_that_was_cut_off_keeps_its_copys_tally_though_a_minority_saved_later_entries() {
+    // With the runs that then abort everywhere, and those that the cut lasts after them.
+    let cases = [(&[X][..], 0, 0), (&[X, Y], 0, 2), (&[X, Y], 5000, 1)];
+    for (cut_off, idle_runs, later_runs) in cases {
+        let mut turns = Turns::from_ten();
+        count_a_copy(&mut turns, cut_off);
+        turns.abort_runs(idle_runs);
+        (0..later_runs).for_each(|_| _ = turns.play(cut_off));
+        assert!(!turns.has_reported(X));
+        assert_eq!(turns.play(&[]), None);
+        assert!(turns.has_reported(X));
+        recovers_at_fifteen(&mut turns);
+    }
 }
 
 #[test]
@@ -181,27 +182,20 @@ fn a_station_that_restarts_before_it_returns_reports_its_copy_and_keeps_its_tall
         let dropped = turns.add(X, 100);
         turns.play(cut_off);
         turns.restart(X);
-        assert_eq!(turns.play(&[]), None);
-        assert!(turns.has_reported(X));
-        assert_eq!(turns.play(&[]), Some(15));
+        recovers_at_fifteen(&mut turns);
         assert!(matches!(turns.fate(dropped), Fate::Unknown { .. }));
     }
 }
 
 #[test]
 fn a_restarted_station_reports_a_copy_whose_term_follows_a_run_that_it_aborted() {
-    let mut turns = Turns::from_ten();
-    turns.copy(X);
-    turns.add(COPY, 5);
-    turns.play(&[X]);
+    let mut turns = with_a_recovered_copy();
     assert_eq!(turns.play(&[X]), Some(15));
     turns.stop(X);
     assert_eq!(turns.play(&[]), Some(15));
     turns.stop(COPY);
     turns.restart(X);
-    assert_eq!(turns.play(&[]), None);
-    assert!(turns.has_reported(X));
-    assert_eq!(turns.play(&[]), Some(15));
+    recovers_at_fifteen(&mut turns);
 }
 
 #[test]
@@ -229,10 +223,7 @@ fn a_disk_from_during_or_after_any_run_is_not_taken_for_a_copy() {
 
 #[test]
 fn a_station_that_restarts_into_its_copys_run_does_not_call_its_own_input_counted() {
-    let mut turns = Turns::from_ten();
-    turns.copy(X);
-    turns.add(COPY, 5);
-    turns.play(&[X]);
+    let mut turns = with_a_recovered_copy();
     let dropped = turns.add(X, 100);
     turns.restart_after_entering(X);
     assert_eq!(turns.play(&[]), Some(15));
@@ -242,10 +233,7 @@ fn a_station_that_restarts_into_its_copys_run_does_not_call_its_own_input_counte
 
 #[test]
 fn a_station_that_stops_as_its_copy_recovers_does_not_call_its_own_input_counted() {
-    let mut turns = Turns::from_ten();
-    turns.copy(X);
-    turns.add(COPY, 5);
-    turns.play(&[X]);
+    let mut turns = with_a_recovered_copy();
     let dropped = turns.add(X, 100);
     turns.stop(X);
     assert_eq!(turns.play(&[]), Some(15));
@@ -270,9 +258,7 @@ fn an_input_that_a_recovering_station_shares_with_its_copy_is_counted_once() {
         if restarts_again {
             turns.restart(X);
         }
-        assert_eq!(turns.play(&[]), None);
-        assert!(turns.has_reported(X));
-        assert_eq!(turns.play(&[]), Some(15));
+        recovers_at_fifteen(&mut turns);
     }
 }
 
@@ -281,9 +267,7 @@ fn a_station_that_was_recovering_throughout_reports_its_copy() {
     let mut turns = Turns::from_ten();
     turns.restart(X);
     count_a_copy(&mut turns, &[X]);
-    assert_eq!(turns.play(&[]), None);
-    assert!(turns.has_reported(X));
-    assert_eq!(turns.play(&[]), Some(15));
+    recovers_at_fifteen(&mut turns);
 }
 
 #[test]
@@ -315,9 +299,7 @@ fn of_copies_that_claim_in_one_run_only_one_gets_the_row() {
         turns.play(&[X]);
         assert_eq!(turns.play(&[X]), Some(15));
         turns.stop(COPY);
-        assert_eq!(turns.play(&[]), None);
-        assert!(turns.has_reported(X));
-        assert_eq!(turns.play(&[]), Some(15));
+        recovers_at_fifteen(&mut turns);
     }
 }
 
@@ -347,13 +329,4 @@ fn a_fleet_that_has_aborted_for_a_year_sees_no_copy() {
     assert_eq!(turns.play(&[]), None);
     assert_eq!(turns.play(&[]), Some(13));
     assert!(!turns.has_reported(X));
-}
-
-#[test]
-fn a_copys_tally_outranks_the_originals_for_thousands_of_runs() {
-    let mut turns = Turns::from_ten();
-    count_a_copy(&mut turns, &[X, Y]);
-    turns.abort_runs(5000);
-    turns.play(&[X, Y]);
-    assert_eq!(come_back(&mut turns), Some(15));
 }

@@ -1,12 +1,12 @@
 //! Fuzzes the frame parser: noise and replays from outside, and garbage under a valid seal.
 
-use quiet_mesh_core::{Keys, Seal, Slot, TAG_LEN, Time};
+use quiet_mesh_core::{Keys, Seal, Slot, TAG_LEN};
 use quiet_mesh_search::clique;
-use quiet_mesh_sim::Setup;
+use quiet_mesh_sim::{Host, Setup};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::Station;
+use crate::{at, frame, restarted, start};
 
 /// Sizes on both sides of a word of the station sets, and of a bit of the ids.
 const SIZES: [usize; 7] = [2, 5, 63, 64, 65, 130, 800];
@@ -18,17 +18,17 @@ fn seeds() -> std::ops::Range<u64> {
 
 /// Calls `play` at about 200 slots of each of three runs, with station 0 and two copies of
 /// station 1 at that time.
-fn fuzz(play: impl Fn(&Setup, &mut [Station; 3], Slot, &mut SmallRng)) {
+fn fuzz(play: impl Fn(&Setup, &mut [Host; 3], Slot, &mut SmallRng)) {
     for seed in seeds() {
         let mut rng = SmallRng::seed_from_u64(seed);
         let setup = clique(SIZES[seed as usize % SIZES.len()]);
         let timing = *setup.fleet.timing();
-        let mut stations = [0, 1, 1].map(|id| Station::new(&setup, id, 0, u32::from(id) + 1));
+        let mut stations = [0, 1, 1].map(|id| start(&setup, id, 0, u32::from(id) + 1));
         let per_block = 200_u64.div_ceil(timing.blocks_per_run());
         for run in 0..3 {
             for slot in (0..=timing.slots_per_run).step_by(timing.block_slots as usize) {
                 for station in &mut stations {
-                    station.advance(Time::At { run, slot });
+                    station.advance(at(run, slot));
                 }
                 for offset in 0..per_block {
                     play(&setup, &mut stations, slot + offset, &mut rng);
@@ -40,16 +40,16 @@ fn fuzz(play: impl Fn(&Setup, &mut [Station; 3], Slot, &mut SmallRng)) {
 
 #[test]
 fn a_frame_that_was_not_sealed_for_its_slot_changes_nothing() {
-    let play = |setup: &Setup, stations: &mut [Station; 3], slot, rng: &mut SmallRng| {
+    let play = |setup: &Setup, stations: &mut [Host; 3], slot, rng: &mut SmallRng| {
         let [speaker, abused, spared] = stations;
-        let real = speaker.frame(setup, slot);
+        let real = frame(setup, speaker, slot);
         let mut bad = real.clone();
         match rng.random_range(0..6) {
             0 => rng.fill(&mut bad[..]),
             1 => bad[rng.random_range(0..real.len())] ^= 1 << rng.random_range(0..8),
             2 => bad.truncate(rng.random_range(0..real.len())),
             3 => bad.resize(real.len() + rng.random_range(1..5000), 0),
-            4 => bad = speaker.frame(setup, slot ^ 1 << rng.random_range(0..64)),
+            4 => bad = frame(setup, speaker, slot ^ 1 << rng.random_range(0..64)),
             _ => {
                 let mut later = speaker.node.keys().clone();
                 let seal = |keys: &Keys| Seal::new(&setup.fleet, keys).unwrap();
@@ -65,7 +65,7 @@ fn a_frame_that_was_not_sealed_for_its_slot_changes_nothing() {
             spared.node.hear(slot, &real);
         }
         assert_eq!(abused.node.status(), spared.node.status());
-        assert_eq!(abused.frame(setup, slot), spared.frame(setup, slot));
+        assert_eq!(frame(setup, abused, slot), frame(setup, spared, slot));
         assert_eq!(abused.store, spared.store);
     };
     fuzz(play);
@@ -76,10 +76,10 @@ fn a_frame_that_was_not_sealed_for_its_slot_changes_nothing() {
 #[test]
 fn garbage_under_a_valid_seal_never_stops_a_station() {
     let opened = std::cell::Cell::new(0);
-    let play = |setup: &Setup, stations: &mut [Station; 3], slot, rng: &mut SmallRng| {
+    let play = |setup: &Setup, stations: &mut [Host; 3], slot, rng: &mut SmallRng| {
         let speaker = &stations[rng.random_range(0..3)];
         let seal = Seal::new(&setup.fleet, speaker.node.keys()).unwrap();
-        let mut frame = speaker.frame(setup, slot);
+        let mut frame = frame(setup, speaker, slot);
         opened.set(opened.get() + u32::from(seal.open(slot, &mut frame).is_some()));
         let body_len = frame.len() - TAG_LEN;
         let body = &mut frame[..body_len];
@@ -97,7 +97,7 @@ fn garbage_under_a_valid_seal_never_stops_a_station() {
         let listener = &mut stations[rng.random_range(0..3)];
         listener.node.hear(slot, &frame);
         if rng.random_ratio(1, 200) {
-            *listener = listener.restarted(setup, slot);
+            *listener = restarted(setup, listener, slot);
         }
     };
     fuzz(play);

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 
-use quiet_mesh_core::{Event, Fate, Input, MemoryStore, Receipt, Run, Time};
+use quiet_mesh_core::{Event, Fate, Input, MemoryStore, Receipt, Run};
 use quiet_mesh_search::clique;
-use quiet_mesh_sim::Setup;
+use quiet_mesh_sim::{Host, Setup};
 
-use crate::{Station, play_run};
+use crate::{at, play_run, restarted, start};
 
 /// Six rovers have a quorum of four, so two can be cut off. Only X has a tally.
 pub const ROVERS: usize = 6;
@@ -27,9 +27,9 @@ pub struct Taken {
 /// The fleet, between two runs.
 pub struct Turns {
     setup: Setup,
-    stations: Vec<Station>,
+    stations: Vec<Host>,
     stopped: Vec<usize>,
-    at_ten: Station,
+    at_ten: Host,
     backup: MemoryStore,
     receipts: HashMap<String, Receipt>,
     next_run: Run,
@@ -46,7 +46,7 @@ impl Turns {
     /// Run 0 has counted X at 10, and there is no copy yet.
     pub fn from_ten() -> Self {
         let setup = clique(ROVERS);
-        let station = |id| Station::new(&setup, id, 1, if id == 0 { 10 } else { 0 });
+        let station = |id| start(&setup, id, 1, if id == 0 { 10 } else { 0 });
         let mut stations: Vec<_> = (0..ROVERS as u16).map(station).collect();
         play_run(&setup, &mut stations, 0);
         let at_ten = stations[X].clone();
@@ -76,23 +76,22 @@ impl Turns {
 
     pub fn restart(&mut self, place: usize) {
         self.starts += 1;
-        self.stations[place] = self.stations[place].restarted(&self.setup, self.starts);
+        self.stations[place] = restarted(&self.setup, &self.stations[place], self.starts);
         self.stopped.retain(|&it| it != place);
-        self.settle(place);
+        let slot = self.setup.fleet.timing().slots_per_run;
+        assert!(self.stations[place].advance(at(self.next_run - 1, slot)));
     }
 
     /// Lets a station enter the next run unheard, and restarts it there.
     pub fn restart_after_entering(&mut self, place: usize) {
-        let (run, slot) = (self.next_run, 0);
-        self.stations[place].advance(Time::At { run, slot });
+        self.stations[place].advance(at(self.next_run, 0));
         self.starts += 1;
-        self.stations[place] = self.stations[place].restarted(&self.setup, self.starts);
+        self.stations[place] = restarted(&self.setup, &self.stations[place], self.starts);
     }
 
     /// Keeps a station's disk as it will be once it has entered the next run.
     pub fn back_up_after_entering(&mut self, place: usize) {
-        let (run, slot) = (self.next_run, 0);
-        self.stations[place].advance(Time::At { run, slot });
+        self.stations[place].advance(at(self.next_run, 0));
         self.back_up(place);
     }
 
@@ -120,8 +119,7 @@ impl Turns {
             first_run: self.next_run,
         };
         let input = Input::add(amount).key(taken.key());
-        self.stations[place].submit(&input);
-        self.settle(place);
+        self.stations[place].submit(0, &input);
         let Some(Event::Answer { answer, .. }) = self.stations[place].events.pop() else {
             panic!("no answer");
         };
@@ -141,7 +139,7 @@ impl Turns {
                 play_run(&self.setup, &mut side, run);
             }
             for (place, station) in places.into_iter().zip(side) {
-                let outcome = station.node.outcome(run, &station.store).unwrap().unwrap();
+                let outcome = station.outcome(run).unwrap().unwrap();
                 let counting = outcome.decision.filter(|it| !it.excluded.contains(&0));
                 tally = tally.or(counting.and_then(|it| it.result["sum"].as_u64()));
                 self.stations[place] = station;
@@ -157,7 +155,7 @@ impl Turns {
         for run in self.next_run..self.next_run + runs {
             for place in (0..=COPY).filter(|it| !self.stopped.contains(it)) {
                 for slot in [0, deadline] {
-                    self.stations[place].advance(Time::At { run, slot });
+                    self.stations[place].advance(at(run, slot));
                 }
             }
         }
@@ -166,29 +164,19 @@ impl Turns {
 
     /// Whether the station has raised the alarm since its start, and saved it in that run's outcome.
     pub fn has_reported(&self, place: usize) -> bool {
-        let Station {
-            node,
-            store,
-            events,
-            ..
-        } = &self.stations[place];
-        let is_saved = |run| node.outcome(run, store).unwrap().unwrap().clone_heard;
-        (events.iter()).any(|event| matches!(*event, Event::CloneHeard(run) if is_saved(run)))
+        let station = &self.stations[place];
+        let is_saved = |run| station.outcome(run).unwrap().unwrap().clone_heard;
+        (station.events.iter()).any(|it| matches!(*it, Event::CloneHeard(run) if is_saved(run)))
     }
 
     /// What the station that took an input says of it. A key tells the same as a receipt, or less.
     pub fn fate(&self, taken: Taken) -> Fate {
-        let Station { node, store, .. } = &self.stations[taken.place];
+        let Host { node, store, .. } = &self.stations[taken.place];
         let (key, inquiry) = (taken.key(), node.inquiry(None));
         let by_key = inquiry.fate(taken.first_run, Some(&key), store).unwrap();
         let tracked = inquiry.track(self.receipts[&key].clone(), Some(&key), store);
         let by_receipt = tracked.unwrap().fate;
         assert!(by_key == by_receipt || matches!(by_key, Fate::Unknown { .. }));
         by_receipt
-    }
-
-    fn settle(&mut self, place: usize) {
-        let (run, slot) = (self.next_run - 1, self.setup.fleet.timing().slots_per_run);
-        assert!(self.stations[place].advance(Time::At { run, slot }));
     }
 }

@@ -2,6 +2,7 @@
 
 use quiet_mesh_core::{PhaseKind, Role, Run, StationId};
 use quiet_mesh_search::{clique, fenced, refit};
+use quiet_mesh_sim::WriteFault;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::air::Air;
@@ -11,9 +12,30 @@ use crate::host::Hosts;
 
 pub const UNLIMITED: u8 = u8::MAX;
 
-/// How many of each move a history may still have.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-pub struct Budget {
+/// The relays at the centre of a fence that are up: a root and two deputies.
+const RELAYS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Talks {
+    /// Any station may hear any one other, which covers every order of messages.
+    Pairs,
+    /// Any group may meet, or one station may overhear all the others.
+    Groups,
+    /// All meet, or all but one, or X and one other; or that other overhears the rest.
+    Few,
+    /// The rovers are in a fence, and the last may have a copy. Any of the relays may be cut off
+    /// or deaf, with no rover or with a few.
+    Fence { has_copy: bool },
+}
+
+/// A fleet, and how many of each move a history may still have.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub struct Bounds {
+    pub rovers: usize,
+    pub runs: Run,
+    pub air: Talks,
+    /// The stations below this id can restart, stall or lose their disk. Any relay can restart.
+    pub frail: StationId,
     /// In each run, or [`UNLIMITED`]. On the fence: the changes of who hears whom, in all runs.
     pub talks: u8,
     pub adds: u8,
@@ -24,36 +46,13 @@ pub struct Budget {
     /// Each is 0 or 1. With an order the fleet keeps a state too.
     pub orders: u8,
     pub swaps: u8,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Talks {
-    /// Any station may hear any one other, which covers every order of messages.
-    Pairs,
-    /// Any group may meet, or one station may overhear all the others.
-    Groups,
-    /// All meet, or all but one, or X and one other; or that other overhears the rest.
-    Few,
-    /// The rovers are in a fence, of which so many relays at the centre are up, and the last rover
-    /// may have a copy. Any of these relays may be cut off or deaf, with no rover or with a few.
-    Fence { relays: usize, has_copy: bool },
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Bounds {
-    pub rovers: usize,
-    pub runs: Run,
-    pub talks: Talks,
-    /// The stations below this id can restart, stall or lose their disk. Any relay can restart.
-    pub frail: StationId,
-    pub budget: Budget,
     pub sights: &'static [Sight],
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Point {
     state: State,
-    left: Budget,
+    left: Bounds,
     lost_disk: Option<StationId>,
     /// Whether the air has changed since the last block.
     has_new_air: bool,
@@ -65,35 +64,27 @@ impl Bounds {
         let meet = |group| Move::Talk(group, group);
         let overhear = |one| Move::Talk(everyone, one);
         let last: Group = 1 << (self.rovers - 1);
-        match self.talks {
+        match self.air {
             Talks::Pairs => {
-                let to_others = |a| {
-                    singles()
-                        .filter(move |&b| a != b)
-                        .map(move |b| Move::Talk(a, b))
-                };
-                singles().flat_map(to_others).collect()
+                let pairs = singles().flat_map(|a| singles().map(move |b| (a, b)));
+                Vec::from_iter(pairs.filter(|(a, b)| a != b).map(|(a, b)| Move::Talk(a, b)))
             }
             Talks::Groups => {
                 let groups = (1..=everyone).filter(|group| group.count_ones() > 1);
                 groups.map(meet).chain(singles().map(overhear)).collect()
             }
-            Talks::Fence { relays, has_copy } => {
-                let (first, copy) = (self.rovers, Group::from(has_copy) << (self.rovers + relays));
+            Talks::Fence { has_copy } => {
+                let (first, copy) = (self.rovers, Group::from(has_copy) << (self.rovers + RELAYS));
                 let rovers = [0, 1 << X, last | 1 << X, (1 << first) - 1];
                 let rovers = rovers.map(|it| it | copy);
-                let groups = (0..1 << relays).flat_map(|it| rovers.map(|with| it << first | with));
+                let groups = (0..1 << RELAYS).flat_map(|it| rovers.map(|with| it << first | with));
                 let groups = groups.filter(|&it| it != 0 && it != everyone);
                 let airs = groups.flat_map(|it| [Air::Split(it), Air::Deaf(it)]);
                 airs.chain([Air::Whole]).map(Move::Air).collect()
             }
             Talks::Few => {
                 let groups = [everyone, everyone ^ last, everyone ^ 1 << X, last | 1 << X];
-                groups
-                    .map(meet)
-                    .into_iter()
-                    .chain([overhear(last)])
-                    .collect()
+                [&groups.map(meet)[..], &[overhear(last)]].concat()
             }
         }
     }
@@ -116,25 +107,25 @@ impl Model for Bounds {
 
     fn init_states(&self) -> Vec<Point> {
         let rovers = self.rovers as StationId;
-        let (fleet, ids) = match self.talks {
-            Talks::Fence { relays, has_copy } => {
-                let ids = (0..rovers + relays as StationId).chain(has_copy.then_some(rovers - 1));
+        let (fleet, ids) = match self.air {
+            Talks::Fence { has_copy } => {
+                let ids = (0..rovers + RELAYS as StationId).chain(has_copy.then_some(rovers - 1));
                 (fenced(self.rovers, 0, 100.0, 1).fleet, ids.collect())
             }
             _ => (clique(self.rovers).fleet, Vec::from_iter(0..rovers)),
         };
         let mut roles = fleet.roles().to_vec();
-        if self.budget.swaps > 0 {
+        if self.swaps > 0 {
             roles[self.rovers - 1] = Role::Retired;
         }
-        let fleet = refit(&fleet, 0, roles, self.budget.orders > 0).unwrap();
+        let fleet = refit(&fleet, 0, roles, self.orders > 0).unwrap();
         let mut state = State::new(Hosts::new(fleet).into(), &ids);
-        if self.budget.disk_losses > 0 {
+        if self.disk_losses > 0 {
             state.play(Move::Backup);
         }
         vec![Point {
             state,
-            left: self.budget,
+            left: *self,
             lost_disk: None,
             has_new_air: false,
         }]
@@ -156,8 +147,8 @@ impl Model for Bounds {
         }
         allow(Move::Order, left.orders > 0 && state.is_at_deadline());
         allow(Move::Swap, left.swaps > 0 && state.is_at_deadline());
-        if let Talks::Fence { relays, .. } = self.talks {
-            for relay in self.rovers..self.rovers + relays {
+        if let Talks::Fence { .. } = self.air {
+            for relay in self.rovers..self.rovers + RELAYS {
                 allow(Move::Restart(relay as StationId), left.restarts > 0);
             }
         }
@@ -171,8 +162,8 @@ impl Model for Bounds {
             allow(Move::Restart(id), left.restarts > 0);
             allow(Move::Wipe(id), may_lose(id));
             allow(Move::Stall(id), left.stalls > 0 && !state.is_stalled(id));
-            for (landed, synced) in [(true, true), (true, false), (false, false)] {
-                allow(Move::Unstall(id, landed, synced), state.is_stalled(id));
+            for fault in [None, Some(WriteFault::Landed), Some(WriteFault::Lost)] {
+                allow(Move::Unstall(id, fault), state.is_stalled(id));
             }
         }
     }
@@ -190,7 +181,7 @@ impl Model for Bounds {
             Move::Tick if point.state.is_fenced() => point.has_new_air = false,
             Move::Order => left.orders -= 1,
             Move::Swap => left.swaps -= 1,
-            Move::Tick if point.state.is_closed() => left.talks = self.budget.talks,
+            Move::Tick if point.state.is_closed() => left.talks = self.talks,
             Move::Add => left.adds -= 1,
             Move::Restart(_) => left.restarts -= 1,
             Move::Stall(_) => left.stalls -= 1,
@@ -204,34 +195,17 @@ impl Model for Bounds {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        fn shown(point: &Point, sight: Sight) -> bool {
-            point.state.run > 0 && point.state.shows(sight)
+        // A property is a plain function, which cannot capture its sight.
+        macro_rules! reachable {
+            ($sight:expr, $($each:ident)*) => { match $sight {$(
+                Sight::$each => Property::sometimes(stringify!($each), |_, it: &Point| {
+                    it.state.run > 0 && it.state.shows(Sight::$each)
+                }),
+            )*}};
         }
-        let reachable = |sight: &Sight| -> Property<Self> {
-            match sight {
-                Sight::Commit => Property::sometimes("a commit", |_, it| shown(it, Sight::Commit)),
-                Sight::Abort => Property::sometimes("an abort", |_, it| shown(it, Sight::Abort)),
-                Sight::CommitBesideAbort => Property::sometimes("both in one run", |_, it| {
-                    shown(it, Sight::CommitBesideAbort)
-                }),
-                Sight::TwoProposals => {
-                    Property::sometimes("two proposals", |_, it| shown(it, Sight::TwoProposals))
-                }
-                Sight::RecoveryFromTheMesh => {
-                    Property::sometimes("a recovery", |_, it| shown(it, Sight::RecoveryFromTheMesh))
-                }
-                Sight::Delivery => {
-                    Property::sometimes("a delivery", |_, it| shown(it, Sight::Delivery))
-                }
-                Sight::CommitOfANewRoster => {
-                    Property::sometimes("a new roster's commit", |_, it| {
-                        shown(it, Sight::CommitOfANewRoster)
-                    })
-                }
-                Sight::InputLostWithADisk => Property::sometimes("a lost input", |_, it| {
-                    shown(it, Sight::InputLostWithADisk)
-                }),
-            }
+        let reachable = |sight: &Sight| {
+            reachable!(sight, Commit Abort CommitBesideAbort TwoProposals
+            RecoveryFromTheMesh InputLostWithADisk Delivery CommitOfANewRoster)
         };
         let promises = Property::always("promises 1 to 3", |_, it: &Point| {
             it.state.history.broken.is_none()

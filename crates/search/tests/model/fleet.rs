@@ -6,6 +6,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use quiet_mesh_core::{PhaseKind, Run, Slot, StationId, Time};
+use quiet_mesh_sim::WriteFault;
 
 use crate::air::Air;
 use crate::history::{ADDRESSEE, History, Sight, X};
@@ -33,8 +34,8 @@ pub enum Move {
     Rollback,
     /// The station's writes stay in flight from now on.
     Stall(StationId),
-    /// They end, and the disk is sound again: whether the write landed, and whether it says so.
-    Unstall(StationId, bool, bool),
+    /// They end, and the disk is sound again.
+    Unstall(StationId, Option<WriteFault>),
 }
 
 #[derive(Clone)]
@@ -65,11 +66,8 @@ impl PartialEq for State {
 
 impl fmt::Debug for State {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "run {}, slot {}: {:?}",
-            self.run, self.slot, self.history
-        )
+        let (run, slot) = (self.run, self.slot);
+        write!(f, "run {run}, slot {slot}: {:?}", self.history)
     }
 }
 
@@ -114,10 +112,6 @@ impl State {
         Some(self.known.fleet.timing().block_at(self.slot)?.kind)
     }
 
-    pub fn epoch(&self) -> u32 {
-        self.host(X).fleet.epoch()
-    }
-
     pub fn is_at_deadline(&self) -> bool {
         self.slot == self.known.fleet.timing().slots_per_run
     }
@@ -135,13 +129,13 @@ impl State {
     }
 
     pub fn shows(&self, sight: Sight) -> bool {
-        let backed = || self.hosts.iter().filter_map(|host| host.backs);
+        let backed = || self.hosts.iter().filter_map(|host| host.told.backs);
         match sight {
             Sight::RecoveryFromTheMesh => self.recovered_from_mesh,
             Sight::TwoProposals => backed().min() != backed().max(),
-            Sight::Delivery => self.host(X).delivered.is_some(),
+            Sight::Delivery => self.host(X).told.delivered.is_some(),
             Sight::CommitOfANewRoster => {
-                self.epoch() > 0 && self.shows(Sight::Commit) && self.run > 1
+                self.host(X).fleet.epoch() > 0 && self.shows(Sight::Commit) && self.run > 1
             }
             _ => self.history.shows(sight),
         }
@@ -163,7 +157,7 @@ impl State {
             Move::Backup => self.backup = Some(self.host(X).backup()),
             Move::Rollback => self.lose_disk(X, self.backup.clone()),
             Move::Stall(id) => self.befall(id, Befall::Stall),
-            Move::Unstall(id, landed, synced) => self.befall(id, Befall::Unstall(landed, synced)),
+            Move::Unstall(id, fault) => self.befall(id, Befall::Unstall(fault)),
         }
         self.ask_everyone();
     }
@@ -225,10 +219,8 @@ impl State {
         let (is_mutual, mut seen) = (speakers == listeners, HashSet::new());
         while seen.insert(hash_of(&*self)) {
             for a in self.ids(speakers) {
-                for b in self
-                    .ids(listeners)
-                    .filter(|&b| a < b || a > b && !is_mutual)
-                {
+                let others = self.ids(listeners);
+                for b in others.filter(|&b| a < b || a > b && !is_mutual) {
                     let after = self.known.talk(self.host(a), self.host(b), is_mutual);
                     for (id, after) in [a, b].into_iter().zip(after) {
                         self.replace(id, after);
@@ -241,16 +233,20 @@ impl State {
     fn ask_everyone(&mut self) {
         let is_at_deadline = self.is_at_deadline();
         for (id, host) in (0..).zip(&self.hosts) {
-            if host.outcome.is_some() && !is_at_deadline {
+            if host.told.outcome.is_some() && !is_at_deadline {
                 self.history.breach("an outcome came early");
             }
-            self.history.tell(id, host.outcome.as_ref(), host.kept_disk);
+            self.history
+                .tell(id, host.told.outcome.as_ref(), host.kept_disk);
             host.saved.into_iter().for_each(|it| self.history.saved(it));
-            host.motion.into_iter().for_each(|it| self.history.held(it));
+            host.told
+                .motion
+                .into_iter()
+                .for_each(|it| self.history.held(it));
         }
-        (self.host(X).delivered).inspect(|&run| self.history.delivered(run));
+        (self.host(X).told.delivered).inspect(|&run| self.history.delivered(run));
         // This is what X would enter next, so a wrong tally shows a run sooner than in a result.
-        if let Some(tally) = self.host(X).tally {
+        if let Some(tally) = self.host(X).told.tally {
             self.history.check_tally(Run::MAX, tally);
         }
     }

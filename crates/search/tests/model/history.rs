@@ -132,13 +132,8 @@ impl History {
         }
         if let Some((excluded, result)) = &now {
             let sum = result["sum"].as_u64().unwrap();
-            if self
-                .told
-                .iter()
-                .flatten()
-                .flatten()
-                .any(|it| Some(it) != now.as_ref())
-            {
+            let mut others = self.told.iter().flatten().flatten();
+            if others.any(|it| Some(it) != now.as_ref()) {
                 self.breach("two stations committed different results");
             }
             match excluded.contains(&X) {
@@ -174,12 +169,7 @@ impl History {
 
     /// Whether the history shows `sight`, as far as answers on runs can.
     pub fn shows(&self, sight: Sight) -> bool {
-        let told = |committed| {
-            self.told
-                .iter()
-                .flatten()
-                .any(|it| it.is_some() == committed)
-        };
+        let told = |committed| (self.told.iter().flatten()).any(|it| it.is_some() == committed);
         match sight {
             Sight::Commit => told(true),
             Sight::Abort => told(false),

@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use dashmap::DashMap;
 use quiet_mesh_core::{
-    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, OldRoster, Order, OrderFate, OrderId,
-    Outcome, Record, Role, Run, Slot, StationId, Store, Time, Write, insecure_secret,
+    Event, Fleet, Input, Keys, MemoryStore, Order, OrderFate, OrderId, Outcome, Record, Run, Slot,
+    StationId, Time, insecure_secret,
 };
-use quiet_mesh_search::refit;
+use quiet_mesh_search::next_epoch;
+use quiet_mesh_sim::{Disk, WriteFault};
 
 use crate::air::{Air, slots};
 
@@ -26,30 +27,34 @@ const QUIET_TURNS: usize = 2;
 
 #[derive(Clone)]
 pub struct Host {
-    pub id: StationId,
+    /// Its disk ends no write by itself.
+    station: quiet_mesh_sim::Host,
     pub fleet: Arc<Fleet>,
-    node: Node,
     /// Tells a copy from its original.
     salt: u64,
-    store: MemoryStore,
     time: Time,
-    writing: Option<Write>,
     pub stalled: bool,
     /// Whether the store has every write of the latest run.
     pub kept_disk: bool,
-    /// What it tells of the latest run.
+    /// A hash of the motion that it has sent to its disk in this run.
+    pub saved: Option<u64>,
+    pub told: Told,
+    pub hash: u64,
+}
+
+/// What a host says as it stands.
+#[derive(Clone, Default)]
+pub struct Told {
+    /// Of the latest run.
     pub outcome: Option<Outcome>,
     /// What it would enter next, unless it is recovering.
     pub tally: Option<u64>,
     /// The size of its table, once it has endorsed a motion.
     pub backs: Option<usize>,
-    /// A hash of the motion that it has sent to its disk in this run.
-    pub saved: Option<u64>,
     /// Names the motion that it holds.
     pub motion: Option<u64>,
     /// The run in which it says that its order was delivered.
     pub delivered: Option<Run>,
-    pub hash: u64,
 }
 
 /// A copy of a store.
@@ -74,8 +79,7 @@ pub enum Befall {
     /// With its own store, or with this one.
     Restart(Option<Backup>),
     Stall,
-    /// Whether the write landed, and whether it says so.
-    Unstall(bool, bool),
+    Unstall(Option<WriteFault>),
 }
 
 /// A host after a step, and what it told its client on the way.
@@ -113,26 +117,20 @@ impl Hosts {
     }
 
     pub fn boot(&self, id: StationId, salt: u64) -> Arc<Host> {
-        let (keys, store) = (Keys::new(&insecure_secret(0), 0), MemoryStore::default());
-        let boot = Boot::First { salt };
+        let keys = (Keys::new(&insecure_secret(0), 0), salt);
+        let station = quiet_mesh_sim::Host::new(&self.fleet, id, keys, MemoryStore::default());
         let mut host = Host {
-            id,
+            station: station.unwrap(),
             fleet: self.fleet.clone(),
             salt,
-            node: Node::boot(self.fleet.clone(), id, keys, boot, &store).unwrap(),
-            store,
             time: Time::BeforeFirstRun,
-            writing: None,
             stalled: false,
             kept_disk: true,
-            outcome: None,
-            tally: None,
-            backs: None,
             saved: None,
-            motion: None,
-            delivered: None,
+            told: Told::default(),
             hash: 0,
         };
+        host.station.disk = Disk::new(u32::MAX, None);
         host.advance();
         self.finish(host).host
     }
@@ -157,12 +155,12 @@ impl Hosts {
         let (mut speaker, mut listener) = (speaker.clone(), listener.clone());
         let (mut quiet_turns, mut seen) = (0, HashSet::new());
         while quiet_turns < QUIET_TURNS {
-            seen.insert(hash_of((&speaker.node, &listener.node)));
-            listener.hear(&speaker, quiet_turns, &self.fleet);
+            seen.insert(hash_of((&speaker.station.node, &listener.station.node)));
+            listener.hear(&speaker, quiet_turns);
             if is_mutual {
-                speaker.hear(&listener, quiet_turns, &self.fleet);
+                speaker.hear(&listener, quiet_turns);
             }
-            let is_quiet = seen.contains(&hash_of((&speaker.node, &listener.node)));
+            let is_quiet = seen.contains(&hash_of((&speaker.station.node, &listener.station.node)));
             quiet_turns = if is_quiet { quiet_turns + 1 } else { 0 };
         }
         let after = [speaker, listener].map(|host| self.finish(host));
@@ -180,10 +178,10 @@ impl Hosts {
         let mut frame = vec![0; block.frame_len];
         for slot in slots(timing, self.fleet.fence().unwrap().shape().period, &block) {
             for speaker in 0..hosts.len() {
-                hosts[speaker].node.frame(slot, &mut frame);
+                hosts[speaker].station.node.frame(slot, &mut frame);
                 for (listener, host) in hosts.iter_mut().enumerate() {
                     if air.carries(speaker, listener) {
-                        host.node.hear(slot, &frame);
+                        host.station.node.hear(slot, &frame);
                     }
                 }
             }
@@ -196,7 +194,7 @@ impl Hosts {
     fn finish(&self, mut host: Host) -> After {
         let (mut acks, mut recovered_from_mesh) = (Vec::new(), false);
         host.write();
-        while let Some(event) = host.node.poll_event() {
+        for event in host.station.events.drain(..) {
             match event {
                 Event::Answer { ticket, answer } => {
                     let ack = answer.expect("the disk is sound when an input is offered");
@@ -208,22 +206,19 @@ impl Hosts {
                 _ => {}
             }
         }
-        let status = host.node.status();
-        host.tally = (!status.recovering).then(|| status.input[0]);
-        host.backs = status.voted.then_some(status.entries);
-        host.motion = host.node.motion_digest();
-        host.delivered = match host.node.order_fate(OrderId::of_key(ORDER)) {
-            Some(OrderFate::Delivered { run, .. }) => Some(run),
-            _ => None,
+        let (node, status) = (&host.station.node, host.station.node.status());
+        host.told = Told {
+            outcome: host.station.outcome(host.run()).unwrap(),
+            tally: (!status.recovering).then(|| status.input[0]),
+            backs: status.voted.then_some(status.entries),
+            motion: node.motion_digest(),
+            delivered: match node.order_fate(OrderId::of_key(ORDER)) {
+                Some(OrderFate::Delivered { run, .. }) => Some(run),
+                _ => None,
+            },
         };
-        host.outcome = host.node.outcome(host.run(), &host.store).unwrap();
-        host.hash = hash_of((
-            &host.node,
-            (host.stalled, host.salt, host.fleet.epoch()),
-            host.kept_disk,
-            host.saved,
-            host.store_hash(),
-        ));
+        let disk = (host.stalled, host.kept_disk, host.saved, host.store_hash());
+        host.hash = hash_of((node, host.salt, host.fleet.epoch(), disk));
         let known = self.known.entry(host.hash);
         After {
             host: known.or_insert_with(|| Arc::new(host)).clone(),
@@ -235,7 +230,7 @@ impl Hosts {
 
 impl Host {
     pub fn backup(&self) -> Backup {
-        Backup(Arc::new(self.store.clone()), self.store_hash())
+        Backup(Arc::new(self.station.store.clone()), self.store_hash())
     }
 
     fn run(&self) -> Run {
@@ -246,7 +241,7 @@ impl Host {
     fn store_hash(&self) -> u64 {
         let outcome = Record::Outcome(self.run());
         let records = [Record::Ledger, Record::Book, Record::Outbox, outcome];
-        hash_of(records.map(|record| self.store.0.get(&record)))
+        hash_of(records.map(|record| self.station.store.0.get(&record)))
     }
 
     fn block(&self) -> Option<quiet_mesh_core::Block> {
@@ -256,16 +251,9 @@ impl Host {
         }
     }
 
-    fn reboot(&mut self) -> Node {
-        let (keys, boot) = (
-            self.node.keys().clone(),
-            Boot::Restart {
-                salt: self.salt + 1,
-            },
-        );
-        let node = Node::boot(self.fleet.clone(), self.id, keys, boot, &self.store).unwrap();
-        (self.stalled, self.writing) = (false, None);
-        std::mem::replace(&mut self.node, node)
+    fn reboot(&mut self) -> quiet_mesh_core::Node {
+        self.stalled = false;
+        self.station.restart(&self.fleet, self.salt + 1).unwrap()
     }
 
     fn undergo(&mut self, what: Befall) {
@@ -275,12 +263,10 @@ impl Host {
                     self.tick();
                 }
             }
-            Befall::Add(amount) => {
-                (self.node).submit(amount.into(), &Input::add(amount), &self.store);
-            }
+            Befall::Add(amount) => _ = self.station.submit(amount.into(), &Input::add(amount)),
             Befall::Restart(older) => {
                 if let Some(Backup(older, _)) = older {
-                    (self.store, self.kept_disk) = ((*older).clone(), false);
+                    (self.station.store, self.kept_disk) = ((*older).clone(), false);
                 }
                 self.reboot();
                 self.advance();
@@ -292,33 +278,23 @@ impl Host {
                     text: ORDER.to_owned(),
                     last_run: None,
                 };
-                self.node.order(order).unwrap();
+                self.station.node.order(order).unwrap();
             }
             Befall::Swap(old, new) => {
-                let (fleet, mut roles) = (self.fleet.clone(), self.fleet.roles().to_vec());
+                let mut roles = self.fleet.roles().to_vec();
                 roles.swap(old.into(), new.into());
-                let stays = |&id: &StationId| fleet.is_rover(id) && id != old;
-                let roster = OldRoster {
-                    epoch: 0,
-                    quorum: fleet.quorum(),
-                    voters: (0..roles.len() as StationId).filter(stays).collect(),
-                };
-                assert_eq!(roles[usize::from(old)], Role::Retired);
-                let next = refit(&fleet, 1, roles, fleet.class().order_bytes > 0);
-                self.fleet = next.unwrap().following(vec![roster], 0);
+                self.fleet = next_epoch(&[&self.fleet], roles).unwrap();
+                assert!(!self.fleet.is_rover(old));
                 let previous = self.reboot();
-                if self.id != new {
-                    self.node.succeed(&previous);
+                if self.station.id != new {
+                    self.station.node.succeed(&previous);
                 }
                 self.advance();
             }
             Befall::Stall => self.stalled = true,
-            Befall::Unstall(landed, synced) => {
+            Befall::Unstall(fault) => {
                 self.stalled = false;
-                if let Some(write) = self.writing.take() {
-                    self.store.0.extend(write.into_iter().filter(|_| landed));
-                    self.node.written(synced);
-                }
+                self.station.end_write(fault);
             }
         }
     }
@@ -335,37 +311,36 @@ impl Host {
     }
 
     fn advance(&mut self) {
-        assert!(self.node.advance(self.time));
+        assert!(self.station.advance(self.time));
         self.write();
     }
 
     fn write(&mut self) {
-        while self.writing.is_none()
-            && let Some(write) = self.node.poll_write()
+        while self.station.call(|_, _| ()).is_some()
+            && let Some((write, waited)) = &mut self.station.writing
         {
             // Any later book has been settled, and goes with an outcome.
-            if !write.iter().any(|it| matches!(it.0, Record::Outcome(_))) {
+            let is_new = std::mem::replace(waited, 1) == 0;
+            if is_new && !write.iter().any(|it| matches!(it.0, Record::Outcome(_))) {
                 let motion = write.iter().find(|it| it.0 == Record::Book);
                 self.saved = motion.map(hash_of).or(self.saved);
             }
             if self.stalled {
-                self.writing = Some(write);
-            } else {
-                self.store.put(&write).unwrap();
-                self.node.written(true);
+                break;
             }
+            self.station.end_write(None);
         }
     }
 
-    fn hear(&mut self, speaker: &Host, turn: usize, fleet: &Fleet) {
+    fn hear(&mut self, speaker: &Host, turn: usize) {
         let Time::At { slot, .. } = self.time else {
             return;
         };
-        let mut frame = vec![0; fleet.timing().frame_len];
+        let mut frame = vec![0; self.fleet.timing().frame_len];
         let slots = (slot + turn as Slot * FRAMES_PER_TURN..).take(FRAMES_PER_TURN as usize);
         for slot in slots {
-            speaker.node.frame(slot, &mut frame);
-            self.node.hear(slot, &frame);
+            speaker.station.node.frame(slot, &mut frame);
+            self.station.node.hear(slot, &frame);
         }
         // A new block would come now, and with it any vote that has fallen due.
         self.advance();

@@ -26,7 +26,7 @@ pub fn play(options: &Options, scenario: Scenario, seed: u64) -> Result<Sample> 
     let experiment = Experiment::new(scenario, Arc::new(Census), seed)?;
     let mut watch = Watch::new(stations, options.trace);
     let mut fleet = Simulated::new(&experiment, &mut watch, TapOptions::default(), "".into());
-    let history = History::create(folder.path(), stations)?;
+    let history = History::create(folder.path())?;
     let mut player = Player::new(&experiment, &mut fleet, history, &());
     player.chaos = options.chaos.map(|share| Chaos::new(share, None, seed));
     player.play(&AtomicBool::new(false))?;

@@ -84,6 +84,7 @@ pub enum InputReply {
 }
 
 /// A station's answer about a run.
+#[derive(Debug)]
 pub enum RunAnswer {
     Outcome(Outcome),
     Pending,
@@ -95,6 +96,14 @@ pub enum RunAnswer {
 }
 
 impl RunAnswer {
+    /// The answer about a run that is over.
+    pub fn of(outcome: Option<Outcome>, learned: Option<Decision>) -> Self {
+        match learned {
+            Some(decision) => RunAnswer::Learned(outcome, decision),
+            None => outcome.map_or(RunAnswer::NoRecord, RunAnswer::Outcome),
+        }
+    }
+
     /// The station's own outcome.
     pub fn outcome(&self) -> Option<&Outcome> {
         match self {

@@ -2,6 +2,7 @@
 
 use crate::Power;
 use anyhow::Result;
+use quiet_mesh_check::RecordedFault;
 use quiet_mesh_core::{Role, StationId};
 use quiet_mesh_scenario::FaultKind;
 
@@ -53,7 +54,8 @@ impl<S: Backend> Player<'_, S> {
 
     pub(super) fn strike(&mut self, index: usize) -> Result<()> {
         let fault = self.script.faults[index].clone();
-        self.history.fault(fault.kind, &fault.stations, false)?;
+        self.history
+            .fault(recorded(fault.kind), &fault.stations, false);
         if fault.kind == FaultKind::Cut {
             self.cuts.push(index);
             self.note_moment();
@@ -80,7 +82,8 @@ impl<S: Backend> Player<'_, S> {
     pub(super) fn heal(&mut self, index: usize) -> Result<()> {
         let fault = self.script.faults[index].clone();
         // Before the restart, so that no acknowledgement from the new disk is recorded ahead of it.
-        self.history.fault(fault.kind, &fault.stations, true)?;
+        self.history
+            .fault(recorded(fault.kind), &fault.stations, true);
         if fault.kind == FaultKind::Cut {
             self.cuts.retain(|&cut| cut != index);
             return self.apply_cuts();
@@ -94,7 +97,7 @@ impl<S: Backend> Player<'_, S> {
             let outlasts_a_death = fault.kind == FaultKind::Pause
                 && (condition.power, condition.due()) == (Power::Down, Power::Up);
             if outlasts_a_death {
-                self.history.fault(FaultKind::Crash, &[station], true)?;
+                self.history.fault(RecordedFault::Crash, &[station], true);
             }
             self.switch(station)?;
         }
@@ -106,7 +109,7 @@ impl<S: Backend> Player<'_, S> {
     pub(super) fn mourn(&mut self, station: StationId, how: &str) -> Result<()> {
         self.observer.warn(&format!("station {station} {how}"));
         self.conditions[usize::from(station)].deaths += 1;
-        self.history.fault(FaultKind::Crash, &[station], false)?;
+        self.history.fault(RecordedFault::Crash, &[station], false);
         self.switch(station)?;
         self.note_moment();
         Ok(())
@@ -135,5 +138,15 @@ impl<S: Backend> Player<'_, S> {
             (Power::Down, _) => self.backend.restart(station),
             _ => self.backend.set_paused(station, due == Power::Paused),
         }
+    }
+}
+
+fn recorded(kind: FaultKind) -> RecordedFault {
+    match kind {
+        FaultKind::Crash => RecordedFault::Crash,
+        FaultKind::Pause => RecordedFault::Pause,
+        FaultKind::Wipe => RecordedFault::Wipe,
+        FaultKind::Rollback => RecordedFault::Rollback,
+        FaultKind::Cut => RecordedFault::Cut,
     }
 }

@@ -1,17 +1,19 @@
-//! The record that `check` judges, written by every client of one play.
+//! What every client of one play is told, on its way to the judge of `check`.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
-use quiet_mesh_check::{self as check, ClockReading, HistoryWriter, Line, RecordedEvent, Summary};
-use quiet_mesh_core::{Ack, Change, Fate, Input, Outcome, Run, StationId, Time};
-use quiet_mesh_scenario::FaultKind;
+use quiet_mesh_check::{
+    AckLine, ClockReading, HistoryWriter, Judge, Line, OfferedChange, OutcomeLine, RecordedEvent,
+    RecordedFault, Summary, ToldFate, ToldStatus,
+};
+use quiet_mesh_core::{Change, Decision, Fate, Input, Outcome, Run, StationId, Time};
 
-use super::backend::RunAnswer;
+use super::backend::{InputReply, RunAnswer};
 
-const TALLY: &str = "tally";
 const WRITING: &str = "writing the history";
 
 /// An input that has been recorded as sent. Its key stays the same however often it is sent.
@@ -21,153 +23,171 @@ pub struct Offer {
     pub input: Input,
 }
 
-/// An acknowledged offer.
-#[derive(Clone, Copy)]
-pub struct Acknowledged {
-    pub offer: u64,
-    pub first_run: Run,
-}
-
-pub fn key(offer: u64) -> String {
+pub(super) fn key(offer: u64) -> String {
     format!("stand-in-{offer}")
 }
 
-/// A handle on the record.
-#[derive(Clone)]
+/// A handle on the record. The default one keeps nothing.
+#[derive(Clone, Default)]
 pub struct History(Arc<Mutex<State>>);
 
+#[derive(Default)]
 struct State {
-    recorder: Option<HistoryWriter>,
+    files: Option<HistoryWriter>,
+    /// The first write that failed, until the next flush reports it.
+    failure: Option<io::Error>,
+    judge: Option<Judge>,
     /// The latest reading of the clock.
-    now: Time,
+    now: Option<Time>,
     offers: u64,
-    receipts: Vec<Vec<Acknowledged>>,
+    /// Each station's acknowledged offers with their first runs, oldest first.
+    receipts: BTreeMap<StationId, Vec<(u64, Run)>>,
 }
 
 impl History {
-    pub fn create(folder: &Path, stations: usize) -> Result<Self> {
-        let recorder = HistoryWriter::create(folder)
+    /// A record in `folder`.
+    pub fn create(folder: &Path) -> Result<Self> {
+        let files = HistoryWriter::create(folder)
             .with_context(|| format!("starting the history in {}", folder.display()))?;
-        let history = History::discarding(stations);
-        history.lock().recorder = Some(recorder);
+        let history = History::default();
+        history.lock().files = Some(files);
         Ok(history)
     }
 
-    /// A log that writes nothing.
-    pub fn discarding(stations: usize) -> Self {
-        History(Arc::new(Mutex::new(State {
-            recorder: None,
-            now: Time::BeforeFirstRun,
-            offers: 0,
-            receipts: vec![Vec::new(); stations],
-        })))
+    /// A record that goes straight to `judge`.
+    pub fn judged_by(judge: Judge) -> Self {
+        let history = History::default();
+        history.lock().judge = Some(judge);
+        history
+    }
+
+    pub fn take_judge(&self) -> Option<Judge> {
+        self.lock().judge.take()
     }
 
     pub fn set_time(&self, time: Time) {
         let mut state = self.lock();
-        state.now = state.now.max(time);
+        state.now = state.now.max(Some(time));
     }
 
-    pub fn event(&self, event: RecordedEvent) -> Result<()> {
-        self.lock().event(event)
+    pub fn clock(&self) -> ClockReading {
+        reading(self.lock().now)
+    }
+
+    pub fn event(&self, event: RecordedEvent) {
+        self.lock().event(None, event);
     }
 
     /// Records an input as about to be sent, and gives it its key.
-    pub fn offer(&self, station: StationId, field: &str, change: Change) -> Result<Offer> {
+    pub fn offer(&self, station: StationId, field: &str, change: Change) -> Offer {
         let mut state = self.lock();
         let id = state.offers;
         state.offers += 1;
-        state.event(RecordedEvent::Offer {
+        let event = RecordedEvent::Offer {
             offer: id,
             station,
             field: field.to_owned(),
-            change: offered(change),
-        })?;
+            change: match change {
+                Change::Add(amount) => OfferedChange::Add(amount.into()),
+                Change::Set(value) => OfferedChange::Set(value.into()),
+                Change::Subtract(amount) => OfferedChange::Subtract(amount.into()),
+                Change::Clear => OfferedChange::Clear,
+            },
+        };
+        state.event(None, event);
         let input = Input::new(field, change).key(key(id));
-        Ok(Offer { id, station, input })
+        Offer { id, station, input }
     }
 
-    pub fn acknowledged(&self, offer: &Offer, Ack { first_run, .. }: Ack) -> Result<()> {
-        let mut state = self.lock();
-        let (station, change, offer, field) = (
-            offer.station,
-            offer.input.change,
-            offer.id,
-            offer.input.field.as_str(),
-        );
-        state.receipts[usize::from(station)].push(Acknowledged { offer, first_run });
-        match (field, change) {
-            (TALLY, Change::Add(add)) => state.line(Line::Ack(check::AckLine {
-                station,
+    /// Records the answer to an offer. Returns whether it was the last.
+    pub fn replied(&self, offer: &Offer, reply: &InputReply) -> bool {
+        match reply {
+            InputReply::Taken(ack) => self.acknowledged(offer, ack.first_run),
+            InputReply::Refused(_) => self.event(RecordedEvent::Refused { offer: offer.id }),
+            InputReply::Later => return false,
+        }
+        true
+    }
+
+    pub fn acknowledged(&self, Offer { id, station, input }: &Offer, first_run: Run) {
+        let (mut state, offer) = (self.lock(), *id);
+        let receipts = state.receipts.entry(*station).or_default();
+        receipts.push((offer, first_run));
+        match (input.field.as_str(), input.change) {
+            ("tally", Change::Add(add)) => state.line(Line::Ack(AckLine {
+                station: *station,
                 add: add.into(),
                 first_run,
                 offer: Some(offer),
             })),
-            _ => state.event(RecordedEvent::Taken { offer, first_run }),
+            _ => state.event(None, RecordedEvent::Taken { offer, first_run }),
         }
     }
 
-    /// A station's acknowledged offers, oldest first.
-    pub fn receipts(&self, station: StationId) -> Vec<Acknowledged> {
-        self.lock().receipts[usize::from(station)].clone()
-    }
-
-    /// How many offers have been acknowledged.
-    pub fn acks(&self) -> usize {
-        self.lock().receipts.iter().map(Vec::len).sum()
+    pub(super) fn receipts(&self) -> BTreeMap<StationId, Vec<(u64, Run)>> {
+        self.lock().receipts.clone()
     }
 
     /// Records an answer about `run`. `asked` is the clock before the question.
-    pub fn told(&self, station: StationId, run: Run, asked: Time, told: &RunAnswer) -> Result<()> {
+    pub fn told(&self, station: StationId, run: Run, asked: Time, told: &RunAnswer) {
         let mut state = self.lock();
         match (told, told.outcome()) {
             (RunAnswer::Silent(_), _) => {}
             (RunAnswer::Pending, _) => {
-                state.event_at(asked, RecordedEvent::Pending { station, run })?
+                state.event(Some(asked), RecordedEvent::Pending { station, run })
             }
-            (_, Some(outcome)) => state.line(outcome_line(station, outcome))?,
-            (_, None) => state.event(RecordedEvent::NoRecord { station, run })?,
+            (_, None) => state.event(None, RecordedEvent::NoRecord { station, run }),
+            (_, Some(outcome)) => {
+                state.line(outcome_line(station, outcome));
+                state.seen(station, run);
+            }
         }
+        drop(state);
         if let RunAnswer::Learned(_, decision) = told {
-            state.event(RecordedEvent::Learned {
-                station,
-                run,
-                excluded: decision.excluded.clone(),
-                result: decision.result.clone(),
-            })?;
+            self.learned(station, run, decision.clone());
         }
-        Ok(())
     }
 
-    pub fn fate(&self, offer: u64, fate: &Fate) -> Result<()> {
-        let fate = told_fate(fate);
-        self.event(RecordedEvent::Fate { offer, fate })
+    pub fn learned(&self, station: StationId, run: Run, Decision { excluded, result }: Decision) {
+        self.event(RecordedEvent::Learned {
+            station,
+            run,
+            excluded,
+            result,
+        });
+        self.lock().seen(station, run);
     }
 
-    pub fn fault(&self, kind: FaultKind, stations: &[StationId], healed: bool) -> Result<()> {
-        let kind = match kind {
-            FaultKind::Crash => check::RecordedFault::Crash,
-            FaultKind::Pause => check::RecordedFault::Pause,
-            FaultKind::Wipe => check::RecordedFault::Wipe,
-            FaultKind::Rollback => check::RecordedFault::Rollback,
-            FaultKind::Cut => check::RecordedFault::Cut,
+    pub fn fate(&self, offer: u64, fate: &Fate) {
+        let fate = match fate {
+            Fate::Waiting { .. } => ToldFate::Waiting,
+            Fate::Counted { .. } => ToldFate::Counted,
+            Fate::Lost { .. } => ToldFate::Lost,
+            Fate::Unknown { .. } => ToldFate::Unknown,
         };
+        self.event(RecordedEvent::Fate { offer, fate });
+    }
+
+    pub fn fault(&self, kind: RecordedFault, stations: &[StationId], healed: bool) {
         let stations = stations.to_vec();
         self.event(match healed {
             true => RecordedEvent::Healed { kind, stations },
             false => RecordedEvent::Fault { kind, stations },
-        })
+        });
     }
 
+    /// An error if anything so far could not be written.
     pub fn flush(&self) -> Result<()> {
-        self.lock().write(HistoryWriter::flush)
+        let mut state = self.lock();
+        state.write(HistoryWriter::flush);
+        state.failure.take().map_or(Ok(()), Err).context(WRITING)
     }
 
     /// Ends the record.
     pub fn finish(&self, summary: &mut Summary) -> Result<()> {
-        let recorder = self.lock().recorder.take();
-        let finished = recorder.map_or(Ok(()), |recorder| recorder.finish(summary));
-        finished.context(WRITING)
+        self.flush()?;
+        let files = self.lock().files.take();
+        (files.map_or(Ok(()), |files| files.finish(summary))).context(WRITING)
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -176,57 +196,48 @@ impl History {
 }
 
 impl State {
-    fn write(&mut self, write: impl FnOnce(&mut HistoryWriter) -> io::Result<()>) -> Result<()> {
-        self.recorder
-            .as_mut()
-            .map_or(Ok(()), write)
-            .context(WRITING)
+    fn write(&mut self, write: impl FnOnce(&mut HistoryWriter) -> io::Result<()>) {
+        if let Some(Err(error)) = self.files.as_mut().map(write) {
+            self.failure.get_or_insert(error);
+        }
     }
 
-    fn line(&mut self, line: Line) -> Result<()> {
-        self.write(|recorder| recorder.line(&line))
+    fn line(&mut self, line: Line) {
+        match &mut self.judge {
+            Some(judge) => judge.line(line),
+            None => self.write(|files| files.line(&line)),
+        }
     }
 
-    fn event(&mut self, event: RecordedEvent) -> Result<()> {
-        self.event_at(self.now, event)
+    fn event(&mut self, earlier: Option<Time>, event: RecordedEvent) {
+        let at = reading(earlier.or(self.now));
+        match &mut self.judge {
+            Some(judge) => judge.event(at, event),
+            None => self.write(|files| files.event(at, event)),
+        }
     }
 
-    fn event_at(&mut self, time: Time, event: RecordedEvent) -> Result<()> {
-        let at = match time {
-            Time::BeforeFirstRun => ClockReading::BEFORE_FIRST_RUN,
-            Time::At { run, slot } => ClockReading::at(run, slot),
-        };
-        self.write(|recorder| recorder.event(at, event))
-    }
-}
-
-pub fn offered(change: Change) -> check::OfferedChange {
-    match change {
-        Change::Add(amount) => check::OfferedChange::Add(amount.into()),
-        Change::Set(value) => check::OfferedChange::Set(value.into()),
-        Change::Subtract(amount) => check::OfferedChange::Subtract(amount.into()),
-        Change::Clear => check::OfferedChange::Clear,
+    /// Once a later run has begun, an outcome cannot be early.
+    fn seen(&mut self, station: StationId, run: Run) {
+        if self.now.and_then(Time::run) <= Some(run) {
+            self.event(None, RecordedEvent::Seen { station, run });
+        }
     }
 }
 
-pub fn told_fate(fate: &Fate) -> check::ToldFate {
-    match fate {
-        Fate::Waiting { .. } => check::ToldFate::Waiting,
-        Fate::Counted { .. } => check::ToldFate::Counted,
-        Fate::Lost { .. } => check::ToldFate::Lost,
-        Fate::Unknown { .. } => check::ToldFate::Unknown,
+fn reading(time: Option<Time>) -> ClockReading {
+    match time {
+        Some(Time::At { run, slot }) => ClockReading::at(run, slot),
+        _ => ClockReading::BEFORE_FIRST_RUN,
     }
 }
 
-pub fn outcome_line(station: StationId, outcome: &Outcome) -> Line {
+fn outcome_line(station: StationId, outcome: &Outcome) -> Line {
     let decision = outcome.decision.as_ref();
-    Line::Outcome(check::OutcomeLine {
+    Line::Outcome(OutcomeLine {
         station,
         run: outcome.run,
-        status: match decision {
-            Some(_) => check::ToldStatus::Committed,
-            None => check::ToldStatus::Aborted,
-        },
+        status: decision.map_or(ToldStatus::Aborted, |_| ToldStatus::Committed),
         end_slot: outcome.end_slot,
         excluded: decision.map(|decision| decision.excluded.clone()),
         result: decision.map(|decision| decision.result.clone()),

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
-use quiet_mesh_check::RecordedEvent;
 use quiet_mesh_core::Change;
 use quiet_mesh_scenario::ScriptedInput;
 
@@ -39,7 +38,7 @@ impl<S: Backend> Player<'_, S> {
                 if let Some(offer) = queue.sent.take() {
                     offers.push(offer);
                 } else if let Some((field, change)) = queue.unsent.pop_front() {
-                    offers.push(self.history.offer(station, &field, change)?);
+                    offers.push(self.history.offer(station, &field, change));
                 }
             }
             if offers.is_empty() {
@@ -49,20 +48,13 @@ impl<S: Backend> Player<'_, S> {
             let replies = self.backend.submit(&inputs)?;
             for (offer, reply) in offers.into_iter().zip(replies) {
                 let station = offer.station;
-                match reply {
-                    InputReply::Taken(ack) => self.history.acknowledged(&offer, ack)?,
-                    InputReply::Refused(reason) => {
-                        self.history
-                            .event(RecordedEvent::Refused { offer: offer.id })?;
-                        self.observer
-                            .warn(&format!("station {station} refused an input: {reason}"));
-                    }
-                    InputReply::Later => {
-                        self.queues[usize::from(station)].sent = Some(offer);
-                        continue;
-                    }
+                if let InputReply::Refused(reason) = &reply {
+                    (self.observer).warn(&format!("station {station} refused an input: {reason}"));
                 }
-                stations.push(station);
+                match self.history.replied(&offer, &reply) {
+                    true => stations.push(station),
+                    false => self.queues[usize::from(station)].sent = Some(offer),
+                }
             }
         }
     }

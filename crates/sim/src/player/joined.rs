@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
 use petgraph::unionfind::UnionFind;
 use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
 use quiet_mesh_core::{FenceMap, Role, Run, ScheduleKind, Site, StationId};
@@ -33,14 +32,13 @@ impl<S: Backend> Player<'_, S> {
     }
 
     /// Records who was owed a commit, and who else would be if long links could be relied on.
-    pub(super) fn record_joined(&self, run: Run) -> Result<()> {
+    pub(super) fn record_joined(&self, run: Run) {
         let Setup { fleet, site, .. } = &self.experiment.setup;
         if let Some(map) = fleet.fence() {
             let (stations, up) = self.served(run, map);
             let mut down = Vec::from_iter(map.fence().relays.iter().map(|it| it.id));
             down.retain(|&id| self.moments.iter().all(|it| !self.is_up_at(it, id)));
-            self.history
-                .event(RecordedEvent::Relays { run, up, down })?;
+            self.history.event(RecordedEvent::Relays { run, up, down });
             return self.history.event(RecordedEvent::Joined { run, stations });
         }
         let site = site
@@ -54,7 +52,7 @@ impl<S: Backend> Player<'_, S> {
         if by_any_link != stations {
             let stations = by_any_link;
             self.history
-                .event(RecordedEvent::JoinedByLongLinks { run, stations })?;
+                .event(RecordedEvent::JoinedByLongLinks { run, stations });
         }
         self.history.event(RecordedEvent::Joined { run, stations })
     }

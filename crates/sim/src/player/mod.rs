@@ -32,7 +32,7 @@ pub use board::{Scoreboard, Scores};
 pub use chaos::Chaos;
 pub use experiment::{Experiment, setup};
 use faults::Condition;
-pub use history::{History, Offer, offered, outcome_line, told_fate};
+pub use history::{History, Offer};
 use inputs::Queue;
 use joined::Moment;
 pub use observer::Observer;
@@ -126,13 +126,8 @@ impl<'a, S: Backend> Player<'a, S> {
         self.ask_again()?;
         let totals = self.backend.finish()?;
         let unsent = self.queues.iter().map(Queue::len).sum();
-        let mut report = PlayReport::new(
-            self.experiment,
-            self.runs,
-            totals,
-            self.history.acks(),
-            unsent,
-        );
+        let acks = self.history.receipts().values().map(Vec::len).sum();
+        let mut report = PlayReport::new(self.experiment, self.runs, totals, acks, unsent);
         self.history.finish(&mut report.summary)?;
         Ok(report)
     }
@@ -143,7 +138,7 @@ impl<'a, S: Backend> Player<'a, S> {
             match cue {
                 Cue::Prepare(run) if run == self.experiment.scenario.runs => return Ok(false),
                 Cue::Prepare(run) => self.prepare(run)?,
-                Cue::AskEarly(run) => self.ask_early(run)?,
+                Cue::AskEarly(run) => _ = self.ask(run)?,
                 Cue::Collect(run) => self.collect(run)?,
                 Cue::RestartChannel => self.restart_channel()?,
                 Cue::BackUp(fault) => self.back_up(fault)?,

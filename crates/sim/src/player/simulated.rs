@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::{History, Player};
 use crate::air::{RadioUse, Reception, Tap, TapOptions};
-use crate::{Block, Probe, Setup, Sim};
-use anyhow::{Result, ensure};
+use crate::{Block, Host, Probe, Setup, Sim};
+use anyhow::Result;
 use quiet_mesh_core::{Event, Fate, Input, MemoryStore, Place, Run, StationId, Time};
 use quiet_mesh_scenario::Scenario;
 use serde_json::{Map, Value};
@@ -24,7 +24,7 @@ pub fn rehearse(scenario: Scenario, setup: Setup, probe: &mut dyn Probe) -> Resu
         setup,
         outside_class: Vec::new(),
     };
-    let history = History::discarding(experiment.timing().stations);
+    let history = History::default();
     let mut backend = Simulated::new(&experiment, probe, TapOptions::default(), PathBuf::new());
     Player::new(&experiment, &mut backend, history, &()).play(&AtomicBool::new(false))?;
     Ok(backend.sim)
@@ -101,15 +101,14 @@ impl<'a> Simulated<'a> {
     }
 
     fn step(&mut self) -> Result<()> {
-        let timing = *self.sim.fleet().timing();
         if self.posts.tap.is_none() {
-            let (run, ids) = (self.sim.time().next_run(), &self.post_ids);
-            let tap = Tap::open(&self.tap_dir, self.tap_options, &timing, ids, run)?;
+            let (run, timing) = (self.sim.time().next_run(), self.sim.fleet().timing());
+            let tap = Tap::open(&self.tap_dir, self.tap_options, timing, &self.post_ids, run)?;
             self.posts.tap = Some(tap);
         }
         self.sim.step(&mut self.posts);
-        self.sim.take_events();
-        if matches!(self.sim.time(), Time::At { slot, .. } if slot == timing.slots_per_run) {
+        if self.sim.is_between_runs() {
+            self.sim.take_events();
             self.close_tap()?;
         }
         self.posts
@@ -121,22 +120,6 @@ impl<'a> Simulated<'a> {
     fn close_tap(&mut self) -> Result<()> {
         let tap = self.posts.tap.take();
         Ok(tap.map_or(Ok(()), |mut tap| tap.flush())?)
-    }
-
-    fn told(&self, station: StationId, run: Run) -> Result<RunAnswer> {
-        let node = self.sim.node(station).expect("it is up");
-        let store = self.sim.store(station);
-        if !node.is_over(run) || node.is_saving(run) {
-            return Ok(node
-                .outcome(run, store)?
-                .map_or(RunAnswer::Pending, RunAnswer::Outcome));
-        }
-        Ok(
-            match (node.outcome(run, store)?, node.learned(run, store)?) {
-                (outcome, Some(decision)) => RunAnswer::Learned(outcome, decision),
-                (outcome, None) => outcome.map_or(RunAnswer::NoRecord, RunAnswer::Outcome),
-            },
-        )
     }
 }
 
@@ -167,39 +150,39 @@ impl Backend for Simulated<'_> {
     }
 
     fn submit(&mut self, inputs: &[(StationId, &Input)]) -> Result<Vec<InputReply>> {
-        for (ticket, &(station, input)) in (0..).zip(inputs) {
-            ensure!(self.sim.submit(station, ticket, input), "{station} is down");
-        }
-        let mut replies: Vec<InputReply> = inputs.iter().map(|_| InputReply::Later).collect();
-        for (_, event) in self.sim.take_events() {
-            if let Event::Answer { ticket, answer } = event {
-                replies[ticket as usize] = match answer {
-                    Ok(ack) => InputReply::Taken(ack),
-                    Err(refusal) if refusal.is_temporary() => InputReply::Later,
-                    Err(refusal) => InputReply::Refused(refusal.to_string()),
-                };
-            }
-        }
-        Ok(replies)
+        let submit = |&(station, input): &(StationId, &Input)| {
+            self.sim.submit(station, 0, input);
+            let mut events = self.sim[station].events.drain(..);
+            let reply = events.find_map(|event| match event {
+                Event::Answer {
+                    answer: Ok(ack), ..
+                } => Some(InputReply::Taken(ack)),
+                Event::Answer {
+                    answer: Err(it), ..
+                } if !it.is_temporary() => Some(InputReply::Refused(it.to_string())),
+                _ => None,
+            });
+            reply.unwrap_or(InputReply::Later)
+        };
+        Ok(inputs.iter().map(submit).collect())
     }
 
     fn ask(&mut self, run: Run, stations: &[StationId]) -> Result<Vec<RunAnswer>> {
-        // A real station has acted on the time at which the clock stands. One that had not would
-        // have no outcome yet to tell too early.
-        for &id in stations {
-            self.sim.tell(id, self.sim.time());
-        }
-        stations.iter().map(|&id| self.told(id, run)).collect()
+        let ask = |&id: &StationId| {
+            // A real station has acted on the time at which the clock stands. One that had not
+            // would have no outcome yet to tell too early.
+            self.sim.tell_time(id);
+            Ok(self.sim[id].answer(run)?)
+        };
+        stations.iter().map(ask).collect()
     }
 
     fn fates(&mut self, inputs: &[(StationId, Run, String)]) -> Result<Vec<Option<Fate>>> {
-        let fate = |&(station, first_run, ref key): &(StationId, Run, String)| {
-            let store = self.sim.store(station);
-            let node = self.sim.node(station);
-            node.map(|node| node.fate(first_run, Some(key), store))
-                .transpose()
+        let fate = |(station, first_run, key): &(StationId, Run, String)| {
+            let Host { node, store, .. } = &self.sim[*station];
+            Ok(Some(node.fate(*first_run, Some(key), store)?))
         };
-        Ok(inputs.iter().map(fate).collect::<Result<_, _>>()?)
+        inputs.iter().map(fate).collect()
     }
 
     fn kill(&mut self, station: StationId) -> Result<()> {
@@ -220,11 +203,11 @@ impl Backend for Simulated<'_> {
     }
 
     fn back_up(&mut self, station: StationId) -> Result<MemoryStore> {
-        Ok(self.sim.store(station).clone())
+        Ok(self.sim[station].store.clone())
     }
 
     fn restore(&mut self, station: StationId, backup: Option<MemoryStore>) -> Result<()> {
-        *self.sim.store_mut(station) = backup.unwrap_or_default();
+        self.sim[station].store = backup.unwrap_or_default();
         Ok(())
     }
 

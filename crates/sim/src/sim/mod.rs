@@ -1,18 +1,16 @@
 mod playing;
 
-use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use crate::air::Medium;
 use quiet_mesh_core::{
-    Boot, Event, Fleet, FleetPlanner, Input, Keys, MemoryStore, Node, Order, OrderId, OrderRefusal,
-    Outcome, Plan, Role, Run, ScheduleKind, Site, Slot, StationId, Store, StoreError, Time,
-    insecure_secret,
+    Event, Fleet, FleetPlanner, Input, Keys, MemoryStore, Node, Order, OrderRefusal, Outcome, Plan,
+    Role, Run, ScheduleKind, Site, Slot, StationId, Store, StoreError, Time, insecure_secret,
 };
 use quiet_mesh_scenario::Mesh;
 
-use crate::host::Host;
-use crate::{Disk, Power, Probe};
+use crate::{Host, Power, Probe};
 
 /// What a simulation plays.
 #[derive(Clone)]
@@ -41,7 +39,8 @@ impl Setup {
     }
 }
 
-/// A fleet and its air. Every station starts up, new, before the first run.
+/// A fleet and its air. Every station starts up, new, before the first run. Indexing it by a
+/// station's id gives that [`Host`].
 pub struct Sim<S = MemoryStore> {
     fleet: Arc<Fleet>,
     medium: Medium,
@@ -54,7 +53,6 @@ pub struct Sim<S = MemoryStore> {
     /// The frames that some station has yet to hear, end to end.
     frames: Vec<u8>,
     time: Time,
-    events: Vec<(StationId, Event)>,
     restarts: u64,
 }
 
@@ -73,38 +71,28 @@ impl<S: Store> Sim<S> {
     ) -> Result<Self, StoreError> {
         let fleet = setup.fleet.clone();
         let keys = Keys::new(&insecure_secret(setup.seed), 0);
-        let host = |(id, &role)| Host {
-            id,
-            node: None,
-            paused: false,
-            on_air: false,
-            store: store(id),
-            keys: keys_for(role, &keys),
-            disk: Disk::default(),
-            writing: None,
-            inbox: VecDeque::new(),
-            pledge: None,
+        let start = |(id, &role)| {
+            let mut host = Host::new(&fleet, id, (keys_for(role, &keys), 0), store(id))?;
+            match role {
+                Role::Retired => host.crash(),
+                _ => _ = host.advance(Time::BeforeFirstRun),
+            }
+            Ok(host)
         };
-        let mut sim = Sim {
+        let hosts = (0..).zip(fleet.roles()).map(start);
+        Ok(Sim {
+            hosts: hosts.collect::<Result<_, StoreError>>()?,
             medium: Medium::new(setup.mesh.clone(), setup.seed),
             planner: setup.planner(),
-            hosts: (0..).zip(fleet.roles()).map(host).collect(),
             seed: setup.seed,
             keys,
             plans: vec![Plan::default(); fleet.class().stations],
             in_fence: in_fence(&fleet),
             frames: Vec::new(),
             time: Time::BeforeFirstRun,
-            events: Vec::new(),
             restarts: 0,
             fleet,
-        };
-        for id in 0..sim.hosts.len() as StationId {
-            if sim.fleet.roles()[usize::from(id)] != Role::Retired {
-                sim.boot(id, Boot::First { salt: 0 })?;
-            }
-        }
-        Ok(sim)
+        })
     }
 
     /// The fleet.
@@ -117,6 +105,19 @@ impl<S: Store> Sim<S> {
         self.time
     }
 
+    /// Whether the clock is before the first run or at a deadline.
+    pub fn is_between_runs(&self) -> bool {
+        !matches!(self.time, Time::At { slot, .. } if slot < self.fleet.timing().slots_per_run)
+    }
+
+    /// The run and the first slot of the next block.
+    pub fn next_block(&self) -> (Run, Slot) {
+        match self.time {
+            Time::At { run, slot } if !self.is_between_runs() => (run, slot),
+            time => (time.next_run(), 0),
+        }
+    }
+
     /// The air, for cuts and moves.
     pub fn medium(&mut self) -> &mut Medium {
         &mut self.medium
@@ -124,11 +125,7 @@ impl<S: Store> Sim<S> {
 
     /// Plays the next block. After a run's last block, its deadline passes too.
     pub fn step(&mut self, probe: &mut (impl Probe + ?Sized)) {
-        let timing = *self.fleet.timing();
-        let (run, first_slot) = match self.time {
-            Time::At { run, slot } if slot < timing.slots_per_run => (run, slot),
-            between_runs => (between_runs.next_run(), 0),
-        };
+        let (timing, (run, first_slot)) = (*self.fleet.timing(), self.next_block());
         if first_slot == 0 {
             self.keys.advance_to(run);
             let key = self
@@ -149,115 +146,65 @@ impl<S: Store> Sim<S> {
         }
     }
 
-    /// Plays on to the next deadline, and returns its run.
-    pub fn play_run(&mut self, probe: &mut (impl Probe + ?Sized)) -> Run {
-        loop {
+    /// Plays on until the next block's run has reached `slot`, and returns that run.
+    pub fn play_to(&mut self, slot: Slot, probe: &mut (impl Probe + ?Sized)) -> Run {
+        let (run, _) = self.next_block();
+        while self.time < (Time::At { run, slot }) {
             self.step(probe);
-            if let Time::At { run, slot } = self.time
-                && slot == self.fleet.timing().slots_per_run
-            {
-                return run;
-            }
         }
+        run
     }
 
-    /// Offers an input to a station, and returns false unless that is up. The answer is an event,
-    /// at once unless the disk is slow.
+    /// Plays on to the next deadline, and returns its run.
+    pub fn play_run(&mut self, probe: &mut (impl Probe + ?Sized)) -> Run {
+        self.play_to(self.fleet.timing().slots_per_run, probe)
+    }
+
+    /// See [`Host::submit`].
     pub fn submit(&mut self, id: StationId, ticket: u64, input: &Input) -> bool {
-        let host = &mut self.hosts[usize::from(id)];
-        let taken = (host.node.as_mut().filter(|_| !host.paused))
-            .map(|node| node.submit(ticket, input, &host.store));
-        host.serve(&mut self.events);
-        taken.is_some()
+        self[id].submit(ticket, input)
     }
 
     /// Offers an order to a station. One that is not up has no time lock.
     pub fn order(&mut self, id: StationId, order: Order) -> Result<(), OrderRefusal> {
-        let host = &mut self.hosts[usize::from(id)];
-        let node = host.node.as_mut().filter(|_| !host.paused);
-        let answer = node.ok_or(OrderRefusal::NoTimeLock)?.order(order);
-        host.serve(&mut self.events);
-        answer
+        let answer = self[id].call(|node, _| node.order(order));
+        answer.ok_or(OrderRefusal::NoTimeLock)?
     }
 
-    /// Withdraws an order at a station that is up.
-    pub fn withdraw(&mut self, id: StationId, order: OrderId) {
-        let host = &mut self.hosts[usize::from(id)];
-        if let Some(node) = host.running() {
-            node.withdraw(order);
-        }
-        host.serve(&mut self.events);
-    }
-
-    /// What the stations have reported since the last call.
+    /// What the stations have reported since the last call, station by station.
     pub fn take_events(&mut self) -> Vec<(StationId, Event)> {
-        std::mem::take(&mut self.events)
+        let mut events = Vec::new();
+        for host in self.hosts.iter_mut().filter(|it| !it.events.is_empty()) {
+            events.extend(host.events.drain(..).map(|event| (host.id, event)));
+        }
+        events
     }
 
     /// A station's protocol, unless it is down.
     pub fn node(&self, id: StationId) -> Option<&Node> {
-        self.hosts[usize::from(id)].node.as_ref()
+        (self.power(id) != Power::Down).then(|| &self[id].node)
     }
 
-    /// What a station answers when asked about `run`. One that is down has no answer.
+    /// See [`Host::outcome`].
     pub fn outcome(&self, id: StationId, run: Run) -> Result<Option<Outcome>, StoreError> {
-        self.node(id)
-            .map_or(Ok(None), |node| node.outcome(run, self.store(id)))
+        self[id].outcome(run)
     }
 
     /// Whether a station runs.
     pub fn power(&self, id: StationId) -> Power {
-        self.hosts[usize::from(id)].power()
-    }
-
-    /// A station's store. A copy of it is a backup.
-    pub fn store(&self, id: StationId) -> &S {
-        &self.hosts[usize::from(id)].store
-    }
-
-    /// A station's store, to wipe or roll back while the station is down.
-    pub fn store_mut(&mut self, id: StationId) -> &mut S {
-        &mut self.hosts[usize::from(id)].store
-    }
-
-    /// A station's saved keys, which outlive its store unless they are replaced here.
-    pub fn keys_mut(&mut self, id: StationId) -> &mut Keys {
-        &mut self.hosts[usize::from(id)].keys
-    }
-
-    /// Makes a station's disk slow, failing or sound from now on.
-    pub fn set_disk(&mut self, id: StationId, disk: Disk) {
-        self.hosts[usize::from(id)].disk = disk;
+        self[id].power
     }
 
     /// Kills a station. A write in flight is lost.
     pub fn crash(&mut self, id: StationId) {
-        let host = &mut self.hosts[usize::from(id)];
-        (host.node, host.writing, host.paused) = (None, None, false);
-        host.inbox.clear();
-    }
-
-    /// Kills a station just after any write in flight has reached the disk.
-    pub fn crash_after_write(&mut self, id: StationId) -> Result<(), StoreError> {
-        let host = &mut self.hosts[usize::from(id)];
-        let landed = host
-            .writing
-            .take()
-            .map_or(Ok(()), |(write, _)| host.store.put(&write));
-        self.crash(id);
-        landed
+        self[id].crash();
     }
 
     /// Starts a station from its store, killing it first if need be.
     pub fn restart(&mut self, id: StationId) -> Result<(), StoreError> {
-        self.crash(id);
-        let salt = self.new_salt();
-        self.boot(id, Boot::Restart { salt })
-    }
-
-    fn new_salt(&mut self) -> u64 {
-        self.restarts += 1;
-        self.restarts.wrapping_mul(0x9E37_79B9_7F4A_7C15)
+        self.boot(id)?;
+        self.tell_time(id);
+        Ok(())
     }
 
     /// Kills every station, and gives it the new keys of `fleet`, a later epoch of the same class.
@@ -266,9 +213,9 @@ impl<S: Store> Sim<S> {
         assert!(fleet.class() == self.fleet.class());
         let secret = insecure_secret(self.seed.wrapping_add(fleet.epoch().into()));
         self.keys = Keys::new(&secret, self.time.run().unwrap_or(0));
-        for (id, &role) in (0..).zip(fleet.roles()) {
-            self.crash(id);
-            *self.keys_mut(id) = keys_for(role, &self.keys);
+        for (host, &role) in self.hosts.iter_mut().zip(fleet.roles()) {
+            host.crash();
+            host.keys = keys_for(role, &self.keys);
         }
         if fleet.fence().is_some() {
             self.planner = FleetPlanner::cells(&fleet);
@@ -276,54 +223,61 @@ impl<S: Store> Sim<S> {
         (self.in_fence, self.fleet) = (in_fence(&fleet), fleet);
     }
 
-    /// Starts a station in the new epoch as a daemon's changeover does, from its `previous` node.
-    pub fn succeed(&mut self, id: StationId, previous: &Node) -> Result<(), StoreError> {
-        let (salt, host) = (self.new_salt(), &mut self.hosts[usize::from(id)]);
-        let (fleet, boot) = (self.fleet.clone(), Boot::Restart { salt });
-        let node = Node::boot(fleet, id, host.keys.clone(), boot, &host.store)?;
-        host.node.insert(node).succeed(previous);
-        self.tell_time(id.into(), self.time);
+    /// Starts a station that was up as the epoch began, as a daemon's changeover does.
+    pub fn succeed(&mut self, id: StationId) -> Result<(), StoreError> {
+        let previous = self.boot(id)?;
+        self[id].node.succeed(&previous);
+        self.tell_time(id);
         Ok(())
     }
 
-    /// Stops a station.
+    /// Stops a station that is up.
     pub fn pause(&mut self, id: StationId) {
-        self.hosts[usize::from(id)].paused = true;
+        if self.power(id) == Power::Up {
+            self[id].power = Power::Paused;
+        }
     }
 
     /// Lets a stopped station go on.
     pub fn resume(&mut self, id: StationId) {
-        self.hosts[usize::from(id)].paused = false;
-        self.tell_time(id.into(), self.time);
+        if self.power(id) == Power::Paused {
+            self[id].power = Power::Up;
+        }
+        self.tell_time(id);
     }
 
-    /// Shows one station a clock of its own, until the next block. Returns whether it would play.
-    pub fn tell(&mut self, id: StationId, time: Time) -> bool {
-        self.tell_time(id.into(), time);
-        self.hosts[usize::from(id)].on_air
+    /// Has a station act on the time at which the clock stands, before the next block would.
+    pub fn tell_time(&mut self, id: StationId) {
+        self.hosts[usize::from(id)].advance(self.time);
     }
 
-    fn boot(&mut self, id: StationId, boot: Boot) -> Result<(), StoreError> {
-        let host = &mut self.hosts[usize::from(id)];
-        let node = Node::boot(self.fleet.clone(), id, host.keys.clone(), boot, &host.store)?;
-        host.node = Some(node);
-        self.tell_time(id.into(), self.time);
-        Ok(())
+    fn boot(&mut self, id: StationId) -> Result<Node, StoreError> {
+        self.restarts += 1;
+        let salt = self.restarts.wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        self.hosts[usize::from(id)].restart(&self.fleet, salt)
     }
 
     fn announce(&mut self, run: Run, slot: Slot) {
-        for index in 0..self.hosts.len() {
-            if let Some((_, waited)) = &mut self.hosts[index].writing {
+        for host in &mut self.hosts {
+            if let Some((_, waited)) = &mut host.writing {
                 *waited += 1;
             }
-            self.tell_time(index, Time::At { run, slot });
+            host.advance(Time::At { run, slot });
         }
     }
+}
 
-    fn tell_time(&mut self, index: usize, time: Time) {
-        let host = &mut self.hosts[index];
-        host.on_air = host.running().is_some_and(|node| node.advance(time));
-        host.serve(&mut self.events);
+impl<S> Index<StationId> for Sim<S> {
+    type Output = Host<S>;
+
+    fn index(&self, id: StationId) -> &Host<S> {
+        &self.hosts[usize::from(id)]
+    }
+}
+
+impl<S> IndexMut<StationId> for Sim<S> {
+    fn index_mut(&mut self, id: StationId) -> &mut Host<S> {
+        &mut self.hosts[usize::from(id)]
     }
 }
 

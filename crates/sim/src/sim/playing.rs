@@ -14,7 +14,7 @@ impl<S: Store> Sim<S> {
         }
         self.plan(run, block);
         let hosts = self.hosts.iter();
-        let nodes = hosts.map(|host| host.node.as_ref().filter(|_| host.on_air));
+        let nodes = hosts.map(|host| host.on_air.then_some(&host.node));
         probe.plans(crate::Block {
             run,
             first_slot: block.first_slot,
@@ -34,7 +34,7 @@ impl<S: Store> Sim<S> {
 
     fn plan(&mut self, run: Run, block: Block) {
         let fix = |id| Some(self.medium.fix(id, run));
-        let cues = |id| self.hosts[usize::from(id)].node.as_ref()?.cues();
+        let cues = |id| self.hosts[usize::from(id)].running()?.cues();
         (self.planner).plan_cued(block.index, fix, cues, &mut self.plans);
         let stations = self.hosts.iter_mut().zip(&self.in_fence);
         for ((host, &is_relay), plan) in stations.zip(&mut self.plans) {
@@ -67,9 +67,9 @@ impl<S: Store> Sim<S> {
             let start = self.frames.len();
             self.frames.resize(start + block.frame_len, 0);
             let frame = &mut self.frames[start..];
-            match speaker.node.as_ref().filter(|_| speaker.on_air) {
-                Some(node) => node.frame(slot, frame),
-                None => fill([self.seed, run, slot, speaker.id.into()], frame),
+            match speaker.on_air {
+                true => speaker.node.frame(slot, frame),
+                false => fill([self.seed, run, slot, speaker.id.into()], frame),
             }
             probe.frame(run, delivery, frame);
             let bytes = start as u32..self.frames.len() as u32;

@@ -60,7 +60,7 @@ fn several_algorithms_share_a_run_and_an_unset_reading_is_left_out() {
     // Whether a reading is set outlives the disk, like its value.
     for (id, result) in [(5, "vote"), (4, "min")] {
         sim.crash(id);
-        *sim.store_mut(id) = MemoryStore::default();
+        sim[id].store = MemoryStore::default();
         sim.restart(id).unwrap();
         self::result(&mut sim);
         assert_eq!(self::result(&mut sim)[result], expected[result]);
@@ -295,6 +295,6 @@ fn a_store_is_refused_by_an_algorithm_with_other_fields() {
     sim.play_run(&mut ());
     let other = setup(STATIONS.into(), Arc::new(Census));
     let keys = Keys::new(&insecure_secret(other.seed), 0);
-    let booted = Node::boot(other.fleet, 0, keys, Boot::First { salt: 0 }, sim.store(0));
+    let booted = Node::boot(other.fleet, 0, keys, Boot::First { salt: 0 }, &sim[0].store);
     assert!(matches!(booted, Err(StoreError::Foreign(what)) if what.contains("reading")));
 }

@@ -73,7 +73,7 @@ fn after_the_whole_fleet_restarts_all_commit_the_first_run_and_count_in_the_seco
         end_alone(sim, 1);
         for id in [2, 3] {
             sim.crash(id);
-            *sim.store_mut(id) = MemoryStore::default();
+            sim[id].store = MemoryStore::default();
         }
         (0..ROVERS).for_each(|id| sim.restart(id).unwrap());
         let claims = play(sim);

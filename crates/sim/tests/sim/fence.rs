@@ -157,7 +157,7 @@ fn a_missed_result_arrives_although_every_relay_has_lost_power_since() {
         counted(&mut sim, &rovers);
     }
     assert_eq!(
-        sim.node(0).unwrap().learned(1, sim.store(0)).unwrap(),
+        sim.node(0).unwrap().learned(1, &sim[0].store).unwrap(),
         Some(missed)
     );
 }
@@ -253,10 +253,10 @@ fn runs_to_recover(scenario: &Scenario, tally_bits: u32) -> Run {
     for &id in &rovers {
         sim.crash(id);
         if id % 7 == 0 {
-            *sim.store_mut(id) = MemoryStore::default();
+            sim[id].store = MemoryStore::default();
         }
         sim.restart(id).unwrap();
-        sim.tell(id, sim.time());
+        sim.tell_time(id);
         sim.submit(id, 0, &Input::add(1));
     }
     let all_count = (1..10).find(|_| {

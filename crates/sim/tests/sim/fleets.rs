@@ -58,7 +58,7 @@ pub fn ask_for_site(sim: &mut Sim, id: StationId, site: u32) {
 
 pub fn restart_with(sim: &mut Sim, id: StationId, store: MemoryStore) {
     sim.crash(id);
-    *sim.store_mut(id) = store;
+    sim[id].store = store;
     sim.restart(id).unwrap();
 }
 

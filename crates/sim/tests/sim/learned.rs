@@ -31,7 +31,7 @@ fn cut_off(sim: &mut Sim, stations: Range<StationId>) {
 }
 
 fn learned(sim: &Sim, id: StationId, run: Run) -> Option<Decision> {
-    sim.node(id).unwrap().learned(run, sim.store(id)).unwrap()
+    sim.node(id).unwrap().learned(run, &sim[id].store).unwrap()
 }
 
 fn assert_learned(sim: &Sim, stations: Range<StationId>, runs: Range<Run>) {
@@ -101,7 +101,7 @@ fn a_wiped_station_learns_recent_runs_from_neighbours_that_restarted() {
     let mut sim = census(12);
     play(&mut sim, LEARNABLE_RUNS + 4);
     sim.crash(0);
-    *sim.store_mut(0) = MemoryStore::default();
+    sim[0].store = MemoryStore::default();
     (0..12).for_each(|id| sim.restart(id).unwrap());
     play(&mut sim, 4);
     assert_learned(&sim, 0..1, 8..LEARNABLE_RUNS + 4);
@@ -127,17 +127,10 @@ fn a_decision_is_reported_once_it_is_on_the_disk() {
     cut_off(&mut sim, 0..1);
     play(&mut sim, 1);
     cut_off(&mut sim, 0..0);
-    let fault = Some(WriteFault::Lost);
-    sim.set_disk(
-        0,
-        Disk {
-            fault,
-            ..Disk::default()
-        },
-    );
+    sim[0].disk = Disk::new(0, Some(WriteFault::Lost));
     play(&mut sim, 2);
     assert!(!sim.take_events().contains(&(0, Event::Learned(0))));
-    sim.set_disk(0, Disk::default());
+    sim[0].disk = Disk::default();
     sim.step(&mut ());
     assert!(sim.take_events().contains(&(0, Event::Learned(0))));
     assert_learned(&sim, 0..1, 0..1);

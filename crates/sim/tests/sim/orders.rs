@@ -105,7 +105,7 @@ fn a_sender_that_missed_the_run_is_told_of_it_and_repeats_nothing() {
         play_until_decided(&mut sim);
         sim.crash(0);
         assert_eq!(play(&mut sim)["orders"].as_array().unwrap().len(), 1);
-        let store = (!is_wiped).then(|| sim.store(0).clone());
+        let store = (!is_wiped).then(|| sim[0].store.clone());
         restart_with(&mut sim, 0, store.unwrap_or_default());
         assert_eq!(fate(&sim, 0, "a").is_none(), is_wiped);
         sim.order(0, order("a", None, 100)).unwrap();
@@ -225,7 +225,7 @@ fn an_order_that_waited_shows_its_age_unless_it_has_expired_or_was_withdrawn() {
     assert_eq!(fate(&sim, 0, "expired"), Some(OrderFate::Expired));
     let late = sim.order(0, until(3, order("late", None, 1)));
     assert_eq!(late, Err(OrderRefusal::TooLate(4)));
-    sim.withdraw(0, OrderId::of_key("withdrawn"));
+    sim[0].call(|node, _| node.withdraw(OrderId::of_key("withdrawn")));
     let orders = play(&mut sim)["orders"].take();
     let ages = orders.as_array().unwrap().iter();
     let ages = Value::from_iter(ages.map(|it| json!([it["text"], it["given"], it["last_run"]])));
@@ -241,7 +241,7 @@ fn an_order_waits_out_a_cut_and_one_from_an_old_disk_is_never_carried_again() {
     for (runs, told) in [(1, delivered(1, 0)), (2, Some(OrderFate::Unknown))] {
         let mut sim = fleet(&ALL);
         sim.order(0, order("a", None, 10)).unwrap();
-        let backup = sim.store(0).clone();
+        let backup = sim[0].store.clone();
         assert_eq!(play_without(&mut sim, 0..3)["orders"], json!([]));
         play(&mut sim);
         assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(1)));
@@ -256,12 +256,10 @@ fn an_order_waits_out_a_cut_and_one_from_an_old_disk_is_never_carried_again() {
 #[test]
 fn an_order_is_acknowledged_only_from_the_disk_and_a_bad_one_is_refused() {
     let mut sim = fleet(&ALL);
-    let fault = Some(WriteFault::Lost);
-    let sound = Disk::default();
-    sim.set_disk(0, Disk { fault, ..sound });
+    sim[0].disk = Disk::new(0, Some(WriteFault::Lost));
     sim.order(0, order("a", None, 10)).unwrap();
     assert_eq!(fate(&sim, 0, "a"), None);
-    sim.set_disk(0, sound);
+    sim[0].disk = Disk::default();
     sim.step(&mut ());
     assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Waiting));
 
@@ -326,7 +324,7 @@ fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits
             4..=7 => sim.restart(id).unwrap(),
             8 => sim.medium().set_cuts(&[(0..id).collect()]),
             9 => sim.medium().set_cuts(&[]),
-            10 => backup = sim.store(0).clone(),
+            10 => backup = sim[0].store.clone(),
             11 => {
                 restart_with(sim, 0, backup.clone());
                 sent.iter_mut().for_each(|it| it.2 |= it.0 == 0);

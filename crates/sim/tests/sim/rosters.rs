@@ -34,14 +34,14 @@ fn roster(epoch: u32, rovers: StationId) -> OldRoster {
 
 /// Changes over as daemons do, and starts the new rovers.
 fn begin(sim: &mut Sim, fleet: Arc<Fleet>) {
-    let nodes = Vec::from_iter((0..STATIONS).map(|id| sim.node(id).cloned()));
+    let were_up = Vec::from_iter((0..STATIONS).map(|id| sim.node(id).is_some()));
     let old = sim.fleet().clone();
     sim.begin_epoch(fleet.clone());
-    for (id, node) in (0..).zip(nodes).filter(|it| fleet.is_rover(it.0)) {
-        match node {
-            Some(node) => sim.succeed(id, &node).unwrap(),
-            None if !old.is_rover(id) => sim.restart(id).unwrap(),
-            None => {}
+    for (id, was_up) in (0..).zip(were_up).filter(|it| fleet.is_rover(it.0)) {
+        if was_up {
+            sim.succeed(id).unwrap();
+        } else if !old.is_rover(id) {
+            sim.restart(id).unwrap();
         }
     }
 }
@@ -99,7 +99,7 @@ fn a_new_season_starts_from_nothing_but_the_inputs_that_no_run_has_counted() {
         try_without(&mut sim, 0..0).unwrap()["sites"],
         json!({ "4": 1 })
     );
-    let backup = sim.store(4).clone();
+    let backup = sim[4].store.clone();
     // Rover 0 is cut off with an input, 1 is down, 2 has one for the next run, and 4 loses its disk.
     sim.submit(0, 0, &Input::add(1));
     sim.crash(1);
@@ -115,7 +115,7 @@ fn a_new_season_starts_from_nothing_but_the_inputs_that_no_run_has_counted() {
     sim.submit(4, 0, &Input::add(300));
     assert_eq!(try_without(&mut sim, 0..1).unwrap()["season_sum"], 320);
     for store in [backup, MemoryStore::default()] {
-        *sim.store_mut(4) = store;
+        sim[4].store = store;
         (1..5).for_each(|id| sim.restart(id).unwrap());
         try_without(&mut sim, 0..0);
         let result = try_without(&mut sim, 0..0).unwrap();

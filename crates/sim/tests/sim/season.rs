@@ -61,7 +61,7 @@ fn a_brief_crash_or_a_lost_disk_costs_no_site_and_a_long_absence_does() {
     ask_for_site(&mut sim, 9, 4);
     assert_eq!(play(&mut sim)["sites:3"], json!({ "4": 9 }));
     ask_for_site(&mut sim, 2, 4);
-    for store in [sim.store(9).clone(), MemoryStore::default()] {
+    for store in [sim[9].store.clone(), MemoryStore::default()] {
         sim.crash(9);
         assert_eq!(play(&mut sim)["sites:3"], json!({ "4": 9 }));
         restart_with(&mut sim, 9, store);
@@ -118,7 +118,7 @@ fn no_run_waits_for_a_deaf_rover_that_alone_committed_the_last() {
 fn no_run_waits_for_a_deaf_rover_that_alone_saved_the_newest_book() {
     let mut sim = fleet(&ALL);
     play(&mut sim);
-    let older = Vec::from_iter(rovers(&sim).map(|id| sim.store(id).clone()));
+    let older = Vec::from_iter(rovers(&sim).map(|id| sim[id].store.clone()));
     play(&mut sim);
     (1..24).for_each(|id| restart_with(&mut sim, id, older[usize::from(id)].clone()));
     deafen_first(&mut sim);

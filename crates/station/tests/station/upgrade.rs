@@ -72,7 +72,7 @@ fn a_fleet_upgraded_in_mid_season_keeps_its_tallies_state_orders_and_results() {
         assert_eq!([&all["sum"], &all["coordinator"]], [111_113, 1]);
         assert_eq!(all["sites"], json!({ "4": 5 }));
         let node = sim.node(0).unwrap();
-        let fate = |run, key| node.fate(run, Some(key), sim.store(0)).unwrap();
+        let fate = |run, key| node.fate(run, Some(key), &sim[0].store).unwrap();
         assert_eq!(fate(0, "k"), Fate::Counted { run: 0 });
         assert_eq!(fate(4, "late"), Fate::Counted { run: 5 });
         let [carried, waiting] = ["carried", "waiting"].map(OrderId::of_key);

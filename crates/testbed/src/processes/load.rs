@@ -6,7 +6,6 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use quiet_mesh_check::RecordedEvent;
 use quiet_mesh_client::{Client, Error};
 use quiet_mesh_core::{Ack, Change, Field, FieldKind, StationId};
 use quiet_mesh_station::Folder;
@@ -28,7 +27,7 @@ const LINGER: Duration = Duration::from_secs(1);
 pub(crate) struct Load {
     /// Dropping it ends the load. A message is answered once the answers that had come are logged.
     calls: Sender<Sender<()>>,
-    thread: JoinHandle<Result<()>>,
+    thread: JoinHandle<()>,
 }
 
 struct Clients {
@@ -87,12 +86,12 @@ impl Load {
     pub(super) fn stop(self) -> Result<()> {
         drop(self.calls);
         let ended = self.thread.join();
-        ended.map_err(|_| anyhow!("the load's clients panicked"))?
+        ended.map_err(|_| anyhow!("the load's clients panicked"))
     }
 }
 
 impl Clients {
-    fn run(mut self, per_second: f64, called: &Receiver<Sender<()>>) -> Result<()> {
+    fn run(mut self, per_second: f64, called: &Receiver<Sender<()>>) {
         let mut next = Instant::now();
         loop {
             let call = called.try_recv();
@@ -103,74 +102,60 @@ impl Clients {
             let now = Instant::now();
             next = next.max(now - RETRY_AFTER);
             while next <= now {
-                self.add_input()?;
+                self.add_input();
                 let gap: f64 = Exp1.sample(&mut self.rng);
                 next += Duration::from_secs_f64(gap / per_second);
             }
-            self.turn()?;
+            self.turn();
             if let Ok(done) = call {
                 let _ = done.send(());
             }
         }
         self.last_ack = Instant::now();
         while self.unanswered.iter().any(|&it| it > 0) && self.last_ack.elapsed() < LINGER {
-            self.turn()?;
+            self.turn();
         }
-        Ok(())
     }
 
     /// Most inputs are a few samples and a rare one is thousands. Some rovers get far more inputs.
-    fn add_input(&mut self) -> Result<()> {
+    fn add_input(&mut self) {
         let rover = (self.rng.random::<f64>().powi(2) * self.rovers.len() as f64) as usize;
-        let amount = Pareto::new(1.0, 1.1)?.sample(&mut self.rng) as u32;
+        let amounts = Pareto::new(1.0, 1.1).expect("both are positive");
+        let amount = amounts.sample(&mut self.rng) as u32;
         if self.unanswered[rover] == CLIENTS_PER_STATION {
-            return Ok(());
+            return;
         }
         self.unanswered[rover] += 1;
         let change = Change::Add(amount.min(self.field.max() >> 12).max(1));
-        let offer = self
-            .history
-            .offer(self.rovers[rover].0, &self.field.name, change)?;
-        self.send(rover, offer)
+        let (station, field) = (self.rovers[rover].0, &self.field.name);
+        self.send(rover, self.history.offer(station, field, change));
     }
 
-    fn turn(&mut self) -> Result<()> {
+    fn turn(&mut self) {
         let now = Instant::now();
         let due = Vec::from_iter(self.to_retry.extract_if(.., |&mut (due, ..)| due <= now));
         for (_, rover, offer) in due {
-            self.send(rover, offer)?;
+            self.send(rover, offer);
         }
         for ((rover, offer), request) in self.sent.ready(TURN) {
-            self.settle(rover, offer, request.finish())?;
+            self.settle(rover, offer, request.finish());
         }
-        Ok(())
     }
 
-    fn send(&mut self, rover: usize, offer: Offer) -> Result<()> {
+    fn send(&mut self, rover: usize, offer: Offer) {
         match self.rovers[rover].1.begin_submit(&(&offer.input).into()) {
             Ok(request) => self.sent.0.push(((rover, offer), request)),
-            Err(error) => self.settle(rover, offer, Err(error))?,
+            Err(error) => self.settle(rover, offer, Err(error)),
         }
-        Ok(())
     }
 
-    fn settle(&mut self, rover: usize, offer: Offer, answer: Result<Ack, Error>) -> Result<()> {
-        match answer {
-            Ok(ack) => {
-                self.last_ack = Instant::now();
-                self.history.acknowledged(&offer, ack)?;
-            }
-            Err(Error::Refused(problem)) if !problem.retry => {
-                self.history
-                    .event(RecordedEvent::Refused { offer: offer.id })?;
-            }
-            Err(_) => {
-                self.to_retry
-                    .push((Instant::now() + RETRY_AFTER, rover, offer));
-                return Ok(());
-            }
+    fn settle(&mut self, rover: usize, offer: Offer, answer: Result<Ack, Error>) {
+        if answer.is_ok() {
+            self.last_ack = Instant::now();
         }
-        self.unanswered[rover] -= 1;
-        Ok(())
+        match self.history.replied(&offer, &super::reply(answer)) {
+            true => self.unanswered[rover] -= 1,
+            false => (self.to_retry).push((Instant::now() + RETRY_AFTER, rover, offer)),
+        }
     }
 }

@@ -182,11 +182,6 @@ impl Backend for Processes {
         let answers = ask_all(inputs, |&(id, input)| {
             self.client(id).begin_submit(&input.into())
         });
-        let reply = |answer| match answer {
-            Ok(ack) => InputReply::Taken(ack),
-            Err(Error::Refused(problem)) if !problem.retry => InputReply::Refused(problem.message),
-            Err(_) => InputReply::Later,
-        };
         Ok(answers.into_iter().map(reply).collect())
     }
 
@@ -315,9 +310,16 @@ fn told(answer: Result<RunReport, Error>) -> RunAnswer {
         Ok(report) => report,
         Err(error) => return RunAnswer::Silent(error.to_string()),
     };
-    match (report.status, report.outcome(), report.learned) {
-        (RunStatus::Pending, ..) => RunAnswer::Pending,
-        (_, outcome, Some(decision)) => RunAnswer::Learned(outcome, decision),
-        (_, outcome, None) => outcome.map_or(RunAnswer::NoRecord, RunAnswer::Outcome),
+    match report.status {
+        RunStatus::Pending => RunAnswer::Pending,
+        _ => RunAnswer::of(report.outcome(), report.learned),
+    }
+}
+
+fn reply(answer: Result<quiet_mesh_core::Ack, Error>) -> InputReply {
+    match answer {
+        Ok(ack) => InputReply::Taken(ack),
+        Err(Error::Refused(problem)) if !problem.retry => InputReply::Refused(problem.message),
+        Err(_) => InputReply::Later,
     }
 }

@@ -4,7 +4,7 @@ use quiet_mesh_core::{Change, Place, Run, StationId};
 use quiet_mesh_scenario::Link;
 use quiet_mesh_sim::Disk;
 
-use crate::Manner;
+use super::Manner;
 
 /// One step of a history. An action that makes no sense for a station's state does nothing.
 #[derive(Clone, Debug, PartialEq)]

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 /// The frames remembered at once, which bounds memory on a large mesh.
 const MAX_FRAMES: usize = 1 << 21;
 
-pub(crate) struct Ether {
+pub(super) struct Ether {
     schedule: ScheduleKind,
     rng: SmallRng,
     pub deaf: Vec<StationId>,
@@ -52,33 +52,26 @@ impl Ether {
     fn check_runs(&mut self, block: &Block<'_>) {
         let run = block.run;
         let mut on_air = block.nodes.iter().flatten();
-        if on_air.clone().any(|node| node.keys().run() != run) {
-            self.faults
-                .push(format!("a station used another run's keys in run {run}"));
-        }
-        if on_air.clone().any(|node| node.is_over(run)) {
-            self.faults.push(format!(
-                "a station took run {run} to be over while it was on"
-            ));
-        }
-        let key = on_air.next().and_then(|node| node.keys().schedule_key(run));
-        if key.is_some_and(|key| *self.keys.entry(key).or_insert(run) != run) {
-            self.faults.push(format!("run {run} reused a key"));
-        }
+        let key = on_air.clone().find_map(|it| it.keys().schedule_key(run));
+        let wrong = if on_air.clone().any(|node| node.keys().run() != run) {
+            "a station used another run's keys"
+        } else if on_air.any(|node| node.is_over(run)) {
+            "a station took the run to be over"
+        } else if key.is_some_and(|key| *self.keys.entry(key).or_insert(run) != run) {
+            "a key was used again"
+        } else {
+            return;
+        };
+        self.faults.push(format!("{wrong} in run {run}"));
     }
 
     /// Two rovers in one seat would show on the air.
     fn check_seats(&mut self, block: &Block<'_>) {
         for (rover, node) in block.nodes.iter().enumerate() {
-            for seat in node
-                .and_then(|it| it.cues())
-                .into_iter()
-                .flat_map(|it| it.seats)
-            {
-                for number in [Some(seat.number)]
-                    .into_iter()
-                    .chain(seat.has_parcels.then_some(None))
-                {
+            let cues = node.and_then(|it| it.cues()).unwrap_or_default();
+            for seat in cues.seats {
+                let parcels = seat.has_parcels.then_some(None);
+                for number in [Some(seat.number)].into_iter().chain(parcels) {
                     let key @ (run, ..) = (block.run, seat.listener, number);
                     if *self.seats.entry(key).or_insert(rover) != rover {
                         (self.faults).push(format!("station {rover} shares a seat in run {run}"));
