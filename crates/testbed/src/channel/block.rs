@@ -128,6 +128,11 @@ impl Block {
         self.arrived[delivery].then(|| &self.frames[delivery * len..][..len])
     }
 
+    /// The frame, once it has been on the air.
+    pub fn heard(&self, delivery: usize) -> Option<&[u8]> {
+        (delivery < self.audible).then(|| self.frame(delivery))?
+    }
+
     /// Marks a frame as arrived, and returns the room for its bytes.
     pub fn arrive(&mut self, delivery: usize) -> &mut [u8] {
         assert!(!self.arrived[delivery], "a slot has one frame");

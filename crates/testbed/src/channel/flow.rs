@@ -13,6 +13,9 @@ use crate::channel::pace::WORK_LEAD;
 use crate::channel::peers::Message;
 use crate::channel::seats::{FrameRef, Owed, Presence, Seats};
 
+/// The most frames that wait for a station which only listens.
+const HEARD_BATCH: usize = 32;
+
 /// How far one station has got.
 #[derive(Clone, Copy, Debug, Default)]
 struct Cursor {
@@ -28,6 +31,8 @@ pub(crate) struct Flow {
     /// The number of the oldest of `blocks`.
     first: Serial,
     cursors: Vec<Cursor>,
+    /// For each station, the delivery that is worth waking it for.
+    awaited: Vec<u32>,
     /// Stations that may be able to go on.
     woken: Vec<StationId>,
     /// Stations that have got through every block in play, since these were last taken.
@@ -45,6 +50,7 @@ impl Flow {
             blocks: VecDeque::new(),
             first: 0,
             cursors: vec![Cursor::default(); stations],
+            awaited: vec![0; stations],
             woken: Vec::new(),
             arrivals: Vec::new(),
             opened_until: Time::BeforeFirstRun,
@@ -108,7 +114,8 @@ impl Flow {
                     break;
                 }
                 if block.frame(block.audible).is_some() {
-                    self.woken.extend(delivery.listeners);
+                    self.woken
+                        .extend(awaiting(block, block.audible, &self.awaited));
                 }
                 block.audible += 1;
             }
@@ -132,7 +139,8 @@ impl Flow {
         }
         let delivery = block.receptions.get(frame.delivery);
         if frame.delivery < block.audible {
-            self.woken.extend(delivery.listeners);
+            self.woken
+                .extend(awaiting(block, frame.delivery, &self.awaited));
         }
         let shards = block.reaches[usize::from(delivery.speaker)];
         if let Some(bytes) = block.frame(frame.delivery).filter(|_| shards != 0) {
@@ -244,10 +252,18 @@ impl Flow {
                     self.fill(frame, seats[id].presence);
                 }
             } else if plays {
-                match block.frame(delivery).filter(|_| delivery < block.audible) {
+                match block.heard(delivery) {
                     Some(frame) => seats.send(id, &ToStation::Heard(slot, frame)),
                     None if hurry => {}
-                    None => break,
+                    None => {
+                        // Its seat has gone cold by each visit, so it gets its frames many at a time.
+                        let steps =
+                            (*taken..*taken + HEARD_BATCH).map_while(|it| block.step(id, it));
+                        let heard = steps.take_while(|it| !it.speaks).map(|it| it.delivery);
+                        let missing = heard.filter(|&it| block.heard(it as usize).is_none());
+                        self.awaited[usize::from(id)] = missing.last().unwrap_or(step.delivery);
+                        break;
+                    }
                 }
             }
             *taken += 1;
@@ -261,6 +277,12 @@ impl Flow {
         self.first += 1;
         Some(block)
     }
+}
+
+/// The listeners that wait for this delivery in particular.
+fn awaiting(block: &Block, delivery: usize, awaited: &[u32]) -> impl Iterator<Item = StationId> {
+    let listeners = block.receptions.get(delivery).listeners.iter().copied();
+    listeners.filter(move |&id| awaited[usize::from(id)] as usize == delivery)
 }
 
 /// Tells a station that it has come to `block`.

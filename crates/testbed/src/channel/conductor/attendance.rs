@@ -254,7 +254,7 @@ impl Conductor {
             grace(calendar),
             self.clock == Clock::Real,
         );
-        let mut has_lost_any = false;
+        let (mut has_lost_any, mut has_looked) = (false, false);
         for id in self.seats.ids() {
             let seat = &self.seats[id];
             let Some(sent) = seat.owes_since().filter(|_| seat.is_on_air()) else {
@@ -268,10 +268,12 @@ impl Conductor {
             }
             let holds_up = match self.clock {
                 Clock::Virtual => waited.min(stalled) > SLOW || waited > self.patience,
-                Clock::Real => waited.min(stalled) > AUDIT_EVERY || waited > SLOW,
+                // A look takes as long as ten frames, and a fleet that is behind is slow all over.
+                Clock::Real => waited > SLOW / 5 && !has_looked,
             };
             if holds_up && (self.seats[id].looked_at).is_none_or(|at| now - at >= LOOK_EVERY) {
                 self.look_at(id, waited, stalled);
+                has_looked = true;
             }
         }
         if has_lost_any && now - self.last_ping > grace {
