@@ -5,6 +5,13 @@
 
 use alloc::vec::Vec;
 
+/// The parts of a slot in which times are counted.
+const SLOT: u32 = 256;
+
+/// How often news fails to cross a link: a twentieth of the relays are down, and a tenth of frames lost.
+/// Planning for that gives each relay a second source that is nearly as quick as its first.
+const FAILS_ONE_IN: u32 = 7;
+
 /// For each relay, those that it should not share a label with, and what that would cost.
 pub(super) type Rivals = Vec<Vec<(usize, u64)>>;
 
@@ -33,9 +40,9 @@ struct Step {
 /// What a search is for.
 #[derive(Clone, Copy)]
 pub(super) struct Search {
-    /// The labels to share out. A relay is given a time, and its label is that modulo `labels`.
+    /// The labels to share out.
     pub labels: u32,
-    /// A relay's time is at least this long after its first source's.
+    /// The slots that a relay needs to pass news on.
     pub turnaround: u32,
     /// What it costs to have the front one slot later.
     pub lateness: u64,
@@ -43,9 +50,10 @@ pub(super) struct Search {
     pub width: usize,
 }
 
-/// A relay's time and its label. A free seat holds the default.
+/// What a relay has been given. A free seat holds the default.
 #[derive(Clone, Copy, Default)]
 struct Given {
+    /// When it is expected to pass the news on, in parts of a [`SLOT`].
     time: u32,
     label: u32,
 }
@@ -59,17 +67,30 @@ struct Beam {
     costs: Vec<u64>,
 }
 
-/// The ways to go on from a beam.
-#[derive(Default)]
-struct Choices {
-    /// The way that each continues, the next relay's time, and its cost.
-    all: Vec<(u32, u32, u64)>,
-    /// Each one's score above its place in `all`. Every station sorts these as it starts, and
-    /// single words sort several times as fast as tuples.
-    ranked: Vec<u64>,
-}
+/// One way to go on: its score, the way that it continues, what the next relay is given, and its cost.
+type Choice = (u64, u32, Given, u64);
 
-const PLACE_BITS: u32 = 20;
+impl Search {
+    /// When a relay with `label` would pass on what it heard from `source`.
+    fn arrival(&self, source: Given, label: u32) -> u32 {
+        let ready = (source.label + self.turnaround) % self.labels;
+        let wait = if label < ready {
+            label + self.labels - ready
+        } else {
+            label - ready
+        };
+        source.time + SLOT * (self.turnaround + wait)
+    }
+
+    /// The mean of the first of these to succeed. What fails comes again a period later.
+    fn expected(&self, arrivals: &mut [u32]) -> Option<u32> {
+        arrivals.sort_unstable();
+        let again = arrivals.first()? + SLOT * self.labels;
+        let or_later =
+            |later: u32, &time: &u32| later.min(time) + later.saturating_sub(time) / FAILS_ONE_IN;
+        Some(arrivals.iter().rev().fold(again, or_later))
+    }
+}
 
 impl Walk {
     /// Follows `by_rank`, but takes one branch to its end before the next. A relay's `sources` are
@@ -125,7 +146,7 @@ impl Walk {
             fronts: vec![Given::default(); self.seats],
             costs: vec![0],
         };
-        let (mut next, mut choices) = (Beam::default(), Choices::default());
+        let (mut next, mut choices) = (Beam::default(), Vec::new());
         let mut trail = Vec::with_capacity(self.steps.len());
         for step in &self.steps {
             self.offer(&beam, step, search, &mut choices);
@@ -140,29 +161,33 @@ impl Walk {
         labels
     }
 
-    fn offer(&self, beam: &Beam, step: &Step, search: Search, choices: &mut Choices) {
-        choices.all.clear();
-        choices.ranked.clear();
+    fn offer(&self, beam: &Beam, step: &Step, search: Search, choices: &mut Vec<Choice>) {
+        choices.clear();
+        let mut arrivals = Vec::new();
         let mut clashes = vec![0; search.labels as usize];
         for ((way, front), before) in (0..).zip(beam.fronts.chunks(self.seats)).zip(&beam.costs) {
             clashes.fill(0);
             for &(seat, cost) in &step.rivals {
                 clashes[front[seat].label as usize] += cost;
             }
-            let (first, count) = match step.sources.iter().map(|&it| front[it].time).min() {
-                Some(heard) => (heard + search.turnaround, search.labels),
+            let count = match step.sources.len() {
                 // The labels that are not in use are all alike, so one of them is enough.
-                None if step.seated == 1 => (0, 1),
-                None => (0, front.iter().fold(0, |most, it| most.max(it.label)) + 2),
+                0 if step.seated == 1 => 1,
+                0 => front.iter().fold(0, |most, it| most.max(it.label)) + 2,
+                _ => search.labels,
             };
-            clashes.rotate_left((first % search.labels) as usize);
             let times: u64 = front.iter().map(|it| u64::from(it.time)).sum();
-            for (time, clash) in (first..first + count).zip(&clashes) {
+            for (label, clash) in (0..count).zip(&clashes) {
+                arrivals.clear();
+                arrivals.extend(
+                    step.sources
+                        .iter()
+                        .map(|&it| search.arrival(front[it], label)),
+                );
+                let time = search.expected(&mut arrivals).unwrap_or(SLOT * label);
                 let (cost, late) = (before + clash, times + u64::from(time));
-                let score = cost * step.seated + search.lateness * late;
-                let place = choices.all.len() as u64;
-                (choices.ranked).push(score.min(u64::MAX >> PLACE_BITS) << PLACE_BITS | place);
-                choices.all.push((way, time, cost));
+                let score = u64::from(SLOT) * cost * step.seated + search.lateness * late;
+                choices.push((score, way, Given { time, label }, cost));
             }
         }
     }
@@ -173,28 +198,30 @@ impl Walk {
         beam: &Beam,
         step: &Step,
         search: Search,
-        Choices { all, ranked }: &mut Choices,
+        choices: &mut [Choice],
         next: &mut Beam,
     ) -> Vec<(u16, u16)> {
-        let count = all.len().min(2 * search.width);
-        ranked.select_nth_unstable(count - 1);
-        ranked[..count].sort_unstable();
+        let count = choices.len().min(2 * search.width);
+        // No two choices have the same key, so every machine keeps the same ones.
+        let key =
+            |it: &Choice| u128::from(it.0) << 64 | u128::from(it.1) << 32 | u128::from(it.2.label);
+        choices.select_nth_unstable_by_key(count - 1, key);
+        choices[..count].sort_unstable_by_key(key);
         next.fronts.clear();
         next.costs.clear();
         let (mut kept, mut marks) = (Vec::with_capacity(search.width), Vec::with_capacity(count));
-        for rank in &ranked[..count] {
-            let (way, time, cost) = all[(rank % (1 << PLACE_BITS)) as usize];
-            let (start, label) = (next.fronts.len(), time % search.labels);
+        for &(_, way, given, cost) in &choices[..count] {
+            let start = next.fronts.len();
             next.fronts
                 .extend(&beam.fronts[way as usize * self.seats..][..self.seats]);
             let front = &mut next.fronts[start..];
-            front[step.seat] = Given { time, label };
+            front[step.seat] = given;
             step.freed
                 .iter()
                 .for_each(|&it| front[it] = Given::default());
             // Should two fronts share a mark, a way is lost and no more.
             let mark = front.iter().fold(0_u32, |mark, it| {
-                mark.rotate_left(5) ^ it.time.wrapping_mul(0x9e37_79b9)
+                (mark.rotate_left(5) ^ it.label).wrapping_mul(0x9e37_79b9)
             });
             if marks.contains(&mark) {
                 next.fronts.truncate(start);
@@ -202,7 +229,7 @@ impl Walk {
             }
             marks.push(mark);
             next.costs.push(cost);
-            kept.push((way as u16, label as u16));
+            kept.push((way as u16, given.label as u16));
             if kept.len() == search.width {
                 break;
             }

@@ -62,10 +62,7 @@ impl Turns {
         let found =
             (mean_links.min(USUAL_LINKS) as u32 + 1..).find_map(|period| attempt(period, NARROW));
         let found = found.expect("some period is long enough");
-        let quicker = attempt(found.period as u32, WIDE);
-        quicker
-            .filter(|it| it.sweep <= found.sweep)
-            .unwrap_or(found)
+        attempt(found.period as u32, WIDE).unwrap_or(found)
     }
 
     /// These turns, unless their collisions cost too much.

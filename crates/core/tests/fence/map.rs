@@ -111,7 +111,7 @@ fn every_machine_computes_the_same_map() {
     };
     assert_eq!(
         digits(&|it| Some(map.turn(it, Direction::Outward))),
-        "2401637452130462753410256740"
+        "1305627345120635724610523670"
     );
     assert_eq!(digits(&|it| map.colour(it)), "0123012301");
     assert_eq!(

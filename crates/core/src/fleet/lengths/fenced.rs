@@ -30,9 +30,9 @@ struct Sizes<'a> {
     crossing: usize,
 }
 
-/// The periods that news takes between the centre and the farthest relay, round failed relays.
+/// The periods that news takes between the centre and the farthest relay, past failed relays and lost frames.
 fn crossing(fence: &FenceShape) -> usize {
-    (fence.sweep * 3 / 2).div_ceil(fence.period) + 1
+    (fence.sweep * 5 / 4).div_ceil(fence.period) + 1
 }
 
 pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
