@@ -258,3 +258,29 @@ fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
     let names = plans.map(|it| it["recommended_radio"].clone());
     assert_eq!(names, ["nrf54l15", "lr2021", "sx1262-sf5"]);
 }
+
+#[test]
+fn no_command_takes_a_class_whose_frames_its_radio_cannot_send() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    let settings = folder.join("c/scenario.toml");
+    printed(folder, "generate canyon --stations 20 --out c");
+    let text = fs::read_to_string(&settings).unwrap();
+    let set = |most: usize, algorithms: &str| {
+        let radio = format!("{{ bits_per_s = 250000, overhead_us = 350, max_frame_len = {most} }}");
+        let text = text.replace("\"reference\"", &radio);
+        fs::write(&settings, text.replace("\"census\"", algorithms)).unwrap();
+    };
+    // Rovers alone would need longer frames, and so does a wider entry.
+    set(72, "'census'");
+    assert!(printed(folder, "simulate c --runs 1 --out fits").contains("count 20"));
+    assert_refused(folder, "plan c --fence none", "at most 72 bytes");
+    let wide = String::from_iter(('a'..='l').map(|it| format!("'mean:{it}_tally', "))) + "'census'";
+    for (most, algorithms) in [(40, "'census'"), (72, &wide)] {
+        set(most, algorithms);
+        for command in ["plan", "simulate", "cluster", "audit", "provision"] {
+            let line = format!("{command} c --out refused");
+            assert_refused(folder, &line, &format!("at most {most} bytes"));
+        }
+    }
+}

@@ -46,6 +46,15 @@ pub struct Mesh {
 }
 
 impl Mesh {
+    /// Stations that are linked by distance, with no posts.
+    pub(crate) fn of(stations: &[Place], range_m: f64) -> Self {
+        Mesh {
+            range_m,
+            stations: stations.to_vec(),
+            ..Mesh::default()
+        }
+    }
+
     /// For each station, the other stations that hear it at full power, in ascending order.
     pub fn hearers(&self) -> Vec<Vec<StationId>> {
         ends(self.paths())

@@ -27,13 +27,8 @@ impl Scenario {
         let stations: Vec<Place> = (self.rovers().iter())
             .map(|&id| self.stations[usize::from(id)].place)
             .collect();
-        let mesh = Mesh {
-            range_m,
-            stations,
-            ..Mesh::default()
-        };
-        let rovers = &mesh.stations;
-        let graph = Graph::new(mesh.hearers());
+        let rovers = &stations;
+        let graph = Graph::new(Mesh::of(rovers, range_m).hearers());
         let mut joined = graph.parts().swap_remove(0);
         // The farthest rover from any is at one end, and the farthest from that is at the other.
         let mut from = vec![*graph.longest_path(&joined[..1], &joined).first()?];

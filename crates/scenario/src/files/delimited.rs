@@ -35,7 +35,7 @@ pub(super) fn csv(path: &Path, text: &str, schema: Schema) -> Result<Cells> {
     }
     match headers.into_iter().min() {
         Some((Reverse(2..), line, offset, separator)) => {
-            split(path, &text[offset..], line, separator, schema)
+            split(path, text.split_at(offset), line, separator, schema)
         }
         _ => {
             let names: Vec<&str> = schema.columns.iter().map(|column| column.name()).collect();
@@ -67,21 +67,21 @@ fn records(text: &str, separator: u8) -> csv::StringRecordsIntoIter<&[u8]> {
 /// Splits `text`, which starts with the header.
 fn split(
     path: &Path,
-    text: &str,
+    (titles, text): (&str, &str),
     header_line: usize,
     separator: u8,
     schema: Schema,
 ) -> Result<Cells> {
     let mut table = Cells {
+        titles: titles.to_owned(),
         header_line,
-        headings: Vec::new(),
-        rows: Vec::new(),
         usual_mark: if separator == b';' {
             Mark::Comma
         } else {
             Mark::Point
         },
         split_at_commas: separator == b',',
+        ..Cells::default()
     };
     for record in records(text, separator) {
         let record = record?;
@@ -170,7 +170,6 @@ pub(super) fn edge_list(path: &Path, text: &str) -> Result<Cells> {
         header_line: 1,
         headings: vec!["a".to_owned(), "b".to_owned()],
         rows,
-        usual_mark: Mark::Point,
-        split_at_commas: false,
+        ..Cells::default()
     })
 }

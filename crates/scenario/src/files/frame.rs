@@ -42,7 +42,7 @@ pub(super) struct Frame {
     /// What lets them give degrees.
     pub(super) origin: Option<Origin>,
     /// Metres mean nothing beside an origin that the user never saw.
-    takes_metres: bool,
+    pub(super) takes_metres: bool,
     pub(super) range_m: f64,
 }
 
@@ -94,6 +94,12 @@ impl Frame {
 
     fn metres(self, table: &Table) -> Result<Vec<Place>> {
         table.require(&[X, Y])?;
+        if !(table.has_unit(X) && table.has_unit(Y)) && table.mentions_feet() {
+            return Err(table.error(
+                "the file speaks of feet, and its positions name no unit; \
+                 call their columns `x_ft` and `y_ft`, or `x_m` and `y_m`",
+            ));
+        }
         let place = |row: Row| {
             let metres = |column| row.number(column, -MAX_COORDINATE_M, MAX_COORDINATE_M);
             Ok(Place {
@@ -108,7 +114,7 @@ impl Frame {
                 "0, 0 is over 500 km from all the others; is it a missing fix?",
             ));
         }
-        if !table.heading(X).ends_with('m') && self.heap_spacing_m(&places).is_some() {
+        if !table.has_unit(X) && self.heap_spacing_m(&places).is_some() {
             return Err(table.error(
                 "as metres these positions are one heap, so they look like degrees or kilometres; \
                  call the columns `lon` and `lat`, or give metres in `x_m` and `y_m`",

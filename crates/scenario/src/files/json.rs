@@ -10,7 +10,6 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use super::delimited::tidy;
-use super::numbers::Mark;
 use super::table::Cells;
 use super::text::{error_at, fold};
 
@@ -84,7 +83,6 @@ pub(super) fn cells(path: &Path, objects: Vec<(usize, Properties)>) -> Result<Ce
         header_line: rows.first().map_or(1, |&(line, _)| line),
         headings,
         rows,
-        usual_mark: Mark::Point,
-        split_at_commas: false,
+        ..Cells::default()
     })
 }

@@ -6,6 +6,7 @@
 mod crew;
 mod delimited;
 mod events;
+mod feet;
 mod folder;
 mod frame;
 mod geojson;
@@ -26,7 +27,7 @@ use std::cell::RefCell;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::{Catalog, Class, Place, ScheduleKind};
+use quiet_mesh_core::{Catalog, Class, ClassError, Place, ScheduleKind};
 
 use self::folder::Folder;
 use self::frame::Frame;
@@ -74,7 +75,12 @@ impl Survey {
             let no_fence =
                 || format!("{shown} has no working fence, and `{advice}` lays or mends one");
             ensure!(scenario.has_fence(), no_fence());
-            scenario.fit_fence().with_context(no_fence)?;
+            scenario
+                .fit_fence()
+                .map_err(|it| match it.is::<ClassError>() {
+                    true => it.context(shown.to_string()),
+                    false => it.context(no_fence()),
+                })?;
             let error_m = scenario.impairments.position_error_m;
             if error_m > scenario.fix_error_m() {
                 survey.warnings.push(format!(

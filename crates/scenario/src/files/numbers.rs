@@ -1,8 +1,9 @@
 //! Numbers as spreadsheets write them. What could be read in two ways is refused.
 
 /// What separates a number from its fraction throughout one file.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Mark {
+    #[default]
     Point,
     Comma,
     /// The file's only marks could as well group thousands.

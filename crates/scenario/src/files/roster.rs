@@ -10,7 +10,7 @@ use super::frame::{EAST_WEST, Frame, LAT, LINE, LON, NORTH_SOUTH, X, Y, largest_
 use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
 use super::text::{fold, quote};
-use super::{Reader, numbers, summaries};
+use super::{Reader, feet, numbers, summaries};
 use crate::{FenceDuty, Post, Station};
 
 pub(super) const ID: Column = Column::plain(&["id", "station_id", "rover_id", "station", "rover"]);
@@ -95,6 +95,13 @@ impl Roster {
             )));
         } else if spacing_m.is_some() {
             reader.warn(path, "most stations are under a hundredth of the range from another; are the units right?");
+        }
+        if frame.takes_metres
+            && table.has(X)
+            && !table.has_unit(X)
+            && feet::would_join(&places, range_m)
+        {
+            reader.warn(path, "as metres these stations are out of each other's range, and as feet they are one mesh; call the columns `x_ft` and `y_ft`, or `x_m` and `y_m`");
         }
         if let Some(count) = largest_pile(&places) {
             let all = places.len();

@@ -16,7 +16,7 @@ use toml::de::DeTable;
 use super::Reader;
 use super::roster::{Ids, Roster};
 use super::text::{self, error_at, line_of};
-use crate::{Impairments, RadioProfile, RelaySettings, Scenario};
+use crate::{Impairments, RadioProfile, RelaySettings, Scenario, Station};
 
 const VERSION: u32 = 1;
 pub(super) const RANGE_M: RangeInclusive<f64> = 0.001..=1e6;
@@ -178,7 +178,7 @@ impl Settings {
         ground: Option<Ground>,
     ) -> Result<Scenario> {
         let keys = &self.keys;
-        let mut scenario = Scenario::new(self.class()?, keys.range_m, []);
+        let mut scenario = Scenario::new(self.class(roster)?, keys.range_m, []);
         scenario.stations.clone_from(&roster.stations);
         scenario.origin = roster.frame.origin;
         scenario.relays = keys.relays.unwrap_or_default();
@@ -246,7 +246,7 @@ impl Settings {
         found.map_err(|error| self.error("algorithms", error.root_cause()))
     }
 
-    fn class(&self) -> Result<Class> {
+    fn class(&self, roster: &Roster) -> Result<Class> {
         let keys = &self.keys.class;
         let mut class = Class::new(
             keys.stations,
@@ -267,9 +267,12 @@ impl Settings {
                     .radio
             }
         };
-        class
-            .validate()
-            .map_err(|error| self.error_on_line(error.key, &error))?;
+        // A fence's frames are shorter than these, and are checked once it is mapped.
+        let mut unfenced = class.clone();
+        if roster.stations.iter().any(Station::is_in_fence) {
+            unfenced.radio.max_frame_len = RadioRate::REFERENCE.max_frame_len;
+        }
+        (unfenced.validate()).map_err(|error| self.error_on_line(error.key, &error))?;
         Ok(class)
     }
 

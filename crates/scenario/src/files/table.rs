@@ -3,9 +3,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result, anyhow, ensure};
 
-use super::Reader;
 use super::numbers::{self, Mark};
 use super::text::{error_at, fold, quote, resembles};
+use super::{Reader, feet};
 
 /// What a table may hold.
 #[derive(Clone, Copy)]
@@ -85,12 +85,16 @@ impl Column {
     /// How far down this column's names `heading` is, if it is one.
     pub(super) fn rank(self, heading: &str) -> Option<usize> {
         let heading = fold(heading);
-        self.names.iter().position(|name| fold(name) == heading)
+        let bare = feet::strip(&heading).filter(|_| self.has_decimals);
+        (self.names.iter()).position(|name| fold(name) == bare.unwrap_or(&heading))
     }
 }
 
 /// A file split into cells, each row with its line number.
+#[derive(Default)]
 pub(super) struct Cells {
+    /// What stands above the header.
+    pub(super) titles: String,
     pub(super) header_line: usize,
     pub(super) headings: Vec<String>,
     pub(super) rows: Vec<(usize, Vec<String>)>,
@@ -105,6 +109,8 @@ pub(super) struct Table {
     path: PathBuf,
     cells: Cells,
     indices: Vec<(Column, usize)>,
+    /// By index. Whether the heading gives feet as the unit.
+    in_feet: Vec<bool>,
     mark: Mark,
 }
 
@@ -121,6 +127,12 @@ impl Table {
         let mut table = Table {
             path: path.to_owned(),
             mark: cells.usual_mark,
+            in_feet: Vec::from_iter(
+                cells
+                    .headings
+                    .iter()
+                    .map(|it| feet::strip(&fold(it)).is_some()),
+            ),
             cells,
             indices: Vec::new(),
         };
@@ -268,6 +280,18 @@ impl Table {
             .map_or(String::new(), |it| fold(&self.cells.headings[it]))
     }
 
+    /// Whether a column's heading says metres or feet.
+    pub(super) fn has_unit(&self, column: Column) -> bool {
+        self.heading(column).ends_with('m') || self.index(column).is_some_and(|it| self.in_feet[it])
+    }
+
+    /// Whether a title, a heading or a column of units speaks of feet.
+    pub(super) fn mentions_feet(&self) -> bool {
+        let mut above = self.cells.headings.iter().chain([&self.cells.titles]);
+        above.any(|it| feet::are_mentioned(it))
+            || (self.unread()).any(|(_, cells)| cells.iter().all(|it| feet::is_unit(it)))
+    }
+
     pub(super) fn require(&self, columns: &[Column]) -> Result<()> {
         match columns.iter().find(|&&column| !self.has(column)) {
             Some(column) if self.len() > 0 => {
@@ -327,9 +351,15 @@ impl<'a> Row<'a> {
             .transpose()
     }
 
+    /// Feet become metres.
     pub(super) fn number(self, column: Column, least: f64, most: f64) -> Result<f64> {
+        let in_feet = self
+            .table
+            .index(column)
+            .is_some_and(|it| self.table.in_feet[it]);
+        let unit = if in_feet { feet::FOOT_M } else { 1.0 };
         self.parse(column, |text| {
-            match numbers::decimal(text, self.table.mark)? {
+            match unit * numbers::decimal(text, self.table.mark)? {
                 value if (least..=most).contains(&value) => Ok(value),
                 _ => Err(format!("must be from {least} to {most}")),
             }

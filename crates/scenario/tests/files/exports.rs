@@ -236,3 +236,42 @@ fn a_node_may_be_linked_by_another_of_its_addresses() {
         "links": [{"source": "Ada", "target": "10.0.0.2"}, {"source": "10.1.0.2", "target": "Cy"}]}"#;
     assert_eq!(read("links.json", graph), read("links.txt", "0 1\n1 2"));
 }
+
+#[test]
+fn feet_are_converted_or_named() {
+    let rows = "\n0,0,0\n1,500,0\n2,1000,250";
+    let metres = read("stations.csv", "id,x_m,y_m\n0,0,0\n1,152.4,0\n2,304.8,76.2");
+    for header in ["id,x_ft,y_ft", "id,Easting (US ft),Northing (US ft)"] {
+        assert_eq!(read("stations.csv", format!("{header}{rows}")), metres);
+    }
+    let ground = read(
+        "ground.csv",
+        "X (ft),Y (ft),Width (ft)\n0,0,250\n1250,0,250",
+    )
+    .ground;
+    assert_eq!(
+        ground.map(|it| [it.length_m(), it.widest_m()]),
+        Some([381.0, 76.2])
+    );
+    for text in [
+        format!("Units: US survey feet\nid,x,y{rows}"),
+        "id,x,y,elev_ft\n0,0,0,70".into(),
+        "id,x,y,unit\n0,0,0,ftUS".into(),
+    ] {
+        assert_refused("stations.csv", text, "speaks of feet");
+    }
+    let warnings = |header| {
+        let found = survey(&[("stations.csv", format!("{header}{rows}").as_bytes())]);
+        found.unwrap().warnings.concat()
+    };
+    assert!(warnings("id,x,y").contains("as feet they are one mesh"));
+    assert_eq!(warnings("Heights in feet\nid,x_m,y_m"), "");
+
+    let mut plane = layer(&[(json!({"width_m": 90}), river(0..2))]);
+    plane["crs"] = json!({"properties": {"name": "EPSG:2223"}});
+    assert_refused(
+        "ground.geojson",
+        plane.to_string(),
+        "whose unit is the foot",
+    );
+}
