@@ -4,7 +4,7 @@
 //! [`FromStation::Hello`], and then answers each of the channel's questions once, in order. Its
 //! one question is [`FromStation::AskTime`].
 
-use quiet_mesh_core::{Place, Plan, Run, Slot, StationId, Time, Timing};
+use quiet_mesh_core::{FULL_RANGE, Place, Plan, Run, Slot, StationId, Time, Timing};
 use serde::{Deserialize, Serialize};
 
 use crate::Planning;
@@ -174,6 +174,14 @@ impl PackedPlan {
             ));
         }
         Ok(())
+    }
+
+    /// The range of its strongest transmission, or 0 if it has none.
+    pub fn longest_range(&self) -> u16 {
+        let ranges = self.ranges.as_chunks().0.iter();
+        let is_on_air = self.transmit.iter().any(|&byte| byte != 0);
+        (ranges.map(|&it| u16::from_le_bytes(it)).max())
+            .unwrap_or(FULL_RANGE * u16::from(is_on_air))
     }
 
     /// Replaces `plan` with this one.

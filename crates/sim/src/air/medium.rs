@@ -1,4 +1,4 @@
-use quiet_mesh_core::{FULL_RANGE, Place, Plan, Run, Slot, StationId};
+use quiet_mesh_core::{Place, Plan, Run, Slot, StationId};
 use quiet_mesh_scenario::Mesh;
 
 use super::Receptions;
@@ -74,16 +74,13 @@ impl Medium {
         self.resolve_keeping(run, first_slot, plans, |_| false)
     }
 
-    /// The stations, and the posts, that any transmission in a station's `plan` reaches.
+    /// The stations, and the posts, that a station reaches with its `longest` range.
     pub fn reached(
         &mut self,
         id: StationId,
-        plan: &Plan,
+        longest: u16,
     ) -> (impl Iterator<Item = usize>, impl Iterator<Item = usize>) {
         let reach = (self.reach).get_or_insert_with(|| Reach::of(&self.mesh, &self.cuts));
-        let is_on_air = plan.transmit.iter().any(|&word| word != 0);
-        let longest =
-            (plan.ranges.iter().copied().max()).unwrap_or(FULL_RANGE * u16::from(is_on_air));
         let [stations, posts] = [&reach.hearers, &reach.posts].map(|hops| {
             let hops = hops[usize::from(id)]
                 .iter()

@@ -13,8 +13,9 @@ use crate::channel::pace::WORK_LEAD;
 use crate::channel::peers::Message;
 use crate::channel::seats::{FrameRef, Owed, Presence, Seats};
 
-/// The most frames that wait for a station which only listens.
-const HEARD_BATCH: usize = 32;
+/// A station that only listens gets this many frames at a time, or up to three times as many, so
+/// that the fleet's batches fall at different times.
+const HEARD_BATCH: usize = 16;
 
 /// How far one station has got.
 #[derive(Clone, Copy, Debug, Default)]
@@ -257,8 +258,8 @@ impl Flow {
                     None if hurry => {}
                     None => {
                         // Its seat has gone cold by each visit, so it gets its frames many at a time.
-                        let steps =
-                            (*taken..*taken + HEARD_BATCH).map_while(|it| block.step(id, it));
+                        let batch = HEARD_BATCH + usize::from(id) % (2 * HEARD_BATCH);
+                        let steps = (*taken..*taken + batch).map_while(|it| block.step(id, it));
                         let heard = steps.take_while(|it| !it.speaks).map(|it| it.delivery);
                         let missing = heard.filter(|&it| block.heard(it as usize).is_none());
                         self.awaited[usize::from(id)] = missing.last().unwrap_or(step.delivery);

@@ -7,7 +7,7 @@ pub(crate) const PLAN_LEAD: Duration = Duration::from_secs(2);
 /// How far ahead of the real clock blocks are put into play, and frames are asked for if their
 /// speakers will hear nothing more before them. Hundreds of stations share each core, and this
 /// spreads out what they would do at one moment on cores of their own.
-pub(crate) const WORK_LEAD: Duration = Duration::from_millis(20);
+pub(crate) const WORK_LEAD: Duration = Duration::from_millis(50);
 
 /// A gap this long between two looks at the clock means that the channel itself was held up.
 const STALL: Duration = Duration::from_secs(1);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use mio::event::Event;
 use mio::net::{TcpListener, UnixListener};
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Interest, Poll, Token, Waker};
 use quiet_mesh_core::{MAX_STATIONS, StationId, Time};
 use quiet_mesh_radio::control::{self, Reply};
 use quiet_mesh_radio::wire::{self, FromStation, ToStation, WireError};
@@ -23,6 +23,9 @@ use crate::channel::{Config, process};
 
 /// A station's token is its id. The listeners share the next, and shards and other connections follow.
 const LISTENERS: Token = Token(MAX_STATIONS);
+
+/// It only ends the sleep.
+const RESOLVED: Token = Token(usize::MAX - 1);
 
 /// The longest sleep, which bounds how late a timeout is noticed.
 const HEARTBEAT: Duration = Duration::from_millis(25);
@@ -92,6 +95,7 @@ impl Channel {
         registry.register(&mut tcp, LISTENERS, Interest::READABLE)?;
         registry.register(&mut unix, LISTENERS, Interest::READABLE)?;
         registry.register(&mut control, LISTENERS, Interest::READABLE)?;
+        let waker = Waker::new(registry, RESOLVED)?;
         Ok(Channel {
             senders: Senders::new(registry)?,
             poll,
@@ -103,7 +107,7 @@ impl Channel {
             newcomers: BTreeMap::new(),
             controllers: BTreeMap::new(),
             last_token: Token(FIRST_PEER.0 + MAX_SHARDS),
-            conductor: Conductor::new(config, folder),
+            conductor: Conductor::new(config, folder, waker),
         })
     }
 

@@ -103,7 +103,7 @@ fn carry_out(
                 conductor.set_stopped(id, *stopped);
             }
         }
-        Request::SetCuts(cuts) => conductor.medium.set_cuts(cuts),
+        Request::SetCuts(cuts) => conductor.resolver.stage().medium.set_cuts(cuts),
         Request::Move(moves) => {
             for &(id, place) in moves {
                 conductor.move_station(id, place);

@@ -4,19 +4,21 @@
 //! those offers as transmitters that hear nothing, and whose frames come by themselves.
 
 use std::mem::take;
+use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use quiet_mesh_core::{Plan, StationId, Time};
+use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::PackedPlan;
 
 use super::Conductor;
 use super::attendance::grace;
-use crate::channel::block::{Block, Shards};
+use crate::channel::block::Shards;
 use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::pace::Pace;
 use crate::channel::peers::{Beat, Message, Offer};
+use crate::channel::resolver::{Part, Resolved};
 
 /// The real clock goes on without a shard that is held. One that is this far behind will skip.
 const MAX_OFFERS: usize = 1024;
@@ -24,15 +26,19 @@ const MAX_OFFERS: usize = 1024;
 /// How long the real clock waits for a shard that sends nothing at all.
 const REAL_PATIENCE: Duration = Duration::from_secs(1);
 
-/// A block whose own plans are taken, and which waits for the other shards' offers.
+/// A block whose own plans are taken, and which waits for the other shards' offers, and then for
+/// the resolver.
 pub(super) struct Offered {
     serial: Serial,
     since: Instant,
-    /// For each station, whether it has a plan, and the other shards that it reaches.
-    plays: Vec<bool>,
+    /// For each station, what it does, and the other shards that it reaches.
+    parts: Vec<Part>,
     reaches: Vec<Shards>,
     /// This shard's offer to each.
     offers: Vec<Offer>,
+    /// The shards whose frames will not come.
+    gone: Shards,
+    resolved: Option<Receiver<Result<Resolved>>>,
 }
 
 /// What other shards' relays are bound to by the latest roll call. Rovers here count on their
@@ -57,7 +63,7 @@ impl Pledges {
 
 impl Conductor {
     /// Offers the other shards the plans that reach them.
-    pub(super) fn offer(&mut self, serial: Serial, plays: Vec<bool>, calendar: &Calendar) {
+    pub(super) fn offer(&mut self, serial: Serial, parts: Vec<Part>, calendar: &Calendar) {
         let offer = Offer {
             start: calendar.start(serial),
             fingerprint: self.fleet.expect("a fleet plays").fingerprint,
@@ -67,11 +73,14 @@ impl Conductor {
         let (_, layout) = calendar.locate(serial);
         let calls_roll = layout.pledged_at == Some(layout.index);
         let mut offers = vec![offer; self.peers.all.len()];
-        let mut reaches = vec![0; plays.len()];
-        let has_peers = offers.len() > 1;
-        for id in (0..plays.len()).filter(|&id| plays[id] && has_peers) {
-            let (plan, territory) = (&self.plans[id], &self.territory);
-            let (stations, posts) = self.medium.reached(id as StationId, plan);
+        let mut reaches = vec![0; parts.len()];
+        let (has_peers, territory) = (offers.len() > 1, &self.territory);
+        let mut stage = self.resolver.stage();
+        for (id, part) in parts.iter().enumerate().filter(|_| has_peers) {
+            let (Part::Rover(plan) | Part::Relay(plan)) = part else {
+                continue;
+            };
+            let (stations, posts) = stage.medium.reached(id as StationId, plan.longest_range());
             let shards = (stations.map(|it| territory.of_station[it]))
                 .chain(posts.map(|it| territory.of_post[it]));
             reaches[id] = shards.fold(0, |all, shard| all | 1 << shard) & !(1 << territory.own);
@@ -79,7 +88,7 @@ impl Conductor {
                 (offers.iter_mut().enumerate()).filter(|it| reaches[id] >> it.0 & 1 == 1)
             {
                 let id = id as StationId;
-                offer.plans.push((id, plan.clone().into()));
+                offer.plans.push((id, plan.clone()));
                 if calls_roll {
                     offer
                         .pledges
@@ -93,17 +102,25 @@ impl Conductor {
         self.offered = Some(Offered {
             serial,
             since: self.seats.now,
-            plays,
+            parts,
             reaches,
             offers,
+            gone: 0,
+            resolved: None,
         });
     }
 
     /// Puts the offered block into play if the other shards have offered theirs, or skips to where
     /// they are. Returns whether it did either.
     pub(super) fn join_shards(&mut self, calendar: &Calendar) -> Result<bool> {
-        let Some(Offered { serial, since, .. }) = self.offered else {
-            return Ok(false);
+        let Some(Offered {
+            serial,
+            since,
+            resolved: None,
+            ..
+        }) = self.offered
+        else {
+            return self.open_block(false);
         };
         let start = calendar.start(serial);
         for peer in &mut self.peers.all {
@@ -131,22 +148,17 @@ impl Conductor {
             let (air, seen) = (calendar.air_time(start), self.seats.now);
             self.pace = Pace::Going { air, seen };
         }
-        self.open_block(calendar);
-        Ok(true)
+        self.resolve_block(calendar);
+        Ok(false)
     }
 
-    /// Resolves the offered block, with whatever offers are in.
-    pub(super) fn open_block(&mut self, calendar: &Calendar) {
-        let Some(Offered {
-            serial,
-            mut plays,
-            reaches,
-            ..
-        }) = self.offered.take()
-        else {
+    /// Has the offered block resolved, with whatever offers are in.
+    pub(super) fn resolve_block(&mut self, calendar: &Calendar) {
+        let Some(offered) = self.offered.as_mut().filter(|it| it.resolved.is_none()) else {
             return;
         };
-        let ((run, layout), start) = (calendar.locate(serial), calendar.start(serial));
+        let serial = offered.serial;
+        let ((_, layout), start) = (calendar.locate(serial), calendar.start(serial));
         let fingerprint = self.fleet.map(|fleet| fleet.fingerprint);
         if layout.pledged_at == Some(layout.index) {
             self.pledges = Pledges {
@@ -154,7 +166,7 @@ impl Conductor {
                 plans: Vec::new(),
             };
         }
-        let mut unoffered: Shards = 0;
+        offered.gone = 0;
         for (shard, peer) in self.peers.all.iter_mut().enumerate() {
             let offer = peer.offers.pop_front_if(|it| it.start == start);
             let plans = match offer.filter(|it| Some(it.fingerprint) == fingerprint) {
@@ -163,7 +175,7 @@ impl Conductor {
                     offer.plans
                 }
                 None => {
-                    unoffered |= u64::from(shard != self.territory.own) << shard;
+                    offered.gone |= u64::from(shard != self.territory.own) << shard;
                     self.pledges.plans_for(serial)
                 }
             };
@@ -173,31 +185,39 @@ impl Conductor {
                     && shard != self.territory.own
                     && packed.check(layout.slots).is_ok()
                 {
-                    packed.unpack(&mut self.plans[id]);
-                    self.plans[id].listen.fill(0);
-                    plays[id] = true;
+                    offered.parts[id] = Part::Foreign(packed);
                 }
             }
         }
-        let plans = self.plans.iter().zip(plays);
-        let plans: Vec<Option<&Plan>> = plans.map(|(plan, plays)| plays.then_some(plan)).collect();
-        let is_exported = |id: StationId| reaches[usize::from(id)] != 0;
-        let receptions = (self.medium).resolve_keeping(run, layout.first_slot, &plans, is_exported);
-        let has_tap = self.recorder.has_tap();
-        let mut block = Block::new(
-            run,
-            layout,
-            receptions.clone(),
-            reaches,
-            &self.territory,
-            has_tap,
-        );
-        block.allow_for(calendar.0.turnaround_slots);
+        let (parts, reaches) = (take(&mut offered.parts), take(&mut offered.reaches));
+        offered.resolved = Some(self.resolver.start(*calendar, serial, parts, reaches));
+    }
+
+    /// Puts the block into play once it is resolved, and returns whether it has.
+    pub(super) fn open_block(&mut self, waits: bool) -> Result<bool> {
+        let Some(Offered {
+            serial,
+            gone,
+            resolved: Some(ref resolved),
+            ..
+        }) = self.offered
+        else {
+            return Ok(false);
+        };
+        let (block, radios) = match resolved.try_recv() {
+            Err(TryRecvError::Empty) if waits => resolved.recv()??,
+            Err(TryRecvError::Empty) => return Ok(false),
+            resolved => resolved??,
+        };
+        self.offered = None;
+        self.flow.counts.radios.rovers += radios.rovers;
+        self.flow.counts.radios.relays += radios.relays;
         self.flow.open(serial, block);
         for (time, speaker, frame) in take(&mut self.early_frames) {
             self.import(time, speaker, frame);
         }
-        self.give_up_on(unoffered);
+        self.give_up_on(gone);
+        Ok(true)
     }
 
     /// Tells the other shards that this one is alive, and gives up on those that do not.
@@ -264,6 +284,7 @@ impl Conductor {
         if take(&mut self.peers.all[shard]).beat.is_some() {
             log::warn!("going on without shard {shard}: {why}");
         }
+        (self.offered.iter_mut()).for_each(|it| it.gone |= 1 << shard);
         self.give_up_on(1 << shard);
     }
 

@@ -14,9 +14,6 @@ use crate::channel::seats::Seat;
 /// How many blocks the virtual clock has in play at once.
 const WINDOW: usize = 4;
 
-/// How often the mark is saved in a run. A restart skips at most one such share of the run.
-const MARKS_PER_RUN: u64 = 32;
-
 /// The event loop's sleeps are whole numbers of these, so the real clock spins through the last.
 const TICK: Duration = Duration::from_millis(1);
 
@@ -87,7 +84,10 @@ impl Conductor {
                 self.phase = Phase::Settled;
                 if standing {
                     // Nothing from here on has been played, so a restart need skip nothing.
-                    self.folder.set_mark(calendar.after_pledge(self.time))?;
+                    self.resolver
+                        .stage()
+                        .folder
+                        .set_mark(calendar.after_pledge(self.time))?;
                 }
             }
             _ if standing => {
@@ -98,11 +98,6 @@ impl Conductor {
             _ if idle => self.set_time(calendar.next(self.time))?,
             _ if !self.is_ready_for_block(calendar) => return Ok(false),
             _ => {
-                if self.folder.mark() <= self.time {
-                    let blocks = calendar.0.blocks_per_run().div_ceil(MARKS_PER_RUN);
-                    let mark = calendar.after_pledge(calendar.later(self.time, blocks));
-                    self.folder.set_mark(mark)?;
-                }
                 self.play_block(calendar);
                 self.phase = Phase::Playing;
             }
@@ -182,7 +177,8 @@ impl Conductor {
     }
 
     pub(super) fn set_time(&mut self, time: Time) -> Result<()> {
-        self.folder.set_mark(time.max(self.folder.mark()))?;
+        let folder = &mut self.resolver.stage().folder;
+        folder.set_mark(time.max(folder.mark()))?;
         (self.time, self.phase) = (time, Phase::Reached);
         self.time_set = SystemTime::now();
         Ok(())

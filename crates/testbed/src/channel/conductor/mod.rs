@@ -7,10 +7,13 @@ mod plans;
 
 use std::time::{Duration, Instant, SystemTime};
 
+use crate::channel::resolver::{Resolver, Stage};
 use anyhow::Result;
-use quiet_mesh_core::{Place, Plan, Run, StationId, Time};
+use mio::Waker;
+use quiet_mesh_core::{Place, Run, StationId, Time};
 use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::Clock;
+use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::Medium;
 
 use crate::channel::Config;
@@ -47,7 +50,7 @@ pub(crate) struct Conductor {
     pub hold: Option<Time>,
     pub seats: Seats,
     pub flow: Flow,
-    pub medium: Medium,
+    pub resolver: Resolver,
     pub recorder: Recorder,
     pub refusals: Refusals,
     pub peers: Peers,
@@ -58,9 +61,8 @@ pub(crate) struct Conductor {
     early_frames: Vec<(Time, StationId, Vec<u8>)>,
     /// Whether the real clock has played no block since it last stood.
     is_starting: bool,
-    /// Room to unpack a block's plans in.
-    plans: Vec<Plan>,
-    folder: Folder,
+    /// A copy of the medium's, for the stations' fixes.
+    mesh: Mesh,
     phase: Phase,
     pace: Pace,
     /// Until the clock first moves, it waits for the roster to fill.
@@ -80,19 +82,28 @@ pub(crate) struct Conductor {
 }
 
 impl Conductor {
-    pub fn new(config: &Config, folder: Folder) -> Self {
+    pub fn new(config: &Config, folder: Folder, waker: Waker) -> Self {
         let (stations, now) = (config.mesh.stations.len(), Instant::now());
         let territory = Territory::new(config);
+        let time = folder.mark();
+        let recorder = Recorder::new(config, &territory);
+        let stage = Stage {
+            medium: Medium::with_loss_key(config.mesh.clone(), config.loss_key),
+            folder,
+            territory: territory.clone(),
+            has_tap: recorder.has_tap(),
+            plans: Vec::new(),
+        };
         Conductor {
             clock: config.clock,
             fleet: None,
-            time: folder.mark(),
+            time,
             time_set: SystemTime::now(),
             hold: config.hold.then_some(Time::BeforeFirstRun),
             seats: Seats::new(&territory, &config.retired),
             flow: Flow::new(stations),
-            medium: Medium::with_loss_key(config.mesh.clone(), config.loss_key),
-            recorder: Recorder::new(config, &territory),
+            resolver: Resolver::new(stage, waker),
+            recorder,
             refusals: Refusals::default(),
             peers: Peers::new(config.shard, &config.shards),
             territory,
@@ -100,8 +111,7 @@ impl Conductor {
             pledges: Pledges::default(),
             early_frames: Vec::new(),
             is_starting: false,
-            plans: vec![Plan::default(); stations],
-            folder,
+            mesh: config.mesh.clone(),
             phase: Phase::Reached,
             pace: Pace::Standing(None),
             mustering: true,
@@ -156,6 +166,7 @@ impl Conductor {
         self.flow.advance(&mut self.seats);
         while let Some(block) = self.flow.pop_finished() {
             self.recorder.record(&block, &calendar.0)?;
+            self.resolver.discard(block);
         }
         Ok(next_frame)
     }
@@ -163,7 +174,8 @@ impl Conductor {
     /// Ends the blocks in play at once, with filler for the frames that are not in.
     pub fn finish_blocks(&mut self) -> Result<()> {
         if let Some(calendar) = self.calendar() {
-            self.open_block(&calendar);
+            self.resolve_block(&calendar);
+            self.open_block(true)?;
             self.hurry(&calendar);
             for id in self.seats.ids() {
                 self.flow.cover_for(id, &mut self.seats);
@@ -180,7 +192,8 @@ impl Conductor {
     }
 
     pub fn move_station(&mut self, id: StationId, place: Place) {
-        self.medium.move_station(id, place);
+        self.resolver.stage().medium.move_station(id, place);
+        self.mesh.stations[usize::from(id)] = place;
         self.ask_again(id);
     }
 

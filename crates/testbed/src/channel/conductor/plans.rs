@@ -2,7 +2,7 @@
 
 use std::mem::{replace, take};
 
-use quiet_mesh_core::{Block, PhaseKind, RadioUse, StationId};
+use quiet_mesh_core::{Block, PhaseKind, Plan, RadioUse, StationId};
 use quiet_mesh_radio::Planning;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{PackedPlan, ToStation};
@@ -10,6 +10,7 @@ use quiet_mesh_radio::wire::{PackedPlan, ToStation};
 use super::{Conductor, Phase};
 use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::pace::PLAN_LEAD;
+use crate::channel::resolver::Part;
 use crate::channel::seats::{Owed, Presence, Seat};
 
 /// How many blocks ahead the virtual clock asks for plans, so that most of the questions can ride
@@ -97,7 +98,7 @@ impl Conductor {
         }
         for serial in first..end {
             let (run, block) = calendar.locate(serial);
-            let (block, place) = (block.index, self.medium.fix(id, run));
+            let (block, place) = (block.index, self.mesh.fix(id, run));
             let question = ToStation::AskPlan { run, block, place };
             self.seats.ask(id, &question, Owed::Plan(Some(serial)));
         }
@@ -153,28 +154,32 @@ impl Conductor {
     pub(super) fn play_block(&mut self, calendar: &Calendar) {
         let (serial, needs) = (self.next_serial(calendar), self.needs(calendar));
         let (run, layout) = calendar.locate(serial);
-        let words = layout.slots.div_ceil(64) as usize;
-        let mut plays = vec![false; self.plans.len()];
-        for id in self.seats.ids() {
+        let mut parts = vec![Part::Off; self.seats.ids().len()];
+        for id in self.seats.own.clone() {
             let packed = self.take_plan(id, &needs);
-            let (seat, plan) = (&mut self.seats[id], &mut self.plans[usize::from(id)]);
-            let is_overhearing = seat.is_on_air() && needs.is_overheard_by(seat);
-            plays[usize::from(id)] = is_overhearing || matches!(packed, Some(Some(_)));
-            if is_overhearing {
-                plan.clear();
-                plan.transmit.resize(words, 0);
-                plan.listen.resize(words, !0);
-                seat.fix = Some(self.medium.fix(id, run));
-            } else if let Some(packed) = packed {
-                plan.clear();
-                packed.iter().for_each(|it| it.unpack(plan));
-                let counts = &mut self.flow.counts;
-                counts.planned_slots += layout.slots * u64::from(packed.is_some());
-                *counts.radios.of(seat.planning == Planning::Pledged) +=
-                    RadioUse::of(plan, &layout);
-            }
+            let (seat, counts) = (&mut self.seats[id], &mut self.flow.counts);
+            let is_relay = seat.planning == Planning::Pledged;
+            parts[usize::from(id)] = match packed {
+                Some(Some(packed)) => {
+                    counts.planned_slots += layout.slots;
+                    if is_relay {
+                        Part::Relay(packed)
+                    } else {
+                        Part::Rover(packed)
+                    }
+                }
+                Some(None) => {
+                    *counts.radios.of(is_relay) += RadioUse::of(&Plan::default(), &layout);
+                    Part::Off
+                }
+                None if seat.is_on_air() && needs.is_overheard_by(seat) => {
+                    seat.fix = Some(self.mesh.fix(id, run));
+                    Part::Overhears
+                }
+                None => Part::Off,
+            };
         }
-        self.offer(serial, plays, calendar);
+        self.offer(serial, parts, calendar);
         self.awaited = Awaited::default();
     }
 
