@@ -106,31 +106,6 @@ impl FenceMap {
         self.turns.turn(relay, direction)
     }
 
-    /// Its own turn, and those that no live relay within two hops has, unless one of them needs
-    /// the turn more. `up` is what it knows of the roll call.
-    pub fn borrowed_turns(&self, relay: usize, direction: Direction, up: &[usize]) -> Vec<usize> {
-        let is_up = |it: &usize| up.binary_search(it).is_ok();
-        let links = |at: usize| self.links.possible[at].iter().copied();
-        let live = |at: usize| links(at).filter(is_up);
-        let rivals = |at: usize| live(at).flat_map(|by| live(by).chain([by]));
-        let is_free = |at: usize, turn| rivals(at).all(|it| self.turn(it, direction) != turn);
-        let need =
-            |at: usize, turn: usize| (links(at).count() - live(at).count(), (at + turn) % 7, at);
-        let takes = |&turn: &usize| {
-            is_free(relay, turn)
-                && rivals(relay).all(|it| need(it, turn) <= need(relay, turn) || !is_free(it, turn))
-        };
-        let periods = if is_up(&relay) && need(relay, 0).0 > 0 {
-            self.shape.period
-        } else {
-            0
-        };
-        ((0..periods)
-            .filter(takes)
-            .chain([self.turn(relay, direction)]))
-        .collect()
-    }
-
     /// What two stations must agree on, should their programs map a fence differently.
     pub(crate) fn essence(&self) -> impl Serialize {
         let duties = |relay| {

@@ -137,22 +137,6 @@ impl Round {
     pub(super) fn take_turns_before(&mut self, heard: Slot, library: &Library) {
         let (block, timetable) = (&self.block, self.station.timetable());
         let turnaround = self.station.fleet.timing().turnaround_slots;
-        if let (PhaseKind::Gather, Some(relay)) = (block.kind, self.station.relay) {
-            let own =
-                self.station
-                    .map()
-                    .borrowed_turns(relay, crate::Direction::Inward, &self.roll.up);
-            let since = self.last_turn.map_or(0, |it| it + 1).max(block.first_slot);
-            for slot in since..heard + turnaround {
-                if own.contains(
-                    &((slot - block.first_slot) as usize % self.station.timetable().period),
-                ) {
-                    self.last_turn = Some(slot);
-                    (self.gather).take_turn(&self.station.codec(self.run), library);
-                }
-            }
-            return;
-        }
         let turn = self.station.relay.zip(timetable.turn_at(block, 0));
         let Some(turn) = turn.map(|(relay, it)| self.station.map().turn(relay, it.0)) else {
             return;
@@ -193,10 +177,7 @@ impl Round {
         if has_seats {
             cues.seats.clone_from(&self.seats.seats);
         }
-        if matches!(self.block.kind, PhaseKind::Gather | PhaseKind::Spread)
-            && self.station.relay.is_some()
-            || self.block.kind.opens_cells() && self.block.pledged_at == self.roll.block
-        {
+        if self.block.kind.opens_cells() && self.block.pledged_at == self.roll.block {
             (cues.up, cues.heard) = (self.roll.up.clone(), self.roll.heard.clone());
         }
         cues

@@ -57,12 +57,10 @@ impl CellSchedule {
         }
     }
 
-    fn take_turns(&self, relay: usize, up: &[usize], draft: &mut Draft) {
-        let own = [crate::Direction::Inward, crate::Direction::Outward]
-            .map(|it| self.map.borrowed_turns(relay, it, up));
+    fn take_turns(&self, relay: usize, draft: &mut Draft) {
         for offset in 0..draft.block.slots as usize {
             match self.timetable.turn_at(draft.block, offset) {
-                Some((direction, turn)) if own[direction as usize].contains(&turn) => {
+                Some((direction, turn)) if turn == self.map.turn(relay, direction) => {
                     draft.speak(offset, FULL_RANGE);
                 }
                 Some(_) => draft.listen(offset),
@@ -130,11 +128,7 @@ impl Schedule for CellSchedule {
                 match block.kind {
                     _ if self.has_moved[at] => draft.listen_throughout(),
                     kind if kind.opens_cells() => self.keep_cells(relay, &mut draft),
-                    _ => self.take_turns(
-                        relay,
-                        &(senses.cues)(id).unwrap_or_default().up,
-                        &mut draft,
-                    ),
+                    _ => self.take_turns(relay, &mut draft),
                 }
             } else if self.fleet.roles()[usize::from(id)] == Role::Rover {
                 match (senses.cues)(id).filter(|it| it.block == block.index) {
