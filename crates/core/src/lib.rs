@@ -46,6 +46,7 @@ pub use fence::{
 };
 pub use fleet::calendar::Calendar;
 pub use fleet::class::{Class, RadioRate, ScheduleKind};
+pub use fleet::commons::{Commons, Shared};
 pub use fleet::contest::{Contest, ContestLaw};
 pub use fleet::lengths::gossip::HOPS_PER_RANGE;
 pub use fleet::levels::ContentionLevel;

@@ -1,5 +1,6 @@
 //! Books and motions as they travel. Every byte is air time, so rows go column by column.
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::Serialize;
@@ -51,10 +52,11 @@ impl Book {
         let ((head, states, dispatches, more), rest): ((Head, Vec<Vec<u8>>, _, T), _) =
             postcard::take_from_bytes(bytes).ok()?;
         let (mut rows, mut bits) = (Rows::new(fleet), BitReader::new(rest));
+        let all = Arc::make_mut(&mut rows.numbers);
         for column in 0..rows.width {
             let numbers = column::read(&mut bits, rovers(fleet).count())?;
             for (id, number) in rovers(fleet).zip(numbers) {
-                rows.numbers[usize::from(id) * rows.width + column] = head.aged(column, number);
+                all[usize::from(id) * rows.width + column] = head.aged(column, number);
             }
         }
         let states = fleet.needs().states.iter().cloned().zip(states).collect();
@@ -89,6 +91,10 @@ impl Motion {
 
     /// Bytes after the motion's own are ignored.
     pub fn from_bytes(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
+        fleet.shared(bytes, || Motion::read(fleet, bytes))
+    }
+
+    fn read(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
         let (book, (follows, letters), mut bits) = Book::unpack(fleet, bytes)?;
         let run = Some(book.run()?);
         let claimants = Vec::from_iter(rovers(fleet).filter(|&id| book.row(id).claimed == run));

@@ -57,7 +57,7 @@ struct Head {
 impl Book {
     /// The book before any run.
     pub fn new(fleet: &Fleet) -> Self {
-        Book::default().adopted(&[], fleet)
+        fleet.shared(&[], || Book::default().adopted(&[], fleet))
     }
 
     /// The same book with the roster and fields of `fleet`, given the `fields` that it had.
@@ -75,6 +75,7 @@ impl Book {
         self.head.season_from
     }
 
+    #[inline]
     pub fn row(&self, id: StationId) -> Row {
         self.rows.get(id)
     }

@@ -1,6 +1,6 @@
 //! What the book holds of each rover.
 
-use alloc::vec::Vec;
+use alloc::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -46,17 +46,17 @@ impl Row {
     }
 }
 
-/// A row for each station, end to end: a simulation holds a book for every rover.
+/// A row for each station, end to end. Copies of a book share them until one is changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Rows {
     pub width: usize,
-    pub numbers: Vec<u32>,
+    pub numbers: Arc<[u32]>,
 }
 
 impl Rows {
     pub fn new(fleet: &Fleet) -> Self {
         let width = RUN_COLUMNS + fleet.fields().len();
-        let numbers = vec![0; width * fleet.class().stations];
+        let numbers = vec![0; width * fleet.class().stations].into();
         Rows { width, numbers }
     }
 
@@ -71,10 +71,10 @@ impl Rows {
         rows
     }
 
+    #[inline]
     pub fn get(&self, id: StationId) -> Row {
         let numbers = &self.numbers[usize::from(id) * self.width..][..self.width];
-        let mut values = Values::default();
-        values[..self.width - RUN_COLUMNS].copy_from_slice(&numbers[RUN_COLUMNS..]);
+        let values = core::array::from_fn(|at| *numbers.get(RUN_COLUMNS + at).unwrap_or(&0));
         let [term, run, claimed] = [0, 1, 2].map(|column| Run::from(numbers[column]));
         let (run, claimed) = (run.checked_sub(1), claimed.checked_sub(1));
         let stamped = Stamped { term, run, values };
@@ -82,7 +82,8 @@ impl Rows {
     }
 
     pub fn set(&mut self, id: StationId, Row { stamped, claimed }: Row) {
-        let numbers = &mut self.numbers[usize::from(id) * self.width..][..self.width];
+        let all = Arc::make_mut(&mut self.numbers);
+        let numbers = &mut all[usize::from(id) * self.width..][..self.width];
         let runs = [stamped.term, count(stamped.run), count(claimed)];
         numbers[..RUN_COLUMNS].copy_from_slice(&runs.map(|run| run as u32));
         numbers[RUN_COLUMNS..].copy_from_slice(&stamped.values[..self.width - RUN_COLUMNS]);

@@ -2,6 +2,7 @@
 
 pub(crate) mod calendar;
 pub(crate) mod class;
+pub(crate) mod commons;
 pub(crate) mod contest;
 pub(crate) mod lengths;
 pub(crate) mod levels;
@@ -38,6 +39,7 @@ pub struct Fleet {
     fence: Option<Arc<FenceMap>>,
     fingerprint: [u8; 32],
     binding: [u8; 32],
+    commons: Option<Arc<dyn commons::Commons>>,
 }
 
 /// A fleet that cannot run.
@@ -152,6 +154,7 @@ impl Fleet {
             fields,
             old_rosters: Vec::new(),
             season: 0,
+            commons: None,
             fence,
             fingerprint,
         }))

@@ -51,6 +51,8 @@ pub(crate) struct Blob {
     count: usize,
     /// In echelon form: each is under the index of its first piece.
     rows: BTreeMap<usize, Combination>,
+    /// How many rows it has before the first that it lacks.
+    leading: usize,
     /// The row that came last.
     newest: Option<usize>,
     /// Whether something false has come in. It spreads among those who are still gathering, so
@@ -100,6 +102,7 @@ impl Blob {
         });
         (count <= MAX_PIECES).then(|| Blob {
             count,
+            leading: count,
             rows: rows.collect(),
             ..Blob::default()
         })
@@ -148,8 +151,7 @@ impl Blob {
 
     /// The pieces of the generations before the first that is not whole, plus the rank of that one.
     pub fn progress(&self) -> usize {
-        let whole = (0..).zip(self.rows.keys()).take_while(|(a, b)| a == *b);
-        let generation = whole.count() / GENERATION;
+        let generation = self.leading / GENERATION;
         generation * GENERATION + self.generation(generation).count()
     }
 
@@ -249,7 +251,11 @@ impl Blob {
                 Some(known) => row.add(known),
                 None => {
                     self.newest = Some(index);
-                    return self.rows.insert(index, row).is_none();
+                    self.rows.insert(index, row);
+                    while self.rows.contains_key(&self.leading) {
+                        self.leading += 1;
+                    }
+                    return true;
                 }
             }
         }

@@ -1,3 +1,4 @@
+mod commons;
 mod playing;
 
 use std::ops::{Index, IndexMut};
@@ -69,7 +70,7 @@ impl<S: Store> Sim<S> {
         setup: &Setup,
         mut store: impl FnMut(StationId) -> S,
     ) -> Result<Self, StoreError> {
-        let fleet = setup.fleet.clone();
+        let fleet = commons::sharing(&setup.fleet);
         let keys = Keys::new(&insecure_secret(setup.seed), 0);
         let start = |(id, &role)| {
             let mut host = Host::new(&fleet, id, (keys_for(role, &keys), 0), store(id))?;
@@ -220,7 +221,7 @@ impl<S: Store> Sim<S> {
         if fleet.fence().is_some() {
             self.planner = FleetPlanner::cells(&fleet);
         }
-        (self.in_fence, self.fleet) = (in_fence(&fleet), fleet);
+        (self.in_fence, self.fleet) = (in_fence(&fleet), commons::sharing(&fleet));
     }
 
     /// Starts a station that was up as the epoch began, as a daemon's changeover does.
