@@ -42,6 +42,9 @@ const TICK: Duration = Duration::from_millis(50);
 /// How long processes get to start, on a machine that has few cores and much else to do.
 const PATIENCE: Duration = Duration::from_secs(300);
 
+/// How many stations are started between two looks at the signals.
+const START_BATCH: usize = 256;
+
 pub(crate) struct Processes {
     // Dropped first, so that no station sees the channel go.
     stations: Stations,
@@ -114,12 +117,13 @@ impl Processes {
             usage: Default::default(),
         };
         let go_on = || !stop.load(Ordering::Relaxed);
-        for (id, &role) in (0..).zip(setup.fleet.roles()) {
+        let roles = (0..).zip(setup.fleet.roles());
+        let ids = Vec::from_iter(roles.filter(|it| *it.1 != Role::Retired).map(|it| it.0));
+        for batch in ids.chunks(START_BATCH) {
             ensure!(go_on(), "interrupted");
-            if role != Role::Retired {
-                backend.restart(id)?;
-            }
+            backend.stations.start(batch)?;
         }
+        backend.starting.extend(ids);
         let started = Instant::now();
         while !backend.try_settle(started)? && backend.exits.is_empty() {
             ensure!(go_on(), "interrupted");
@@ -209,7 +213,7 @@ impl Backend for Processes {
 
     fn restart(&mut self, station: StationId) -> Result<()> {
         self.starting.insert(station);
-        self.stations.start(station)
+        self.stations.start(&[station])
     }
 
     fn set_paused(&mut self, station: StationId, paused: bool) -> Result<()> {

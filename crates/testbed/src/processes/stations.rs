@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use quiet_mesh_core::StationId;
 use quiet_mesh_station::Folder;
+use rayon::prelude::*;
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -57,12 +58,18 @@ impl Stations {
         self.children[usize::from(id)].is_some() && !self.paused[usize::from(id)]
     }
 
-    pub fn start(&mut self, id: StationId) -> Result<()> {
-        let mut command = self.program.command();
-        command.arg("station").arg(self.folder(id).path());
-        command.arg("--channel").arg(self.out.join(CHANNEL));
-        let log = self.out.join(LOGS).join(format!("station-{id}.log"));
-        self.children[usize::from(id)] = Some(Child::spawn(&mut command, log)?);
+    /// Starts them side by side, from a pool whose threads last as long as this process.
+    pub fn start(&mut self, ids: &[StationId]) -> Result<()> {
+        let spawn = |&id: &StationId| {
+            let mut command = self.program.command();
+            command.arg("station").arg(self.folder(id).path());
+            command.arg("--channel").arg(self.out.join(CHANNEL));
+            let log = self.out.join(LOGS).join(format!("station-{id}.log"));
+            Ok((id, Child::spawn(&mut command, log)?))
+        };
+        for (id, child) in ids.par_iter().map(spawn).collect::<Result<Vec<_>>>()? {
+            self.children[usize::from(id)] = Some(child);
+        }
         Ok(())
     }
 
@@ -115,8 +122,9 @@ impl Stations {
 
     /// The time of all stations so far, and the peak of the largest.
     pub fn usage(&self) -> ProcessUsage {
-        let living = self.children.iter().flatten().map(Child::usage);
-        living.fold(self.spent, ProcessUsage::and)
+        let living = self.children.par_iter().flatten().map(Child::usage);
+        self.spent
+            .and(living.reduce(ProcessUsage::default, ProcessUsage::and))
     }
 
     /// Lets each station close its store and remove its socket.
