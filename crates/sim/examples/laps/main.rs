@@ -14,6 +14,7 @@ use rayon::prelude::*;
 
 use self::play::{Sample, play};
 use self::scenarios::scenario;
+use self::watch::STAGES;
 
 #[derive(Parser)]
 struct Options {
@@ -90,7 +91,7 @@ fn main() -> Result<()> {
 }
 
 fn summary(options: &Options, timing: &Timing, samples: &[Sample]) -> String {
-    let seconds = |slot: Slot| format!("{:.1}", (slot * timing.slot_ns) as f64 / 1e9);
+    let seconds = |slot: Slot| format!("{:.1}", timing.ns_at(slot) as f64 / 1e9);
     let spread = |mut slots: Vec<Option<Slot>>| {
         slots.sort_by_key(|slot| slot.unwrap_or(Slot::MAX));
         let at = |percent: usize| slots[(slots.len() - 1) * percent / 100];
@@ -114,15 +115,20 @@ fn summary(options: &Options, timing: &Timing, samples: &[Sample]) -> String {
         owed => format!("{:.2}%", 100.0 * share.done as f64 / owed as f64),
     });
     let floors: Vec<_> = samples.iter().map(|sample| sample.floor).collect();
+    let stages = STAGES.iter().enumerate().map(|(stage, name)| {
+        let [first, most] =
+            [0, 99].map(|percent| spread(runs().map(|it| it.reached(stage, percent)).collect()));
+        format!("\n  {name} at the first {first} | at 99% {most}")
+    });
     format!(
-        "{} runs of {} | floor {} | gathered {} of {} | decided {} | {commits} of {} commits, \
-         {members} members (over any link {any_commits}, {any_members}) | under 99%: seeds {short:?}",
+        "{} runs of {} | {commits} of {} commits, {members} members (over any link {any_commits}, \
+         {any_members}) | under 99%: seeds {short:?}\n  floor {} | gathered {} | proposed at {}{}",
         runs().count(),
         seconds(timing.slots_per_run),
+        shares[0].owed,
         floors[0].map_or("-".to_owned(), |_| spread(floors)),
         spread(runs().map(|run| run.gathered(timing.vote_slot)).collect()),
         seconds(timing.vote_slot),
-        spread(runs().map(|run| run.decided()).collect()),
-        shares[0].owed,
+        stages.collect::<String>(),
     )
 }

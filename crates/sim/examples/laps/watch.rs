@@ -5,13 +5,17 @@ use quiet_mesh_core::{Run, Slot};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Block, Probe};
 
+/// What a station does in turn once the entries are in: it endorses a motion, holds the one that a
+/// quorum has endorsed, and knows that a quorum has voted for it.
+pub const STAGES: [&str; 3] = ["endorsed", "chosen", "decided"];
+
 /// When one run got how far.
 #[derive(Default)]
 pub struct Milestones {
     /// The most entries in any table, at the start of each block.
     largest: Vec<(Slot, usize)>,
-    /// For each station that has been on the air throughout, when it first held the decided table.
-    decided: BTreeMap<usize, Option<Slot>>,
+    /// For each station that has been on the air throughout, when it came to each of the stages.
+    reached: BTreeMap<usize, [Option<Slot>; STAGES.len()]>,
 }
 
 impl Milestones {
@@ -22,11 +26,11 @@ impl Milestones {
         gathered.map(|it| it.0)
     }
 
-    /// When 99% of the stations that were on the air throughout held the decided table.
-    pub fn decided(&self) -> Option<Slot> {
-        let mut slots: Vec<_> = self.decided.values().flatten().copied().collect();
+    /// When `percent` of the stations that were on the air throughout had come to `stage`.
+    pub fn reached(&self, stage: usize, percent: usize) -> Option<Slot> {
+        let mut slots = Vec::from_iter(self.reached.values().filter_map(|it| it[stage]));
         slots.sort_unstable();
-        slots.get(self.decided.len() * 99 / 100).copied()
+        slots.get(self.reached.len() * percent / 100).copied()
     }
 }
 
@@ -64,7 +68,7 @@ impl Probe for Watch {
         if slot == 0 {
             self.runs.push(Milestones {
                 largest: Vec::new(),
-                decided: statuses.keys().map(|&id| (id, None)).collect(),
+                reached: statuses.keys().map(|&id| (id, [None; 3])).collect(),
             });
         }
         let run = self.runs.last_mut().expect("a run starts at slot 0");
@@ -72,11 +76,13 @@ impl Probe for Watch {
         entries.sort_unstable();
         run.largest
             .push((slot, entries.last().copied().unwrap_or(0)));
-        run.decided.retain(|id, decided| {
-            let status = statuses.get(id);
-            *decided = decided.or(status.filter(|it| it.decided).map(|_| slot));
-            status.is_some()
-        });
+        run.reached.retain(|id, _| statuses.contains_key(id));
+        for (id, [endorsed, chosen, decided]) in &mut run.reached {
+            let holds_motion = || block.nodes[*id]?.motion_digest().map(|_| slot);
+            *endorsed = endorsed.or(statuses[id].voted.then_some(slot));
+            *chosen = chosen.or_else(holds_motion);
+            *decided = decided.or(statuses[id].decided.then_some(slot));
+        }
         if self.trace && run.largest.len() % 4 == 1 && !entries.is_empty() {
             println!(
                 "run {}, slot {slot}: entries {:?}, {} voted, at most {} votes known, {} decided",
