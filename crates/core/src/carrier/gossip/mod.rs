@@ -8,6 +8,7 @@ mod neighbours;
 mod round;
 mod spreading;
 mod table;
+mod urgency;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;

@@ -1,9 +1,7 @@
 //! Fetches from the neighbours what is too long for a frame.
 //!
 //! A station says how much it has of a blob that it wants, and a neighbour that has more answers,
-//! even while its own copy is still arriving. So a blob streams across any number of hops. What the
-//! run under way needs goes before the run's own frames, and the decisions of earlier runs get only
-//! the frames that it can spare. Only the inside of frames changes.
+//! even while its own copy is still arriving. So a blob streams across any number of hops.
 
 mod message;
 
@@ -17,6 +15,7 @@ pub(crate) use self::message::Topic;
 use self::message::{Ask, Message};
 use crate::book::decision::PackedDecision;
 use crate::carrier::gossip::frames::header::CallSign;
+use crate::carrier::gossip::urgency::Urgency;
 use crate::fleet::lengths::gossip::piece_len;
 use crate::wire::bits::BitReader;
 use crate::wire::blob::{Blob, GENERATION, Share};
@@ -24,21 +23,6 @@ use crate::{Decision, Fleet, LEARNABLE_RUNS, Run, Slot};
 
 /// The most neighbours that a station answers at a time.
 const MAX_ASKERS: usize = 8;
-
-/// The frames in eight that go to a blob which the run under way needs. It moves as fast as its share,
-/// and is past all the sooner.
-const URGENT_EIGHTHS: u64 = 7;
-
-/// The frames in eight that ask for one. A thin link passes few frames in a run.
-const ASKING_EIGHTHS: u64 = 3;
-
-/// The frames in eight that the run under way can do without.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Spare {
-    None = 0,
-    Few = 1,
-    Most = 5,
-}
 
 #[derive(Clone)]
 struct Asker {
@@ -140,30 +124,23 @@ impl CatchUp {
         self.needed = topics.filter(|&topic| !self.has(topic)).collect();
     }
 
-    /// Whether there is nothing to ask and nobody to answer.
-    pub fn is_idle(&self) -> bool {
-        self.lacking == 0 && self.needed.is_empty() && self.news.is_none() && self.askers.is_empty()
+    /// None if there is nothing to ask or to answer. Only blobs of the run under way are not idle.
+    pub fn urgency(&self, slot: Slot) -> Option<Urgency> {
+        let is_news = self.offer(slot, true, 0).is_some();
+        let urgency = Urgency::of(is_news, !self.needed.is_empty());
+        let has_talk = || self.lacking != 0 || self.offer(slot, false, 0).is_some();
+        (urgency < Urgency::Idle || has_talk()).then_some(urgency)
     }
 
-    /// What to say in `slot`, unless the frame is better left to the run.
-    pub fn message(&self, slot: Slot, spare: Spare, draws: [u64; 3]) -> Option<Message> {
-        let [turn, which, part] = draws;
-        let news = self.news.filter(|&(.., until)| until > slot);
-        let urgent = (self.answer(slot, true, which, part)).or_else(|| {
-            news.and_then(|(topic, generation, _)| self.share(topic, generation, part))
-        });
-        let is_urgent = urgent.is_some();
-        let share = urgent.or_else(|| self.answer(slot, false, which, part));
-        let eighths = match self.needed.is_empty() {
-            _ if is_urgent => URGENT_EIGHTHS,
-            false => ASKING_EIGHTHS,
-            true => spare as u64 * u64::from(share.is_some() || self.lacking != 0),
-        };
-        (turn % 8 < eighths).then(|| Message {
+    pub fn message(&self, slot: Slot, [ask, which, part]: [u64; 3]) -> Message {
+        let offer = (self.offer(slot, true, which)).or_else(|| self.offer(slot, false, which));
+        let share =
+            |(topic, generation)| Some((topic, self.blobs.get(&topic)?.share(generation, part)?));
+        Message {
             run: self.run,
-            ask: self.ask(turn / 8),
-            share,
-        })
+            ask: self.ask(ask),
+            share: offer.and_then(share),
+        }
     }
 
     /// Reads the message in a frame from `sender`.
@@ -234,9 +211,9 @@ impl CatchUp {
         }
     }
 
-    /// Something that one of the neighbours lacks: for the run under way if `is_urgent`, or else of
-    /// an earlier one.
-    fn answer(&self, slot: Slot, is_urgent: bool, which: u64, part: u64) -> Option<(Topic, Share)> {
+    /// A generation of a blob that some neighbour lacks: for the run under way if `is_urgent`, or else
+    /// of an earlier one.
+    fn offer(&self, slot: Slot, is_urgent: bool, which: u64) -> Option<(Topic, usize)> {
         let is_ahead = |topic, progress| {
             self.blobs
                 .get(&topic)
@@ -255,12 +232,8 @@ impl CatchUp {
             }
             _ => None,
         });
-        let (topic, generation) = pick(answers, which)?;
-        self.share(topic, generation, part)
-    }
-
-    fn share(&self, topic: Topic, generation: usize, draw: u64) -> Option<(Topic, Share)> {
-        Some((topic, self.blobs.get(&topic)?.share(generation, draw)?))
+        let news = self.news.filter(|&(.., until)| is_urgent && until > slot);
+        pick(answers, which).or(news.map(|(topic, generation, _)| (topic, generation)))
     }
 
     /// Ties a blob to its topic and its run.

@@ -4,7 +4,7 @@ use crate::book::Entry;
 use crate::carrier::gossip::ballots::Ballot;
 use crate::carrier::gossip::catch_up::CatchUp;
 use crate::carrier::gossip::frames::frame::FrameReader;
-use crate::carrier::gossip::frames::header::{Header, Name, Proposal, Stage, hint};
+use crate::carrier::gossip::frames::header::{Header, Name, Progress, Proposal, Stage, hint};
 use crate::carrier::gossip::table::row::Row;
 use crate::{Slot, StationId};
 use alloc::borrow::ToOwned;
@@ -77,7 +77,8 @@ impl Round {
                     };
                     self.read_entries(&mut reader, source, sender.frame_seed(self.run, slot));
                 }
-                self.note_table(neighbour, (report.len, report.hint), slot);
+                self.neighbours
+                    .note_table(neighbour, (report.len, report.hint), &self.table);
             }
             Header::Votes(proposal) => {
                 self.weigh(proposal, slot, |ballot| {
@@ -86,7 +87,7 @@ impl Round {
                         *backers |= &reader.set();
                     }
                 });
-                self.note_proposal(neighbour, proposal, slot);
+                self.note_proposal(neighbour, proposal);
             }
             Header::Absent(proposal) => {
                 let is_news = !self.has_table_of(proposal.name);
@@ -95,10 +96,20 @@ impl Round {
                         ballot.note_absent(&reader.set(), slot);
                     }
                 });
-                self.note_proposal(neighbour, proposal, slot);
+                self.note_proposal(neighbour, proposal);
             }
             Header::CatchUp(progress) => {
-                self.note_progress(neighbour, progress, slot);
+                let table = match progress {
+                    Progress::Undecided(report) => {
+                        self.election.hear(self.fleet.timing(), report.best, slot);
+                        (report.len, report.hint)
+                    }
+                    Progress::Decided(name) => {
+                        self.tally(Proposal::new(name, Stage::Decided), slot, |_| {});
+                        name.table
+                    }
+                };
+                self.neighbours.note_table(neighbour, table, &self.table);
                 catch_up.hear(sender, slot, &mut reader.bits);
             }
         }
@@ -111,16 +122,10 @@ impl Round {
         self.tally(proposal, slot, change);
     }
 
-    pub(super) fn note_table(&mut self, neighbour: usize, theirs: (usize, u32), slot: Slot) {
-        if theirs.1 != hint(self.table.digest()) {
-            self.differed_at = Some(slot);
-        }
-        self.neighbours.note_table(neighbour, theirs, &self.table);
-    }
-
-    fn note_proposal(&mut self, neighbour: usize, proposal: Proposal, slot: Slot) {
+    fn note_proposal(&mut self, neighbour: usize, proposal: Proposal) {
         if proposal.held {
-            self.note_table(neighbour, proposal.name.table, slot);
+            self.neighbours
+                .note_table(neighbour, proposal.name.table, &self.table);
         }
         if !self.is_settled() {
             let ballot = self.target().and_then(|target| self.ballots.get(target));

@@ -3,7 +3,6 @@
 
 mod draft;
 mod hear;
-mod spare;
 mod speak;
 
 use alloc::sync::Arc;
@@ -48,8 +47,6 @@ pub(crate) struct Round {
     election: Election,
     /// Whether the station has dropped an entry to match its target. Those beyond it must too.
     has_trimmed: bool,
-    /// When a neighbour last showed another table than this station's.
-    differed_at: Option<Slot>,
     /// When the station may rest, unless it hears of anything but the decision before.
     rests_from: Slot,
     scratch: Vec<u8>,
@@ -87,7 +84,6 @@ impl Round {
             table_changed_at: 0,
             election: Election::default(),
             has_trimmed: false,
-            differed_at: None,
             rests_from: Slot::MAX,
             scratch: Vec::new(),
             fleet,

@@ -1,24 +1,26 @@
+//! What a station says in a frame.
+
 use super::Round;
 use crate::carrier::gossip::ballots::Ballot;
 use crate::carrier::gossip::catch_up::CatchUp;
 use crate::carrier::gossip::frames::frame::FrameWriter;
-use crate::carrier::gossip::frames::header::{CallSign, Header, Proposal, Report, Stage, hint};
-use crate::carrier::gossip::neighbours::Neighbour;
+use crate::carrier::gossip::frames::header::{
+    CallSign, Header, Progress, Proposal, Report, Stage, hint,
+};
+use crate::carrier::gossip::urgency::{Urgency, choose};
+use crate::wire::mix::mix;
 use crate::{Slot, TAG_LEN};
 
-/// Votes that changed within this many laps are still on their way to the neighbours.
-const FRESH_VOTE_LAPS: Slot = 6;
-
-/// How long a new proposal or decision gets every frame. Even a thin link passes it on in that time.
-const URGENT_LAPS: Slot = 15;
-
-/// What one frame says.
-enum Topic<'a> {
+/// What one frame is about.
+#[derive(Clone, Copy)]
+enum Subject<'a> {
+    Blobs,
+    /// What a motion's table lacks, and how far the motion has come.
+    Absent(&'a Ballot),
     Entries,
     /// Entries that nobody is known to lack, for a station that hears this one but is not heard.
     Airing,
     Votes(&'a Ballot),
-    Absent(&'a Ballot),
 }
 
 impl Round {
@@ -26,17 +28,36 @@ impl Round {
         let sign = CallSign::new(self.id, salt);
         let seed = sign.frame_seed(self.run, slot);
         let body_len = frame.len() - TAG_LEN;
+        let blobs = catch_up.urgency(slot).map(|it| (it, Subject::Blobs));
+        let [absent, entries, votes] = self.subjects(slot, seed >> 63 == 0);
         let mut writer = FrameWriter::new(&mut frame[..body_len], self.layout, sign);
-        match self.topic(slot, seed) {
-            _ if self.speak_of_blobs(&mut writer, catch_up, slot, seed) => {}
-            topic @ (Topic::Entries | Topic::Airing) => {
-                writer.header(Header::Entries(self.report()));
-                match topic {
-                    Topic::Airing => self.neighbours.air(&mut writer, &self.table, seed),
-                    _ => self.neighbours.fill(&mut writer, &self.table, slot, seed),
+        match choose(&mut [blobs, absent, entries, votes], seed) {
+            Some(Subject::Blobs) => {
+                // The header still carries the election, or tells a neighbour of the decision.
+                writer.header(Header::CatchUp(match self.own_name() {
+                    Some(name) if self.is_decided() => Progress::Decided(name),
+                    _ => Progress::Undecided(self.report()),
+                }));
+                let draws = [0, 1, 2].map(|index| mix(seed, index));
+                catch_up.message(slot, draws).write(&mut writer.bits);
+            }
+            Some(Subject::Absent(ballot)) => {
+                writer.header(Header::Absent(self.proposal(ballot)));
+                let order = || ballot.absent.parts_by_news(&self.layout, seed);
+                match self.has_table_of(ballot.name) {
+                    true => writer.set(&self.table.absent(), order),
+                    false => writer.set(&ballot.absent.set, order),
                 }
             }
-            Topic::Votes(ballot) => {
+            Some(Subject::Entries) | None => {
+                writer.header(Header::Entries(self.report()));
+                self.neighbours.fill(&mut writer, &self.table, slot, seed);
+            }
+            Some(Subject::Airing) => {
+                writer.header(Header::Entries(self.report()));
+                self.neighbours.air(&mut writer, &self.table, seed);
+            }
+            Some(Subject::Votes(ballot)) => {
                 writer.header(Header::Votes(self.proposal(ballot)));
                 // In a crowd, a neighbour hears this station too seldom to keep up by its latest.
                 let latest = ballot.voters.latest();
@@ -46,120 +67,60 @@ impl Round {
                     ballot.voters.parts_by_news(&self.layout, seed)
                 });
             }
-            Topic::Absent(ballot) => {
-                writer.header(Header::Absent(self.proposal(ballot)));
-                let order = || ballot.absent.parts_by_news(&self.layout, seed);
-                match self.has_table_of(ballot.name) {
-                    true => writer.set(&self.table.absent(), order),
-                    false => writer.set(&ballot.absent.set, order),
-                }
-            }
         }
         writer.bits.put(salt, u64::BITS);
         self.seal.seal(slot, frame);
     }
 
-    fn topic(&self, slot: Slot, draw: u64) -> Topic<'_> {
+    /// Whether the run can do without the frame of `slot`.
+    pub fn spares(&self, slot: Slot) -> bool {
+        let mut subjects = self.subjects(slot, false).into_iter().flatten();
+        subjects.all(|it| it.0 == Urgency::Idle)
+    }
+
+    /// What the run gives the station to say. A rover that has endorsed another motion than the
+    /// leader speaks for that one if it `is_loyal`.
+    fn subjects(&self, slot: Slot, is_loyal: bool) -> [Option<(Urgency, Subject<'_>)>; 3] {
+        let timing = self.fleet.timing();
+        // Every neighbour has had its chance to hear news after about a lap for each.
+        let laps = 10 + self.neighbours.degree() as Slot;
+        let is_news = |at: Slot| at + laps * timing.lap_slots > slot;
+        let (own, has_new_entries) = (self.table_name(), is_news(self.table_changed_at));
+        let tables = || self.neighbours.live(slot).map(|it| it.table);
+        let differs = tables().any(|it| it != own);
         let Some(leader) = self.ballots.leader() else {
-            return Topic::Entries;
+            let is_electing = slot >= timing.rank_slot && own.0 >= self.fleet.quorum();
+            let urgency = Urgency::of(has_new_entries, differs || is_electing);
+            return [None, Some((urgency, Subject::Entries)), None];
         };
-        if (draw >> 8) % 8 < self.absent_eighths(leader, slot) {
-            return Topic::Absent(leader);
-        }
-        let lap = self.fleet.timing().lap_slots;
-        let is_passing_on = self.is_passing_on(self.table_changed_at, slot);
-        if leader.news_at + URGENT_LAPS * lap > slot {
-            if leader.stage == Stage::Decided {
-                return Topic::Absent(leader);
-            } else if self.target() == Some(leader.name)
-                && self.has_table_of(leader.name)
-                && !is_passing_on
-            {
-                return Topic::Votes(leader);
-            }
-        }
-        let own = self.endorsed.and_then(|name| self.ballots.get(name));
-        let ballot = own
-            .filter(|_| leader.stage == Stage::Proposed && draw & 8 == 0)
-            .unwrap_or(leader);
-        let is_fresh = ballot.changed_at + FRESH_VOTE_LAPS * lap > slot;
-        let is_held = self.has_table_of(ballot.name);
-        let is_decided = ballot.stage == Stage::Decided;
-        let (lacking, surplus) = if is_held {
-            self.differing_neighbours(slot)
-        } else {
-            (false, false)
+        let is_held = self.has_table_of(leader.name);
+        let is_over = is_held && leader.stage == Stage::Decided;
+        let is_followed = self.target() == Some(leader.name);
+
+        // Followers pass this on before they hold the table themselves, or a rival would outrun it.
+        let is_told =
+            (self.has_trimmed || leader.stage == Stage::Decided) && is_news(leader.news_at);
+        let is_exceeded = tables().any(|it| it.0 >= leader.name.table.0 && it != leader.name.table);
+        let absent = Urgency::of(is_told, is_exceeded);
+        let absent = (is_over || is_followed && absent < Urgency::Idle).then_some(absent);
+
+        let entries = match Urgency::of(has_new_entries || !is_held, differs) {
+            Urgency::Idle => (Urgency::Idle, Subject::Airing),
+            urgency => (urgency, Subject::Entries),
         };
-        let is_old_news = is_decided && ballot.changed_at + self.neighbours.memory() < slot;
-        // The frames in eight that go to the ballot. Entries come first, since votes wait for them.
-        let eighths = match (lacking || surplus, is_fresh) {
-            _ if !is_held => 1 + u64::from(is_fresh && self.target().is_some()),
-            (true, _) if is_passing_on => 1,
-            (false, _) if is_passing_on => 2,
-            (true, false) => 2,
-            (true, true) => 6,
-            (false, _) if is_old_news && draw >> 61 == 0 => return Topic::Airing,
-            (false, _) => 8,
-        };
-        match draw % 8 < eighths {
-            true if is_held && is_decided => Topic::Absent(ballot),
-            true => Topic::Votes(ballot),
-            false if surplus && draw & 16 == 0 => Topic::Absent(ballot),
-            false => Topic::Entries,
-        }
+
+        let is_loyal = is_loyal && leader.stage == Stage::Proposed;
+        let endorsed = self.endorsed.and_then(|it| self.ballots.get(it));
+        let ballot = endorsed.filter(|_| is_loyal).unwrap_or(leader);
+        let votes = Urgency::of(is_news(ballot.changed_at), true);
+        [
+            absent.map(|it| (it, Subject::Absent(leader))),
+            Some(entries),
+            (!is_over).then_some((votes, Subject::Votes(ballot))),
+        ]
     }
 
-    /// The frames in eight that say what the leading table lacks, if some stations hold more. Its
-    /// followers pass that on before they hold the table themselves, or a rival would outrun it.
-    fn absent_eighths(&self, leader: &Ballot, slot: Slot) -> u64 {
-        let holds_more = |neighbour: &Neighbour| neighbour.table.0 > leader.name.table.0;
-        if self.target() != Some(leader.name) {
-            0
-        } else if self.has_trimmed && self.is_passing_on(leader.news_at, slot) {
-            7
-        } else if self.neighbours.live(slot).any(holds_more) {
-            4
-        } else {
-            0
-        }
-    }
-
-    /// Every neighbour has had its chance to hear news after about a lap for each.
-    fn is_passing_on(&self, news_at: Slot, slot: Slot) -> bool {
-        news_at + (10 + self.neighbours.degree() as Slot) * self.fleet.timing().lap_slots > slot
-    }
-
-    /// Whether the gather has come to rest here, so that frames of entries would tell nothing.
-    pub(super) fn is_level(&self, slot: Slot) -> bool {
-        let stirred_at = self.table_changed_at.max(self.differed_at.unwrap_or(0));
-        (stirred_at + self.neighbours.memory()..self.fleet.timing().rank_slot).contains(&slot)
-            && self.neighbours.live(slot).next().is_some()
-    }
-
-    /// Whether a neighbour heard since the table last changed may lack some of its entries, and
-    /// whether one may have entries that it does not.
-    pub(super) fn differing_neighbours(&self, slot: Slot) -> (bool, bool) {
-        let own = self.table_name();
-        let (mut lacking, mut surplus) = (false, false);
-        if self
-            .differed_at
-            .is_some_and(|at| at + self.neighbours.memory() > slot)
-        {
-            let is_current = |it: &&Neighbour| it.heard_at > self.table_changed_at;
-            for neighbour in self
-                .neighbours
-                .live(slot)
-                .filter(is_current)
-                .filter(|it| it.table != own)
-            {
-                lacking |= neighbour.table.0 <= own.0;
-                surplus |= neighbour.table.0 >= own.0;
-            }
-        }
-        (lacking, surplus)
-    }
-
-    pub(super) fn report(&self) -> Report {
+    fn report(&self) -> Report {
         Report {
             settled: self.is_settled(),
             len: self.table.len(),
