@@ -72,6 +72,15 @@ impl<'a> BitWriter<'a> {
         self.put_narrow(value, low);
     }
 
+    /// Writes by how many bits `value` is wider than `usual`, in unary, and then the value.
+    #[inline]
+    pub fn put_usual(&mut self, value: u32, usual: u32) {
+        let excess = width_of(value.into()).saturating_sub(usual);
+        self.put_unary(excess.into());
+        // The top bit of a wider value goes without saying.
+        self.put_narrow(value.into(), usual + excess.saturating_sub(1));
+    }
+
     /// Writes a number of at most `bits` bits in [`number_len`] bits: small ones are short.
     #[inline]
     pub fn put_number(&mut self, value: u64, bits: u32) {
@@ -156,6 +165,17 @@ impl<'a> BitReader<'a> {
     #[inline]
     pub fn take_rice(&mut self, low: u32) -> u64 {
         self.take_unary() << low | self.take_narrow(low)
+    }
+
+    /// None if the value is wider than `most` bits.
+    #[inline]
+    pub fn take_usual(&mut self, usual: u32, most: u32) -> Option<u32> {
+        let excess = self.take_unary() as u32;
+        let width = Some(usual + excess).filter(|&width| width <= most)?;
+        Some(match excess {
+            0 => self.take_narrow(width),
+            _ => 1 << (width - 1) | self.take_narrow(width - 1),
+        } as u32)
     }
 
     #[inline]

@@ -10,6 +10,7 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::echelon::Equation;
 use super::mix::mix;
 
 /// The random combinations of which the best is sent.
@@ -81,7 +82,11 @@ impl Gap {
     }
 }
 
-impl Combination {
+impl Equation for Combination {
+    fn unknowns(&self) -> u64 {
+        self.pieces.into()
+    }
+
     fn add(&mut self, other: &Combination) {
         self.pieces ^= other.pieces;
         (self.bytes.iter_mut().zip(&other.bytes)).for_each(|(own, other)| *own ^= other);
@@ -245,21 +250,15 @@ impl Blob {
             return false;
         }
         self.count = count;
-        while row.pieces != 0 {
-            let index = first + row.pieces.trailing_zeros() as usize;
-            match self.rows.get(&index) {
-                Some(known) => row.add(known),
-                None => {
-                    self.newest = Some(index);
-                    self.rows.insert(index, row);
-                    while self.rows.contains_key(&self.leading) {
-                        self.leading += 1;
-                    }
-                    return true;
-                }
-            }
+        let Some(index) = row.eliminate(|index| self.rows.get(&(first + index))) else {
+            return false;
+        };
+        self.newest = Some(first + index);
+        self.rows.insert(first + index, row);
+        while self.rows.contains_key(&self.leading) {
+            self.leading += 1;
         }
-        false
+        true
     }
 
     fn generation(

@@ -85,22 +85,18 @@ impl Code {
     }
 
     fn write(self, bits: &mut BitWriter<'_>, number: u32) {
-        let excess = width_of(number.into()).saturating_sub(self.width);
-        if !self.is_fixed {
-            bits.put_unary(excess.into());
+        match self.is_fixed {
+            true => bits.put(number.into(), self.width),
+            false => bits.put_usual(number, self.width),
         }
-        // The top bit of a wider number goes without saying.
-        bits.put(number.into(), self.width + excess.saturating_sub(1));
     }
 
     fn read(self, bits: &mut BitReader<'_>) -> Option<u32> {
-        let excess = if self.is_fixed { 0 } else { bits.take_unary() };
-        let width = Some(u64::from(self.width) + excess).filter(|&it| it <= 32)? as u32;
-        let number = match excess {
-            0 => bits.take(width),
-            _ => 1 << (width - 1) | bits.take(width - 1),
+        let number = match self.is_fixed {
+            true => (self.width <= u32::BITS).then(|| bits.take(self.width) as u32),
+            false => bits.take_usual(self.width, u32::BITS),
         };
-        (!bits.is_past_end()).then_some(number as u32)
+        number.filter(|_| !bits.is_past_end())
     }
 }
 

@@ -1,7 +1,5 @@
 //! The bytes of every kind of frame.
 
-use std::sync::Arc;
-
 use super::frame::{FrameReader, FrameWriter};
 use super::header::{CallSign, Header, Name, Progress, Proposal, Report, Stage, hint};
 use super::layout::Layout;
@@ -16,7 +14,7 @@ use crate::carrier::gossip::table::Table;
 use crate::crypto::golden::pin;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::Cipher;
-use crate::{Census, Class, Fleet, Role, Run, StationId};
+use crate::{Algorithm, Census, Run, StationId};
 
 const STATIONS: StationId = 800;
 const RUN: Run = 70;
@@ -40,7 +38,7 @@ fn pin_frame(
     write: impl FnOnce(&mut FrameWriter<'_>),
     read: impl FnOnce(&mut FrameReader<'_>),
 ) {
-    let layout = Layout::new(STATIONS.into(), fleet().fields());
+    let layout = Layout::new(STATIONS.into(), &Census.fields());
     let (mut body, sender) = ([0; 96], CallSign::new(5, 6));
     let mut writer = FrameWriter::new(&mut body, layout, sender);
     writer.header(header);
@@ -51,12 +49,6 @@ fn pin_frame(
     read(&mut reader);
 }
 
-fn fleet() -> Arc<Fleet> {
-    let class = Class::new(STATIONS.into(), 400, 5, 40);
-    let roles = vec![Role::Rover; STATIONS.into()];
-    Fleet::new(class, 0, roles, Arc::new(Census)).unwrap()
-}
-
 fn set_of(ids: impl IntoIterator<Item = StationId>) -> StationSet {
     let mut set = StationSet::new(STATIONS.into());
     ids.into_iter().for_each(|id| set.insert(id));
@@ -64,23 +56,13 @@ fn set_of(ids: impl IntoIterator<Item = StationId>) -> StationSet {
 }
 
 /// Members whose books lag by `lag`, and then one entry of each other kind.
-fn table(lag: Run) -> Table {
-    let values = |tally, priority| {
-        let mut values = Values::default();
-        (values[0], values[1]) = (tally, priority);
-        values
-    };
-    let mut table = Table::new(&fleet(), RUN, Key([1; 32]));
-    for id in (0..STATIONS).step_by(7) {
-        let values = values(u32::from(id % 23), 0);
-        table.put(id, Entry::of_member(RUN, lag, values));
-    }
-    table.put(1, Entry::of_member(RUN, 3, values(u32::MAX, 100)));
+fn table(lag: u32) -> Table {
+    let members = (0..STATIONS).step_by(7);
+    let members = members.map(|id| (id, [lag, u32::from(id % 23), 0]));
+    let mut table = Table::of_census(STATIONS, RUN, members.chain([(1, [3, u32::MAX, 100])]));
     for (id, lags, salt) in [(2, [70, 0], 0), (3, [0, 2], 0x1234), (799, [5, 4], 0xFFFF)] {
-        table.put(
-            id,
-            Entry::of_lags(RUN, lags, Some(salt), values(0, 0)).unwrap(),
-        );
+        let claim = Entry::of_lags(RUN, lags, Some(salt), Values::default());
+        table.put(id, claim.unwrap());
     }
     table
 }

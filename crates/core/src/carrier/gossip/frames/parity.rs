@@ -12,6 +12,7 @@ use crate::book::Digest;
 use crate::carrier::gossip::frames::widths::Widths;
 use crate::carrier::gossip::table::Table;
 use crate::carrier::gossip::table::row::{COLUMNS, Row};
+use crate::wire::echelon::Equation;
 use crate::wire::mix::mix;
 
 /// The most parities in a frame: each bit plane's are one word.
@@ -67,10 +68,15 @@ impl Parities {
         seed: u64,
     ) -> Option<Vec<(StationId, Row)>> {
         let mut rows = Vec::new();
-        let mut basis = Basis::default();
+        // Each is a set of parities, and the lacking rows that together are in just those.
+        let mut basis = [None; MAX_PARITIES as usize];
         let mut is_determined = true;
         let unknown = |id, membership| {
-            is_determined = is_determined && basis.add(membership, rows.len());
+            let mut sum = (membership, 1u64.wrapping_shl(rows.len() as u32));
+            match sum.eliminate(|first| basis[first].as_ref()) {
+                Some(first) => basis[first] = Some(sum),
+                None => is_determined = false,
+            }
             rows.push((id, Row::default()));
         };
         self.toggle(table, sampled, seed, unknown, Digest::wrapping_sub);
@@ -80,12 +86,12 @@ impl Parities {
         let bits =
             (0..COLUMNS).flat_map(|column| (0..self.widths[column]).map(move |bit| (column, bit)));
         for ((column, bit), &plane) in bits.zip(&self.planes) {
-            let (rest, solution) = basis.reduce(plane);
-            if rest != 0 {
+            let mut sum = (plane, 0);
+            if sum.eliminate(|first| basis[first].as_ref()).is_some() {
                 return None;
             }
             for (place, (_, row)) in rows.iter_mut().enumerate() {
-                row[column] |= ((solution >> place & 1) as u32) << bit;
+                row[column] |= ((sum.1 >> place & 1) as u32) << bit;
             }
         }
         let solved = rows.iter().map(|(id, row)| table.hash(*id, row));
@@ -123,59 +129,22 @@ impl Parities {
     }
 }
 
-/// Gaussian elimination over GF(2): each vector, with the unknowns that sum to it.
-#[derive(Default)]
-struct Basis(Vec<(u64, u64)>);
-
-impl Basis {
-    /// What is left of `vector`, and the unknowns that were taken from it.
-    fn reduce(&self, vector: u64) -> (u64, u64) {
-        self.0
-            .iter()
-            .fold((vector, 0), |(rest, taken), &(base, unknowns)| {
-                let hit = u64::from(rest & base & base.wrapping_neg() != 0).wrapping_neg();
-                (rest ^ base & hit, taken ^ unknowns & hit)
-            })
-    }
-
-    /// Returns false if `vector` depends on the earlier ones.
-    fn add(&mut self, vector: u64, unknown: usize) -> bool {
-        let (rest, taken) = self.reduce(vector);
-        self.0.push((rest, taken | 1 << unknown));
-        rest != 0
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use alloc::sync::Arc;
-
     use super::*;
-    use crate::book::Entry;
     use crate::carrier::gossip::frames::widths::choose_widths;
-    use crate::crypto::keys::Key;
-    use crate::{Census, Class, Fleet, Role};
 
     const STATIONS: StationId = 200;
 
-    fn entry(id: StationId, seed: u64) -> Entry {
-        let draw = mix(seed, id.into());
-        let mut values = [0; crate::MAX_FIELDS];
-        (values[0], values[1]) = (draw as u32 >> 12, (draw >> 57) as u32);
-        Entry::of_member(7, 0, values)
+    fn table(seed: u64) -> Table {
+        let draws = (0..STATIONS).map(|id| (id, mix(seed, id.into())));
+        let members = draws.map(|(id, draw)| (id, [0, draw as u32 >> 12, (draw >> 57) as u32]));
+        Table::of_census(STATIONS, 7, members)
     }
 
     /// A full table, its parities, and a copy that lacks every `stride`-th entry.
     fn coded(count: u32, stride: usize, seed: u64) -> (Table, Parities, Table) {
-        let class = Class::new(STATIONS.into(), 100, 5, 40);
-        let fleet = Fleet::new(
-            class,
-            0,
-            vec![Role::Rover; STATIONS.into()],
-            Arc::new(Census),
-        );
-        let mut full = Table::new(&fleet.unwrap(), 7, Key([1; 32]));
-        (0..STATIONS).for_each(|id| full.put(id, entry(id, seed)));
+        let full = table(seed);
         let widths = choose_widths(&full, 0);
         let parities = Parities::of(&full, full.present(), count, widths, seed);
         let mut partial = full.clone();
@@ -215,7 +184,7 @@ mod tests {
                 .solve(&partial, full.present(), seed)
                 .iter()
                 .count();
-            partial.put(STATIONS - 1, entry(STATIONS - 1, !seed));
+            partial.put(STATIONS - 1, table(!seed).get(STATIONS - 1).unwrap());
             assert_eq!(parities.solve(&partial, full.present(), seed), None);
         }
         assert!(

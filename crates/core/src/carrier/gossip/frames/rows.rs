@@ -96,7 +96,8 @@ impl RowCode {
                 self.bits += header as usize + self.rows * (usual as usize + 1);
                 self.usual_row_bits += usual as usize + 1;
             }
-            self.bits += (2 * excess(value, usual)).saturating_sub(1) as usize;
+            let excess = width_of(value.into()).saturating_sub(usual);
+            self.bits += (2 * excess).saturating_sub(1) as usize;
         }
         self.rows += 1;
         self.bits += self.usual_row_bits;
@@ -118,11 +119,7 @@ impl RowCode {
     pub fn write(&self, bits: &mut BitWriter<'_>, row: &[u32]) {
         for (column, (&value, &usual)) in row.iter().zip(&self.usual).enumerate() {
             if self.used >> column & 1 == 1 {
-                let value = self.coded(column, value);
-                let excess = excess(value, usual);
-                bits.put_unary(excess.into());
-                // The top bit of a wider value goes without saying.
-                bits.put(value.into(), usual + excess.saturating_sub(1));
+                bits.put_usual(self.coded(column, value), usual);
             }
         }
     }
@@ -162,12 +159,7 @@ impl RowReader {
         let mut row = Row::default();
         for ((value, usual), &most) in row.iter_mut().zip(self.usual).zip(most) {
             if let Some(usual) = usual {
-                let excess = bits.take_unary() as u32;
-                let width = Some(usual + excess).filter(|&width| width <= most)?;
-                *value = match excess {
-                    0 => bits.take(width),
-                    _ => 1 << (width - 1) | bits.take(width - 1),
-                } as u32;
+                *value = bits.take_usual(usual, most)?;
             }
         }
         row[0] ^= self.common_mark;
@@ -175,36 +167,23 @@ impl RowReader {
     }
 }
 
-fn excess(value: u32, usual: u32) -> u32 {
-    width_of(value.into()).saturating_sub(usual)
-}
-
 #[cfg(test)]
 mod tests {
-    use alloc::sync::Arc;
-
     use super::*;
-    use crate::book::Entry;
-    use crate::crypto::keys::Key;
+    use crate::Run;
     use crate::wire::mix::mix;
-    use crate::{Census, Class, Fleet, Role, Run};
 
     const RUN: Run = 1 << 30;
 
     /// Twenty members, whose books lag by `lag` of a random number.
     fn table_of(seed: u64, lag: impl Fn(u64) -> Run) -> Table {
-        let class = Class::new(20, 10, 5, 40);
-        let fleet = Fleet::new(class, 0, vec![Role::Rover; 20], Arc::new(Census)).unwrap();
-        let mut table = Table::new(&fleet, RUN, Key([1; 32]));
-        for id in 0..20 {
+        let member = |id: u16| {
             let draw = mix(seed, id.into());
             let tally = (draw >> 32 >> (seed % 24) >> (draw % 9)) as u32;
             let rare = u32::from(draw.is_multiple_of(31));
-            let mut values = [0; crate::MAX_FIELDS];
-            (values[0], values[1]) = (tally, 100 * rare);
-            table.put(id, Entry::of_member(RUN, lag(draw), values));
-        }
-        table
+            (id, [lag(draw) as u32, tally, 100 * rare])
+        };
+        Table::of_census(20, RUN, (0..20).map(member))
     }
 
     #[test]

@@ -158,3 +158,23 @@ impl Table {
         Digest::from_le_bytes(hash.as_bytes().as_chunks().0[0])
     }
 }
+
+#[cfg(test)]
+impl Table {
+    /// A census's table of `stations`. Each of the `members` has its book's lag, a tally and a priority.
+    pub fn of_census(
+        stations: StationId,
+        run: Run,
+        members: impl Iterator<Item = (StationId, [u32; 3])>,
+    ) -> Self {
+        let class = crate::Class::new(stations.into(), 10, 5, 40);
+        let roles = vec![crate::Role::Rover; stations.into()];
+        let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
+        let mut table = Table::new(&fleet, run, Key([1; 32]));
+        for (id, [lag, tally, priority]) in members {
+            let row = [lag, 0, 0, tally, priority];
+            table.put(id, Entry::from_row(&row, run).unwrap());
+        }
+        table
+    }
+}

@@ -32,11 +32,3 @@ impl Entry {
         Entry::of_lags(now, [book, commit], claim, values)
     }
 }
-
-#[cfg(test)]
-impl Entry {
-    /// The entry of a rover whose book and last commit are `lag` runs older than they might be.
-    pub fn of_member(run: Run, lag: Run, values: Values) -> Self {
-        Entry::of_lags(run, [lag as u32, 0], None, values).unwrap()
-    }
-}
