@@ -10,7 +10,8 @@ use crate::book::entry::{Salt, clear};
 use crate::book::orders::bid_field;
 use crate::book::rows::Stamped;
 use crate::book::{Book, Bundle, Entry, Motion, count};
-use crate::storage::durable::Durable;
+use crate::storage::head::Head;
+use crate::storage::inputs::intake::Intake;
 use crate::storage::outbox::Outbox;
 use crate::storage::saver::{Saved, Saver};
 use crate::storage::shelf::{self, Kept};
@@ -26,7 +27,6 @@ pub(crate) struct Account {
     fleet: Arc<Fleet>,
     id: StationId,
     salt: u64,
-    pub durable: Durable,
     pub saver: Saver,
     /// The newest that the rover holds.
     pub book: Arc<Book>,
@@ -59,7 +59,7 @@ pub(crate) struct Decided<'a> {
 
 impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.durable, &self.saver, &self.book, self.own_entry).hash(state);
+        (&self.saver, &self.book, self.own_entry).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
     }
 }
@@ -71,18 +71,19 @@ impl Account {
         id: StationId,
         salt: u64,
         has_run: bool,
-        store: &(impl Store + ?Sized),
+        store: &dyn Store,
     ) -> Result<Self, StoreError> {
-        let mut durable = Durable::load(&fleet, id, salt, store)?;
-        let is_new = !has_run && durable.head.saved_at.is_none();
-        durable.intake.sound_from = is_new.then_some(0);
+        let (head, index) = Head::load(&fleet, id, store)?;
+        let mut intake = Intake::new(&fleet, index, salt);
+        let is_new = !has_run && head.saved_at.is_none();
+        intake.sound_from = is_new.then_some(0);
         let outbox: Outbox = load(store, Record::Outbox)?.unwrap_or_default();
         Ok(Account {
-            book: Arc::new(shelf::load_book(&fleet, durable.head.has_book, store)?),
+            book: Arc::new(shelf::load_book(&fleet, head.has_book, store)?),
             own_entry: shelf::load_own_entry(&fleet, store),
             saved_outbox: outbox.clone(),
             outbox,
-            saved_commit: durable.head.committed,
+            saved_commit: head.committed,
             memos: Values::default(),
             standing: match is_new {
                 true => Standing::Owner,
@@ -91,13 +92,12 @@ impl Account {
             fleet,
             id,
             salt,
-            durable,
-            saver: Saver::default(),
+            saver: Saver::new(head, intake),
         })
     }
 
     pub fn saved_at(&self) -> Option<Time> {
-        self.durable.head.saved_at
+        self.saver.head.saved_at
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -107,7 +107,7 @@ impl Account {
     /// Takes the first reading of the clock. Once runs have started, even a folder that has never
     /// run may be the copy of one that has.
     pub fn lock_time(&mut self, time: Time) {
-        self.durable.intake.resume(time.next_run());
+        self.saver.intake.resume(time.next_run());
         if time.run().is_some() {
             self.doubt(time.run());
         }
@@ -119,14 +119,14 @@ impl Account {
             Arc::new(Book::clone(&previous.book).adopted(previous.fleet.fields(), &self.fleet));
         let places = places(previous.fleet.fields(), self.fleet.fields());
         self.memos = rearranged(&previous.memos, &places);
-        let (intake, earlier) = (&mut self.durable.intake, &previous.durable.intake);
+        let (intake, earlier) = (&mut self.saver.intake, &previous.saver.intake);
         intake.resume(next_run);
         (intake.sole_from, intake.sound_from) = (earlier.sole_from, earlier.sound_from);
     }
 
     pub fn doubt(&mut self, since: Option<Run>) {
         self.standing = Standing::Claimant { since };
-        self.durable.intake.sound_from = None;
+        self.saver.intake.sound_from = None;
     }
 
     /// What the rover brings to `run`, once the disk has settled what that is.
@@ -134,13 +134,14 @@ impl Account {
         if !self.saver.is_settled_through(run) {
             return None;
         }
-        let (head, fleet) = (&mut self.durable.head, &*self.fleet);
+        let fleet = &*self.fleet;
         // This spares a station that restarts in every run a batch for each. On the fence the motion
         // comes so soon that its save would wait, so a sound rover leaves it to that one.
         let is_claimant = matches!(self.standing, Standing::Claimant { .. });
-        if head.ledger.has_changes() && (is_claimant || fleet.fence().is_none()) {
+        if self.saver.head.ledger.has_changes() && (is_claimant || fleet.fence().is_none()) {
             self.saver.save_ledger();
         }
+        let head = &mut self.saver.head;
         let mut entry = Entry {
             claim: None,
             committed: self.saved_commit,
@@ -182,7 +183,7 @@ impl Account {
 
     /// Notes that the last write has ended. Returns what it saved, and whether orders are among that.
     pub fn written(&mut self, synced: bool) -> Option<(Saved, bool)> {
-        let mut saved = self.saver.finish(&mut self.durable, synced)?;
+        let mut saved = self.saver.finish(synced)?;
         self.saved_commit = self.saved_commit.max(saved.cargo.commit);
         let records = MemoryStore(core::mem::take(&mut saved.cargo.records));
         let outbox = load(&records, Record::Outbox).ok().flatten();
@@ -211,7 +212,7 @@ impl Account {
         let outbox = self.outbox.clone();
         let overflows = decided.is_some_and(|decided| !self.commit(decided, &mut outcome));
         if self.standing == Standing::Owner {
-            self.durable.head.owned_through = Some(run);
+            self.saver.head.owned_through = Some(run);
         }
         self.outbox.expire(run);
         if self.outbox != outbox {
@@ -233,7 +234,7 @@ impl Account {
     }
 
     fn keep(&mut self, kept: Kept) {
-        self.durable.head.has_book = true;
+        self.saver.head.has_book = true;
         for record in shelf::records(&self.fleet, self.id, &kept) {
             self.saver.save_record(record);
         }
@@ -248,7 +249,7 @@ impl Account {
 
     /// Whether the row in `motion` is the work of another start than any that came before this one.
     fn shows_copy(&self, motion: &Motion) -> bool {
-        let (head, run, counted) = (&self.durable.head, Some(motion.run()), self.counted());
+        let (head, run, counted) = (&self.saver.head, Some(motion.run()), self.counted());
         let own = head.ledger.anchor();
         match self.standing {
             Standing::Owner => {
@@ -272,7 +273,7 @@ impl Account {
         let (run, fleet) = (motion.run(), self.fleet.clone());
         // The rows stand even if the algorithm fails, so a recovery still ends. Otherwise one that
         // fails on a run with no members would keep a restarted fleet excluded for good.
-        self.durable.head.committed = Some(run);
+        self.saver.head.committed = Some(run);
         self.saver.save_commit(run);
         self.outbox.settle(self.book.dispatches(self.id));
         if let Some(decision) = &decision {
@@ -293,7 +294,7 @@ impl Account {
         let counted = self.counted();
         match self.standing {
             Standing::Owner => {
-                let ledger = &mut self.durable.head.ledger;
+                let ledger = &mut self.saver.head.ledger;
                 ledger.still_owns(run);
                 ledger.enter_season(self.book.season_from(), counted, fleet.fields());
             }
@@ -301,7 +302,7 @@ impl Account {
                 if Some(run) > since && motion.claim(self.id).is_some() =>
             {
                 // The rover itself has been a member of no run after `since`.
-                outcome.clone_heard = counted.run > since || self.durable.head.shows_copy(counted);
+                outcome.clone_heard = counted.run > since || self.saver.head.shows_copy(counted);
                 outcome.recovery = self.recover(since, run, counted);
                 return outcome.recovery.is_some();
             }
@@ -313,14 +314,14 @@ impl Account {
     /// Lays the ledger's changes on the row that `run` has granted to this rover.
     fn recover(&mut self, since: Option<Run>, run: Run, counted: Stamped) -> Option<Recovery> {
         let (fields, season_from) = (self.fleet.fields(), self.book.season_from());
-        let mut ledger = self.durable.head.ledger.clone();
+        let mut ledger = self.saver.head.ledger.clone();
         let disk = ledger.anchor();
         let vouched = Some(self.own_entry).filter(|it| it.extends(&counted));
         let vouched = vouched.unwrap_or(counted);
         ledger.rebase(vouched, season_from);
         let restored_through = ledger.anchor().run;
         // Compared where the two meet, since a later reading would hide the difference.
-        let [on_disk, restored] = [&self.durable.head.ledger, &ledger]
+        let [on_disk, restored] = [&self.saver.head.ledger, &ledger]
             .map(|ledger| ledger.totals_through(restored_through.unwrap_or(0)));
         ledger.enter_season(season_from, counted, fields);
         let totals = ledger.totals();
@@ -331,17 +332,17 @@ impl Account {
         }
         let is_same = (vouched.run, vouched.values) == (disk.run, disk.values);
         let unbroken_from = (!is_same && !disk.extends(&vouched)).then_some(vouched.term);
-        self.durable.head.ledger = ledger;
+        self.saver.head.ledger = ledger;
         self.standing = Standing::Owner;
-        self.durable.intake.sound_from = Some(run + 1);
+        self.saver.intake.sound_from = Some(run + 1);
         // A sound disk has seen the end of every run but the last that its rover entered.
-        if restored_through > Some(count(self.durable.head.owned_through)) {
+        if restored_through > Some(count(self.saver.head.owned_through)) {
             self.outbox.doubt(restored_through);
         }
         Some(Recovery {
             since_run: since,
             restored_through,
-            disk_through: disk.run.or(self.durable.head.owned_through),
+            disk_through: disk.run.or(self.saver.head.owned_through),
             unbroken_from,
             follows_disk: unbroken_from.is_some_and(|run| run <= disk.term),
             disk_was_old: on_disk != restored,

@@ -1,7 +1,7 @@
 //! What a station takes from its clients, and how it answers them.
 
 use super::{Event, Node};
-use crate::storage::intake::Request;
+use crate::storage::inputs::intake::Request;
 use crate::{
     Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Refusal, Run,
     Screened, Store, StoreError, Time,
@@ -9,7 +9,7 @@ use crate::{
 
 impl Node {
     /// Offers an input. An [`Event::Answer`] with the same `ticket` follows.
-    pub fn submit(&mut self, ticket: u64, input: &Input, store: &(impl Store + ?Sized)) {
+    pub fn submit(&mut self, ticket: u64, input: &Input, store: &dyn Store) {
         let answer = Err(Refusal::NotSaved);
         match self.inquiry(None).screen(input.clone(), store) {
             Ok(input) => self.submit_screened(ticket, input),
@@ -55,11 +55,7 @@ impl Node {
     }
 
     /// The outcome of `run`. There is none before the deadline, or if the station has no record.
-    pub fn outcome(
-        &self,
-        run: Run,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Option<Outcome>, StoreError> {
+    pub fn outcome(&self, run: Run, store: &dyn Store) -> Result<Option<Outcome>, StoreError> {
         if !self.is_over(run) || self.is_saving(run) {
             return Ok(None);
         }
@@ -67,11 +63,7 @@ impl Node {
     }
 
     /// The decision of a run that the station did not commit, if a neighbour has passed it on.
-    pub fn learned(
-        &self,
-        run: Run,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Option<Decision>, StoreError> {
+    pub fn learned(&self, run: Run, store: &dyn Store) -> Result<Option<Decision>, StoreError> {
         Decision::learned(run, store)
     }
 
@@ -80,7 +72,7 @@ impl Node {
         &self,
         first_run: Run,
         key: Option<&str>,
-        store: &(impl Store + ?Sized),
+        store: &dyn Store,
     ) -> Result<Fate, StoreError> {
         self.inquiry(None).fate(first_run, key, store)
     }
@@ -92,10 +84,12 @@ impl Node {
         let by_clock = latest.map(|run| run + Run::from(self.is_over(run)));
         let under_way = by_clock.max(ended.map(|run| run + 1)).unwrap_or(0);
         let unsaved = self.account.saver.unsaved().map(|outcome| outcome.run);
-        let (intake, open_run) = (
-            &self.account.durable.intake,
-            unsaved.fold(under_way, Run::min),
-        );
-        Inquiry::new(self.id, intake, self.account.is_recovering(), open_run)
+        Inquiry {
+            station: self.id,
+            index: self.account.saver.intake.index.clone(),
+            sole_from: self.account.saver.intake.sole_from,
+            is_recovering: self.account.is_recovering(),
+            open_run: unsaved.fold(under_way, Run::min),
+        }
     }
 }

@@ -83,7 +83,7 @@ impl Node {
         id: StationId,
         keys: Keys,
         boot: Boot,
-        store: &(impl Store + ?Sized),
+        store: &dyn Store,
     ) -> Result<Self, StoreError> {
         let (Boot::First { salt } | Boot::Restart { salt }) = boot;
         let has_run = matches!(boot, Boot::Restart { .. });
@@ -217,8 +217,7 @@ impl Node {
 
     /// The next write for [`Store::put`]. No other follows until [`written`](Self::written).
     pub fn poll_write(&mut self) -> Option<Write> {
-        let Account { saver, durable, .. } = &mut self.account;
-        saver.start(durable, self.now?)
+        self.account.saver.start(self.now?)
     }
 
     /// Reports whether the last write was synced.
@@ -277,13 +276,7 @@ impl Node {
     /// The station's state.
     pub fn status(&self) -> NodeStatus {
         let progress = self.active().map(Carrier::progress).unwrap_or_default();
-        let totals = self
-            .account
-            .durable
-            .head
-            .ledger
-            .totals()
-            .map(|it| it as u32);
+        let totals = self.account.saver.head.ledger.totals().map(|it| it as u32);
         NodeStatus {
             time: self.now.filter(|_| self.in_step),
             recovering: self.account.is_recovering(),

@@ -19,7 +19,7 @@ impl Node {
             // Two runs are enough for a copy, or for the machine that this is a snapshot of, to be counted.
             if missed.end - missed.start >= 2 {
                 self.account.doubt(Some(run - 1));
-                self.account.durable.intake.resume(run + 1);
+                self.account.saver.intake.resume(run + 1);
             }
         }
         // An earlier start may have entered this run, voted in it, or saved its outcome.

@@ -61,17 +61,14 @@ impl Recovery {
 impl Outcome {
     /// What `store` holds for `run`, which is there before the deadline. It is for a driver that
     /// reads away from its node, and keeps to the rule of [`Node::outcome`](crate::Node::outcome).
-    pub fn load(run: Run, store: &(impl Store + ?Sized)) -> Result<Option<Self>, StoreError> {
+    pub fn load(run: Run, store: &dyn Store) -> Result<Option<Self>, StoreError> {
         load(store, Record::Outcome(run))
     }
 }
 
 impl Decision {
     /// The decision of `run`, if `store` holds it as committed or as learned.
-    pub(crate) fn known(
-        run: Run,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Option<Self>, StoreError> {
+    pub(crate) fn known(run: Run, store: &dyn Store) -> Result<Option<Self>, StoreError> {
         match Outcome::load(run, store)?.and_then(|outcome| outcome.decision) {
             None => Decision::learned(run, store),
             committed => Ok(committed),
@@ -79,7 +76,7 @@ impl Decision {
     }
 
     /// The decision of `run`, if `store` holds it as learned.
-    pub fn learned(run: Run, store: &(impl Store + ?Sized)) -> Result<Option<Self>, StoreError> {
+    pub fn learned(run: Run, store: &dyn Store) -> Result<Option<Self>, StoreError> {
         load(store, Record::Learned(run))
     }
 }

@@ -2,9 +2,9 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use core::mem::take;
 
-use crate::storage::durable::Durable;
-use crate::storage::intake::{MAX_REQUESTS, Request, Staged};
-use crate::storage::ledger::Totals;
+use crate::storage::head::Head;
+use crate::storage::inputs::intake::{Intake, MAX_REQUESTS, Request, Staged};
+use crate::storage::inputs::ledger::Totals;
 use crate::storage::store::encode;
 use crate::{Ack, Change, Decision, Outcome, Record, Refusal, Run, Time, Write};
 
@@ -12,8 +12,10 @@ use crate::{Ack, Change, Decision, Outcome, Record, Refusal, Run, Time, Write};
 pub(crate) const MAX_UNSAVED_OUTCOMES: usize = 256;
 
 /// Orders a station's writes: one at a time, each with all that is waiting.
-#[derive(Clone, Default, Hash)]
+#[derive(Clone, Hash)]
 pub(crate) struct Saver {
+    pub head: Head,
+    pub intake: Intake,
     requests: Vec<Request>,
     waiting: Cargo,
     in_flight: Option<(Staged, Cargo)>,
@@ -41,6 +43,18 @@ pub(crate) struct Saved {
 }
 
 impl Saver {
+    pub fn new(head: Head, intake: Intake) -> Self {
+        Saver {
+            head,
+            intake,
+            requests: Vec::new(),
+            waiting: Cargo::default(),
+            in_flight: None,
+            failed: false,
+            retry: false,
+        }
+    }
+
     pub fn request(&mut self, request: Request) -> Result<(), Refusal> {
         if self.requests.len() >= MAX_REQUESTS {
             return Err(Refusal::Busy);
@@ -105,11 +119,7 @@ impl Saver {
     /// What the write in flight adds to each field.
     pub fn staged_additions(&self) -> Totals {
         let mut additions = Totals::default();
-        for &(field, change) in self
-            .in_flight
-            .iter()
-            .flat_map(|(staged, _)| &staged.changes)
-        {
+        for &(field, change) in self.in_flight.iter().flat_map(|it| &it.0.changes) {
             if let Change::Add(amount) = change {
                 additions[field] += u64::from(amount);
             }
@@ -124,42 +134,37 @@ impl Saver {
             .flat_map(|cargo| &cargo.outcomes)
     }
 
-    pub fn start(&mut self, durable: &mut Durable, now: Time) -> Option<Write> {
-        let Cargo {
-            ledger,
-            outcomes,
-            learned,
-            ..
-        } = &self.waiting;
-        let due = if self.failed {
-            self.retry
-        } else {
+    pub fn start(&mut self, now: Time) -> Option<Write> {
+        let waiting = &self.waiting;
+        let is_due = match self.failed {
+            true => self.retry,
             // A learned result rides with the run's next write, or the motion's would wait for it.
-            *ledger || !outcomes.is_empty()
+            false => waiting.ledger || !waiting.outcomes.is_empty(),
         };
-        if self.in_flight.is_some() || (!due && self.requests.is_empty()) {
+        if self.in_flight.is_some() || (!is_due && self.requests.is_empty()) {
             return None;
         }
-        self.retry = false;
-        let (staged, mut write) = durable.write(now, self.requests.drain(..));
-        write.extend((outcomes.iter()).map(|it| encode(Record::Outcome(it.run), it)));
-        write.extend(
-            learned
-                .iter()
-                .map(|(run, it)| encode(Record::Learned(*run), it)),
-        );
-        write.extend(self.waiting.records.clone());
+        (self.retry, self.head.saved_at) = (false, Some(now));
+        let (mut head, requests) = (self.head.clone(), self.requests.drain(..));
+        let (staged, mut write) =
+            (self.intake).stage(requests, now.next_run(), (&head.ledger, &head.fields));
+        head.apply(&staged);
+        write.push(encode(Record::Ledger, &head));
+        write.extend((waiting.outcomes.iter()).map(|it| encode(Record::Outcome(it.run), it)));
+        write.extend((waiting.learned.iter()).map(|(run, it)| encode(Record::Learned(*run), it)));
+        write.extend(waiting.records.clone());
         self.in_flight = Some((staged, take(&mut self.waiting)));
         Some(write)
     }
 
-    pub fn finish(&mut self, durable: &mut Durable, synced: bool) -> Option<Saved> {
+    pub fn finish(&mut self, synced: bool) -> Option<Saved> {
         let (mut staged, mut cargo) = self.in_flight.take()?;
         self.failed = !synced;
         if synced {
-            durable.confirm(&staged);
+            self.head.apply(&staged);
+            self.intake.confirm(&staged);
         } else {
-            durable.intake.abandon_session();
+            self.intake.abandon_session();
             for (_, answer) in &mut staged.answers {
                 *answer = Err(Refusal::NotSaved);
             }

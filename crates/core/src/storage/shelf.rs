@@ -29,7 +29,7 @@ pub(crate) fn records(fleet: &Fleet, id: StationId, kept: &Kept) -> [(Record, Ve
 pub(crate) fn load_book(
     fleet: &Fleet,
     is_saved: bool,
-    store: &(impl Store + ?Sized),
+    store: &dyn Store,
 ) -> Result<Book, StoreError> {
     if !is_saved {
         return Ok(Book::new(fleet));
@@ -44,7 +44,7 @@ pub(crate) fn load_book(
 }
 
 /// It is only a hint, so one that is missing or damaged counts as never entered.
-pub(crate) fn load_own_entry(fleet: &Fleet, store: &(impl Store + ?Sized)) -> Stamped {
+pub(crate) fn load_own_entry(fleet: &Fleet, store: &dyn Store) -> Stamped {
     let saved = load::<(Vec<Field>, Stamped)>(store, Record::OwnEntry);
     let (fields, mut own) = saved.ok().flatten().unwrap_or_default();
     own.values = rearranged(&own.values, &places(&fields, fleet.fields()));

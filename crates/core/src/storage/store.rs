@@ -147,7 +147,7 @@ pub(crate) fn encode(record: Record, value: &impl Serialize) -> (Record, Vec<u8>
 }
 
 pub(crate) fn load<T: DeserializeOwned>(
-    store: &(impl Store + ?Sized),
+    store: &dyn Store,
     record: Record,
 ) -> Result<Option<T>, StoreError> {
     let Some(bytes) = store.get(record)? else {
@@ -170,7 +170,7 @@ pub(crate) fn load<T: DeserializeOwned>(
 
 /// Loads a record that another one says is there.
 pub(crate) fn require<T: DeserializeOwned>(
-    store: &(impl Store + ?Sized),
+    store: &dyn Store,
     record: Record,
 ) -> Result<T, StoreError> {
     load(store, record)?.ok_or(StoreError::Damaged(record))

@@ -111,13 +111,8 @@ impl Ledger {
     /// into the season that began with the run `from`.
     pub fn enter_season(&mut self, from: Option<Run>, counted: Stamped, fields: &[Field]) {
         if counted.run < from && self.season_from <= counted.run {
-            for ((own, old), field) in self
-                .anchor
-                .values
-                .iter_mut()
-                .zip(counted.values)
-                .zip(fields)
-            {
+            let pairs = self.anchor.values.iter_mut().zip(counted.values);
+            for ((own, old), field) in pairs.zip(fields) {
                 if field.kind == FieldKind::Tally {
                     *own = own.saturating_sub(old);
                 }

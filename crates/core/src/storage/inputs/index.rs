@@ -56,11 +56,7 @@ pub(crate) struct Keyed {
 
 impl Index {
     /// Whether the disk holds the input with this number.
-    pub fn holds(
-        &self,
-        number: InputNumber,
-        store: &(impl Store + ?Sized),
-    ) -> Result<bool, StoreError> {
+    pub fn holds(&self, number: InputNumber, store: &dyn Store) -> Result<bool, StoreError> {
         if number.session == self.session.id {
             return Ok(number.serial < self.session.taken);
         }
@@ -69,11 +65,7 @@ impl Index {
     }
 
     /// Whether the disk is sure to hold every input that was acknowledged with `first_run`.
-    pub fn holds_all(
-        &self,
-        first_run: Run,
-        store: &(impl Store + ?Sized),
-    ) -> Result<bool, StoreError> {
+    pub fn holds_all(&self, first_run: Run, store: &dyn Store) -> Result<bool, StoreError> {
         let mut session = self.session.clone();
         while let Some(previous) = session.previous
             && first_run < session.sole_runs.start
@@ -84,11 +76,7 @@ impl Index {
     }
 
     /// The latest input with `key`.
-    pub fn find(
-        &self,
-        key: NameHash,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Option<Keyed>, StoreError> {
+    pub fn find(&self, key: NameHash, store: &dyn Store) -> Result<Option<Keyed>, StoreError> {
         let mut latest: Option<Keyed> = None;
         for age in [0, 1] {
             // A write that failed may have left a key behind, but not its number.

@@ -9,8 +9,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::index::{Index, Keyed, hash_name};
-use crate::storage::intake::Intake;
+use crate::storage::inputs::index::{Index, Keyed, hash_name};
 use crate::{
     Decision, Input, Outcome, Receipt, Recovery, Run, Screened, StationId, Store, StoreError,
 };
@@ -60,12 +59,12 @@ pub struct Tracked {
 /// What a station's memory says of its inputs at one moment. The rest is in the store, which a
 /// driver may read away from its node.
 pub struct Inquiry {
-    station: StationId,
-    index: Index,
-    sole_from: Run,
-    is_recovering: bool,
+    pub(crate) station: StationId,
+    pub(crate) index: Index,
+    pub(crate) sole_from: Run,
+    pub(crate) is_recovering: bool,
     /// The first run whose outcome cannot be shown yet.
-    open_run: Run,
+    pub(crate) open_run: Run,
 }
 
 /// One input, and what this disk has of it.
@@ -80,27 +79,8 @@ struct Subject {
 }
 
 impl Inquiry {
-    pub(crate) fn new(
-        station: StationId,
-        intake: &Intake,
-        is_recovering: bool,
-        open_run: Run,
-    ) -> Self {
-        Inquiry {
-            station,
-            index: intake.index.clone(),
-            sole_from: intake.sole_from,
-            is_recovering,
-            open_run,
-        }
-    }
-
     /// Looks up the key of `input`, for [`Node::submit_screened`](crate::Node::submit_screened).
-    pub fn screen(
-        &self,
-        input: Input,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Screened, StoreError> {
+    pub fn screen(&self, input: Input, store: &dyn Store) -> Result<Screened, StoreError> {
         Ok(Screened {
             earlier: self.find(input.key.as_deref(), store)?,
             keys_seen: self.index.keys,
@@ -113,7 +93,7 @@ impl Inquiry {
         &self,
         mut receipt: Receipt,
         key: Option<&str>,
-        store: &(impl Store + ?Sized),
+        store: &dyn Store,
     ) -> Result<Tracked, StoreError> {
         let keyed = self.find(key, store)?;
         if let Some(keyed) = keyed.filter(|it| it.first_run >= receipt.first_run)
@@ -139,7 +119,7 @@ impl Inquiry {
         &self,
         first_run: Run,
         key: Option<&str>,
-        store: &(impl Store + ?Sized),
+        store: &dyn Store,
     ) -> Result<Fate, StoreError> {
         let on_disk = match key.is_some() && first_run >= self.index.keys_from {
             true => Some(false),
@@ -149,19 +129,11 @@ impl Inquiry {
         self.trace(&mut Subject::new(first_run, on_disk, keyed), store)
     }
 
-    fn find(
-        &self,
-        key: Option<&str>,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Option<Keyed>, StoreError> {
+    fn find(&self, key: Option<&str>, store: &dyn Store) -> Result<Option<Keyed>, StoreError> {
         key.map_or(Ok(None), |key| self.index.find(hash_name(key), store))
     }
 
-    fn trace(
-        &self,
-        subject: &mut Subject,
-        store: &(impl Store + ?Sized),
-    ) -> Result<Fate, StoreError> {
+    fn trace(&self, subject: &mut Subject, store: &dyn Store) -> Result<Fate, StoreError> {
         let first_run = subject.first_run;
         // An input with no answer may have gone to any earlier start, so only this one can tell.
         let (mut held, told_from) = match subject.is_acknowledged {

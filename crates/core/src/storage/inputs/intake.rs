@@ -5,8 +5,8 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use crate::storage::index::{Index, Keyed, Session, hash_name};
-use crate::storage::ledger::{Ledger, changed};
+use crate::storage::inputs::index::{Index, Keyed, Session, hash_name};
+use crate::storage::inputs::ledger::{Ledger, changed};
 use crate::storage::store::encode;
 use crate::wire::mix::mix;
 use crate::{
@@ -64,7 +64,11 @@ pub(crate) struct Intake {
     recent: VecDeque<Keyed>,
 }
 
-/// Numbers bear on no entry, vote or outcome.
+/// Numbers and keys bear on no entry, vote or outcome.
+impl Hash for Intake {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
+
 impl Hash for Request {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (self.ticket, self.field, self.screened.input.change).hash(state);
