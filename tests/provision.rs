@@ -5,12 +5,11 @@ mod common;
 use std::fs;
 use std::path::Path;
 
-use common::{assert_refused, json, printed, run};
+use common::{Scratch, json, printed, run};
 use quiet_mesh_core::{Catalog, Timing};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::Roster;
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 const HEADER: &str = "id,x_m,y_m,name,role\n";
 /// Each rover's name is another's id.
@@ -18,21 +17,20 @@ const ROWS: &str = "0,0,0,1,rover\n1,1,0,2,rover\n2,2,0,3,rover\n3,3,0,4,rover\n
     5,5,0,,rover\n6,6,0,,rover\n";
 const NEXT: &str = "provision mesh --out next --after fleet --first-run 5";
 
-fn write_mesh(dir: &Path, rows: &str, settings: &str, class: &str) {
-    fs::create_dir_all(dir.join("mesh")).unwrap();
+fn write_mesh(dir: &Scratch, rows: &str, settings: &str, class: &str) {
     let stations = rows.lines().count();
     let settings = format!(
         "range_m = 100\nruns = 1\n{settings}\n[class]\nstations = {stations}\nmax_diameter = 1\n\
          min_degree = 3\nmax_degree = 12\n{class}"
     );
-    fs::write(dir.join("mesh/scenario.toml"), settings).unwrap();
-    fs::write(dir.join("mesh/stations.csv"), [HEADER, rows].concat()).unwrap();
+    dir.write("mesh/scenario.toml", &settings);
+    dir.write("mesh/stations.csv", &[HEADER, rows].concat());
 }
 
-fn provisioned() -> TempDir {
-    let dir = TempDir::new().unwrap();
-    write_mesh(dir.path(), ROWS, "", "");
-    printed(dir.path(), "provision mesh --out fleet --unfenced");
+fn provisioned() -> Scratch {
+    let dir = Scratch::new();
+    write_mesh(&dir, ROWS, "", "");
+    printed(&dir, "provision mesh --out fleet --unfenced");
     dir
 }
 
@@ -43,33 +41,20 @@ fn stations_in(folder: &Path) -> Vec<usize> {
 
 #[test]
 fn a_number_that_is_both_an_id_and_a_name_retires_nobody_until_it_is_spelled_out() {
-    for (station, said, left) in [
-        (
-            "id:3",
-            "retired: station 3 (named \"4\")",
-            [0, 1, 2, 4, 5, 6],
-        ),
-        (
-            "name:3",
-            "retired: station 2 (named \"3\")",
-            [0, 1, 3, 4, 5, 6],
-        ),
-        ("0", "retired: station 0 (named \"1\")", [1, 2, 3, 4, 5, 6]),
-    ] {
-        let dir = provisioned();
-        let dir = dir.path();
-        assert_refused(dir, &format!("{NEXT} --retire 3"), "write id:2 or id:3");
+    for (station, id) in [("id:3", 3), ("name:3", 2), ("0", 0)] {
+        let dir = &provisioned();
+        dir.refuses(&format!("{NEXT} --retire 3"), "write id:2 or id:3");
         assert!(!dir.join("next").exists());
-        let report = printed(dir, &format!("{NEXT} --retire {station}"));
-        assert!(report.contains(said), "{report}");
+        let said = format!("retired: station {id} (named \"{}\")", id + 1);
+        dir.says(&format!("{NEXT} --retire {station}"), &[&said]);
+        let left = Vec::from_iter((0..7).filter(|&it| it != id));
         assert_eq!(stations_in(&dir.join("next")), left);
     }
 }
 
 #[test]
 fn an_epoch_that_would_change_what_an_id_means_is_refused() {
-    let dir = provisioned();
-    let dir = dir.path();
+    let dir = &provisioned();
     let renamed = ROWS.replace(",4,rover", ",Eve,rover");
     for (rows, settings, class, words) in [
         (&*renamed, "", "", "--replace id:3"),
@@ -77,25 +62,20 @@ fn an_epoch_that_would_change_what_an_id_means_is_refused() {
         (ROWS, "algorithms = [\"min\"]", "", "drop none"),
     ] {
         write_mesh(dir, rows, settings, class);
-        assert_refused(dir, NEXT, words);
+        dir.refuses(NEXT, words);
     }
     write_mesh(dir, ROWS, "", "");
-    assert_refused(dir, &format!("{NEXT} --retire 0 --replace 0"), "both");
-    assert_refused(dir, &format!("{NEXT} --reinstate 0"), "is not retired");
+    dir.refuses(&format!("{NEXT} --retire 0 --replace 0"), "both");
+    dir.refuses(&format!("{NEXT} --reinstate 0"), "is not retired");
     assert!(!dir.join("next").exists());
 }
 
 #[test]
 fn an_epoch_that_leaves_no_quorum_of_the_old_roster_goes_by_hand_and_says_what_it_may_undo() {
-    let dir = provisioned();
-    let dir = dir.path();
+    let dir = &provisioned();
     let line = format!("{NEXT} --retire 0,id:1 --replace id:2");
     for way in ["", " --over-the-air"] {
-        assert_refused(
-            dir,
-            &format!("{line}{way}"),
-            "only 4 of the rovers are left",
-        );
+        dir.refuses(&format!("{line}{way}"), "only 4 of the rovers are left");
     }
     let line = format!("{line} --without-old-quorum");
     assert!(!run(dir, &format!("{line} --over-the-air")).status.success());
@@ -108,8 +88,7 @@ fn an_epoch_that_leaves_no_quorum_of_the_old_roster_goes_by_hand_and_says_what_i
 
 #[test]
 fn only_hardware_that_had_a_vote_counts_towards_an_old_quorum() {
-    let dir = provisioned();
-    let dir = dir.path();
+    let dir = &provisioned();
     let added: String = (7..12).map(|id| format!("{id},{id},0,,rover\n")).collect();
     write_mesh(dir, &[ROWS, &added].concat(), "", "");
     printed(dir, &format!("{NEXT} --over-the-air --replace 0"));
@@ -131,10 +110,9 @@ fn only_hardware_that_had_a_vote_counts_towards_an_old_quorum() {
 
 #[test]
 fn a_fence_is_done_without_only_on_purpose() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     write_mesh(dir, ROWS, "", "");
-    assert_refused(dir, "provision mesh --out fleet", "posts can tell");
+    dir.refuses("provision mesh --out fleet", "posts can tell");
     assert!(!dir.join("fleet").exists());
     fs::remove_dir_all(dir.join("mesh")).unwrap();
     printed(
@@ -143,21 +121,21 @@ fn a_fence_is_done_without_only_on_purpose() {
     );
     let relays = json(dir, "provision mesh --out fleet")["relays"].take();
     assert!(relays.as_u64() > Some(0));
-    let rows = fs::read_to_string(dir.join("mesh/stations.csv")).unwrap();
+    let rows = dir.read("mesh/stations.csv");
     let rows = rows
         .replace("relay", "retired")
         .replace("listener", "")
         .replace("guard", "");
-    fs::write(dir.join("mesh/stations.csv"), rows).unwrap();
-    let settings = fs::read_to_string(dir.join("mesh/scenario.toml")).unwrap();
+    dir.write("mesh/stations.csv", &rows);
+    let settings = dir.read("mesh/scenario.toml");
     let settings = settings.replace("\"cells\"", "\"apertures\"");
-    fs::write(dir.join("mesh/scenario.toml"), settings).unwrap();
-    assert_refused(dir, &format!("{NEXT} --change-schedule"), "--unfenced");
+    dir.write("mesh/scenario.toml", &settings);
+    dir.refuses(&format!("{NEXT} --change-schedule"), "--unfenced");
     printed(dir, &format!("{NEXT} --unfenced"));
 }
 
 /// The epochs in a station's folder, each with its first run.
-fn epochs_of(dir: &Path, station: &str) -> Vec<(u64, u64)> {
+fn epochs_of(dir: &Scratch, station: &str) -> Vec<(u64, u64)> {
     let read = |epoch| {
         let card = fs::read(dir.join(format!("{station}/identity/epoch-{epoch}/station.json")));
         let card: Value = serde_json::from_slice(&card.ok()?).unwrap();
@@ -168,8 +146,7 @@ fn epochs_of(dir: &Path, station: &str) -> Vec<(u64, u64)> {
 
 #[test]
 fn a_later_epoch_supersedes_one_that_has_not_begun() {
-    let dir = provisioned();
-    let dir = dir.path();
+    let dir = &provisioned();
     let make = |out: &str, options: &str| {
         printed(dir, &format!("provision mesh --out {out} {options}"));
     };
@@ -181,18 +158,15 @@ fn a_later_epoch_supersedes_one_that_has_not_begun() {
     make("b", "--after far --first-run 501");
     make("c", "--after fleet --first-run 502");
     let sibling = "--after fleet --first-run 503 --over-the-air";
-    assert_refused(dir, &format!("provision mesh --out d {sibling}"), "far");
+    dir.refuses(&format!("provision mesh --out d {sibling}"), "far");
     fs::copy(dir.join("far/announcement"), dir.join("kept")).unwrap();
     fs::remove_dir_all(dir.join("far")).unwrap();
     make("d", sibling);
     for (id, from, epoch) in [(0, "a", 2), (1, "b", 2), (2, "c", 1), (3, "d", 1)] {
         let station = format!("fleet/station-{id}");
         printed(dir, &format!("rekey {station} --from {from}"));
-        assert!(
-            !run(dir, &format!("rekey {station} --from kept"))
-                .status
-                .success()
-        );
+        let back = run(dir, &format!("rekey {station} --from kept"));
+        assert!(!back.status.success());
         assert_eq!(epochs_of(dir, &station), [(0, 0), (epoch, 500 + id)]);
     }
     printed(dir, "rekey fleet/station-0 --from c");
@@ -201,24 +175,22 @@ fn a_later_epoch_supersedes_one_that_has_not_begun() {
 
 #[test]
 fn an_announcement_with_no_time_to_spread_is_refused_unless_it_has_spread() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     printed(dir, "generate ladder --stations 100 --out mesh");
     printed(dir, "provision mesh --out fleet --unfenced");
     let line = "provision mesh --over-the-air --out";
     printed(dir, &format!("{line} soon --after fleet --first-run 2"));
     printed(dir, &format!("{line} later --after soon --first-run 50"));
-    assert_refused(dir, "rekey fleet/station-0 --from soon", "too soon");
+    dir.refuses("rekey fleet/station-0 --from soon", "too soon");
     assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0)]);
     printed(dir, "rekey fleet/station-0 --from later");
     printed(dir, "rekey fleet/station-1 --from soon --catch-up");
-    assert_refused(dir, "rekey fleet/station-1 --from later", "overtake");
+    dir.refuses("rekey fleet/station-1 --from later", "overtake");
 }
 
 #[test]
 fn a_new_period_counts_from_the_start_of_its_first_run() {
-    let dir = provisioned();
-    let dir = dir.path();
+    let dir = &provisioned();
     let starts_s = |out: &str, period_s: i64, run: i64| {
         run * period_s + Roster::load(&dir.join(out)).unwrap().shift_ns / 1_000_000_000
     };
@@ -227,7 +199,7 @@ fn a_new_period_counts_from_the_start_of_its_first_run() {
     assert_eq!(starts_s("next", 60, 5), 5 * 600);
     write_mesh(dir, ROWS, "", "period_s = 900");
     let line = "provision mesh --after next --first-run";
-    assert_refused(dir, &format!("{line} 7 --out a"), "whether it begins");
+    dir.refuses(&format!("{line} 7 --out a"), "whether it begins");
     printed(dir, &format!("{line} 7 --out a --has-committed"));
     assert_eq!(starts_s("a", 900, 7), 5 * 600 + 2 * 60);
     printed(dir, &format!("{line} 4 --out b"));
@@ -236,8 +208,7 @@ fn a_new_period_counts_from_the_start_of_its_first_run() {
 
 #[test]
 fn runs_on_another_fence_never_overlap_those_of_a_station_that_missed_it() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     printed(dir, "generate canyon --stations 40 --out mesh");
     printed(dir, "provision mesh --out fleet");
     let air = |out: &str| {
@@ -258,17 +229,16 @@ fn runs_on_another_fence_never_overlap_those_of_a_station_that_missed_it() {
     scenario.class.period_s = 7;
     scenario.save(dir.join("quick")).unwrap();
     let line = "provision quick --first-run 9 --after other --out shared";
-    assert_refused(dir, line, "common divisor");
+    dir.refuses(line, "common divisor");
     printed(dir, &format!("{line} --share-air"));
 }
 
 #[test]
 fn a_cluster_that_was_planned_in_degrees_keeps_its_ground() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     let row = |id| format!("{id},40.1,{}\n", -109.5 + 0.0005 * f64::from(id));
     let rows: String = (0..4).map(row).collect();
-    fs::write(dir.join("survey.csv"), format!("id,lat,lon\n{rows}")).unwrap();
+    dir.write("survey.csv", &format!("id,lat,lon\n{rows}"));
     printed(dir, "plan survey.csv --range 250 --fence none --out mesh");
     printed(dir, "cluster mesh --runs 1 --out played");
     let line = "provision mesh --out next --after played/fleet --first-run 9 --over-the-air";
@@ -277,11 +247,10 @@ fn a_cluster_that_was_planned_in_degrees_keeps_its_ground() {
 
 #[test]
 fn every_change_and_the_readers_warnings_are_shown() {
-    let dir = provisioned();
-    let dir = dir.path();
+    let dir = &provisioned();
     let rows = ROWS.replace(",4,rover", ",Eve,rover") + "7,7,0,Fay,rover\n";
     write_mesh(dir, &rows, "algorithms = [\"census\", \"min\"]", "");
-    fs::write(dir.join("mesh/posts.csv"), "id,x_m,y_m,height\n0,0,0,2\n").unwrap();
+    dir.write("mesh/posts.csv", "id,x_m,y_m,height\n0,0,0,2\n");
     let output = run(dir, &format!("{NEXT} --retire 0 --replace id:3"));
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     for words in [
@@ -298,14 +267,13 @@ fn every_change_and_the_readers_warnings_are_shown() {
 
 #[test]
 fn an_announcement_opens_for_the_hardware_that_stays_and_for_no_other() {
-    let dir = provisioned();
-    let dir = dir.path();
+    let dir = &provisioned();
     let line = format!("{NEXT} --over-the-air --retire 0 --replace id:1");
     assert_eq!(json(dir, &line)["changes"]["retired"], json!([0]));
     assert_eq!(stations_in(&dir.join("next")), [1]);
     let rekey = |folder: &str, from: &str| format!("rekey {folder} --from {from}/announcement");
     for shut_out in ["fleet/station-0", "fleet/station-1"] {
-        assert_refused(dir, &rekey(shut_out, "next"), "retired or replaced");
+        dir.refuses(&rekey(shut_out, "next"), "retired or replaced");
     }
     printed(dir, "rekey fleet/station-2 --from next");
     printed(dir, &rekey("fleet/station-2", "next"));
@@ -327,23 +295,18 @@ fn an_announcement_opens_for_the_hardware_that_stays_and_for_no_other() {
         assert_eq!(keys(stays, 2), keys("last/station-0", 2));
     }
     for shut_out in ["fleet/station-0", "fleet/station-1"] {
-        assert_refused(dir, &rekey(shut_out, "last"), "retired or replaced");
+        dir.refuses(&rekey(shut_out, "last"), "retired or replaced");
     }
-    assert_refused(
-        dir,
-        &rekey("fleet/station-3", "next"),
-        "does not come after",
-    );
+    dir.refuses(&rekey("fleet/station-3", "next"), "does not come after");
 }
 
 #[test]
 fn only_the_fleets_operator_key_makes_an_announcement() {
-    let dir = provisioned();
-    let dir = dir.path();
+    let dir = &provisioned();
     printed(dir, "provision mesh --out rival --unfenced");
     let line = "provision mesh --out forged --after rival --first-run 5 --over-the-air";
     printed(dir, line);
-    assert_refused(dir, "rekey fleet/station-0 --from forged", "not signed");
+    dir.refuses("rekey fleet/station-0 --from forged", "not signed");
 
     printed(dir, &format!("{NEXT} --over-the-air"));
     let true_one = fs::read(dir.join("next/announcement")).unwrap();
@@ -351,44 +314,33 @@ fn only_the_fleets_operator_key_makes_an_announcement() {
         let mut changed = true_one.clone();
         changed[index] ^= 1;
         fs::write(dir.join("changed"), changed).unwrap();
-        assert_refused(dir, "rekey fleet/station-0 --from changed", "not signed");
+        dir.refuses("rekey fleet/station-0 --from changed", "not signed");
     }
     printed(dir, "rekey fleet/station-0 --from next");
 
-    fs::rename(
-        dir.join("rival/operator-key"),
-        dir.join("next/operator-key"),
-    )
-    .unwrap();
+    let [rivals, own] = ["rival", "next"].map(|it| dir.join(it).join("operator-key"));
+    fs::rename(rivals, own).unwrap();
     let line = "provision mesh --out last --after next --first-run 9";
-    assert_refused(
-        dir,
-        &format!("{line} --over-the-air"),
-        "not the operator key",
-    );
+    dir.refuses(&format!("{line} --over-the-air"), "not the operator key");
     printed(dir, line);
 }
 
 #[test]
 fn each_fleet_draws_its_own_ground_secret_and_keeps_it_until_a_station_is_shut_out() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     write_mesh(dir, ROWS, "", "schedule = \"apertures\"");
     let ground = |east: u32| format!("line,x_m,y_m,width_m\n0,0,0,50\n0,{east},0,50\n");
-    fs::write(dir.join("mesh/ground.csv"), ground(900)).unwrap();
+    dir.write("mesh/ground.csv", &ground(900));
     printed(dir, "provision mesh --out fleet --unfenced");
     printed(dir, "provision mesh --out other --unfenced");
-    fs::write(dir.join("mesh/ground.csv"), ground(2000)).unwrap();
+    dir.write("mesh/ground.csv", &ground(2000));
     assert!(printed(dir, &format!("{NEXT} --over-the-air")).contains("changed: the ground"));
     let line = "provision mesh --out last --after next --first-run 9 --over-the-air";
     printed(dir, line);
     // The later announcement brings the new ground too.
     printed(dir, "rekey fleet/station-0 --from last");
-    let site = fs::read_to_string(dir.join("fleet/station-0/identity/epoch-2/site.json"));
-    assert_eq!(
-        site.unwrap(),
-        fs::read_to_string(dir.join("next/site.json")).unwrap()
-    );
+    let site = dir.read("fleet/station-0/identity/epoch-2/site.json");
+    assert_eq!(site, dir.read("next/site.json"));
     let secret = |out: &str, epoch: u32| {
         let file = format!("{out}/station-0/identity/epoch-{epoch}/site.json");
         let site: Value = serde_json::from_slice(&fs::read(dir.join(file)).unwrap()).unwrap();
@@ -411,5 +363,5 @@ fn each_fleet_draws_its_own_ground_secret_and_keeps_it_until_a_station_is_shut_o
 
     fs::remove_file(dir.join("other/site.json")).unwrap();
     let line = "provision mesh --out lost --after other --first-run 5";
-    assert_refused(dir, line, "other/site.json");
+    dir.refuses(line, "other/site.json");
 }

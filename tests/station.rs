@@ -8,72 +8,56 @@ use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
 use std::process::Command;
 
 use common::process::Process;
-use common::{assert_refused, json, printed, run};
+use common::{Scratch, json, printed, run};
 use quiet_mesh_client::{Submission, Timestamp};
 use quiet_mesh_station::{Folder, Roster};
 use quiet_mesh_testing::{eventually, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 const STATIONS: usize = 4;
+const CHANNEL: &str = "channel mesh --dir air --hold --clock virtual";
 
-fn await_log(dir: &Path, log: &str, words: &str) {
-    wait_until(|| fs::read_to_string(dir.join(log)).unwrap().contains(words));
+fn await_log(dir: &Scratch, log: &str, words: &str) {
+    wait_until(|| dir.read(log).contains(words));
 }
 
 /// Provisions a fleet, and starts its stations on a held channel, which comes last.
-fn start_fleet(dir: &Path) -> Vec<Process> {
-    fs::create_dir(dir.join("mesh")).unwrap();
+fn start_fleet(dir: &Scratch) -> Vec<Process> {
     let settings = "range_m = 100\nruns = 1\nalgorithms = [\"census\", \"min\"]\n\
                     [class]\nstations = 4\nmax_diameter = 1\nmin_degree = 3\nmax_degree = 3\n\
                     save_ms = 1\n";
-    fs::write(dir.join("mesh/scenario.toml"), settings).unwrap();
+    dir.write("mesh/scenario.toml", &settings);
     let roster = "id,x_m,y_m,name\n0,0,0,Ada\n1,1,0,Bo\n2,2,0,Cy\n3,3,0,Di\n";
-    fs::write(dir.join("mesh/stations.csv"), roster).unwrap();
+    dir.write("mesh/stations.csv", roster);
     assert_eq!(
         json(dir, "provision mesh --out fleet --unfenced")["rovers"],
         STATIONS
     );
-    let channel = Process::start(
-        dir,
-        "channel mesh --dir air --hold --clock virtual",
-        "air.log",
-    );
+    let channel = Process::start(dir, CHANNEL, "air.log");
     let stations = (0..STATIONS).map(|id| Process::station(dir, id));
     stations.chain([channel]).collect()
 }
 
-fn play_through(dir: &Path, run: u64) -> Value {
+fn play_through(dir: &Scratch, run: u64) -> Value {
     printed(dir, &format!("steer air hold {run} --wait"));
     json(dir, &format!("result fleet/station-1 --run {run} --wait"))
 }
 
 #[test]
 fn an_operator_provisions_runs_kills_exports_and_rekeys() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     let mut processes = start_fleet(dir);
-    assert_refused(
-        dir,
-        "station fleet/station-0 --channel air",
-        "already running",
-    );
-    assert_refused(dir, "status fleet", "holds a whole fleet");
-    assert_refused(
-        dir,
+    dir.refuses("station fleet/station-0 --channel air", "already running");
+    dir.refuses("status fleet", "holds a whole fleet");
+    dir.refuses(
         "submit fleet/station-0 --set 1 --field tally",
         "takes `add`",
     );
-    let status = printed(dir, "status fleet/station-0");
-    assert!(
-        status.contains("\"Ada\"") && status.contains("not set"),
-        "{status}"
-    );
+    dir.says("status fleet/station-0", &["\"Ada\"", "not set"]);
     assert_eq!(
         run(dir, "result fleet/station-0 --run 0").status.code(),
         Some(1)
@@ -86,7 +70,7 @@ fn an_operator_provisions_runs_kills_exports_and_rekeys() {
     await_log(dir, "wait.log", "run 1 is the first");
     drop(processes.remove(0));
     assert!(dir.join("fleet/station-0/api.sock").exists());
-    assert_refused(dir, "status fleet/station-0", "no station is running");
+    dir.refuses("status fleet/station-0", "no station is running");
     processes.insert(0, Process::station(dir, 0));
     play_through(dir, 1);
     await_log(dir, "wait.log", "run 1 excluded the station");
@@ -94,20 +78,12 @@ fn an_operator_provisions_runs_kills_exports_and_rekeys() {
     assert!(waiting.0.wait().unwrap().success());
     await_log(dir, "wait.log", "run 2 counted it");
     await_log(dir, "0.log", "run 2 committed");
-    assert!(
-        !fs::read_to_string(dir.join("0.log"))
-            .unwrap()
-            .contains("7000")
-    );
+    assert!(!dir.read("0.log").contains("7000"));
 
     let table = printed(dir, "result fleet/station-0 --all --csv");
     let mut rows = table.lines().map(|row| row.split(',').collect::<Vec<_>>());
-    let sum = rows
-        .next()
-        .unwrap()
-        .iter()
-        .position(|&it| it == "sum")
-        .unwrap();
+    let header = rows.next().unwrap();
+    let sum = header.iter().position(|&it| it == "sum").unwrap();
     let rows: Vec<_> = rows.map(|row| (row[1], row[5], row[sum])).collect();
     assert_eq!(rows, [("0", "", "5"), ("1", "0", "0"), ("2", "", "70006")]);
     assert_eq!(
@@ -122,7 +98,7 @@ fn an_operator_provisions_runs_kills_exports_and_rekeys() {
         dir,
         "provision mesh --out next --after fleet --first-run 3 --retire Di",
     );
-    assert_refused(dir, "rekey fleet/station-3 --from next", "retired");
+    dir.refuses("rekey fleet/station-3 --from next", "retired");
     for id in 0..3 {
         printed(dir, &format!("rekey fleet/station-{id} --from next"));
     }
@@ -138,8 +114,7 @@ fn an_operator_provisions_runs_kills_exports_and_rekeys() {
 
 #[test]
 fn a_station_that_wakes_from_a_pause_gives_no_old_run_as_the_latest() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     let processes = start_fleet(dir);
     play_through(dir, 0);
     processes[0].pause();
@@ -153,8 +128,7 @@ fn a_station_that_wakes_from_a_pause_gives_no_old_run_as_the_latest() {
 
 #[test]
 fn submit_and_the_python_client_send_again_what_a_wipe_lost() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     let mut processes = start_fleet(dir);
     let counted = json(dir, "submit fleet/station-0 --add 1");
     play_through(dir, 0);
@@ -162,7 +136,7 @@ fn submit_and_the_python_client_send_again_what_a_wipe_lost() {
     let waiting = Process::start(dir, "submit fleet/station-0 --add 100 --wait", "wait.log");
     let mut python = Command::new("python3");
     python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/examples/census.py"));
-    python.args(["fleet/station-0", "1000"]).current_dir(dir);
+    python.args(["fleet/station-0", "1000"]).current_dir(&**dir);
     python.stdout(fs::File::create(dir.join("python.log")).unwrap());
     let python = Process(python.spawn().unwrap());
     let await_both = |words| ["wait.log", "python.log"].map(|log| await_log(dir, log, words));
@@ -188,8 +162,7 @@ fn submit_and_the_python_client_send_again_what_a_wipe_lost() {
 
 #[test]
 fn an_export_marks_the_runs_that_it_lacks_and_fills_them_from_a_stopped_station() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     let mut processes = start_fleet(dir);
     play_through(dir, 1);
     drop(processes.remove(0));
@@ -218,8 +191,7 @@ fn an_export_marks_the_runs_that_it_lacks_and_fills_them_from_a_stopped_station(
     assert!(rows.is_sorted_by_key(|it| it["started_at"].parse::<Timestamp>().unwrap()));
 
     printed(dir, "provision mesh --out other --unfenced");
-    assert_refused(
-        dir,
+    dir.refuses(
         "result fleet/station-0 other/station-1 --all",
         "another fleet",
     );
@@ -227,18 +199,13 @@ fn an_export_marks_the_runs_that_it_lacks_and_fills_them_from_a_stopped_station(
 
 #[test]
 fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     printed(
         dir,
         "generate canyon --stations 16 --length 800 --faults 0 --fence sides --out mesh",
     );
     printed(dir, "provision mesh --out fleet");
-    let _channel = Process::start(
-        dir,
-        "channel mesh --dir air --hold --clock virtual",
-        "air.log",
-    );
+    let _channel = Process::start(dir, CHANNEL, "air.log");
     let roster = Roster::load(&dir.join("fleet")).unwrap();
     let start = |id: u16| (id, Process::station(dir, id.into()));
     let mut stations = BTreeMap::from_iter(roster.ids().map(start));
@@ -251,9 +218,8 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
         play_through(dir, 2)["result"]["relays_down"],
         json!([relay])
     );
-    let status = printed(dir, "status fleet/station-1");
-    let is_named = status.contains(&format!("mend     first relay {relay} at"));
-    assert!(is_named && status.contains("relays are down"), "{status}");
+    let mend = format!("mend     first relay {relay} at");
+    dir.says("status fleet/station-1", &[&mend, "relays are down"]);
 
     stations.retain(|id, _| !(6..16).contains(id));
     let abort = &play_through(dir, 5)["abort"];
@@ -266,17 +232,15 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
         json!(told),
         json!(["too-few-rovers", 6, stations.len() - 6])
     );
-    let status = printed(dir, "status fleet/station-1");
-    assert!(
-        status.contains("every run since run 3 has aborted"),
-        "{status}"
+    dir.says(
+        "status fleet/station-1",
+        &["every run since run 3 has aborted"],
     );
 }
 
 #[test]
 fn over_1000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     let processes = start_fleet(dir);
     let folder = Folder::new(dir.join("fleet/station-0"));
     let mut marks = Vec::new();
@@ -300,8 +264,7 @@ fn over_1000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
 
 #[test]
 fn a_log_that_nobody_reads_holds_up_nothing() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     let mut processes = start_fleet(dir);
     drop(processes.remove(0));
     let (mut log, _unread) = UnixStream::pair().unwrap();
@@ -310,7 +273,7 @@ fn a_log_that_nobody_reads_holds_up_nothing() {
     log.set_nonblocking(false).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
     command.args(["station", "fleet/station-0", "--channel", "air"]);
-    command.current_dir(dir).stderr(OwnedFd::from(log));
+    command.current_dir(&**dir).stderr(OwnedFd::from(log));
     let mut station = Process(command.spawn().unwrap());
     wait_until(|| run(dir, "submit fleet/station-0 --add 5").status.success());
 

@@ -43,3 +43,41 @@ pub fn assert_refused(folder: &Path, line: &str, expected: &str) {
         "{message}"
     );
 }
+
+/// A folder that goes with the test.
+pub struct Scratch(tempfile::TempDir);
+
+impl Scratch {
+    pub fn new() -> Self {
+        Scratch(tempfile::tempdir().unwrap())
+    }
+
+    pub fn read(&self, file: &str) -> String {
+        std::fs::read_to_string(self.join(file)).unwrap()
+    }
+
+    pub fn write(&self, file: &str, text: &str) {
+        std::fs::create_dir_all(self.join(file).parent().unwrap()).unwrap();
+        std::fs::write(self.join(file), text).unwrap();
+    }
+
+    #[track_caller]
+    pub fn refuses(&self, line: &str, words: &str) {
+        assert_refused(self, line, words);
+    }
+
+    /// Runs `line`, which must print each of `words`.
+    #[track_caller]
+    pub fn says(&self, line: &str, words: &[&str]) {
+        let text = printed(self, line);
+        assert!(words.iter().all(|it| text.contains(it)), "{text}");
+    }
+}
+
+impl std::ops::Deref for Scratch {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        self.0.path()
+    }
+}

@@ -8,7 +8,6 @@ use aes_gcm_siv::{Aes128GcmSiv, Nonce};
 use memchr::memmem;
 use quiet_mesh_testing::wait_until;
 
-use crate::common::printed;
 use crate::fleet::Fleet;
 
 type Key = [u8; 32];
@@ -73,10 +72,7 @@ fn opened(dump: &[u8], frames: &[(u64, Vec<u8>)]) -> Vec<bool> {
 
 /// Stops early in `run`, and returns station 0's memory once it has dropped the `old` keys.
 fn capture(fleet: &Fleet, run: u64, old: &[Key]) -> Vec<u8> {
-    printed(
-        fleet.dir(),
-        &format!("steer air hold {run} --slot 1 --wait"),
-    );
+    fleet.run(&format!("steer air hold {run} --slot 1 --wait"));
     // The disk's thread may still be replacing them.
     wait_until(|| {
         let dump = dump(fleet, 0);
@@ -127,8 +123,8 @@ fn after_a_changeover_its_memory_holds_nothing_that_opens_the_announcement() {
     fleet.start("virtual");
     // Station 0 opens the announcement itself, as it comes from station 1.
     let line = "provision mesh --out next --after fleet --over-the-air --first-run 4";
-    printed(fleet.dir(), line);
-    printed(fleet.dir(), "rekey fleet/station-1 --from next");
+    fleet.run(line);
+    fleet.run("rekey fleet/station-1 --from next");
     (0..3).for_each(|run| fleet.play_through(run));
     wait_until(|| fleet.status(0)["next_epoch"]["epoch"] == 1);
     let first = chains(&fleet, 1);
@@ -137,15 +133,8 @@ fn after_a_changeover_its_memory_holds_nothing_that_opens_the_announcement() {
     fleet.await_epoch(0, 1);
 
     let dump = capture(&fleet, 4, &old);
-    assert!(
-        first
-            .iter()
-            .all(|key| holds(&dump, &derive(key, "next run")))
-    );
-    assert!(
-        !fleet
-            .dir()
-            .join("fleet/station-0/identity/epoch-0")
-            .exists()
-    );
+    let current = first.map(|key| derive(&key, "next run"));
+    assert!(current.iter().all(|key| holds(&dump, key)));
+    let ended = fleet.dir().join("fleet/station-0/identity/epoch-0");
+    assert!(!ended.exists());
 }

@@ -6,7 +6,6 @@ use quiet_mesh_station::Folder;
 use quiet_mesh_testing::wait_until;
 use serde_json::json;
 
-use crate::common::printed;
 use crate::fleet::{Fleet, ROVERS};
 
 const FIRST_RUN: u64 = 16;
@@ -14,15 +13,7 @@ const FIRST_RUN: u64 = 16;
 /// A fenced fleet that has counted `1 << id` for each rover in run 0.
 fn counted_fleet() -> Fleet {
     let mut fleet = Fleet::fenced(&["census"]);
-    fleet.start("virtual");
-    for id in 0..ROVERS {
-        printed(
-            fleet.dir(),
-            &format!("submit fleet/station-{id} --add {}", 1 << id),
-        );
-    }
-    fleet.play_through(0);
-    assert_eq!(fleet.result(0, 0)["sum"], 255);
+    fleet.count_each();
     fleet
 }
 
@@ -86,7 +77,7 @@ fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
     fleet.announce(FIRST_RUN, "");
     for run in 2..4 {
         for id in 0..ROVERS {
-            printed(fleet.dir(), &format!("order fleet/station-{id} go-{run}"));
+            fleet.run(&format!("order fleet/station-{id} go-{run}"));
         }
         fleet.play_through(run);
     }
@@ -121,10 +112,7 @@ fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
         fleet.start_station(id);
     }
     (0..after).for_each(|id| fleet.await_epoch(id, 1));
-    printed(
-        fleet.dir(),
-        &format!("submit fleet/station-{before} --add 1000"),
-    );
+    fleet.run(&format!("submit fleet/station-{before} --add 1000"));
     fleet.play_until(FIRST_RUN..FIRST_RUN + 4, |run| {
         let result = fleet.result(0, run);
         assert_eq!(result["follows"], run - 1);
@@ -156,12 +144,12 @@ fn a_relay_that_hears_no_other_says_so_and_keeps_its_slots() {
     }
     for &id in &relays {
         let east_m = 5_000 * id;
-        printed(fleet.dir(), &format!("steer air move {id} {east_m} 0"));
+        fleet.run(&format!("steer air move {id} {east_m} 0"));
     }
     fleet.play_through(8);
     for &id in &relays {
         let Place { x_m, y_m } = fleet.scenario().stations[id].place;
-        printed(fleet.dir(), &format!("steer air move {id} -- {x_m} {y_m}"));
+        fleet.run(&format!("steer air move {id} -- {x_m} {y_m}"));
     }
     fleet.play_through(10);
     let result = fleet.result(0, 10);
@@ -179,20 +167,17 @@ fn a_retired_rovers_tally_is_corrected_by_a_station_that_takes_its_id() {
     std::fs::rename(fleet.dir().join("next"), fleet.dir().join("last")).unwrap();
     let run = 2 * FIRST_RUN;
     let line = "provision mesh --out next --after last --over-the-air --reinstate 3 --first-run";
-    printed(fleet.dir(), &format!("{line} {run}"));
-    printed(
-        fleet.dir(),
-        "rekey fleet/station-0 --from next/announcement",
-    );
+    fleet.run(&format!("{line} {run}"));
+    fleet.run("rekey fleet/station-0 --from next/announcement");
     fleet.play_through(run - 1);
     install_new_hardware(&mut fleet, 3);
     fleet.start_station(3);
     fleet.await_epoch(3, 2);
     fleet.play_through(run + 1);
     let correction = "submit fleet/station-3 --add -7 --key glitch";
-    assert!(printed(fleet.dir(), correction).contains("no run has counted it yet"));
+    assert!(fleet.run(correction).contains("no run has counted it yet"));
     fleet.play_through(run + 2);
-    let repeat = printed(fleet.dir(), correction);
+    let repeat = fleet.run(correction);
     assert!(
         repeat.contains(&format!("run {} counted it", run + 2)),
         "{repeat}"
@@ -210,7 +195,7 @@ fn a_new_season_starts_from_nothing_and_keeps_the_old_results() {
         .stations
         .keys()
         .for_each(|&id| fleet.await_epoch(id, 1));
-    printed(fleet.dir(), "submit fleet/station-2 --add 7");
+    fleet.run("submit fleet/station-2 --add 7");
     fleet.play_through(FIRST_RUN + 2);
     let result = fleet.result(0, FIRST_RUN + 2);
     assert_eq!(
@@ -228,10 +213,7 @@ fn an_order_that_never_arrives_keeps_no_announcement_at_base_camp() {
     fleet.stations.remove(&3);
     fleet.announce(FIRST_RUN, "--retire 3");
     fleet.play_until(0..FIRST_RUN - 1, |run| {
-        printed(
-            fleet.dir(),
-            &format!("order fleet/station-0 --to 3 return-{run}"),
-        );
+        fleet.run(&format!("order fleet/station-0 --to 3 return-{run}"));
         fleet.lacking() == json!([])
     });
 }

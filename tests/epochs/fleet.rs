@@ -9,10 +9,9 @@ use quiet_mesh_station::{OperatorFolder, RosterChanges, Secret, announce, provis
 use quiet_mesh_testbed::roster_of;
 use quiet_mesh_testing::wait_until;
 use serde_json::Value;
-use tempfile::TempDir;
 
 use crate::common::process::Process;
-use crate::common::{json, printed};
+use crate::common::{Scratch, json, printed};
 
 /// They stand in a row, and each hears two on either side.
 pub const ROVERS: usize = 8;
@@ -25,13 +24,13 @@ pub fn copy_folder(from: &Path, to: &Path) {
 pub struct Fleet {
     pub stations: BTreeMap<usize, Process>,
     channel: Option<Process>,
-    dir: TempDir,
+    dir: Scratch,
 }
 
 impl Fleet {
     pub fn provision(schedule: &str) -> Self {
         let fleet = Fleet::unprovisioned(schedule);
-        printed(fleet.dir(), "provision mesh --out fleet --unfenced");
+        fleet.run("provision mesh --out fleet --unfenced");
         fleet
     }
 
@@ -51,14 +50,12 @@ impl Fleet {
             it.algorithms = algorithms.iter().map(ToString::to_string).collect();
             it.lay_fence(FenceLayout::Sides).unwrap();
         });
-        printed(fleet.dir(), "provision mesh --out fleet");
+        fleet.run("provision mesh --out fleet");
         fleet
     }
 
     fn unprovisioned(schedule: &str) -> Self {
-        let dir = TempDir::new().unwrap();
-        let write = |name: &str, text: &str| fs::write(dir.path().join("mesh").join(name), text);
-        fs::create_dir(dir.path().join("mesh")).unwrap();
+        let dir = Scratch::new();
         let settings = format!(
             "range_m = 250\nruns = 1\n[class]\nschedule = \"{schedule}\"\nstations = 8\n\
              max_diameter = 7\nmin_degree = 1\nmax_degree = 5\nperiod_s = 1\n"
@@ -66,10 +63,13 @@ impl Fleet {
         let rows: String = (0..ROVERS)
             .map(|id| format!("{id},{},0,rover\n", 90 * id))
             .collect();
-        write("scenario.toml", &settings).unwrap();
-        write("stations.csv", &format!("id,x_m,y_m,role\n{rows}")).unwrap();
-        write("posts.csv", "id,x_m,y_m\n0,50,0\n1,600,0\n").unwrap();
-        write("ground.csv", "line,x_m,y_m,width_m\n0,0,0,50\n0,650,0,50\n").unwrap();
+        dir.write("mesh/scenario.toml", &settings);
+        dir.write("mesh/stations.csv", &format!("id,x_m,y_m,role\n{rows}"));
+        dir.write("mesh/posts.csv", "id,x_m,y_m\n0,50,0\n1,600,0\n");
+        dir.write(
+            "mesh/ground.csv",
+            "line,x_m,y_m,width_m\n0,0,0,50\n0,650,0,50\n",
+        );
         Fleet {
             stations: BTreeMap::new(),
             channel: None,
@@ -89,7 +89,22 @@ impl Fleet {
     }
 
     pub fn dir(&self) -> &Path {
-        self.dir.path()
+        &self.dir
+    }
+
+    #[track_caller]
+    pub fn run(&self, line: &str) -> String {
+        printed(&self.dir, line)
+    }
+
+    /// Starts the fleet, and has run 0 count `1 << id` for each rover.
+    pub fn count_each(&mut self) {
+        self.start("virtual");
+        for id in 0..ROVERS {
+            self.run(&format!("submit fleet/station-{id} --add {}", 1 << id));
+        }
+        self.play_through(0);
+        assert_eq!(self.result(0, 0)["sum"], 255);
     }
 
     /// Starts every station, on a channel that is held before the first run.
@@ -111,8 +126,8 @@ impl Fleet {
     /// Signs the next epoch, and gives it to station 0 alone.
     pub fn announce(&self, first_run: u64, options: &str) {
         let line = "provision mesh --out next --after fleet --over-the-air --first-run";
-        printed(self.dir(), format!("{line} {first_run} {options}").trim());
-        printed(self.dir(), "rekey fleet/station-0 --from next/announcement");
+        self.run(format!("{line} {first_run} {options}").trim());
+        self.run("rekey fleet/station-0 --from next/announcement");
     }
 
     /// [`Self::announce`] for a fleet that is [`Self::seeded`].
@@ -128,7 +143,7 @@ impl Fleet {
         let (site, secret) = (last.site().unwrap(), Secret::Insecure { seed: 2 });
         let out = self.dir().join("next");
         announce(&out, &last, &roster, site.as_ref(), secret, &changes).unwrap();
-        printed(self.dir(), "rekey fleet/station-0 --from next/announcement");
+        self.run("rekey fleet/station-0 --from next/announcement");
     }
 
     /// Plays until `is_done` after one of `runs`, and returns that run.
@@ -147,7 +162,7 @@ impl Fleet {
     }
 
     pub fn play_through(&self, run: u64) {
-        printed(self.dir(), &format!("steer air hold {run} --wait"));
+        self.run(&format!("steer air hold {run} --wait"));
     }
 
     pub fn status(&self, id: usize) -> Value {

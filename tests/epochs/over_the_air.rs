@@ -2,7 +2,7 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::common::{assert_refused, printed, run};
+use crate::common::{assert_refused, run};
 use crate::fleet::{Fleet, ROVERS, copy_folder};
 
 const CAPTURED: usize = 3;
@@ -26,12 +26,7 @@ fn an_epoch_crosses_a_mesh_on_apertures() {
 /// It shuts out a rover that hears every frame, and reaches one that comes back late.
 fn an_epoch_crosses_the_mesh(schedule: &str) {
     let mut fleet = Fleet::seeded(schedule);
-    fleet.start("virtual");
-    for id in 0..ROVERS {
-        let line = format!("submit fleet/station-{id} --add {}", 1 << id);
-        printed(fleet.dir(), &line);
-    }
-    fleet.play_through(0);
+    fleet.count_each();
     fleet.stations.remove(&AWAY);
     fleet.announce_seeded(FIRST_RUN, CAPTURED);
     let mut written = fs::read_dir(fleet.dir().join("next")).unwrap();
@@ -70,15 +65,10 @@ fn an_epoch_crosses_the_mesh(schedule: &str) {
 
     let captured = fleet.status(CAPTURED);
     assert_eq!(captured["epoch"], 0);
-    assert!(
-        captured["alarms"]
-            .to_string()
-            .contains("retired or replaced")
-    );
-    let submit = run(
-        fleet.dir(),
-        &format!("submit fleet/station-{CAPTURED} --add 3"),
-    );
+    let alarms = captured["alarms"].to_string();
+    assert!(alarms.contains("retired or replaced"));
+    let line = format!("submit fleet/station-{CAPTURED} --add 3");
+    let submit = run(fleet.dir(), &line);
     assert!(String::from_utf8_lossy(&submit.stderr).starts_with("error: refused"));
     let identity = format!("fleet/station-{CAPTURED}/identity/epoch-1");
     assert!(!fleet.dir().join(identity).exists());
@@ -108,23 +98,14 @@ fn an_announcement_changes_no_transmission_before_its_first_run() {
 fn an_announced_epoch_adds_an_algorithm_and_keeps_the_tallies() {
     let mut fleet = Fleet::provision("one-speaker");
     fleet.start("virtual");
-    printed(fleet.dir(), "submit fleet/station-7 --add 5");
+    fleet.run("submit fleet/station-7 --add 5");
     fleet.play_through(0);
-    let file = fleet.dir().join("mesh/scenario.toml");
-    let settings = fs::read_to_string(&file).unwrap();
-    fs::write(
-        file,
-        format!("algorithms = [\"census\", \"max\"]\n{settings}"),
-    )
-    .unwrap();
+    fleet.change_scenario(|it| it.algorithms.push("max".into()));
     fleet.announce(FIRST_RUN, "");
-    printed(fleet.dir(), "submit fleet/station-7 --add 20");
+    fleet.run("submit fleet/station-7 --add 20");
     fleet.play_through(FIRST_RUN - 1);
     (0..ROVERS).for_each(|id| fleet.await_epoch(id, 1));
-    printed(
-        fleet.dir(),
-        "submit fleet/station-2 --field reading --set 9",
-    );
+    fleet.run("submit fleet/station-2 --field reading --set 9");
     fleet.play_through(FIRST_RUN + 1);
     let result = fleet.result(0, FIRST_RUN + 1);
     assert_eq!(result["sum"], 25);
@@ -143,8 +124,8 @@ fn two_epochs_in_a_row_shut_out_both_rovers_for_good() {
     fleet.start_station(AWAY);
     let first_run = spread + 10;
     let line = "provision mesh --out last --after next --over-the-air --retire 1 --first-run";
-    printed(fleet.dir(), &format!("{line} {first_run}"));
-    printed(fleet.dir(), "rekey fleet/station-7 --from last");
+    fleet.run(&format!("{line} {first_run}"));
+    fleet.run("rekey fleet/station-7 --from last");
     fleet.play_until(spread + 1..first_run - 1, |_| {
         fleet.status(0)["next_epoch"] == json!({"epoch": 2, "first_run": first_run, "lacking": []})
     });

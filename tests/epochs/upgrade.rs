@@ -4,28 +4,24 @@ use std::fs;
 use std::path::Path;
 
 use quiet_mesh_testing::wait_until;
-use tempfile::TempDir;
 
 use crate::common::process::Process;
-use crate::common::{assert_refused, json, printed, run};
+use crate::common::{Scratch, json, printed, run};
 use crate::fleet::copy_folder;
 
 /// As release 0.1.2 left it after two runs.
 #[test]
 fn a_planned_fleet_is_silent_until_it_has_a_ground_and_loses_nothing() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/planned-fleet");
     copy_folder(&old, &dir.join("fleet"));
-    fs::create_dir(dir.join("mesh")).unwrap();
-    let write = |name: &str, text: &str| fs::write(dir.join("mesh").join(name), text).unwrap();
     let class = "stations = 3\nmax_diameter = 1\nmin_degree = 2\nmax_degree = 2";
-    write(
-        "scenario.toml",
+    dir.write(
+        "mesh/scenario.toml",
         &format!("range_m = 250\nruns = 1\n[class]\n{class}"),
     );
-    write("stations.csv", "id,x_m,y_m\n0,0,0\n1,30,0\n2,60,0\n");
-    write("posts.csv", "id,x_m,y_m\n0,10,0\n");
+    dir.write("mesh/stations.csv", "id,x_m,y_m\n0,0,0\n1,30,0\n2,60,0\n");
+    dir.write("mesh/posts.csv", "id,x_m,y_m\n0,10,0\n");
     let line = "channel mesh --dir air --hold --clock virtual --tap csv";
     let _channel = Process::start(dir, line, "air.log");
     // The channel takes none until most have told it the time.
@@ -49,8 +45,11 @@ fn a_planned_fleet_is_silent_until_it_has_a_ground_and_loses_nothing() {
     assert!(status(0).contains("planned places"), "{}", status(0));
 
     let line = "provision mesh --out next --after fleet --first-run 5";
-    assert_refused(dir, line, "--unfenced");
-    write("ground.csv", "line,x_m,y_m,width_m\n0,0,0,50\n0,600,0,50\n");
+    dir.refuses(line, "--unfenced");
+    dir.write(
+        "mesh/ground.csv",
+        "line,x_m,y_m,width_m\n0,0,0,50\n0,600,0,50\n",
+    );
     printed(dir, &format!("{line} --unfenced"));
     for id in 0..3 {
         printed(dir, &format!("rekey fleet/station-{id} --from next"));
@@ -64,8 +63,7 @@ fn a_planned_fleet_is_silent_until_it_has_a_ground_and_loses_nothing() {
 /// As release 0.1.3 provisioned it: three rovers and a decoy.
 #[test]
 fn a_fleet_with_decoys_is_silent_until_it_has_relays() {
-    let dir = TempDir::new().unwrap();
-    let dir = dir.path();
+    let dir = &Scratch::new();
     let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/decoy-fleet");
     copy_folder(&old, &dir.join("fleet"));
     let _station = Process::start(dir, "station fleet/station-0 --channel air", "0.log");
@@ -74,7 +72,7 @@ fn a_fleet_with_decoys_is_silent_until_it_has_relays() {
 
     printed(dir, "plan fleet/mesh --runs 0 --out fenced");
     let line = "provision fenced --out next --after fleet --first-run 5";
-    assert_refused(dir, &format!("{line} --over-the-air"), "by hand");
+    dir.refuses(&format!("{line} --over-the-air"), "by hand");
     assert!(json(dir, line)["relays"].as_u64() > Some(0));
     printed(dir, "rekey fleet/station-0 --from next");
     assert!(status().contains("then 1 from run 5"), "{}", status());

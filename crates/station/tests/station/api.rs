@@ -12,48 +12,38 @@ use crate::fixture::*;
 fn a_bad_request_is_told_its_fault_and_changes_nothing() {
     let site = Site::start(&rovers(3));
     let long_key = format!(r#"{{"add":1,"key":"{}"}}"#, "k".repeat(257));
-    let submit = "POST /v1/inputs";
-    for (line, body, code, words) in [
-        (submit, "", 400, "must be JSON"),
-        (submit, "[null, 5]", 400, "must be JSON"),
-        (submit, "{}", 400, "`add` or `set`"),
-        (submit, r#"{"add":1,"set":1}"#, 400, "`add` or `set`"),
-        (submit, r#"{"add":1,"add":2}"#, 400, "duplicate field `add`"),
-        (submit, r#"{"add":1} {"add":2}"#, 400, "trailing"),
-        (submit, r#"{"add":-1}"#, 400, "`add`"),
-        (submit, r#"{"add":-1,"key":"a"}"#, 422, "holds only 0"),
-        (
-            submit,
-            r#"{"add":5,"key":"a","replaces":0}"#,
-            422,
-            "no input is lost",
-        ),
-        (submit, r#"{"add":1.5}"#, 400, "`add`"),
-        (submit, r#"{"add":4294967296}"#, 400, "`add`"),
-        (submit, r#"{"add":1,"kye":"a"}"#, 400, "`kye`"),
-        (submit, &long_key, 400, "`key`"),
-        (
-            submit,
-            r#"{"add":1,"field":"term"}"#,
-            422,
-            "`tally`, `priority`",
-        ),
-        (submit, r#"{"set":1}"#, 422, "takes `add`"),
-        (
-            submit,
-            r#"{"set":128,"field":"priority"}"#,
-            422,
-            "at most 127",
-        ),
-        (submit, &" ".repeat(1 << 20), 413, "8192 bytes"),
-        ("GET /v1/inputs", "", 405, "takes POST"),
-        ("GET /v2/status", "", 404, "/openapi.json"),
-        ("GET /v1/runs/-1", "", 400, "`run`"),
-        ("GET /v1/runs/1?wait=nan", "", 400, "`wait`"),
-        ("GET /v1/runs/1?wait=86401", "", 400, "`wait`"),
-        ("GET /v1/runs/1?wiat=1", "", 400, "`wiat`"),
-        ("GET /v1/fate", "", 400, "`first_run`"),
-    ] {
+    let (long_body, early) = (" ".repeat(1 << 20), r#"{"add":5,"key":"a","replaces":0}"#);
+    let bodies = [
+        ("", 400, "must be JSON"),
+        ("[null, 5]", 400, "must be JSON"),
+        ("{}", 400, "`add` or `set`"),
+        (r#"{"add":1,"set":1}"#, 400, "`add` or `set`"),
+        (r#"{"add":1,"add":2}"#, 400, "duplicate field `add`"),
+        (r#"{"add":1} {"add":2}"#, 400, "trailing"),
+        (r#"{"add":-1}"#, 400, "`add`"),
+        (r#"{"add":-1,"key":"a"}"#, 422, "holds only 0"),
+        (early, 422, "no input is lost"),
+        (r#"{"add":1.5}"#, 400, "`add`"),
+        (r#"{"add":4294967296}"#, 400, "`add`"),
+        (r#"{"add":1,"kye":"a"}"#, 400, "`kye`"),
+        (&long_key, 400, "`key`"),
+        (r#"{"add":1,"field":"term"}"#, 422, "`tally`, `priority`"),
+        (r#"{"set":1}"#, 422, "takes `add`"),
+        (r#"{"set":128,"field":"priority"}"#, 422, "at most 127"),
+        (&long_body, 413, "8192 bytes"),
+    ];
+    let lines = [
+        ("GET /v1/inputs", 405, "takes POST"),
+        ("GET /v2/status", 404, "/openapi.json"),
+        ("GET /v1/runs/-1", 400, "`run`"),
+        ("GET /v1/runs/1?wait=nan", 400, "`wait`"),
+        ("GET /v1/runs/1?wait=86401", 400, "`wait`"),
+        ("GET /v1/runs/1?wiat=1", 400, "`wiat`"),
+        ("GET /v1/fate", 400, "`first_run`"),
+    ];
+    let bodies = bodies.map(|(body, code, words)| ("POST /v1/inputs", body, code, words));
+    let lines = lines.map(|(line, code, words)| (line, "", code, words));
+    for (line, body, code, words) in bodies.into_iter().chain(lines) {
         let (got, answer) = site.http(0, line, body);
         let problem: Problem = serde_json::from_str(&answer).unwrap();
         assert!(
@@ -62,7 +52,7 @@ fn a_bad_request_is_told_its_fault_and_changes_nothing() {
         );
         assert!(!problem.retry);
     }
-    let input = site.client(0).status().unwrap().input;
+    let input = site.status(0).input;
     assert!(input.iter().all(|field| field.value == Some(0)));
 }
 
@@ -80,12 +70,7 @@ fn a_request_may_come_in_pieces_with_its_key_in_a_header() {
     stream.write_all("\u{feff}{\"add\":5}".as_bytes()).unwrap();
     stream.shutdown(std::net::Shutdown::Write).unwrap();
     assert_eq!(response(stream).0, 200);
-    assert!(
-        site.client(0)
-            .submit(&Submission::add(5).key("a"))
-            .unwrap()
-            .repeat
-    );
+    assert!(site.offer(0, 5, Some("a")).unwrap().repeat);
 }
 
 #[test]
@@ -93,21 +78,13 @@ fn endless_and_idle_requests_are_cut_off_while_runs_go_on() {
     let mut site = Site::start(&rovers(3));
     let mut idle = site.connect(0);
     idle.write_all(b"GET /v1/sta").unwrap();
+    let post = |rest| format!("POST /v1/inputs HTTP/1.1\r\n{rest}");
     for (start, code) in [
-        ("GET /", 431),
-        ("GET / HTTP/1.1\r\nCookie: ", 431),
-        (
-            "POST /v1/inputs HTTP/1.1\r\nContent-Length: 99999999999999999999\r\n\r\n",
-            400,
-        ),
-        (
-            "POST /v1/inputs HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n",
-            413,
-        ),
-        (
-            "POST /v1/inputs HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nffffffff\r\n",
-            413,
-        ),
+        ("GET /".to_owned(), 431),
+        ("GET / HTTP/1.1\r\nCookie: ".to_owned(), 431),
+        (post("Content-Length: 99999999999999999999\r\n\r\n"), 400),
+        (post("Content-Length: 9999999999\r\n\r\n"), 413),
+        (post("Transfer-Encoding: chunked\r\n\r\nffffffff\r\n"), 413),
     ] {
         let mut stream = site.connect(0);
         stream.write_all(start.as_bytes()).unwrap();
@@ -162,7 +139,7 @@ fn a_key_is_the_same_quoted_or_bare() {
     let codes = [r#""a\"b""#, r#"a"b"#, r#""a\"b";x=1"#, r#""a"#].map(submit);
     assert_eq!(codes, [200, 200, 200, 400]);
     site.add(0, 5, r#"a"b"#);
-    assert_eq!(site.client(0).status().unwrap().input[0].value, Some(5));
+    assert_eq!(site.status(0).input[0].value, Some(5));
 }
 
 #[test]
@@ -231,9 +208,7 @@ fn a_correction_counts_once_and_a_cleared_reading_no_more_even_after_a_wipe() {
     site.add(0, 300, "more work");
     offer(&site, 0, &Submission::clear("reading")).unwrap();
     site.play_through(1);
-    site.stop(0);
-    site.folder(0).wipe().unwrap();
-    site.start_stations([0]);
+    site.restart_wiped(0);
     // An empty disk cannot tell whether this fits.
     let early = Submission::subtract(1).key("early");
     assert_eq!(problem(offer(&site, 0, &early)), "busy");
@@ -259,12 +234,8 @@ fn a_shared_socket_lies_apart_from_the_keys_and_serves_one_station() {
     let mode = |folder: &Path| folder.join(SOCKET).metadata().unwrap().mode() & 0o777;
     assert_eq!([mode(&shared), mode(site.folder(0).path())], [0o660, 0o600]);
     assert_eq!(shared.read_dir().unwrap().count(), 1);
-    assert!(
-        site.open(&site.folder(1))
-            .unwrap()
-            .share_api(&shared)
-            .is_err()
-    );
+    let mut other = site.open(&site.folder(1)).unwrap();
+    assert!(other.share_api(&shared).is_err());
 
     for file in [SOCKET, "identity/epoch-0/station.json"] {
         std::fs::remove_file(site.folder(0).path().join(file)).unwrap();
@@ -280,7 +251,7 @@ fn the_status_tells_when_the_next_run_starts_even_after_a_restart() {
     site.play_through(0);
     let started = site.client(0).wait_for_run(0, LONG).unwrap().started_at;
     site.start_stations([0]);
-    let next = site.client(0).status().unwrap().next_run.unwrap();
+    let next = site.status(0).next_run.unwrap();
     let period = Duration::from_nanos(site.timing().period_ns);
     assert_eq!(
         (next.run, next.starts_at),

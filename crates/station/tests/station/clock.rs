@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use quiet_mesh_client::{RunStatus, Submission};
+use quiet_mesh_client::RunStatus;
 use quiet_mesh_core::{MAX_RUN_JUMP, Run, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
@@ -14,31 +14,22 @@ use crate::script::{Script, answers, encoded};
 
 #[test]
 fn a_clock_that_steps_back_means_silence_even_after_a_wipe() {
-    let mut site = Site::provision(&rovers(3));
-    let script = Script::of(&site);
-    site.start_stations([0]);
+    let (mut site, script) = Script::start(&rovers(3));
     let attached = script.start_run(5).unwrap();
     assert_eq!(site.add(0, 1, "a"), 6);
     drop(attached);
     assert!(script.start_run(4).is_none());
 
-    site.stop(0);
-    site.folder(0).wipe().unwrap();
-    site.start_stations([0]);
+    site.restart_wiped(0);
     assert!(script.start_run(4).is_none());
-    assert_eq!(
-        problem(site.client(0).submit(&Submission::add(1))),
-        "no-time-lock"
-    );
+    assert_eq!(problem(site.offer(0, 1, None)), "no-time-lock");
     let _attached = script.start_run(6).unwrap();
     assert_eq!(site.add(0, 1, "b"), 7);
 }
 
 #[test]
 fn a_clock_that_steps_forward_is_followed_unless_it_is_absurd() {
-    let mut site = Site::provision(&rovers(3));
-    let script = Script::of(&site);
-    site.start_stations([0]);
+    let (mut site, script) = Script::start(&rovers(3));
     script.start_run(0).unwrap();
     script.start_run(1000).unwrap();
     let status = |site: &Site, run| site.client(0).wait_for_run(run, LONG).unwrap().status;
@@ -56,9 +47,7 @@ fn a_clock_that_steps_forward_is_followed_unless_it_is_absurd() {
 
 #[test]
 fn a_leap_of_the_clock_burns_no_key_until_the_clock_has_kept_time_from_there() {
-    let mut site = Site::provision(&rovers(3));
-    let script = Script::of(&site);
-    site.start_stations([0]);
+    let (mut site, script) = Script::start(&rovers(3));
     script.start_run(5).unwrap();
     for wrong in [830_000, 830_001, 5_000, 830_002] {
         assert!(script.start_run(wrong).is_none());
@@ -92,16 +81,14 @@ fn an_absurd_clock_does_not_end_an_epoch() {
         assert!(script.start_run(run).is_none());
     }
     assert!(script.start_run(1).is_some());
-    assert_eq!(site.client(0).status().unwrap().epoch, 0);
+    assert_eq!(site.status(0).epoch, 0);
 }
 
 #[test]
 fn runs_past_32_bits_are_kept_apart() {
     let mut roster = rovers(3);
     roster.first_run = u32::MAX.into();
-    let mut site = Site::provision(&roster);
-    let script = Script::of(&site);
-    site.start_stations([0]);
+    let (site, script) = Script::start(&roster);
     assert!(script.start_run(roster.first_run - 1).is_none());
     script.start_run(roster.first_run).unwrap();
     let _attached = script.start_run(roster.first_run + 2).unwrap();
@@ -113,9 +100,7 @@ fn runs_past_32_bits_are_kept_apart() {
 
 #[test]
 fn a_clock_that_is_wrong_for_one_run_costs_that_run() {
-    let mut site = Site::provision(&rovers(3));
-    let script = Script::of(&site);
-    site.start_stations([0]);
+    let (_site, script) = Script::start(&rovers(3));
     let mut messages = vec![ToStation::Welcome(Clock::Virtual)];
     for run in [2, 903, 4] {
         let (block, place) = (0, Default::default());
@@ -128,9 +113,7 @@ fn a_clock_that_is_wrong_for_one_run_costs_that_run() {
 
 #[test]
 fn the_latest_run_is_flagged_unless_the_radio_confirms_the_time() {
-    let mut site = Site::provision(&rovers(3));
-    let script = Script::of(&site);
-    site.start_stations([0]);
+    let (site, script) = Script::start(&rovers(3));
     let (mut radio, client) = (script.start_run(5).unwrap(), site.client(0));
     let start = |run| Time::At { run, slot: 0 };
     let mut latest = |answer: &[ToStation]| {

@@ -41,7 +41,7 @@ impl Faults {
     fn await_arrival<T>(&self, cause: impl FnOnce() -> T) -> T {
         let before = self.arrivals.load(Ordering::SeqCst);
         let result = cause();
-        eventually(|| (self.arrivals.load(Ordering::SeqCst) > before).then_some(()));
+        wait_until(|| self.arrivals.load(Ordering::SeqCst) > before);
         result
     }
 }
@@ -87,62 +87,54 @@ impl StorageBackend for Faulty<Arc<dyn StorageBackend>> {
     }
 }
 
-fn restart_on(site: &mut Site, faults: &Arc<Faults>) {
-    site.start_on(
-        0,
-        Faulty(FileVolume(site.folder(0).store()), faults.clone()),
-    );
+fn volume(site: &Site, faults: &Arc<Faults>) -> impl Volume + use<> {
+    Faulty(FileVolume(site.folder(0).store()), faults.clone())
 }
 
 fn site_with_faulty_disk(clock: Clock) -> (Site, Arc<Faults>) {
     let (mut site, faults) = (Site::provision(&rovers(4)), Arc::default());
     site.start_air(clock);
-    restart_on(&mut site, &faults);
+    site.start_on(0, volume(&site, &faults));
     site.start_stations(1..4);
     (site, faults)
-}
-
-fn slots_heard(site: &Site, run: u64) -> Vec<u64> {
-    site.tap(run).into_iter().map(|(slot, _)| slot).collect()
 }
 
 #[test]
 fn a_full_disk_refuses_input_keeps_the_schedule_and_recovers() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
-    let offer = |site: &Site, amount, key| site.client(0).submit(&Submission::add(amount).key(key));
     let fill = |is_full| faults.is_full.store(is_full, Ordering::SeqCst);
     fill(true);
-    assert_eq!(problem(offer(&site, 5, "a")), "not-saved");
+    assert_eq!(problem(site.offer(0, 5, Some("a"))), "not-saved");
     fill(false);
-    assert!(!offer(&site, 5, "a").unwrap().repeat);
+    assert!(!site.offer(0, 5, Some("a")).unwrap().repeat);
     site.play_through(0);
 
     fill(true);
-    assert_eq!(problem(offer(&site, 7, "b")), "not-saved");
+    assert_eq!(problem(site.offer(0, 7, Some("b"))), "not-saved");
     await_alarm(&site.client(0), "cannot save");
     site.play_through(1);
     assert_eq!(site.report(1, 1).excluded, Some(vec![0]));
     assert_eq!(site.report(0, 1).status, RunStatus::Pending);
     assert_eq!(site.census(0, 0), (4, 5));
-    restart_on(&mut site, &faults);
+    site.start_on(0, volume(&site, &faults));
     assert_eq!(site.census(0, 0), (4, 5));
     site.play_through(2);
 
     fill(false);
-    assert_eq!(offer(&site, 7, "b").unwrap().first_run, 3);
+    assert_eq!(site.offer(0, 7, Some("b")).unwrap().first_run, 3);
     site.play_through(4);
     assert_eq!(site.census(0, 4), (4, 12));
-    assert!(!site.client(0).status().unwrap().disk_failing);
+    assert!(!site.status(0).disk_failing);
 
     let mut sound = Site::start(&rovers(4));
     sound.play_through(2);
     for run in 0..3 {
-        assert_eq!(slots_heard(&site, run), slots_heard(&sound, run));
+        assert_eq!(site.slots_heard([run]), sound.slots_heard([run]));
     }
     // The comparison would show a station that fell silent.
     sound.stop(0);
     sound.play_through(3);
-    assert_ne!(slots_heard(&site, 3), slots_heard(&sound, 3));
+    assert_ne!(site.slots_heard([3]), sound.slots_heard([3]));
 }
 
 #[test]
@@ -153,7 +145,7 @@ fn on_the_real_clock_a_stalled_write_stops_neither_the_radio_nor_the_api() {
     let stall = faults.gate.write().unwrap();
     let offer = faults.await_arrival(|| client.begin_submit(&Submission::add(7)).unwrap());
     site.play_through(1);
-    eventually(|| (client.status().unwrap().last_run == Some(1)).then_some(()));
+    wait_until(|| client.status().unwrap().last_run == Some(1));
     assert_eq!(client.status().unwrap().input[0].value, Some(5));
     assert_eq!(client.run(1).unwrap().status, RunStatus::Pending);
     drop(stall);
@@ -173,7 +165,7 @@ fn a_stalled_read_does_not_stop_the_radio_and_a_damaged_record_is_reported() {
     // Too large for the cache, so it must come from the disk.
     let garbage = vec![(Record::Outcome(0), vec![1; 1 << 20])];
     store.unwrap().save(&garbage).unwrap();
-    restart_on(&mut site, &faults);
+    site.start_on(0, volume(&site, &faults));
     site.play_to(run, 0);
 
     let stall = faults.gate.write().unwrap();
@@ -268,10 +260,7 @@ fn a_store_that_cannot_be_read_is_not_called_damaged() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
     site.stop(0);
     faults.fails_reads.store(true, Ordering::SeqCst);
-    let (volume, catalog) = (
-        Faulty(FileVolume(site.folder(0).store()), faults),
-        Default::default(),
-    );
+    let (volume, catalog) = (volume(&site, &faults), Default::default());
     let refusal = Daemon::open_on(volume, &site.folder(0), site.address(), &catalog).err();
     let refusal = format!("{:#}", refusal.unwrap());
     assert!(

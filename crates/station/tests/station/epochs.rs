@@ -4,9 +4,7 @@ use std::path::PathBuf;
 use quiet_mesh_client::RunStatus;
 use quiet_mesh_core::{Catalog, Run, StationId};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{
-    Folder, Installed, Roster, RosterChanges, Secret, install_epoch, provision,
-};
+use quiet_mesh_station::{Folder, Installed, Roster, RosterChanges, install_epoch};
 
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
@@ -27,17 +25,8 @@ pub fn provision_next(
         ..Default::default()
     };
     site.roster = next.after(&site.roster, &changes).unwrap();
-    let out = site.path(&format!("epoch-{}", site.roster.epoch));
-    provision(
-        &out,
-        &site.roster,
-        None,
-        Secret::Insecure {
-            seed: 100 + first_run,
-        },
-    )
-    .unwrap();
-    out
+    let name = format!("epoch-{}", site.roster.epoch);
+    (site.provision_in(&name, &site.roster, 100 + first_run)).unwrap()
 }
 
 pub fn install(site: &Site, id: StationId, from: Folder) -> anyhow::Result<Installed> {
@@ -48,22 +37,32 @@ pub fn install(site: &Site, id: StationId, from: Folder) -> anyhow::Result<Insta
     Ok(next)
 }
 
+fn install_in(site: &Site, ids: std::ops::Range<StationId>, out: &std::path::Path) {
+    ids.for_each(|id| _ = install(site, id, Folder::of(out, id)).unwrap());
+}
+
+/// A fleet that has counted `1 << id` for each rover in run 0.
+fn counted_site(count: StationId) -> Site {
+    let mut site = Site::start(&rovers(count.into()));
+    (0..count).for_each(|id| assert_eq!(site.add(id, 1 << id, "a"), 0));
+    site.play_through(0);
+    site
+}
+
 fn await_epoch(site: &mut Site, epoch: u32) {
     for &id in site.stations.keys() {
-        eventually(|| (site.client(id).status().unwrap().epoch == epoch).then_some(()));
+        wait_until(|| site.status(id).epoch == epoch);
     }
     site.await_time();
 }
 
 #[test]
 fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
-    let mut site = Site::start(&rovers(5));
-    (0..5).for_each(|id| assert_eq!(site.add(id, 1 << id, "a"), 0));
-    site.play_through(0);
+    let mut site = counted_site(5);
     let out = provision_next(&mut site, 5, 2, &[4]);
     for id in 0..4 {
         let next = install(&site, id, Folder::of(&out, id)).unwrap();
-        let shown = site.client(id).status().unwrap().next_epoch.unwrap();
+        let shown = site.status(id).next_epoch.unwrap();
         assert_eq!((shown.epoch, shown.first_run), (next.epoch, next.first_run));
     }
     // Station 3 sleeps through the changeover, and station 4 is captured.
@@ -92,9 +91,7 @@ fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
 
 #[test]
 fn a_fleet_with_most_rovers_gone_goes_on_with_new_ones_and_every_tally() {
-    let mut site = Site::start(&rovers(7));
-    (0..7).for_each(|id| assert_eq!(site.add(id, 1 << id, "a"), 0));
-    site.play_through(0);
+    let mut site = counted_site(7);
     (3..7).for_each(|id| site.stop(id));
     site.add(0, 1000, "stranded");
     site.play_through(1);
@@ -107,9 +104,7 @@ fn a_fleet_with_most_rovers_gone_goes_on_with_new_ones_and_every_tally() {
     for id in [3, 7] {
         copy_folder(Folder::of(&out, id).path(), site.folder(id).path());
     }
-    for id in 0..3 {
-        install(&site, id, Folder::of(&out, id)).unwrap();
-    }
+    install_in(&site, 0..3, &out);
     site.start_air(Clock::Virtual);
     site.start_stations([3, 7]);
     await_epoch(&mut site, 1);
@@ -125,26 +120,19 @@ fn a_fleet_with_most_rovers_gone_goes_on_with_new_ones_and_every_tally() {
 
 #[test]
 fn a_power_cut_at_any_step_of_a_changeover_costs_no_tally_and_leaves_no_old_key() {
-    let mut site = Site::start(&rovers(5));
-    (0..5).for_each(|id| assert_eq!(site.add(id, 1 << id, "a"), 0));
-    site.play_through(0);
+    let mut site = counted_site(5);
     let out = provision_next(&mut site, 5, 2, &[]);
     let identity = |site: &Site, id, name| site.folder(id).path().join("identity").join(name);
     // Station 0 was cut off while the epoch was being installed.
     fs::create_dir(identity(&site, 0, "incoming")).unwrap();
     fs::write(identity(&site, 0, "incoming/keys"), "torn").unwrap();
-    for id in 0..5 {
-        install(&site, id, Folder::of(&out, id)).unwrap();
-    }
+    install_in(&site, 0..5, &out);
     // The others go down before the deadline, and at each step of erasing the old epoch.
     site.play_to(1, site.timing().guard_slot);
     (1..5).for_each(|id| site.stop(id));
     for id in 2..5 {
-        fs::rename(
-            identity(&site, id, "epoch-0"),
-            identity(&site, id, "outgoing"),
-        )
-        .unwrap();
+        let [from, to] = ["epoch-0", "outgoing"].map(|name| identity(&site, id, name));
+        fs::rename(from, to).unwrap();
     }
     fs::write(identity(&site, 3, "outgoing/keys"), [0; 4096]).unwrap();
     fs::remove_file(identity(&site, 4, "outgoing/keys")).unwrap();
@@ -168,9 +156,7 @@ fn old_keys_that_cannot_be_erased_raise_an_alarm_until_they_are() {
     let identity = site.folder(0).path().join("identity");
     fs::write(identity.join("outgoing"), "in the way").unwrap();
     let out = provision_next(&mut site, 3, 1, &[]);
-    for id in 0..3 {
-        install(&site, id, Folder::of(&out, id)).unwrap();
-    }
+    install_in(&site, 0..3, &out);
     site.play_through(0);
     await_epoch(&mut site, 1);
     site.play_through(2);
@@ -178,27 +164,14 @@ fn old_keys_that_cannot_be_erased_raise_an_alarm_until_they_are() {
 
     fs::remove_file(identity.join("outgoing")).unwrap();
     site.play_through(3);
-    eventually(|| {
-        site.client(0)
-            .status()
-            .unwrap()
-            .alarms
-            .is_empty()
-            .then_some(())
-    });
+    wait_until(|| site.status(0).alarms.is_empty());
     assert!(!identity.join("epoch-0").exists());
 }
 
 #[test]
 fn an_epoch_that_does_not_follow_is_refused() {
     let mut site = Site::provision(&rovers(3));
-    provision(
-        &site.path("other"),
-        &rovers(3),
-        None,
-        Secret::Insecure { seed: 2 },
-    )
-    .unwrap();
+    site.provision_in("other", &rovers(3), 2).unwrap();
     let first = site.roster.clone();
     let out = provision_next(&mut site, 3, 5, &[]);
     let refusal = |site: &Site, from| install(site, 0, from).unwrap_err().to_string();
@@ -206,13 +179,7 @@ fn an_epoch_that_does_not_follow_is_refused() {
     assert!(refusal(&site, Folder::of(&out, 1)).contains("is for station 1"));
     let installed = install(&site, 0, Folder::of(&out, 0)).unwrap();
     assert_eq!(install(&site, 0, Folder::of(&out, 0)).unwrap(), installed);
-    provision(
-        &site.path("twin"),
-        &site.roster,
-        None,
-        Secret::Insecure { seed: 3 },
-    )
-    .unwrap();
+    site.provision_in("twin", &site.roster, 3).unwrap();
     assert!(refusal(&site, Folder::of(&site.path("twin"), 0)).contains("does not come after"));
 
     let named = |names: [&str; 3], first_run| {
@@ -241,9 +208,7 @@ fn shorter_runs_and_a_reinstated_rover_cost_one_run_and_no_tally() {
     let out = provision_next(&mut site, 4, 1, &[3]);
     assert!(site.timing().slots_per_run < old_deadline);
     site.stop(3);
-    for id in 0..3 {
-        install(&site, id, Folder::of(&out, id)).unwrap();
-    }
+    install_in(&site, 0..3, &out);
     await_epoch(&mut site, 1);
     site.play_through(2);
     assert_eq!(site.census(0, 2), (3, 1));
@@ -255,12 +220,9 @@ fn shorter_runs_and_a_reinstated_rover_cost_one_run_and_no_tally() {
         ..Default::default()
     };
     let next = next.after(&site.roster, &changes).unwrap();
-    let out = site.path("epoch-2");
-    provision(&out, &next, None, Secret::Insecure { seed: 2 }).unwrap();
+    let out = site.provision_in("epoch-2", &next, 2).unwrap();
     site.folder(3).wipe().unwrap();
-    for id in 0..4 {
-        install(&site, id, Folder::of(&out, id)).unwrap();
-    }
+    install_in(&site, 0..4, &out);
     await_epoch(&mut site, 2);
     site.start_stations([3]);
     await_epoch(&mut site, 2);
@@ -281,9 +243,7 @@ fn hardware_that_waits_for_a_superseded_epoch_joins_the_later_one() {
     site.stations.insert(4, running);
     install(&site, 0, Folder::of(&far, 0)).unwrap();
     let near = provision_next(&mut site, 5, 2, &[]);
-    for id in 0..5 {
-        install(&site, id, Folder::of(&near, id)).unwrap();
-    }
+    install_in(&site, 0..5, &near);
     site.play_through(1);
     await_epoch(&mut site, 2);
     site.play_through(3);

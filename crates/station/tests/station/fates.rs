@@ -27,16 +27,14 @@ fn issued_keys_tell_the_inputs_that_a_rollback_kept_from_the_one_it_lost() {
     let mut site = Site::start(&rovers(4));
     site.play_through(0);
     let before = add_unkeyed(&site, 1);
-    site.folder(0).back_up(&site.path("backup")).unwrap();
+    site.back_up();
     let doomed = add_unkeyed(&site, 2);
-    site.stop(0);
-    site.folder(0).roll_back(&site.path("backup")).unwrap();
-    site.start_stations([0]);
+    site.restart_from_backup();
     let after = add_unkeyed(&site, 4);
     site.play_through(2);
 
     assert_eq!(site.census(1, 2), (4, 5));
-    let fate = |key| site.client(0).fate(1, key).unwrap();
+    let fate = |key| site.fate(1, key);
     assert_eq!(fate(Some(&before)), Fate::Counted { run: 2 });
     assert_eq!(fate(Some(&doomed)), Fate::Lost { run: 2 });
     assert_eq!(fate(Some(&after)), Fate::Counted { run: 2 });
@@ -56,10 +54,7 @@ fn an_input_from_well_before_a_restart_needs_no_key() {
     site.start_stations([0]);
     site.control().set_cuts(&[]).unwrap();
     site.play_through(5);
-    assert_eq!(
-        site.client(0).fate(2, None).unwrap(),
-        Fate::Counted { run: 5 }
-    );
+    assert_eq!(site.fate(2, None), Fate::Counted { run: 5 });
 }
 
 #[test]
@@ -71,10 +66,7 @@ fn a_client_is_told_of_an_exclusion_that_its_station_learned() {
     site.start_stations([0]);
     site.play_through(1);
     let fate = site.client(0).wait_for_fate(0, Some("a"), 1, LONG).unwrap();
-    let both = Fate::Waiting {
-        excluded_from: vec![0, 1],
-        recovering: false,
-    };
+    let both = waiting_after(&[0, 1]);
     assert_eq!(fate, both);
 }
 
@@ -83,12 +75,6 @@ fn attend(site: &Site, delivery: &mut Delivery) {
     for _ in 0..3 {
         site.client(0).advance(delivery, Duration::ZERO).unwrap();
     }
-}
-
-fn wipe(site: &mut Site) {
-    site.stop(0);
-    site.folder(0).wipe().unwrap();
-    site.start_stations([0]);
 }
 
 #[test]
@@ -102,7 +88,7 @@ fn deliveries_are_counted_once_through_one_wipe_after_another() {
             deliveries.iter_mut().for_each(|it| attend(&site, it));
             site.play_to(2 * round, site.timing().entry_slot);
         }
-        wipe(&mut site);
+        site.restart_wiped(0);
         site.play_through(2 * round + 1);
     }
     for run in 8..10 {
@@ -121,9 +107,9 @@ fn deliveries_are_counted_once_through_one_wipe_after_another() {
 fn a_receipt_from_many_runs_before_a_wipe_is_still_counted() {
     let mut site = Site::start(&rovers(4));
     site.play_through(0);
-    let ack = site.client(0).submit(&Submission::add(5)).unwrap();
+    let ack = site.offer(0, 5, None).unwrap();
     site.play_through(5);
-    wipe(&mut site);
+    site.restart_wiped(0);
     let mut delivery = Delivery::resume(Submission::add(5), ack.receipt);
     site.play_through(7);
     attend(&site, &mut delivery);
@@ -140,7 +126,7 @@ fn an_unanswered_input_is_sent_again_only_if_no_run_can_have_counted_it() {
         site.play_through(0);
         delivery
     });
-    wipe(&mut site);
+    site.restart_wiped(0);
     for run in 1..=3 {
         site.play_through(run);
         attend(&site, &mut counted);
@@ -155,14 +141,12 @@ fn an_unanswered_input_is_sent_again_only_if_no_run_can_have_counted_it() {
 fn a_rollback_that_the_mesh_cannot_see_raises_the_alarm_when_a_client_asks() {
     let mut site = Site::start(&rovers(4));
     site.play_through(0);
-    site.folder(0).back_up(&site.path("backup")).unwrap();
+    site.back_up();
     let mut delivery = Delivery::new(Submission::add(5));
     attend(&site, &mut delivery);
-    site.stop(0);
-    site.folder(0).roll_back(&site.path("backup")).unwrap();
-    site.start_stations([0]);
+    site.restart_from_backup();
     site.play_through(2);
-    assert_eq!(site.client(0).status().unwrap().alarms, [""; 0]);
+    assert_eq!(site.status(0).alarms, [""; 0]);
     attend(&site, &mut delivery);
     await_alarm(&site.client(0), "wiped or rolled back");
     site.play_through(3);
@@ -175,7 +159,7 @@ fn a_station_with_no_clock_passes_off_no_run_as_the_latest() {
     site.play_through(0);
     assert!(!site.client(0).latest_run().unwrap().stale);
     site.air = None;
-    eventually(|| site.client(0).latest_run().unwrap().stale.then_some(()));
+    wait_until(|| site.client(0).latest_run().unwrap().stale);
     site.start_stations([0]);
     assert_eq!(problem(site.client(0).latest_run()), "no-time-lock");
     assert_eq!(site.census(0, 0), (4, 0));
@@ -205,9 +189,9 @@ fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe() {
     site.play_through(0);
     site.start_stations([0]);
     site.play_to(1, site.timing().entry_slot);
-    let ack = site.client(0).submit(&Submission::add(5)).unwrap();
+    let ack = site.offer(0, 5, None).unwrap();
     site.play_through(2);
-    wipe(&mut site);
+    site.restart_wiped(0);
     site.play_through(4);
     let tracked = site.client(0).track(&ack.receipt, None, 0, LONG).unwrap();
     assert_eq!(tracked.fate, Fate::Counted { run: 4 });

@@ -4,7 +4,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
-use quiet_mesh_client::{Client, Error, RunReport, RunStatus, Submission};
+use quiet_mesh_client::{Ack, Client, Error, Fate, RunReport, RunStatus, Status, Submission};
 use quiet_mesh_core::{Catalog, Class, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
 use quiet_mesh_radio::{Address, with_short_path};
@@ -12,7 +12,7 @@ use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::TapFormat;
 use quiet_mesh_station::{Daemon, Folder, Roster, Secret, Stopper, Volume, provision};
 use quiet_mesh_testbed::channel::{Channel, Config};
-pub use quiet_mesh_testing::{LONG, eventually};
+pub use quiet_mesh_testing::{LONG, eventually, wait_until};
 use tempfile::TempDir;
 
 /// A roster of stations that all hear each other.
@@ -188,7 +188,7 @@ impl Site {
         if self.air.is_some() {
             let ids: Vec<_> = self.stations.keys().copied().collect();
             for &id in &ids {
-                eventually(|| self.client(id).status().unwrap().clock);
+                eventually(|| self.status(id).clock);
             }
             assert!(self.control().wait_attached(&ids, LONG).unwrap());
         }
@@ -196,6 +196,38 @@ impl Site {
 
     pub fn stop(&mut self, id: StationId) {
         self.stations.remove(&id).unwrap();
+    }
+
+    pub fn restart_wiped(&mut self, id: StationId) {
+        self.stop(id);
+        self.folder(id).wipe().unwrap();
+        self.start_stations([id]);
+    }
+
+    /// Copies the store of station 0.
+    pub fn back_up(&self) {
+        self.folder(0).back_up(&self.path("backup")).unwrap();
+    }
+
+    pub fn restart_from_backup(&mut self) {
+        self.stop(0);
+        self.folder(0).roll_back(&self.path("backup")).unwrap();
+        self.start_stations([0]);
+    }
+
+    /// Provisions another fleet or epoch in the folder `name`.
+    pub fn provision_in(&self, name: &str, roster: &Roster, seed: u64) -> anyhow::Result<PathBuf> {
+        provision(&self.path(name), roster, None, Secret::Insecure { seed })?;
+        Ok(self.path(name))
+    }
+
+    pub fn status(&self, id: StationId) -> Status {
+        self.client(id).status().unwrap()
+    }
+
+    /// What station 0 says of an input.
+    pub fn fate(&self, first_run: Run, key: Option<&str>) -> Fate {
+        self.client(0).fate(first_run, key).unwrap()
     }
 
     pub fn timing(&self) -> Timing {
@@ -214,8 +246,13 @@ impl Site {
 
     /// Adds to a tally, and returns the first run that can count it.
     pub fn add(&self, id: StationId, amount: u32, key: &str) -> Run {
-        let submission = Submission::add(amount).key(key);
-        self.client(id).submit(&submission).unwrap().first_run
+        self.offer(id, amount, Some(key)).unwrap().first_run
+    }
+
+    pub fn offer(&self, id: StationId, amount: u32, key: Option<&str>) -> Result<Ack, Error> {
+        let mut submission = Submission::add(amount);
+        submission.key = key.map(str::to_owned);
+        self.client(id).submit(&submission)
     }
 
     pub fn report(&self, id: StationId, run: Run) -> RunReport {
@@ -238,6 +275,11 @@ impl Site {
             (cells[0].parse().unwrap(), cells[3].to_owned())
         };
         text.lines().skip(1).map(row).collect()
+    }
+
+    pub fn slots_heard(&self, runs: impl IntoIterator<Item = Run>) -> Vec<u64> {
+        let taps = runs.into_iter().flat_map(|run| self.tap(run));
+        taps.map(|(slot, _)| slot).collect()
     }
 
     pub fn connect(&self, id: StationId) -> UnixStream {
@@ -278,15 +320,21 @@ pub fn problem<T: std::fmt::Debug>(answer: Result<T, Error>) -> String {
 }
 
 pub fn await_alarm(client: &Client, words: &str) {
-    let is_raised = || {
-        client
-            .status()
-            .unwrap()
-            .alarms
-            .iter()
-            .any(|it| it.contains(words))
-    };
-    eventually(|| is_raised().then_some(()));
+    let alarms = || client.status().unwrap().alarms;
+    wait_until(|| alarms().iter().any(|it| it.contains(words)));
+}
+
+pub fn waiting_after(exclusions: &[Run]) -> Fate {
+    Fate::Waiting {
+        excluded_from: exclusions.into(),
+        recovering: false,
+    }
+}
+
+#[track_caller]
+pub fn assert_says(text: impl ToString, words: &str) {
+    let text = text.to_string();
+    assert!(text.contains(words), "{text}");
 }
 
 /// Every file under `folder`.

@@ -40,31 +40,23 @@ fn run_a_folder(format: u8) {
     assert_eq!(runs[1].learned.as_ref().unwrap().result["sum"], 20);
     assert_eq!(runs[2].recovery.as_ref().unwrap().input["tally"], Some(5));
     assert_eq!(site.census(0, 3), (4, 25));
-    assert_eq!(
-        site.client(0).fate(0, Some("a")).unwrap(),
-        Fate::Counted { run: 0 }
-    );
+    assert_eq!(site.fate(0, Some("a")), Fate::Counted { run: 0 });
 
     // Its keys still open the fleet's frames, and its book gives station 1 its tally back.
     site.start_air_after(3);
     site.await_time();
     site.start_stations(1..4);
-    assert!(
-        site.client(0)
-            .submit(&Submission::add(7).key("b"))
-            .unwrap()
-            .repeat
-    );
+    assert!(site.offer(0, 7, Some("b")).unwrap().repeat);
     send_many_keys(&site);
     site.play_through(5);
     assert_eq!(site.census(1, 5), (4, 32));
     for station in 0..4 {
-        let alarms = site.client(station).status().unwrap().alarms;
+        let alarms = site.status(station).alarms;
         assert!(!alarms.iter().any(|it| it.contains("clone")), "{alarms:?}");
     }
 
     site.start_stations([0]);
-    let fate = |first_run, key| site.client(0).fate(first_run, Some(key)).unwrap();
+    let fate = |first_run, key| site.fate(first_run, Some(key));
     assert_eq!(fate(0, "a"), Fate::Counted { run: 0 });
     assert_eq!(fate(4, "b"), Fate::Counted { run: 5 });
 }

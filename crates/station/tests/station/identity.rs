@@ -4,7 +4,7 @@ use std::path::Path;
 
 use quiet_mesh_client::RadioState;
 use quiet_mesh_core::{Keys, insecure_secret};
-use quiet_mesh_station::{Folder, Secret, provision};
+use quiet_mesh_station::Folder;
 
 use crate::fixture::*;
 
@@ -60,7 +60,7 @@ fn a_power_cut_while_the_keys_are_saved_costs_nothing() {
     ] {
         fs::write(&file, copies.concat()).unwrap();
         site.start_stations([0]);
-        eventually(|| (fs::read(&file).unwrap() == [new, new].concat()).then_some(()));
+        wait_until(|| fs::read(&file).unwrap() == [new, new].concat());
         site.stop(0);
     }
     fs::write(&file, torn.repeat(2)).unwrap();
@@ -72,19 +72,15 @@ fn a_changed_or_later_identity_is_refused_by_name() {
     let site = Site::provision(&rovers(3));
     let card = site.folder(0).path().join("identity/epoch-0/station.json");
     let text = fs::read_to_string(&card).unwrap();
+    let other = text.replace("\"station\": 0", "\"station\": 1");
+    let later = text.replace("\"format\": 3", "\"format\": 99");
     for (changed, words) in [
-        (
-            text.replace("\"station\": 0", "\"station\": 1"),
-            "a file beside it has changed",
-        ),
-        (
-            text.replace("\"format\": 3", "\"format\": 4"),
-            "it has format 4",
-        ),
-        (text[..100].to_owned(), "station.json"),
+        (&*other, "a file beside it has changed"),
+        (&later, "it has format 99"),
+        (&text[..100], "station.json"),
     ] {
         fs::write(&card, changed).unwrap();
-        assert!(site.refusal(0).contains(words), "{}", site.refusal(0));
+        assert_says(site.refusal(0), words);
     }
     let fleet = site.open(&Folder::new(site.path("fleet"))).err().unwrap();
     assert!(fleet.to_string().contains("holds a whole fleet"));
@@ -115,12 +111,7 @@ fn everything_is_private_even_in_a_careless_copy_at_a_long_path() {
 fn a_second_start_and_a_second_provisioning_change_nothing() {
     let site = Site::start(&rovers(3));
     assert!(site.refusal(0).contains("already running"));
-    let again = provision(
-        &site.path("fleet"),
-        &site.roster,
-        None,
-        Secret::Insecure { seed: 2 },
-    );
+    let again = site.provision_in("fleet", &site.roster, 2);
     assert!(again.unwrap_err().to_string().contains("not empty"));
     assert_eq!(holds_keys_of(&site.folder(0), 0), [true; 2]);
     assert_eq!(site.add(0, 1, "a"), 0);
@@ -130,13 +121,7 @@ fn a_second_start_and_a_second_provisioning_change_nothing() {
 fn a_station_with_other_keys_stays_off_the_air() {
     let mut site = Site::start(&rovers(3));
     site.stop(0);
-    provision(
-        &site.path("other"),
-        &rovers(3),
-        None,
-        Secret::Insecure { seed: 2 },
-    )
-    .unwrap();
+    site.provision_in("other", &rovers(3), 2).unwrap();
     let stranger = Folder::of(&site.path("other"), 0);
     let _running = Running::start(site.open(&stranger).unwrap());
     await_alarm(&stranger.client(), "provisioned for another");

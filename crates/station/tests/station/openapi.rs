@@ -29,28 +29,18 @@ impl Description {
         let answer = serde_json::from_str(&answer).unwrap();
         let (method, target) = line.split_once(' ').unwrap();
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let path = if path.starts_with("/v1/runs/") {
-            "/v1/runs/{run}"
-        } else if path.starts_with("/v1/orders/") {
-            "/v1/orders/{id}"
-        } else {
-            path
+        let path = match path.rsplit_once('/').unwrap().0 {
+            "/v1/runs" => "/v1/runs/{run}",
+            "/v1/orders" => "/v1/orders/{id}",
+            _ => path,
         };
-        let operation = format!(
-            "/paths/{}/{}",
-            path.replace('/', "~1"),
-            method.to_lowercase()
-        );
+        let (path, method) = (path.replace('/', "~1"), method.to_lowercase());
+        let operation = format!("/paths/{path}/{method}");
         let json = "content/application~1json/schema";
         for (name, _) in form_urlencoded::parse(query.as_bytes()) {
             let parameters = self.0.pointer(&format!("{operation}/parameters")).unwrap();
-            assert!(
-                parameters
-                    .as_array()
-                    .unwrap()
-                    .iter()
-                    .any(|it| it["name"] == *name)
-            );
+            let mut parameters = parameters.as_array().unwrap().iter();
+            assert!(parameters.any(|it| it["name"] == *name));
         }
         if !body.is_empty() {
             let body = serde_json::from_str(body).unwrap();
@@ -90,26 +80,16 @@ fn every_kind_of_answer_fits_the_description() {
     api.ask(&site, 0, "GET /v1/roster", "", 200);
     api.ask(&site, 0, "GET /v1/runs/latest", "", 404);
     api.ask(&site, 0, "GET /v1/runs/next?wait=0.001", "", 200);
-    api.ask(
-        &site,
-        0,
-        "GET /v1/fate?first_run=0&key=a&known_exclusions=0&wait=0",
-        "",
-        200,
-    );
+    let fate = "GET /v1/fate?first_run=0&key=a&known_exclusions=0&wait=0";
+    api.ask(&site, 0, fate, "", 200);
     api.ask(&site, 0, "POST /v1/reload", "", 200);
 
     let order = "POST /v1/orders";
     let sent = api.ask(&site, 0, order, r#"{"text":"go","to":1,"key":"a"}"#, 200);
     let ask_after = format!("GET /v1/orders/{}?wait=0", sent["id"].as_str().unwrap());
     api.ask(&site, 0, order, r#"{"text":"stay","key":"a"}"#, 422);
-    api.ask(
-        &site,
-        0,
-        order,
-        &json!({ "text": "x".repeat(513) }).to_string(),
-        422,
-    );
+    let too_long = json!({ "text": "x".repeat(513) }).to_string();
+    api.ask(&site, 0, order, &too_long, 422);
     api.ask(&site, 0, order, r#"{"to":1}"#, 400);
     assert_eq!(
         api.ask(&site, 2, &ask_after, "", 200)["status"],
@@ -150,9 +130,9 @@ fn every_kind_of_answer_fits_the_description() {
     status["neighbours"] = json!([1]);
     assert!(api.check("/components/schemas/Status", &status).is_err());
     let metrics = site.client(0).metrics().unwrap();
-    assert!(
-        metrics.contains("quiet_mesh_runs_committed_total{station=\"0\"} 3\n"),
-        "{metrics}"
+    assert_says(
+        &metrics,
+        "quiet_mesh_runs_committed_total{station=\"0\"} 3\n",
     );
     assert!(metrics.contains("quiet_mesh_radio_attached{station=\"0\"} 0\n"));
 }

@@ -7,7 +7,6 @@ use quiet_mesh_core::{Fence, Place, Role, Run, StationId, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
 use quiet_mesh_station::Folder;
-use quiet_mesh_testing::wait_until;
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;

@@ -13,10 +13,7 @@ fn an_outcome_shows_at_the_deadline_and_not_before() {
     let mut site = Site::start(&roster(&roles));
     assert_eq!(site.add(0, 5, "a"), 0);
     assert_eq!(site.add(3, u32::MAX, "a"), 0);
-    assert_eq!(
-        problem(site.client(4).submit(&Submission::add(1))),
-        "not-a-rover"
-    );
+    assert_eq!(problem(site.offer(4, 1, None)), "not-a-rover");
     assert_eq!(problem(site.client(0).latest_run()), "no-run-yet");
     let waiting = site.client(1).begin_run(0, LONG).unwrap();
 
@@ -25,11 +22,8 @@ fn an_outcome_shows_at_the_deadline_and_not_before() {
     assert_eq!(site.add(1, 7, "late"), 1);
     assert_eq!(site.report(0, 0).status, RunStatus::Pending);
     assert_eq!(site.client(0).runs(0).unwrap(), []);
-    let not_yet = Fate::Waiting {
-        excluded_from: vec![],
-        recovering: false,
-    };
-    assert_eq!(site.client(0).fate(0, Some("a")).unwrap(), not_yet);
+    let not_yet = waiting_after(&[]);
+    assert_eq!(site.fate(0, Some("a")), not_yet);
     site.start_stations([2]);
     assert_eq!(site.report(2, 0).status, RunStatus::Pending);
 
@@ -45,10 +39,7 @@ fn an_outcome_shows_at_the_deadline_and_not_before() {
         site.report(1, 0).end_slot,
         Some(site.timing().slots_per_run)
     );
-    assert_eq!(
-        site.client(0).fate(0, Some("a")).unwrap(),
-        Fate::Counted { run: 0 }
-    );
+    assert_eq!(site.fate(0, Some("a")), Fate::Counted { run: 0 });
     assert_eq!(site.report(4, 0).status, RunStatus::NoRecord);
     assert!(!site.folder(4).store().exists());
 }
@@ -61,31 +52,20 @@ fn a_restart_keeps_outcomes_and_keys_even_with_no_clock() {
     let before = site.client(0).runs(0).unwrap();
     assert_eq!(before.len(), 2);
     site.start_stations([0]);
-    let again = site.client(0).submit(&Submission::add(5).key("a")).unwrap();
+    let again = site.offer(0, 5, Some("a")).unwrap();
     assert_eq!((again.first_run, again.repeat), (0, true));
-    assert_eq!(
-        problem(site.client(0).submit(&Submission::add(6).key("a"))),
-        "key-reused"
-    );
+    assert_eq!(problem(site.offer(0, 6, Some("a"))), "key-reused");
 
     // Station 1 has written nothing since the guard slot.
     let last_run = site.folder(1).path().join("state/last-run");
-    eventually(|| {
-        std::fs::read(&last_run)
-            .unwrap()
-            .starts_with(&[1])
-            .then_some(())
-    });
+    wait_until(|| std::fs::read(&last_run).unwrap().starts_with(&[1]));
     site.air = None;
     site.start_stations([0, 1]);
     assert_eq!(site.client(0).runs(0).unwrap(), before);
     assert_eq!(site.census(1, 1), (3, 5));
     assert_eq!(site.report(0, 2).status, RunStatus::Pending);
-    assert_eq!(
-        problem(site.client(0).submit(&Submission::add(1))),
-        "no-time-lock"
-    );
-    assert_eq!(site.client(0).status().unwrap().input[0].value, Some(5));
+    assert_eq!(problem(site.offer(0, 1, None)), "no-time-lock");
+    assert_eq!(site.status(0).input[0].value, Some(5));
 }
 
 #[test]
@@ -97,13 +77,7 @@ fn a_waiting_client_is_told_of_exclusion_and_then_of_the_count() {
     let client = site.client(0);
     let told = std::thread::spawn(move || client.wait_for_fate(1, Some("a"), 0, LONG).unwrap());
     site.play_through(1);
-    assert_eq!(
-        told.join().unwrap(),
-        Fate::Waiting {
-            excluded_from: vec![1],
-            recovering: false,
-        }
-    );
+    assert_eq!(told.join().unwrap(), waiting_after(&[1]));
 
     let client = site.client(0);
     let told = std::thread::spawn(move || client.wait_for_fate(1, Some("a"), 1, LONG).unwrap());
@@ -118,24 +92,22 @@ fn a_lost_disk_loses_nothing_counted_and_says_what_it_did_lose() {
         let mut site = Site::start(&rovers(4));
         site.add(0, 10, "first");
         site.play_through(0);
-        site.folder(0).back_up(&site.path("backup")).unwrap();
+        site.back_up();
         site.add(0, 5, "counted");
         site.play_through(1);
         assert_eq!(site.add(0, 100, "doomed"), 2);
-        site.stop(0);
         match keeps_a_backup {
-            true => site.folder(0).roll_back(&site.path("backup")).unwrap(),
-            false => site.folder(0).wipe().unwrap(),
+            true => site.restart_from_backup(),
+            false => site.restart_wiped(0),
         }
-        site.start_stations([0]);
-        assert!(site.client(0).status().unwrap().recovering);
+        assert!(site.status(0).recovering);
         assert_eq!(site.report(0, 1).status, RunStatus::NoRecord);
         site.add(0, 3, "after");
         site.play_through(3);
 
         assert!(site.report(0, 2).recovery.unwrap().disk_was_old);
         assert_eq!(site.census(1, 3), (4, 18));
-        let fate = |first_run, key| site.client(0).fate(first_run, Some(key)).unwrap();
+        let fate = |first_run, key| site.fate(first_run, Some(key));
         assert_eq!(fate(2, "doomed"), Fate::Lost { run: 3 });
         assert_eq!(fate(2, "after"), Fate::Counted { run: 3 });
         assert_eq!(fate(1, "counted"), Fate::Counted { run: 3 });
@@ -145,12 +117,10 @@ fn a_lost_disk_loses_nothing_counted_and_says_what_it_did_lose() {
 #[test]
 fn only_the_first_start_trusts_an_empty_store() {
     let mut site = Site::start(&rovers(3));
-    assert!(!site.client(0).status().unwrap().recovering);
+    assert!(!site.status(0).recovering);
     site.add(0, 5, "a");
-    site.stop(0);
-    site.folder(0).wipe().unwrap();
-    site.start_stations([0]);
-    assert!(site.client(0).status().unwrap().recovering);
+    site.restart_wiped(0);
+    assert!(site.status(0).recovering);
     site.play_through(0);
     assert_eq!(site.report(1, 0).excluded, Some(vec![0]));
 }

@@ -18,6 +18,14 @@ impl Script {
         Script(UnixListener::bind(site.path("air").join(Address::SOCKET)).unwrap())
     }
 
+    /// A fleet of which only station 0 runs, on this radio.
+    pub fn start(roster: &quiet_mesh_station::Roster) -> (Site, Self) {
+        let mut site = Site::provision(roster);
+        let script = Script::of(&site);
+        site.start_stations([0]);
+        (site, script)
+    }
+
     pub fn start_run(&self, run: Run) -> Option<UnixStream> {
         self.start_block(run, 0, 0)
     }

@@ -1,13 +1,11 @@
 //! An algorithm's time depends on the inputs, so the air must not show it.
 
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
-use quiet_mesh_core::{Algorithm, Catalog, Field, Member, Run};
+use quiet_mesh_core::{Algorithm, Catalog, Field, Member};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_station::{Daemon, Folder, install_epoch};
-use quiet_mesh_testing::wait_until;
 use serde_json::{Value, json};
 
 use crate::epochs::provision_next;
@@ -54,11 +52,6 @@ fn start(clock: Clock) -> (Site, Arc<Stall>) {
     (site, stalls[0].clone())
 }
 
-fn slots_heard(site: &Site, runs: Range<Run>) -> Vec<u64> {
-    let taps = runs.flat_map(|run| site.tap(run));
-    taps.map(|(slot, _)| slot).collect()
-}
-
 #[test]
 fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
     let (mut site, stall) = start(Clock::Real);
@@ -72,7 +65,7 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
 
     let (mut quick, _) = start(Clock::Virtual);
     quick.play_through(4);
-    assert_eq!(slots_heard(&site, 0..5), slots_heard(&quick, 0..5));
+    assert_eq!(site.slots_heard(0..5), quick.slots_heard(0..5));
 }
 
 #[test]
@@ -98,5 +91,5 @@ fn it_keeps_it_through_a_change_of_epoch_too() {
     });
     quick.play_through(4);
     // These runs follow each other so closely that two are planned before the epoch begins.
-    assert_eq!(slots_heard(&site, 4..5), slots_heard(&quick, 4..5));
+    assert_eq!(site.slots_heard(4..5), quick.slots_heard(4..5));
 }

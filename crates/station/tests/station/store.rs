@@ -95,10 +95,8 @@ fn a_station_names_its_damaged_store_and_starts_once_that_is_moved() {
     for damaged in [&b""[..], b"not a database"] {
         fs::write(&store, damaged).unwrap();
         let refusal = site.refusal(0);
-        assert!(
-            refusal.contains("store.redb") && refusal.contains("move it away"),
-            "{refusal}"
-        );
+        assert_says(&refusal, "store.redb");
+        assert_says(&refusal, "move it away");
         assert_eq!(fs::read(&store).unwrap(), damaged);
     }
     fs::rename(&store, site.path("damaged")).unwrap();
