@@ -68,26 +68,28 @@ impl Round {
         }
         let (fleet, id) = (&self.station.fleet, self.station.id);
         let lacked = self.roll.lacked & library.recent(self.run);
+        // An announcement's first run is fixed, so orders wait until the fence has it, and then take turns.
+        let is_announcing = self.station.has_notice && (!self.roll.has_notice || self.run % 2 == 1);
         let want = if library.books() > name.books {
             self.parcel = library.offer_book(fleet);
             Some(Want::Urgent)
-        } else if self.station.has_notice && !self.roll.has_notice {
-            // Its first run is fixed, and `runs_to_spread` counts on every run until then.
-            Some(Want::Urgent)
-        } else if self.station.has_notice && self.run % 2 == 1 {
-            // Orders may never end, and must not keep a rover off an announcement's roll.
-            Some(Want::Orders)
-        } else if let Some(bundle) = bundle {
+        } else if let Some(bundle) = bundle.as_ref().filter(|_| !is_announcing) {
             let bid = bundle.bid(fleet, self.run);
             library.hold(*self.parcel.insert(Label::Orders { bid, from: id }), bundle);
             Some(Want::Orders)
-        } else if lacked != 0 && !self.station.has_notice {
+        } else if self.station.has_notice {
+            Some(if self.roll.has_notice {
+                Want::Orders
+            } else {
+                Want::Urgent
+            })
+        } else if lacked != 0 {
             let first = mix(self.run, id.into()) as u32 % Recent::BITS;
             let age = (first + lacked.rotate_right(first).trailing_zeros()) % Recent::BITS;
             self.parcel = Some(Label::Decision(self.run - 1 - Run::from(age)));
             Some(Want::Idle)
         } else {
-            self.station.has_notice.then_some(Want::Idle)
+            None
         };
         let request = Request {
             entry: *entry,

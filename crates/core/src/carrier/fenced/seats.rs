@@ -32,8 +32,9 @@ pub struct Sign {
 /// Why a rover asks for a cell's parcels, from the least pressing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Want {
-    /// For a decision that a listener lacks, or an answer to an announcement.
+    /// For a decision that a listener lacks.
     Idle = 1,
+    /// For orders, or an answer to an announcement.
     Orders,
     /// For a book or an announcement that the fence lacks.
     Urgent,
