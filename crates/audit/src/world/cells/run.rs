@@ -51,20 +51,18 @@ impl<'a> CellRun<'a> {
             subject,
         };
         let (stations, colours) = (cells.relays.len(), cells.map.colours());
-        // For each station and colour, the least range that reaches a post which is not covered.
-        let mut needs = vec![u32::MAX; stations * colours];
+        // For each station and colour, the longest range that reaches no post on bare ground.
+        let mut unheard = vec![u16::MAX; stations * colours];
         for colour in 0..colours {
             let bare = earshots.iter().filter(|it| !played.is_covered(it, colour));
             for path in bare.flatten() {
-                let least = &mut needs[usize::from(path.station) * colours + colour];
-                *least = u32::min(*least, path.needs.into());
+                let range = &mut unheard[usize::from(path.station) * colours + colour];
+                *range = u16::min(*range, path.needs - 1);
             }
         }
-        let is_near = |id: usize| {
-            needs[id * colours..][..colours]
-                .iter()
-                .any(|&it| it < u32::MAX)
-        };
+        let is_heard = |it: &Voice| it.range > unheard[it.station * colours + it.colour];
+        let is_near =
+            |&id: &usize| unheard[id * colours..][..colours].iter().min() < Some(&u16::MAX);
         let mut play = Play {
             run: &played,
             draws: Draws::new(&rng.random()),
@@ -75,21 +73,21 @@ impl<'a> CellRun<'a> {
         };
         let pledge = |roll_call| {
             let openings = || cells.openings.iter().filter(|it| it.roll_call == roll_call);
-            // In a contest, rovers that no post hears take seats from those that one does.
-            let has_contests = openings().any(|it| it.block.kind == PhaseKind::Entries);
-            let ids = (0..stations).filter(|&id| has_contests || is_near(id));
-            let mut voices = voices((subject, trial, run), &played.lives, roll_call, ids);
-            for voice in &mut voices {
-                if u32::from(voice.range) >= needs[voice.station * colours + voice.colour] {
-                    voice.beats = cells.none();
-                }
+            let gate = |ids: &mut dyn Iterator<Item = usize>| {
+                voices((subject, trial, run), &played.lives, roll_call, ids)
+            };
+            let mut voices = gate(&mut (0..stations).filter(is_near));
+            voices.retain(is_heard);
+            if openings().any(|it| it.block.kind == PhaseKind::Entries) {
+                voices = gate(&mut company(cells, trial, &voices));
             }
+            (voices.iter_mut().filter(|it| is_heard(it))).for_each(|it| it.beats = cells.none());
             let mut by_cell = Vec::from_iter(&mut voices);
             by_cell.sort_by_key(|it| it.listener);
             openings().for_each(|opening| play.block(opening, &mut by_cell));
             if subject.conditions.control == Some(Control::StaleRelay) {
                 let down = (0..stations).filter(|&id| played.lives.running[roll_call][id] == 0);
-                let stale = down.filter(|&id| is_near(id));
+                let stale = down.filter(is_near);
                 voices.extend(stale.flat_map(|id| stray_turns(cells, roll_call, id, rng)));
                 voices.sort_by_key(|it| it.station);
             }
@@ -132,7 +130,11 @@ impl Play<'_> {
             if cell.iter().any(matters) {
                 self.speak(opening, cell);
             }
-            if is_contest {
+            if is_contest
+                && cell
+                    .iter()
+                    .any(|it| self.run.cells.relays[it.station].is_none())
+            {
                 self.echo(opening, cell);
             }
         }
@@ -204,6 +206,24 @@ impl Play<'_> {
             self.seats[station].hear(sign(station), opening.block.index, listener, &echo);
         }
     }
+}
+
+/// The stations whose contests bear on the voices that are `heard`: the relays, and the rovers of the
+/// cells within a guard's reach of theirs. Those further off could change only when these find seats.
+fn company<'a>(
+    cells: &'a Cells,
+    trial: &'a Trial,
+    heard: &[Voice],
+) -> impl Iterator<Item = usize> + use<'a> {
+    let mut is_played = vec![false; cells.map.shape().relays];
+    for voice in heard.iter().filter(|it| cells.relays[it.station].is_none()) {
+        let around = cells.map.guards(voice.listener).iter();
+        (around.chain([&voice.listener])).for_each(|&it| is_played[it] = true);
+    }
+    (0..cells.relays.len()).filter(move |&id| {
+        let in_reach = || cells.map.within_reach(trial.mesh.stations[id]);
+        cells.relays[id].is_some() || in_reach().iter().any(|&it| is_played[it])
+    })
 }
 
 /// The frames of a relay that keeps the turns of another timetable.
