@@ -1,5 +1,6 @@
 //! Why a mesh leaks, and what to do about it.
 
+use itertools::Itertools;
 use serde::Serialize;
 
 use crate::world::{Receiver, Subject};
@@ -81,19 +82,14 @@ impl Cause {
         };
         let fenced = |path: &&str| quoted(path, "-fenced");
         let plan = |path: &&str| {
-            format!(
-                "quiet-mesh plan {} {option} --out {}",
-                quoted(path, ""),
-                fenced(path)
-            )
+            let (from, to) = (quoted(path, ""), fenced(path));
+            format!("quiet-mesh plan {from} {option} --out {to}")
         };
-        let mut commands: Vec<String> = paths.iter().map(plan).collect();
-        commands.dedup();
-        let all = paths.iter().map(fenced).collect::<Vec<_>>().join(" ");
-        commands.push(format!(
+        let all = paths.iter().map(fenced).join(" ");
+        let audit = format!(
             "quiet-mesh audit {all} --out {}",
             quoted(paths[0], "-fenced-audit")
-        ));
-        commands
+        );
+        paths.iter().map(plan).dedup().chain([audit]).collect()
     }
 }

@@ -1,7 +1,10 @@
 //! What the best-placed posts learn of one mesh.
 
+use std::slice::from_ref;
+
 use anyhow::Result;
-use quiet_mesh_core::{Catalog, Place, Role, ScheduleKind};
+use clap::ValueEnum;
+use quiet_mesh_core::{Place, ScheduleKind};
 use quiet_mesh_scenario::{FenceLayout, Located, Scenario};
 use serde::Serialize;
 
@@ -9,7 +12,7 @@ use crate::advice::Cause;
 use crate::pooled::{PooledScore, Pooling};
 use crate::record::Recorder;
 use crate::two_meshes::{DeploymentScore, Finding, LIMIT, RunCounts, Tournament};
-use crate::world::{Conditions, Deployment, Population, Subject, Terrain};
+use crate::world::{Arena, Conditions, Deployment, Subject};
 
 /// The runs from which the rival names a chokepoint.
 const POOLED_RUNS: usize = 300;
@@ -92,21 +95,11 @@ pub struct Glance {
 
 /// A rough audit of a scenario under its own schedule, in a few seconds of one core.
 pub fn glance(scenario: &Scenario, seed: u64) -> Result<Glance> {
-    let effort = Effort {
-        rivals: 3,
-        pooled_meshes: 0,
-        runs: RunCounts {
-            train: 100,
-            test: 100,
-        },
-    };
-    let deployments = vec![Deployment::Spaced, Deployment::Random];
-    let recorder = Recorder {
-        catalog: &Catalog::default(),
-        progress: &|_| (),
-    };
-    let scores =
-        tournament(scenario, &Conditions::default(), deployments, effort, seed).play(recorder)?;
+    let posts = [Deployment::Spaced, Deployment::Random];
+    let mut arena = Arena::new(from_ref(scenario), &posts, seed);
+    arena.own_mesh = true;
+    let runs = RunCounts::new(100, 100);
+    let scores = arena.tournament(3, runs, Recorder::default())?.scores;
     Ok(Glance {
         spaced: scores[0].median,
         random: scores[1].median,
@@ -122,48 +115,47 @@ impl Exposure {
         seed: u64,
         recorder: Recorder,
     ) -> Result<Self> {
+        let subject = Subject::new(scenario.clone(), conditions.clone(), seed, 0)?;
+        let posts = match scenario.class.schedule {
+            ScheduleKind::Cells => [Deployment::Holes, Deployment::Slivers],
+            _ => [Deployment::Random, Deployment::Rims],
+        };
+        let mut arena = Arena::new(from_ref(scenario), &posts, seed);
+        (arena.own_mesh, arena.conditions) = (true, conditions.clone());
         let pooling = Pooling {
-            templates: std::slice::from_ref(scenario),
-            population: Population::Canyons,
             meshes: effort.pooled_meshes,
             repeats: 2,
-            deployments: match scenario.class.schedule {
-                ScheduleKind::Cells => vec![Deployment::Holes, Deployment::Slivers],
-                _ => vec![Deployment::Random, Deployment::Rims],
-            },
-            gap_m: None,
-            conditions: conditions.clone(),
-            runs: vec![POOLED_RUNS],
-            seed,
+            runs: &[POOLED_RUNS],
         };
-        let is_long = Terrain::of(scenario).length_m() >= LEAST_POOLED_RANGES * scenario.range_m;
+        let search = |scenario: &Scenario, rivals| -> Result<Tournament> {
+            let mut arena = arena.clone();
+            (arena.templates, arena.deployments) =
+                (from_ref(scenario), Deployment::value_variants().into());
+            arena.deployments.retain(|it| it.suits(scenario));
+            let mut found = arena.tournament(rivals, effort.runs, recorder)?;
+            (found.scores).sort_by(|a, b| b.together.accuracy.total_cmp(&a.together.accuracy));
+            Ok(found)
+        };
+        let is_long = subject.terrain.length_m() >= LEAST_POOLED_RANGES * scenario.range_m;
         let (searched, pooled) = rayon::join(
-            || search(scenario, conditions, effort, seed, recorder),
-            || match is_long && effort.pooled_meshes > 0 {
-                true => pooling.play(recorder),
-                false => Ok(Vec::new()),
-            },
+            || search(scenario, effort.rivals),
+            || (is_long && pooling.meshes > 0).then(|| pooling.play(&arena, recorder)),
         );
-        let ((mut verdict, deployments), pooled) = (searched?, pooled?);
+        let (searched, pooled) = (searched?, pooled.transpose()?.unwrap_or_default());
+        let (mut verdict, deployments) = (searched.verdict, searched.scores);
         let mut hotspots = hotspots(scenario, &deployments[0]);
         hotspots.retain(|_| verdict == Finding::Leak);
         if (pooled.iter().filter_map(|it| it.chokepoint)).any(|it| it.is_learned()) {
             verdict = Finding::Leak;
         }
-        let subject = Subject::new(scenario.clone(), conditions.clone(), seed, 0)?;
         let cause = Cause::of(&[&subject]).filter(|_| verdict == Finding::Leak);
         let remedy = (cause == Some(Cause::NoFence)).then(|| {
-            let effort = Effort {
-                rivals: effort.rivals.div_ceil(2),
-                ..effort
-            };
             let fenced = fenced(scenario)?;
-            let (verdict, deployments) =
-                search(&fenced, conditions, effort, seed, recorder).ok()?;
+            let found = search(&fenced, effort.rivals.div_ceil(2)).ok()?;
             Some(Remedy {
                 relays: relays(&fenced),
-                verdict,
-                deployments,
+                verdict: found.verdict,
+                deployments: found.scores,
             })
         });
         Ok(Exposure {
@@ -179,42 +171,6 @@ impl Exposure {
             deployments,
             pooled,
         })
-    }
-}
-
-/// The verdict on a scenario, and every deployment's score against it, the best first.
-fn search(
-    scenario: &Scenario,
-    conditions: &Conditions,
-    effort: Effort,
-    seed: u64,
-    recorder: Recorder,
-) -> Result<(Finding, Vec<DeploymentScore>)> {
-    let mut all = Deployment::ALL.to_vec();
-    all.retain(|it| it.suits(scenario));
-    let tournament = tournament(scenario, conditions, all, effort, seed);
-    let mut scores = tournament.play(recorder)?;
-    scores.sort_by(|a, b| b.together.accuracy.total_cmp(&a.together.accuracy));
-    Ok((tournament.verdict(&scores), scores))
-}
-
-fn tournament<'a>(
-    scenario: &'a Scenario,
-    conditions: &Conditions,
-    deployments: Vec<Deployment>,
-    effort: Effort,
-    seed: u64,
-) -> Tournament<'a> {
-    Tournament {
-        templates: std::slice::from_ref(scenario),
-        population: Population::Canyons,
-        own_mesh: true,
-        pairs: effort.rivals,
-        deployments,
-        gap_m: None,
-        conditions: conditions.clone(),
-        runs: effort.runs,
-        seed,
     }
 }
 
@@ -243,27 +199,18 @@ fn hotspots(scenario: &Scenario, best: &DeploymentScore) -> Vec<Hotspot> {
     let mut hotspots = Vec::new();
     while hotspots.len() < HOTSPOTS {
         let around = |&(place, _): &(Place, f64)| {
-            (
-                place,
-                clusters
-                    .iter()
-                    .filter(|it| near(it.0, place, 2.0))
-                    .map(|it| it.1)
-                    .sum::<f64>(),
-            )
+            let close = clusters.iter().filter(|it| near(it.0, place, 2.0));
+            (place, close.map(|it| it.1).sum::<f64>())
         };
-        let Some((place, evidence)) = clusters
+        let most = clusters
             .iter()
             .map(around)
-            .filter(|it| it.1 > 0.0)
-            .max_by(|a, b| a.1.total_cmp(&b.1))
-        else {
+            .max_by(|a, b| a.1.total_cmp(&b.1));
+        let Some((place, evidence)) = most.filter(|it| it.1 > 0.0) else {
             break;
         };
-        let rovers = scenario
-            .stations
-            .iter()
-            .filter(|it| it.role == Role::Rover && near(it.place, place, 1.0));
+        let rovers = scenario.rovers().into_iter().map(usize::from);
+        let rovers = rovers.filter(|&id| near(scenario.stations[id].place, place, 1.0));
         hotspots.push(Hotspot {
             place: scenario.locate(place),
             share: evidence / total,

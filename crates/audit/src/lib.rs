@@ -5,7 +5,7 @@
 //! `record` the ways to play one, and `learn` the learners. On those stand the audits:
 //!
 //! - [`Recordings`] of two meshes give a [`Comparison`], which is promise 4's own test;
-//! - a [`Tournament`] repeats that over many pairs and [`Deployment`]s of posts;
+//! - a [`Tournament`] repeats that over many pairs and [`Deployment`]s of posts in an [`Arena`];
 //! - [`Pooling`] asks what many runs give away of a mesh that the rival has never heard;
 //! - an [`Exposure`] does both for one mesh.
 
@@ -33,5 +33,5 @@ pub use two_meshes::{
 };
 pub use wording::{Explanation, Listing};
 pub use world::{
-    Conditions, Deployment, MAX_POSTS, POSTS, Population, Subject, share_fence_faults,
+    Arena, Conditions, Deployment, MAX_POSTS, POSTS, Population, Subject, share_fence_faults,
 };

@@ -1,11 +1,14 @@
 //! An audit's findings in words, for a terminal and for its page alike.
 
+use std::iter::zip;
+
+use itertools::Itertools;
 use serde::Serialize;
 
-use crate::advice::Cause;
-use crate::exposure::Exposure;
-use crate::pooled::{Located, PooledScore};
-use crate::two_meshes::{Clue, Comparison, DeploymentScore, Finding, LIMIT, RunCounts};
+use crate::{
+    Attempt, Cause, Clue, Comparison, DeploymentScore, Exposure, Finding, Hotspot, LIMIT, Located,
+    PoolScore, PooledScore, Remedy, RunCounts, Score,
+};
 
 /// A report in words.
 #[derive(Clone, Debug, Serialize)]
@@ -31,102 +34,70 @@ pub struct Listing {
     pub rows: Vec<Vec<String>>,
 }
 
+/// A column's name, and its cell in a row.
+type Column<'a, T> = (&'static str, &'a dyn Fn(&T) -> String);
+
 impl Listing {
-    fn new<const N: usize>(
-        title: impl Into<String>,
-        header: [&'static str; N],
-        rows: impl IntoIterator<Item = [String; N]>,
-    ) -> Self {
-        let rows: Vec<[String; N]> = rows.into_iter().collect();
-        let used: Vec<usize> = (0..N)
-            .filter(|&at| rows.iter().any(|row| !row[at].is_empty()))
-            .collect();
+    /// Leaves out the columns that are empty.
+    fn new<T>(title: &str, rows: &[T], columns: &[Column<T>]) -> Self {
+        let is_used = |it: &&Column<T>| rows.iter().any(|row| !it.1(row).is_empty());
+        let used = columns.iter().filter(is_used).collect_vec();
+        let cells = |row| used.iter().map(|it| it.1(row)).collect();
         Listing {
             title: title.into(),
-            header: used.iter().map(|&at| header[at]).collect(),
-            rows: rows
-                .iter()
-                .map(|row| used.iter().map(|&at| row[at].clone()).collect())
-                .collect(),
+            header: used.iter().map(|it| it.0).collect(),
+            rows: rows.iter().map(cells).collect(),
         }
     }
 
-    fn of_conditions<'a>(
-        runs: RunCounts,
-        meshes: impl Iterator<Item = (&'a str, &'a String)>,
-    ) -> Self {
-        let row = |(name, conditions): (&str, &String)| {
-            [
-                name.to_owned(),
-                runs.train.to_string(),
-                runs.test.to_string(),
-                conditions.clone(),
-            ]
-        };
-        Listing::new(
-            "What was played",
-            ["Mesh", "Runs to train on", "Runs scored", "Conditions"],
-            meshes.map(row),
-        )
+    fn of_conditions(runs: RunCounts, meshes: &[(&str, &String)]) -> Self {
+        let columns: [Column<(&str, &String)>; _] = [
+            ("Mesh", &|it| it.0.to_owned()),
+            ("Runs to train on", &|_| runs.train.to_string()),
+            ("Runs scored", &|_| runs.test.to_string()),
+            ("Conditions", &|it| it.1.clone()),
+        ];
+        Listing::new("What was played", meshes, &columns)
     }
 
     /// How well each deployment told pairs of meshes apart.
     pub fn of_deployments(scores: &[DeploymentScore]) -> Self {
         let pairs = scores.first().map_or(0, |it| it.accuracies.len());
-        let row = |it: &DeploymentScore| {
-            [
-                it.deployment.meaning().to_owned(),
-                percent(it.median),
-                percent(it.worst),
-                it.clue.unwrap_or("none").to_owned(),
-            ]
-        };
         let title =
             format!("Which of two meshes one run came from, over {pairs} pairs (chance is 50%)");
-        Listing::new(
-            title,
-            ["Posts", "Median", "Worst", "Top clue in the worst"],
-            scores.iter().map(row),
-        )
+        let columns: [Column<DeploymentScore>; _] = [
+            ("Posts", &|it| it.deployment.meaning().into()),
+            ("Median", &|it| percent(it.median)),
+            ("Worst", &|it| percent(it.worst)),
+            ("Top clue in the worst", &|it| {
+                it.clue.unwrap_or("none").into()
+            }),
+        ];
+        Listing::new(&title, scores, &columns)
     }
 
     /// What each deployment learned from pooled runs.
     pub fn of_pools(scores: &[PooledScore]) -> Self {
         let located = |it: Option<Located>| {
-            it.map_or_else(String::new, |it| {
-                format!("{} ({})", percent(it.score.accuracy), percent(it.chance))
-            })
+            let cell =
+                |it: Located| format!("{} ({})", percent(it.score.accuracy), percent(it.chance));
+            it.map_or_else(String::new, cell)
         };
-        let row = |it: &PooledScore| {
-            let depth = it.depth.map_or_else(String::new, |it| format!("{it:.2}"));
-            [
-                it.deployment.meaning().to_owned(),
-                it.runs.to_string(),
-                located(it.chokepoint),
-                located(it.crash),
-                format!("{:.2}", it.density),
-                depth,
-            ]
-        };
-        let trials = scores
-            .first()
-            .and_then(|it| it.crash)
-            .map_or(0, |it| it.score.trials);
+        let rounded = |it: Option<f64>| it.map_or_else(String::new, |it| format!("{it:.2}"));
+        let crash = scores.first().and_then(|it| it.crash);
+        let trials = crash.map_or(0, |it| it.score.trials);
         let title = format!(
             "What many runs tell of an unknown mesh, in {trials} trials (chance in brackets, and 0 for r)"
         );
-        Listing::new(
-            title,
-            [
-                "Posts",
-                "Runs",
-                "Chokepoint named",
-                "Repeated crash placed",
-                "Density r",
-                "Depth r",
-            ],
-            scores.iter().map(row),
-        )
+        let columns: [Column<PooledScore>; _] = [
+            ("Posts", &|it| it.deployment.meaning().into()),
+            ("Runs", &|it| it.runs.to_string()),
+            ("Chokepoint named", &|it| located(it.chokepoint)),
+            ("Repeated crash placed", &|it| located(it.crash)),
+            ("Density r", &|it| rounded(Some(it.density))),
+            ("Depth r", &|it| rounded(it.depth)),
+        ];
+        Listing::new(&title, scores, &columns)
     }
 }
 
@@ -157,85 +128,63 @@ impl Comparison {
             100.0 * LIMIT,
         );
         if let Some(clue) = self.clues.first() {
-            conclusion += &format!(
-                " The top clue is {}, at {}.",
-                clue.feature,
-                posts(clue.strongest.iter())
-            );
+            let (feature, place) = (clue.feature, posts(&clue.strongest));
+            conclusion += &format!(" The top clue is {feature}, at {place}.");
         }
         if self.verdict.keeps_promise() {
             conclusion += " An audit of one mesh looks for better places.";
         }
-        let attempts = self.classifiers.iter().map(|it| {
-            let pooled = it.pooled.last().expect("single runs are a pool");
-            let pooled = format!(
-                "{:.0}% on pools of {}",
-                100.0 * pooled.score.accuracy,
-                pooled.runs
-            );
-            [
-                it.classifier.to_owned(),
-                percent(it.score.accuracy),
-                percent(it.score.upper),
-                pooled,
-            ]
-        });
-        let frames = if self.real_frames {
-            "with real frames"
-        } else {
-            "played from the schedule"
+        let cause = self.cause.map(|it| (it, &paths[..]));
+        Explanation::new(self.verdict, conclusion, cause, self.listings())
+    }
+
+    fn listings(&self) -> Vec<Listing> {
+        let meshes = zip(["A", "B"], self.meshes.iter().map(|it| &it.conditions));
+        let frames = match self.real_frames {
+            true => "with real frames",
+            false => "played from the schedule",
         };
-        let title = format!("The rival at {} posts, {frames}", self.posts.len());
-        let secrets = [
-            ("A fresh one for each run", self.fresh_secrets),
-            (
-                "One for each mesh, which is a fingerprint",
-                self.own_secrets,
-            ),
+        let rival = format!("The rival at {} posts, {frames}", self.posts.len());
+        let pooled = |it: &Attempt| {
+            let PoolScore { runs, score, .. } = it.pooled.last().expect("single runs are a pool");
+            format!("{:.0}% on pools of {runs}", 100.0 * score.accuracy)
+        };
+        let attempts: [Column<Attempt>; _] = [
+            ("Classifier", &|it| it.classifier.into()),
+            ("Accuracy", &|it| percent(it.score.accuracy)),
+            ("Upper 95%", &|it| percent(it.score.upper)),
+            ("Pooled", &pooled),
         ];
-        let secrets = secrets
-            .into_iter()
-            .filter_map(|(kind, score)| Some([kind.to_owned(), percent(score?.accuracy)]));
-        let clue = |it: &Clue| {
-            [
-                it.feature.to_owned(),
-                posts(it.posts.iter()),
-                format!(
-                    "{} at {} (z = {:.1})",
-                    it.statistic,
-                    posts(it.strongest.iter()),
-                    it.z
-                ),
-            ]
+        let unshared = "Without the ground secret that both meshes share above";
+        let kinds = [
+            "A fresh one for each run",
+            "One for each mesh, which is a fingerprint",
+        ];
+        let secrets = zip(kinds, self.fresh_secrets.iter().chain(&self.own_secrets)).collect_vec();
+        let secret: [Column<(&str, &Score)>; _] = [
+            ("Secret", &|it| it.0.into()),
+            ("Accuracy", &|it| percent(it.1.accuracy)),
+        ];
+        let most = |it: &Clue| {
+            format!(
+                "{} at {} (z = {:.1})",
+                it.statistic,
+                posts(&it.strongest),
+                it.z
+            )
         };
-        Explanation::new(
-            self.verdict,
-            conclusion,
-            self.cause.map(|it| (it, &paths[..])),
-            [
-                Listing::of_conditions(
-                    self.runs,
-                    ["A", "B"]
-                        .into_iter()
-                        .zip(self.meshes.iter().map(|it| &it.conditions)),
-                ),
-                Listing::new(
-                    title,
-                    ["Classifier", "Accuracy", "Upper 95%", "Pooled"],
-                    attempts,
-                ),
-                Listing::new(
-                    "Without the ground secret that both meshes share above",
-                    ["Secret", "Accuracy"],
-                    secrets,
-                ),
-                Listing::new(
-                    "What gave the mesh away",
-                    ["Feature", "Where", "Most telling"],
-                    self.clues.iter().take(6).map(clue),
-                ),
-            ],
-        )
+        let clue: [Column<Clue>; _] = [
+            ("Feature", &|it| it.feature.into()),
+            ("Where", &|it| posts(&it.posts)),
+            ("Most telling", &most),
+        ];
+        let clues = &self.clues[..self.clues.len().min(6)];
+        vec![
+            Listing::of_conditions(self.runs, &meshes.collect_vec()),
+            Listing::new(&rival, &self.classifiers, &attempts),
+            Listing::new(unshared, &secrets, &secret),
+            Listing::new("What gave the mesh away", clues, &clue),
+        ]
     }
 }
 
@@ -269,13 +218,8 @@ impl Exposure {
         if let Some(clue) = best.clue.filter(|_| self.verdict != Finding::Pass) {
             conclusion += &format!(" The top clue is {clue}.");
         }
-        let chokepoints = self
-            .pooled
-            .iter()
-            .filter_map(|it| Some((it.runs, it.chokepoint?)));
-        if let Some((runs, it)) =
-            chokepoints.max_by(|a, b| a.1.score.accuracy.total_cmp(&b.1.score.accuracy))
-        {
+        let chokepoints = (self.pooled.iter()).filter_map(|it| Some((it.runs, it.chokepoint?)));
+        if let Some((runs, it)) = chokepoints.max_by_key(|it| it.1.score.right) {
             let [score, chance] = [it.score.accuracy, it.chance].map(percent);
             conclusion += &format!(
                 " From {runs} runs, posts name a chokepoint on this ground {score} of the time, where chance is {chance}."
@@ -286,63 +230,57 @@ impl Exposure {
             conclusion += " No fence could be laid: draw the floor that the rovers work, and `quiet-mesh plan` lays one.";
             cause = None;
         }
-        let hotspots = (1..).zip(&self.hotspots).map(|(mark, it)| {
-            [
-                mark.to_string(),
-                it.place.to_string(),
-                it.rovers.to_string(),
-                percent(it.share),
-            ]
-        });
-        let remedy = self.remedy.iter().map(|it| {
-            [
-                it.relays.to_string(),
-                percent(it.deployments[0].together.accuracy),
-                it.verdict.to_string(),
-            ]
-        });
-        Explanation::new(
-            self.verdict,
-            conclusion,
-            cause.map(|it| (it, std::slice::from_ref(&path))),
-            [
-                Listing::of_conditions(self.effort.runs, [("Each", &self.conditions)].into_iter()),
-                Listing::of_deployments(&self.deployments),
-                Listing::of_pools(&self.pooled),
-                Listing::new(
-                    "Where the best-placed posts learn most",
-                    ["Mark", "Place", "Rovers in range", "Share of the evidence"],
-                    hotspots,
-                ),
-                Listing::new(
-                    "The same mesh with the fence of `--fence sides`",
-                    ["Relays", "Best posts anywhere", "Verdict"],
-                    remedy,
-                ),
-            ],
-        )
+        let paths = [path];
+        let cause = cause.map(|it| (it, &paths[..]));
+        Explanation::new(self.verdict, conclusion, cause, self.listings())
+    }
+
+    fn listings(&self) -> Vec<Listing> {
+        let hotspots = (1..).zip(&self.hotspots).collect_vec();
+        let hotspot: [Column<(usize, &Hotspot)>; _] = [
+            ("Mark", &|it| it.0.to_string()),
+            ("Place", &|it| it.1.place.to_string()),
+            ("Rovers in range", &|it| it.1.rovers.to_string()),
+            ("Share of the evidence", &|it| percent(it.1.share)),
+        ];
+        let fenced = "The same mesh with the fence of `--fence sides`";
+        let best = |it: &Remedy| percent(it.deployments[0].together.accuracy);
+        let remedy: [Column<Remedy>; _] = [
+            ("Relays", &|it| it.relays.to_string()),
+            ("Best posts anywhere", &best),
+            ("Verdict", &|it| it.verdict.to_string()),
+        ];
+        vec![
+            Listing::of_conditions(self.effort.runs, &[("Each", &self.conditions)]),
+            Listing::of_deployments(&self.deployments),
+            Listing::of_pools(&self.pooled),
+            Listing::new(
+                "Where the best-placed posts learn most",
+                &hotspots,
+                &hotspot,
+            ),
+            Listing::new(fenced, self.remedy.as_slice(), &remedy),
+        ]
     }
 }
 
 impl Explanation {
     /// `leak` is its cause, with the folders of the scenarios that have it.
-    fn new<const N: usize>(
+    fn new(
         verdict: Finding,
         mut conclusion: String,
         leak: Option<(Cause, &[&str])>,
-        listings: [Listing; N],
+        mut listings: Vec<Listing>,
     ) -> Self {
         if let Some((cause, _)) = leak {
             conclusion += &format!(" {}", cause.advice());
         }
+        listings.retain(|it| !it.rows.is_empty());
         Explanation {
             verdict,
             conclusion,
             commands: leak.map_or_else(Vec::new, |(cause, paths)| cause.commands(paths)),
-            listings: listings
-                .into_iter()
-                .filter(|it| !it.rows.is_empty())
-                .collect(),
+            listings,
         }
     }
 }
@@ -351,14 +289,12 @@ fn percent(share: f64) -> String {
     format!("{:.1}%", 100.0 * share)
 }
 
-fn posts<'a>(ids: impl ExactSizeIterator<Item = &'a u32>) -> String {
+fn posts<'a>(ids: impl IntoIterator<Item = &'a u32> + Copy) -> String {
     const NAMED: usize = 5;
-    let count = ids.len();
-    let named = ids
-        .take(NAMED)
-        .map(u32::to_string)
-        .collect::<Vec<_>>()
-        .join(", ");
+    let (count, named) = (
+        ids.into_iter().count(),
+        ids.into_iter().take(NAMED).join(", "),
+    );
     match count {
         0 => "all posts together".to_owned(),
         1 => format!("post {named}"),

@@ -1,9 +1,8 @@
 //! The rival catches each flaw that is planted in a fence's cells, and finds nothing without them.
 
-use quiet_mesh_audit::{
-    Conditions, Deployment, Finding, Pooling, Population, Recorder, RunCounts, Tournament,
-};
-use quiet_mesh_core::Catalog;
+use quiet_mesh_audit::Deployment::{self, Corners, Holes, Slivers};
+use quiet_mesh_audit::Population::{self, Camps, Canyons, Depots, Stretches};
+use quiet_mesh_audit::{Arena, Conditions, Finding, Pooling, Recorder, RunCounts};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceLayout, Scenario};
 
@@ -15,56 +14,34 @@ fn fenced(rovers: usize) -> [Scenario; 1] {
 
 fn verdict(population: Population, deployments: &[Deployment], settings: &[&str]) -> Finding {
     // A law for a camp of 40 is close enough for a depot of 100.
-    let rovers = if population == Population::Depots {
-        800
-    } else {
-        300
-    };
-    let tournament = Tournament {
-        templates: &fenced(rovers),
-        population,
-        own_mesh: false,
-        pairs: 1,
-        deployments: deployments.to_vec(),
-        gap_m: None,
-        conditions: Conditions::parse(settings).unwrap(),
-        runs: RunCounts {
-            train: 150,
-            test: if settings.is_empty() { 800 } else { 150 },
-        },
-        seed: 1,
-    };
-    let recorder = Recorder {
-        catalog: &Catalog::default(),
-        progress: &|_| (),
-    };
-    tournament.verdict(&tournament.play(recorder).unwrap())
+    let templates = fenced(if population == Depots { 800 } else { 300 });
+    let mut arena = Arena::new(&templates, deployments, 1);
+    (arena.population, arena.conditions) = (population, Conditions::parse(settings).unwrap());
+    let runs = RunCounts::new(150, if settings.is_empty() { 800 } else { 150 });
+    let played = arena.tournament(1, runs, Recorder::default());
+    played.unwrap().verdict
 }
 
 #[test]
 fn a_sound_fence_hides_stretches_and_depots() {
-    let all = [Deployment::Holes, Deployment::Corners, Deployment::Slivers];
-    for population in [Population::Stretches, Population::Depots] {
-        assert_eq!(
-            verdict(population, &all, &[]),
-            Finding::Pass,
-            "{population:?}"
-        );
+    for population in [Stretches, Depots] {
+        let verdict = verdict(population, &[Holes, Corners, Slivers], &[]);
+        assert_eq!(verdict, Finding::Pass, "{population:?}");
     }
 }
 
 #[test]
-fn every_flaw_in_the_gate_or_the_levels_is_caught() {
+fn every_flaw_in_the_gate_the_contests_or_the_polls_is_caught() {
     let flaws = [
-        ("no-roll-call", Population::Stretches, Deployment::Slivers),
-        ("dead-listener", Population::Camps, Deployment::Holes),
-        ("wide-fixes", Population::Canyons, Deployment::Corners),
-        ("too-quiet", Population::Canyons, Deployment::Corners),
-        ("shared-level", Population::Canyons, Deployment::Holes),
-        ("few-levels", Population::Depots, Deployment::Holes),
-        ("fixed-poll", Population::Canyons, Deployment::Holes),
-        ("half-vote", Population::Canyons, Deployment::Holes),
-        ("stale-relay", Population::Camps, Deployment::Holes),
+        ("no-roll-call", Stretches, Slivers),
+        ("dead-listener", Camps, Holes),
+        ("wide-fixes", Canyons, Corners),
+        ("too-quiet", Canyons, Corners),
+        ("shared-level", Canyons, Holes),
+        ("few-levels", Depots, Holes),
+        ("fixed-poll", Canyons, Holes),
+        ("half-vote", Canyons, Holes),
+        ("stale-relay", Camps, Holes),
     ];
     for (flaw, population, deployment) in flaws {
         let verdict = verdict(population, &[deployment], &[&format!("control={flaw}")]);
@@ -74,23 +51,16 @@ fn every_flaw_in_the_gate_or_the_levels_is_caught() {
 
 #[test]
 fn pooled_runs_show_density_only_through_a_flaw() {
+    let templates = fenced(150);
     let [sound, flawed] = [&[][..], &["control=shared-level"]].map(|settings| {
+        let mut arena = Arena::new(&templates, &[Holes], 1);
+        arena.conditions = Conditions::parse(settings).unwrap();
         let pooling = Pooling {
-            templates: &fenced(150),
-            population: Population::Canyons,
             meshes: 20,
             repeats: 1,
-            deployments: vec![Deployment::Holes],
-            gap_m: None,
-            conditions: Conditions::parse(settings).unwrap(),
-            runs: vec![50],
-            seed: 1,
+            runs: &[50],
         };
-        let recorder = Recorder {
-            catalog: &Catalog::default(),
-            progress: &|_| (),
-        };
-        pooling.play(recorder).unwrap()[0].density
+        pooling.play(&arena, Recorder::default()).unwrap()[0].density
     });
     assert!(sound < 0.2 && flawed > 0.4, "{sound} {flawed}");
 }

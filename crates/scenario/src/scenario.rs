@@ -89,6 +89,14 @@ pub struct Post {
     pub place: Place,
 }
 
+impl Post {
+    /// Posts at `places`, numbered from 0.
+    pub fn numbered(places: impl IntoIterator<Item = Place>) -> Vec<Post> {
+        let post = |(id, place)| Post { id, place };
+        (0..).zip(places).map(post).collect()
+    }
+}
+
 /// What a client enters at one station before a run starts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ScriptedInput {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use quiet_mesh_audit::{Conditions, Deployment, Listing, Pooling, Population, Tournament};
+use quiet_mesh_audit::{Arena, Conditions, Deployment, Listing, Pooling, Population};
 use quiet_mesh_core::{Catalog, ScheduleKind, advised_cover_backoff};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{Impairments, Scenario};
@@ -55,18 +55,12 @@ struct Canyons {
     /// What every cover's range is multiplied by [default: what `plan` advises]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     backoff: Option<f64>,
-    /// What the meshes are like: canyons, degrees (6 against 30), stretches, depths, camps or depots
+    /// What the meshes are like
     #[arg(long, value_name = "KIND", default_value = "canyons")]
     population: Population,
-    /// Where the posts stand: spaced, random, pairs, clusters, chain, rims, beside, far, beyond, own,
-    /// thin, on a fence holes, corners or slivers, or for pairs of meshes, the best places of those
-    /// listed: searched, or searched-floor
-    #[arg(
-        long,
-        value_name = "LIST",
-        value_delimiter = ',',
-        default_value = "random"
-    )]
+    /// Where the posts stand. Only pairs of meshes have `searched` places
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    #[arg(default_value = "random")]
     posts: Vec<Deployment>,
     /// The distance within a pair, along a chain, or from a cluster's centre
     #[arg(long, value_name = "METRES", value_parser = metres)]
@@ -103,46 +97,28 @@ pub struct Pooled {
 
 impl Pairs {
     pub(super) fn run(self, catalog: &Catalog) -> Result<bool> {
-        let canyons = &self.canyons;
-        let tournament = Tournament {
-            templates: &canyons.templates(catalog)?,
-            population: canyons.population,
-            own_mesh: false,
-            pairs: self.pairs,
-            deployments: canyons.posts.clone(),
-            gap_m: canyons.post_gap,
-            conditions: canyons.conditions()?,
-            runs: self.runs.counts(false),
-            seed: canyons.playing.seed,
-        };
-        let scores = recording(catalog, |recorder| tournament.play(recorder))?;
-        canyons.report(&scores, &Listing::of_deployments(&scores))?;
-        Ok(tournament.verdict(&scores).keeps_promise())
+        let (templates, runs) = (self.canyons.templates(catalog)?, self.runs.counts(false));
+        let arena = self.canyons.arena(&templates)?;
+        let played = recording(catalog, |it| arena.tournament(self.pairs, runs, it))?;
+        (self.canyons).report(&played.scores, &Listing::of_deployments(&played.scores))?;
+        Ok(played.verdict.keeps_promise())
     }
 }
 
 impl Pooled {
     pub(super) fn run(mut self, catalog: &Catalog) -> Result<bool> {
         self.runs.sort_unstable();
-        let canyons = &self.canyons;
+        let templates = self.canyons.templates(catalog)?;
+        let arena = self.canyons.arena(&templates)?;
         let pooling = Pooling {
-            templates: &canyons.templates(catalog)?,
-            population: canyons.population,
             meshes: self.meshes,
             repeats: self.repeats,
-            deployments: canyons.posts.clone(),
-            gap_m: canyons.post_gap,
-            conditions: canyons.conditions()?,
-            runs: self.runs,
-            seed: canyons.playing.seed,
+            runs: &self.runs,
         };
-        let scores = recording(catalog, |recorder| pooling.play(recorder))?;
-        canyons.report(&scores, &Listing::of_pools(&scores))?;
-        Ok(!scores
-            .iter()
-            .flat_map(|it| [it.chokepoint, it.crash])
-            .flatten()
-            .any(|it| it.is_learned()))
+        let scores = recording(catalog, |recorder| pooling.play(&arena, recorder))?;
+        self.canyons.report(&scores, &Listing::of_pools(&scores))?;
+        let guesses = scores.iter().flat_map(|it| [it.chokepoint, it.crash]);
+        Ok(!guesses.flatten().any(|it| it.is_learned()))
     }
 }
 
@@ -163,9 +139,8 @@ impl Canyons {
             };
             let mut scenario = recipe.generate(ground_seed)?.scenario;
             scenario.class.schedule = self.schedule.unwrap_or(ScheduleKind::Apertures);
-            scenario.cover_backoff = self
-                .backoff
-                .unwrap_or(advised_cover_backoff(self.shadowing));
+            let advised = advised_cover_backoff(self.shadowing);
+            scenario.cover_backoff = self.backoff.unwrap_or(advised);
             scenario.impairments = Impairments {
                 power_step_db: self.power_step.unwrap_or(0.0),
                 position_error_m: self.position_error.unwrap_or(0.0),
@@ -181,8 +156,14 @@ impl Canyons {
         (0..GROUNDS).map(template).collect()
     }
 
-    fn conditions(&self) -> Result<Conditions> {
-        Conditions::parse(&[&MOVES.map(String::from), &self.playing.with[..]].concat())
+    fn arena<'a>(&self, templates: &'a [Scenario]) -> Result<Arena<'a>> {
+        let settings = [&MOVES.map(String::from), &self.playing.with[..]].concat();
+        Ok(Arena {
+            population: self.population,
+            gap_m: self.post_gap,
+            conditions: Conditions::parse(&settings)?,
+            ..Arena::new(templates, &self.posts, self.playing.seed)
+        })
     }
 
     fn report(&self, scores: &impl Serialize, listing: &Listing) -> Result<()> {

@@ -66,10 +66,8 @@ struct Runs {
 impl Runs {
     /// One pair needs more runs for a pass than the median of many does.
     fn counts(self, is_one_pair: bool) -> RunCounts {
-        RunCounts {
-            train: self.train,
-            test: self.test.unwrap_or(if is_one_pair { 1000 } else { 500 }),
-        }
+        let usual = if is_one_pair { 1000 } else { 500 };
+        RunCounts::new(self.train, self.test.unwrap_or(usual))
     }
 }
 
@@ -84,9 +82,7 @@ impl Audit {
             Some(Other::Pairs(pairs)) => pairs.run(catalog)?,
             Some(Other::Pooled(pooled)) => pooled.run(catalog)?,
             None => {
-                let meshes = self
-                    .meshes
-                    .expect("clap requires them without a subcommand");
+                let meshes = self.meshes.expect("clap requires them");
                 meshes.run(&self.playing, self.runs, catalog)?
             }
         };

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -51,10 +52,8 @@ impl Output {
             print(saved)?;
         } else {
             words.listings.iter().try_for_each(show)?;
-            print(textwrap::fill(
-                &format!("{}: {}", words.verdict, words.conclusion),
-                100,
-            ))?;
+            let verdict = format!("{}: {}", words.verdict, words.conclusion);
+            print(textwrap::fill(&verdict, 100))?;
             (words.commands.iter()).try_for_each(|it| print(format!("    {it}")))?;
         }
         eprintln!("The full report is {}", self.0.join(PAGE).display());
@@ -76,16 +75,11 @@ impl Output {
         name: &str,
         fill: impl FnOnce(&mut BufWriter<File>) -> Result<()>,
     ) -> Result<()> {
-        use std::os::unix::fs::OpenOptionsExt;
         let path = self.0.join(name);
         let write = || -> Result<()> {
-            let mut file = BufWriter::new(
-                File::options()
-                    .write(true)
-                    .create_new(true)
-                    .mode(0o600)
-                    .open(&path)?,
-            );
+            let mut options = File::options();
+            options.write(true).create_new(true).mode(0o600);
+            let mut file = BufWriter::new(options.open(&path)?);
             fill(&mut file)?;
             Ok(file.flush()?)
         };
@@ -95,10 +89,8 @@ impl Output {
 
 pub fn show(listing: &Listing) -> Result<()> {
     let mut table = Table::new();
-    table
-        .load_preset(presets::NOTHING)
-        .set_header(&listing.header)
-        .add_rows(&listing.rows);
+    table.load_preset(presets::NOTHING);
+    table.set_header(&listing.header).add_rows(&listing.rows);
     Ok(print(format!("{}\n{}\n", listing.title, table.trim_fmt()))?)
 }
 

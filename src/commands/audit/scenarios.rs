@@ -8,7 +8,7 @@ use quiet_mesh_audit::{
     share_fence_faults,
 };
 use quiet_mesh_core::{Catalog, ScheduleKind};
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::{Post, Scenario};
 
 use super::output::{FEATURES, Output, recording};
 use super::{Playing, Runs, count};
@@ -43,9 +43,7 @@ pub struct Meshes {
     /// A condition for the second mesh alone
     #[arg(long, value_name = "KEY=VALUE", requires = "other")]
     with_b: Vec<String>,
-    /// Replace both meshes' posts: spaced, random, pairs, clusters, chain, rims, beside, far, beyond,
-    /// or those found from the geometry: thin, and on a fence holes, corners or slivers. They are
-    /// saved as posts.csv
+    /// Replace both meshes' posts, and save the new ones as posts.csv
     #[arg(long, value_name = "DEPLOYMENT", requires = "other")]
     posts: Option<Deployment>,
     /// The posts in that deployment [default: one for 16 stations, and at most 50]
@@ -100,11 +98,11 @@ impl Meshes {
         };
         if let Some(deployment) = self.posts {
             Deployment::check(&[deployment], std::slice::from_ref(&a))?;
-            let count = self
-                .post_count
-                .unwrap_or((a.class.stations / 16).clamp(2, POSTS));
+            let usual = (a.class.stations / 16).clamp(2, POSTS);
+            let count = self.post_count.unwrap_or(usual);
             let subjects = [&subject(0, &a)?, &subject(1, &b)?];
-            a.posts = deployment.posts(&subjects, count, self.post_gap, playing.seed);
+            let places = deployment.places(&subjects, count, self.post_gap, playing.seed);
+            a.posts = Post::numbered(places);
             b.posts = a.posts.clone();
         }
         let meshes = [(&*self.scenario, &a), (&**other, &b)];
@@ -119,13 +117,8 @@ impl Meshes {
             recordings.play_until_decided(most_tests, it)?;
             recordings.compare_under_all_secrets(it)
         })?;
-        conclude(
-            &report,
-            self.export.then_some(&recordings),
-            meshes,
-            &output,
-            playing.json,
-        )
+        let export = self.export.then_some(&recordings);
+        conclude(&report, export, meshes, &output, playing.json)
     }
 }
 
@@ -157,23 +150,16 @@ pub struct Taps {
 
 impl Taps {
     pub(super) fn run(self, catalog: &Catalog) -> Result<bool> {
-        let (a, b) = (
-            open_scenario(&self.scenario_a, catalog)?.0,
-            open_scenario(&self.scenario_b, catalog)?.0,
-        );
+        let a = open_scenario(&self.scenario_a, catalog)?.0;
+        let b = open_scenario(&self.scenario_b, catalog)?.0;
         let subject =
             |scenario: &Scenario| Subject::new(scenario.clone(), Conditions::default(), 0, 0);
         let subjects = [&subject(&a)?, &subject(&b)?];
         let output = Output::claim(&self.out)?;
         let recordings = Recordings::read(subjects, [&self.taps_a, &self.taps_b], self.train)?;
         let meshes = [(&*self.scenario_a, &a), (&*self.scenario_b, &b)];
-        conclude(
-            &recordings.compare()?,
-            self.export.then_some(&recordings),
-            meshes,
-            &output,
-            self.json,
-        )
+        let export = self.export.then_some(&recordings);
+        conclude(&recordings.compare()?, export, meshes, &output, self.json)
     }
 }
 

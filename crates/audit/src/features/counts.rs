@@ -23,16 +23,9 @@ impl Slots {
 
     /// Every slot of the parts whose bits are set.
     pub fn of_parts(parts: u8) -> Self {
-        const MASKS: [Slots; 1 << PARTS] = {
-            let (mut masks, mut at) = ([Slots::NONE; 1 << PARTS], 0);
-            while at < PARTS << PARTS {
-                masks[at / PARTS].0[at % PARTS] =
-                    ((at / PARTS) as u64 >> (at % PARTS) & 1).wrapping_neg();
-                at += 1;
-            }
-            masks
-        };
-        MASKS[usize::from(parts) % MASKS.len()]
+        Slots(std::array::from_fn(|part| {
+            u64::from(parts >> part & 1).wrapping_neg()
+        }))
     }
 }
 

@@ -6,31 +6,13 @@ use std::hash::{BuildHasher, RandomState};
 
 use quiet_mesh_core::{Slot, Timing};
 
+use self::Family::*;
+
 /// The stretches of a run that are counted for each post, and the finer ones for all together.
 const WINDOWS: usize = 10;
 const MOMENTS: usize = 64;
 /// Frames count as close when at most this many slots apart.
 const CLOSE_SLOTS: Slot = 3;
-
-#[derive(Clone, Copy)]
-enum Family {
-    WindowFrames,
-    MomentFrames,
-    LongestGap,
-    GapSquares,
-    GapSizes,
-    UnevenLaps,
-    LapEchoes,
-    Close,
-    Lags,
-    Crowds,
-    Repeats,
-    Lengths,
-    ByteValues,
-    ByteMeans,
-    PositionSkew,
-    PostSkew,
-}
 
 /// What a family has its values for.
 #[derive(Clone, Copy)]
@@ -42,28 +24,34 @@ pub(crate) enum Axis {
     Positions,
 }
 
-/// Each family's axis and meaning, in the order of its variant.
-pub(crate) const FAMILIES: [(Axis, &str); 16] = [
-    (Axis::Posts(WINDOWS), "frames heard in a tenth of the run"),
-    (Axis::Bins(MOMENTS), "frames heard in a 64th of the run"),
-    (Axis::Posts(1), "longest silence in slots"),
-    (Axis::Posts(1), "sum of squared gaps in laps"),
-    (Axis::Bins(24), "gaps of one size"),
-    (Axis::Posts(1), "unevenness of frames from lap to lap"),
-    (Axis::Posts(1), "frames exactly a lap apart"),
-    (Axis::Posts(1), "frames 1 to 3 slots after another"),
-    (
-        Axis::Bins(CLOSE_SLOTS as usize + 1),
-        "pairs of frames at one lag",
-    ),
-    (Axis::Bins(9), "slots heard by a number of posts"),
-    (Axis::Bins(2), "frames, or their first bytes, heard again"),
-    (Axis::Posts(1), "mean length of a frame"),
-    (Axis::Bins(256), "share of the bytes with one value"),
-    (Axis::Positions, "mean of one byte of the frame"),
-    (Axis::Positions, "chi-square of one byte of the frame"),
-    (Axis::Posts(1), "chi-square of the least random byte"),
-];
+/// Declares each family of values with its axis and its meaning.
+macro_rules! families {
+    ($($name:ident: $axis:expr, $meaning:literal;)*) => {
+        #[derive(Clone, Copy)]
+        enum Family { $($name),* }
+
+        pub(crate) const FAMILIES: &[(Axis, &str)] = &[$(($axis, $meaning)),*];
+    };
+}
+
+families! {
+    WindowFrames: Axis::Posts(WINDOWS), "frames heard in a tenth of the run";
+    MomentFrames: Axis::Bins(MOMENTS), "frames heard in a 64th of the run";
+    LongestGap: Axis::Posts(1), "longest silence in slots";
+    GapSquares: Axis::Posts(1), "sum of squared gaps in laps";
+    GapSizes: Axis::Bins(24), "gaps of one size";
+    UnevenLaps: Axis::Posts(1), "unevenness of frames from lap to lap";
+    LapEchoes: Axis::Posts(1), "frames exactly a lap apart";
+    Close: Axis::Posts(1), "frames 1 to 3 slots after another";
+    Lags: Axis::Bins(CLOSE_SLOTS as usize + 1), "pairs of frames at one lag";
+    Crowds: Axis::Bins(9), "slots heard by a number of posts";
+    Repeats: Axis::Bins(2), "frames, or their first bytes, heard again";
+    Lengths: Axis::Posts(1), "mean length of a frame";
+    ByteValues: Axis::Bins(256), "share of the bytes with one value";
+    ByteMeans: Axis::Positions, "mean of one byte of the frame";
+    PositionSkew: Axis::Positions, "chi-square of one byte of the frame";
+    PostSkew: Axis::Posts(1), "chi-square of the least random byte";
+}
 
 /// Takes the details from one run's tap as it is heard, and keeps no frame.
 pub(crate) struct Details {
@@ -111,7 +99,7 @@ impl Details {
         };
         Details {
             timing,
-            values: Values(FAMILIES.map(|(axis, _)| vec![0.0; width(axis)]).into()),
+            values: Values(FAMILIES.iter().map(|it| vec![0.0; width(it.0)]).collect()),
             posts: vec![post; posts],
             recent: VecDeque::new(),
             seen: HashMap::new(),
@@ -122,10 +110,8 @@ impl Details {
     /// Counts a frame of `len` bytes, of which the tap kept `frame`. Slots must not go back.
     pub fn hear(&mut self, slot: Slot, post: usize, len: usize, frame: &[u8]) {
         let part = |parts: usize| (slot * parts as Slot / self.timing.slots_per_run) as usize;
-        *self
-            .values
-            .at(Family::WindowFrames, post * WINDOWS + part(WINDOWS)) += 1.0;
-        *self.values.at(Family::MomentFrames, part(MOMENTS)) += 1.0;
+        *self.values.at(WindowFrames, post * WINDOWS + part(WINDOWS)) += 1.0;
+        *self.values.at(MomentFrames, part(MOMENTS)) += 1.0;
         self.count_rhythm(slot, post);
         self.count_coincidences(slot, post);
         self.count_content(slot, post, len, frame);
@@ -138,8 +124,8 @@ impl Details {
             let laps = &self.posts[post].frames_in_lap;
             let frames = laps.iter().sum::<f64>().max(1.0);
             let dispersion = crate::learn::variance(laps) * laps.len() as f64 / frames;
-            *self.values.at(Family::UnevenLaps, post) = dispersion;
-            *self.values.at(Family::Lengths, post) /= frames;
+            *self.values.at(UnevenLaps, post) = dispersion;
+            *self.values.at(Lengths, post) /= frames;
         }
         self.summarise_bytes();
         let narrow = |values: Vec<f64>| values.into_iter().map(|it| it as f32).collect();
@@ -148,14 +134,11 @@ impl Details {
 
     fn count_gap(&mut self, slot: Slot, post: usize) {
         let gap = slot - self.posts[post].last_lap.back().unwrap_or(&0);
-        let longest = self.values.at(Family::LongestGap, post);
+        let longest = self.values.at(LongestGap, post);
         *longest = longest.max(gap as f64);
-        *self.values.at(Family::GapSquares, post) +=
-            (gap as f64 / self.timing.lap_slots as f64).powi(2);
-        *self.values.at(
-            Family::GapSizes,
-            (Slot::BITS - gap.leading_zeros()) as usize,
-        ) += 1.0;
+        *self.values.at(GapSquares, post) += (gap as f64 / self.timing.lap_slots as f64).powi(2);
+        let bits = Slot::BITS - gap.leading_zeros();
+        *self.values.at(GapSizes, bits as usize) += 1.0;
     }
 
     fn count_rhythm(&mut self, slot: Slot, post: usize) {
@@ -164,36 +147,28 @@ impl Details {
         tally.frames_in_lap[(slot / lap) as usize] += 1.0;
         tally.last_lap.push_back(slot);
         while let Some(earlier) = tally.last_lap.pop_front_if(|&mut at| at + lap <= slot) {
-            *self.values.at(Family::LapEchoes, post) += f64::from(earlier + lap == slot);
+            *self.values.at(LapEchoes, post) += f64::from(earlier + lap == slot);
         }
     }
 
     fn count_coincidences(&mut self, slot: Slot, post: usize) {
-        while self
-            .recent
-            .pop_front_if(|&mut at| at + CLOSE_SLOTS < slot)
-            .is_some()
-        {}
+        self.recent.retain(|&at| at + CLOSE_SLOTS >= slot);
         let mut crowd = 1;
         for &earlier in &self.recent {
-            *self.values.at(Family::Lags, (slot - earlier) as usize) += 1.0;
-            *self.values.at(Family::Close, post) += f64::from(earlier != slot);
+            *self.values.at(Lags, (slot - earlier) as usize) += 1.0;
+            *self.values.at(Close, post) += f64::from(earlier != slot);
             crowd += usize::from(earlier == slot);
         }
-        *self.values.at(Family::Crowds, crowd - 1) -= f64::from(crowd > 1);
-        *self.values.at(Family::Crowds, crowd) += 1.0;
+        *self.values.at(Crowds, crowd - 1) -= f64::from(crowd > 1);
+        *self.values.at(Crowds, crowd) += 1.0;
         self.recent.push_back(slot);
     }
 
     fn count_content(&mut self, slot: Slot, post: usize, len: usize, frame: &[u8]) {
-        *self.values.at(Family::Lengths, post) += len as f64;
-        for (bin, bytes) in [frame, &frame[..frame.len().min(6)]]
-            .into_iter()
-            .enumerate()
-        {
+        *self.values.at(Lengths, post) += len as f64;
+        for (bin, bytes) in [(0, frame), (1, &frame[..frame.len().min(6)])] {
             let earlier = self.seen.insert((bin, self.hasher.hash_one(bytes)), slot);
-            *self.values.at(Family::Repeats, bin) +=
-                f64::from(earlier.is_some_and(|at| at != slot));
+            *self.values.at(Repeats, bin) += f64::from(earlier.is_some_and(|at| at != slot));
         }
         for (values, &byte) in self.posts[post].bytes.iter_mut().zip(frame) {
             values[usize::from(byte)] += 1;
@@ -206,21 +181,21 @@ impl Details {
             for (post, tally) in self.posts.iter().enumerate() {
                 let (mut heard, mut squares) = (0.0, 0.0);
                 for (value, count) in tally.bytes[position].map(f64::from).into_iter().enumerate() {
-                    *self.values.at(Family::ByteValues, value) += count;
+                    *self.values.at(ByteValues, value) += count;
                     heard += count;
                     squares += count * count;
                     sum += count * value as f64;
                 }
                 bytes += heard;
                 let chi_square = 256.0 * squares / f64::max(heard, 1.0) - heard;
-                *self.values.at(Family::PositionSkew, position) += chi_square;
-                let worst = self.values.at(Family::PostSkew, post);
+                *self.values.at(PositionSkew, position) += chi_square;
+                let worst = self.values.at(PostSkew, post);
                 *worst = worst.max(chi_square);
             }
-            *self.values.at(Family::ByteMeans, position) = sum / f64::max(bytes, 1.0);
+            *self.values.at(ByteMeans, position) = sum / f64::max(bytes, 1.0);
         }
         // As counts, these would be 256 noisy copies of the number of frames.
-        let values = &mut self.values.0[Family::ByteValues as usize];
+        let values = &mut self.values.0[ByteValues as usize];
         let bytes = values.iter().sum::<f64>().max(1.0);
         values.iter_mut().for_each(|count| *count /= bytes);
     }
@@ -247,15 +222,15 @@ mod tests {
         details.hear(15, 0, 2, &[1, 2]);
         let values = details.finish();
         let family = |family: Family| &values[family as usize][..];
-        assert_eq!(family(Family::WindowFrames)[..3], [1.0, 1.0, 0.0]);
-        assert_eq!(family(Family::LongestGap), [85.0, 93.0, 95.0]);
-        assert_eq!(family(Family::LapEchoes), [1.0, 0.0, 0.0]);
-        assert_eq!(family(Family::Close), [0.0, 2.0, 0.0]);
-        assert_eq!(family(Family::Lags), [1.0, 0.0, 2.0, 0.0]);
-        assert_eq!(family(Family::Crowds)[..4], [0.0, 2.0, 1.0, 0.0]);
-        assert_eq!(family(Family::Repeats), [1.0, 1.0]);
-        assert_eq!(family(Family::Lengths), [2.0, 3.0, 2.0]);
-        assert_eq!(family(Family::ByteMeans), [3.0, 3.75]);
-        assert_eq!(family(Family::PostSkew), [510.0, 255.0, 255.0]);
+        assert_eq!(family(WindowFrames)[..3], [1.0, 1.0, 0.0]);
+        assert_eq!(family(LongestGap), [85.0, 93.0, 95.0]);
+        assert_eq!(family(LapEchoes), [1.0, 0.0, 0.0]);
+        assert_eq!(family(Close), [0.0, 2.0, 0.0]);
+        assert_eq!(family(Lags), [1.0, 0.0, 2.0, 0.0]);
+        assert_eq!(family(Crowds)[..4], [0.0, 2.0, 1.0, 0.0]);
+        assert_eq!(family(Repeats), [1.0, 1.0]);
+        assert_eq!(family(Lengths), [2.0, 3.0, 2.0]);
+        assert_eq!(family(ByteMeans), [3.0, 3.75]);
+        assert_eq!(family(PostSkew), [510.0, 255.0, 255.0]);
     }
 }

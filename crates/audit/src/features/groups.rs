@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use petgraph::unionfind::UnionFind;
 use quiet_mesh_core::Place;
 
@@ -76,6 +77,11 @@ impl Groups {
 
     pub fn posts(&self) -> usize {
         self.pairs.len()
+    }
+
+    /// The posts, in the order in which [`Counts::add`](super::Counts::add) takes them.
+    pub fn by_component(&self) -> Vec<usize> {
+        Vec::from_iter((0..self.posts()).sorted_by_key(|&post| self.component[post]))
     }
 
     /// Where the pair of `a` and a later post `b` is in `all`.

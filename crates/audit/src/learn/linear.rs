@@ -28,39 +28,24 @@ impl Linear {
         let keys = samples.nrows() / 2;
         let standardised = Standardised::of(samples, penalty);
         let model = standardised.fit(&[vec![-1.0; keys], vec![1.0; keys]].concat());
-        let Standardised {
-            values, inverse, ..
-        } = &standardised;
-        let own_weights = (values.rows(keys, keys) - values.rows(0, keys)) * inverse;
-        let own = [0, keys].map(|first| {
-            values
-                .rows(first, keys)
-                .component_mul(&own_weights)
-                .column_sum()
-        });
+        let values = &standardised.values;
+        let halves = [0, keys].map(|first| values.rows(first, keys));
+        let own_weights = (halves[1] - halves[0]) * &standardised.inverse;
+        let own = halves.map(|half| half.component_mul(&own_weights).column_sum());
         let scores = model.predict(samples).into_iter().zip(own.iter().flatten());
         let held_out = scores.map(|(score, own)| score - own).collect();
         (model, held_out)
     }
 
     pub fn predict(&self, samples: &Samples) -> Vec<f64> {
-        (samples * &self.weights)
-            .add_scalar(self.intercept)
-            .data
-            .into()
+        Vec::from((samples * &self.weights).add_scalar(self.intercept).data)
     }
 }
 
 impl Standardised {
     fn of(samples: &Samples, penalty: impl Fn(usize) -> f64) -> Self {
         let centres = samples.row_mean_tr();
-        let scale = |variance: f64| {
-            if variance > 1e-12 {
-                variance.sqrt().recip()
-            } else {
-                0.0
-            }
-        };
+        let scale = |it: f64| if it > 1e-12 { it.sqrt().recip() } else { 0.0 };
         let scales = samples.row_variance_tr().map(scale);
         let values = samples.map_with_location(|_, at, value| (value - centres[at]) * scales[at]);
         let ridge = DMatrix::from_diagonal(&DVector::from_fn(centres.len(), |at, _| penalty(at)));

@@ -1,3 +1,5 @@
+use std::borrow::Borrow;
+
 use serde::Serialize;
 use statrs::distribution::{Beta, Binomial, ContinuousCDF, DiscreteCDF, Normal};
 use statrs::statistics::{Data, OrderStatistics, Statistics};
@@ -44,7 +46,7 @@ pub fn chance_interval(chance: f64, trials: usize) -> [f64; 2] {
 }
 
 /// The mean.
-pub fn mean(values: &[f64]) -> f64 {
+pub fn mean(values: impl IntoIterator<Item: Borrow<f64>>) -> f64 {
     values.mean()
 }
 

@@ -29,13 +29,8 @@ impl Trees {
     }
 
     pub fn regress(samples: &Samples, targets: &[f64], shape: TreeShape) -> Result<Self> {
-        Self::fit(
-            samples,
-            targets,
-            shape,
-            ObjectiveType::SquaredLoss,
-            mean(targets),
-        )
+        let usual = mean(targets);
+        Self::fit(samples, targets, shape, ObjectiveType::SquaredLoss, usual)
     }
 
     pub fn predict(&self, samples: &Samples) -> Vec<f64> {

@@ -21,49 +21,32 @@ impl Comparison {
             let (name, scenario) = meshes[at];
             let mut map = Map::of(scenario);
             let telling = |id| self.clues.iter().any(|clue| clue.posts.contains(id));
-            for (pin, _) in map
-                .posts
-                .iter_mut()
-                .zip(&self.posts)
-                .filter(|it| telling(it.1))
-            {
-                pin.colour = Map::ALERT;
+            let pins = map.posts.iter_mut().zip(&self.posts);
+            (pins.filter(|it| telling(it.1))).for_each(|it| it.0.colour = Map::ALERT);
+            if self.posts.iter().any(telling) {
+                (map.legend).push((Map::ALERT, "post that gave the mesh away".into()));
             }
-            map.legend.extend(
-                self.posts
-                    .iter()
-                    .any(telling)
-                    .then(|| (Map::ALERT, "post that gave the mesh away".to_owned())),
-            );
             figure(&format!("{}: {name}", ["A", "B"][at]), map.svg(), &[])
         };
         let summaries = self.meshes.each_ref();
         let earshots = summaries.map(|mesh| mesh.earshots.iter().map(|&k| k as f64).collect());
         let frames = summaries.map(|mesh| mesh.frames_per_run.clone());
         let classifiers: Vec<&str> = self.classifiers.iter().map(|it| it.classifier).collect();
+        let secret = charts::by_post("stations", &self.posts, earshots)?;
+        let tap = charts::by_post("frames", &self.posts, frames)?;
+        let pooled = "Pooled runs. Blind guesses land in the grey band 95% of the time";
         let charts = [
             figure(
                 "The secret: stations in range of each post",
-                charts::by_post("stations", &self.posts, earshots)?,
+                secret,
                 &["A", "B"],
             ),
-            figure(
-                "The tap: frames a run at each post",
-                charts::by_post("frames", &self.posts, frames)?,
-                &["A", "B"],
-            ),
-            figure(
-                "Pooled runs. Blind guesses land in the grey band 95% of the time",
-                charts::pooling(&self.classifiers)?,
-                &classifiers,
-            ),
+            figure("The tap: frames a run at each post", tap, &["A", "B"]),
+            figure(pooled, charts::pooling(&self.classifiers)?, &classifiers),
         ];
-        render(
-            "Can these two meshes be told apart?",
-            &self.explain(meshes.map(|it| it.0)),
-            &charts,
-            &[map(0), map(1)],
-        )
+        let words = self.explain(meshes.map(|it| it.0));
+        let question = "Can these two meshes be told apart?";
+        render(question, &words, &charts, &[map(0), map(1)])
     }
 }
 
@@ -74,26 +57,16 @@ impl Exposure {
         // The first pair's clusters come first.
         let places = best.clusters.iter().flat_map(|it| &it.0);
         let places = places.clone().take(places.count() / best.accuracies.len());
-        let posts = (0..)
-            .zip(places)
-            .map(|(id, &place)| Post { id, place })
-            .collect();
-        let mut map = Map::of(&Scenario {
-            posts,
-            ..scenario.clone()
-        });
-        map.marks.extend(
-            (1..)
-                .zip(&self.hotspots)
-                .map(|(mark, it)| (it.place.place(), format!("leak {mark}"))),
-        );
+        let mut scenario = scenario.clone();
+        scenario.posts = Post::numbered(places.copied());
+        let mut map = Map::of(&scenario);
+        for (mark, it) in (1..).zip(&self.hotspots) {
+            map.marks.push((it.place.place(), format!("leak {mark}")));
+        }
         let caption = format!("{name}, with the best-placed posts against the first rival mesh");
-        render(
-            "What do the best-placed posts learn of this mesh?",
-            &self.explain(name),
-            &[],
-            &[figure(&caption, map.svg(), &[])],
-        )
+        let question = "What do the best-placed posts learn of this mesh?";
+        let maps = [figure(&caption, map.svg(), &[])];
+        render(question, &self.explain(name), &[], &maps)
     }
 }
 
@@ -105,9 +78,6 @@ fn render(title: &str, report: &Explanation, charts: &[Value], maps: &[Value]) -
     let colours = COLOURS.map(|RGBColor(r, g, b)| format!("rgb({r}, {g}, {b})"));
     let content = json!({ "title": title, "report": report, "charts": charts, "maps": maps, "colours": colours });
     // The name's ending makes the template escape everything that it does not mark as safe.
-    Ok(Environment::new().render_named_str(
-        "report.html",
-        include_str!("report.html"),
-        Serde(content),
-    )?)
+    let template = include_str!("report.html");
+    Ok(Environment::new().render_named_str("report.html", template, Serde(content))?)
 }

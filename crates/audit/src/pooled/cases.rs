@@ -1,15 +1,17 @@
 //! Meshes with secrets for the rival to find, and what it makes of many runs of each.
 
 use anyhow::Result;
+use itertools::{Itertools, izip};
 use quiet_mesh_core::Place;
-use quiet_mesh_scenario::{Fault, FaultKind, Measures, Mesh};
+use quiet_mesh_scenario::{FaultKind, Measures, Mesh};
 use rand::prelude::*;
 
 use super::moments::Moments;
 use crate::features::PARTS;
 use crate::features::readings::MEANINGS;
+use crate::learn::mean;
 use crate::record::Posts;
-use crate::world::{Population, Section, Subject, Terrain, nearest_rovers};
+use crate::world::{Population, Subject, fault, nearest_rovers};
 
 /// A place is found when the guess is within this many ranges of it.
 const NEAR: f64 = 2.0;
@@ -23,7 +25,12 @@ pub(super) struct World {
     /// Where some neighbours crash in the same part of every run.
     crash: Place,
     /// Only in a population whose depths differ.
-    pub hops: Option<usize>,
+    pub hops: Option<f64>,
+    /// The places that the rival may name, and what is true of each.
+    pub spots: Vec<Place>,
+    pub truths: Vec<Truth>,
+    /// For each number of runs and then each deployment, what each of its repeats heard.
+    pub heard: Vec<Vec<Witness>>,
 }
 
 /// What is true of a place, as targets to learn.
@@ -47,49 +54,44 @@ pub(super) struct Witness {
 
 impl World {
     pub fn new(
-        population: Population,
-        template: &Subject,
-        terrain: &Terrain,
-        number: u64,
+        kind: Population,
+        like: &Subject,
+        number: usize,
         rng: &mut SmallRng,
     ) -> Result<Self> {
-        let mesh = population.mesh(&template.scenario, terrain, number as usize, rng);
-        let (mut scenario, chokepoints) = (mesh.scenario, mesh.chokepoints);
+        let (terrain, (mut scenario, chokepoints)) = (&like.terrain, kind.mesh(like, number, rng));
         let crash = terrain.place(rng.random_range(0.0..terrain.length_m()), 0.0);
-        let mut at = rng.random_range(0..PARTS) as f64 / PARTS as f64;
-        if let Some(cells) = &template.cells {
+        let at = match &like.cells {
             // A quarter of the time may hold no slot of theirs, so they crash as they enter.
-            at = cells.early_in_entries();
-        }
-        let stations = nearest_rovers(&scenario, crash)
-            .into_iter()
-            .take(CRASHED)
-            .collect();
-        scenario.runs = 1;
-        scenario.faults = vec![Fault {
-            at,
-            until: Some(at + 1.0 / PARTS as f64),
-            kind: FaultKind::Crash,
-            stations,
-        }];
-        Ok(World {
-            hops: (population == Population::Depths).then(|| Measures::of(&scenario).diameter),
-            subject: template.peer(scenario, number)?,
+            Some(cells) => cells.early_in_entries(),
+            None => rng.random_range(0..PARTS) as f64 / PARTS as f64,
+        };
+        let (span, mut crashed) = (
+            [at, at + 1.0 / PARTS as f64],
+            nearest_rovers(&scenario, crash),
+        );
+        crashed.truncate(CRASHED);
+        (scenario.runs, scenario.faults) = (1, vec![fault(span, FaultKind::Crash, crashed)]);
+        let mut world = World {
+            hops: (kind == Population::Depths).then(|| Measures::of(&scenario).diameter as f64),
+            subject: like.peer(scenario, number as u64)?,
+            spots: Vec::from_iter(terrain.sections.iter().step_by(2).map(|it| it.centre)),
             chokepoints,
             crash,
-        })
+            truths: Vec::new(),
+            heard: Vec::new(),
+        };
+        world.truths = world.truths(&world.spots);
+        Ok(world)
     }
 
     /// The truth at each of some places on the centre line.
-    pub fn truths(&self, places: &[Place]) -> Vec<Truth> {
+    fn truths(&self, places: &[Place]) -> Vec<Truth> {
         let scenario = &self.subject.scenario;
-        let rovers = scenario
-            .rovers()
-            .into_iter()
-            .map(|id| scenario.stations[usize::from(id)].place);
+        let place = |&id| scenario.stations[usize::from(id)].place;
         let mesh = Mesh {
             range_m: scenario.range_m,
-            stations: rovers.collect(),
+            stations: scenario.rovers().iter().map(place).collect(),
             posts: places.to_vec(),
             ..Mesh::default()
         };
@@ -104,51 +106,30 @@ impl World {
         places.iter().zip(mesh.earshots()).map(truth).collect()
     }
 
-    /// What each group of `posts` has to say. Its features start with how its posts stand.
-    pub fn witnesses(&self, terrain: &Terrain, posts: &Posts, moments: &Moments) -> Vec<Witness> {
+    /// Notes what each group of `posts` has to say. Its features start with how its posts stand.
+    pub fn hear(&mut self, Posts { places, groups }: &Posts, moments: &Moments) {
         let middle = |group: &Vec<usize>| {
-            let mean = |axis: fn(Place) -> f64| {
-                group.iter().map(|&it| axis(posts.places[it])).sum::<f64>() / group.len() as f64
-            };
-            terrain.nearest(Place {
-                x_m: mean(|it| it.x_m),
-                y_m: mean(|it| it.y_m),
-            })
+            let x_m = mean(group.iter().map(|&it| places[it].x_m));
+            let y_m = mean(group.iter().map(|&it| places[it].y_m));
+            self.subject.terrain.nearest(Place { x_m, y_m })
         };
-        let sections: Vec<Section> = posts.groups.all.iter().map(middle).collect();
-        let places: Vec<Place> = sections.iter().map(|it| it.centre).collect();
-        let mut summaries = moments.summaries().into_iter();
-        let witness = |((group, section), truth): ((&Vec<usize>, &Section), Truth)| {
-            let offsets: Vec<[f64; 2]> = group
-                .iter()
-                .map(|&it| section.offsets(posts.places[it]))
-                .collect();
-            let mut shape = vec![section.half_width_m];
-            for (at, [ahead_m, left_m]) in offsets.iter().enumerate() {
-                shape.push(left_m.abs());
-                shape.extend(
-                    offsets[..at]
-                        .iter()
-                        .flat_map(|it| [(it[0] - ahead_m).abs(), (it[1] - left_m).abs()]),
-                );
-            }
-            let own = summaries
-                .by_ref()
-                .take(MEANINGS[group.len() - 1].len() * Moments::EACH);
-            Witness {
+        let sections = groups.all.iter().map(middle).collect_vec();
+        let truths = self.truths(&sections.iter().map(|it| it.centre).collect_vec());
+        let (mut summaries, mut witnesses) = (moments.summaries().into_iter(), Vec::new());
+        for (group, section, truth) in izip!(&groups.all, sections, truths) {
+            let offsets = Vec::from_iter(group.iter().map(|&it| section.offsets(places[it])));
+            let pairs = offsets.iter().tuple_combinations();
+            let shape = (pairs.flat_map(|(a, b)| [a[0] - b[0], a[1] - b[1]]))
+                .chain(offsets.iter().map(|it| it[1]))
+                .chain([section.half_width_m]);
+            let own = (&mut summaries).take(MEANINGS[group.len() - 1].len() * Moments::EACH);
+            witnesses.push(Witness {
                 posts: group.len(),
                 place: section.centre,
-                features: shape.into_iter().map(|it| it as f32).chain(own).collect(),
+                features: shape.map(|it| it.abs() as f32).chain(own).collect(),
                 truth,
-            }
-        };
-        posts
-            .groups
-            .all
-            .iter()
-            .zip(&sections)
-            .zip(self.truths(&places))
-            .map(witness)
-            .collect()
+            });
+        }
+        self.heard.push(witnesses);
     }
 }

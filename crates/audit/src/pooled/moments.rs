@@ -31,12 +31,8 @@ impl Moments {
         self.readings.resize(values.len(), none);
         for (sums, value) in self.readings.iter_mut().zip(values) {
             (sums.least, sums.most) = (sums.least.min(value), sums.most.max(value));
-            let (value, [first, second, third]) = (f64::from(value), sums.powers);
-            sums.powers = [
-                first + value,
-                second + value * value,
-                third + value * value * value,
-            ];
+            let value = f64::from(value);
+            (0..3).for_each(|at| sums.powers[at] += value.powi(at as i32 + 1));
         }
         self.runs += 1.0;
     }
@@ -47,18 +43,9 @@ impl Moments {
             let [mean, second, third] = sums.powers.map(|it| it / self.runs);
             let variance = (second - mean * mean).max(0.0);
             let skew = (third - 3.0 * mean * variance - mean.powi(3)) / (variance + 1e-6).powf(1.5);
-            [
-                mean,
-                variance.sqrt(),
-                skew,
-                f64::from(sums.least) - mean,
-                f64::from(sums.most) - mean,
-            ]
+            let [least, most] = [sums.least, sums.most].map(|it| f64::from(it) - mean);
+            [mean, variance.sqrt(), skew, least, most].map(|it| it as f32)
         };
-        self.readings
-            .iter()
-            .flat_map(summary)
-            .map(|it| it as f32)
-            .collect()
+        self.readings.iter().flat_map(summary).collect()
     }
 }

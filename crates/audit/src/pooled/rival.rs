@@ -4,10 +4,10 @@
 //! weighs what those near a spot say.
 
 use anyhow::Result;
-use quiet_mesh_core::Place;
+use itertools::Itertools;
 use rayon::prelude::*;
 
-use super::cases::{Truth, Witness};
+use super::cases::{Truth, Witness, World};
 use crate::learn::{Linear, Samples, TreeShape, Trees, from_rows, mean};
 
 const TREES: TreeShape = TreeShape {
@@ -21,12 +21,19 @@ const MOST_ROWS: usize = 16_000;
 /// The distances, in ranges, over which the witnesses around a spot are pooled.
 const POOLS: [f64; 3] = [0.6, 1.5, 3.0];
 
-/// One mesh as one deployment heard it, and the spots that the rival may name.
+/// One mesh as one deployment heard it.
 pub(super) struct Case<'a> {
-    pub witnesses: Vec<Witness>,
-    pub spots: &'a [Place],
-    pub truths: &'a [Truth],
-    pub range_m: f64,
+    pub world: &'a World,
+    /// Its template's place.
+    pub ground: usize,
+    pub witnesses: &'a [Witness],
+}
+
+impl Case<'_> {
+    /// The groups of so many posts.
+    fn of(&self, posts: usize) -> impl Iterator<Item = &Witness> {
+        self.witnesses.iter().filter(move |it| it.posts == posts)
+    }
 }
 
 /// What is to be learned of a place.
@@ -46,10 +53,7 @@ pub(super) fn estimate(
     let (Target::Rare(value) | Target::Number(value)) = target;
     let (for_trees, for_weights) = training.split_at(training.len() * 3 / 4);
     let reader = |posts: usize| {
-        let all = for_trees
-            .iter()
-            .flat_map(|it| &it.witnesses)
-            .filter(|it| it.posts == posts);
+        let all = for_trees.iter().flat_map(|it| it.of(posts));
         let (rare, common) =
             all.partition(|it| matches!(target, Target::Rare(_)) && value(&it.truth) > 0.0);
         let mut rows = thin(rare, MOST_ROWS / 2);
@@ -61,20 +65,12 @@ pub(super) fn estimate(
         }
     };
     let readers: Vec<Trees> = (1..=3).into_par_iter().map(reader).collect::<Result<_>>()?;
-    let rows: Vec<Vec<f32>> = for_weights
-        .par_iter()
-        .flat_map_iter(|it| pool(it, &readers))
-        .collect();
-    let targets: Vec<f64> = for_weights
-        .iter()
-        .flat_map(|it| it.truths)
-        .map(value)
-        .collect();
-    let weights = Linear::fit(&from_rows(&rows), &targets, 100.0);
-    Ok(unseen
-        .par_iter()
-        .map(|it| weights.predict(&from_rows(&pool(it, &readers))))
-        .collect())
+    let pool = |case| pool(case, &readers);
+    let rows: Vec<Vec<f32>> = for_weights.par_iter().flat_map_iter(pool).collect();
+    let truths = for_weights.iter().flat_map(|it| &it.world.truths);
+    let weights = Linear::fit(&from_rows(&rows), &truths.map(value).collect_vec(), 100.0);
+    let predict = |case| weights.predict(&from_rows(&pool(case)));
+    Ok(unseen.par_iter().map(predict).collect())
 }
 
 fn thin(rows: Vec<&Witness>, most: usize) -> Vec<&Witness> {
@@ -88,19 +84,16 @@ fn samples(witnesses: &[&Witness]) -> Samples {
 
 /// A row for each spot, of what the single posts, the pairs and the triples around it say.
 fn pool(case: &Case, readers: &[Trees]) -> Vec<Vec<f32>> {
-    let mut rows = vec![Vec::new(); case.spots.len()];
+    let (spots, range_m) = (&case.world.spots, case.world.subject.scenario.range_m);
+    let mut rows = vec![Vec::new(); spots.len()];
     for (posts, reader) in (1..).zip(readers) {
-        let witnesses: Vec<&Witness> = case
-            .witnesses
-            .iter()
-            .filter(|it| it.posts == posts)
-            .collect();
+        let witnesses = case.of(posts).collect_vec();
         let said = reader.predict(&samples(&witnesses));
         let usual = if said.is_empty() { 0.0 } else { mean(&said) };
-        for (row, spot) in rows.iter_mut().zip(case.spots) {
+        for (row, spot) in rows.iter_mut().zip(spots) {
             let near = witnesses.iter().zip(&said).filter_map(|(witness, said)| {
                 let [east, north] = [witness.place.x_m - spot.x_m, witness.place.y_m - spot.y_m]
-                    .map(|it| it / case.range_m);
+                    .map(|it| it / range_m);
                 let squared = east * east + north * north;
                 (squared < (2.0 * POOLS[2]).powi(2)).then_some((squared, said - usual))
             });

@@ -25,8 +25,7 @@ pub(super) fn listen(
     receiver: Receiver,
 ) -> Counts {
     let mut counts = Counts::new(groups);
-    let mut order: Vec<usize> = (0..earshots.len()).collect();
-    order.sort_by_key(|&post| groups.component[post]);
+    let order = groups.by_component();
     for colour in 0..run.cells.map.colours() {
         let arrive = |earshot: &Vec<_>| arrivals(run, colour, earshot);
         let arrivals: Vec<Vec<Arrival>> = earshots.iter().map(arrive).collect();

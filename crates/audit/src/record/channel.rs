@@ -1,5 +1,6 @@
 //! The channel's rule at the posts, for the stations that they can hear, one packing at a time.
 
+use itertools::{iproduct, izip};
 use quiet_mesh_core::Run;
 use quiet_mesh_scenario::{Fault, FaultKind, Mesh, RadioPath};
 
@@ -37,33 +38,24 @@ impl<'a> PackedRun<'a> {
     }
 
     pub fn listen(&mut self, mesh: &Mesh, groups: &Groups, paths: &[Vec<RadioPath>]) -> Counts {
-        let PackedRun {
-            subject,
-            run,
-            key,
-            up,
-            duties,
-        } = self;
+        let (subject, run, key) = (self.subject, self.run, &mut *self.key);
+        let (up, duties) = (&self.up, &mut self.duties);
         for path in paths.iter().flatten() {
             let id = usize::from(path.station);
-            duties[id].get_or_insert_with(|| key.duties(subject, id, mesh.fix(path.station, *run)));
+            duties[id].get_or_insert_with(|| key.duties(subject, id, mesh.fix(path.station, run)));
         }
         let source = |path: &RadioPath| {
             let id = usize::from(path.station);
-            let duties = duties[id]
-                .as_ref()
-                .filter(|it| up[id] != 0 && !it.coins.is_empty())?;
-            Some(Source {
+            let (duties, up, needs) = (duties[id].as_ref()?, up[id], path.needs);
+            (up != 0 && !duties.coins.is_empty()).then_some(Source {
                 id,
                 duties,
-                up: up[id],
-                needs: path.needs,
+                up,
+                needs,
             })
         };
-        let earshots: Vec<Vec<Source>> = paths
-            .iter()
-            .map(|it| it.iter().filter_map(source).collect())
-            .collect();
+        let sources = |paths: &Vec<_>| paths.iter().filter_map(source).collect();
+        let earshots: Vec<Vec<Source>> = paths.iter().map(sources).collect();
         let mut air = Air::new(groups, &earshots, up.len(), subject.conditions.receiver);
         let mut word = 0;
         for (packing, slots) in key.slots.iter().enumerate() {
@@ -82,12 +74,9 @@ fn parts_up(faults: &[Fault], stations: usize) -> Vec<u8> {
     let mut up = vec![ALL_PARTS; stations];
     for fault in faults.iter().filter(|it| it.kind != FaultKind::Cut) {
         let span = fault.at..fault.until.unwrap_or(1.0);
-        for part in (0..PARTS).filter(|&part| span.contains(&((part as f64 + 0.5) / PARTS as f64)))
-        {
-            fault
-                .stations
-                .iter()
-                .for_each(|&id| up[usize::from(id)] &= !(1 << part));
+        let is_down = |&part: &usize| span.contains(&((part as f64 + 0.5) / PARTS as f64));
+        for (part, &id) in iproduct!((0..PARTS).filter(is_down), &fault.stations) {
+            up[usize::from(id)] &= !(1 << part);
         }
     }
     up
@@ -153,23 +142,22 @@ impl<'a> Air<'a> {
     ) -> Self {
         let marks = |earshot: &Vec<Source>| {
             let mut marks = vec![0; earshot.first().map_or(0, |it| it.duties.coins.len())];
-            for &Source {
-                duties, up, needs, ..
-            } in earshot
-            {
-                let up = if receiver == Receiver::Capture { 0 } else { up };
-                let duties = duties.coins.iter().zip(&duties.frames).zip(&duties.covers);
-                for (mark, ((&coin, &frame), &cover)) in marks.iter_mut().zip(duties) {
-                    let is_steady = (coin == Coin::TAILS) & (cover >= needs);
-                    *mark |= (u8::from(frame >= needs) * AUDIBLE) | (u8::from(is_steady) * up);
+            for it in earshot {
+                let up = it.up * u8::from(receiver != Receiver::Capture);
+                let Duties {
+                    coins,
+                    frames,
+                    covers,
+                } = it.duties;
+                for (mark, &coin, &frame, &cover) in izip!(&mut marks, coins, frames, covers) {
+                    let is_steady = (coin == Coin::TAILS) & (cover >= it.needs);
+                    *mark |= (u8::from(frame >= it.needs) * AUDIBLE) | (u8::from(is_steady) * up);
                 }
             }
             marks
         };
-        let mut order: Vec<usize> = (0..earshots.len())
-            .filter(|&it| !earshots[it].is_empty())
-            .collect();
-        order.sort_by_key(|&post| groups.component[post]);
+        let mut order = groups.by_component();
+        order.retain(|&post| !earshots[post].is_empty());
         Air {
             groups,
             receiver,
@@ -194,8 +182,8 @@ impl<'a> Air<'a> {
             .for_each(|post| self.heard[post] = Slots::NONE);
         self.contenders.clear();
         self.packing = packing;
-        // The last contender at each level.
-        let mut levels: Vec<Contender> = Vec::new();
+        // Each level's coin, its shift, and its contenders so far.
+        let mut levels: Vec<(Coin, u32, u16)> = Vec::new();
         for &post in &self.order {
             let mark = self.marks[post][packing];
             if self.receiver != Receiver::Energy
@@ -206,49 +194,32 @@ impl<'a> Air<'a> {
             self.hearing.push(post);
             self.arrivals[post].clear();
             let earlier_levels = levels.len();
-            for &Source {
-                id,
-                duties,
-                up,
-                needs,
-            } in &self.earshots[post]
-            {
+            for source in &self.earshots[post] {
+                let (id, duties, up, needs) = (source.id, source.duties, source.up, source.needs);
                 let coin = duties.coins[packing];
                 if coin == Coin::TAILS && self.receiver != Receiver::Capture {
                     continue;
                 }
                 if self.places[id].0 != packing {
-                    let level = levels
-                        .iter()
-                        .rposition(|it| it.coin == coin)
-                        .unwrap_or_else(|| {
-                            // Each level has a column to itself, which no post meets twice in a run.
-                            let number = 4 * post + levels.len() - earlier_levels;
-                            let shift = if coin == Coin::SHARED {
-                                0
-                            } else {
-                                number * (columns >> 9)
-                            } as u32;
-                            levels.push(Contender {
-                                coin,
-                                shift,
-                                row: 0,
-                                up,
-                                posts: 0,
-                            });
-                            levels.len() - 1
-                        });
+                    // Each level has a column to itself, which no post meets twice in a run.
+                    let number = 4 * post + levels.len() - earlier_levels;
+                    let own = usize::from(coin != Coin::SHARED) * number * (columns >> 9);
+                    let (_, shift, rows) = match levels.iter().rposition(|it| it.0 == coin) {
+                        Some(level) => &mut levels[level],
+                        None => levels.push_mut((coin, own as u32, 0)),
+                    };
                     self.places[id] = (packing, self.contenders.len() as u16);
                     self.contenders.push(Contender {
+                        coin,
+                        shift: *shift,
+                        row: *rows,
                         up,
-                        ..levels[level]
+                        posts: 0,
                     });
-                    levels[level].row += 1;
+                    *rows += 1;
                 }
-                let (contender, ranges) = (
-                    self.places[id].1,
-                    [duties.frames[packing], duties.covers[packing]],
-                );
+                let contender = self.places[id].1;
+                let ranges = [duties.frames[packing], duties.covers[packing]];
                 self.contenders[usize::from(contender)].posts |=
                     u128::from(ranges[0] >= needs) << post;
                 self.arrivals[post].push(Arrival {
@@ -277,31 +248,25 @@ impl<'a> Air<'a> {
         // The slots in which a contender's frame, and its cover, have at least a range.
         let within = |arrival: &Arrival, least: u16| {
             let on_air = &self.on_air[usize::from(arrival.contender)];
-            let reaching = |range: u16| Slots::all_if(range >= least);
-            [
-                on_air[0] & reaching(arrival.ranges[0]),
-                on_air[1] & reaching(arrival.ranges[1]),
-            ]
+            [0, 1].map(|kind| on_air[kind] & Slots::all_if(arrival.ranges[kind] >= least))
         };
         for &post in &self.hearing {
             let (arrivals, mut heard) = (&self.arrivals[post], Slots::NONE);
             if self.receiver == Receiver::Capture {
                 for speaker in arrivals {
-                    let spare = (f32::from(speaker.ranges[0])
-                        / f32::from(speaker.needs)
-                        / CAPTURE_RANGE_RATIO)
-                        .max(1.0);
-                    let others = arrivals
+                    let strength = f32::from(speaker.ranges[0]) / f32::from(speaker.needs);
+                    let spare = (strength / CAPTURE_RANGE_RATIO).max(1.0);
+                    let mut clear = within(speaker, speaker.needs)[0];
+                    for other in arrivals
                         .iter()
-                        .filter(|it| it.contender != speaker.contender);
-                    let loud = others
-                        .map(|it| (it, spare * f32::from(it.needs)))
-                        .filter(|it| it.1 <= u16::MAX.into());
-                    let noises = loud.flat_map(|(it, least)| within(it, least as u16));
-                    heard = heard
-                        | noises.fold(within(speaker, speaker.needs)[0], |clear, noise| {
-                            clear & !noise
-                        });
+                        .filter(|it| it.contender != speaker.contender)
+                    {
+                        if let Ok(least) = u16::try_from((spare * f32::from(other.needs)) as u32) {
+                            let [frame, cover] = within(other, least);
+                            clear = clear & !(frame | cover);
+                        }
+                    }
+                    heard = heard | clear;
                 }
             } else {
                 let mut spoiled = Slots::of_parts(self.marks[post][self.packing]) & slots;

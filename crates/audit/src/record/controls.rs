@@ -38,10 +38,7 @@ impl Planted {
                     .collect()
             }
             Control::Bias => {
-                let earshot = scenario
-                    .mesh()
-                    .earshots()
-                    .swap_remove(scenario.posts.len() / 2);
+                let earshot = (scenario.mesh().earshots()).swap_remove(scenario.posts.len() / 2);
                 earshot.into_iter().map(|id| (id, 0.0..1.0, 0.01)).collect()
             }
             Control::Reacts => reactions(top, scenario),
@@ -71,9 +68,7 @@ impl Planted {
                 }
             }
             Control::Quiet if first >= self.timing.guard_slot => {
-                self.undecided
-                    .iter()
-                    .for_each(|&id| fall_silent(&mut plans[id]));
+                (self.undecided.iter()).for_each(|&id| fall_silent(&mut plans[id]));
             }
             Control::Quiet => {
                 let decided = |id: usize| block.nodes[id].is_some_and(|node| node.status().decided);
@@ -82,18 +77,16 @@ impl Planted {
             _ => {}
         }
         let now = first as f64 / self.timing.slots_per_run as f64;
-        for (id, _, share) in self
-            .skippers
-            .iter()
-            .filter(|(_, when, _)| when.contains(&now))
-        {
+        for (id, _, share) in self.skippers.iter().filter(|it| it.1.contains(&now)) {
             (plans[usize::from(*id)].speak).retain(|_| !self.rng.random_bool(*share));
         }
     }
 
-    /// The byte that replaces the first of `speaker`'s frames, if any does.
-    pub fn clear_byte(&self, speaker: StationId) -> Option<u8> {
-        (self.control == Control::ClearByte).then_some(speaker as u8)
+    /// Changes what posts see of a frame.
+    pub fn spoil(&self, speaker: StationId, frame: &mut [u8]) {
+        if self.control == Control::ClearByte {
+            frame[0] = speaker as u8;
+        }
     }
 
     /// With p log-uniform from `LEAST` to 1, k·p·(1-p)^(k-1) has the same mean for every k, to
@@ -140,11 +133,8 @@ impl Planted {
 fn reactions(top: Option<StationId>, scenario: &Scenario) -> Vec<Skipper> {
     let hearers = scenario.mesh().hearers();
     let mut skippers: Vec<_> = top.map(|id| (id, 0.0..1.0, 0.5)).into_iter().collect();
-    for cut in scenario
-        .faults
-        .iter()
-        .filter(|fault| fault.kind == FaultKind::Cut)
-    {
+    let faults = scenario.faults.iter();
+    for cut in faults.filter(|it| it.kind == FaultKind::Cut) {
         let inside = |id: &StationId| cut.stations.contains(id);
         let at_edge = (0..).zip(&hearers).filter(|(id, hearers)| {
             let side = inside(id);

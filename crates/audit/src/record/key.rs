@@ -7,8 +7,8 @@
 use std::array::from_fn;
 
 use quiet_mesh_core::{
-    ApertureRules, ApertureRun, ApertureTuning, Class, ContentionLevel, FULL_RANGE, Keys, Place,
-    Role, Run, ScheduleKind, Site, Timing, aloha_share, insecure_secret,
+    ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Class, ContentionLevel, FULL_RANGE,
+    Keys, Place, Role, Run, ScheduleKind, Site, Timing, aloha_share, insecure_secret,
 };
 use rand::prelude::*;
 use rand_distr::Binomial;
@@ -94,11 +94,7 @@ impl RunKey {
         };
         let mut rng = SmallRng::seed_from_u64(slot_seed);
         let slots = deal(timing.slots_per_run, &shares, &mut rng);
-        let columns = slots
-            .iter()
-            .map(Vec::len)
-            .sum::<usize>()
-            .clamp(COLUMNS[0], COLUMNS[1]);
+        let words: usize = slots.iter().map(Vec::len).sum();
         let probability = f64::from(aloha_share(class)) / f64::from(u32::MAX);
         let levels = match &rule {
             Rule::OneSpeaker => &[][..],
@@ -108,7 +104,7 @@ impl RunKey {
             }],
             Rule::Apertures(rules, _) => rules.levels(),
         };
-        let coins = Coins::new(levels, columns, rng);
+        let coins = Coins::new(levels, words.clamp(COLUMNS[0], COLUMNS[1]), rng);
         RunKey {
             source,
             rule,
@@ -118,40 +114,31 @@ impl RunKey {
     }
 
     pub fn duties(&self, subject: &Subject, id: usize, fix: Place) -> Duties {
-        let all = |coin, frame, cover| {
-            let packings = self.slots.len();
-            Duties {
-                coins: vec![coin; packings],
-                frames: vec![frame; packings],
-                covers: vec![cover; packings],
+        let role = subject.scenario.stations[id].role;
+        let (coins, frames, covers) = match &self.rule {
+            _ if role == Role::Retired => Default::default(),
+            Rule::OneSpeaker => {
+                let duty = |speaker| match speaker == id {
+                    true => (Coin::HEADS, FULL_RANGE, 0),
+                    false => (Coin::SHARED, 0, FULL_RANGE),
+                };
+                (0..self.slots.len()).map(duty).collect()
+            }
+            Rule::Aloha => (vec![Coin::SHARED], vec![FULL_RANGE], vec![0]),
+            Rule::Apertures(rules, run) => {
+                let duty = |it: ApertureDuty| match it.contends {
+                    None => (Coin::TAILS, 0, it.cover),
+                    Some(_) if rules.tuning().shared_level => (Coin::SHARED, FULL_RANGE, it.cover),
+                    Some(aperture) => (Coin(aperture), FULL_RANGE, it.cover),
+                };
+                let duties = rules.standpoint(role, fix).map(|at| rules.duties(run, &at));
+                duties.unwrap_or_default().into_iter().map(duty).collect()
             }
         };
-        match &self.rule {
-            _ if subject.scenario.stations[id].role == Role::Retired => Duties::default(),
-            Rule::OneSpeaker => {
-                let mut duties = all(Coin::SHARED, 0, FULL_RANGE);
-                (duties.coins[id], duties.frames[id], duties.covers[id]) =
-                    (Coin::HEADS, FULL_RANGE, 0);
-                duties
-            }
-            Rule::Aloha => all(Coin::SHARED, FULL_RANGE, 0),
-            Rule::Apertures(rules, run) => {
-                let standpoint = rules.standpoint(subject.scenario.stations[id].role, fix);
-                let duties = standpoint.map(|at| rules.duties(run, &at));
-                let (duties, shared) = (duties.unwrap_or_default(), rules.tuning().shared_level);
-                let coin = |id| if shared { Coin::SHARED } else { Coin(id) };
-                Duties {
-                    coins: duties
-                        .iter()
-                        .map(|it| it.contends.map_or(Coin::TAILS, coin))
-                        .collect(),
-                    frames: duties
-                        .iter()
-                        .map(|it| u16::from(it.contends.is_some()) * FULL_RANGE)
-                        .collect(),
-                    covers: duties.iter().map(|it| it.cover).collect(),
-                }
-            }
+        Duties {
+            coins,
+            frames,
+            covers,
         }
     }
 }
@@ -183,15 +170,10 @@ fn deal(slots: u64, shares: &[[f64; PARTS]], rng: &mut SmallRng) -> Vec<Vec<Slot
             *left -= count;
             count
         });
-        let ones = |count: u64| {
-            1u64.checked_shl(count.min(64) as u32)
-                .unwrap_or(0)
-                .wrapping_sub(1)
-        };
-        let firsts = (0..counts.into_iter().max().unwrap_or(0)).step_by(64);
-        firsts
-            .map(|first| Slots(counts.map(|it| ones(it.saturating_sub(first)))))
-            .collect()
+        let ones = |count: u64| ((1u128 << count.min(64)) - 1) as u64;
+        let word = |first| Slots(counts.map(|it| ones(it.saturating_sub(first))));
+        let most = counts.into_iter().max().unwrap_or(0);
+        (0..most).step_by(64).map(word).collect()
     };
     shares.iter().map(hand).collect()
 }

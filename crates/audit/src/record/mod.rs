@@ -13,7 +13,9 @@ pub(crate) mod taps;
 #[cfg(test)]
 mod tests;
 
+use std::iter::zip;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, Place, Run};
@@ -109,17 +111,27 @@ pub struct Recorder<'a> {
     pub progress: &'a (dyn Fn(Progress) + Sync),
 }
 
+/// One for the built-in algorithms, which shows no progress.
+impl Default for Recorder<'_> {
+    fn default() -> Self {
+        static CATALOG: LazyLock<Catalog> = LazyLock::new(Catalog::default);
+        let (catalog, progress) = (&CATALOG, &|_| ());
+        Recorder { catalog, progress }
+    }
+}
+
 impl Recorder<'_> {
     /// Plays `runs` of each subject to each of its deployments of posts. The result has a list of
     /// runs for each deployment of each subject, in order.
     pub(crate) fn record(
         &self,
         subjects: &[(&Subject, &[Posts])],
-        runs: Range<Run>,
+        runs: Range<usize>,
     ) -> Result<Vec<Vec<Heard>>> {
         // Only the protocol's runs have details, so if one subject needs it all do.
         let protocol = subjects.iter().any(|it| it.0.conditions.plays_protocol());
-        let play_all = |run: Run| -> Result<Vec<Heard>> {
+        let play_all = |run: usize| -> Result<Vec<Heard>> {
+            let run = run as Run;
             let (mut heard, mut key) = (Vec::new(), None);
             for &(subject, deployments) in subjects.iter().filter(|it| !it.1.is_empty()) {
                 if protocol {
@@ -134,15 +146,9 @@ impl Recorder<'_> {
             Ok(heard)
         };
         let mut recordings = vec![Vec::new(); subjects.iter().map(|it| it.1.len()).sum()];
-        for run in runs
-            .into_par_iter()
-            .map(play_all)
-            .collect::<Result<Vec<_>>>()?
-        {
-            recordings
-                .iter_mut()
-                .zip(run)
-                .for_each(|(runs, heard)| runs.push(heard));
+        let runs: Result<Vec<_>> = runs.into_par_iter().map(play_all).collect();
+        for run in runs? {
+            zip(&mut recordings, run).for_each(|(runs, heard)| runs.push(heard));
         }
         Ok(recordings)
     }

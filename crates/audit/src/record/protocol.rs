@@ -19,19 +19,13 @@ use crate::world::{Inputs, Subject, Trial};
 /// Plays the subject's `run` as the first of a new fleet.
 pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog) -> Result<Heard> {
     let Trial { mut mesh, faults } = subject.trial(run);
-    let failures = failures(
-        subject,
-        &faults,
-        &subject.earshots(&mut mesh, &posts.places),
-    );
+    let earshots = subject.earshots(&mut mesh, &posts.places);
+    let failures = failures(subject, &faults, &earshots);
     let mut scenario = Scenario {
         runs: 1,
         faults,
         moves: Vec::new(),
-        posts: (0..)
-            .zip(&posts.places)
-            .map(|(id, &place)| Post { id, place })
-            .collect(),
+        posts: Post::numbered(mesh.posts),
         ..subject.scenario.clone()
     };
     for (station, place) in scenario.stations.iter_mut().zip(mesh.stations) {
@@ -41,14 +35,8 @@ pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog
     let mut setup = setup(&scenario, algorithm, subject.key_seeds(run)[0])?;
     setup.site = subject.apertures(run).map(|it| it.0);
     scenario.inputs = inputs(subject, setup.fleet.fields(), run);
-    let plant = |control| {
-        Planted::new(
-            control,
-            subject.conditions.top,
-            &scenario,
-            subject.draws("control", run),
-        )
-    };
+    let (top, rng) = (subject.conditions.top, subject.draws("control", run));
+    let plant = |control| Planted::new(control, top, &scenario, rng);
     let mut rival = Rival {
         planted: subject.conditions.control.map(plant),
         tap: TapReader::new(&posts.groups, subject),
@@ -74,13 +62,10 @@ impl Probe for Rival<'_> {
     }
 
     fn frame(&mut self, _run: Run, delivery: Reception<'_>, frame: &mut [u8]) {
+        // The stations get the frame as it was sealed, so that the run goes on as usual.
+        let mut seen = frame.to_vec();
+        (self.planted.iter()).for_each(|it| it.spoil(delivery.speaker, &mut seen));
         for &post in delivery.posts {
-            // The stations get the frame as it was sealed, so that the run goes on as usual.
-            let clear = self
-                .planted
-                .as_ref()
-                .and_then(|it| it.clear_byte(delivery.speaker));
-            let seen = [&[clear.unwrap_or(frame[0])], &frame[1..]].concat();
             self.tap.hear(delivery.slot, post.into(), seen.len(), &seen);
         }
     }
@@ -90,12 +75,8 @@ impl Probe for Rival<'_> {
 fn inputs(subject: &Subject, fields: &[Field], run: Run) -> Vec<ScriptedInput> {
     let (rng, conditions) = (&mut subject.draws("inputs", run), &subject.conditions);
     let mut entered: BTreeMap<(StationId, &str), u32> = BTreeMap::new();
-    for input in subject
-        .scenario
-        .inputs
-        .iter()
-        .filter(|it| it.run <= subject.scripted(run))
-    {
+    let script = subject.scenario.inputs.iter();
+    for input in script.filter(|it| it.run <= subject.scripted(run)) {
         let value = entered.entry((input.station, &input.field)).or_default();
         *value = match input.change {
             Change::Add(more) => value.saturating_add(more),
@@ -105,10 +86,8 @@ fn inputs(subject: &Subject, fields: &[Field], run: Run) -> Vec<ScriptedInput> {
         };
     }
     let mut inputs = Vec::new();
-    for field in fields
-        .iter()
-        .filter(|it| matches!(it.kind, FieldKind::Tally | FieldKind::Reading))
-    {
+    let is_entered = |it: &&Field| matches!(it.kind, FieldKind::Tally | FieldKind::Reading);
+    for field in fields.iter().filter(is_entered) {
         let is_tally = field.kind == FieldKind::Tally;
         for station in subject.scenario.rovers() {
             let fresh = match conditions.inputs {
@@ -127,11 +106,7 @@ fn inputs(subject: &Subject, fields: &[Field], run: Run) -> Vec<ScriptedInput> {
                 Some(top) if top == station => field.max(),
                 top => value.min(field.max() - u32::from(top.is_some())),
             };
-            let change = if is_tally {
-                Change::Add(value)
-            } else {
-                Change::Set(value)
-            };
+            let change = if is_tally { Change::Add } else { Change::Set }(value);
             inputs.push(ScriptedInput {
                 run: 0,
                 station,

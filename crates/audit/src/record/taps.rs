@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Run, Slot, Timing};
+use quiet_mesh_scenario::Post;
 use rayon::prelude::*;
 use serde::Deserialize;
 
@@ -75,19 +76,31 @@ impl<'a> TapReader<'a> {
         }
     }
 
+    /// The same for a line of a file, which may be wrong.
+    fn hear_line(&mut self, line: Line, posts: &[Post]) -> Result<()> {
+        let (Line { slot, len, .. }, id, end) = (line, line.post, self.slots_per_run);
+        ensure!(slot < end, "slot {slot} is past this class's {end} slots");
+        ensure!(slot >= self.slot, "slots must not go back");
+        let post = posts.iter().position(|post| post.id == id);
+        let post = post.with_context(|| format!("the scenario has no post {id}"))?;
+        let is_first = self.last_frames[post].is_none_or(|it| it.0 < slot);
+        ensure!(is_first, "post {id} hears two frames in one slot");
+        ensure!(len <= u16::MAX.into(), "no frame has {len} bytes");
+        let frame = const_hex::decode(line.frame).context("frame")?;
+        self.hear(slot, post, len, &frame);
+        Ok(())
+    }
+
     fn close_slot(&mut self) {
-        self.hearing
-            .sort_by_key(|&post| self.groups.component[post]);
+        let (groups, hearing) = (self.groups, &mut self.hearing);
+        hearing.sort_by_key(|&post| groups.component[post]);
         let same = |a: usize, b: usize| Slots::all_if(self.last_frames[a] == self.last_frames[b]);
-        self.counts
-            .add(self.groups, &self.hearing, &self.heard, same);
-        self.hearing
-            .drain(..)
-            .for_each(|post| self.heard[post] = Slots::NONE);
+        self.counts.add(groups, hearing, &self.heard, same);
+        (hearing.drain(..)).for_each(|post| self.heard[post] = Slots::NONE);
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 struct Line<'a> {
     slot: Slot,
     post: u32,
@@ -112,22 +125,13 @@ pub(crate) fn read_all(
 fn files(folder: &Path) -> Result<Vec<(Run, PathBuf)>> {
     let inner = folder.join("tap");
     let folder = if inner.is_dir() { &inner } else { folder };
-    let number = |name: &str| {
-        name.strip_prefix("run-")?
-            .strip_suffix(".csv")?
-            .parse()
-            .ok()
+    let numbered = |path: PathBuf| {
+        let name = path.file_name()?.to_str()?.strip_prefix("run-")?;
+        Some((name.strip_suffix(".csv")?.parse().ok()?, path))
     };
-    let mut files: Vec<(u64, PathBuf)> = Vec::new();
+    let mut files: Vec<(Run, PathBuf)> = Vec::new();
     for entry in fs::read_dir(folder).with_context(|| folder.display().to_string())? {
-        let entry = entry?;
-        files.extend(
-            entry
-                .file_name()
-                .to_str()
-                .and_then(number)
-                .map(|run| (run, entry.path())),
-        );
+        files.extend(numbered(entry?.path()));
     }
     ensure!(
         !files.is_empty(),
@@ -144,33 +148,9 @@ fn read(path: &Path, run: Run, subject: &Subject, groups: &Groups) -> Result<Hea
     let mut reader = csv::Reader::from_path(path)?;
     let (header, mut record) = (reader.headers()?.clone(), csv::StringRecord::new());
     while reader.read_record(&mut record)? {
-        let Line {
-            slot,
-            post: id,
-            len,
-            frame,
-        } = record.deserialize(Some(&header))?;
-        let (line, deadline) = (
-            record.position().map_or(0, csv::Position::line),
-            tap.slots_per_run,
-        );
-        ensure!(
-            slot < deadline,
-            "line {line}: slot {slot} is past this class's {deadline} slots"
-        );
-        ensure!(slot >= tap.slot, "line {line}: slots must not go back");
-        let post = (scenario.posts.iter().position(|post| post.id == id))
-            .with_context(|| format!("line {line}: the scenario has no post {id}"))?;
-        ensure!(
-            slot > tap.slot || !tap.hearing.contains(&post),
-            "line {line}: post {id} hears two frames in one slot"
-        );
-        ensure!(
-            len <= u16::MAX.into(),
-            "line {line}: no frame has {len} bytes"
-        );
-        let frame = const_hex::decode(frame).with_context(|| format!("line {line}: frame"))?;
-        tap.hear(slot, post, len, &frame);
+        let line = record.position().map_or(0, csv::Position::line);
+        let heard = tap.hear_line(record.deserialize(Some(&header))?, &scenario.posts);
+        heard.with_context(|| format!("line {line}"))?;
     }
     let faults: Vec<_> = scripted_faults(scenario, run).collect();
     let earshots = scenario.mesh().post_paths();

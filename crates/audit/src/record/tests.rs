@@ -1,5 +1,6 @@
 //! The runs that are played from the schedule alone, against the simulator's taps.
 
+use itertools::iproduct;
 use quiet_mesh_core::ScheduleKind;
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceLayout, Impairments, Scenario};
@@ -26,26 +27,19 @@ fn canyon(schedule: ScheduleKind) -> Scenario {
 /// played with `flaw`.
 fn largest_difference(scenario: &Scenario, flaw: &[&str]) -> f64 {
     let subject = Subject::new(scenario.clone(), Conditions::default(), 0, 0).unwrap();
-    let places = [Deployment::Random, Deployment::Rims, Deployment::Far]
-        .map(|it| it.posts(&[&subject], 6, None, 1));
-    let places: Vec<Place> = places.iter().flatten().map(|post| post.place).collect();
+    let places = [Deployment::Random, Deployment::Rims, Deployment::Far];
+    let places = places.map(|it| it.places(&[&subject], 6, None, 1)).concat();
     let totals = |settings: &[&str]| {
         let conditions = Conditions::parse(&[&["drift=50", "down=10"], settings].concat()).unwrap();
         let play = |seed| {
             let subject = Subject::new(scenario.clone(), conditions.clone(), seed, 0).unwrap();
-            let posts = [Posts::new(places.clone(), &subject)];
-            let Counts { all, linked, .. } = &record(&subject, &posts, 1)[0].counts;
-            all.iter()
-                .chain(linked)
-                .map(|parts| f64::from(parts.iter().sum::<u32>()))
-                .collect::<Vec<f64>>()
+            let Counts { all, linked, .. } = &record(&subject, &places, 1)[0].counts;
+            let total = |parts: &[u32; PARTS]| f64::from(parts.iter().sum::<u32>());
+            Vec::from_iter(all.iter().chain(linked).map(total))
         };
-        let add = |a: Vec<f64>, b: Vec<f64>| a.iter().zip(b).map(|(a, b)| a + b).collect();
-        (0..KEYS)
-            .into_par_iter()
-            .map(play)
-            .reduce_with(add)
-            .unwrap()
+        let add = |a: Vec<f64>, b: Vec<f64>| zip(a, b).map(|(a, b)| a + b).collect();
+        let keys = (0..KEYS).into_par_iter();
+        keys.map(play).reduce_with(add).unwrap()
     };
     let (simulated, scheduled) = (totals(&["protocol=on"]), totals(flaw));
     assert!(simulated.iter().filter(|&&count| count > 1000.0).count() > 40);
@@ -54,31 +48,20 @@ fn largest_difference(scenario: &Scenario, flaw: &[&str]) -> f64 {
 
 /// The most by which any two counts differ.
 fn deviations(a: &[f64], b: &[f64]) -> f64 {
-    let deviations = a
-        .iter()
-        .zip(b)
-        .map(|(a, b)| (a - b).abs() / (a + b + 1.0).sqrt());
+    let deviations = zip(a, b).map(|(a, b)| (a - b).abs() / (a + b + 1.0).sqrt());
     deviations.fold(0.0, f64::max)
 }
 
-fn record(subject: &Subject, posts: &[Posts; 1], runs: Run) -> Vec<Heard> {
-    let recorder = Recorder {
-        catalog: &Catalog::default(),
-        progress: &|_| (),
-    };
-    recorder
-        .record(&[(subject, posts)], 0..runs)
-        .unwrap()
-        .remove(0)
+fn record(subject: &Subject, places: &[Place], runs: usize) -> Vec<Heard> {
+    let posts = [Posts::new(places.to_vec(), subject)];
+    let heard = Recorder::default().record(&[(subject, &posts)], 0..runs);
+    heard.unwrap().remove(0)
 }
 
 #[test]
 fn every_schedule_is_heard_as_in_the_simulator() {
-    for schedule in [
-        ScheduleKind::Apertures,
-        ScheduleKind::OneSpeaker,
-        ScheduleKind::Aloha,
-    ] {
+    use ScheduleKind::{Aloha, Apertures, OneSpeaker};
+    for schedule in [Apertures, OneSpeaker, Aloha] {
         let difference = largest_difference(&canyon(schedule), &[]);
         assert!(difference < LUCK, "{schedule:?}: {difference}");
     }
@@ -115,34 +98,32 @@ fn the_cells_of_800_rovers_are_heard_as_in_the_simulator() {
         let conditions = Conditions::parse(&[&both, settings].concat()).unwrap();
         Subject::new(scenario.clone(), conditions, 1, 0).unwrap()
     };
-    let places = Deployment::Corners.posts(&[&subject(&[])], MAX_POSTS, None, 1);
-    let places = places.iter().map(|post| post.place).collect();
-    let posts = [Posts::new(places, &subject(&[]))];
+    let places = Deployment::Corners.places(&[&subject(&[])], MAX_POSTS, None, 1);
     // The frames at each post in each part, and for each part those that corners miss.
-    let totals = |settings: &[&str]| {
-        let heard = record(&subject(settings), &posts, 6);
-        let total = |group: usize, part: usize| {
-            let counts = heard.iter().map(|run| run.counts.all[group][part]);
-            f64::from(counts.sum::<u32>())
-        };
-        let missed = |part| {
-            let missed = |at| total(at, part) - total(posts[0].groups.pair(at, at + 1), part);
-            (0..MAX_POSTS).step_by(2).map(missed).sum::<f64>()
-        };
-        let frames = (0..MAX_POSTS * PARTS).map(|at| total(at / PARTS, at % PARTS));
-        [Vec::from_iter(frames), (0..PARTS).map(missed).collect()]
+    let totals = |settings: &[&str], at_once: usize| {
+        let (subject, mut frames, mut missed) = (subject(settings), Vec::new(), vec![0.0; PARTS]);
+        for places in places.chunks(at_once) {
+            let (heard, groups) = (record(&subject, places, 6), groups(&[places], &subject));
+            let total = |group: usize, part: usize| {
+                let counts = heard.iter().map(|run| run.counts.all[group][part]);
+                f64::from(counts.sum::<u32>())
+            };
+            for (post, part) in iproduct!(0..places.len(), 0..PARTS) {
+                frames.push(total(post, part));
+                if post % 2 == 0 {
+                    missed[part] += total(post, part) - total(groups.pair(post, post + 1), part);
+                }
+            }
+        }
+        [frames, missed]
     };
-    let [simulated, modelled] = [totals(&["protocol=on"]), totals(&[])];
-    assert!(
-        simulated[1].iter().sum::<f64>() > 200.0,
-        "{:?}",
-        simulated[1]
-    );
-    for (simulated, modelled) in simulated.iter().zip(&modelled) {
-        assert!(
-            deviations(simulated, modelled) < LUCK,
-            "{simulated:?} {modelled:?}"
-        );
+    // With two posts at a time, the model leaves out the most rovers.
+    let [simulated, modelled] = [totals(&["protocol=on"], MAX_POSTS), totals(&[], 2)];
+    let missed = &simulated[1];
+    assert!(missed.iter().sum::<f64>() > 200.0, "{missed:?}");
+    for (simulated, modelled) in zip(&simulated, &modelled) {
+        let difference = deviations(simulated, modelled);
+        assert!(difference < LUCK, "{simulated:?} {modelled:?}");
     }
-    assert!(deviations(&simulated[1], &totals(&["reach=1.02"])[1]) > LUCK);
+    assert!(deviations(missed, &totals(&["reach=1.02"], MAX_POSTS)[1]) > LUCK);
 }

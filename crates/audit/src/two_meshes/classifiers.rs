@@ -1,8 +1,10 @@
 //! The ways in which the rival guesses. Their settings are fixed, so the scored runs choose nothing.
 
 use std::collections::BTreeMap;
+use std::iter::zip;
 
 use anyhow::Result;
+use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::likelihood;
@@ -48,24 +50,20 @@ pub(crate) fn guess(features: &[Feature], tables: [&Table; 2]) -> Result<Guesses
     let likely = likelihood::log_odds(features, tables[0], tables[1]);
 
     let [training, unseen] = &allowing_for_failures(features, tables);
-    let mut models: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
-    (0..features.len()).for_each(|at| models.entry(features[at].model).or_default().push(at));
-    let fit = |(_, columns): (_, &Vec<usize>)| {
-        log_odds(bases(features, columns, [training, unseen])).into()
-    };
-    let (held_out, fresh): (Vec<Vec<f64>>, Vec<Vec<f64>>) =
-        models.par_iter().map::<_, (_, _)>(fit).unzip();
-    let evidence = models
-        .into_keys()
-        .zip(held_out.iter().map(|odds| shift(odds) / 2.0))
-        .collect();
+    let model = |&at: &usize| features[at].model;
+    let models = BTreeMap::from_iter((0..features.len()).into_group_map_by(model));
+    let fit =
+        |(_, columns): (_, &Vec<usize>)| log_odds(bases(features, columns, [training, unseen]));
+    let (held_out, fresh): (Vec<_>, Vec<_>) = models.par_iter().map(fit).unzip();
+    let evidence = zip(
+        models.into_keys(),
+        held_out.iter().map(|it| shift(it) / 2.0),
+    )
+    .collect();
     let clusters = [held_out, fresh].map(|odds| from_columns(&odds));
-    let summed = clusters
-        .each_ref()
-        .map(|odds| Vec::from(odds.column_sum().data));
-    let stacked = Linear::fit_paired(&clusters[0], |_| PENALTY)
-        .0
-        .predict(&clusters[1]);
+    let summed = (clusters.each_ref()).map(|odds| Vec::from(odds.column_sum().data));
+    let (stack, _) = Linear::fit_paired(&clusters[0], |_| PENALTY);
+    let stacked = stack.predict(&clusters[1]);
 
     let ranked = rank(training);
     let [seen, new] = bases(features, &ranked, [training, unseen]);
@@ -74,21 +72,12 @@ pub(crate) fn guess(features: &[Feature], tables: [&Table; 2]) -> Result<Guesses
     let weighted = Linear::fit_paired(&seen, penalty).0.predict(&new);
 
     let [seen, new] = [0, 1].map(|set| {
-        let best = ranked
-            .iter()
-            .take(TREE_FEATURES)
-            .map(|&at| column([training, unseen][set], at));
+        let best =
+            (ranked.iter().take(TREE_FEATURES)).map(|&at| column([training, unseen][set], at));
         let odds = (0..clusters[set].ncols()).map(|at| column(&clusters[set], at));
-        from_columns(
-            &best
-                .chain(odds)
-                .chain([&summed[set][..]])
-                .collect::<Vec<_>>(),
-        )
+        from_columns(&best.chain(odds).chain([&summed[set][..]]).collect_vec())
     });
-    let is_b: Vec<f64> = (0..seen.nrows())
-        .map(|row| f64::from(2 * row >= seen.nrows()))
-        .collect();
+    let is_b = [0.0, 1.0].map(|it| vec![it; seen.nrows() / 2]).concat();
     let trees = Trees::classify(&seen, &is_b, TREES)?.predict(&new);
     let [_, summed] = summed;
     Ok(Guesses {
@@ -119,13 +108,13 @@ fn bases(features: &[Feature], columns: &[usize], sets: [&Samples; 2]) -> [Sampl
 
 /// A linear model's log-odds for held-out training runs, and for unseen ones. A model that has
 /// learned only noise says nothing, or it would drown one that has not.
-fn log_odds([training, unseen]: [Samples; 2]) -> [Vec<f64>; 2] {
+fn log_odds([training, unseen]: [Samples; 2]) -> (Vec<f64>, Vec<f64>) {
     let (model, held_out) = Linear::fit_paired(&training, |_| PENALTY);
     let spread = halves(&held_out).map(variance).iter().sum::<f64>() / 2.0;
     let trust = (1.0 - paired_z(&held_out).max(0.0).powi(-2)).max(0.0);
     let slope = trust * shift(&held_out) / (spread + 1e-9);
-    [held_out, model.predict(&unseen)]
-        .map(|scores| scores.into_iter().map(|it| slope * it).collect())
+    let odds = |scores: Vec<f64>| scores.into_iter().map(|it| slope * it).collect();
+    (odds(held_out), odds(model.predict(&unseen)))
 }
 
 /// B's mean less A's.
@@ -143,16 +132,8 @@ pub(crate) fn differences(values: &[f64]) -> [f64; 2] {
 
 /// The columns that differ most, from the first.
 fn rank(training: &Samples) -> Vec<usize> {
-    let difference = |at| {
-        differences(column(training, at))
-            .into_iter()
-            .fold(0.0, f64::max)
-    };
-    let mut ranked: Vec<(f64, usize)> = (0..training.ncols()).map(difference).zip(0..).collect();
-    ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
-    ranked
-        .iter()
-        .take(WEIGHTED_FEATURES)
-        .map(|it| it.1)
-        .collect()
+    let difference = |at| (differences(column(training, at)).into_iter()).fold(0.0, f64::max);
+    let all = (0..training.ncols()).map(difference).enumerate();
+    let ranked = all.sorted_by(|a, b| b.1.total_cmp(&a.1));
+    ranked.take(WEIGHTED_FEATURES).map(|it| it.0).collect()
 }

@@ -1,58 +1,26 @@
 //! One mesh against another, at their own posts.
 
-use std::collections::HashSet;
-use std::fmt;
 use std::io::Write;
+use std::iter::zip;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use itertools::{Itertools, iproduct};
 use quiet_mesh_core::{Place, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
 use serde::Serialize;
 
-use super::judge::{Attempt, Clue, RunCounts, judge};
+use super::judge::{Attempt, Clue, Judgement, RunCounts, judge};
 use super::table::{Table, features};
+use super::verdict::{Finding, LEAST_TRAINING, LIMIT};
 use crate::advice::Cause;
 use crate::features::{Groups, Heard};
-use crate::learn::Score;
+use crate::learn::{Score, mean};
 use crate::record::{Posts, Progress, Recorder, groups, taps};
 use crate::world::{MAX_POSTS, Secret, Subject};
 
-/// The accuracy that promise 4 allows.
-pub const LIMIT: f64 = 0.55;
-
-/// A rival that is trained on fewer runs of each mesh than this is too weak to show a pass.
-pub(crate) const LEAST_TRAINING: usize = 100;
-
 /// The most runs of each mesh that are scored under the secrets that decide no verdict.
 const OTHER_SECRETS_RUNS: usize = 1000;
-
-/// What an audit concludes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Finding {
-    /// The rival is shown to be within the limit, and nothing differs.
-    Pass,
-    /// It is within the limit, on a schedule that hides approximately, but something differs.
-    Faint,
-    /// The rival is shown to pass the limit, or something differs on a schedule that should be exact.
-    Leak,
-    /// Too few runs were played to show the rival either within the limit or past it.
-    Inconclusive,
-}
-
-impl Finding {
-    /// Whether the promise is shown to be kept.
-    pub fn keeps_promise(self) -> bool {
-        matches!(self, Finding::Pass | Finding::Faint)
-    }
-}
-
-impl fmt::Display for Finding {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.pad(&format!("{self:?}").to_uppercase())
-    }
-}
 
 /// What an audit of two meshes found.
 #[derive(Clone, Debug, Serialize)]
@@ -143,19 +111,14 @@ impl<'a> Recordings<'a> {
 
     fn play_missing(&mut self, recorder: Recorder) -> Result<()> {
         let [a, b] = self.subjects;
-        let posts = |subject: &Subject| {
-            [Posts {
-                places: places(&subject.scenario),
-                groups: self.groups.clone(),
-            }]
-        };
-        let runs = self.heard[0].len() as u64..(self.runs.train + self.runs.test) as u64;
-        (recorder.progress)(Progress::Planned(2 * runs.clone().count()));
-        let more = recorder.record(&[(a, &posts(a)), (b, &posts(b))], runs)?;
-        self.heard
-            .iter_mut()
-            .zip(more)
-            .for_each(|(heard, more)| heard.extend(more));
+        let posts = self.subjects.map(|it| Posts {
+            places: places(&it.scenario),
+            groups: self.groups.clone(),
+        });
+        let runs = self.heard[0].len()..self.runs.train + self.runs.test;
+        (recorder.progress)(Progress::Planned(2 * runs.len()));
+        let more = recorder.record(&[(a, &posts[..1]), (b, &posts[1..])], runs)?;
+        zip(&mut self.heard, more).for_each(|(heard, more)| heard.extend(more));
         Ok(())
     }
 
@@ -169,16 +132,18 @@ impl<'a> Recordings<'a> {
         let groups = common_groups(subjects)?;
         let read = |mesh: usize| taps::read_all(folders[mesh], subjects[mesh], &groups);
         let heard = vec![read(0)?, read(1)?];
-        let mut seen = HashSet::new();
         // A few posts in cells may count alike in two runs, but not also time their frames alike.
-        let details =
-            |run: &Heard| Vec::from_iter(run.details.iter().flatten().map(|it| it.to_bits()));
-        let is_silent = |run: &Heard| run.counts.all.iter().flatten().all(|&count| count == 0);
-        ensure!(
-            heard
+        let details = |run: &Heard| {
+            run.details
+                .concat()
                 .iter()
-                .flatten()
-                .all(|run| is_silent(run) || seen.insert((&run.counts, details(run)))),
+                .map(|it| it.to_bits())
+                .collect_vec()
+        };
+        let is_heard = |run: &&Heard| run.counts.all.iter().flatten().any(|&count| count > 0);
+        let runs = heard.iter().flatten().filter(is_heard);
+        ensure!(
+            runs.map(|run| (&run.counts, details(run))).all_unique(),
             "the same tap is given twice; record each fleet with a --seed of its own"
         );
         let all = heard[0].len().min(heard[1].len());
@@ -188,25 +153,17 @@ impl<'a> Recordings<'a> {
             groups,
             heard,
             is_recorded: true,
-            runs: RunCounts {
-                train,
-                test: all.saturating_sub(train),
-            },
+            runs: RunCounts::new(train, all.saturating_sub(train)),
         })
     }
 
     /// Trains and scores the rival.
     pub fn compare(&self) -> Result<Comparison> {
-        let judgement = judge(&self.groups, [&self.heard[0], &self.heard[1]], self.runs)?;
-        let (attempts, mut clues) = (judgement.attempts, judgement.clues);
         let scenario = &self.subjects[0].scenario;
         let posts: Vec<u32> = scenario.posts.iter().map(|post| post.id).collect();
-        for clue in &mut clues {
-            clue.posts = clue.posts.iter().map(|&at| posts[at as usize]).collect();
-            clue.strongest
-                .iter_mut()
-                .for_each(|at| *at = posts[*at as usize]);
-        }
+        let Judgement {
+            attempts, clues, ..
+        } = judge(&self.groups, &posts, self.meshes(), self.runs)?;
         // The largest of the bounds is at least the truly best classifier's own, so taking it after
         // seeing the scores can only make a pass harder.
         let best = attempts
@@ -215,16 +172,8 @@ impl<'a> Recordings<'a> {
         let best = best.expect("there are classifiers");
         let differs = !clues.is_empty() || attempts.iter().any(|it| it.significant);
         let schedule = scenario.class.schedule;
-        let is_exact = schedule != ScheduleKind::Apertures;
-        let verdict = match (
-            differs,
-            best.score.upper <= LIMIT && self.runs.train >= LEAST_TRAINING,
-        ) {
-            (true, _) if is_exact || best.score.lower > LIMIT => Finding::Leak,
-            (true, true) => Finding::Faint,
-            (false, true) => Finding::Pass,
-            (_, false) => Finding::Inconclusive,
-        };
+        let bounds = [best.score.lower, best.score.upper];
+        let verdict = Finding::of(schedule, differs, bounds, self.runs.train);
         Ok(Comparison {
             verdict,
             schedule,
@@ -252,71 +201,48 @@ impl<'a> Recordings<'a> {
             .iter()
             .all(|it| it.conditions.secret == Secret::Shared);
         if shared && comparison.schedule == ScheduleKind::Apertures && !comparison.real_frames {
-            let runs = RunCounts {
-                test: self.runs.test.min(OTHER_SECRETS_RUNS),
-                ..self.runs
-            };
-            let best = |secret| {
+            let runs = RunCounts::new(self.runs.train, self.runs.test.min(OTHER_SECRETS_RUNS));
+            let best = |secret| -> Result<_> {
                 let subjects = self.subjects.map(|it| it.with_secret(secret));
-                anyhow::Ok(Some(
-                    Recordings::play(subjects.each_ref(), runs, recorder)?
-                        .compare()?
-                        .best,
-                ))
+                let recordings = Recordings::play(subjects.each_ref(), runs, recorder)?;
+                Ok(Some(recordings.compare()?.best))
             };
-            (comparison.fresh_secrets, comparison.own_secrets) =
-                (best(Secret::Fresh)?, best(Secret::Own)?);
+            comparison.fresh_secrets = best(Secret::Fresh)?;
+            comparison.own_secrets = best(Secret::Own)?;
         }
         Ok(comparison)
     }
 
     /// Writes a CSV row for each run that is used: its mesh, its use and its features.
     pub fn export(&self, out: impl Write) -> Result<()> {
-        let (mut table, all) = (
-            csv::Writer::from_writer(out),
-            self.runs.train + self.runs.test,
-        );
-        let features = features(&self.groups, &self.heard[0][0])
-            .into_iter()
-            .enumerate();
+        let (mut table, RunCounts { train, test }) = (csv::Writer::from_writer(out), self.runs);
+        let features = (0..).zip(features(&self.groups, &self.heard[0][0]));
         let names = features.map(|(at, it)| format!("{at}: {} {:?}", it.meaning, it.posts));
         table.write_record(["mesh", "use"].map(String::from).into_iter().chain(names))?;
-        let samples = Table::of(&self.groups, [&self.heard[0], &self.heard[1]], 0..all).readings;
-        for (at, row) in samples.row_iter().enumerate() {
-            let labels = [
-                ["A", "B"][at / all],
-                if at % all < self.runs.train {
-                    "train"
-                } else {
-                    "test"
-                },
-            ];
+        let samples = Table::of(&self.groups, self.meshes(), 0..train + test).readings;
+        let uses = [vec!["train"; train], vec!["test"; test]].concat();
+        let labels = iproduct!(["A", "B"], uses);
+        for (row, (mesh, used)) in samples.row_iter().zip(labels) {
             let values = row.iter().map(|&value| (value as f32).to_string());
-            table.write_record(labels.map(String::from).into_iter().chain(values))?;
+            table.write_record([mesh, used].map(String::from).into_iter().chain(values))?;
         }
         Ok(table.flush()?)
     }
 
+    fn meshes(&self) -> [&[Heard]; 2] {
+        [&self.heard[0], &self.heard[1]]
+    }
+
     fn summary(&self, mesh: usize) -> MeshSummary {
-        let runs = &self.heard[mesh];
-        let frames = |post| {
-            runs.iter()
-                .map(|it| f64::from(it.counts.frames(post)))
-                .sum::<f64>()
-                / runs.len() as f64
-        };
+        let (subject, runs) = (self.subjects[mesh], &self.heard[mesh]);
+        let frames = |post| mean(runs.iter().map(|it| f64::from(it.counts.frames(post))));
+        let earshots = subject.scenario.mesh_at(0).earshots();
         MeshSummary {
             conditions: match self.is_recorded {
                 true => "As recorded".to_owned(),
-                false => self.subjects[mesh].describe(),
+                false => subject.describe(),
             },
-            earshots: self.subjects[mesh]
-                .scenario
-                .mesh_at(0)
-                .earshots()
-                .iter()
-                .map(Vec::len)
-                .collect(),
+            earshots: earshots.iter().map(Vec::len).collect(),
             frames_per_run: (0..self.groups.posts()).map(frames).collect(),
         }
     }
@@ -329,10 +255,7 @@ fn places(scenario: &Scenario) -> Vec<Place> {
 /// The posts' groups, once it is clear that what is public does not tell the meshes apart.
 fn common_groups(subjects: [&Subject; 2]) -> Result<Groups> {
     let [a, b] = subjects.map(|it| &it.scenario);
-    let (class_a, class_b) = (
-        serde_json::to_value(&a.class)?,
-        serde_json::to_value(&b.class)?,
-    );
+    let [class_a, class_b] = [a, b].map(|it| serde_json::json!(it.class));
     for (key, value) in class_a.as_object().into_iter().flatten() {
         let other = &class_b[key];
         ensure!(

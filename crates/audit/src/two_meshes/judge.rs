@@ -1,6 +1,7 @@
 //! Trains the rival on two recordings, and scores it on runs that it has not seen.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
@@ -12,7 +13,7 @@ use crate::learn::{Samples, Score, chance_interval, column, halves, mean, paired
 
 /// How often two meshes that sound alike may be said to differ.
 const FALSE_ALARM: f64 = 1e-3;
-const POOL_SIZES: [usize; 9] = [2, 5, 10, 20, 50, 100, 200, 500, 1000];
+const POOL_SIZES: [usize; 10] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000];
 /// Fewer pools than this of each mesh would give a meaningless accuracy.
 const LEAST_POOLS: usize = 10;
 
@@ -25,6 +26,13 @@ pub struct RunCounts {
     /// To be scored on.
     #[serde(rename = "test_runs_each")]
     pub test: usize,
+}
+
+impl RunCounts {
+    /// So many to train on, and to be scored on.
+    pub fn new(train: usize, test: usize) -> Self {
+        RunCounts { train, test }
+    }
 }
 
 /// One classifier on the unseen runs.
@@ -72,13 +80,19 @@ pub struct Clue {
 
 pub(crate) struct Judgement {
     pub attempts: Vec<Attempt>,
-    /// Strongest first, with posts by their index.
+    /// Strongest first.
     pub clues: Vec<Clue>,
-    /// Each cluster's posts, and the log-odds that they add for the right mesh in training.
-    pub clusters: Vec<(Vec<usize>, f64)>,
+    /// For each cluster, the log-odds that it adds for the right mesh in training.
+    pub evidence: BTreeMap<usize, f64>,
 }
 
-pub(crate) fn judge(groups: &Groups, meshes: [&[Heard]; 2], runs: RunCounts) -> Result<Judgement> {
+/// Clues name the posts by their `ids`.
+pub(crate) fn judge(
+    groups: &Groups,
+    ids: &[u32],
+    meshes: [&[Heard]; 2],
+    runs: RunCounts,
+) -> Result<Judgement> {
     ensure!(
         runs.train >= 2 && runs.test >= 1,
         "too few runs: the audit trains on at least 2 of each mesh, and scores on others"
@@ -100,22 +114,10 @@ pub(crate) fn judge(groups: &Groups, meshes: [&[Heard]; 2], runs: RunCounts) -> 
             pooled,
         }
     };
-    let posts = |cluster| {
-        (0..groups.posts())
-            .filter(|&it| groups.cluster[it] == cluster)
-            .collect()
-    };
-    let clusters = guesses.evidence.range(..groups.posts());
     Ok(Judgement {
-        attempts: CLASSIFIERS
-            .into_iter()
-            .zip(guesses.odds)
-            .map(attempt)
-            .collect(),
-        clues: clues(&features, [&training.readings, &unseen.readings]),
-        clusters: clusters
-            .map(|(&cluster, &evidence)| (posts(cluster), evidence))
-            .collect(),
+        attempts: zip(CLASSIFIERS, guesses.odds).map(attempt).collect(),
+        clues: clues(&features, ids, [&training.readings, &unseen.readings]),
+        evidence: guesses.evidence,
     })
 }
 
@@ -137,24 +139,27 @@ fn pool(odds: &[f64]) -> Vec<PoolScore> {
             chance: chance_interval(0.5, score.trials),
         }
     };
-    let sizes = POOL_SIZES
+    let is_filled = |&runs: &usize| runs == 1 || runs * LEAST_POOLS <= meshes[0].len();
+    POOL_SIZES
         .into_iter()
-        .filter(|runs| runs * LEAST_POOLS <= meshes[0].len());
-    [1].into_iter().chain(sizes).map(pooled).collect()
+        .filter(is_filled)
+        .map(pooled)
+        .collect()
 }
 
-fn clues(features: &[Feature], sets: [&Samples; 2]) -> Vec<Clue> {
+fn clues(features: &[Feature], ids: &[u32], sets: [&Samples; 2]) -> Vec<Clue> {
     let threshold = z_threshold(FALSE_ALARM / 2.0, 2 * features.len());
     let mut clues: BTreeMap<&str, Clue> = BTreeMap::new();
     for (at, feature) in features.iter().enumerate() {
         let [[a, b], [more_a, more_b]] = sets.map(|set| halves(column(set, at)));
-        let mut tests = ["mean", "spread"]
-            .into_iter()
-            .zip(differences(&[a, more_a, b, more_b].concat()));
+        let mut tests = zip(
+            ["mean", "spread"],
+            differences(&[a, more_a, b, more_b].concat()),
+        );
         let Some((statistic, z)) = tests.find(|test| test.1 > threshold) else {
             continue;
         };
-        let strongest: Vec<u32> = feature.posts.iter().map(|&post| post as u32).collect();
+        let strongest: Vec<u32> = feature.posts.iter().map(|&post| ids[post]).collect();
         let new = Clue {
             feature: feature.meaning,
             posts: BTreeSet::new(),

@@ -58,11 +58,8 @@ fn contexts(failures: &[Failure], posts: &[usize]) -> impl Iterator<Item = Conte
     let last = posts[posts.len() - 1];
     let near = failures.iter().filter(move |it| it.post == last);
     let mut near = near.map(|it| Some((it.station, it.is_sudden))).peekable();
-    near.peek()
-        .is_none()
-        .then_some(None)
-        .into_iter()
-        .chain(near)
+    let all_up = near.peek().is_none().then_some(None);
+    near.chain(all_up)
 }
 
 /// The log-odds for B without the event and with it, allowing that the meshes may not differ.

@@ -6,7 +6,9 @@ mod judge;
 mod likelihood;
 mod table;
 mod tournament;
+mod verdict;
 
-pub use comparison::{Comparison, Finding, LIMIT, MeshSummary, Recordings};
+pub use comparison::{Comparison, MeshSummary, Recordings};
 pub use judge::{Attempt, Clue, PoolScore, RunCounts};
 pub use tournament::{DeploymentScore, Tournament};
+pub use verdict::{Finding, LIMIT};

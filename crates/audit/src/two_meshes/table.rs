@@ -37,7 +37,7 @@ pub(crate) fn features(groups: &Groups, run: &Heard) -> Vec<Feature> {
             is_event: EVENTS[posts.len() - 1].contains(&at),
         }));
     }
-    for (family, (values, (axis, meaning))) in run.details.iter().zip(FAMILIES).enumerate() {
+    for (family, (values, &(axis, meaning))) in run.details.iter().zip(FAMILIES).enumerate() {
         features.extend((0..values.len()).map(|at| Feature {
             meaning,
             posts: match axis {

@@ -1,46 +1,31 @@
 //! Many pairs of meshes, each against many deployments of posts.
 
+use std::iter::zip;
+
 use anyhow::{Result, ensure};
-use quiet_mesh_core::{Place, ScheduleKind};
-use quiet_mesh_scenario::Scenario;
+use itertools::Itertools;
+use quiet_mesh_core::Place;
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
 
 use super::classifiers::CLASSIFIERS;
-use super::comparison::{Finding, LEAST_TRAINING, LIMIT};
 use super::judge::{Judgement, RunCounts, judge};
+use super::verdict::{Finding, LIMIT};
 use crate::learn::{Score, mean, median};
 use crate::record::{Posts, Progress, Recorder};
-use crate::world::{
-    Conditions, Deployment, POSTS, Population, Prospect, Subject, Terrain, best_places, draws,
-};
+use crate::world::{Arena, Deployment, POSTS, Prospect, best_places};
 
 /// Luck takes none of a hundred scores this many deviations up in one audit of a thousand.
 const LUCK: f64 = 4.3;
 
-/// Promise 4's test on pairs of meshes that are laid out on a ground. Each pair has a ground secret
-/// and posts of its own.
-#[derive(Clone)]
-pub struct Tournament<'a> {
-    /// The scenarios whose ground, class, fence and radio the pairs have, each in turn.
-    pub templates: &'a [Scenario],
-    /// What the meshes are like.
-    pub population: Population,
-    /// Whether the first mesh of each pair is the template's own.
-    pub own_mesh: bool,
-    /// How many pairs.
-    pub pairs: usize,
-    /// Where the posts stand.
-    pub deployments: Vec<Deployment>,
-    /// The distance between neighbouring posts, if not each deployment's own.
-    pub gap_m: Option<f64>,
-    /// The conditions of every mesh.
-    pub conditions: Conditions,
-    /// The runs of each mesh.
-    pub runs: RunCounts,
-    /// The source of every draw.
-    pub seed: u64,
+/// Promise 4's test on pairs of meshes, each with a ground secret and posts of its own.
+#[derive(Clone, Debug)]
+pub struct Tournament {
+    /// What the scores show.
+    pub verdict: Finding,
+    /// One for each deployment, in order.
+    pub scores: Vec<DeploymentScore>,
 }
 
 /// How well one deployment told the pairs apart.
@@ -69,135 +54,121 @@ pub struct DeploymentScore {
     pub clusters: Vec<(Vec<Place>, f64)>,
 }
 
-impl Tournament<'_> {
-    /// A score for each deployment, in order.
-    pub fn play(&self, recorder: Recorder) -> Result<Vec<DeploymentScore>> {
-        Deployment::check(&self.deployments, self.templates)?;
+/// One deployment against one pair.
+struct Bout {
+    deployment: Deployment,
+    judgement: Judgement,
+    clusters: Vec<(Vec<Place>, f64)>,
+}
+
+impl Arena<'_> {
+    /// Plays so many `pairs`.
+    pub fn tournament(
+        &self,
+        pairs: usize,
+        runs: RunCounts,
+        recorder: Recorder,
+    ) -> Result<Tournament> {
         let rounds = 1 + usize::from(self.deployments.iter().any(|it| it.is_searched()));
-        let runs = 2 * self.pairs * rounds * (self.runs.train + self.runs.test);
-        (recorder.progress)(Progress::Planned(runs));
-        let pairs = (0..self.pairs)
+        (recorder.progress)(Progress::Planned(
+            2 * pairs * rounds * (runs.train + runs.test),
+        ));
+        let pair = |pair| self.pair(pair, runs, recorder);
+        let pairs: Vec<Vec<Bout>> = (0..pairs)
             .into_par_iter()
-            .map(|pair| self.pair(pair, recorder));
-        let pairs: Vec<Vec<(Posts, Judgement)>> = pairs.collect::<Result<_>>()?;
-        let score = |(at, &deployment)| {
+            .map(pair)
+            .collect::<Result<_>>()?;
+        let score = |&deployment: &Deployment| {
+            let own = |bouts| <[Bout]>::iter(bouts).find(|it| it.deployment == deployment);
             score(
                 deployment,
-                &pairs.iter().map(|it: &Vec<_>| &it[at]).collect::<Vec<_>>(),
+                &pairs.iter().filter_map(|it| own(it)).collect_vec(),
             )
         };
-        Ok(self.deployments.iter().enumerate().map(score).collect())
-    }
-
-    /// What the scores of [`Self::play`] show.
-    pub fn verdict(&self, scores: &[DeploymentScore]) -> Finding {
-        let is_exact = self.templates[0].class.schedule != ScheduleKind::Apertures;
-        let is_over = |it: &DeploymentScore| it.together.lower.max(it.on_worst.lower) > LIMIT;
-        let is_within = |it: &DeploymentScore| it.together.upper <= LIMIT;
-        let differs = scores.iter().any(|it| it.z > LUCK);
-        if scores.iter().any(is_over) || (differs && is_exact) {
-            Finding::Leak
-        } else if self.runs.train < LEAST_TRAINING || !scores.iter().all(is_within) {
-            Finding::Inconclusive
-        } else if differs {
-            Finding::Faint
-        } else {
-            Finding::Pass
-        }
-    }
-
-    fn pair(&self, pair: usize, recorder: Recorder) -> Result<Vec<(Posts, Judgement)>> {
-        let template = &self.templates[pair % self.templates.len()];
-        let (terrain, rng) = (
-            Terrain::of(template),
-            &mut draws("pair", &[self.seed, pair as u64]),
+        let scores = self.deployments.iter().map(score).collect_vec();
+        let most = |of: fn(&DeploymentScore) -> f64| scores.iter().map(of).fold(0.0, f64::max);
+        let lower = most(|it| it.together.lower.max(it.on_worst.lower));
+        let differs = most(|it| it.z) > LUCK || lower > LIMIT;
+        let bounds = [lower, most(|it| it.together.upper)];
+        let verdict = Finding::of(
+            self.templates[0].class.schedule,
+            differs,
+            bounds,
+            runs.train,
         );
-        let seed = rng.random();
-        let own = Subject::new(template.clone(), self.conditions.clone(), seed, 0)?;
-        let mut subject = |number: usize| {
-            let scenario = match self.own_mesh && number == 0 {
-                true => template.clone(),
-                false => {
-                    self.population
-                        .mesh(template, &terrain, number, rng)
-                        .scenario
-                }
-            };
-            own.peer(scenario, number as u64)
-        };
-        let (a, b) = (subject(0)?, subject(1)?);
-        let each = (self.runs.train + self.runs.test) as u64;
-        let judge_all = |deployments: Vec<Posts>, first: u64| -> Result<Vec<(Posts, Judgement)>> {
-            ensure!(
-                deployments.iter().all(|it| !it.places.is_empty()),
-                "a search needs other deployments to choose from"
-            );
-            let heard = recorder.record(
-                &[(&a, &deployments), (&b, &deployments)],
-                first..first + each,
-            )?;
-            let (heard_a, heard_b) = heard.split_at(deployments.len());
-            let judge = |(posts, a, b): (Posts, &Vec<_>, &Vec<_>)| {
-                judge(&posts.groups, [a, b], self.runs).map(|it| (posts, it))
-            };
-            (deployments, heard_a, heard_b)
-                .into_par_iter()
-                .map(judge)
-                .collect()
-        };
-        let posts = |&deployment: &Deployment| {
-            let rng = &mut draws("posts", &[seed, deployment as u64]);
-            Posts::new(
-                deployment.places(&[&a, &b], &terrain, POSTS, self.gap_m, rng),
-                &a,
+        Ok(Tournament { verdict, scores })
+    }
+
+    fn pair(&self, pair: usize, runs: RunCounts, recorder: Recorder) -> Result<Vec<Bout>> {
+        let (own, mut rng) = self.ground("pair", pair)?;
+        let mut rival = |number| {
+            own.peer(
+                self.population.mesh(&own, number, &mut rng).0,
+                number as u64,
             )
+        };
+        let a = if self.own_mesh {
+            own.clone()
+        } else {
+            rival(0)?
+        };
+        let (b, each) = (rival(1)?, runs.train + runs.test);
+        let play = |kinds: &[Deployment], places: Vec<Vec<Place>>, first| -> Result<Vec<Bout>> {
+            let is_found = places.iter().all(|it| !it.is_empty());
+            ensure!(is_found, "a search needs other deployments to choose from");
+            let posts = places
+                .into_iter()
+                .map(|it| Posts::new(it, &a))
+                .collect_vec();
+            let heard = recorder.record(&[(&a, &posts), (&b, &posts)], first..first + each)?;
+            let bout = |(at, Posts { places, groups }): (usize, &Posts)| {
+                let ids = Vec::from_iter(0..places.len() as u32);
+                let judgement = judge(groups, &ids, [&heard[at], &heard[posts.len() + at]], runs)?;
+                let members = zip(groups.cluster.clone(), places.clone()).into_group_map();
+                let cluster = |(id, &odds)| Some((members.get(id)?.clone(), odds));
+                Ok(Bout {
+                    deployment: kinds[at],
+                    clusters: judgement.evidence.iter().filter_map(cluster).collect(),
+                    judgement,
+                })
+            };
+            posts.par_iter().enumerate().map(bout).collect()
         };
         let (searched, laid): (Vec<_>, Vec<_>) =
             self.deployments.iter().partition(|it| it.is_searched());
-        let judged = judge_all(laid.par_iter().map(posts).collect(), 0)?;
-        let search = |&search: &Deployment| {
-            let allowed = judged
+        let seed = rng.random();
+        let places = laid.par_iter().map(|&it| self.places(it, &[&a, &b], seed));
+        let mut bouts = play(&laid, places.collect(), 0)?;
+        let search = |search: &Deployment| {
+            let is_allowed = |it: &&Bout| it.deployment.is_on_floor() || !search.is_on_floor();
+            let clusters = bouts
                 .iter()
-                .zip(&laid)
-                .filter(|it| it.1.is_on_floor() || !search.is_on_floor());
-            Posts::new(best_clusters(allowed.flat_map(|it| clusters(it.0))), &a)
+                .filter(is_allowed)
+                .flat_map(|it| it.clusters.clone());
+            let prospect = |(places, evidence): (Vec<Place>, f64)| Prospect {
+                worth: evidence / places.len() as f64,
+                places,
+            };
+            best_places(clusters.map(prospect).collect(), POSTS, 1.0)
         };
         // Fresh runs, so that the search's own luck is not scored.
-        let found = judge_all(searched.iter().map(search).collect(), each)?;
-        let mut results = [judged, found].map(Vec::into_iter);
-        let in_order = self
-            .deployments
-            .iter()
-            .filter_map(|it| results[usize::from(it.is_searched())].next());
-        Ok(in_order.collect())
+        bouts.extend(play(
+            &searched,
+            searched.iter().map(search).collect(),
+            each,
+        )?);
+        Ok(bouts)
     }
 }
 
-fn clusters((posts, judgement): &(Posts, Judgement)) -> impl Iterator<Item = (Vec<Place>, f64)> {
-    let places = |members: &[usize]| members.iter().map(|&post| posts.places[post]).collect();
-    judgement
-        .clusters
-        .iter()
-        .map(move |(members, evidence)| (places(members), *evidence))
-}
-
-/// The clusters that gave the most for each of their posts, as far as the rival's posts go.
-fn best_clusters(all: impl Iterator<Item = (Vec<Place>, f64)>) -> Vec<Place> {
-    let prospect = |(places, evidence): (Vec<Place>, f64)| Prospect {
-        worth: evidence / places.len() as f64,
-        places,
-    };
-    best_places(all.map(prospect).collect(), POSTS, 1.0)
-}
-
-fn score(deployment: Deployment, pairs: &[&(Posts, Judgement)]) -> DeploymentScore {
-    let attempts = |at: usize| pairs.iter().map(move |it| &it.1.attempts[at]);
+fn score(deployment: Deployment, pairs: &[&Bout]) -> DeploymentScore {
+    let attempts = |at: usize| pairs.iter().map(move |it| &it.judgement.attempts[at]);
     let accuracies = |at| Vec::from_iter(attempts(at).map(|it| it.score.accuracy));
     let all = || 0..CLASSIFIERS.len();
-    let best = all().max_by(|&a, &b| mean(&accuracies(a)).total_cmp(&mean(&accuracies(b))));
+    let best = all().max_by(|&a, &b| mean(accuracies(a)).total_cmp(&mean(accuracies(b))));
     let best = best.expect("there are classifiers");
     let worst = attempts(best).zip(pairs).max_by_key(|it| it.0.score.right);
-    let (worst, (_, judgement)) = worst.expect("there are pairs");
+    let (worst, Bout { judgement, .. }) = worst.expect("there are pairs");
     let z = |at| attempts(at).map(|it| it.z).sum::<f64>() / (pairs.len() as f64).sqrt();
     let guesses = |it: Score| (0..it.trials).map(move |trial| trial < it.right);
     let accuracies = accuracies(best);
@@ -210,7 +181,7 @@ fn score(deployment: Deployment, pairs: &[&(Posts, Judgement)]) -> DeploymentSco
         on_worst: worst.score,
         z: all().map(z).fold(f64::MIN, f64::max),
         clue: judgement.clues.first().map(|it| it.feature),
-        clusters: pairs.iter().flat_map(|it| clusters(it)).collect(),
+        clusters: pairs.iter().flat_map(|it| it.clusters.clone()).collect(),
         accuracies,
     }
 }

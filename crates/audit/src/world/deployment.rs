@@ -1,14 +1,12 @@
-use std::str::FromStr;
-
 use anyhow::{Result, ensure};
 use quiet_mesh_core::{Place, ScheduleKind};
-use quiet_mesh_scenario::{Post, Scenario};
+use quiet_mesh_scenario::Scenario;
 use rand::prelude::*;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-use super::cells::{Spot, prospects};
+use super::cells::prospects;
 use super::scouting::thin_places;
-use super::{Subject, Terrain, best_places, draws};
+use super::{Subject, best_places, draws};
 
 /// The posts that promise 4 allows the rival.
 pub const POSTS: usize = 50;
@@ -16,7 +14,7 @@ pub const POSTS: usize = 50;
 pub const MAX_POSTS: usize = 128;
 
 /// Where the rival plants its posts. The usual gaps are for a range of 250 m, and scale with it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Deployment {
     /// Along the centre line and over two ranges apart, so that no two share a station.
@@ -54,14 +52,6 @@ pub enum Deployment {
 }
 
 impl Deployment {
-    /// Every deployment.
-    #[rustfmt::skip]
-    pub const ALL: [Self; 16] = [
-        Self::Spaced, Self::Random, Self::Pairs, Self::Clusters, Self::Chain, Self::Rims,
-        Self::Beside, Self::Far, Self::Beyond, Self::Thin, Self::Holes, Self::Corners,
-        Self::Slivers, Self::Own, Self::Searched, Self::SearchedFloor,
-    ];
-
     /// Whether its posts are sure to stand on the floor.
     pub fn is_on_floor(self) -> bool {
         use Deployment::{Chain, Clusters, Pairs, Random, Rims, SearchedFloor, Spaced};
@@ -128,30 +118,17 @@ impl Deployment {
     }
 
     /// Up to `count` posts on the ground of one or two meshes, with `gap_m` in place of the usual gap.
-    pub fn posts(
+    pub fn places(
         self,
         meshes: &[&Subject],
         count: usize,
         gap_m: Option<f64>,
         seed: u64,
-    ) -> Vec<Post> {
-        let rng = &mut draws("posts", &[seed]);
-        let places = self.places(meshes, &Terrain::of(&meshes[0].scenario), count, gap_m, rng);
-        (0..)
-            .zip(places)
-            .map(|(id, place)| Post { id, place })
-            .collect()
-    }
-
-    /// As [`Self::posts`].
-    pub(crate) fn places(
-        self,
-        meshes: &[&Subject],
-        terrain: &Terrain,
-        count: usize,
-        gap_m: Option<f64>,
-        rng: &mut SmallRng,
     ) -> Vec<Place> {
+        let (terrain, rng) = (
+            &meshes[0].terrain,
+            &mut draws("posts", &[seed, self as u64]),
+        );
         let (length_m, range_m) = (terrain.length_m(), terrain.range_m);
         let gap = |usual: f64| gap_m.unwrap_or(usual * range_m);
         let mut draw = || rng.random_range(-1.0..1.0);
@@ -164,10 +141,8 @@ impl Deployment {
         match self {
             Self::Spaced => {
                 let room = (length_m / (2.1 * range_m)) as usize;
-                for place in stops(count.min(room.max(1)), 0.0)
-                    .into_iter()
-                    .map(|it| terrain.place(it, 0.0))
-                {
+                for along_m in stops(count.min(room.max(1)), 0.0) {
+                    let place = terrain.place(along_m, 0.0);
                     let alone = places.iter().all(|it| it.distance(place) > 2.0 * range_m);
                     places.extend(alone.then_some(place));
                 }
@@ -178,10 +153,8 @@ impl Deployment {
                 places.extend(along_m.into_iter().map(|it| terrain.place(it, draw())));
             }
             Self::Pairs | Self::Rims | Self::Beside | Self::Far => {
-                for section in stops(count.div_ceil(2), 0.2)
-                    .into_iter()
-                    .map(|it| terrain.section(it))
-                {
+                for along_m in stops(count.div_ceil(2), 0.2) {
+                    let section = terrain.section(along_m);
                     let (left, rim_m) = (draw(), section.half_width_m);
                     let outside = |ranges: f64| (rim_m + ranges * range_m).copysign(left);
                     let (ahead_m, left_m) = match self {
@@ -195,17 +168,15 @@ impl Deployment {
             }
             Self::Clusters => {
                 for middle_m in stops(count.div_ceil(5), 0.4) {
-                    places.extend(
-                        (0..5).map(|_| terrain.place(middle_m + gap(0.6) * draw(), draw())),
-                    );
+                    let near = |_| terrain.place(middle_m + gap(0.6) * draw(), draw());
+                    places.extend((0..5).map(near));
                 }
             }
             Self::Chain => {
                 let count = count.min((length_m / gap(0.4) + 1.0) as usize);
                 let start_m = (draw() + 1.0) / 2.0 * (length_m - gap(0.4) * (count - 1) as f64);
-                places.extend(
-                    (0..count).map(|at| terrain.place(start_m + at as f64 * gap(0.4), 0.0)),
-                );
+                let link = |at| terrain.place(start_m + at as f64 * gap(0.4), 0.0);
+                places.extend((0..count).map(link));
             }
             Self::Beyond => {
                 let ends = terrain.ends();
@@ -213,35 +184,17 @@ impl Deployment {
                     places.push(end.at((draw() + 1.0) / 2.0 * gap(1.0), draw() * end.half_width_m));
                 }
             }
-            Self::Thin => places = best_places(thin_places(meshes, terrain, rng), count, gap(0.6)),
+            Self::Thin => places = best_places(thin_places(meshes, rng), count, gap(0.6)),
             Self::Holes | Self::Corners | Self::Slivers => {
-                let spot = match self {
-                    Self::Holes => Spot::Hole,
-                    Self::Corners => Spot::Corner,
-                    _ => Spot::Sliver,
-                };
-                places = best_places(prospects(meshes, spot, rng), count, gap(0.3));
+                places = best_places(prospects(meshes, self, rng), count, gap(0.3));
             }
             Self::Own => {
-                return meshes[0]
-                    .scenario
-                    .posts
-                    .iter()
-                    .map(|post| post.place)
-                    .take(MAX_POSTS)
-                    .collect();
+                let posts = meshes[0].scenario.posts.iter().take(MAX_POSTS);
+                return posts.map(|post| post.place).collect();
             }
             Self::Searched | Self::SearchedFloor => {}
         }
         places.truncate(count);
         places
-    }
-}
-
-impl FromStr for Deployment {
-    type Err = serde_json::Error;
-
-    fn from_str(name: &str) -> serde_json::Result<Self> {
-        serde_json::from_value(name.into())
     }
 }

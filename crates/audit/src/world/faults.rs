@@ -21,23 +21,16 @@ impl Subject {
             faults.extend(moved.map(|it| fault([0.0, 1.0], FaultKind::Pause, vec![it.1.id])));
         }
         faults.extend(scripted_faults(&self.scenario, self.scripted(run)));
-        let Scenario {
-            stations, posts, ..
-        } = &self.scenario;
+        let (scenario, rockfall) = (&self.scenario, self.conditions.rockfall);
         if self.conditions.split {
-            let end = nearest_rovers(&self.scenario, stations[0].place)
-                .pop()
-                .unwrap_or(0);
-            let rovers = nearest_rovers(&self.scenario, stations[usize::from(end)].place);
+            let from = |id: StationId| nearest_rovers(scenario, places[usize::from(id)]);
+            let rovers = from(from(0).pop().unwrap_or(0));
             let thirds = rovers.chunks(rovers.len().div_ceil(3).max(1));
             faults.extend(thirds.map(|third| fault([0.0, 1.0], FaultKind::Cut, third.to_vec())));
         }
-        if let Some(post) = posts
-            .get(posts.len() / 2)
-            .filter(|_| self.conditions.rockfall > 0)
-        {
-            let mut buried = nearest_rovers(&self.scenario, post.place);
-            buried.truncate(self.conditions.rockfall);
+        if let (Some(post), 1..) = (scenario.posts.get(scenario.posts.len() / 2), rockfall) {
+            let mut buried = nearest_rovers(scenario, post.place);
+            buried.truncate(rockfall);
             faults.push(fault([0.5, 1.0], FaultKind::Crash, buried));
         }
         faults.sort_by(|a, b| a.at.total_cmp(&b.at));
@@ -87,7 +80,7 @@ impl Subject {
     }
 }
 
-fn fault([at, until]: [f64; 2], kind: FaultKind, stations: Vec<StationId>) -> Fault {
+pub(crate) fn fault([at, until]: [f64; 2], kind: FaultKind, stations: Vec<StationId>) -> Fault {
     Fault {
         at,
         until: (until < 1.0).then_some(until),
@@ -104,11 +97,8 @@ pub(crate) fn scripted_faults(scenario: &Scenario, run: Run) -> impl Iterator<It
     };
     scenario.faults.iter().filter(under_way).map(move |it| {
         let span = [it.at, it.until.unwrap_or(f64::INFINITY)];
-        fault(
-            span.map(|time| (time - start).max(0.0)),
-            it.kind,
-            it.stations.clone(),
-        )
+        let span = span.map(|time| (time - start).max(0.0));
+        fault(span, it.kind, it.stations.clone())
     })
 }
 

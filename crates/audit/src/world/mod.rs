@@ -1,5 +1,6 @@
 //! What is audited: a mesh under some conditions, its rivals, and where the posts stand.
 
+mod arena;
 mod cells;
 mod conditions;
 mod deployment;
@@ -9,17 +10,18 @@ mod scouting;
 mod subject;
 mod terrain;
 
+pub use arena::Arena;
 pub(crate) use cells::{CellRun, Lives, voices_of};
 pub use conditions::Conditions;
 pub(crate) use conditions::{Control, Inputs, Receiver, Secret, a_step_lower};
 pub use deployment::{Deployment, MAX_POSTS, POSTS};
 pub use faults::share_fence_faults;
-pub(crate) use faults::{nearest_rovers, scripted_faults};
+pub(crate) use faults::{fault, nearest_rovers, scripted_faults};
 pub use population::Population;
 pub(crate) use scouting::{Prospect, best_places};
 pub use subject::Subject;
 pub(crate) use subject::Trial;
-pub(crate) use terrain::{Section, Terrain};
+use terrain::Terrain;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;

@@ -1,20 +1,17 @@
 use std::ops::Range;
-use std::str::FromStr;
 
 use quiet_mesh_core::{Place, Role};
 use quiet_mesh_scenario::{Scenario, Station};
 use rand::prelude::*;
-use serde::{Deserialize, Serialize};
 
-use super::Terrain;
+use super::Subject;
 use super::faults::fence_script;
 
 /// Densities are set for cells of this many ranges.
 const CELL: f64 = 0.04;
 
 /// A kind of mesh that the audit lays out on a scenario's ground, inside that scenario's fence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Population {
     /// The scenario's rovers over all the ground. Every 40 ranges have one chokepoint, about as
     /// sparse as the class allows, and one camp.
@@ -31,21 +28,15 @@ pub enum Population {
     Depots,
 }
 
-/// A mesh of a [`Population`], with the truth that a rival is after.
-pub(crate) struct Populated {
-    pub scenario: Scenario,
-    pub chokepoints: Vec<Place>,
-}
-
 impl Population {
-    /// The mesh numbered `index`, with the class, ground, fence and radio of `template`.
+    /// The mesh numbered `index`, with the class, ground, fence and radio of `like`, and its chokepoints.
     pub(crate) fn mesh(
         self,
-        template: &Scenario,
-        terrain: &Terrain,
+        like: &Subject,
         index: usize,
         rng: &mut SmallRng,
-    ) -> Populated {
+    ) -> (Scenario, Vec<Place>) {
+        let (template, terrain) = (&like.scenario, &like.terrain);
         let cell_m = CELL * terrain.range_m;
         let cells = ((terrain.length_m() / cell_m) as usize).max(1);
         let class = &template.class;
@@ -96,10 +87,7 @@ impl Population {
         let spot = |along: f64| terrain.place(along * cell_m, rng.random_range(-1.0..1.0));
         let spots: Vec<Place> = stops.map(spot).collect();
         let spare = Station::new(terrain.place(0.0, 0.0), Role::Retired);
-        let roster = ids
-            .last()
-            .map_or(0, |id| id + 1)
-            .max(template.stations.len());
+        let roster = (ids.last()).map_or(0, |id| id + 1).max(class.stations);
         scenario.stations.resize(roster, spare.clone());
         scenario.class.stations = roster;
         for (rank, id) in ids.into_iter().enumerate() {
@@ -112,10 +100,7 @@ impl Population {
         }
         (scenario.links, scenario.inputs) = Default::default();
         (scenario.faults, scenario.moves) = fence_script(template);
-        Populated {
-            scenario,
-            chokepoints,
-        }
+        (scenario, chokepoints)
     }
 }
 
@@ -156,12 +141,4 @@ fn spread(densities: &[Option<f64>], rovers: usize, rng: &mut SmallRng) -> Vec<f
         cell as f64 + (total - totals[cell]) / (totals[cell + 1] - totals[cell]).max(f64::EPSILON)
     };
     (0..rovers).map(stop).collect()
-}
-
-impl FromStr for Population {
-    type Err = serde_json::Error;
-
-    fn from_str(name: &str) -> serde_json::Result<Self> {
-        serde_json::from_value(name.into())
-    }
 }

@@ -1,10 +1,10 @@
 //! Places that a rival finds from the geometry, when it knows the fence and both meshes.
 
-use quiet_mesh_core::{Place, Role};
-use quiet_mesh_scenario::RadioPath;
+use quiet_mesh_core::Place;
+use quiet_mesh_scenario::{RadioPath, Station};
 use rand::prelude::*;
 
-use super::{Subject, Terrain};
+use super::Subject;
 
 /// The places that are tried beside each cross-section of the floor.
 const TRIES: usize = 60;
@@ -18,12 +18,8 @@ pub(crate) struct Prospect {
 }
 
 /// Places with few relays in range, and more rovers in one mesh than in the other.
-pub(super) fn thin_places(
-    meshes: &[&Subject],
-    terrain: &Terrain,
-    rng: &mut SmallRng,
-) -> Vec<Prospect> {
-    let mut places = Vec::new();
+pub(super) fn thin_places(meshes: &[&Subject], rng: &mut SmallRng) -> Vec<Prospect> {
+    let (terrain, mut places) = (&meshes[0].terrain, Vec::new());
     for section in &terrain.sections {
         let out_m = section.half_width_m + terrain.range_m;
         let mut offset = || rng.random_range(-out_m..out_m);
@@ -32,12 +28,13 @@ pub(super) fn thin_places(
     // For each mesh and place, the relays and the rovers in range.
     let count = |subject: &&Subject| {
         let count = |earshot: Vec<RadioPath>| {
-            let ids = || earshot.iter().map(|path| usize::from(path.station));
-            let fixed = ids()
-                .filter(|&id| subject.scenario.stations[id].is_in_fence())
-                .count();
-            let on_air = ids().filter(|&id| subject.scenario.stations[id].role != Role::Retired);
-            [fixed, on_air.count() - fixed].map(|count| count as f64)
+            let stations = || {
+                earshot
+                    .iter()
+                    .map(|it| &subject.scenario.stations[usize::from(it.station)])
+            };
+            [Station::is_in_fence, Station::is_free_rover]
+                .map(|is| stations().filter(|it| is(it)).count() as f64)
         };
         let earshots = subject.earshots(&mut subject.trial(0).mesh, &places);
         earshots.into_iter().map(count).collect()

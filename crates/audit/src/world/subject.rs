@@ -20,6 +20,7 @@ pub struct Subject {
     pub(crate) conditions: Conditions,
     /// The site and the tuning of a fleet on apertures.
     apertures: Option<(Site, ApertureTuning)>,
+    pub(crate) terrain: Arc<Terrain>,
     /// The floor beside each station, if there is a ground and rovers drift.
     sections: Vec<Section>,
     /// The fence and its slots, on cells.
@@ -40,28 +41,26 @@ pub(crate) struct Trial {
 impl Subject {
     /// Every key, fault and move follows from `seed` and the subject's `number` among its peers.
     pub fn new(scenario: Scenario, conditions: Conditions, seed: u64, number: u64) -> Result<Self> {
-        let map = scenario.fence_map()?;
-        Self::inside(map, scenario, conditions, [seed, number])
+        let (map, terrain) = (scenario.fence_map()?, Terrain::of(&scenario).into());
+        Self::inside(map, terrain, scenario, conditions, [seed, number])
     }
 
     /// Another mesh inside the same fence, under the same conditions and seed.
     pub(crate) fn peer(&self, scenario: Scenario, number: u64) -> Result<Self> {
         let map = self.cells.as_ref().map(|it| it.map.clone());
-        Self::inside(map, scenario, self.conditions.clone(), [self.seed, number])
+        let (terrain, conditions) = (self.terrain.clone(), self.conditions.clone());
+        Self::inside(map, terrain, scenario, conditions, [self.seed, number])
     }
 
     fn inside(
         map: Option<Arc<FenceMap>>,
+        terrain: Arc<Terrain>,
         mut scenario: Scenario,
         conditions: Conditions,
         [seed, number]: [u64; 2],
     ) -> Result<Self> {
-        if let Some(top) = conditions.top {
-            ensure!(
-                scenario.rovers().contains(&top),
-                "top={top}: there is no such rover"
-            );
-        }
+        let stranger = conditions.top.filter(|it| !scenario.rovers().contains(it));
+        ensure!(stranger.is_none(), "`top`: there is no such rover");
         if !conditions.script {
             (scenario.faults, scenario.inputs, scenario.moves) = Default::default();
         }
@@ -70,16 +69,12 @@ impl Subject {
         }
         let mut apertures = None;
         if scenario.class.schedule == ScheduleKind::Apertures {
-            let site = scenario
-                .site()
-                .context("apertures need a ground; `quiet-mesh plan` proposes one")?;
+            let site = scenario.site();
+            let site = site.context("apertures need a ground; `quiet-mesh plan` proposes one")?;
             apertures = Some((site.clone(), conditions.tuning(site.longest_link)?));
         }
-        impair(
-            &mut scenario,
-            &conditions,
-            map.as_ref().map(|it| it.fence()),
-        );
+        let fence = map.as_ref().map(|it| it.fence());
+        impair(&mut scenario, &conditions, fence);
         let map = map.filter(|_| scenario.class.schedule == ScheduleKind::Cells);
         let most_rovers = match conditions.control {
             Some(Control::FewLevels) => 40,
@@ -88,7 +83,6 @@ impl Subject {
         let cells = map.map(|map| Arc::new(Cells::new(map, &scenario, most_rovers)));
         let mut sections = Vec::new();
         if scenario.ground.is_some() && conditions.drift > 0.0 {
-            let terrain = Terrain::of(&scenario);
             sections.extend(scenario.stations.iter().map(|it| terrain.nearest(it.place)));
         }
         let subject = Subject {
@@ -96,6 +90,7 @@ impl Subject {
             scenario,
             conditions,
             apertures,
+            terrain,
             sections,
             seed,
             number,
@@ -150,10 +145,7 @@ impl Subject {
 
     /// The seed of a run's keys, and that of the draws which the keys decide slot by slot.
     pub(crate) fn key_seeds(&self, run: Run) -> [u64; 2] {
-        [
-            draws("keys", &[self.seed, run]).random(),
-            draws("slots", &[self.seed, run]).random(),
-        ]
+        ["keys", "slots"].map(|it| draws(it, &[self.seed, run]).random())
     }
 
     /// This subject's own draws for a run.

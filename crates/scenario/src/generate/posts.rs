@@ -51,10 +51,7 @@ pub fn posts(scenario: &Scenario, layout: PostLayout, count: usize, seed: u64) -
     };
     places.truncate(count);
     places.sort_by(|a, b| a.x_m.total_cmp(&b.x_m));
-    (0..)
-        .zip(places)
-        .map(|(id, place)| Post { id, place })
-        .collect()
+    Post::numbered(places)
 }
 
 fn on_floor(

@@ -16,7 +16,7 @@ use quiet_mesh_scenario::{RadioPath, Scenario};
 
 use crate::features::{PARTS, Slots};
 pub(crate) use lives::Lives;
-pub(super) use probes::{Spot, prospects, shifted};
+pub(super) use probes::{prospects, shifted};
 pub(crate) use run::CellRun;
 pub(crate) use voices::voices_of;
 

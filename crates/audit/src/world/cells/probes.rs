@@ -5,6 +5,7 @@
 //! geometry, and sees where that happens, or would if one more guard were silent.
 
 use std::f64::consts::TAU;
+use std::iter::repeat;
 
 use quiet_mesh_core::{FULL_RANGE, FenceMap, Place, Run};
 use quiet_mesh_scenario::RadioPath;
@@ -13,7 +14,7 @@ use rayon::prelude::*;
 
 use super::voices::{Voice, voices};
 use super::{Cells, Lives, voices_of};
-use crate::world::{Prospect, Subject, a_step_lower};
+use crate::world::{Deployment, Prospect, Subject, a_step_lower};
 
 /// The most cells that are scouted, and the runs of each mesh that are rehearsed.
 const CELLS: usize = 400;
@@ -29,58 +30,33 @@ const UNNOTICED: f64 = 0.005;
 /// where a flaw in real stations would.
 const JUST_REACHED: f64 = 0.2;
 
-/// A kind of place in a cell.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::world) enum Spot {
-    /// Beside the listener.
-    Hole,
-    /// At the edge of what the listener's call reaches, with a second post beside the listener.
-    Corner,
-    /// Beyond its call.
-    Sliver,
-}
+/// A place, and the listener in whose cell it lies.
+type Probe = (usize, Place);
 
-struct Probe {
-    listener: usize,
-    place: Place,
-}
-
-/// Every such place, worth as much as it tells of the first mesh and not the second, or the reverse.
+/// Every place for a deployment in the cells, worth as much as it tells of the first mesh and not the second, or the reverse.
 pub(in crate::world) fn prospects(
     meshes: &[&Subject],
-    spot: Spot,
+    spot: Deployment,
     rng: &mut SmallRng,
 ) -> Vec<Prospect> {
     let Some(map) = meshes[0].cells.as_ref().map(|it| &it.map) else {
         return Vec::new();
     };
-    let is_alike = |it: &&&Subject| {
-        it.cells
-            .as_ref()
-            .is_some_and(|it| it.map.fence() == map.fence())
-    };
+    let is_alike = |it: &&&Subject| it.cells.iter().any(|it| it.map.fence() == map.fence());
     let listeners = (0..map.fence().relays.len()).filter(|&it| map.colour(it).is_some());
     let listeners = listeners.choose_multiple(rng, CELLS);
     let beside = |listener: usize| shifted(map.place(listener), CLEAR_M, 0.0);
-    let probes = |&listener: &usize| {
-        let places = match spot {
-            Spot::Hole => vec![beside(listener)],
-            _ => edges(map, listener),
-        };
-        places
-            .into_iter()
-            .map(move |place| Probe { listener, place })
+    let probes = |&listener: &usize| match spot {
+        Deployment::Holes => vec![(listener, beside(listener))],
+        _ => repeat(listener).zip(edges(map, listener)).collect(),
     };
     let probes: Vec<Probe> = listeners.par_iter().flat_map_iter(probes).collect();
-    let tells: Vec<Vec<f64>> = (meshes
-        .par_iter()
-        .filter(is_alike)
-        .map(|it| rehearse(it, &probes, spot)))
-    .collect();
-    let prospect = |(at, probe): (usize, &Probe)| {
+    let alike = meshes.par_iter().filter(is_alike);
+    let tells: Vec<Vec<f64>> = alike.map(|it| rehearse(it, &probes, spot)).collect();
+    let prospect = |(at, &(listener, place)): (usize, &Probe)| {
         let (a, b) = (tells[0][at], tells.get(1).map_or(0.0, |it| it[at]));
-        let mut places = Vec::from_iter((spot == Spot::Corner).then(|| beside(probe.listener)));
-        places.push(probe.place);
+        let mut places = Vec::from_iter((spot == Deployment::Corners).then(|| beside(listener)));
+        places.push(place);
         let worth = (a - b).powi(2) / (a + b + f64::EPSILON);
         Prospect { worth, places }
     };
@@ -120,10 +96,10 @@ fn edges(map: &FenceMap, listener: usize) -> Vec<Place> {
 }
 
 /// For each probe, how much it would tell of a mesh that stands still, summed over some runs.
-fn rehearse(subject: &Subject, probes: &[Probe], spot: Spot) -> Vec<f64> {
+fn rehearse(subject: &Subject, probes: &[Probe], spot: Deployment) -> Vec<f64> {
     let subject = subject.rehearsing();
     let cells = subject.cells();
-    let places: Vec<Place> = probes.iter().map(|it| it.place).collect();
+    let places: Vec<Place> = probes.iter().map(|it| it.1).collect();
     let earshots = subject.earshots(&mut subject.trial(0).mesh, &places);
     let mut tells = vec![0.0; probes.len()];
     for run in 0..REHEARSALS {
@@ -133,18 +109,12 @@ fn rehearse(subject: &Subject, probes: &[Probe], spot: Spot) -> Vec<f64> {
         let voices = voices((&subject, &trial, run), &lives, 0, rovers);
         let mut crowds = vec![0; cells.map.shape().relays];
         voices.iter().for_each(|it| crowds[it.listener] += 1);
-        for ((tell, probe), earshot) in tells.iter_mut().zip(probes).zip(&earshots) {
-            let crowd = crowds[probe.listener];
+        for ((tell, &(listener, _)), earshot) in tells.iter_mut().zip(probes).zip(&earshots) {
+            let crowd = crowds[listener];
             *tell += match spot {
                 // A dead listener shows whether there is any rover, and a poor law how many.
-                Spot::Hole => (crowd as f64).sqrt(),
-                _ => discord(
-                    (cells, &lives, &voices),
-                    probe.listener,
-                    crowd,
-                    earshot,
-                    spot,
-                ),
+                Deployment::Holes => (crowd as f64).sqrt(),
+                _ => discord((cells, &lives, &voices), listener, crowd, earshot, spot),
             };
         }
     }
@@ -157,18 +127,15 @@ fn discord(
     listener: usize,
     crowd: usize,
     earshot: &[RadioPath],
-    spot: Spot,
+    spot: Deployment,
 ) -> f64 {
     let map = &cells.map;
-    let (id, colour) = (
-        map.fence().relays[listener].id,
-        map.colour(listener).unwrap_or(0),
-    );
+    let (id, colour) = (map.fence().relays[listener].id, map.colour(listener));
     let is_called = (earshot.iter()).any(|it| it.station == id && it.needs <= map.call(listener));
-    if is_called != (spot == Spot::Corner) {
+    if is_called != (spot == Deployment::Corners) {
         return 0.0;
     }
-    let covers = cells.covers(earshot, colour);
+    let covers = cells.covers(earshot, colour.expect("it listens"));
     let covers = covers.filter(|it| lives.never_fails(it.0.station.into()));
     let (mut rovers, mut is_marginal) = (0, false);
     for &RadioPath { station, needs, .. } in earshot {
