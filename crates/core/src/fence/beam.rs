@@ -140,8 +140,9 @@ impl Walk {
         }
     }
 
-    /// Each relay's label. One that is not on the walk has 0.
-    pub fn label(&self, search: Search) -> Vec<usize> {
+    /// Each relay's label, and the slots until the last is expected to pass the news on. One that is
+    /// not on the walk has 0.
+    pub fn label(&self, search: Search) -> (Vec<usize>, usize) {
         let mut beam = Beam {
             fronts: vec![Given::default(); self.seats],
             costs: vec![0],
@@ -153,12 +154,12 @@ impl Walk {
             trail.push(self.keep(&beam, step, search, &mut choices, &mut next));
             core::mem::swap(&mut beam, &mut next);
         }
-        let (mut labels, mut way) = (vec![0; self.relays], 0);
+        let (mut labels, mut last, mut way) = (vec![0; self.relays], 0, 0);
         for (step, kept) in self.steps.iter().zip(&trail).rev() {
-            let (before, label) = kept[usize::from(way)];
-            (labels[step.relay], way) = (label.into(), before);
+            let (before, given) = kept[way as usize];
+            (labels[step.relay], last, way) = (given.label as usize, last.max(given.time), before);
         }
-        labels
+        (labels, (last / SLOT) as usize + 1)
     }
 
     fn offer(&self, beam: &Beam, step: &Step, search: Search, choices: &mut Vec<Choice>) {
@@ -192,7 +193,7 @@ impl Walk {
         }
     }
 
-    /// Makes `next` the best choices that differ at the front. Gives the way and label of each.
+    /// Makes `next` the best choices that differ at the front. Gives the way that each continues, and with what.
     fn keep(
         &self,
         beam: &Beam,
@@ -200,7 +201,7 @@ impl Walk {
         search: Search,
         choices: &mut [Choice],
         next: &mut Beam,
-    ) -> Vec<(u16, u16)> {
+    ) -> Vec<(u32, Given)> {
         let count = choices.len().min(2 * search.width);
         // No two choices have the same key, so every machine keeps the same ones.
         let key =
@@ -229,7 +230,7 @@ impl Walk {
             }
             marks.push(mark);
             next.costs.push(cost);
-            kept.push((way as u16, given.label as u16));
+            kept.push((way, given));
             if kept.len() == search.width {
                 break;
             }

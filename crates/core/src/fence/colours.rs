@@ -69,6 +69,7 @@ pub(super) fn colours(fence: &Fence, grid: &Grid, call_m: f64) -> Vec<Option<usi
             lateness: 0,
             width: WIDTH,
         })
+        .0
     };
     let colours = (FEWEST..)
         .map(search)

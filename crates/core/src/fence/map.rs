@@ -43,6 +43,7 @@ impl FenceMap {
                 relays: fence.relays.len(),
                 period: turns.period,
                 sweep: turns.sweep,
+                crossing: turns.crossing,
                 colours: cells.colours(),
                 roll_len: relays.map(|it| cells.near(it).len()).max().unwrap_or(0),
             },

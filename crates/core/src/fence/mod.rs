@@ -66,6 +66,9 @@ pub struct FenceShape {
     pub period: usize,
     /// The slots that news takes between the centre and the farthest relay, with none down.
     pub sweep: usize,
+    /// The slots that it is expected to take, where one link in seven fails.
+    #[serde(default)]
+    pub crossing: usize,
     /// The sets of cells that open together.
     pub colours: usize,
     /// The most relays that one frame of a roll call reports on.

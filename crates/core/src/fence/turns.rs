@@ -36,6 +36,7 @@ const TOLERANCE: u64 = 8;
 pub(super) struct Turns {
     pub period: usize,
     pub sweep: usize,
+    pub crossing: usize,
     pub outward: Vec<usize>,
     /// The relays that each one hears and is heard by, with nobody else in the way.
     pub clear: Vec<Vec<usize>>,
@@ -50,13 +51,19 @@ impl Turns {
             // With a turn for every rival, a search that does not hurry has no collision.
             let hurries = rivals.iter().any(|it| it.len() >= labels as usize);
             let lateness = if hurries { LATENESS } else { 0 };
-            let outward = walk.label(Search {
+            let (outward, crossing) = walk.label(Search {
                 labels,
                 turnaround,
                 lateness,
                 width,
             });
-            Turns::judge(links, outward, labels as usize, turnaround as usize)
+            Turns::judge(
+                links,
+                outward,
+                crossing,
+                labels as usize,
+                turnaround as usize,
+            )
         };
         let mean_links = links.sure.iter().map(Vec::len).sum::<usize>() / links.sure.len();
         let found =
@@ -69,6 +76,7 @@ impl Turns {
     fn judge(
         links: &Links,
         outward: Vec<usize>,
+        crossing: usize,
         period: usize,
         turnaround: usize,
     ) -> Option<Turns> {
@@ -97,6 +105,7 @@ impl Turns {
         is_sound.then(|| Turns {
             period,
             sweep: last as usize + 1,
+            crossing,
             outward,
             clear,
         })

@@ -21,6 +21,7 @@ fn fleet_saving_in(save_ms: u64, radio: RadioRate) -> PublicFleet {
             relays: 6,
             period: 11,
             sweep: 20,
+            crossing: 25,
             colours: 4,
             roll_len: 6,
             parked: 0,

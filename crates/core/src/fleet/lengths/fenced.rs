@@ -27,12 +27,8 @@ struct Sizes<'a> {
     class: &'a Class,
     fence: &'a FenceShape,
     rovers: usize,
+    /// The periods that news is expected to take between the centre and the farthest relay.
     crossing: usize,
-}
-
-/// The periods that news takes between the centre and the farthest relay, past failed relays and lost frames.
-fn crossing(fence: &FenceShape) -> usize {
-    (fence.sweep * 5 / 4).div_ceil(fence.period) + 1
 }
 
 pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
@@ -40,9 +36,11 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
         class,
         fence,
         rovers: class.rovers().max(1),
-        crossing: crossing(fence),
+        crossing: fence.crossing.div_ceil(fence.period),
     };
     let (period, colours) = (fence.period, fence.colours);
+    // A phase that only floods has no other slack, and the crossing deviates by about its root.
+    let slow_crossing = (fence.crossing + fence.crossing.isqrt()).div_ceil(period);
     let silence = |ms: u64| Phase {
         kind: PhaseKind::Silence,
         blocks: 1,
@@ -69,7 +67,7 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
         // An input that was acknowledged as the run began must reach the disk first.
         silence(class.save_ms.div_ceil(2)),
         // The name goes on spreading in the roll call.
-        sizes.turns(PhaseKind::Naming, sizes.crossing, NAMING_LEN),
+        sizes.turns(PhaseKind::Naming, slow_crossing, NAMING_LEN),
         roll_call,
         sizes.phase(
             PhaseKind::Entries,
@@ -83,7 +81,7 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
         roll_call,
         sizes.phase(PhaseKind::Votes, [1, 2 * colours * seats], BARE_LEN),
         count,
-        sizes.turns(PhaseKind::Decision, sizes.crossing, BARE_LEN),
+        sizes.turns(PhaseKind::Decision, slow_crossing, BARE_LEN),
         sizes.turns(PhaseKind::Notice, 1, sizes.notice_len()),
         silence(class.save_ms),
     ];
@@ -142,7 +140,7 @@ impl Sizes<'_> {
         let gather = (items_len * 2 / 3).div_ceil(body_len - 6) + 2 * parcels + self.crossing;
         let motion = pieces(class.motion_room());
         // Each generation ends with a few sums that are no news to someone.
-        let spread = motion + 2 * motion.div_ceil(GENERATION) + self.crossing + 2 * DEPUTY_PERIODS;
+        let spread = motion + 2 * motion.div_ceil(GENERATION) + self.crossing + DEPUTY_PERIODS;
         let spread = [
             spread.div_ceil(DEPUTY_PERIODS),
             DEPUTY_PERIODS * self.fence.period,
@@ -159,7 +157,7 @@ impl Sizes<'_> {
     }
 
     fn count(&self, window_len: usize) -> [Phase; 1] {
-        let periods = self.rovers.div_ceil(8 * window_len) + 3 + self.crossing;
+        let periods = self.rovers.div_ceil(8 * window_len) + 1 + self.crossing;
         [self.turns(PhaseKind::Count, periods, COUNT_HEADER_LEN + window_len)]
     }
 
