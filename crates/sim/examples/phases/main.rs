@@ -141,6 +141,17 @@ fn main() -> Result<()> {
         share(|it| it.echoed as f64),
         share(|it| it.members as f64),
     );
+    let worst = |figure: fn(&Sample) -> usize| {
+        let committed = samples.iter().filter(|it| it.commits > 0);
+        let mut shares = Vec::from_iter(committed.map(|it| figure(it) as f64 / it.up as f64));
+        shares.sort_by(f64::total_cmp);
+        shares.get(shares.len() / 100).map_or(0.0, |it| 100.0 * it)
+    };
+    println!(
+        "  the worst 1% of those that commit have at most {:.1}% commits, or {:.1}% members",
+        worst(|it| it.commits),
+        worst(|it| it.members),
+    );
     let mut stalls = BTreeMap::new();
     for stall in samples.iter().flat_map(|it| &it.stalls) {
         *stalls.entry(format!("{stall:?}")).or_insert(0) += 1;
