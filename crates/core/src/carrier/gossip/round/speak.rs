@@ -11,6 +11,9 @@ use crate::carrier::gossip::urgency::{Urgency, choose};
 use crate::wire::mix::mix;
 use crate::{Slot, TAG_LEN};
 
+/// A count of votes is soon overtaken, so it is news for less long than an entry.
+const VOTE_NEWS_LAPS: Slot = 6;
+
 /// What one frame is about.
 #[derive(Clone, Copy)]
 enum Subject<'a> {
@@ -112,7 +115,8 @@ impl Round {
         let is_loyal = is_loyal && leader.stage == Stage::Proposed;
         let endorsed = self.endorsed.and_then(|it| self.ballots.get(it));
         let ballot = endorsed.filter(|_| is_loyal).unwrap_or(leader);
-        let votes = Urgency::of(is_news(ballot.changed_at), true);
+        let is_fresh = ballot.changed_at + VOTE_NEWS_LAPS * timing.lap_slots > slot;
+        let votes = Urgency::of(is_fresh, true);
         [
             absent.map(|it| (it, Subject::Absent(leader))),
             Some(entries),
