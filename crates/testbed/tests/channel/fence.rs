@@ -1,11 +1,12 @@
 //! Runs with phases: cued plans, pledges, the turnaround and the real clock's lateness.
 
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use quiet_mesh_core::{Class, FenceShape, PhaseKind, RadioRate, ScheduleKind, Slot, Time, Timing};
-use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::Clock;
+use quiet_mesh_radio::{Planning, PublicFleet};
 
 use crate::fixture::*;
 use crate::toy::Station;
@@ -157,75 +158,68 @@ fn the_real_clock_counts_what_it_cannot_keep_and_ends_the_run_all_the_same() {
     assert_eq!(counts(Clock::Virtual).0.late_frames, 0);
 }
 
-/// A fleet whose slots last a millisecond, and whose stations have a second to save.
-fn slow_fleet() -> PublicFleet {
+/// A fleet whose slots last a millisecond, on a real clock that is held.
+fn start_slow_fleet(dir: &Path) -> (Timing, Running, Vec<Station>) {
     let radio = RadioRate {
         bits_per_s: 10_000_000_000,
         overhead_us: 1_000,
         turnaround_slots: 1,
         ..RadioRate::REFERENCE
     };
-    fleet_saving_in(1_000, radio)
+    let (fleet, mut config) = (fleet_saving_in(2_000, radio), config(dir));
+    config.clock = Clock::Real;
+    let (channel, stations) = Running::with_fleet(&config, fleet);
+    (fleet.timing, channel, stations)
 }
 
 #[test]
 fn stations_that_freeze_together_cost_the_others_no_block() {
-    let (fleet, dir) = (slow_fleet(), tempfile::tempdir().unwrap());
-    let (timing, mut config) = (fleet.timing, config(dir.path()));
-    config.clock = Clock::Real;
-    let (mut channel, stations) = Running::with_fleet(&config, fleet);
-    let blocks = || (0..timing.blocks_per_run()).map(|index| timing.block(index));
-    let votes = blocks().rfind(|it| it.kind.opens_cells()).unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let (timing, mut channel, stations) = start_slow_fleet(dir.path());
+    let last = timing.block(timing.blocks_per_run() - 2);
+    let (frozen, others) = stations.split_at(9);
+    let from = timing.block(last.index - 1).first_slot;
+    channel.play_to(in_run_0(from));
+    let stalls = Vec::from_iter(frozen.iter().map(Station::freeze));
     let deadline = in_run_0(timing.slots_per_run);
     channel.control.hold_at(deadline).unwrap();
-    let last_roll_call = timing.block(votes.pledged_at.unwrap());
-    let freezes = in_run_0(timing.block(last_roll_call.index - 1).first_slot);
-    assert!(channel.control.wait_until(freezes, LONG).unwrap());
-    let (frozen, others) = stations.split_at(8);
-    let frozen = Vec::from_iter(frozen.iter().map(|it| it.toy()));
     let has_ended = |it: &Station| it.toy().times.last() == Some(&deadline);
     eventually(|| others.iter().all(has_ended).then_some(()));
-
-    let last = blocks().rfind(|it| it.frame_len > 0).unwrap();
-    assert!(
-        others
-            .iter()
-            .any(|it| it.toy().last_heard >= last.first_slot)
-    );
-    for toy in others.iter().map(Station::toy) {
-        assert!(toy.last_heard >= votes.end_slot());
-        let has_voted = toy
-            .spoken
-            .iter()
-            .any(|it| it.0 == in_run_0(votes.first_slot));
-        assert!(has_voted);
-    }
-    drop(frozen);
+    assert!(channel.control.status().unwrap().counts.lost_frames > 0);
+    drop(stalls);
+    assert_hear_as_much(others, 9, timing, dir.path());
     channel.stop();
+}
+
+/// Checks that the stations from `first` on heard a frame in each slot in which they would on
+/// the virtual clock, up to the run's last.
+fn assert_hear_as_much(stations: &[Station], first: usize, timing: Timing, dir: &Path) {
+    let toys = reference_for(timing, &config(dir), 1, &dir.join("expected"), |_, _| {});
+    let last = timing.block(timing.blocks_per_run() - 2);
+    assert!(
+        toys[first..]
+            .iter()
+            .any(|it| it.last_heard >= last.first_slot)
+    );
+    for (station, toy) in stations.iter().zip(&toys[first..]) {
+        let heard = station.toy().heard;
+        assert!(
+            heard == toy.heard || toy.planning() == Planning::Cued,
+            "{heard} of {}",
+            toy.heard
+        );
+    }
 }
 
 #[test]
 fn air_that_is_behind_still_carries_the_last_frames_of_a_run() {
-    let (fleet, dir) = (slow_fleet(), tempfile::tempdir().unwrap());
-    let (timing, mut config) = (fleet.timing, config(dir.path()));
-    config.clock = Clock::Real;
-    let (mut channel, stations) = Running::with_fleet(&config, fleet);
+    let dir = tempfile::tempdir().unwrap();
+    let (timing, mut channel, stations) = start_slow_fleet(dir.path());
     // As across a network, a reply takes longer than a slot.
-    let last = timing.block(timing.blocks_per_run() - 2);
-    let from = timing.block(last.index - 1).first_slot;
-    stations
-        .iter()
-        .for_each(|it| it.delay_frames(from, Duration::from_millis(15)));
+    let from = timing.block(timing.blocks_per_run() - 3).first_slot;
+    (stations.iter()).for_each(|it| it.delay_frames(from, Duration::from_millis(15)));
     channel.play_to(in_run_0(timing.slots_per_run));
     assert!(channel.control.status().unwrap().counts.late_frames > 0);
-    let expected = tempfile::tempdir().unwrap();
-    let toys = reference_for(timing, &config, 1, expected.path(), |_, _| {});
-    assert!(toys.iter().any(|it| it.last_heard >= last.first_slot));
-    assert!(
-        stations
-            .iter()
-            .zip(&toys)
-            .all(|(it, toy)| it.toy().last_heard == toy.last_heard)
-    );
+    assert_hear_as_much(&stations, 0, timing, dir.path());
     channel.stop();
 }

@@ -69,13 +69,20 @@ impl Toy {
         let block = Some(self.timing.block(block)).filter(|it| it.kind != PhaseKind::Silence)?;
         let sparse = |_| rng.random::<u64>() & rng.random::<u64>() & rng.random::<u64>();
         let mut transmit: Vec<u64> = (0..block.slots.div_ceil(64)).map(sparse).collect();
+        // A run ends with sweeps, in which each relay follows the one before it.
+        let sweeps =
+            self.planning() == Planning::Pledged && block.index + 3 >= self.timing.blocks_per_run();
+        if sweeps {
+            transmit.fill(0);
+            transmit[0] = 0x1001_0010_0100_1001 << (self.id / 2);
+        }
         let listen = transmit.iter().map(|word| !word).collect();
         if self.planning() == Planning::Cued && !block.kind.opens_cells() {
             transmit.fill(0);
         }
         let speak = (0..block.slots as u32)
             .filter(|slot| transmit[*slot as usize / 64] >> (slot % 64) & 1 == 1)
-            .filter(|_| rng.random_ratio(1, 2));
+            .filter(|_| sweeps || rng.random_ratio(1, 2));
         Some(Plan {
             ranges: Vec::new(),
             speak: speak.collect(),
@@ -114,6 +121,7 @@ struct Shared {
     state: Mutex<Option<LinkState>>,
     /// Locked by a test to stall the station at its next frame.
     frame_gate: Mutex<()>,
+    serving: Mutex<()>,
     /// From this slot on, each frame takes so long.
     delay: Mutex<(Slot, Duration)>,
     /// The times that the channel sent at once and had confirmed, and did not leave to ride along.
@@ -129,6 +137,7 @@ impl Station {
             latest_at_start: latest,
             state: Mutex::default(),
             frame_gate: Mutex::default(),
+            serving: Mutex::default(),
             delay: Mutex::default(),
             announced: Mutex::default(),
             killed: AtomicBool::new(false),
@@ -142,6 +151,7 @@ impl Station {
                 let nap = Duration::from_millis(20);
                 let sleep = radio.timeout().map_or(nap, |timeout| timeout.min(nap));
                 poll.poll(&mut events, Some(sleep)).unwrap();
+                let _serving = own.serving.lock();
                 radio.serve(&mut &*own);
                 *own.state.lock().unwrap() = Some(radio.state().clone());
             }
@@ -158,6 +168,11 @@ impl Station {
     /// The station does nothing from its next frame on, while this is held.
     pub fn stall_at_frame(&self) -> MutexGuard<'_, ()> {
         self.shared.frame_gate.lock().unwrap()
+    }
+
+    /// Not even its radio answers while this is held, as on a machine that is frozen.
+    pub fn freeze(&self) -> MutexGuard<'_, ()> {
+        self.shared.serving.lock().unwrap()
     }
 
     pub fn delay_frames(&self, from: Slot, delay: Duration) {
