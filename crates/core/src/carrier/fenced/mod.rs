@@ -6,6 +6,8 @@ mod count;
 mod draft;
 mod frames;
 mod gather;
+#[cfg(test)]
+mod guards;
 mod hear;
 mod items;
 mod library;

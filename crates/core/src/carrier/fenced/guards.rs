@@ -1,0 +1,183 @@
+//! The guards that only late, replayed or missing frames test, which whole fleets seldom meet.
+
+use alloc::collections::BTreeMap;
+
+use super::*;
+use crate::{Census, Class, FULL_RANGE, Fence, FleetPlanner, Place, Plan, Role};
+
+const ROVERS: StationId = 5;
+
+/// The frames that one station heard in a run.
+type Tape = BTreeMap<Slot, Vec<u8>>;
+
+struct Bench {
+    fleet: Arc<Fleet>,
+    keys: Keys,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let map = FenceMap::new(Fence::straight(400.0, 250.0, ROVERS), 1).unwrap();
+        let mut roles = vec![Role::Rover; ROVERS.into()];
+        roles.extend(map.fence().relays.iter().map(|_| Role::Relay));
+        let class = Class::new(roles.len(), 9, 1, 9);
+        let fleet = Fleet::fenced(class, 0, roles, Arc::new(Census), map.into()).unwrap();
+        let keys = Keys::new(&[1; 32], 0);
+        Bench { fleet, keys }
+    }
+
+    fn root(&self) -> StationId {
+        ROVERS + self.fleet.fence().unwrap().by_rank()[0] as StationId
+    }
+
+    fn outermost(&self) -> StationId {
+        ROVERS + *self.fleet.fence().unwrap().by_rank().last().unwrap() as StationId
+    }
+
+    fn place(&self, id: StationId) -> Place {
+        let (map, x_m) = (self.fleet.fence().unwrap(), 100.0 * f64::from(id));
+        (map.index_of(id)).map_or(Place { x_m, y_m: 0.0 }, |it| map.place(it))
+    }
+
+    fn blocks(&self) -> impl Iterator<Item = Block> {
+        (0..self.fleet.timing().blocks_per_run()).map(|it| self.fleet.timing().block(it))
+    }
+
+    fn start(&self, id: StationId, under_way_at_boot: bool) -> Fenced {
+        let mut station = Fenced::new(self.fleet.clone(), id, id.into());
+        station.start_run(&self.keys, under_way_at_boot);
+        if id < ROVERS && station.takes_own_entry() {
+            station.enter(Entry::of_lags(0, [0; 2], None, [0; _]).unwrap(), None);
+        }
+        station
+    }
+
+    /// Plays a run in which the rovers vote if they `save`, and a station is off where `is_off`.
+    fn play(&self, save: bool, is_off: impl Fn(StationId, &Block) -> bool) -> Vec<(Fenced, Tape)> {
+        let ids = 0..self.fleet.class().stations as StationId;
+        let mut all = Vec::from_iter(ids.clone().map(|id| (self.start(id, false), Tape::new())));
+        let (mut planner, mut plans) = (
+            FleetPlanner::cells(&self.fleet),
+            vec![Plan::default(); all.len()],
+        );
+        planner.start_run(&[2; 32]);
+        for block in self.blocks() {
+            for (station, _) in &mut all {
+                station.advance(block.first_slot);
+                if save
+                    && station.station.id < ROVERS
+                    && block.kind == PhaseKind::Silence
+                    && station.motion().is_some()
+                {
+                    station.cast_vote();
+                }
+            }
+            let cues = |id| all[usize::from(id)].0.cues();
+            planner.plan_cued(block.index, |id| Some(self.place(id)), cues, &mut plans);
+            let on = || ids.clone().filter(|&id| !is_off(id, &block));
+            for (slot, at) in (block.first_slot..block.end_slot()).zip(0..) {
+                for to in on() {
+                    let reaches = |&from: &StationId| {
+                        let plan = &plans[usize::from(from)];
+                        let range = plan.ranges.get(at).unwrap_or(&FULL_RANGE);
+                        let reach_m = 250.0 * f64::from(*range) / f64::from(FULL_RANGE);
+                        let is_on = plan.transmit[at / 64] >> (at % 64) & 1 == 1;
+                        is_on && self.place(from).distance(self.place(to)) <= reach_m
+                    };
+                    if let [from] = Vec::from_iter(on().filter(reaches))[..]
+                        && from != to
+                        && plans[usize::from(from)].speak.contains(&(at as u32))
+                    {
+                        let mut frame = vec![0; block.frame_len];
+                        all[usize::from(from)].0.frame(slot, 0, &mut frame);
+                        let (station, tape) = &mut all[usize::from(to)];
+                        station.hear(slot, &frame);
+                        tape.insert(slot, frame);
+                    }
+                }
+            }
+        }
+        all
+    }
+}
+
+fn replay(station: &mut Fenced, tape: &Tape, block: &Block) {
+    station.advance(block.first_slot);
+    let frames = tape.range(block.first_slot..block.end_slot());
+    frames.for_each(|(&slot, frame)| station.hear(slot, frame));
+}
+
+#[test]
+fn a_better_name_that_comes_after_the_first_roll_call_is_not_taken() {
+    let bench = Bench::new();
+    let without_root = bench.play(true, |id, _| id == bench.root());
+    let whole = bench.play(true, |_, _| false);
+    let name = |it: &Fenced| it.round.as_ref().unwrap().naming.standing.name.unwrap();
+    for id in [0, bench.outermost()] {
+        let [first, late] = [&without_root, &whole].map(|it| &it[usize::from(id)]);
+        assert!(name(&late.0) < name(&first.0));
+        let mut station = bench.start(id, false);
+        for block in bench.blocks() {
+            replay(&mut station, &first.1, &block);
+            if block.pledged_at.is_some_and(|it| it < block.index) {
+                // A driver hands over frames late, and two parts of a fence may meet again.
+                (late.1.iter()).for_each(|(&slot, frame)| station.hear(slot, frame));
+                assert!(name(&station) == name(&first.0), "guard: a second name");
+            }
+        }
+    }
+}
+
+/// A clock that steps back lets a restarted station hear again what its earlier start answered.
+#[test]
+fn a_station_that_started_during_a_run_neither_enters_nor_seats_nor_proposes() {
+    let bench = Bench::new();
+    let played = bench.play(true, |_, _| false);
+    let parts = [
+        (0, PhaseKind::Entries, "a second entry"),
+        (bench.root(), PhaseKind::Entries, "second seats"),
+        (bench.root(), PhaseKind::Spread, "a second proposal"),
+    ];
+    for (id, phase, harm) in parts {
+        let takes_part = [false, true].map(|under_way_at_boot| {
+            let mut station = bench.start(id, under_way_at_boot);
+            bench.blocks().any(|block| {
+                station.advance(block.first_slot);
+                let (round, frame) = (
+                    station.round.as_ref().unwrap(),
+                    &mut vec![0; block.frame_len],
+                );
+                let speaks = |slot| round.speak(slot, &station.library, frame).is_some();
+                let has_spoken =
+                    block.kind == phase && (block.first_slot..block.end_slot()).any(speaks);
+                // What it only passes on of the motion would do no harm.
+                if block.kind != PhaseKind::Spread {
+                    replay(&mut station, &played[usize::from(id)].1, &block);
+                }
+                has_spoken
+            })
+        });
+        assert_eq!(takes_part, [true, false], "guard: {harm}");
+    }
+}
+
+#[test]
+fn a_seat_is_no_vote() {
+    for save in [true, false] {
+        let played = Bench::new().play(save, |_, _| false);
+        assert!(played.iter().all(|it| it.0.motion().is_some()));
+        let is_decided = played.iter().any(|it| it.0.is_decided());
+        assert_eq!(is_decided, save, "guard: a vote with nothing saved");
+    }
+}
+
+#[test]
+fn a_relay_that_misses_the_roll_call_is_down_and_blames_no_other() {
+    let bench = Bench::new();
+    let sleeper = bench.outermost();
+    let played = bench.play(true, |id, block| {
+        id == sleeper && block.kind == PhaseKind::RollCall
+    });
+    let down = played[0].0.motion().unwrap().relays_down();
+    assert_eq!(down, [sleeper], "guard: the wrong relays are down");
+}
