@@ -4,12 +4,15 @@ use std::ops::Range;
 
 use quiet_mesh_core::{Block, FULL_RANGE, Plan, RadioUse, Timing, insecure_secret};
 use quiet_mesh_sim::Setup;
+use rayon::prelude::*;
 
-/// Without a fence all blocks are alike, so this many are counted, or a few seconds' worth.
-const SAMPLED: (u64, u64) = (8, 2_000_000_000);
+/// Without a fence all blocks and rovers are alike, so a sample is counted, of two seconds at least.
+const SAMPLED_BLOCKS: u64 = 8;
+const SAMPLED_ROVERS: usize = 1_000;
 /// EN 300 328 takes a shorter pause for part of a burst.
 const LEAST_GAP_NS: u64 = 3_500_000;
-const TENTH_NS: u64 = 100_000_000;
+const SECOND_NS: u64 = 1_000_000_000;
+const TENTH_NS: u64 = SECOND_NS / 10;
 
 /// One station's use of its radio.
 #[derive(Clone, Default)]
@@ -22,7 +25,8 @@ pub(crate) struct Duty {
     /// The range of its shortest transmission, as a share of its full range.
     pub shortest: Option<f64>,
     burst: Range<u64>,
-    /// The same weighted time in each tenth of the last second.
+    /// The same weighted time in the last second, and in each tenth of it.
+    second_ns: f64,
     tenths: [f64; 10],
 }
 
@@ -33,17 +37,17 @@ impl Duty {
         let places = &setup.mesh.stations;
         let mut plans = vec![Plan::default(); places.len()];
         let mut duties = vec![Duty::default(); places.len()];
+        let is_fenced = setup.fleet.fence().is_some();
         let is_counted = |it: &Block| {
-            let is_early = it.index < SAMPLED.0 || timing.ns_at(it.first_slot) < SAMPLED.1;
-            is_early || setup.fleet.fence().is_some()
+            is_fenced || it.index < SAMPLED_BLOCKS || timing.ns_at(it.first_slot) < 2 * SECOND_NS
         };
+        let stride = if is_fenced { 1 } else { places.len().div_ceil(SAMPLED_ROVERS) };
         planner.start_run(&insecure_secret(setup.seed));
         let blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
         for block in blocks.take_while(is_counted) {
             planner.plan(block.index, |id| Some(places[usize::from(id)]), &mut plans);
-            for (duty, plan) in duties.iter_mut().zip(&plans) {
-                duty.count(plan, &block, timing);
-            }
+            let all = duties.par_iter_mut().zip(&plans).step_by(stride);
+            all.for_each(|(duty, plan)| duty.count(plan, &block, timing));
         }
         duties
     }
@@ -52,9 +56,10 @@ impl Duty {
     pub fn count(&mut self, plan: &Plan, block: &Block, timing: &Timing) {
         self.radio += RadioUse::of(plan, block);
         let start_ns = timing.ns_at(block.first_slot);
-        for (at, &word) in plan.transmit.iter().enumerate().filter(|it| *it.1 != 0) {
-            for bit in (0..64).filter(|bit| word >> bit & 1 == 1) {
-                let slot = 64 * at + bit;
+        for (at, mut word) in plan.transmit.iter().copied().enumerate() {
+            while word != 0 {
+                let slot = 64 * at + word.trailing_zeros() as usize;
+                word &= word - 1;
                 let range = plan.ranges.get(slot).copied().unwrap_or(FULL_RANGE);
                 let from_ns = start_ns + slot as u64 * block.slot_ns;
                 let share = f64::from(range) / f64::from(FULL_RANGE);
@@ -65,11 +70,13 @@ impl Duty {
 
     fn transmit(&mut self, Range { start, end }: Range<u64>, range_share: f64) {
         let last = self.burst.clone();
-        for tenth in (last.end / TENTH_NS + 1..=end / TENTH_NS).take(10) {
-            self.tenths[tenth as usize % 10] = 0.0;
+        for tenth in (last.end / TENTH_NS + 1..end / TENTH_NS + 1).take(10) {
+            self.second_ns -= std::mem::take(&mut self.tenths[tenth as usize % 10]);
         }
-        self.tenths[(end / TENTH_NS) as usize % 10] += (end - start) as f64 * range_share.powi(3);
-        self.busiest_second_ns = self.busiest_second_ns.max(self.tenths.iter().sum());
+        let weighted_ns = (end - start) as f64 * range_share.powi(3);
+        self.tenths[(end / TENTH_NS) as usize % 10] += weighted_ns;
+        self.second_ns += weighted_ns;
+        self.busiest_second_ns = self.busiest_second_ns.max(self.second_ns);
         let has_rested = start - last.end >= LEAST_GAP_NS.max(last.end - last.start);
         let is_new = has_rested || last.is_empty();
         self.burst = if is_new { start } else { last.start }..end;
