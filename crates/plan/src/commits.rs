@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use indicatif::ProgressBar;
 use quiet_mesh_core::{Algorithm, Change, FieldKind, Role, Run, StationId, Timing};
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput};
 use quiet_mesh_sim::air::Reception;
@@ -23,6 +24,8 @@ const USUAL_SLOTS: u64 = 1_500_000;
 const USUAL_RUNS: u64 = 100;
 /// Every station keeps a row for every rover, and the runs in play may have this many: about 7 GB.
 const ROWS_AT_ONCE: usize = 100_000_000;
+/// The steps of the progress bar that a run takes, where an option takes one.
+pub(crate) const RUN_STEPS: u64 = 50;
 /// The tallies of a scenario that has no inputs go up to this, as late in a season.
 const SEASON_TALLY: u32 = 1 << 16;
 
@@ -77,12 +80,12 @@ impl Trial {
 
     /// Plays the `nth` of `runs` that are spread over the scenario's from its last back. Beside its
     /// own faults, rovers and relays fail for good until a share of each is struck: half before the
-    /// run, the rest in it. `played` hears the slots of each block.
+    /// run, the rest in it.
     pub fn play(
         scenario: &Scenario,
         asked: &PlanQuestions,
         (nth, runs): (u64, u64),
-        played: &dyn Fn(u64),
+        progress: &ProgressBar,
     ) -> Result<Self> {
         let seed = asked.seed ^ nth.rotate_right(20);
         let rng = &mut StdRng::seed_from_u64(seed);
@@ -96,7 +99,7 @@ impl Trial {
         let mut meter = Meter {
             timing: *setup.fleet.timing(),
             duties: vec![Duty::default(); if nth == 0 { one.stations.len() } else { 0 }],
-            played,
+            progress,
         };
         let sim = rehearse(one, setup, &mut meter)?;
         let mut trial = Trial {
@@ -118,7 +121,7 @@ impl Trial {
 struct Meter<'a> {
     timing: Timing,
     duties: Vec<Duty>,
-    played: &'a dyn Fn(u64),
+    progress: &'a ProgressBar,
 }
 
 impl Probe for Meter<'_> {
@@ -127,7 +130,8 @@ impl Probe for Meter<'_> {
         for ((duty, plan), _) in stations.filter(|it| it.1.is_some()) {
             duty.count(plan, &block.layout, &self.timing);
         }
-        (self.played)(block.layout.slots);
+        let step = |slot| RUN_STEPS * slot / self.timing.slots_per_run;
+        (self.progress).inc(step(block.layout.end_slot()) - step(block.first_slot));
     }
 
     fn needs(&self, _: Reception<'_>) -> bool {

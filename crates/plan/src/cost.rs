@@ -1,7 +1,8 @@
 //! What a run costs in time and energy.
 
 use anyhow::Result;
-use quiet_mesh_core::{Class, RadioRate, RadioUse, Role, ScheduleKind, Timing};
+use indicatif::ProgressBar;
+use quiet_mesh_core::{RadioRate, RadioUse, Role, ScheduleKind, Timing};
 use quiet_mesh_scenario::{PowerDraw, RadioProfile, Scenario};
 use quiet_mesh_sim::player::setup;
 use serde::Serialize;
@@ -52,7 +53,7 @@ impl RunCost {
     /// The cost of a fleet that is only for comparison. A fenced one plays a run, unless it is large.
     pub(crate) fn of(scenario: &Scenario, asked: &PlanQuestions) -> Result<Self> {
         let is_played = scenario.has_fence() && Trial::is_quick(scenario);
-        let trial = is_played.then(|| Trial::play(scenario, asked, (0, 1), &|_| ()));
+        let trial = is_played.then(|| Trial::play(scenario, asked, (0, 1), &ProgressBar::hidden()));
         Self::with(scenario, asked, trial.transpose()?.as_ref())
     }
 
@@ -89,7 +90,7 @@ impl RunCost {
             frame_len: timing.frame_len,
             air_seconds: timing.air_seconds(),
             cycle_seconds: timing.period_ns as f64 / 1e9,
-            fits_period: fits_period(class),
+            fits_period: timing.deadline_seconds() <= class.period_s as f64,
             reach,
             rover: group(false),
             relay: group(true),
@@ -112,25 +113,6 @@ impl RunCost {
     fn stations(&self) -> impl Iterator<Item = StationCost> {
         self.rover.into_iter().chain(self.relay)
     }
-}
-
-fn fits_period(class: &Class) -> bool {
-    Timing::of(class).deadline_seconds() <= class.period_s as f64
-}
-
-/// The least rate at which a run ends within the period, at the class's overhead a slot.
-pub(crate) fn rate_needed(class: &Class) -> Option<u64> {
-    let fits = |bits_per_s| {
-        let mut class = class.clone();
-        class.radio.bits_per_s = bits_per_s;
-        fits_period(&class)
-    };
-    let (mut slow, mut fast) = (99, Some(10_000_000_000).filter(|&it| fits(it))?);
-    while slow + 1 < fast {
-        let middle = u64::midpoint(slow, fast);
-        *(if fits(middle) { &mut fast } else { &mut slow }) = middle;
-    }
-    Some(fast)
 }
 
 impl StationCost {
@@ -180,19 +162,6 @@ mod tests {
     use quiet_mesh_scenario::generate;
 
     use super::*;
-
-    #[test]
-    fn the_rate_needed_is_the_least_that_fits() {
-        let mut class = generate::class(800);
-        let needed = rate_needed(&class).unwrap();
-        let seconds = [needed - 1, needed].map(|bits_per_s| {
-            class.radio.bits_per_s = bits_per_s;
-            Timing::of(&class).deadline_seconds()
-        });
-        assert!(seconds[0] > 600.0 && seconds[1] <= 600.0);
-        class.period_s = 1;
-        assert_eq!(rate_needed(&class), None);
-    }
 
     #[test]
     fn energy_is_each_state_s_time_by_its_power() {

@@ -41,7 +41,11 @@ impl Duty {
         let is_counted = |it: &Block| {
             is_fenced || it.index < SAMPLED_BLOCKS || timing.ns_at(it.first_slot) < 2 * SECOND_NS
         };
-        let stride = if is_fenced { 1 } else { places.len().div_ceil(SAMPLED_ROVERS) };
+        let stride = if is_fenced {
+            1
+        } else {
+            places.len().div_ceil(SAMPLED_ROVERS)
+        };
         planner.start_run(&insecure_secret(setup.seed));
         let blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
         for block in blocks.take_while(is_counted) {

@@ -24,31 +24,21 @@ impl PlanReport {
             map.marks
                 .extend(apart.into_iter().map(|it| (it, label.to_owned())));
         };
-        let cut = cut.iter().take(1);
-        mark(
-            "narrowest cut",
-            cut.map(|it| scenario.stations[usize::from(it.0)].place)
-                .collect(),
-        );
-        mark(
-            "weak spot",
-            self.splits
-                .iter()
-                .flat_map(|it| &it.weak_spots)
-                .map(|it| it.place)
-                .collect(),
-        );
+        let first_end = |it: &(u16, u16)| scenario.stations[usize::from(it.0)].place;
+        mark("narrowest cut", Vec::from_iter(cut.first().map(first_end)));
+        let weak_spots = self.splits.iter().flat_map(|it| &it.weak_spots);
+        mark("weak spot", weak_spots.map(|it| it.place).collect());
         mark("link too long", long_links.map(|it| it.middle).collect());
         let unserved = self.fence.iter().flat_map(|it| &it.unserved);
         mark("not served", unserved.map(|it| it.place()).collect());
         let mut alerts = Vec::new();
         let exposed = map.posts.iter_mut().zip(&scenario.posts);
         for (pin, _) in exposed.filter(|(_, post)| self.exposure.includes(post.id)) {
-            pin.colour = Map::ALERT;
+            *pin = Map::ALERT;
             alerts.push("post that learns something");
         }
         for &id in stranded.iter().chain(&self.exposure.stray_stations) {
-            map.stations[usize::from(id)].colour = Map::ALERT;
+            map.stations[usize::from(id)] = Map::ALERT;
             alerts.push("rover cut off");
         }
         alerts.dedup();

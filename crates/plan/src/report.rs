@@ -9,8 +9,7 @@ use quiet_mesh_scenario::{Measures, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::commits::Trial;
-use crate::cost::rate_needed;
+use crate::commits::{RUN_STEPS, Trial};
 use crate::{
     Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, RadioOption, RunCost,
     Splits, covering_class, options,
@@ -44,8 +43,6 @@ pub struct PlanReport {
     pub air_seconds: f64,
     pub fits_radio: bool,
     pub run: RunCost,
-    /// The least rate that fits the period at the class's overhead a slot, if any does.
-    pub bits_per_s_needed: Option<u64>,
     pub ground: Option<GroundSummary>,
     pub fence: Option<FenceSummary>,
     pub crew: CrewWork,
@@ -84,16 +81,18 @@ pub struct GroundSummary {
 impl PlanReport {
     pub fn of(scenario: &Scenario, asked: &PlanQuestions) -> Result<Self> {
         let fleet = quiet_mesh_sim::player::setup(scenario, asked.algorithm.clone(), 0)?.fleet;
-        asked.progress.set_length(options::COUNT as u64);
+        let steps = asked.runs * RUN_STEPS + options::COUNT as u64;
+        asked.progress.set_length(steps);
         let mut grounded = scenario.clone();
         if !scenario.has_floor() {
             grounded.ground = scenario.proposed_ground();
         }
-        let (radios, fences) = rayon::join(
-            || options::radios(scenario, asked),
-            || options::fences(&grounded, asked),
-        );
-        let trials = trials(scenario, asked)?;
+        let options = || {
+            let radios = || options::radios(scenario, asked);
+            rayon::join(radios, || options::fences(&grounded, asked))
+        };
+        let (trials, (radios, fences)) = rayon::join(|| trials(scenario, asked), options);
+        let trials = trials?;
         let run = match trials.first() {
             Some(first) if scenario.has_fence() => RunCost::with(scenario, asked, Some(first))?,
             _ => RunCost::of(scenario, asked)?,
@@ -111,7 +110,6 @@ impl PlanReport {
             air_seconds: run.air_seconds,
             fits_radio: run.fits_period,
             run,
-            bits_per_s_needed: rate_needed(&scenario.class),
             ground: scenario.ground.as_ref().map(|ground| GroundSummary {
                 proposed: false,
                 lines: ground.lines.len(),
@@ -148,11 +146,8 @@ impl PlanReport {
 
 /// Plays the runs that were asked for, as many at a time as fit in memory.
 fn trials(scenario: &Scenario, asked: &PlanQuestions) -> Result<Vec<Trial>> {
-    let (runs, progress) = (asked.runs, &asked.progress);
-    progress.reset();
-    progress.set_length(runs * Timing::of(&scenario.class).slots_per_run);
-    progress.set_message("Playing runs (--runs sets how many)");
-    let play = |&nth: &u64| Trial::play(scenario, asked, (nth, runs), &|it| progress.inc(it));
+    let runs = asked.runs;
+    let play = |&nth: &u64| Trial::play(scenario, asked, (nth, runs), &asked.progress);
     let mut trials = Vec::new();
     for together in Vec::from_iter(0..runs).chunks(Trial::at_once(scenario)) {
         trials.par_extend(together.par_iter().map(play));

@@ -1,5 +1,6 @@
 //! A ground's centre lines, measured along their length.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use quiet_mesh_core::{Ground, GroundPoint, Place};
@@ -61,4 +62,36 @@ impl Floor {
         let length_m = ends[0].place.distance(ends[1].place);
         (ends, (along_m - start_m) / length_m)
     }
+}
+
+/// Makes one line of pieces wherever exactly two ends meet, in whatever order and direction.
+pub(crate) fn joined(mut pieces: Vec<Vec<GroundPoint>>) -> Vec<Vec<GroundPoint>> {
+    let spot = |it: &GroundPoint| [it.place.x_m, it.place.y_m].map(|it| it.round() as i64);
+    let mut ends: HashMap<_, Vec<usize>> = HashMap::new();
+    for (index, piece) in pieces.iter().enumerate() {
+        for end in [&piece[0], &piece[piece.len() - 1]] {
+            ends.entry(spot(end)).or_default().push(index);
+        }
+    }
+    for index in 0..pieces.len() {
+        let mut line = std::mem::take(&mut pieces[index]);
+        for _each_end in 0..2 {
+            while let Some(end) = line.last().map(spot)
+                && let Some(pair @ [_, _]) = ends.get(&end).map(Vec::as_slice)
+                && let Some(&next) = pair.iter().find(|&&it| !pieces[it].is_empty())
+            {
+                let mut next = std::mem::take(&mut pieces[next]);
+                if spot(&next[0]) != end {
+                    next.reverse();
+                }
+                let joint = line.len() - 1;
+                line[joint].width_m = line[joint].width_m.max(next[0].width_m);
+                line.extend(&next[1..]);
+            }
+            line.reverse();
+        }
+        pieces[index] = line;
+    }
+    pieces.retain(|it| !it.is_empty());
+    pieces
 }

@@ -11,6 +11,7 @@ const SHADOW_DEVIATIONS: f64 = 4.0;
 
 /// A radio's faults, for stations and posts alike. The default is an ideal radio.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Impairments {
     /// Transmit power is rounded down to a step of this many dB.
     pub power_step_db: f64,
@@ -18,8 +19,6 @@ pub struct Impairments {
     pub position_error_m: f64,
     /// The deviation of the logarithm of the range that a path needs. It is fixed for each pair.
     pub shadowing: f64,
-    /// The source of the shadowing and of the errors.
-    pub seed: u64,
 }
 
 impl Impairments {
@@ -30,11 +29,11 @@ impl Impairments {
 
     /// The least range that spans a path, whose length is `share` of the full range. Both are the
     /// same either way. Over 1, no transmission does.
-    pub fn range_needed(&self, share: f64, ends: [usize; 2]) -> f64 {
+    pub fn range_needed(&self, share: f64, ends: [usize; 2], seed: u64) -> f64 {
         let mut needed = share;
         if self.shadowing > 0.0 {
             let [a, b] = ends.map(|end| end as u64);
-            let shadow: f64 = self.draws(0, a.min(b), a.max(b)).sample(StandardNormal);
+            let shadow: f64 = draws(seed, [0, a.min(b), a.max(b)]).sample(StandardNormal);
             needed *= (self.shadowing * shadow.max(-SHADOW_DEVIATIONS)).exp();
         }
         if self.power_step_db > 0.0 {
@@ -45,22 +44,22 @@ impl Impairments {
     }
 
     /// Where a station at `place` believes itself to be in `run`.
-    pub fn fix(&self, place: Place, station: StationId, run: Run) -> Place {
+    pub fn fix(&self, place: Place, station: StationId, run: Run, seed: u64) -> Place {
         if self.position_error_m == 0.0 {
             return place;
         }
-        let mut draws = self.draws(1, station.into(), run);
+        let mut draws = draws(seed, [1, station.into(), run]);
         let [east, north]: [f64; 2] = draws.sample(UnitDisc);
         Place {
             x_m: place.x_m + self.position_error_m * east,
             y_m: place.y_m + self.position_error_m * north,
         }
     }
+}
 
-    fn draws(&self, purpose: u64, a: u64, b: u64) -> SmallRng {
-        let stir = |seed, word: u64| SmallRng::seed_from_u64(seed).random::<u64>() ^ word;
-        SmallRng::seed_from_u64([purpose, a, b].into_iter().fold(self.seed, stir))
-    }
+fn draws(seed: u64, words: [u64; 3]) -> SmallRng {
+    let stir = |seed, word: u64| SmallRng::seed_from_u64(seed).random::<u64>() ^ word;
+    SmallRng::seed_from_u64(words.into_iter().fold(seed, stir))
 }
 
 #[cfg(test)]
@@ -75,14 +74,14 @@ mod tests {
     #[test]
     fn each_impairment_has_its_stated_size() {
         let ideal = Impairments::default();
-        assert_eq!(ideal.range_needed(0.5, [1, 2]), 0.5);
+        assert_eq!(ideal.range_needed(0.5, [1, 2], 0), 0.5);
 
         let stepped = Impairments {
             power_step_db: 1.0,
             ..ideal
         };
-        assert_eq!(stepped.range_needed(0.94, [1, 2]), 1.0);
-        assert!((stepped.range_needed(0.92, [1, 2]) - 0.9326).abs() < 1e-4);
+        assert_eq!(stepped.range_needed(0.94, [1, 2], 0), 1.0);
+        assert!((stepped.range_needed(0.92, [1, 2], 0) - 0.9326).abs() < 1e-4);
 
         let rough = Impairments {
             shadowing: 0.15,
@@ -90,12 +89,12 @@ mod tests {
             ..ideal
         };
         assert_eq!(
-            rough.range_needed(0.5, [1, 2]),
-            rough.range_needed(0.5, [2, 1])
+            rough.range_needed(0.5, [1, 2], 0),
+            rough.range_needed(0.5, [2, 1], 0)
         );
-        let shadows = (0..5_000).map(|end| rough.range_needed(1.0, [end, end + 1]).ln());
+        let shadows = (0..5_000).map(|end| rough.range_needed(1.0, [end, end + 1], 0).ln());
         assert!((deviation(shadows) - 0.15).abs() < 0.01);
-        let errors = (0..5_000).map(|run| rough.fix(Place::default(), 7, run));
+        let errors = (0..5_000).map(|run| rough.fix(Place::default(), 7, run, 0));
         let worst_m = errors
             .map(|it| it.distance(Place::default()))
             .fold(0.0, f64::max);

@@ -25,7 +25,7 @@ pub use fence::{FenceDuty, FenceLayout, RelaySettings, Resilience, Stop, Unserve
 pub use files::{Located, Survey, create_private, degrees};
 pub use floor::Floor;
 pub use impairments::Impairments;
-pub use map::{Map, Pin};
+pub use map::Map;
 pub use measures::Measures;
 pub use mesh::{Link, Mesh, RadioPath};
 pub use radios::{Band, PowerDraw, RadioProfile, UsableRadio};

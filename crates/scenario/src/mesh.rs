@@ -43,6 +43,8 @@ pub struct Mesh {
     pub posts: Vec<Place>,
     /// The radio's faults.
     pub impairments: Impairments,
+    /// The source of the shadowing and of the fixes' errors.
+    pub seed: u64,
 }
 
 impl Mesh {
@@ -131,7 +133,7 @@ impl Mesh {
     /// Where a station believes itself to be in `run`.
     pub fn fix(&self, station: StationId, run: Run) -> Place {
         let place = self.stations[usize::from(station)];
-        self.impairments.fix(place, station, run)
+        self.impairments.fix(place, station, run, self.seed)
     }
 
     /// How far a station is heard at full power.
@@ -142,7 +144,7 @@ impl Mesh {
     /// The first of the `ends` is at `place`, and the second is a station.
     fn range_needed(&self, place: Place, ends: [usize; 2], sender: usize) -> f64 {
         let share = place.distance(self.stations[ends[1]]) / self.full_range_m(sender);
-        self.impairments.range_needed(share, ends)
+        self.impairments.range_needed(share, ends, self.seed)
     }
 
     /// The shadowing knows the radios at `places` by their `numbers`. Of such a number

@@ -192,10 +192,8 @@ impl Scenario {
         let mut mesh = Mesh {
             ranges_m: (self.stations.iter().filter(|_| has_masts).map(range_m)).collect(),
             range_m: self.range_m,
-            impairments: Impairments {
-                seed: self.ground_seed,
-                ..self.impairments
-            },
+            impairments: self.impairments,
+            seed: self.ground_seed,
             stations,
             links: None,
             posts: self.posts.iter().map(|post| post.place).collect(),

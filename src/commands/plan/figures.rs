@@ -44,15 +44,6 @@ pub(super) fn duration(seconds: f64) -> String {
     }
 }
 
-pub(super) fn rate(bits_per_s: u64) -> String {
-    // Rounded up, so that a rate shown as needed is enough.
-    let shown = |unit: u64| (bits_per_s * 100).div_ceil(unit) as f64 / 100.0;
-    match bits_per_s {
-        ..1_000_000 => format!("{} kbit/s", shown(1_000)),
-        _ => format!("{} Mbit/s", shown(1_000_000)),
-    }
-}
-
 /// Only all is 100%, and only none is 0%.
 pub(super) fn percent(share: f64) -> String {
     match share {

@@ -122,10 +122,9 @@ impl PlanOptions {
             }
             anyhow::Ok((scenario, crew))
         };
-        let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}% {elapsed}")?;
+        let style = ProgressStyle::with_template("Planning {wide_bar} {percent}% {elapsed}")?;
         let progress = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
         progress.set_style(style);
-        progress.set_message("Planning for each radio and fence");
         progress.enable_steady_tick(Duration::from_millis(200));
         let (scenario, crew) = planned(self.radio.map_or(given.class.radio, |it| it.radio))?;
         let questions = PlanQuestions {

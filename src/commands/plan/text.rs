@@ -4,7 +4,7 @@ use quiet_mesh_core::{Class, Place, ScheduleKind};
 use quiet_mesh_plan::PlanReport;
 use quiet_mesh_scenario::Located;
 
-use super::figures::{duration, figure, list, name, percent, rate};
+use super::figures::{duration, figure, list, name, percent};
 use super::{fence_text, radio_text};
 use crate::commands::terminal::counted;
 
@@ -147,25 +147,21 @@ fn class_lines(report: &PlanReport) -> Vec<String> {
 fn run_lines(report: &PlanReport) -> Vec<String> {
     let (cost, period) = (&report.run, report.class.period_s);
     let length = format!(
-        "{} on the {} radio ({}, {} µs a slot): {} slots of up to {} bytes, {}.",
+        "{} on the {} radio ({} kbit/s, {} µs a slot): {} slots of up to {} bytes, {}.",
         duration(cost.air_seconds),
         cost.name.unwrap_or("given"),
-        rate(cost.radio.bits_per_s),
+        cost.radio.bits_per_s as f64 / 1e3,
         cost.radio.overhead_us,
         cost.slots_per_run,
         cost.frame_len,
         name(cost.schedule),
     );
     let fit = match cost.fits_period {
-        true => format!("It fits the period of {period} s"),
+        true => format!("It fits the period of {period} s."),
         false => format!(
-            "It does not fit the period of {period} s, so runs start every {}",
+            "It does not fit the period of {period} s, so runs start every {}.",
             duration(cost.cycle_seconds)
         ),
-    };
-    let fit = match report.bits_per_s_needed {
-        Some(needed) => format!("{fit}. That period needs {} or more.", rate(needed)),
-        None => format!("{fit}. No rate would fit at that overhead."),
     };
     vec![length, fit]
 }

@@ -22,7 +22,7 @@ impl Comparison {
             let mut map = Map::of(scenario);
             let telling = |id| self.clues.iter().any(|clue| clue.posts.contains(id));
             let pins = map.posts.iter_mut().zip(&self.posts);
-            (pins.filter(|it| telling(it.1))).for_each(|it| it.0.colour = Map::ALERT);
+            (pins.filter(|it| telling(it.1))).for_each(|it| *it.0 = Map::ALERT);
             if self.posts.iter().any(telling) {
                 (map.legend).push((Map::ALERT, "post that gave the mesh away".into()));
             }

@@ -74,7 +74,6 @@ fn so_is_a_poor_radio() {
         power_step_db: 1.0,
         position_error_m: 3.0,
         shadowing: 0.15,
-        seed: 1,
     };
     scenario.cover_backoff = 0.7;
     let difference = largest_difference(&scenario, &[]);

@@ -11,6 +11,7 @@ use rstar::RTree;
 use super::outline::{coord, place, polygons};
 use super::{FenceDuty, FenceLayout, Stop};
 use crate::Scenario;
+use crate::floor::joined;
 
 /// Relays of a row are at most this share of their range apart. The rest is for the crew's errors.
 pub(super) const SPACING: f64 = 0.952;
@@ -67,7 +68,7 @@ pub(super) fn rows(scenario: &Scenario, layout: FenceLayout, keep_out: &MultiPol
     let range_m = scenario.range_m;
     let pattern = Pattern::of(layout, range_m, scenario.relay_range_m());
     let step_m = STEP * range_m;
-    let ground = scenario.ground.as_ref().map(|it| in_one_piece(it, step_m));
+    let ground = scenario.ground.as_ref().map(in_one_piece);
     let floor =
         polygons(ground.as_ref(), &scenario.areas, pattern.least_width_m).simplify(step_m / 2.0);
     let contour = |outward_m: f64| -> Vec<LineString> {
@@ -157,7 +158,6 @@ impl Laid {
     fn best_stops(&self, steps: &[Coord], spacing_m: f64) -> Vec<Coord> {
         let sign = if self.seeks_gaps { 1.0 } else { -1.0 };
         let rooms: Vec<f64> = steps.par_iter().map(|&it| sign * self.room(it)).collect();
-        let price = RELAY_PRICE;
         // For each step, the worth of the best row that ends there, and its stop before.
         let mut best = vec![(0.0, 0); steps.len()];
         for to in 1..steps.len() {
@@ -168,7 +168,7 @@ impl Laid {
             let near = (0..to).rev().take_while(is_near);
             let from = near.max_by(|&a, &b| f64::total_cmp(&best[a].0, &best[b].0));
             let from = from.unwrap_or(to - 1);
-            best[to] = (best[from].0 + rooms[to] - price, from);
+            best[to] = (best[from].0 + rooms[to] - RELAY_PRICE, from);
         }
         let last = Some(steps.len() - 1);
         let stops = std::iter::successors(last, |&at| (at > 0).then(|| best[at].1));
@@ -182,26 +182,9 @@ fn distance_m(a: Coord, b: Coord) -> f64 {
 
 /// The same floor with lines that meet end to end made one, and no point where nothing changes,
 /// so that a fence does not depend on how a map was cut into pieces.
-fn in_one_piece(ground: &Ground, within_m: f64) -> Ground {
-    let (mut pieces, mut lines) = (ground.lines.clone(), Vec::new());
-    pieces.reverse();
-    while let Some(mut line) = pieces.pop() {
-        for _ in 0..2 {
-            loop {
-                let meets =
-                    |end: &GroundPoint| end.place.distance(line[line.len() - 1].place) <= within_m;
-                let joins = |it: &Vec<GroundPoint>| meets(&it[0]) || meets(&it[it.len() - 1]);
-                let Some(at) = pieces.iter().rposition(joins) else {
-                    break;
-                };
-                let mut next = pieces.remove(at);
-                if !meets(&next[0]) {
-                    next.reverse();
-                }
-                line.extend(next);
-            }
-            line.reverse();
-        }
+fn in_one_piece(ground: &Ground) -> Ground {
+    let mut lines = Vec::new();
+    for line in joined(ground.lines.clone()) {
         let mut kept: Vec<GroundPoint> = Vec::new();
         for point in line {
             if let [.., from, via] = kept[..] {

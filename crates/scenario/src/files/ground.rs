@@ -1,6 +1,6 @@
 //! The table of a ground's centre lines.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
@@ -12,6 +12,7 @@ use super::roster::{self, Roster};
 use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
 use super::text::quote;
+use crate::floor::joined;
 
 const WIDTH: Column = Column::decimal(&["width_m", "floor_width_m", "floor_width", "width"]);
 const SCHEMA: Schema = Schema::new(
@@ -146,38 +147,6 @@ fn thin(line: &mut Vec<GroundPoint>, least_m: f64) {
         next.width_m == kept.width_m && next.place.distance(kept.place) < least_m
     });
     line.extend(end);
-}
-
-/// Makes one line of pieces wherever exactly two ends meet, in whatever order and direction.
-fn joined(mut pieces: Vec<Vec<GroundPoint>>) -> Vec<Vec<GroundPoint>> {
-    let spot = |it: &GroundPoint| [it.place.x_m, it.place.y_m].map(|it| it.round() as i64);
-    let mut ends: HashMap<_, Vec<usize>> = HashMap::new();
-    for (index, piece) in pieces.iter().enumerate() {
-        for end in [&piece[0], &piece[piece.len() - 1]] {
-            ends.entry(spot(end)).or_default().push(index);
-        }
-    }
-    for index in 0..pieces.len() {
-        let mut line = std::mem::take(&mut pieces[index]);
-        for _each_end in 0..2 {
-            while let Some(end) = line.last().map(spot)
-                && let Some(pair @ [_, _]) = ends.get(&end).map(Vec::as_slice)
-                && let Some(&next) = pair.iter().find(|&&it| !pieces[it].is_empty())
-            {
-                let mut next = std::mem::take(&mut pieces[next]);
-                if spot(&next[0]) != end {
-                    next.reverse();
-                }
-                let joint = line.len() - 1;
-                line[joint].width_m = line[joint].width_m.max(next[0].width_m);
-                line.extend(&next[1..]);
-            }
-            line.reverse();
-        }
-        pieces[index] = line;
-    }
-    pieces.retain(|it| !it.is_empty());
-    pieces
 }
 
 /// The longest step of a ground, if it is out of keeping with the others.

@@ -115,8 +115,9 @@ impl Survey {
             None => Ok(Vec::new()),
         };
         (scenario.areas, scenario.keep_out) = (polygons("areas")?, polygons("keep-out")?);
-        let algorithm = catalog.map(|it| settings.algorithm(it, &mut scenario));
-        let fields = algorithm.transpose()?.map(|algorithm| algorithm.fields());
+        let algorithm = catalog.map(|it| scenario.algorithm(it)).transpose();
+        let algorithm = algorithm.map_err(|it| settings.error("algorithms", it.root_cause()))?;
+        let fields = algorithm.map(|it| it.fields());
 
         if let Some(path) = folder.find("links", LINK_FORMATS)? {
             scenario.links = Some(links::read(&reader, &path, &roster)?);

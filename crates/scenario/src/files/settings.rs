@@ -3,12 +3,9 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Error, Result, anyhow};
-use quiet_mesh_core::{
-    Algorithm, Catalog, Class, Ground, LINK_BOUNDS, Origin, RadioRate, Run, ScheduleKind,
-};
+use quiet_mesh_core::{Class, Ground, LINK_BOUNDS, Origin, RadioRate, Run, ScheduleKind};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use toml::de::DeTable;
@@ -40,7 +37,7 @@ struct Keys {
     longest_link: Option<f64>,
     class: ClassKeys,
     relays: Option<RelaySettings>,
-    impairments: Option<ImpairmentKeys>,
+    impairments: Option<Impairments>,
     origin: Option<Origin>,
 }
 
@@ -74,14 +71,6 @@ enum RadioKeys {
     Timing(RadioRate),
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Deserialize, Serialize)]
-#[serde(default, deny_unknown_fields)]
-struct ImpairmentKeys {
-    power_step_db: f64,
-    position_error_m: f64,
-    shadowing: f64,
-}
-
 /// A `scenario.toml` that parses.
 pub(super) struct Settings {
     path: PathBuf,
@@ -112,62 +101,35 @@ impl Settings {
         if keys.version.is_some_and(|version| version != VERSION) {
             return Err(self.error("version", format!("this program reads version {VERSION}")));
         }
-        let (relays, range_m) = (keys.relays.unwrap_or_default(), keys.range_m);
+        let (relays, range) = (keys.relays.unwrap_or_default(), keys.range_m);
+        let poor = keys.impairments.unwrap_or_default();
         let limits = [
-            ("range_m", Some(keys.range_m), RANGE_M),
+            ("range_m", Some(range), RANGE_M),
             ("runs", Some(keys.runs as f64), 1.0..=1e6),
             ("cover_backoff", keys.cover_backoff, 0.1..=1.0),
             ("longest_link", keys.longest_link, LINK_BOUNDS),
-            (
-                "power_step_db",
-                keys.impairments.map(|it| it.power_step_db),
-                0.0..=10.0,
-            ),
-            (
-                "position_error_m",
-                keys.impairments.map(|it| it.position_error_m),
-                0.0..=1e3,
-            ),
-            (
-                "shadowing",
-                keys.impairments.map(|it| it.shadowing),
-                0.0..=0.5,
-            ),
-            (
-                "relay_range_m",
-                relays.relay_range_m,
-                range_m..=10.0 * range_m,
-            ),
-            ("fix_error_m", relays.fix_error_m, 0.0..=range_m / 2.0),
-            (
-                "survey_error_m",
-                relays.survey_error_m,
-                0.0..=range_m / 10.0,
-            ),
+            ("power_step_db", Some(poor.power_step_db), 0.0..=10.0),
+            ("position_error_m", Some(poor.position_error_m), 0.0..=1e3),
+            ("shadowing", Some(poor.shadowing), 0.0..=0.5),
+            ("relay_range_m", relays.relay_range_m, range..=10.0 * range),
+            ("fix_error_m", relays.fix_error_m, 0.0..=range / 2.0),
+            ("survey_error_m", relays.survey_error_m, 0.0..=range / 10.0),
             ("power_span_db", relays.power_span_db, 0.0..=200.0),
             ("lat", keys.origin.map(|it| it.lat), -90.0..=90.0),
             ("lon", keys.origin.map(|it| it.lon), -180.0..=180.0),
         ];
-        match limits
-            .into_iter()
-            .find(|(_, value, limit)| value.is_some_and(|it| !limit.contains(&it)))
-        {
-            Some((key, _, limit)) => Err(self.error(
-                key,
-                format!("must be from {} to {}", limit.start(), limit.end()),
-            )),
-            None => Ok(()),
+        for (key, value, limit) in limits {
+            if value.is_some_and(|it| !limit.contains(&it)) {
+                let (least, most) = limit.into_inner();
+                return Err(self.error(key, format!("must be from {least} to {most}")));
+            }
         }
+        Ok(())
     }
 
     pub(super) fn roster(&self, reader: &Reader, path: &Path) -> Result<Roster> {
-        Roster::read(
-            reader,
-            path,
-            Ids::FromZero,
-            self.keys.origin,
-            self.keys.range_m,
-        )
+        let keys = &self.keys;
+        Roster::read(reader, path, Ids::FromZero, keys.origin, keys.range_m)
     }
 
     /// A scenario of these settings, the roster, which came from `stations_path`, and the ground.
@@ -186,17 +148,7 @@ impl Settings {
         scenario.algorithms = keys.algorithms.clone().unwrap_or(scenario.algorithms);
         scenario.ground_seed = keys.ground_seed.unwrap_or_default();
         scenario.cover_backoff = keys.cover_backoff.unwrap_or(scenario.cover_backoff);
-        let ImpairmentKeys {
-            power_step_db,
-            position_error_m,
-            shadowing,
-        } = keys.impairments.unwrap_or_default();
-        scenario.impairments = Impairments {
-            power_step_db,
-            position_error_m,
-            shadowing,
-            seed: 0,
-        };
+        scenario.impairments = keys.impairments.unwrap_or_default();
         scenario.longest_link = keys.longest_link.unwrap_or(scenario.longest_link);
         scenario.set_ground(ground);
         scenario.class.schedule = keys.class.schedule.unwrap_or(scenario.class.schedule);
@@ -236,16 +188,6 @@ impl Settings {
         }
     }
 
-    /// Looks up the scenario's algorithms, before it has inputs.
-    pub(super) fn algorithm(
-        &self,
-        catalog: &Catalog,
-        scenario: &mut Scenario,
-    ) -> Result<Arc<dyn Algorithm>> {
-        let found = scenario.algorithm(catalog);
-        found.map_err(|error| self.error("algorithms", error.root_cause()))
-    }
-
     fn class(&self, roster: &Roster) -> Result<Class> {
         let keys = &self.keys.class;
         let mut class = Class::new(
@@ -276,7 +218,7 @@ impl Settings {
         Ok(class)
     }
 
-    fn error(&self, key: &str, message: impl Display) -> Error {
+    pub(super) fn error(&self, key: &str, message: impl Display) -> Error {
         self.error_on_line(key, format!("`{key}`: {message}"))
     }
 
@@ -305,17 +247,6 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
         Some(profile) => RadioKeys::Profile(profile.name.to_owned()),
         None => RadioKeys::Timing(class.radio),
     };
-    let Impairments {
-        power_step_db,
-        position_error_m,
-        shadowing,
-        ..
-    } = scenario.impairments;
-    let impairments = ImpairmentKeys {
-        power_step_db,
-        position_error_m,
-        shadowing,
-    };
     Ok(toml::to_string(&Keys {
         version: Some(VERSION),
         range_m: scenario.range_m,
@@ -326,7 +257,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
         fence: None,
         cover_backoff: Some(scenario.cover_backoff).filter(|&it| it != 1.0),
         longest_link: Some(scenario.longest_link).filter(|it| it != LINK_BOUNDS.end()),
-        impairments: Some(impairments).filter(|&it| it != ImpairmentKeys::default()),
+        impairments: Some(scenario.impairments).filter(|&it| it != Impairments::default()),
         origin: scenario.origin,
         relays: Some(scenario.relays).filter(|&it| it != RelaySettings::default()),
         class: ClassKeys {

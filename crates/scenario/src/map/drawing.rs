@@ -1,6 +1,6 @@
 //! The SVG of a map.
 
-use quiet_mesh_core::StationId;
+use quiet_mesh_core::{Place, StationId};
 use svg::node::element::path::Data;
 use svg::node::element::{Circle, Group, Path, Rectangle, SVG, Text, Title};
 use svg::{Document, Node};
@@ -8,57 +8,64 @@ use svg::{Document, Node};
 use super::labels::{self, Labels};
 use super::strips::{PAGE_WIDTH, Strips};
 use super::{FLOOR, KEEP_OUT, Map};
+use crate::Station;
 
 const MARGIN: f64 = 12.0;
-
 const AXIS_HEIGHT: f64 = 24.0;
-
 const LINE_HEIGHT: f64 = 20.0;
-
 /// More links than this would hide the stations and swell the file, so none is drawn.
 const MAX_LINKS: usize = 40_000;
-
 const INK: &str = "#444b54";
+
+type Point = (f64, f64);
+
+/// What each strip holds.
+struct Layers<'a> {
+    strips: &'a Strips,
+    groups: Vec<Group>,
+}
+
+impl Layers<'_> {
+    /// Draws a shape in each strip that comes within `reach` pixels of its `points`.
+    fn add(&mut self, points: &[Point], reach: f64, shape: impl Node + Clone) {
+        for group in &mut self.groups[self.strips.across(points, reach)] {
+            group.append(Clone::clone(&shape));
+        }
+    }
+}
 
 impl Map {
     /// The `<svg>` element, which serves as a file and inside HTML.
     pub fn svg(&self) -> String {
-        let strips = self.strips();
-        let mut layers = vec![Group::new(); strips.count];
-        self.draw_ground(&strips, &mut layers);
-        self.draw_links(&strips, &mut layers);
-        self.draw_pins(&strips, &mut layers);
-        self.draw_marks(&strips, &mut layers);
+        let strips = &self.strips;
+        let groups = vec![Group::new(); strips.count];
+        let mut layers = Layers { strips, groups };
+        self.draw_ground(&mut layers);
+        self.draw_links(&mut layers, &self.links(), "#b4bdc8", 0.4);
+        self.draw_links(&mut layers, &self.bold_links, Self::ALERT, 1.5);
+        self.draw_pins(&mut layers);
+        self.draw_marks(&mut layers);
 
         let mut page = Group::new().set("transform", format!("translate({MARGIN})"));
         let mut top = MARGIN;
         if !self.title.is_empty() {
-            page.append(
-                text(&self.title, 0.0, top + 12.0)
-                    .set("font-size", 15)
-                    .set("font-weight", "bold"),
-            );
+            let title = text(&self.title, 0.0, top + 12.0).set("font-size", 15);
+            page.append(title.set("font-weight", "bold"));
             top += LINE_HEIGHT + 4.0;
         }
-        for (index, layer) in layers.into_iter().enumerate() {
+        for (index, group) in layers.groups.into_iter().enumerate() {
             let left = index as f64 * PAGE_WIDTH;
+            page.append(paper(PAGE_WIDTH, strips.height, "#f4f5f7").set("y", top));
             let window = SVG::new()
                 .set("class", "strip")
                 .set("y", top)
                 .set("width", PAGE_WIDTH)
-                .set("height", strips.height);
-            page.append(
-                window
-                    .set("viewBox", (left, 0, PAGE_WIDTH, strips.height))
-                    .add(layer),
-            );
+                .set("height", strips.height)
+                .set("viewBox", (left, 0, PAGE_WIDTH, strips.height));
+            page.append(window.add(group));
             top += strips.height;
-            for (x, label) in strips
-                .ticks()
-                .into_iter()
-                .filter(|&(x, _)| strips.at(x) == index)
-            {
-                page.append(line([(x - left, top), (x - left, top + 5.0)], INK, 1.0));
+            for (x, label) in strips.ticks().filter(|it| strips.at(it.0) == index) {
+                page.append(line(&[(x - left, top), (x - left, top + 5.0)], INK, 1.0));
                 let anchor = match x - left {
                     ..20.0 => "start",
                     980.0.. => "end",
@@ -68,158 +75,128 @@ impl Map {
             }
             top += AXIS_HEIGHT;
         }
-        page.append(self.key(&strips, &mut top));
-        let size = (
-            0,
-            0,
-            PAGE_WIDTH + 2.0 * MARGIN,
-            (top + LINE_HEIGHT + MARGIN).ceil(),
-        );
-        let paper = Rectangle::new()
-            .set("width", "100%")
-            .set("height", "100%")
-            .set("fill", "white");
+        page.append(self.key(&mut top));
+        let (width, height) = (PAGE_WIDTH + 2.0 * MARGIN, top + LINE_HEIGHT + MARGIN);
         let document = Document::new()
-            .set("viewBox", size)
+            .set("viewBox", (0, 0, width, height.ceil()))
             .set("role", "img")
-            .set("class", "map");
-        let document = document
+            .set("class", "map")
             .set("font-family", "sans-serif")
-            .set("font-size", 11);
-        document.add(paper).add(page).to_string()
+            .set("font-size", 11)
+            .add(paper(width, height.ceil(), "white"));
+        document.add(page).to_string()
     }
 
-    /// The backdrop, the areas, the floor and the posts' ranges.
-    fn draw_ground(&self, strips: &Strips, layers: &mut [Group]) {
-        for (index, layer) in layers.iter_mut().enumerate() {
-            let backdrop = Rectangle::new()
-                .set("x", index as f64 * PAGE_WIDTH)
-                .set("fill", "#f4f5f7");
-            layer.append(
-                backdrop
-                    .set("width", PAGE_WIDTH)
-                    .set("height", strips.height),
-            );
-            for (polygons, colour) in [(&self.areas, FLOOR), (&self.keep_out, KEEP_OUT)] {
-                for corners in polygons {
-                    let outline = line(corners.iter().map(|&it| strips.point(it)), colour, 1.0);
-                    layer.append(outline.set("fill", colour));
-                }
-            }
-        }
-        let pieces = self.ground.lines.iter().flat_map(|line| line.windows(2));
-        for ends in pieces {
-            let [from, to] = [0, 1].map(|end| strips.point(ends[end].place));
-            let width = (ends[0].width_m.midpoint(ends[1].width_m) * strips.pixels_per_m * 10.0)
-                .ceil()
-                / 10.0;
-            for layer in &mut layers
-                [strips.at(from.0.min(to.0) - width)..=strips.at(from.0.max(to.0) + width)]
-            {
-                layer.append(
-                    line([from, to], FLOOR, width)
-                        .set("stroke-linecap", "round")
-                        .set("class", "floor"),
+    fn points(&self, places: impl IntoIterator<Item = Place>) -> Vec<Point> {
+        places.into_iter().map(|it| self.strips.point(it)).collect()
+    }
+
+    /// The areas, the floor and the posts' ranges.
+    fn draw_ground(&self, layers: &mut Layers) {
+        let (scenario, scale) = (&self.scenario, self.strips.pixels_per_m);
+        for (polygons, colour) in [(&scenario.areas, FLOOR), (&scenario.keep_out, KEEP_OUT)] {
+            for corners in polygons.iter().map(|it| self.points(it.clone())) {
+                layers.add(
+                    &corners,
+                    0.0,
+                    line(&corners, colour, 1.0).set("fill", colour),
                 );
             }
         }
-        let radius = self.mesh.range_m * strips.pixels_per_m;
-        for (&place, pin) in self.mesh.posts.iter().zip(&self.posts) {
-            let (x, y) = strips.point(place);
-            for layer in &mut layers[strips.at(x - radius)..=strips.at(x + radius)] {
-                layer.append(dot((x, y), radius, pin.colour).set("fill-opacity", 0.13));
-            }
+        let lines = scenario.ground.iter().flat_map(|it| &it.lines);
+        for piece in lines.flat_map(|line| line.windows(2)) {
+            let ends = self.points(piece.iter().map(|it| it.place));
+            let width = (piece[0].width_m.midpoint(piece[1].width_m) * scale * 10.0).ceil() / 10.0;
+            let floor = line(&ends, FLOOR, width).set("stroke-linecap", "round");
+            layers.add(&ends, width, floor.set("class", "floor"));
+        }
+        for (post, colour) in scenario.posts.iter().zip(&self.posts) {
+            let (point, radius) = (self.strips.point(post.place), scenario.range_m * scale);
+            let range = dot(point, radius, colour).set("fill-opacity", 0.13);
+            layers.add(&[point], radius, range);
         }
     }
 
-    fn draw_links(&self, strips: &Strips, layers: &mut [Group]) {
-        let hearers = self.mesh.hearers();
-        let once = |&(a, b): &(StationId, StationId)| {
-            a < b || hearers[usize::from(b)].binary_search(&a).is_err()
+    /// The links between the stations that pass frames on, each once.
+    fn links(&self) -> Vec<(StationId, StationId)> {
+        let carries = match self.scenario.has_fence() {
+            true => Station::is_in_fence,
+            false => Station::is_free_rover,
         };
-        let every = (0..)
-            .zip(&hearers)
-            .flat_map(|(a, row)| row.iter().map(move |&b| (a, b)));
-        let carries = |&(a, b): &(StationId, StationId)| {
-            [a, b].iter().all(|&id| self.carriers[usize::from(id)])
-        };
-        let mut links: Vec<_> = every
-            .filter(once)
-            .filter(carries)
-            .take(MAX_LINKS + 1)
-            .collect();
-        if links.len() > MAX_LINKS {
-            links.clear();
+        let carries = |id: StationId| carries(&self.scenario.stations[usize::from(id)]);
+        let rows = (0..).zip(self.scenario.mesh().hearers());
+        let every = rows.flat_map(|(a, row)| row.into_iter().map(move |b| (b.min(a), b.max(a))));
+        let mut links = Vec::from_iter(every.filter(|it| carries(it.0) && carries(it.1)));
+        links.sort_unstable();
+        links.dedup();
+        links.truncate(if links.len() > MAX_LINKS {
+            0
+        } else {
+            MAX_LINKS
+        });
+        links
+    }
+
+    fn draw_links(&self, layers: &mut Layers, links: &[(u16, u16)], colour: &str, width: f64) {
+        let mut paths = vec![Data::new(); self.strips.count];
+        for &(a, b) in links {
+            let ends = self.points([a, b].map(|id| self.scenario.stations[usize::from(id)].place));
+            for path in &mut paths[self.strips.across(&ends, 0.0)] {
+                *path = std::mem::take(path).move_to(ends[0]).line_to(ends[1]);
+            }
         }
-        for (links, colour, width) in [
-            (&links, "#b4bdc8", 0.4),
-            (&self.bold_links, Self::ALERT, 1.5),
-        ] {
-            let mut paths = vec![Data::new(); strips.count];
-            for &(a, b) in links {
-                let [from, to] = [a, b].map(|id| strips.point(self.mesh.stations[usize::from(id)]));
-                for path in &mut paths[strips.at(from.0.min(to.0))..=strips.at(from.0.max(to.0))] {
-                    *path = std::mem::take(path).move_to(from).line_to(to);
-                }
-            }
-            for (layer, path) in layers
-                .iter_mut()
-                .zip(paths)
-                .filter(|(_, path)| !path.is_empty())
-            {
-                layer.append(stroke(path, colour, width).set("class", "links"));
-            }
+        for (group, path) in layers.groups.iter_mut().zip(paths) {
+            group.append(stroke(path, colour, width).set("class", "links"));
         }
     }
 
-    fn draw_pins(&self, strips: &Strips, layers: &mut [Group]) {
-        let radius = (0.07 * self.mesh.range_m * strips.pixels_per_m).clamp(1.3, 5.0);
-        for (id, (&place, pin)) in self.mesh.stations.iter().zip(&self.stations).enumerate() {
-            let point = strips.point(place);
-            let station = dot(point, radius, pin.colour)
-                .set("class", "station")
-                .set("data-station", id);
-            layers[strips.at(point.0)].append(station.add(Title::new(&pin.tooltip)));
+    fn draw_pins(&self, layers: &mut Layers) {
+        let radius = (0.07 * self.scenario.range_m * self.strips.pixels_per_m).clamp(1.3, 5.0);
+        for (id, station) in self.scenario.stations.iter().enumerate() {
+            let name = station.name.as_ref().map(|it| format!(": {it}"));
+            let tooltip = Title::new(format!("station {id}{}", name.unwrap_or_default()));
+            let point = self.strips.point(station.place);
+            let pin = dot(point, radius, self.stations[id]).set("class", "station");
+            layers.add(&[point], 0.0, pin.set("data-station", id).add(tooltip));
         }
-        for (index, (&place, pin)) in self.mesh.posts.iter().zip(&self.posts).enumerate() {
-            let (x, y) = strips.point(place);
-            let triangle = line(
-                [
-                    (x, y - 5.0),
-                    (x + 4.5, y + 3.5),
-                    (x - 4.5, y + 3.5),
-                    (x, y - 5.0),
-                ],
-                "white",
-                0.7,
-            );
-            let post = triangle
-                .set("fill", pin.colour)
+        for (index, post) in self.scenario.posts.iter().enumerate() {
+            let (x, y) = self.strips.point(post.place);
+            let corners = [(0.0, -5.0), (4.5, 3.5), (-4.5, 3.5), (0.0, -5.0)];
+            let pin = line(&corners.map(|it| (x + it.0, y + it.1)), "white", 0.7)
+                .set("fill", self.posts[index])
                 .set("class", "post")
-                .set("data-post", index);
-            layers[strips.at(x)].append(post.add(Title::new(&pin.tooltip)));
+                .set("data-post", index)
+                .add(Title::new(format!("post {}", post.id)));
+            layers.add(&[(x, y)], 0.0, pin);
         }
     }
 
-    fn draw_marks(&self, strips: &Strips, layers: &mut [Group]) {
-        let mut labels = Labels::new(strips, self.marks.iter().map(|it| strips.point(it.0)));
-        for (place, label) in &self.marks {
-            let point = strips.point(*place);
-            let layer = &mut layers[strips.at(point.0)];
+    fn draw_marks(&self, layers: &mut Layers) {
+        let points = self.points(self.marks.iter().map(|it| it.0));
+        let mut labels = Labels::new(&self.strips, &points);
+        for (&point, (_, label)) in points.iter().zip(&self.marks) {
+            let group = &mut layers.groups[self.strips.at(point.0)];
             let ring = dot(point, labels::RING_RADIUS, "none").set("stroke", Self::ALERT);
-            layer.append(ring.set("stroke-width", 1.5).add(Title::new(label)));
+            group.append(ring.set("stroke-width", 1.5).add(Title::new(label)));
             if let Some(spot) = labels.place(point, label) {
-                layer.append(line(spot.leader, Self::ALERT, 0.6));
-                let label = fitted_text(label, spot.left, spot.baseline);
-                layer.append(label.set("fill", Self::ALERT).set("font-weight", "bold"));
+                group.append(line(&spot.leader, Self::ALERT, 0.6));
+                // It has the width that was set aside for it, in whatever font it is shown.
+                let label = text(label, spot.left, spot.baseline)
+                    .set("textLength", labels::width(label))
+                    .set("lengthAdjust", "spacingAndGlyphs");
+                group.append(label.set("fill", Self::ALERT).set("font-weight", "bold"));
             }
         }
     }
 
     /// The legend, in as many lines as it needs, and an arrow to the north. Moves `top` to its last line.
-    fn key(&self, strips: &Strips, top: &mut f64) -> Group {
-        let mut key = Group::new();
-        let (baseline, mut left) = (*top + 12.0, 0.0);
+    fn key(&self, top: &mut f64) -> Group {
+        let (x, y, degrees) = (PAGE_WIDTH - 8.0, *top + 8.0, self.strips.turn.to_degrees());
+        let arrow = Data::parse("M0,7 V-7 L-3,-2 M0,-7 L3,-2").expect("it is a path");
+        let turn = format!("translate({x} {y}) rotate({degrees:.0})");
+        let mut key = Group::new().add(stroke(arrow, INK, 1.2).set("transform", turn));
+        key.append(text("north", x - 12.0, y + 4.0).set("text-anchor", "end"));
+        let mut left = 0.0;
         for (colour, meaning) in &self.legend {
             if left + labels::width(meaning) > PAGE_WIDTH - 80.0 {
                 (*top, left) = (*top + LINE_HEIGHT, 0.0);
@@ -228,62 +205,32 @@ impl Map {
             key.append(text(meaning, left + 12.0, *top + 12.0));
             left += 24.0 + labels::width(meaning);
         }
-        let arrow = line(
-            [
-                (0.0, 7.0),
-                (0.0, -7.0),
-                (-3.0, -2.0),
-                (0.0, -7.0),
-                (3.0, -2.0),
-            ],
-            INK,
-            1.2,
-        );
-        let (x, degrees) = (PAGE_WIDTH - 8.0, strips.turn.to_degrees());
-        key.append(arrow.set(
-            "transform",
-            format!("translate({x} {}) rotate({degrees:.0})", baseline - 4.0),
-        ));
-        key.add(text("north", x - 12.0, baseline).set("text-anchor", "end"))
+        key
     }
 }
 
+fn paper(width: f64, height: f64, fill: &str) -> Rectangle {
+    let sheet = Rectangle::new().set("width", width);
+    sheet.set("height", height).set("fill", fill)
+}
+
 fn text(content: &str, x: f64, y: f64) -> Text {
-    Text::new(content)
-        .set("x", x as f32)
-        .set("y", y as f32)
-        .set("fill", INK)
+    let text = Text::new(content).set("fill", INK);
+    text.set("x", x as f32).set("y", y as f32)
 }
 
-/// Text that has the width that was set aside for it, in whatever font it is shown.
-fn fitted_text(content: &str, x: f64, y: f64) -> Text {
-    let text = text(content, x, y).set("textLength", labels::width(content));
-    text.set("lengthAdjust", "spacingAndGlyphs")
+fn dot((x, y): Point, radius: f64, fill: &str) -> Circle {
+    let dot = Circle::new().set("cx", x).set("cy", y);
+    dot.set("r", format!("{radius:.1}")).set("fill", fill)
 }
 
-fn dot((x, y): (f64, f64), radius: f64, fill: &str) -> Circle {
-    Circle::new()
-        .set("cx", x)
-        .set("cy", y)
-        .set("r", format!("{radius:.1}"))
-        .set("fill", fill)
-}
-
-fn line(points: impl IntoIterator<Item = (f64, f64)>, colour: &str, width: f64) -> Path {
-    let extend = |data: Data, point| {
-        if data.is_empty() {
-            data.move_to(point)
-        } else {
-            data.line_to(point)
-        }
-    };
-    stroke(points.into_iter().fold(Data::new(), extend), colour, width)
+fn line(points: &[Point], colour: &str, width: f64) -> Path {
+    let start = Data::new().move_to(points[0]);
+    let data = points[1..].iter().fold(start, |data, &it| data.line_to(it));
+    stroke(data, colour, width)
 }
 
 fn stroke(data: Data, colour: &str, width: f64) -> Path {
-    Path::new()
-        .set("d", data)
-        .set("fill", "none")
-        .set("stroke", colour)
-        .set("stroke-width", width)
+    let path = Path::new().set("d", data).set("fill", "none");
+    path.set("stroke", colour).set("stroke-width", width)
 }

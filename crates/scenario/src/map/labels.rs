@@ -1,6 +1,6 @@
 //! Room for the labels of a map's marks.
 
-use geo::{Intersects, Rect};
+use geo::{Coord, Intersects, Rect};
 
 use super::strips::{PAGE_WIDTH, Strips};
 
@@ -28,16 +28,12 @@ pub(super) struct Labels<'a> {
 }
 
 impl<'a> Labels<'a> {
-    pub(super) fn new(strips: &'a Strips, rings: impl Iterator<Item = (f64, f64)>) -> Self {
-        let around = |(x, y): (f64, f64)| {
-            Rect::new(
-                (x - RING_RADIUS, y - RING_RADIUS),
-                (x + RING_RADIUS, y + RING_RADIUS),
-            )
-        };
+    pub(super) fn new(strips: &'a Strips, rings: &[(f64, f64)]) -> Self {
+        let corner = Coord::from([RING_RADIUS; 2]);
+        let around = |&it| Rect::new(Coord::from(it) - corner, Coord::from(it) + corner);
         Labels {
             strips,
-            taken: rings.map(around).collect(),
+            taken: rings.iter().map(around).collect(),
         }
     }
 
@@ -55,10 +51,8 @@ impl<'a> Labels<'a> {
                 .map(move |top| (edge + left as f64, top as f64))
         });
         let nearest = |it: &Rect| {
-            (
-                x.clamp(it.min().x, it.max().x),
-                y.clamp(it.min().y, it.max().y),
-            )
+            let (min, max) = (it.min(), it.max());
+            (x.clamp(min.x, max.x), y.clamp(min.y, max.y))
         };
         // The floor mostly runs across the page, so a label above or below it hides less.
         let cost = |it: &Rect| {
@@ -91,10 +85,8 @@ mod tests {
         let ends = [0.0, 30_000.0].map(|x_m| Place { x_m, y_m: 0.0 });
         let strips = Strips::fit(&ends, 275.0);
         let rings = (0..6).map(|nth| (930.0 + 8.0 * f64::from(nth), 5.0));
-        let (mut labels, label) = (
-            Labels::new(&strips, rings.clone()),
-            "one failure cuts off 120",
-        );
+        let mut labels = Labels::new(&strips, &Vec::from_iter(rings.clone()));
+        let label = "one failure cuts off 120";
         let spots: Vec<Spot> = rings.map(|it| labels.place(it, label).unwrap()).collect();
         for (nth, a) in spots.iter().enumerate() {
             assert!(a.left + width(label) <= PAGE_WIDTH && a.baseline < strips.height);

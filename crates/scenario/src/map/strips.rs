@@ -1,5 +1,7 @@
 //! Where the ground goes on the page.
 
+use std::ops::RangeInclusive;
+
 use quiet_mesh_core::Place;
 
 pub(super) const PAGE_WIDTH: f64 = 1_000.0;
@@ -7,6 +9,7 @@ const MAX_STRIP_HEIGHT: f64 = 640.0;
 
 /// The ground at one scale. A long, thin mesh is turned to lie flat and cut into strips, which
 /// read like lines of text.
+#[derive(Clone, Debug)]
 pub(super) struct Strips {
     /// Anticlockwise from east to the page's rightward direction, in radians.
     pub(super) turn: f64,
@@ -63,8 +66,15 @@ impl Strips {
         ((x / PAGE_WIDTH) as usize).min(self.count - 1)
     }
 
+    /// The strips that come within `reach` pixels of some points, or lie between them.
+    pub(super) fn across(&self, points: &[(f64, f64)], reach: f64) -> RangeInclusive<usize> {
+        let all = points.iter().map(|it| it.0);
+        self.at(all.clone().fold(f64::MAX, f64::min) - reach)
+            ..=self.at(all.fold(0.0, f64::max) + reach)
+    }
+
     /// Round distances along the strips, each with its pixel. They are x itself when north is up.
-    pub(super) fn ticks(&self) -> Vec<(f64, String)> {
+    pub(super) fn ticks(&self) -> impl Iterator<Item = (f64, String)> {
         let wanted_m = 100.0 / self.pixels_per_m;
         let decade = 10_f64.powf(wanted_m.log10().floor());
         let steps = [1.0, 2.0, 5.0].map(|times| times * decade);
@@ -74,7 +84,7 @@ impl Strips {
             .unwrap_or(10.0 * decade);
         let start_m = if self.turn == 0.0 { self.left_m } else { 0.0 };
         let first = (start_m / step_m).ceil() as i64;
-        let tick = |step: i64| {
+        let tick = move |step: i64| {
             let at_m = step as f64 * step_m;
             let label = if step_m < 100.0 {
                 format!("{} m", at_m as f32)
@@ -84,7 +94,7 @@ impl Strips {
             ((at_m - start_m) * self.pixels_per_m, label)
         };
         let end = PAGE_WIDTH * self.count as f64;
-        (first..).map(tick).take_while(|&(x, _)| x < end).collect()
+        (first..).map(tick).take_while(move |it| it.0 < end)
     }
 }
 

@@ -122,10 +122,10 @@ fn blocks_resolve_as_the_rule_says() {
                 .map(|_| mast(rng))
                 .collect(),
             range_m: 5.0,
-            impairments: Default::default(),
             stations: (0..stations).map(|_| place(rng)).collect(),
             links: (seed % 3 == 0).then(|| (0..2 * stations).map(|_| link(rng)).collect()),
             posts: (0..4).map(|_| place(rng)).collect(),
+            ..Mesh::default()
         };
         let mut medium = Medium::new(mesh.clone(), seed);
         for cut_count in [0, 2, 1] {
