@@ -38,7 +38,7 @@ pub(super) struct ProcessOptions {
     /// Stretch each run of the virtual clock to this long [default: 10 with --keep-running]
     #[arg(long, value_name = "SECONDS", value_parser = positive)]
     pub pace: Option<f64>,
-    /// Keep the processes on this many cores [default: 8 on the virtual clock, else all]
+    /// Keep the processes on this many cores [default: 16 on the virtual clock, else all]
     #[arg(long, value_name = "N")]
     pub cores: Option<NonZeroUsize>,
     /// Serve a live page on this loopback port, or on any free one

@@ -1,5 +1,6 @@
 //! `quiet-mesh demo`.
 
+use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::AtomicBool;
@@ -10,6 +11,7 @@ use quiet_mesh_core::{Catalog, Run};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_scenario::generate::{self, CanyonRecipe, PostLayout};
 use quiet_mesh_sim::air::TapOptions;
+use rayon::prelude::*;
 use serde_json::json;
 
 use super::cluster::ProcessOptions;
@@ -86,6 +88,11 @@ impl DemoOptions {
         report.ensure_no_failure()?;
         ensure!(report.summary.runs == self.runs, "interrupted");
         let verdict = check_folder(out, None)?;
+        if self.out.is_none() {
+            // One at a time, the stations' folders take as long to remove as a run to play.
+            let folders = fs::read_dir(out.join(FLEET))?.flatten().par_bridge();
+            folders.for_each(|folder| drop(fs::remove_dir_all(folder.path())));
+        }
         console.conclude(
             format!("{report}\n\nThe clients' history, as `check` judges it:\n{verdict}"),
             &json!({"summary": report.summary, "check": verdict}),

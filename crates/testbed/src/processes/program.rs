@@ -13,7 +13,7 @@ use crate::cluster::ClusterSettings;
 
 /// About as many cores as one channel can keep busy. A station works for microseconds at a time,
 /// and waking an idle core for that costs more than the work.
-const VIRTUAL_CORES: usize = 8;
+const VIRTUAL_CORES: usize = 16;
 
 #[derive(Clone)]
 pub(super) struct Program {
