@@ -219,11 +219,18 @@ fn runs_on_another_fence_never_overlap_those_of_a_station_that_missed_it() {
     let line = "provision mesh --first-run 9 --after";
     printed(dir, &format!("{line} fleet --out same --retire 0"));
     assert_eq!(air("same"), air("fleet"));
-    let spare = (40..50).find(|relay| {
-        let line = format!("{line} same --out other --retire {relay}");
+    let retires = |relay: &u16| {
+        let line = format!("{line} same --out taken-back --retire {relay}");
         run(dir, &line).status.success()
-    });
-    assert_eq!(air("other").start, air("fleet").end, "{spare:?}");
+    };
+    let spare = (40..50).find(retires).unwrap();
+    let taken_back = air("taken-back");
+    assert_eq!(taken_back.start, air("fleet").end);
+    fs::remove_dir_all(dir.join("taken-back")).unwrap();
+    printed(dir, &format!("{line} same --out instead"));
+    assert_eq!(air("instead"), air("fleet"));
+    printed(dir, &format!("{line} instead --out other --retire {spare}"));
+    assert_eq!(air("other").start, taken_back.end);
 
     let mut scenario = Scenario::load(dir.join("mesh")).unwrap();
     scenario.class.period_s = 7;

@@ -107,6 +107,7 @@ impl Provision {
             _ => provision(out, &roster, site, Secret::Random).map(|()| None)?,
         };
         sync_tree(out).context("cannot sync the new folders")?;
+        last.iter().for_each(|last| last.note_air(&roster));
         let last = last.as_ref().map_or(&roster, |last| &last.roster);
         let mut lines = difference.lines(last, &roster);
         lines.extend(self.next_steps(last, &roster, new_hardware.as_deref()));

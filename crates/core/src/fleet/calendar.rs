@@ -36,13 +36,18 @@ impl Calendar {
         Some(Calendar::new(timing, shift_ns.try_into().ok()?))
     }
 
-    /// This calendar, put off until none of its runs ever overlaps one of the `earlier`, which are
-    /// in order. None if the periods leave no room.
-    pub fn clear_of(mut self, earlier: &[Calendar]) -> Option<Self> {
-        for other in earlier {
-            self.shift_ns = self.shift_ns.checked_add(self.wait_ns(other)?)?;
+    /// This calendar, put off just until none of its runs ever overlaps one of the `others`. None if
+    /// they leave no room.
+    pub fn clear_of(self, others: &[Calendar]) -> Option<Self> {
+        let mut later = self;
+        while later.shift_ns.abs_diff(self.shift_ns) < self.period_ns {
+            let mut waits = others.iter().map(|it| later.wait_ns(it));
+            match waits.try_fold(0, |most, it| Some(it?.max(most)))? {
+                0 => return Some(later),
+                wait_ns => later.shift_ns = later.shift_ns.checked_add(wait_ns)?,
+            }
         }
-        (earlier.iter().all(|it| self.wait_ns(it) == Some(0))).then_some(self)
+        None
     }
 
     /// The starts of two calendars' runs come to lie apart by every multiple of their periods'
@@ -76,32 +81,17 @@ mod tests {
         let mut draw = || Calendar {
             period_ns: *[12, 20, 30, 60].choose(rng).unwrap(),
             shift_ns: rng.random_range(-30..30),
-            run_ns: rng.random_range(1..8),
+            run_ns: rng.random_range(1..5),
         };
         let (mut moved, mut refused) = (0, 0);
-        for (old, new) in (0..300).map(|_| (draw(), draw())) {
+        for [old @ .., new] in (0..300).map(|_| [draw(), draw(), draw()]) {
             let later = |shift_ns| Calendar { shift_ns, ..new };
             let mut choices = (new.shift_ns..new.shift_ns + 60).map(later);
-            let first_clear = choices.find(|it| !overlap(it, &old));
-            assert_eq!(new.clear_of(&[old]), first_clear, "{old:?} {new:?}");
+            let first_clear = choices.find(|it| old.iter().all(|old| !overlap(it, old)));
+            assert_eq!(new.clear_of(&old), first_clear, "{old:?} {new:?}");
             moved += usize::from(first_clear.is_some_and(|it| it != new));
             refused += usize::from(first_clear.is_none());
         }
         assert!(moved > 30 && refused > 30, "{moved} {refused}");
-    }
-
-    #[test]
-    fn an_epoch_is_clear_of_all_those_before_it_until_they_fill_the_period() {
-        let mut epochs = vec![Calendar {
-            period_ns: 100,
-            shift_ns: 0,
-            run_ns: 4,
-        }];
-        for run_ns in [9, 2, 30, 30, 25, 1] {
-            let last = epochs[epochs.len() - 1];
-            let next = Calendar { run_ns, ..last }.clear_of(&[last]).unwrap();
-            assert_eq!(epochs.iter().any(|it| overlap(it, &next)), run_ns == 1);
-            epochs.push(next);
-        }
     }
 }

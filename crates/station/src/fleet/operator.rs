@@ -1,13 +1,14 @@
 //! The folder that provisioning fills, less the stations' folders: what the operator keeps.
 
 use std::ffi::OsString;
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{ScheduleKind, Site};
-use serde_json::Value;
+use quiet_mesh_core::{Calendar, ScheduleKind, Site, Timing};
+use serde_json::{Value, json};
 use zeroize::Zeroizing;
 
 use super::Roster;
@@ -19,6 +20,9 @@ pub(super) const OPERATOR_KEY: &str = "operator-key";
 
 /// Names the folder of the epoch that was last announced after this one.
 const SUCCESSOR: &str = "successor";
+
+/// The calendars of all the epochs that were made after this one. They outlast those taken back.
+const SUCCESSORS_AIR: &str = "successors-air";
 
 /// The operator's record of one epoch, from which the next one is made.
 pub struct OperatorFolder {
@@ -51,6 +55,9 @@ impl OperatorFolder {
                 // An earlier release may have given the same fence other turns.
                 roster = roster.fenced(serde_json::from_slice(&fence).context(FENCE)?)?;
             }
+            let later = fs::read(file.with_file_name(SUCCESSORS_AIR)).unwrap_or_default();
+            let later = serde_json::Deserializer::from_slice(&later).into_iter::<Calendar>();
+            roster.spent_air.extend(later.flatten());
             Ok(roster)
         };
         Ok(OperatorFolder {
@@ -99,6 +106,14 @@ impl OperatorFolder {
         // The note only guards against a slip, so a folder that is kept read-only does without.
         drop(fs::write(self.path.join(SUCCESSOR), out));
         Ok(())
+    }
+
+    /// Has any other epoch that is made after this one keep clear of the runs of `next` too.
+    pub fn note_air(&self, next: &Roster) {
+        let calendar = json!(Calendar::new(&Timing::of(&next.class), next.shift_ns));
+        let file = (File::options().create(true).append(true)).open(self.path.join(SUCCESSORS_AIR));
+        // As above, a folder that is kept read-only does without.
+        drop(file.and_then(|mut file| writeln!(file, "{calendar}")));
     }
 
     pub(super) fn key(&self) -> Result<OperatorKey> {

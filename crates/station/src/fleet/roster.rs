@@ -77,6 +77,9 @@ pub struct Roster {
     /// The calendar until this epoch, if it brings a new period.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) old_calendar: Option<Calendar>,
+    /// The calendars of other epochs that a station may still keep, from the oldest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) spent_air: Vec<Calendar>,
     /// Format 2 listed epochs here whose quorums all meet this one's.
     #[serde(default, skip_serializing, rename = "earlier")]
     pub(super) _earlier: IgnoredAny,
@@ -114,6 +117,7 @@ impl Roster {
             old_quorums: Vec::new(),
             moved: None,
             old_calendar: None,
+            spent_air: Vec::new(),
             _earlier: IgnoredAny,
             operator_key_id: None,
             had_planned_places: false,
@@ -249,6 +253,7 @@ impl Roster {
             leaves: Vec::new(),
             moved: None,
             old_calendar: None,
+            spent_air: Vec::new(),
             operator_key_id: None,
             ..self.clone()
         }

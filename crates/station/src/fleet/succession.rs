@@ -141,15 +141,24 @@ impl Roster {
         let calendar = calendar.context("the first run is centuries away")?;
         self.old_calendar = (calendar.shift_ns != old.shift_ns).then_some(old);
         self.shift_ns = calendar.shift_ns;
-        if (self.fence.is_some() || last.fence.is_some()) && self.is_out_of_step_with(last) {
-            let clear = calendar.clear_of(&[old, latest]);
-            let clear = clear.or(changes.share_air.then_some(calendar)).with_context(|| format!(
-                "this epoch changes the fence or the timing, and its runs cannot keep clear of the last one's, so a station that misses it would show posts the rovers near it. The two periods, {} s and {} s, need a common divisor of at least {:.1} s. Change `period_s`, or say --share-air and see that no station stays on the old epoch",
-                was.period_ns / 1_000_000_000,
-                is.period_ns / 1_000_000_000,
-                was.deadline_seconds() + is.deadline_seconds()
-            ));
-            self.shift_ns = clear?.shift_ns;
+        self.spent_air.clone_from(&last.spent_air);
+        if (self.fence.is_none() && last.fence.is_none()) || !self.is_out_of_step_with(last) {
+            return Ok(());
+        }
+        ensure!(
+            changes.share_air || calendar.clear_of(&[old, latest]).is_some(),
+            "this epoch changes the fence or the timing, and its runs cannot keep clear of the last one's, so a station that misses it would show posts the rovers near it. The two periods, {} s and {} s, need a common divisor of at least {:.1} s. Change `period_s`, or say --share-air and see that no station stays on the old epoch",
+            was.period_ns / 1_000_000_000,
+            is.period_ns / 1_000_000_000,
+            was.deadline_seconds() + is.deadline_seconds()
+        );
+        // Once the period is full, the oldest give way.
+        self.spent_air.clear();
+        for &other in last.spent_air.iter().chain([&old, &latest]).rev() {
+            let all = [&[other], &self.spent_air[..]].concat();
+            if let Some(clear) = (calendar.clear_of(&all)).filter(|_| !all[1..].contains(&other)) {
+                (self.shift_ns, self.spent_air) = (clear.shift_ns, all);
+            }
         }
         Ok(())
     }
