@@ -31,6 +31,8 @@ class Client:
         self.acks: dict[int, Line] = {}
         self.on_this_disk: list[int] = []
         self.receipts: dict[int, str] = {}
+        self.lost: asyncio.Queue[Line] = asyncio.Queue()
+        self.is_back = asyncio.Event()
         self.is_upgraded = True
         self.next_run = 0
         for line in log.earlier:
@@ -84,6 +86,11 @@ class Client:
             if is_loaded():
                 add = min(int(self.random.paretovariate(0.8)), LARGEST_INPUT)
                 self.offer(add, is_followed=self.is_upgraded and self.random.random() < 0.5)
+
+    async def resend(self) -> None:
+        """Sends each lost input again at once. The next new input may be runs away."""
+        while True:
+            await self.insist(await self.lost.get())
 
     async def flood(self, inputs: int, is_loaded: Callable[[], bool]) -> None:
         """Adds that many inputs in each run. The first of each batch has no key."""
@@ -163,6 +170,15 @@ class Client:
         if self.is_upgraded and self.has_results:
             await self.ask("latest", "/v1/runs/latest")
 
+    async def greet(self) -> None:
+        """A station's first answers after a fault are the likeliest to be stale."""
+        while await self.is_back.wait():
+            self.is_back.clear()
+            for _ in range(10):
+                with suppress(NoAnswerError):
+                    await self.ask_state()
+                await asyncio.sleep(0.02)
+
     async def follow(self, number: int) -> None:
         offer = self.offers[number]
         query = f"receipt={self.receipts[number]}&key={offer['key']}"
@@ -170,7 +186,8 @@ class Client:
         if answer["fate"] == "lost":
             first_run, has_number, _ = answer["receipt"].partition("-")
             replaces = int(first_run) if has_number else offer.get("replaces")
-            self.offer(offer["add"], key=offer["key"], is_followed=True, replaces=replaces)
+            again = self.offer(offer["add"], key=offer["key"], is_followed=True, replaces=replaces)
+            self.lost.put_nowait(again)
 
     async def ask_fate(self, number: int) -> None:
         """Asks as a client does that keeps no receipt."""
@@ -186,6 +203,9 @@ class Client:
             self.note("repeat", first_answer=first, **answer)
 
     async def ask_everything_again(self) -> None:
+        for number in list(self.receipts):
+            with suppress(NoAnswerError):
+                await self.follow(number)
         for number in list(self.acks):
             with suppress(NoAnswerError):
                 await self.ask_fate(number)

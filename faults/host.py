@@ -10,43 +10,21 @@ import signal
 import time
 from argparse import Namespace
 from contextlib import suppress
-from itertools import cycle
 from pathlib import Path
 
 from .client import Client
+from .clock import Clock
 from .log import Log
 from .orders import send_orders
 from .scenario import DISK_LOSSES, SETTLING_RUNS, Fault, Scenario, is_fragile
-from .station import NoAnswerError, Station, stations_in
+from .station import Station, stations_in
 
 FLOODED_EVERY = 7
 # The runs between an epoch's announcement and its first. With rovers alone it is less than `rekey`
 # asks for, so that some hear late. A rover on cells must have handed it to the fence by then.
 NOTICE_RUNS, NOTICE_RUNS_ON_CELLS = 3, 7
-POLL_S = 0.02
-
-
-class Clock:
-    """The time in runs, as the machine's stations tell it."""
-
-    def __init__(self) -> None:
-        self.now = -1.0
-        self.attached_at = time.time()
-
-    async def follow(self, stations: list[Station]) -> None:
-        for station in cycle(stations):
-            await asyncio.sleep(POLL_S)
-            with suppress(NoAnswerError, TimeoutError):
-                async with asyncio.timeout(0.1):
-                    status = await station.call("/v1/status")
-                if (clock := status.get("clock")) and clock["run"] is not None:
-                    self.now = max(self.now, clock["run"] + clock["slot"] / status["slots_per_run"])
-                if status.get("radio") == "attached":
-                    self.attached_at = time.time()
-
-    async def reach(self, at: float) -> None:
-        while self.now < at:
-            await asyncio.sleep(POLL_S)
+# How often a station is seen to be alive, and a clock to be going.
+WATCH_S = 0.5
 
 
 async def play(args: Namespace) -> None:
@@ -70,7 +48,7 @@ async def play(args: Namespace) -> None:
 
     try:
         async with asyncio.TaskGroup() as group:
-            jobs = [clock.follow(stations)]
+            jobs, supervisors = [clock.follow(stations)], []
             for client in clients:
                 station, client.is_upgraded = client.station, not is_old
                 station.start()
@@ -79,10 +57,12 @@ async def play(args: Namespace) -> None:
                     it for it in scenario.faults if station.id in it.stations and it.kind != "cut"
                 ]
                 faults += [Fault(args.upgrade_at, 0, "upgrade", [])] if is_old else []
-                jobs += [supervise(client, faults, clock, args.program)]
+                supervisors += [group.create_task(supervise(client, faults, clock, args.program))]
+                jobs += [client.greet()]
                 if not client.has_results:
                     continue
                 jobs += [client.add_inputs(args.load * busyness, is_loaded), client.follow_runs()]
+                jobs += [client.resend()]
                 if scenario.has_orders:
                     jobs += [send_orders(client, scenario.rovers, is_loaded)]
                 if args.flood and station.id % FLOODED_EVERY == FLOODED_EVERY - 1:
@@ -93,6 +73,9 @@ async def play(args: Namespace) -> None:
             await clock.reach(scenario.runs - 1)
             while time.time() < clock.attached_at + (3 if clock.now >= scenario.runs else 30):
                 await asyncio.sleep(0.1)
+            # The faults under way end, so that no station is left paused for the last questions.
+            clock.advance(math.inf)
+            await asyncio.gather(*supervisors)
             for task in tasks:
                 task.cancel()
         await asyncio.gather(*(client.ask_everything_again() for client in clients))
@@ -133,12 +116,13 @@ async def supervise(client: Client, faults: list[Fault], clock: Clock, program: 
     played = max((it.get("due", -1) for it in own), default=-1)
     due = sorted((it for it in faults if it.at > played), key=lambda it: it.at)
     for fault in [*due, Fault(math.inf, 0, "crash", [])]:
-        while clock.now < fault.at:
-            await asyncio.sleep(POLL_S)
+        while not await clock.reach(fault.at, WATCH_S):
             if station.process and station.process.poll() is not None:
                 client.note("exit", code=station.process.returncode)
                 await asyncio.sleep(1)
                 await strike(client, Fault(-1, 0, "crash", []), clock)
+        if clock.now == math.inf:
+            return
         if fault.kind == "upgrade":
             station.program, fault.kind = program, "crash"
             client.note("upgrade")
@@ -156,22 +140,18 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
     else:
         await station.kill()
     # A machine whose stations are all down has no clock.
-    while clock.now < fault.until and time.time() < clock.attached_at + 5:
-        await asyncio.sleep(POLL_S)
+    while time.time() < clock.attached_at + 5 and not await clock.reach(fault.until, WATCH_S):
+        pass
     if kind != "pause":
         # On a full disk there is no copy, and the fault is a plain crash.
         with suppress(OSError):
-            swap_disk(station, kind, client.random.random() < 0.5)
+            await asyncio.to_thread(swap_disk, station, kind, client.random.random() < 0.5)
     client.note("healed", kind=kind)
     if kind == "pause":
         station.signal(signal.SIGCONT)
     else:
         station.start()
-    # Its first answers are the likeliest to be stale.
-    for _ in range(10):
-        with suppress(NoAnswerError):
-            await client.ask_state()
-        await asyncio.sleep(POLL_S)
+    client.is_back.set()
 
 
 def swap_disk(station: Station, kind: str, renews_backup: bool) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import socket
 import subprocess
 from pathlib import Path
 
@@ -19,6 +20,7 @@ class Station:
     def __init__(self, program: str, folder: Path, channel: str, stderr: Path) -> None:
         self.id = int(folder.name.removeprefix("station-"))
         self.folder = folder
+        self.address = str(folder / "api.sock")
         self.program = program
         self.arguments = ["station", str(folder), "--channel", channel]
         self.stderr = stderr
@@ -55,12 +57,7 @@ class Station:
         self.calls.add(call := object())
         try:
             async with asyncio.timeout(PATIENCE_S):
-                reader, writer = await asyncio.open_unix_connection(self.folder / "api.sock")
-                try:
-                    writer.write(f"{head}\r\n\r\n{content}".encode())
-                    response = await reader.read()
-                finally:
-                    writer.close()
+                response = await self.exchange(f"{head}\r\n\r\n{content}".encode())
             headers, _, text = response.decode().partition("\r\n\r\n")
             answer: Line = json.loads(text)
         except (OSError, ValueError) as error:
@@ -70,6 +67,16 @@ class Station:
         if issued := re.search(r"\nFate-Key: (\S+)", headers, re.IGNORECASE):
             answer["fate_key"] = issued[1]
         return answer
+
+    async def exchange(self, request: bytes) -> bytes:
+        """A bare socket waits for one turn of the event loop, where a stream waits for several."""
+        loop, response = asyncio.get_running_loop(), b""
+        with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as link:
+            await loop.sock_connect(link, self.address)
+            await loop.sock_sendall(link, request)
+            while part := await loop.sock_recv(link, 1 << 16):
+                response += part
+        return response
 
     async def insist(self, target: str) -> Line:
         """Asks until the station, which may be starting, answers."""
