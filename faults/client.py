@@ -16,7 +16,8 @@ from .scenario import DISK_LOSSES
 from .station import NoAnswerError, Station
 
 LARGEST_INPUT = 100_000
-FLOOD_BATCH = 16
+# The most requests that a client has open at its station for one purpose.
+AT_ONCE = 16
 
 
 class Client:
@@ -96,8 +97,8 @@ class Client:
         """Adds that many inputs in each run. The first of each batch has no key."""
         while is_loaded():
             run = self.next_run
-            for _ in range(0, inputs, FLOOD_BATCH):
-                batch = [self.offer(1) for _ in range(FLOOD_BATCH - 1)]
+            for _ in range(0, inputs, AT_ONCE):
+                batch = [self.offer(1) for _ in range(AT_ONCE - 1)]
                 with suppress(NoAnswerError):
                     await self.send(self.offer(1, key=None))
                 await asyncio.gather(*map(self.insist, batch))
@@ -142,8 +143,7 @@ class Client:
             try:
                 if await self.ask_run(self.next_run, wait=5) == "pending":
                     continue
-                for number in list(self.receipts):
-                    await self.follow(number)
+                await self.follow_all()
                 await self.ask_run(self.random.randrange(self.next_run), wait=0)
                 if self.acks:
                     await self.ask_fate(self.random.choice(list(self.acks)))
@@ -179,6 +179,17 @@ class Client:
                     await self.ask_state()
                 await asyncio.sleep(0.02)
 
+    async def follow_all(self) -> None:
+        """A lost disk leaves hundreds to ask after, which one at a time can take several runs."""
+        numbers = iter(list(self.receipts))
+
+        async def ask_in_turn() -> None:
+            with suppress(NoAnswerError):
+                for number in numbers:
+                    await self.follow(number)
+
+        await asyncio.gather(*(ask_in_turn() for _ in range(min(AT_ONCE, len(self.receipts)))))
+
     async def follow(self, number: int) -> None:
         offer = self.offers[number]
         query = f"receipt={self.receipts[number]}&key={offer['key']}"
@@ -203,9 +214,7 @@ class Client:
             self.note("repeat", first_answer=first, **answer)
 
     async def ask_everything_again(self) -> None:
-        for number in list(self.receipts):
-            with suppress(NoAnswerError):
-                await self.follow(number)
+        await self.follow_all()
         for number in list(self.acks):
             with suppress(NoAnswerError):
                 await self.ask_fate(number)

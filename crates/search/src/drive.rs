@@ -3,7 +3,7 @@
 use quiet_mesh_core::{MemoryStore, Store, StoreError};
 
 /// A store that can be backed up, put back, and lose power.
-pub trait Drive: Store + Sized {
+pub trait Drive: Store + Send + Sized {
     /// A backup. The default is an empty disk.
     type Image: Clone + Default;
 

@@ -32,7 +32,7 @@ impl Sender {
     }
 
     /// Asks after the order, and sends it again if its station has no record of it.
-    pub fn serve(&mut self, sim: &mut Sim<impl Store>, witness: &mut Witness) {
+    pub fn serve(&mut self, sim: &mut Sim<impl Store + Send>, witness: &mut Witness) {
         let station = self.station;
         let Some(node) = sim[station].running().filter(|_| self.is_open) else {
             return;

@@ -168,12 +168,10 @@ impl Backend for Simulated<'_> {
     }
 
     fn ask(&mut self, run: Run, stations: &[StationId]) -> Result<Vec<RunAnswer>> {
-        let ask = |&id: &StationId| {
-            // A real station has acted on the time at which the clock stands. One that had not
-            // would have no outcome yet to tell too early.
-            self.sim.tell_time(id);
-            Ok(self.sim[id].answer(run)?)
-        };
+        // A real station has acted on the time at which the clock stands. One that had not would
+        // have no outcome yet to tell too early.
+        self.sim.tell_time_to_all();
+        let ask = |&id: &StationId| Ok(self.sim[id].answer(run)?);
         stations.iter().map(ask).collect()
     }
 

@@ -64,7 +64,7 @@ impl Sim {
     }
 }
 
-impl<S: Store> Sim<S> {
+impl<S: Store + Send> Sim<S> {
     /// A fleet with the given stores.
     pub fn with_stores(
         setup: &Setup,
@@ -138,12 +138,18 @@ impl<S: Store> Sim<S> {
         let block = timing
             .block_at(first_slot)
             .expect("it is before the deadline");
-        self.announce(run, first_slot);
+        self.announce(
+            Time::At {
+                run,
+                slot: first_slot,
+            },
+            true,
+        );
         self.play(run, block, probe);
         let slot = block.end_slot();
         self.time = Time::At { run, slot };
         if slot == timing.slots_per_run {
-            self.announce(run, slot);
+            self.announce(self.time, true);
         }
     }
 
@@ -252,19 +258,24 @@ impl<S: Store> Sim<S> {
         self.hosts[usize::from(id)].advance(self.time);
     }
 
+    /// The same for every station.
+    pub fn tell_time_to_all(&mut self) {
+        self.announce(self.time, false);
+    }
+
     fn boot(&mut self, id: StationId) -> Result<Node, StoreError> {
         self.restarts += 1;
         let salt = self.restarts.wrapping_mul(0x9E37_79B9_7F4A_7C15);
         self.hosts[usize::from(id)].restart(&self.fleet, salt)
     }
 
-    fn announce(&mut self, run: Run, slot: Slot) {
-        for host in &mut self.hosts {
-            if let Some((_, waited)) = &mut host.writing {
-                *waited += 1;
-            }
-            host.advance(Time::At { run, slot });
-        }
+    /// Each write in flight waits one more block, if one `has_passed`.
+    fn announce(&mut self, time: Time, has_passed: bool) {
+        let is_shared = self.is_worth_threads();
+        playing::each(&mut self.hosts, is_shared, |host| {
+            (host.writing.iter_mut()).for_each(|it| it.1 += u32::from(has_passed));
+            host.advance(time);
+        });
     }
 }
 

@@ -3,11 +3,12 @@
 use quiet_mesh_core::{Block, PhaseKind, Plan, Run, Store};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+use rayon::prelude::*;
 
 use super::Sim;
 use crate::Probe;
 
-impl<S: Store> Sim<S> {
+impl<S: Store + Send> Sim<S> {
     pub(super) fn play(&mut self, run: Run, block: Block, probe: &mut (impl Probe + ?Sized)) {
         if block.kind == PhaseKind::Silence {
             return;
@@ -26,9 +27,8 @@ impl<S: Store> Sim<S> {
         });
         self.carry_frames(run, block, probe);
         let end = self.fleet.timing().heard_by(block.end_slot());
-        for host in &mut self.hosts {
-            host.catch_up(end, &self.frames);
-        }
+        let (is_shared, frames) = (self.is_worth_threads(), &self.frames);
+        each(&mut self.hosts, is_shared, |it| it.catch_up(end, frames));
         self.drop_heard_frames();
     }
 
@@ -53,31 +53,49 @@ impl<S: Store> Sim<S> {
     fn carry_frames(&mut self, run: Run, block: Block, probe: &mut (impl Probe + ?Sized)) {
         let plans = self.plans.iter();
         let plans = Vec::from_iter(plans.map(|it| Some(it).filter(|it| !it.transmit.is_empty())));
-        let timing = self.fleet.timing();
-        for delivery in self.medium.resolve(run, block.first_slot, &plans).iter() {
-            let (slot, known) = (delivery.slot, timing.heard_by(delivery.slot));
-            let mut listeners = delivery.listeners.iter().map(|&id| usize::from(id));
-            if !probe.needs(delivery)
-                && !listeners.any(|id| self.hosts[id].opens(slot, known, &self.frames))
-            {
-                continue;
-            }
-            let speaker = &mut self.hosts[usize::from(delivery.speaker)];
-            speaker.catch_up(known, &self.frames);
-            let start = self.frames.len();
-            self.frames.resize(start + block.frame_len, 0);
-            let frame = &mut self.frames[start..];
-            match speaker.on_air {
-                true => speaker.node.frame(slot, frame),
-                false => fill([self.seed, run, slot, speaker.id.into()], frame),
-            }
-            probe.frame(run, delivery, frame);
-            let bytes = start as u32..self.frames.len() as u32;
-            for &listener in delivery.listeners {
-                let inbox = &mut self.hosts[usize::from(listener)].inbox;
-                inbox.push_back((slot, bytes.clone()));
+        let (timing, is_shared) = (self.fleet.timing(), self.is_worth_threads());
+        let deliveries = self.medium.resolve(run, block.first_slot, &plans).iter();
+        let (mut deliveries, mut wanted) = (deliveries.peekable(), Vec::new());
+        while let Some(slot) = deliveries.peek().map(|it| it.slot) {
+            let known = timing.heard_by(slot);
+            let of_slot = std::iter::from_fn(|| deliveries.next_if(|it| it.slot == slot));
+            wanted.extend(of_slot.filter(|&delivery| {
+                let mut listeners = delivery.listeners.iter().map(|&id| usize::from(id));
+                probe.needs(delivery)
+                    || listeners.any(|id| self.hosts[id].opens(slot, known, &self.frames))
+            }));
+            let (start, len) = (self.frames.len(), block.frame_len);
+            self.frames.resize(start + wanted.len() * len, 0);
+            let (earlier, new) = self.frames.split_at_mut(start);
+            // The speakers of a slot ascend, and none depends on another.
+            let (mut hosts, mut passed) = (self.hosts.iter_mut(), 0);
+            let speakers = wanted.iter().filter_map(|it| {
+                let next = usize::from(it.speaker) + 1;
+                hosts.nth(next - 1 - std::mem::replace(&mut passed, next))
+            });
+            let mut speeches = Vec::from_iter(speakers.zip(new.chunks_mut(len)));
+            let seed = self.seed;
+            each(&mut speeches, is_shared, |(speaker, frame)| {
+                speaker.catch_up(known, earlier);
+                match speaker.on_air {
+                    true => speaker.node.frame(slot, frame),
+                    false => fill([seed, run, slot, speaker.id.into()], frame),
+                }
+            });
+            for (delivery, at) in wanted.drain(..).zip((start..).step_by(len)) {
+                probe.frame(run, delivery, &mut self.frames[at..at + len]);
+                for &listener in delivery.listeners {
+                    let inbox = &mut self.hosts[usize::from(listener)].inbox;
+                    inbox.push_back((slot, at as u32..(at + len) as u32));
+                }
             }
         }
+    }
+
+    /// In a small fleet, waking a thread costs more than a slot's work. A caller that is on a
+    /// pool's thread has other fleets for the other cores.
+    pub(super) fn is_worth_threads(&self) -> bool {
+        self.hosts.len() >= 2_000 && rayon::current_thread_index().is_none()
     }
 
     /// A radio that is slow to turn round passes a block's last frames on in the next.
@@ -89,6 +107,14 @@ impl<S: Store> Sim<S> {
         for (_, at) in self.hosts.iter_mut().flat_map(|host| &mut host.inbox) {
             *at = at.start - heard..at.end - heard;
         }
+    }
+}
+
+/// Does `work` on each of `items`, on every core if `is_shared`.
+pub(super) fn each<T: Send>(items: &mut [T], is_shared: bool, work: impl Fn(&mut T) + Send + Sync) {
+    match is_shared {
+        true => items.par_iter_mut().with_min_len(16).for_each(work),
+        false => items.iter_mut().for_each(work),
     }
 }
 
