@@ -5,29 +5,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use peak_alloc::PeakAlloc;
-use quiet_mesh_core::{Catalog, Input, Node, Plan, Planner, Run, Slot, StationId, Time};
+use quiet_mesh_core::{Catalog, Input, Plan, Planner, Run, Slot, StationId, Time};
 use quiet_mesh_scenario::Scenario;
-use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::player::setup;
-use quiet_mesh_sim::{Probe, Setup, Sim};
+use quiet_mesh_sim::{Host, Setup, Sim, on_frames};
 
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
 
 const RUN: Run = 1;
 
-/// Each sampled station, as it was before the run, and the frames that it heard.
-struct Recorder(Vec<(StationId, Node, Vec<Heard>)>);
-
 type Heard = (Slot, Vec<u8>);
-
-impl Probe for Recorder {
-    fn frame(&mut self, _: Run, delivery: Reception<'_>, frame: &mut [u8]) {
-        for (_, _, heard) in (self.0.iter_mut()).filter(|it| delivery.listeners.contains(&it.0)) {
-            heard.push((delivery.slot, frame.to_vec()));
-        }
-    }
-}
 
 #[derive(Default)]
 struct Calls(Vec<Duration>);
@@ -51,76 +39,56 @@ fn main() -> anyhow::Result<()> {
         sim.submit(id, 0, &Input::add(id.into()));
     }
     let sampled = rovers.iter().step_by(rovers.len().div_ceil(20));
-    let before = |&id: &StationId| (id, sim.node(id).expect("it is up").clone(), Vec::new());
-    let mut recorder = Recorder(sampled.map(before).collect());
-    sim.play_run(&mut recorder);
+    let before = |&id: &StationId| (sim[id].clone(), Vec::new());
+    let mut sampled = Vec::from_iter(sampled.map(before));
+    sim.play_run(&mut on_frames(|it, frame| {
+        for (_, heard) in (sampled.iter_mut()).filter(|(host, _)| it.listeners.contains(&host.id)) {
+            heard.push((it.slot, frame.to_vec()));
+        }
+    }));
 
     // With room, so that the timings do not count as the core's memory.
     let mut calls = [(); 5].map(|()| Calls(Vec::with_capacity(1 << 23)));
-    let replays =
-        (recorder.0.iter()).map(|(id, node, heard)| replay(&setup, *id, node, heard, &mut calls));
+    let replays = (sampled.iter()).map(|(host, heard)| replay(&setup, host, heard, &mut calls));
     let heap = replays.max().unwrap_or(0);
     let timing = setup.fleet.timing();
     println!("{timing:?}\npeak heap: {} KiB", heap >> 10);
     let mut busy = Duration::ZERO;
-    for (name, Calls(times)) in ["start_run", "plan", "advance", "frame", "hear"]
-        .iter()
-        .zip(&mut calls)
-    {
+    let names = ["start_run", "plan", "advance", "frame", "hear"];
+    for (name, Calls(times)) in names.iter().zip(&mut calls) {
         times.sort();
         let at = |share: f64| times[(share * (times.len() - 1) as f64) as usize];
-        let each = times.len() / recorder.0.len();
-        println!(
-            "{name}: {each} a run, median {:.1?}, 99.9% {:.1?}, worst {:.1?}",
-            at(0.5),
-            at(0.999),
-            at(1.0)
-        );
-        busy += times.iter().sum::<Duration>() / recorder.0.len() as u32;
+        let (each, [median, most, worst]) =
+            (times.len() / sampled.len(), [0.5, 0.999, 1.0].map(at));
+        println!("{name}: {each} a run, median {median:.1?}, 99.9% {most:.1?}, worst {worst:.1?}");
+        busy += times.iter().sum::<Duration>() / sampled.len() as u32;
     }
-    println!(
-        "all: {busy:.1?} a run, {:.0?} a slot",
-        busy / timing.slots_per_run as u32
-    );
+    let a_slot = busy / timing.slots_per_run as u32;
+    println!("all: {busy:.1?} a run, {a_slot:.0?} a slot");
     Ok(())
 }
 
 /// Returns the most heap that the station held.
-fn replay(
-    setup: &Setup,
-    id: StationId,
-    node: &Node,
-    heard: &[Heard],
-    calls: &mut [Calls; 5],
-) -> usize {
+fn replay(setup: &Setup, host: &Host, heard: &[Heard], calls: &mut [Calls; 5]) -> usize {
     let [starts, plans, advances, frames, hears] = calls;
-    let (class, timing, others) = (
-        setup.fleet.class(),
-        setup.fleet.timing(),
-        HEAP.current_usage(),
-    );
+    let (class, timing, id) = (setup.fleet.class(), setup.fleet.timing(), host.id);
+    let others = HEAP.current_usage();
     HEAP.reset_peak_usage();
-    let (mut node, mut plan, mut frame) =
-        (node.clone(), Plan::default(), vec![0; timing.frame_len]);
+    let (mut node, mut plan) = (host.node.clone(), Plan::default());
+    let mut frame = vec![0; timing.frame_len];
     let mut planner = match &setup.site {
         _ if setup.fleet.fence().is_some() => Planner::cells(&setup.fleet, id),
         Some(site) => Planner::apertures(class, id, setup.fleet.roles()[usize::from(id)], site),
         None => Planner::new(class, id),
     };
     starts.time(|| planner.start_run(&node.keys().schedule_key(RUN).expect("a later run")));
-    let (fix, mut heard) = (
-        setup.mesh.stations[usize::from(id)],
-        heard.iter().peekable(),
-    );
+    let fix = setup.mesh.stations[usize::from(id)];
+    let mut heard = heard.iter().peekable();
     for block in 0..=timing.blocks_per_run() {
         let layout = (block < timing.blocks_per_run()).then(|| timing.block(block));
         let start = layout.map_or(timing.slots_per_run, |it| it.first_slot);
-        advances.time(|| {
-            _ = node.advance(Time::At {
-                run: RUN,
-                slot: start,
-            })
-        });
+        let (run, slot) = (RUN, start);
+        advances.time(|| _ = node.advance(Time::At { run, slot }));
         while node.poll_write().is_some() {
             node.written(true);
         }

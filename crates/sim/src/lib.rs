@@ -12,5 +12,5 @@ mod probe;
 mod sim;
 
 pub use host::{Disk, Host, Power, WriteFault};
-pub use probe::{Block, Probe};
+pub use probe::{Block, Probe, on_frames};
 pub use sim::{Setup, Sim};

@@ -47,3 +47,14 @@ impl Probe for () {
         false
     }
 }
+
+/// A probe that does nothing but [`Probe::frame`].
+pub fn on_frames(see: impl FnMut(Reception<'_>, &mut [u8])) -> impl Probe {
+    struct OnFrames<F>(F);
+    impl<F: FnMut(Reception<'_>, &mut [u8])> Probe for OnFrames<F> {
+        fn frame(&mut self, _: Run, delivery: Reception<'_>, frame: &mut [u8]) {
+            self.0(delivery, frame);
+        }
+    }
+    OnFrames(see)
+}

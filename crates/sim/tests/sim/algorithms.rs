@@ -4,41 +4,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use quiet_mesh_core::{
-    Algorithm, Boot, Catalog, Census, Change, Class, Event, Field, Fleet, Input, Keys, Member,
-    MemoryStore, Node, Refusal, Run, Slot, StationId, StoreError, Time, insecure_secret,
+    Algorithm, Catalog, Census, Event, Field, Fleet, Input, Member, MemoryStore, Refusal, Run,
+    StationId, StoreError, Time,
 };
 use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::{Probe, Sim};
+use quiet_mesh_sim::{Host, Probe, Sim, on_frames};
 use serde_json::{Value, json};
 
-use crate::fleets::{committed, setup};
+use crate::fleets::*;
 
 const STATIONS: StationId = 12;
 
-fn resolve(catalog: &Catalog, list: &str) -> Arc<dyn Algorithm> {
-    let names: Vec<String> = list.split(' ').map(str::to_owned).collect();
-    catalog.resolve(&names).unwrap()
-}
-
 fn fleet_of(list: &str) -> Sim {
-    let catalog = Catalog::default().with(Ratio);
-    Sim::new(&setup(STATIONS.into(), resolve(&catalog, list)))
-}
-
-fn set(sim: &mut Sim, id: StationId, field: &str, value: u32) {
-    let input = Input::new(field, Change::Set(value));
-    assert!(sim.submit(id, 0, &input));
-}
-
-/// Plays a run, and returns the result that all who committed it agree on.
-fn result(sim: &mut Sim) -> Value {
-    let run = sim.play_run(&mut ());
-    let mut decisions: Vec<_> = (0..STATIONS)
-        .filter_map(|id| committed(sim, id, run))
-        .collect();
-    decisions.dedup();
-    assert_eq!(decisions.len(), 1, "run {run}");
-    decisions.remove(0).result
+    let algorithm = resolve(Catalog::default().with(Ratio), list);
+    Sim::new(&setup(STATIONS.into(), algorithm))
 }
 
 #[test]
@@ -53,20 +32,18 @@ fn several_algorithms_share_a_run_and_an_unset_reading_is_left_out() {
         "top:1": [{ "station": 7, "value": 9 }],
         "vote": { "count": 1, "winner": 0, "votes": { "0": 1 } },
     });
-    assert_eq!(result(&mut sim), expected);
+    assert_eq!(play(&mut sim), expected);
     let counted = sim.outcome(3, 0).unwrap().unwrap().counted;
     assert_eq!(counted.unwrap(), [0, 0, 0, 40, Field::UNSET]);
 
     // Whether a reading is set outlives the disk, like its value.
     for (id, result) in [(5, "vote"), (4, "min")] {
-        sim.crash(id);
-        sim[id].store = MemoryStore::default();
-        sim.restart(id).unwrap();
-        self::result(&mut sim);
-        assert_eq!(self::result(&mut sim)[result], expected[result]);
+        restart_with(&mut sim, id, MemoryStore::default());
+        play(&mut sim);
+        assert_eq!(play(&mut sim)[result], expected[result]);
     }
     expected["follows"] = 4.into();
-    assert_eq!(result(&mut sim), expected);
+    assert_eq!(play(&mut sim), expected);
 }
 
 #[test]
@@ -79,7 +56,7 @@ fn an_optional_reading_takes_its_largest_value_and_no_more() {
         let (ticket, answer) = (0, Err(Refusal::Overflow { field, max }));
         assert_eq!(sim.take_events()[1], (0, Event::Answer { ticket, answer }));
     }
-    let result = result(&mut sim);
+    let result = play(&mut sim);
     assert_eq!(result["max"]["value"], u32::MAX - 1);
     assert_eq!(result["max:vote"]["value"], 65_534);
 }
@@ -88,7 +65,7 @@ fn an_optional_reading_takes_its_largest_value_and_no_more() {
 fn the_coordinator_has_the_highest_priority_and_stays_while_it_is_fit() {
     for list in ["census", "census min:priority"] {
         let mut sim = fleet_of(list);
-        let coordinator = |sim: &mut Sim| result(sim)["coordinator"].take();
+        let coordinator = |sim: &mut Sim| play(sim)["coordinator"].take();
         set(&mut sim, 4, "priority", 80);
         set(&mut sim, 6, "priority", 80);
         set(&mut sim, 9, "priority", 70);
@@ -98,9 +75,7 @@ fn the_coordinator_has_the_highest_priority_and_stays_while_it_is_fit() {
         assert_eq!(coordinator(&mut sim), 4, "half the highest is fit");
         assert_eq!(coordinator(&mut sim), 4);
 
-        sim.medium().set_cuts(&[(0..6).collect()]);
-        sim.play_run(&mut ());
-        sim.medium().set_cuts(&[]);
+        assert_eq!(try_without(&mut sim, 0..6), None);
         assert_eq!(coordinator(&mut sim), 4, "an aborted run unseats nobody");
 
         set(&mut sim, 4, "priority", 49);
@@ -115,11 +90,7 @@ fn the_coordinator_has_the_highest_priority_and_stays_while_it_is_fit() {
         assert_eq!(coordinator(&mut sim), 4, "an older claim loses");
 
         sim.restart(4).unwrap();
-        assert_eq!(
-            coordinator(&mut sim),
-            9,
-            "a recovering station is no member"
-        );
+        assert_eq!(coordinator(&mut sim), 9, "a claimant is no member");
         assert_eq!(coordinator(&mut sim), 9);
     }
 }
@@ -144,37 +115,28 @@ impl Algorithm for Ratio {
     }
 }
 
-#[derive(Default)]
-struct Heard(Vec<(Run, Slot, usize)>);
-
-impl Probe for Heard {
-    fn frame(&mut self, run: Run, delivery: Reception<'_>, _: &mut [u8]) {
-        self.0.push((run, delivery.slot, delivery.posts.len()));
-    }
-}
-
 #[test]
 fn an_algorithm_that_fails_costs_one_run_and_shows_nothing_on_the_air() {
     let [sound, panicking, too_deep] = [5, 0, 200].map(|divisor| {
-        let (mut sim, mut heard) = (fleet_of("census ratio"), Heard::default());
+        let (mut sim, mut heard) = (fleet_of("census ratio"), Vec::new());
+        let mut probe = on_frames(|it, _| heard.push((it.slot, it.posts.len())));
         set(&mut sim, 0, "divisor", divisor);
         sim.submit(1, 0, &Input::add(3));
-        sim.play_run(&mut heard);
+        sim.play_run(&mut probe);
         let events = sim.take_events();
         for id in 0..STATIONS {
             let outcome = sim.outcome(id, 0).unwrap().unwrap();
             let failed = events.contains(&(id, Event::AlgorithmFailed(0)));
             assert_eq!(failed, divisor != 5);
-            assert_eq!(
-                (outcome.decision.is_none(), outcome.counted.is_none()),
-                (failed, failed)
-            );
+            assert_eq!(outcome.decision.is_none(), failed);
+            assert_eq!(outcome.counted.is_none(), failed);
         }
         set(&mut sim, 0, "divisor", 4);
-        sim.play_run(&mut heard);
+        sim.play_run(&mut probe);
         let result = committed(&sim, 11, 1).unwrap().result;
         assert_eq!((&result["ratio"], &result["sum"]), (&json!(25), &json!(3)));
-        heard.0
+        drop(probe);
+        heard
     });
     assert!(sound == panicking && sound == too_deep);
 }
@@ -183,14 +145,11 @@ fn an_algorithm_that_fails_costs_one_run_and_shows_nothing_on_the_air() {
 fn a_restarted_fleet_recovers_though_its_algorithm_panics_without_members() {
     let mut sim = fleet_of("census ratio");
     sim.submit(1, 0, &Input::add(3));
-    result(&mut sim);
-    (0..STATIONS).for_each(|id| sim.restart(id).unwrap());
+    play(&mut sim);
+    restart_all(&mut sim);
     let run = sim.play_run(&mut ());
-    assert!(
-        sim.take_events()
-            .contains(&(0, Event::AlgorithmFailed(run)))
-    );
-    let result = result(&mut sim);
+    assert!(sim[0].events.contains(&Event::AlgorithmFailed(run)));
+    let result = play(&mut sim);
     assert_eq!((&result["count"], &result["sum"]), (&json!(12), &json!(3)));
 }
 
@@ -215,77 +174,55 @@ fn the_algorithm_takes_its_time_whether_a_run_commits_or_aborts() {
     let calls = Arc::new(Calls::default());
     let mut sim = Sim::new(&setup(STATIONS.into(), calls.clone()));
     for (cut, commits) in [(0..0, true), (0..6, false)] {
-        sim.medium().set_cuts(&[cut.collect()]);
-        let run = sim.play_run(&mut ());
-        assert_eq!(committed(&sim, 0, run).is_some(), commits);
+        assert_eq!(try_without(&mut sim, cut).is_some(), commits);
         assert_eq!(calls.0.swap(0, Ordering::Relaxed), STATIONS);
     }
 }
 
 /// Puts a station of another fleet, with the same keys, in the place of station 0.
-struct Stranger(Node);
+struct Stranger(Host);
 
 impl Probe for Stranger {
     fn plans(&mut self, block: quiet_mesh_sim::Block<'_>) {
         let (run, slot) = (block.run, block.first_slot);
         assert!(self.0.advance(Time::At { run, slot }));
-        while self.0.poll_write().is_some() {
-            self.0.written(true);
-        }
     }
 
     fn frame(&mut self, _: Run, delivery: Reception<'_>, frame: &mut [u8]) {
         if delivery.speaker == 0 {
-            self.0.frame(delivery.slot, frame);
+            self.0.node.frame(delivery.slot, frame);
         } else if delivery.listeners.contains(&0) {
-            self.0.hear(delivery.slot, frame);
+            self.0.node.hear(delivery.slot, frame);
         }
     }
 }
 
 #[test]
 fn a_station_with_another_algorithm_or_class_is_excluded_and_learns_nothing() {
-    let ours = setup(
-        STATIONS.into(),
-        resolve(&Catalog::default(), "census top:3"),
-    );
-    let class = ours.fleet.class().clone();
-    let other_class = Class {
-        period_s: 601,
-        ..class.clone()
-    };
+    let algorithm = |list| resolve(Catalog::default(), list);
+    let ours = setup(STATIONS.into(), algorithm("census top:3"));
+    let (class, mut other_class) = (ours.fleet.class().clone(), ours.fleet.class().clone());
+    other_class.period_s = 601;
     for (class, list, is_ours) in [
         (&class, "top:3 census", true),
         (&class, "census top:4", false),
         (&class, "census", false),
         (&other_class, "census top:3", false),
     ] {
-        let (roles, algorithm) = (
-            ours.fleet.roles().to_vec(),
-            resolve(&Catalog::default(), list),
-        );
-        let fleet = Fleet::new(class.clone(), 0, roles, algorithm).unwrap();
+        let roles = ours.fleet.roles().to_vec();
+        let fleet = Fleet::new(class.clone(), 0, roles, algorithm(list)).unwrap();
         assert_eq!(fleet.fingerprint() == ours.fleet.fingerprint(), is_ours);
-        let keys = Keys::new(&insecure_secret(ours.seed), 0);
-        let mut node = Node::boot(
-            fleet,
-            0,
-            keys,
-            Boot::First { salt: 0 },
-            &MemoryStore::default(),
-        )
-        .unwrap();
-        node.advance(Time::BeforeFirstRun);
-        let (mut sim, mut stranger) = (Sim::new(&ours), Stranger(node));
+        let mut sim = Sim::new(&ours);
+        let host = Host::new(&fleet, 0, (sim[0].keys.clone(), 0), MemoryStore::default());
+        let mut stranger = Stranger(host.unwrap());
+        stranger.0.advance(Time::BeforeFirstRun);
         sim.play_run(&mut stranger);
         let excluded = committed(&sim, 5, 0).unwrap().excluded;
         assert_eq!(excluded, if is_ours { vec![] } else { vec![0] });
 
-        let slot = ours.fleet.timing().slots_per_run;
-        stranger.0.advance(Time::At { run: 0, slot });
-        let mut events = std::iter::from_fn(|| stranger.0.poll_event());
-        let is_commit = |event| matches!(event, Event::Outcome(it) if it.decision.is_some());
-        assert_eq!(events.any(is_commit), is_ours);
+        stranger.0.advance(sim.time());
+        let outcome = stranger.0.outcome(0).unwrap().unwrap();
+        assert_eq!(outcome.decision.is_some(), is_ours);
     }
 }
 
@@ -294,7 +231,6 @@ fn a_store_is_refused_by_an_algorithm_with_other_fields() {
     let mut sim = fleet_of("census max");
     sim.play_run(&mut ());
     let other = setup(STATIONS.into(), Arc::new(Census));
-    let keys = Keys::new(&insecure_secret(other.seed), 0);
-    let booted = Node::boot(other.fleet, 0, keys, Boot::First { salt: 0 }, &sim[0].store);
+    let booted = sim[0].restart(&other.fleet, 0);
     assert!(matches!(booted, Err(StoreError::Foreign(what)) if what.contains("reading")));
 }

@@ -3,52 +3,27 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Census, Change, Class, Decision, Field, FieldKind, Fleet, Input, MAX_FIELDS,
-    MAX_STATIONS, Member, Place, Run, ScheduleKind, StationId, Timing,
+    Algorithm, Census, Class, Field, FieldKind, MAX_FIELDS, MAX_STATIONS, Member, Place, Run,
+    ScheduleKind, StationId, Timing,
 };
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_scenario::generate::{self, Joint, PostLayout};
-use quiet_mesh_sim::{Setup, Sim};
+use quiet_mesh_sim::{Sim, player};
 use serde_json::{Value, json};
 
-use crate::fleets::Heard;
+use crate::fleets::*;
 
 fn start(scenario: &Scenario, algorithm: Arc<dyn Algorithm>) -> Sim {
-    let mut class = scenario.class.clone();
-    class.input_bits = algorithm.input_bits();
-    Sim::new(&Setup {
-        fleet: Fleet::new(class, 0, scenario.roles(), algorithm).unwrap(),
-        mesh: scenario.mesh(),
-        site: None,
-        seed: 1,
-    })
+    let mut scenario = scenario.clone();
+    scenario.class.input_bits = algorithm.input_bits();
+    Sim::new(&player::setup(&scenario, algorithm, 1).unwrap())
 }
 
 /// Gives every station a tally, a few of them huge, and returns their sum.
 fn add_uneven(sim: &mut Sim) -> u64 {
-    let tally = |id: StationId| {
-        u32::MAX
-            >> if id.is_multiple_of(13) {
-                0
-            } else {
-                20 + id % 12
-            }
-    };
-    let ids = 0..sim.fleet().class().stations as StationId;
-    ids.inspect(|&id| assert!(sim.submit(id, 0, &Input::add(tally(id)))))
-        .map(|id| u64::from(tally(id)))
-        .sum()
-}
-
-/// The decision of `run`, which every station but those of `except` must have committed.
-fn unanimous(sim: &Sim, run: Run, except: &[StationId]) -> Decision {
-    let ids = (0..sim.fleet().class().stations as StationId).filter(|id| !except.contains(id));
-    let mut decisions: Vec<_> = ids
-        .map(|id| sim.outcome(id, run).unwrap().unwrap().decision)
-        .collect();
-    decisions.dedup();
-    assert_eq!(decisions.len(), 1, "{decisions:?}");
-    decisions.remove(0).expect("the run commits")
+    let shift = |id: StationId| (20 + id % 12) * u16::from(!id.is_multiple_of(13));
+    rovers(sim).for_each(|id| add(sim, id, u32::MAX >> shift(id)));
+    rovers(sim).map(|id| u64::from(u32::MAX >> shift(id))).sum()
 }
 
 #[test]
@@ -63,9 +38,8 @@ fn every_schedule_without_a_ground_sums_exactly_on_every_shape() {
             scenario.class.schedule = schedule;
             let mut sim = start(&scenario, Arc::new(Census));
             let sum = add_uneven(&mut sim);
-            let run = sim.play_run(&mut ());
             let expected = json!({ "coordinator": 0, "count": 70, "sum": sum, "season_sum": sum, "follows": null });
-            assert_eq!(unanimous(&sim, run, &[]).result, expected);
+            assert_eq!(play(&mut sim), expected);
         }
     }
 }
@@ -80,8 +54,7 @@ fn the_smallest_fleets_commit() {
         let class = Class::new(stations, 1, stations - 1, 3);
         let mut sim = start(&Scenario::new(class, 250.0, places), Arc::new(Census));
         let sum = add_uneven(&mut sim);
-        let run = sim.play_run(&mut ());
-        assert_eq!(unanimous(&sim, run, &[]).result["sum"], sum);
+        assert_eq!(play(&mut sim)["sum"], sum);
     }
 }
 
@@ -93,8 +66,7 @@ fn a_station_that_restarts_mid_run_gets_the_whole_table_back() {
         sim.step(&mut ());
     }
     sim.restart(5).unwrap();
-    let run = sim.play_run(&mut ());
-    assert_eq!(unanimous(&sim, run, &[]).result["sum"], sum);
+    assert_eq!(play(&mut sim)["sum"], sum);
 }
 
 #[test]
@@ -104,9 +76,8 @@ fn an_entry_that_comes_after_the_vote_is_excluded_and_its_station_still_commits(
     while !sim.node(0).unwrap().status().decided {
         sim.step(&mut ());
     }
-    sim.medium().set_cuts(&[]);
-    let run = sim.play_run(&mut ());
-    assert_eq!(unanimous(&sim, run, &[]).excluded, [7]);
+    play(&mut sim);
+    assert_eq!(committed(&sim, 7, 0).unwrap().excluded, [7]);
 }
 
 /// One narrow reading, and memos that fill every other field.
@@ -141,16 +112,11 @@ fn the_widest_entry_fits_the_smallest_frame() {
     for memos in [4, 5, 7, MAX_FIELDS - 1] {
         let mut sim = start(&generate::ladder(20, 1), Arc::new(Widest { memos }));
         for index in memos..MAX_FIELDS {
-            sim.submit(
-                3,
-                0,
-                &Input::new(&format!("reading{index}"), Change::Set(1)),
-            );
+            set(&mut sim, 3, &format!("reading{index}"), 1);
         }
         sim.play_run(&mut ());
-        let run = sim.play_run(&mut ());
         let expected = (MAX_FIELDS - memos) as u64 + memos as u64 * u64::from(u32::MAX - 1);
-        assert_eq!(unanimous(&sim, run, &[]).result, expected);
+        assert_eq!(play(&mut sim), expected);
     }
 }
 
@@ -159,52 +125,32 @@ fn neither_inputs_nor_an_abort_change_what_the_posts_hear() {
     let mut scenario = generate::ladder(60, 1);
     scenario.posts = generate::posts(&scenario, PostLayout::Random, 6, 1);
     let hear = |change: fn(&mut Sim)| {
-        let (mut sim, mut heard) = (start(&scenario, Arc::new(Census)), Heard::default());
+        let mut sim = start(&scenario, Arc::new(Census));
         change(&mut sim);
-        let run = sim.play_run(&mut heard);
-        (
-            heard,
-            sim.outcome(59, run).unwrap().unwrap().decision.is_some(),
-        )
+        (overhear(&mut sim), committed(&sim, 59, 0).is_some())
     };
     let (plain, committed) = hear(|_| {});
-    assert!(committed && !plain.0.is_empty());
+    assert!(committed);
     assert!(hear(|sim| _ = add_uneven(sim)).0 == plain);
-    let (cut, committed) = hear(|sim| sim.medium().set_cuts(&[(0..30).collect()]));
+    let (cut, committed) = hear(|sim| cut_off(sim, 0..30));
     assert!(!committed && cut == plain);
     let (thinned, _) = hear(|sim| (0..30).for_each(|id| sim.crash(id)));
-    assert!(
-        thinned != plain,
-        "the control: other transmitters make another recording"
-    );
+    assert!(thinned != plain, "the control: other transmitters");
 }
 
 #[test]
 fn the_timing_of_any_class_is_in_order() {
     for stations in [1, 2, 63, 64, 65, 800, MAX_STATIONS] {
-        for (hops, degree, laps) in [
-            (1, 1, None),
-            (stations, MAX_STATIONS, None),
-            (9, 40, Some(64)),
-        ] {
+        let extremes = [(1, 1, None), (stations, MAX_STATIONS, None)];
+        for (hops, degree, laps) in extremes.into_iter().chain([(9, 40, Some(64))]) {
             for schedule in [ScheduleKind::OneSpeaker, ScheduleKind::Aloha] {
-                let timing = Timing::of(&Class {
-                    laps,
-                    schedule,
-                    ..Class::new(stations, hops, 1, degree)
-                });
-                let slots = [
-                    timing.entry_slot,
-                    timing.vote_slot,
-                    timing.guard_slot,
-                    timing.slots_per_run,
-                ];
+                let mut class = Class::new(stations, hops, 1, degree);
+                (class.laps, class.schedule) = (laps, schedule);
+                let timing = Timing::of(&class);
+                let (entry, vote) = (timing.entry_slot, timing.vote_slot);
+                let slots = [entry, vote, timing.guard_slot, timing.slots_per_run];
                 assert!(slots.is_sorted_by(|a, b| a < b), "{timing:?}");
-                assert!(
-                    slots
-                        .iter()
-                        .all(|slot| slot.is_multiple_of(timing.block_slots))
-                );
+                assert_eq!(slots.map(|slot| slot % timing.block_slots), [0; 4]);
                 assert!(timing.slots_per_run * timing.slot_ns <= timing.period_ns);
             }
         }

@@ -4,13 +4,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Catalog, Change, Class, Decision, Fleet, Input, MemoryStore, Place, Role, Run, Slot,
-    StationId,
+    Algorithm, Catalog, Change, Class, Decision, Fleet, Input, MemoryStore, Order, OrderFate,
+    OrderId, Place, Role, Run, Slot, StationId,
 };
 use quiet_mesh_scenario::Mesh;
-use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::{Power, Probe, Setup, Sim};
+use quiet_mesh_sim::{Power, Setup, Sim, on_frames};
 use serde_json::Value;
+
+pub const ALL: &str = "census sites:3 orders";
+
+pub fn resolve(catalog: Catalog, list: &str) -> Arc<dyn Algorithm> {
+    let names = Vec::from_iter(list.split(' ').map(str::to_owned));
+    catalog.resolve(&names).unwrap()
+}
 
 /// A fleet in a row, in which each station hears the next three on either side.
 pub fn setup(stations: usize, algorithm: Arc<dyn Algorithm>) -> Setup {
@@ -33,39 +39,70 @@ pub fn setup(stations: usize, algorithm: Arc<dyn Algorithm>) -> Setup {
     }
 }
 
+/// Such a row, with a `list` of the built-in algorithms.
+pub fn fleet(stations: usize, list: &str) -> Sim {
+    Sim::new(&setup(stations, resolve(Catalog::default(), list)))
+}
+
 pub fn committed(sim: &Sim, id: StationId, run: Run) -> Option<Decision> {
     sim.outcome(id, run).unwrap()?.decision
-}
-
-pub const ALL: [&str; 3] = ["census", "sites:3", "orders"];
-
-pub fn fleet_of(stations: usize, catalog: &Catalog, names: &[&str]) -> Sim {
-    let names: Vec<String> = names.iter().map(|&name| name.to_owned()).collect();
-    Sim::new(&setup(stations, catalog.resolve(&names).unwrap()))
-}
-
-pub fn fleet(names: &[&str]) -> Sim {
-    fleet_of(24, &Catalog::default(), names)
 }
 
 pub fn rovers(sim: &Sim) -> Range<StationId> {
     0..sim.fleet().class().stations as StationId
 }
 
-pub fn ask_for_site(sim: &mut Sim, id: StationId, site: u32) {
-    assert!(sim.submit(id, 0, &Input::new("site", Change::Set(site))));
+pub fn add(sim: &mut Sim, id: StationId, amount: u32) {
+    assert!(sim.submit(id, 0, &Input::add(amount)));
+}
+
+pub fn add_to_all(sim: &mut Sim, amount: u32) {
+    rovers(sim).for_each(|id| add(sim, id, amount));
+}
+
+pub fn set(sim: &mut Sim, id: StationId, field: &str, value: u32) {
+    assert!(sim.submit(id, 0, &Input::new(field, Change::Set(value))));
+}
+
+/// An order whose text is its key, over and over.
+pub fn order(key: &str, to: Option<StationId>, len: usize) -> Order {
+    let (id, text) = (
+        OrderId::of_key(key),
+        key.chars().cycle().take(len).collect(),
+    );
+    Order {
+        id,
+        to,
+        text,
+        last_run: None,
+    }
+}
+
+pub fn fate(sim: &Sim, id: StationId, key: &str) -> Option<OrderFate> {
+    sim.node(id).unwrap().order_fate(OrderId::of_key(key))
+}
+
+pub fn delivered(run: Run, unconfirmed: u16) -> Option<OrderFate> {
+    Some(OrderFate::Delivered { run, unconfirmed })
 }
 
 pub fn restart_with(sim: &mut Sim, id: StationId, store: MemoryStore) {
-    sim.crash(id);
     sim[id].store = store;
     sim.restart(id).unwrap();
+}
+
+pub fn restart_all(sim: &mut Sim) {
+    rovers(sim).for_each(|id| sim.restart(id).unwrap());
+}
+
+pub fn cut_off(sim: &mut Sim, stations: Range<StationId>) {
+    sim.medium().set_cuts(&[stations.collect()]);
 }
 
 /// Plays the next run to just before its guard slot, by when a small fleet has decided.
 pub fn play_until_decided(sim: &mut Sim) {
     let timing = *sim.fleet().timing();
-    (1..timing.guard_slot / timing.block_slots).for_each(|_| sim.step(&mut ()));
+    sim.play_to(timing.guard_slot - timing.block_slots, &mut ());
     let mut nodes = rovers(sim).filter_map(|id| sim.node(id));
     assert!(nodes.all(|node| node.status().decided));
 }
@@ -78,7 +115,7 @@ pub fn play(sim: &mut Sim) -> Value {
 /// Plays a run with the rovers `apart` cut off. The others that are up must all end it alike.
 #[track_caller]
 pub fn try_without(sim: &mut Sim, apart: Range<StationId>) -> Option<Value> {
-    sim.medium().set_cuts(&[apart.clone().collect()]);
+    cut_off(sim, apart.clone());
     let run = sim.play_run(&mut ());
     let owed = up(sim).filter(|&id| sim.fleet().is_rover(id) && !apart.contains(&id));
     let decisions = Vec::from_iter(owed.map(|id| committed(sim, id, run)));
@@ -108,19 +145,15 @@ pub fn commit_alone(sim: &mut Sim, survivor: StationId) -> Value {
 }
 
 fn up(sim: &Sim) -> impl Iterator<Item = StationId> {
-    let stations = 0..sim.fleet().class().stations as StationId;
-    stations.filter(|&id| sim.power(id) == Power::Up)
+    rovers(sim).filter(|&id| sim.power(id) == Power::Up)
 }
 
-/// Each frame that a post heard: its slot, those posts, and its length.
-#[derive(Debug, Default, PartialEq)]
-pub struct Heard(pub Vec<(Slot, Vec<u16>, usize)>);
-
-impl Probe for Heard {
-    fn frame(&mut self, _: Run, delivery: Reception<'_>, frame: &mut [u8]) {
-        if !delivery.posts.is_empty() {
-            self.0
-                .push((delivery.slot, delivery.posts.to_vec(), frame.len()));
-        }
-    }
+/// Plays a run. Returns each frame that a post heard: its slot, those posts, and its length.
+pub fn overhear(sim: &mut Sim) -> Vec<(Slot, Vec<u16>, usize)> {
+    let mut heard = Vec::new();
+    sim.play_run(&mut on_frames(|it, frame| {
+        heard.extend((!it.posts.is_empty()).then(|| (it.slot, it.posts.to_vec(), frame.len())));
+    }));
+    assert!(!heard.is_empty());
+    heard
 }

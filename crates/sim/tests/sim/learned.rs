@@ -4,30 +4,28 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Census, Decision, Event, Field, Input, Keys, LEARNABLE_RUNS, Member, MemoryStore,
-    Run, Seal, Slot, StationId, Time, insecure_secret,
+    Algorithm, Census, Decision, Event, Field, LEARNABLE_RUNS, Member, MemoryStore, Run, Seal,
+    StationId, Time,
 };
 use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::{Disk, Probe, Setup, Sim, WriteFault};
+use quiet_mesh_sim::{Disk, Probe, Sim, WriteFault, on_frames};
 use serde_json::{Value, json};
 
-use crate::fleets::{Heard, committed, setup};
-
-fn census(stations: usize) -> Sim {
-    Sim::new(&setup(stations, Arc::new(Census)))
-}
+use crate::fleets::*;
 
 /// Plays runs that each have another sum.
-fn play(sim: &mut Sim, runs: Run) {
-    let last = sim.fleet().class().stations as StationId - 1;
+fn play_runs(sim: &mut Sim, runs: Run) {
     for _ in 0..runs {
-        assert!(sim.submit(last, 0, &Input::add(7)));
+        add(sim, rovers(sim).end - 1, 7);
         sim.play_run(&mut ());
     }
 }
 
-fn cut_off(sim: &mut Sim, stations: Range<StationId>) {
-    sim.medium().set_cuts(&[stations.collect()]);
+/// Plays runs with `stations` cut off, and then joins them again.
+fn miss(sim: &mut Sim, stations: Range<StationId>, runs: Run) {
+    cut_off(sim, stations);
+    play_runs(sim, runs);
+    cut_off(sim, 0..0);
 }
 
 fn learned(sim: &Sim, id: StationId, run: Run) -> Option<Decision> {
@@ -35,9 +33,8 @@ fn learned(sim: &Sim, id: StationId, run: Run) -> Option<Decision> {
 }
 
 fn assert_learned(sim: &Sim, stations: Range<StationId>, runs: Range<Run>) {
-    let last = sim.fleet().class().stations as StationId - 1;
     for run in runs {
-        let decision = committed(sim, last, run).expect("the majority commits");
+        let decision = committed(sim, rovers(sim).end - 1, run).expect("the majority commits");
         for id in stations.clone() {
             assert_eq!(committed(sim, id, run), None);
             let learned = learned(sim, id, run);
@@ -46,44 +43,36 @@ fn assert_learned(sim: &Sim, stations: Range<StationId>, runs: Range<Run>) {
     }
 }
 
-fn seal(setup: &Setup, run: Run) -> Seal {
-    let mut keys = Keys::new(&insecure_secret(setup.seed), 0);
-    assert!(keys.advance_to(run));
-    Seal::new(&setup.fleet, &keys).unwrap()
-}
-
-/// Shows the body of each frame about earlier runs to a closure, which may change it.
-struct PastFrames<F>(Seal, F);
-
-impl<F: FnMut(Reception<'_>, &mut [u8])> Probe for PastFrames<F> {
-    fn frame(&mut self, _: Run, delivery: Reception<'_>, frame: &mut [u8]) {
-        let body = self
-            .0
-            .open(delivery.slot, &mut frame.to_vec())
-            .map(<[u8]>::to_vec);
+/// Shows the body of each frame about earlier runs to `see`, which may change it, in the next block's run.
+fn on_past_frames<F: FnMut(Reception<'_>, &mut [u8])>(
+    sim: &Sim,
+    mut see: F,
+) -> impl Probe + use<F> {
+    let mut keys = sim[0].keys.clone();
+    assert!(keys.advance_to(sim.next_block().0));
+    let seal = Seal::new(sim.fleet(), &keys).unwrap();
+    on_frames(move |it, frame| {
+        let body = seal.open(it.slot, &mut frame.to_vec()).map(<[u8]>::to_vec);
         if let Some(mut body) = body.filter(|body| body[0] & 3 == 3) {
-            self.1(delivery, &mut body);
+            see(it, &mut body);
             frame[..body.len()].copy_from_slice(&body);
-            self.0.seal(delivery.slot, frame);
+            seal.seal(it.slot, frame);
         }
-    }
+    })
 }
 
-/// Plays a run, and returns who spoke of earlier runs in which slot.
-fn past_frames(sim: &mut Sim, setup: &Setup) -> Vec<(StationId, Slot)> {
-    let mut frames = Vec::new();
-    let note = |it: Reception<'_>, _: &mut [u8]| frames.push((it.speaker, it.slot));
-    sim.play_run(&mut PastFrames(seal(setup, sim.time().next_run()), note));
+/// Plays a run, and returns how many frames were about earlier runs.
+fn past_frames(sim: &mut Sim) -> usize {
+    let mut frames = 0;
+    sim.play_run(&mut on_past_frames(sim, |_, _| frames += 1));
     frames
 }
 
 #[test]
 fn a_cut_off_minority_learns_over_many_hops_and_keeps_its_aborts() {
-    let mut sim = census(60);
-    cut_off(&mut sim, 0..25);
-    play(&mut sim, 2);
-    cut_off(&mut sim, 0..0);
-    play(&mut sim, 3);
+    let mut sim = fleet(60, "census");
+    miss(&mut sim, 0..25, 2);
+    play_runs(&mut sim, 3);
     assert_learned(&sim, 0..25, 0..2);
     assert!(sim.outcome(0, 0).unwrap().is_some());
     assert!((2..5).all(|run| committed(&sim, 0, run).is_some_and(|it| it.excluded.is_empty())));
@@ -91,19 +80,18 @@ fn a_cut_off_minority_learns_over_many_hops_and_keeps_its_aborts() {
     let is_learned = |(_, event): &(StationId, Event)| matches!(event, Event::Learned(_));
     assert_eq!(sim.take_events().into_iter().filter(is_learned).count(), 50);
     sim.restart(0).unwrap();
-    play(&mut sim, 1);
+    play_runs(&mut sim, 1);
     assert_learned(&sim, 0..1, 0..2);
     assert!(!sim.take_events().iter().any(is_learned));
 }
 
 #[test]
 fn a_wiped_station_learns_recent_runs_from_neighbours_that_restarted() {
-    let mut sim = census(12);
-    play(&mut sim, LEARNABLE_RUNS + 4);
-    sim.crash(0);
+    let mut sim = fleet(12, "census");
+    play_runs(&mut sim, LEARNABLE_RUNS + 4);
     sim[0].store = MemoryStore::default();
-    (0..12).for_each(|id| sim.restart(id).unwrap());
-    play(&mut sim, 4);
+    restart_all(&mut sim);
+    play_runs(&mut sim, 4);
     assert_learned(&sim, 0..1, 8..LEARNABLE_RUNS + 4);
     assert!((0..4).all(|run| learned(&sim, 0, run).is_none()));
     assert_eq!(sim.outcome(0, 8).unwrap(), None);
@@ -111,24 +99,22 @@ fn a_wiped_station_learns_recent_runs_from_neighbours_that_restarted() {
 
 #[test]
 fn stations_learn_from_each_other_with_no_quorum_in_reach() {
-    let mut sim = census(12);
+    let mut sim = fleet(12, "census");
     sim.pause(0);
-    play(&mut sim, 1);
+    play_runs(&mut sim, 1);
     sim.resume(0);
     cut_off(&mut sim, 0..4);
-    play(&mut sim, 3);
+    play_runs(&mut sim, 3);
     assert_eq!(committed(&sim, 1, 1), None);
     assert_learned(&sim, 0..1, 0..1);
 }
 
 #[test]
 fn a_decision_is_reported_once_it_is_on_the_disk() {
-    let mut sim = census(12);
-    cut_off(&mut sim, 0..1);
-    play(&mut sim, 1);
-    cut_off(&mut sim, 0..0);
+    let mut sim = fleet(12, "census");
+    miss(&mut sim, 0..1, 1);
     sim[0].disk = Disk::new(0, Some(WriteFault::Lost));
-    play(&mut sim, 2);
+    play_runs(&mut sim, 2);
     assert!(!sim.take_events().contains(&(0, Event::Learned(0))));
     sim[0].disk = Disk::default();
     sim.step(&mut ());
@@ -158,10 +144,8 @@ impl Algorithm for Wordy {
 fn a_long_decision_arrives_in_pieces_and_an_overlong_one_never() {
     for (len, is_learned) in [(2_000, true), (20_000, false)] {
         let mut sim = Sim::new(&setup(12, Arc::new(Wordy(len))));
-        cut_off(&mut sim, 0..4);
-        play(&mut sim, 1);
-        cut_off(&mut sim, 0..0);
-        play(&mut sim, 8);
+        miss(&mut sim, 0..4, 1);
+        play_runs(&mut sim, 8);
         match is_learned {
             true => assert_learned(&sim, 0..4, 0..1),
             false => assert_eq!(learned(&sim, 3, 0), None),
@@ -172,39 +156,36 @@ fn a_long_decision_arrives_in_pieces_and_an_overlong_one_never() {
 
 #[test]
 fn no_frame_is_spent_while_nobody_lacks_a_decision() {
-    let setup = setup(12, Arc::new(Census));
-    let mut sim = Sim::new(&setup);
-    assert!((0..3).all(|_| past_frames(&mut sim, &setup).is_empty()));
+    let mut sim = fleet(12, "census");
+    assert!((0..3).all(|_| past_frames(&mut sim) == 0));
     sim.pause(0);
     sim.play_run(&mut ());
     sim.resume(0);
-    assert!(!past_frames(&mut sim, &setup).is_empty());
+    assert!(past_frames(&mut sim) > 0);
     sim.play_run(&mut ());
-    assert!(past_frames(&mut sim, &setup).is_empty());
+    assert!(past_frames(&mut sim) == 0);
 }
 
 #[test]
 fn a_run_that_all_aborted_is_asked_for_only_in_spare_frames_and_not_for_ever() {
-    let setup = setup(12, Arc::new(Census));
-    let mut sim = Sim::new(&setup);
+    let mut sim = fleet(12, "census");
     cut_off(&mut sim, 0..6);
     sim.play_run(&mut ());
     cut_off(&mut sim, 0..0);
 
     let mut asks = 0;
-    for _ in 0..setup.fleet.timing().blocks_per_run() {
+    for _ in 0..sim.fleet().timing().blocks_per_run() {
         let mut speakers = Vec::new();
-        let note = |it: Reception<'_>, _: &mut [u8]| speakers.push(it.speaker);
-        sim.step(&mut PastFrames(seal(&setup, 1), note));
-        let slot = setup.fleet.timing().rank_slot;
+        sim.step(&mut on_past_frames(&sim, |it, _| speakers.push(it.speaker)));
+        let slot = sim.fleet().timing().rank_slot;
         let is_gathering = sim.time() <= Time::At { run: 1, slot };
         let mut statuses = speakers.iter().map(|&id| sim.node(id).unwrap().status());
         assert!(statuses.all(|it| it.decided || is_gathering && it.entries == 12));
         asks += speakers.len();
     }
     assert!(asks > 0);
-    play(&mut sim, LEARNABLE_RUNS - 1);
-    assert!(past_frames(&mut sim, &setup).is_empty());
+    play_runs(&mut sim, LEARNABLE_RUNS - 1);
+    assert!(past_frames(&mut sim) == 0);
     assert!((0..12).all(|id| learned(&sim, id, 0).is_none()));
     assert!((1..LEARNABLE_RUNS).all(|run| committed(&sim, 0, run).is_some()));
 }
@@ -212,15 +193,12 @@ fn a_run_that_all_aborted_is_asked_for_only_in_spare_frames_and_not_for_ever() {
 #[test]
 fn learning_changes_nothing_that_a_post_hears() {
     let [plain, learning] = [0..0, 0..4].map(|minority| {
-        let (mut sim, mut heard) = (census(12), Heard::default());
-        cut_off(&mut sim, minority.clone());
-        play(&mut sim, 1);
-        cut_off(&mut sim, 0..0);
-        sim.play_run(&mut heard);
+        let mut sim = fleet(12, "census");
+        miss(&mut sim, minority.clone(), 1);
+        let heard = overhear(&mut sim);
         assert_learned(&sim, minority, 0..1);
-        heard.0
+        heard
     });
-    assert!(!plain.is_empty());
     assert_eq!(plain, learning);
 }
 
@@ -228,14 +206,11 @@ fn learning_changes_nothing_that_a_post_hears() {
 fn sealed_garbage_teaches_nothing_false_and_is_got_over() {
     /// What comes before this is the header, which is about the run under way.
     const MESSAGE_START: usize = 10;
-    let setup = setup(12, Arc::new(Wordy(100)));
-    let mut sim = Sim::new(&setup);
-    cut_off(&mut sim, 0..4);
-    play(&mut sim, 3);
-    cut_off(&mut sim, 0..0);
+    let mut sim = Sim::new(&setup(12, Arc::new(Wordy(100))));
+    miss(&mut sim, 0..4, 3);
     let mut rng = blake3::Hasher::new().finalize_xof();
     let mut garbled = 0;
-    for run in 3..23 {
+    for _ in 0..20 {
         let garble = |_: Reception<'_>, body: &mut [u8]| {
             let mut noise = vec![0; body.len()];
             rng.fill(&mut noise);
@@ -243,10 +218,10 @@ fn sealed_garbage_teaches_nothing_false_and_is_got_over() {
             body[start..].copy_from_slice(&noise[start..]);
             garbled += 1;
         };
-        sim.play_run(&mut PastFrames(seal(&setup, run), garble));
+        sim.play_run(&mut on_past_frames(&sim, garble));
     }
     assert!(garbled > 1_000);
     assert!((0..4).all(|id| (0..3).all(|run| learned(&sim, id, run).is_none())));
-    play(&mut sim, 5);
+    play_runs(&mut sim, 5);
     assert_learned(&sim, 0..4, 0..3);
 }

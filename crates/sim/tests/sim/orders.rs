@@ -3,39 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quiet_mesh_core::{
-    Catalog, Decision, Event, MemoryStore, Order, OrderFate, OrderId, OrderRefusal, Run, Slot,
-    StationId,
+    Decision, Event, MemoryStore, Order, OrderFate, OrderId, OrderRefusal, Run, StationId,
 };
-use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::{Disk, Power, Probe, Sim, WriteFault};
+use quiet_mesh_sim::{Disk, Power, Sim, WriteFault, on_frames};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::fleets::*;
 
-fn order(key: &str, to: Option<StationId>, len: usize) -> Order {
-    let text = key.chars().cycle().take(len).collect();
-    let id = OrderId::of_key(key);
-    Order {
-        id,
-        to,
-        text,
-        last_run: None,
-    }
-}
-
-fn fate(sim: &Sim, id: StationId, key: &str) -> Option<OrderFate> {
-    sim.node(id).unwrap().order_fate(OrderId::of_key(key))
-}
-
-fn delivered(run: Run, unconfirmed: u16) -> Option<OrderFate> {
-    Some(OrderFate::Delivered { run, unconfirmed })
-}
-
 #[test]
 fn after_many_orders_a_rover_that_missed_a_run_commits_the_next() {
-    let mut sim = fleet_of(40, &Catalog::default(), &["census", "orders"]);
+    let mut sim = fleet(40, "census orders");
     for (id, index) in rovers(&sim).flat_map(|id| (0..29).map(move |index| (id, index))) {
         sim.order(id, order(&index.to_string(), Some(0), 2))
             .unwrap();
@@ -54,7 +33,7 @@ fn after_many_orders_a_rover_that_missed_a_run_commits_the_next() {
 
 #[test]
 fn an_order_that_fills_the_room_crosses_the_mesh_in_one_run_and_is_told_at_the_deadline() {
-    let mut sim = fleet_of(90, &Catalog::default(), &ALL);
+    let mut sim = fleet(90, ALL);
     let sent = order("waypoint", Some(89), 512);
     sim.order(0, sent.clone()).unwrap();
     play_until_decided(&mut sim);
@@ -70,7 +49,7 @@ fn an_order_that_fills_the_room_crosses_the_mesh_in_one_run_and_is_told_at_the_d
 
 #[test]
 fn every_order_of_many_senders_is_carried_once_and_in_its_senders_order() {
-    let mut sim = fleet(&ALL);
+    let mut sim = fleet(24, ALL);
     let key = |id, index| format!("{id}-{index}.");
     for (id, index) in rovers(&sim).flat_map(|id| [0, 1].map(|index| (id, index))) {
         let len = 5 + 11 * usize::from(id);
@@ -100,7 +79,7 @@ fn every_order_of_many_senders_is_carried_once_and_in_its_senders_order() {
 #[test]
 fn a_sender_that_missed_the_run_is_told_of_it_and_repeats_nothing() {
     for is_wiped in [false, true] {
-        let mut sim = fleet(&ALL);
+        let mut sim = fleet(24, ALL);
         sim.order(0, order("a", None, 100)).unwrap();
         play_until_decided(&mut sim);
         sim.crash(0);
@@ -114,29 +93,18 @@ fn a_sender_that_missed_the_run_is_told_of_it_and_repeats_nothing() {
     }
 }
 
-/// Spoils each frame that station 0 sends from this slot of a run on.
-struct Fading(Slot);
-
-impl Probe for Fading {
-    fn frame(&mut self, _: Run, delivery: Reception<'_>, frame: &mut [u8]) {
-        if delivery.speaker == 0 && delivery.slot >= self.0 {
-            frame.fill(0);
-        }
-    }
-}
-
 #[test]
 fn a_sender_that_falls_silent_at_any_time_costs_the_others_no_commit() {
-    let is_out = |fate| {
-        matches!(
-            fate,
-            Some(OrderFate::Carried(_) | OrderFate::Delivered { .. })
-        )
-    };
+    use OrderFate::{Carried, Delivered};
     let mut fates = BTreeSet::new();
     for blocks in 1..12 {
-        let mut sim = fleet(&ALL);
-        let mut fading = Fading(blocks * sim.fleet().timing().block_slots);
+        let mut sim = fleet(24, ALL);
+        let from = blocks * sim.fleet().timing().block_slots;
+        let mut fading = on_frames(|it, frame| {
+            if it.speaker == 0 && it.slot >= from {
+                frame.fill(0);
+            }
+        });
         sim.order(0, order("a", None, 512)).unwrap();
         sim.order(20, order("b", None, 100)).unwrap();
         for _ in 0..2 {
@@ -144,13 +112,11 @@ fn a_sender_that_falls_silent_at_any_time_costs_the_others_no_commit() {
             let commits = (1..24).filter_map(|id| committed(&sim, id, run));
             assert_eq!(commits.count(), 23, "silent after {blocks} blocks");
         }
-        assert!(is_out(fate(&sim, 20, "b")));
+        let other = fate(&sim, 20, "b");
+        assert!(matches!(other, Some(Carried(_) | Delivered { .. })));
         fates.insert(fate(&sim, 0, "a") == Some(OrderFate::Waiting));
         (0..2).for_each(|_| _ = play(&mut sim));
-        assert!(matches!(
-            fate(&sim, 0, "a"),
-            Some(OrderFate::Delivered { .. })
-        ));
+        assert!(matches!(fate(&sim, 0, "a"), Some(Delivered { .. })));
     }
     assert_eq!(fates.len(), 2, "some orders were out in time, and some not");
 }
@@ -169,7 +135,7 @@ fn inbox(sim: &Sim, id: StationId) -> Vec<(Run, String)> {
 #[test]
 fn an_order_that_only_its_sender_committed_is_carried_again() {
     for to in [None, Some(9)] {
-        let mut sim = fleet(&ALL);
+        let mut sim = fleet(24, ALL);
         sim.order(0, order("a", to, 1)).unwrap();
         commit_alone(&mut sim, 0);
         assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(0)));
@@ -181,7 +147,7 @@ fn an_order_that_only_its_sender_committed_is_carried_again() {
 
 #[test]
 fn an_order_reaches_a_rover_that_died_in_its_run_however_long_that_is_away() {
-    let mut sim = fleet_of(12, &Catalog::default(), &ALL);
+    let mut sim = fleet(12, ALL);
     sim.order(0, order("a", Some(7), 1)).unwrap();
     play_until_decided(&mut sim);
     sim.crash(7);
@@ -196,7 +162,7 @@ fn an_order_reaches_a_rover_that_died_in_its_run_however_long_that_is_away() {
 
 #[test]
 fn a_wiped_sender_that_uses_a_key_again_is_not_told_of_the_first_order() {
-    let mut sim = fleet(&ALL);
+    let mut sim = fleet(24, ALL);
     sim.order(0, order("a", Some(9), 1)).unwrap();
     play(&mut sim);
     restart_with(&mut sim, 0, MemoryStore::default());
@@ -210,17 +176,16 @@ fn a_wiped_sender_that_uses_a_key_again_is_not_told_of_the_first_order() {
 
 #[test]
 fn an_order_that_waited_shows_its_age_unless_it_has_expired_or_was_withdrawn() {
-    let mut sim = fleet(&ALL);
+    let mut sim = fleet(24, ALL);
     let until = |run, order| Order {
         last_run: Some(run),
         ..order
     };
-    sim.order(0, order("old", Some(3), 1)).unwrap();
-    sim.order(0, until(2, order("expired", Some(3), 1)))
-        .unwrap();
-    sim.order(0, until(4, order("in time", Some(3), 1)))
-        .unwrap();
-    sim.order(0, order("withdrawn", Some(3), 1)).unwrap();
+    let [old, expired, in_time, withdrawn] =
+        ["old", "expired", "in time", "withdrawn"].map(|key| order(key, Some(3), 1));
+    for order in [old, until(2, expired), until(4, in_time), withdrawn] {
+        sim.order(0, order).unwrap();
+    }
     (0..4).for_each(|_| _ = play_without(&mut sim, 0..1));
     assert_eq!(fate(&sim, 0, "expired"), Some(OrderFate::Expired));
     let late = sim.order(0, until(3, order("late", None, 1)));
@@ -239,7 +204,7 @@ fn an_order_that_waited_shows_its_age_unless_it_has_expired_or_was_withdrawn() {
 fn an_order_waits_out_a_cut_and_one_from_an_old_disk_is_never_carried_again() {
     // After one run the book still holds the receipt.
     for (runs, told) in [(1, delivered(1, 0)), (2, Some(OrderFate::Unknown))] {
-        let mut sim = fleet(&ALL);
+        let mut sim = fleet(24, ALL);
         sim.order(0, order("a", None, 10)).unwrap();
         let backup = sim[0].store.clone();
         assert_eq!(play_without(&mut sim, 0..3)["orders"], json!([]));
@@ -255,7 +220,7 @@ fn an_order_waits_out_a_cut_and_one_from_an_old_disk_is_never_carried_again() {
 
 #[test]
 fn an_order_is_acknowledged_only_from_the_disk_and_a_bad_one_is_refused() {
-    let mut sim = fleet(&ALL);
+    let mut sim = fleet(24, ALL);
     sim[0].disk = Disk::new(0, Some(WriteFault::Lost));
     sim.order(0, order("a", None, 10)).unwrap();
     assert_eq!(fate(&sim, 0, "a"), None);
@@ -272,25 +237,21 @@ fn an_order_is_acknowledged_only_from_the_disk_and_a_bad_one_is_refused() {
         assert_eq!(sim.order(0, bad), Err(refusal));
     }
     let answers = (0..64).map(|key| sim.order(0, order(&key.to_string(), None, 1)));
-    assert_eq!(
-        answers.filter(|it| *it == Err(OrderRefusal::Busy)).count(),
-        1
-    );
-    let plain = fleet(&["census"]).order(0, order("a", None, 1));
+    assert!(answers.filter_map(Result::err).eq([OrderRefusal::Busy]));
+    let plain = fleet(24, "census").order(0, order("a", None, 1));
     assert_eq!(plain, Err(OrderRefusal::NoRoom));
 }
 
 #[test]
 fn an_order_changes_nothing_that_a_post_hears() {
     let [quiet, busy] = [0, 1].map(|orders| {
-        let (mut sim, mut heard) = (fleet(&ALL), Heard::default());
+        let mut sim = fleet(24, ALL);
         (0..orders).for_each(|_| sim.order(0, order("a", None, 500)).unwrap());
-        sim.play_run(&mut heard);
+        let heard = overhear(&mut sim);
         let result = committed(&sim, 23, 0).unwrap().result;
         assert_eq!(result["orders"].as_array().unwrap().len(), orders);
-        heard.0
+        heard
     });
-    assert!(!quiet.is_empty());
     assert_eq!(quiet, busy);
 }
 
@@ -312,7 +273,7 @@ fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits
             _ if step > 16 * blocks => {}
             _ if step == 16 * blocks => {
                 sim.medium().set_cuts(&[]);
-                rovers(sim).for_each(|id| sim.restart(id).unwrap());
+                restart_all(sim);
             }
             0..=2 => {
                 let order = order(&format!("{step}."), None, rng.random_range(0..300));
@@ -329,7 +290,7 @@ fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits
                 restart_with(sim, 0, backup.clone());
                 sent.iter_mut().for_each(|it| it.2 |= it.0 == 0);
             }
-            12 if sim.power(id) == Power::Up => ask_for_site(sim, id, rng.random_range(0..4)),
+            12 if sim.power(id) == Power::Up => set(sim, id, "site", rng.random_range(0..4)),
             _ => {}
         }
         sim.step(&mut ());
@@ -350,7 +311,7 @@ fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits
 fn under_random_faults_no_run_is_undone_and_every_order_arrives_or_is_said_not_to_have() {
     let (mut arrived, mut missing) = (0, 0);
     for seed in 0..60 {
-        let mut sim = fleet_of(9, &Catalog::default(), &ALL);
+        let mut sim = fleet(9, ALL);
         let (sent, results) = play_storm(&mut sim, &mut SmallRng::seed_from_u64(seed));
         for (&earlier, (decision, _)) in results.keys().zip(results.values().skip(1)) {
             assert!(

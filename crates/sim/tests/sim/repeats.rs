@@ -3,20 +3,10 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use quiet_mesh_core::{Census, Run};
+use quiet_mesh_core::Census;
 use quiet_mesh_scenario::generate;
-use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::player::setup;
-use quiet_mesh_sim::{Probe, Sim};
-
-#[derive(Default)]
-struct Frames(HashSet<Vec<u8>>);
-
-impl Probe for Frames {
-    fn frame(&mut self, _: Run, _: Reception<'_>, frame: &mut [u8]) {
-        self.0.insert(frame.to_vec());
-    }
-}
+use quiet_mesh_sim::{Sim, on_frames};
 
 /// The simulator's salts follow from the number of restarts before.
 fn frames_after(restarts: usize) -> HashSet<Vec<u8>> {
@@ -26,9 +16,11 @@ fn frames_after(restarts: usize) -> HashSet<Vec<u8>> {
     for id in scenario.rovers().repeat(restarts) {
         sim.restart(id).unwrap();
     }
-    let mut frames = Frames::default();
-    (0..8).for_each(|_| sim.step(&mut frames));
-    frames.0
+    let mut frames = HashSet::new();
+    for _ in 0..8 {
+        sim.step(&mut on_frames(|_, frame| _ = frames.insert(frame.to_vec())));
+    }
+    frames
 }
 
 #[test]

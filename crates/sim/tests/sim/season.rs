@@ -1,8 +1,6 @@
 //! What passes from run to run: the season's sum, and algorithms' states.
 
-use quiet_mesh_core::{
-    Catalog, Event, Field, Fleet, Input, Member, MemoryStore, Role, Stateful, StationId,
-};
+use quiet_mesh_core::{Catalog, Event, Field, Fleet, Member, MemoryStore, Role, Stateful};
 use quiet_mesh_scenario::Link;
 use quiet_mesh_sim::Sim;
 use quiet_mesh_sim::air::Medium;
@@ -14,15 +12,9 @@ fn sums(result: Value) -> [u64; 2] {
     ["sum", "season_sum"].map(|key| result[key].as_u64().unwrap())
 }
 
-fn add_to_all(sim: &mut Sim, amount: u32) {
-    for id in rovers(sim) {
-        sim.submit(id, 0, &Input::add(amount));
-    }
-}
-
 #[test]
 fn the_seasons_sum_keeps_dead_and_retired_rovers_through_restarts_and_lost_disks() {
-    let mut sim = fleet(&["census"]);
+    let mut sim = fleet(24, "census");
     add_to_all(&mut sim, 10);
     assert_eq!(sums(play(&mut sim)), [240, 240]);
     add_to_all(&mut sim, 1);
@@ -34,9 +26,8 @@ fn the_seasons_sum_keeps_dead_and_retired_rovers_through_restarts_and_lost_disks
 
     let mut roles = vec![Role::Rover; 24];
     roles[23] = Role::Retired;
-    let census = Catalog::default().resolve(&["census".to_owned()]).unwrap();
+    let census = resolve(Catalog::default(), "census");
     let epoch = Fleet::new(sim.fleet().class().clone(), 1, roles, census).unwrap();
-    rovers(&sim).for_each(|id| sim.crash(id));
     sim.begin_epoch(epoch);
     (1..23).for_each(|id| sim.restart(id).unwrap());
     assert_eq!(sums(play(&mut sim))[1], 263);
@@ -49,7 +40,7 @@ fn the_seasons_sum_keeps_dead_and_retired_rovers_through_restarts_and_lost_disks
 
 #[test]
 fn rovers_that_were_cut_off_commit_the_seasons_sum_of_those_that_are_cut_off_now() {
-    let mut sim = fleet_of(90, &Catalog::default(), &["census"]);
+    let mut sim = fleet(90, "census");
     add_to_all(&mut sim, 1_000);
     assert_eq!(sums(play_without(&mut sim, 0..35)), [55_000, 55_000]);
     assert_eq!(sums(play_without(&mut sim, 55..90)), [55_000, 90_000]);
@@ -57,50 +48,44 @@ fn rovers_that_were_cut_off_commit_the_seasons_sum_of_those_that_are_cut_off_now
 
 #[test]
 fn a_brief_crash_or_a_lost_disk_costs_no_site_and_a_long_absence_does() {
-    let mut sim = fleet(&ALL);
-    ask_for_site(&mut sim, 9, 4);
+    let mut sim = fleet(24, ALL);
+    set(&mut sim, 9, "site", 4);
     assert_eq!(play(&mut sim)["sites:3"], json!({ "4": 9 }));
-    ask_for_site(&mut sim, 2, 4);
+    set(&mut sim, 2, "site", 4);
     for store in [sim[9].store.clone(), MemoryStore::default()] {
         sim.crash(9);
         assert_eq!(play(&mut sim)["sites:3"], json!({ "4": 9 }));
         restart_with(&mut sim, 9, store);
         (0..3).for_each(|_| assert_eq!(play(&mut sim)["sites:3"], json!({ "4": 9 })));
     }
-    rovers(&sim).for_each(|id| sim.restart(id).unwrap());
+    restart_all(&mut sim);
     (0..3).for_each(|_| assert_eq!(play(&mut sim)["sites:3"], json!({ "4": 9 })));
 
     sim.crash(9);
     (0..3).for_each(|_| assert_eq!(play(&mut sim)["sites:3"], json!({ "4": 9 })));
     assert_eq!(play(&mut sim)["sites:3"], json!({ "4": 2 }));
-    ask_for_site(&mut sim, 2, 0);
+    set(&mut sim, 2, "site", 0);
     assert_eq!(play(&mut sim)["sites:3"], json!({}));
 }
 
 /// Lets station 0 be heard, and hear nothing.
 fn deafen_first(sim: &mut Sim) {
-    let near =
-        |from: StationId| (from.saturating_sub(3)..(from + 4).min(24)).map(move |to| (from, to));
-    let pairs = (0..24)
-        .flat_map(near)
-        .filter(|&(from, to)| from != to && to != 0);
     let mut mesh = sim.medium().mesh().clone();
-    mesh.links = Some(
-        pairs
-            .map(|(a, b)| Link {
-                a,
-                b,
-                loss: 0.0,
-                one_way: true,
-            })
-            .collect(),
-    );
+    let link = |a, b| Link {
+        a,
+        b,
+        loss: 0.0,
+        one_way: true,
+    };
+    let hearers = (0..).zip(mesh.hearers());
+    let links = hearers.flat_map(|(a, all)| all.into_iter().map(move |b| link(a, b)));
+    mesh.links = Some(links.filter(|it| it.b != 0).collect());
     *sim.medium() = Medium::new(mesh, 1);
 }
 
 #[test]
 fn no_run_waits_for_a_deaf_rover_that_alone_committed_the_last() {
-    let mut sim = fleet(&["census"]);
+    let mut sim = fleet(24, "census");
     add_to_all(&mut sim, 1);
     play(&mut sim);
     sim.crash(23);
@@ -116,7 +101,7 @@ fn no_run_waits_for_a_deaf_rover_that_alone_committed_the_last() {
 
 #[test]
 fn no_run_waits_for_a_deaf_rover_that_alone_saved_the_newest_book() {
-    let mut sim = fleet(&ALL);
+    let mut sim = fleet(24, ALL);
     play(&mut sim);
     let older = Vec::from_iter(rovers(&sim).map(|id| sim[id].store.clone()));
     play(&mut sim);
@@ -152,18 +137,16 @@ impl Stateful for Diary {
 
 #[test]
 fn a_step_that_panics_or_outgrows_the_limit_aborts_and_leaves_the_state_as_it_was() {
-    let mut sim = fleet_of(6, &Catalog::default().with_stateful(Diary), &["diary"]);
-    ask_for_site(&mut sim, 0, 1);
+    let diary = resolve(Catalog::default().with_stateful(Diary), "diary");
+    let mut sim = Sim::new(&setup(6, diary));
+    set(&mut sim, 0, "site", 1);
     assert_eq!(play(&mut sim), json!({ "diary": 1, "follows": null }));
     for bad in [13, 14] {
-        ask_for_site(&mut sim, 0, bad);
+        set(&mut sim, 0, "site", bad);
         let run = sim.play_run(&mut ());
         assert_eq!(committed(&sim, 0, run), None);
-        assert!(
-            sim.take_events()
-                .contains(&(0, Event::AlgorithmFailed(run)))
-        );
+        assert!(sim[0].events.contains(&Event::AlgorithmFailed(run)));
     }
-    ask_for_site(&mut sim, 0, 2);
+    set(&mut sim, 0, "site", 2);
     assert_eq!(play(&mut sim), json!({ "diary": 2, "follows": 2 }));
 }
