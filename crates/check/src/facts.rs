@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::Value;
 
 use crate::{
-    ClockReading, OfferedChange, Run, StationId, Summary, ToldFate, ToldOrder, ToldStatus,
+    ClockReading, OfferedChange, RecordedFault, Run, StationId, Summary, ToldFate, ToldOrder,
+    ToldStatus,
 };
 
 /// The field that `ack` lines add to.
@@ -82,6 +83,33 @@ pub(crate) struct StationFacts {
 impl StationFacts {
     pub fn committed(&self, run: Run) -> bool {
         self.outcomes.get(&run) == Some(&ToldStatus::Committed)
+    }
+
+    /// Notes that a fault begins, or that it has `healed` at that place in the record.
+    pub fn suffer(
+        &mut self,
+        kind: RecordedFault,
+        at: ClockReading,
+        is_mid_run: bool,
+        healed: Option<u64>,
+    ) {
+        let loses_disk = matches!(kind, RecordedFault::Wipe | RecordedFault::Rollback);
+        let runs_since = (self.troubles.last()).map_or(0, |&last| at.run.abs_diff(last));
+        let slept_long = kind == RecordedFault::Pause && healed.is_some() && runs_since >= 2;
+        self.troubles.insert(at.run);
+        self.had_bad_disk |= kind == RecordedFault::Disk;
+        self.open_faults = (self.open_faults).saturating_add_signed(healed.map_or(1, |_| -1));
+        if loses_disk || slept_long || kind == RecordedFault::Crash {
+            self.restarts.insert(at.run);
+            self.interrupted.extend(is_mid_run.then_some(at.run));
+        }
+        let (struck, back_at) = (at, u64::MAX);
+        let open = self.disk_losses.iter_mut().find(|it| it.back_at == back_at);
+        match (loses_disk, healed, open) {
+            (true, None, _) => self.disk_losses.push(DiskLoss { struck, back_at }),
+            (true, Some(position), Some(loss)) => loss.back_at = position,
+            _ => {}
+        }
     }
 }
 

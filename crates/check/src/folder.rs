@@ -67,11 +67,7 @@ fn read_lines<T: DeserializeOwned + Send>(
         let texts = match read_batch(&mut file, &mut lines_read) {
             Ok(texts) if texts.is_empty() => return None,
             Ok(texts) => texts,
-            Err(error) => {
-                return Some(vec![Err(
-                    error.context(format!("{name}, line {lines_read}"))
-                )]);
-            }
+            Err(it) => return Some(vec![Err(it.context(format!("{name}, line {lines_read}")))]),
         };
         let parse = |(index, text): (usize, &String)| {
             let text = text.trim_start_matches(BYTE_ORDER_MARK).trim();

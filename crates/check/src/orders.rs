@@ -34,7 +34,7 @@ pub(crate) fn judge(facts: &Facts, report: &mut Report) {
             };
             if let Some(fault) = fault {
                 let detail = format!("the order {:?} {fault}", key.1);
-                report.breach(Rule::Orders, run, Some(it.from), detail);
+                report.breach(Rule::Orders, run, Some(it.from), &detail);
             }
             carriers.entry(key).or_default().push(run);
         }
@@ -44,7 +44,7 @@ pub(crate) fn judge(facts: &Facts, report: &mut Report) {
         for &(at, told) in &sent.told {
             if let Some(fault) = untruth(facts, (*from, sent), carriers, (at, told)) {
                 let detail = format!("called the order {text:?} {told:?}, but {fault}");
-                report.breach(Rule::Orders, at.run.max(0) as Run, Some(*from), detail);
+                report.breach(Rule::Orders, at.run.max(0) as Run, Some(*from), &detail);
             }
         }
     }

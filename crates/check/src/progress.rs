@@ -25,11 +25,9 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
         let note = format!("progress is not owed outside the class: {bounds}");
         report.notes.push(note);
     }
-    let lost = facts
-        .stations
-        .values()
-        .filter(|s| !s.disk_losses.is_empty());
-    let (lost, tolerated) = (lost.count(), disks_tolerated(facts.stations.len()));
+    let stations = facts.stations.values();
+    let lost = stations.filter(|it| !it.disk_losses.is_empty()).count();
+    let tolerated = disks_tolerated(facts.stations.len());
     if lost > tolerated && !report.breaches.is_empty() {
         report.notes.push(format!(
             "{lost} stations lost a disk; the promises allow for {tolerated} at a time"
@@ -82,16 +80,15 @@ fn of_joined_stations(facts: &Facts, min_percent: f64, report: &mut Report) -> P
     for (&run, joined) in &by_any_link {
         for (station, own) in owed(facts, run, joined) {
             if !own.outcomes.contains_key(&run) {
-                let detail = "stayed up and told no outcome".to_owned();
+                let detail = "stayed up and told no outcome";
                 report.breach(Rule::Ends, run, Some(station), detail);
             }
         }
     }
     let mut progress = shares(facts, &facts.joined, min_percent);
     if !facts.joined_by_long_links.is_empty() {
-        let Progress {
-            commits, members, ..
-        } = shares(facts, &by_any_link, min_percent);
+        let all = shares(facts, &by_any_link, min_percent);
+        let (commits, members) = (all.commits, all.members);
         progress.with_long_links = Some(LongLinkShares { commits, members });
     }
     if progress.commits.owed == 0 {
@@ -107,9 +104,7 @@ fn owed<'a>(
     run: Run,
     joined: &'a [StationId],
 ) -> impl Iterator<Item = (StationId, &'a StationFacts)> {
-    let known = joined
-        .iter()
-        .filter_map(|&id| Some((id, facts.stations.get(&id)?)));
+    let known = (joined.iter()).filter_map(|&id| Some((id, facts.stations.get(&id)?)));
     // A fault at the deadline can take a station before its client has asked.
     let around = run as i64..=(run as i64).saturating_add(1);
     known.filter(move |(_, own)| {

@@ -109,15 +109,6 @@ pub enum ToldStatus {
     Aborted,
 }
 
-impl std::fmt::Display for ToldStatus {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(match self {
-            ToldStatus::Committed => "committed",
-            ToldStatus::Aborted => "aborted",
-        })
-    }
-}
-
 /// A station's own outcome of a run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OutcomeLine {

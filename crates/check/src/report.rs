@@ -193,24 +193,13 @@ pub struct Report {
 }
 
 impl Report {
-    /// Whether the verdict is [`Verdict::Held`].
-    pub fn passed(&self) -> bool {
-        self.passed
-    }
-
     pub(crate) fn breaches_of(&self, promise: u8) -> u64 {
         let counts = self.breach_counts.iter();
         let broken = counts.filter(|(rule, _)| rule.promise() == promise);
         broken.map(|(_, count)| count).sum()
     }
 
-    pub(crate) fn breach(
-        &mut self,
-        rule: Rule,
-        run: Run,
-        station: Option<StationId>,
-        detail: String,
-    ) {
+    pub(crate) fn breach(&mut self, rule: Rule, run: Run, by: Option<StationId>, detail: &str) {
         let count = self.breach_counts.entry(rule).or_default();
         *count += 1;
         if *count <= SHOWN_PER_RULE {
@@ -218,8 +207,8 @@ impl Report {
                 promise: rule.promise(),
                 rule,
                 run,
-                station,
-                detail,
+                station: by,
+                detail: detail.to_owned(),
             });
         }
     }
@@ -232,6 +221,32 @@ impl fmt::Display for Breach {
             write!(f, ", station {station}")?;
         }
         write!(f, ": {}", self.detail)
+    }
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = match self.verdict {
+            Verdict::Held => "held",
+            Verdict::Broken => "TOO LOW",
+            Verdict::Untested => "not owed",
+        };
+        let shares = |commits, members| format!("commits {commits}, members {members}");
+        let owed = shares(self.commits, self.members);
+        writeln!(f, "progress: {verdict}; {owed}")?;
+        let (down, up, short) = (self.relays_named, self.relays_heard, &self.short_runs);
+        if down.owed + up.owed > 0 {
+            writeln!(f, "  relays told truly: down {down}, up {up}")?;
+        }
+        if let Some(it) = &self.with_long_links {
+            let by_any_link = shares(it.commits, it.members);
+            writeln!(f, "  with links too long to rely on: {by_any_link}")?;
+        }
+        if !short.is_empty() {
+            let (count, first) = (short.len(), &short[..short.len().min(10)]);
+            writeln!(f, "  runs that fell short: {count}, beginning {first:?}")?;
+        }
+        Ok(())
     }
 }
 
@@ -254,43 +269,12 @@ impl fmt::Display for Report {
                 writeln!(f, "  {breach}")?;
             }
         }
-        let Progress {
-            verdict,
-            commits,
-            members,
-            relays_named,
-            relays_heard,
-            short_runs,
-            with_long_links,
-        } = &self.progress;
-        let verdict = match verdict {
-            Verdict::Held => "held",
-            Verdict::Broken => "TOO LOW",
-            Verdict::Untested => "not owed",
-        };
-        writeln!(
-            f,
-            "progress: {verdict}; commits {commits}, members {members}"
-        )?;
-        if relays_named.owed + relays_heard.owed > 0 {
-            let (down, up) = (relays_named, relays_heard);
-            writeln!(f, "  relays told truly: down {down}, up {up}")?;
-        }
-        if let Some(LongLinkShares { commits, members }) = with_long_links {
-            writeln!(
-                f,
-                "  with links too long to rely on: commits {commits}, members {members}"
-            )?;
-        }
-        if !short_runs.is_empty() {
-            let (count, first) = (short_runs.len(), &short_runs[..short_runs.len().min(10)]);
-            writeln!(f, "  runs that fell short: {count}, beginning {first:?}")?;
-        }
+        write!(f, "{}", self.progress)?;
         for note in &self.notes {
             writeln!(f, "note: {note}")?;
         }
         let aborted = self.runs.saturating_sub(self.committed_runs);
-        let owed = (100 * commits.owed).checked_div(self.runs * self.rovers);
+        let owed = (100 * self.progress.commits.owed).checked_div(self.runs * self.rovers);
         match (self.verdict, owed.unwrap_or(100)) {
             (Verdict::Held, MOSTLY_OWED..) if aborted == 0 => f.write_str("PASS"),
             (Verdict::Held, owed) => write!(

@@ -71,13 +71,8 @@ pub(crate) fn judge(facts: &Facts, functions: Option<&dyn Functions>, report: &m
             };
             if name != CENSUS {
                 let state = legacy.states.entry(name).or_default();
-                let expected = functions.and_then(|functions| {
-                    functions.evaluate(
-                        name,
-                        &sure_inputs(facts, &ledger, &fields, decision)?,
-                        state,
-                    )
-                });
+                let inputs = || sure_inputs(facts, &ledger, &fields, decision);
+                let expected = functions.and_then(|it| it.evaluate(name, &inputs()?, state));
                 match expected {
                     None => {
                         *state = AlgorithmState::Unknown;
@@ -86,7 +81,7 @@ pub(crate) fn judge(facts: &Facts, functions: Option<&dyn Functions>, report: &m
                     Some(expected) if expected == *result => {}
                     Some(expected) => {
                         let detail = format!("{name:?} gave {result}, but should give {expected}");
-                        report.breach(Rule::Exact, run, None, detail);
+                        report.breach(Rule::Exact, run, None, &detail);
                     }
                 }
             } else if let Ok(census) = Census::deserialize(result) {
@@ -95,12 +90,12 @@ pub(crate) fn judge(facts: &Facts, functions: Option<&dyn Functions>, report: &m
                     coordinator_fault(facts, &ledger, (run, decision), &census),
                 ];
                 for detail in faults.into_iter().flatten() {
-                    report.breach(Rule::Exact, run, None, detail);
+                    report.breach(Rule::Exact, run, None, &detail);
                 }
                 sums.judge(facts, &mut ledger, (run, decision), census.sum, report);
                 season.judge_sum(&mut legacy, &ledger, (run, decision), census.sum, report);
             } else {
-                report.breach(Rule::Exact, run, None, format!("{result} is no census"));
+                report.breach(Rule::Exact, run, None, &format!("{result} is no census"));
             }
         }
         season.bequeath(run, legacy);

@@ -52,7 +52,7 @@ impl<'a> Season<'a> {
     ) -> Legacy<'a> {
         let follows = followed(self.facts, run);
         if let Some(fault) = follows_fault(self.facts, run, follows) {
-            report.breach(Rule::Follows, run, None, fault);
+            report.breach(Rule::Follows, run, None, &fault);
         }
         let (latest, mut legacy) = std::mem::take(&mut self.latest);
         match follows {
@@ -71,11 +71,8 @@ impl<'a> Season<'a> {
                 legacy.tallies = (self.facts.stations.keys().map(|&id| (id, ANY_TALLY))).collect();
             }
         }
-        let unknown = self
-            .algorithms
-            .iter()
-            .map(|&it| (it, AlgorithmState::Unknown));
-        legacy.states = unknown.collect();
+        let unknown = |&name| (name, AlgorithmState::Unknown);
+        legacy.states = self.algorithms.iter().map(unknown).collect();
         legacy
     }
 
@@ -109,7 +106,7 @@ impl<'a> Season<'a> {
         if least < most {
             detail += &format!(", or at most {most}");
         }
-        report.breach(Rule::Season, run, None, detail);
+        report.breach(Rule::Season, run, None, &detail);
     }
 
     pub fn bequeath(&mut self, run: Run, legacy: Legacy<'a>) {
@@ -152,10 +149,7 @@ fn follows_fault(facts: &Facts, run: Run, follows: Option<Run>) -> Option<String
     if facts.disks_lost(undone, run) <= disks_tolerated(facts.stations.len()) {
         return Some(format!("follows {told}, and so undoes run {undone}"));
     }
-    let mut members = facts
-        .stations
-        .iter()
-        .filter(|&(&id, _)| decision.counts(id));
+    let mut members = (facts.stations.iter()).filter(|&(&id, _)| decision.counts(id));
     members.find_map(|(id, own)| {
         let mut told_runs = own.outcomes.range(skipped.clone()).map(|(&it, _)| it);
         let known = told_runs.rfind(|&it| own.committed(it))?;

@@ -48,7 +48,7 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     let at_risk =
         first_loss.is_some_and(|loss| counted_in.is_none_or(|run| run as i64 > loss.struck.run));
     let mut misreported = |detail: &str| {
-        report.breach(Rule::Reported, first_run, Some(station), detail.to_owned());
+        report.breach(Rule::Reported, first_run, Some(station), detail);
         Standing::Owed(first_run)
     };
     match input.fate {

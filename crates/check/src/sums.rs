@@ -57,7 +57,7 @@ impl<'a> Sums<'a> {
             0 => {}
             more => detail += &format!(", and {more} more was in doubt"),
         }
-        report.breach(rule, run, None, detail);
+        report.breach(rule, run, None, &detail);
     }
 
     pub fn finish(self, ledger: &Ledger<'_>, report: &mut Report) {

@@ -18,8 +18,8 @@ fn a_folder_needs_only_the_summary_and_the_history() {
         check_folder(folder.path(), None)
     };
     let outcome = r#"{"type":"outcome","station":3,"run":0,"status":"committed","end_slot":9,"excluded":[7,9],"result":{"coordinator":41,"count":798,"sum":5}}"#;
-    assert!(check(outcome).unwrap().passed());
-    assert!(!check(&outcome.replace(":5}", ":6}")).unwrap().passed());
+    assert!(check(outcome).unwrap().passed);
+    assert!(!check(&outcome.replace(":5}", ":6}")).unwrap().passed);
     let error = check(&outcome[..40]).unwrap_err().to_string();
     assert!(error.contains("history.jsonl, line 3"), "{error}");
 }
@@ -27,12 +27,8 @@ fn a_folder_needs_only_the_summary_and_the_history() {
 #[test]
 fn a_history_that_has_lost_lines_cannot_pass() {
     for (written, whole) in [(3, true), (4, false)] {
-        let history_lines = Some(written);
-        let story = Story::of(Summary {
-            history_lines,
-            ..summary()
-        });
-        assert_eq!(story.run(&[], 0).report().passed(), whole);
+        let story = Story::with(|it| it.history_lines = Some(written));
+        assert_eq!(story.run(&[], 0).report().passed, whole);
     }
 }
 
@@ -51,21 +47,19 @@ fn a_recorder_keeps_the_order_of_its_two_logs() {
         if wipe_after_ack {
             recorder.line(&ack).unwrap();
         }
-        let struck = stations.clone();
-        let fault = RecordedEvent::Fault {
+        let healed = RecordedEvent::Healed {
             kind,
-            stations: struck,
+            stations: stations.clone(),
         };
-        recorder.event(at, fault).unwrap();
-        recorder
-            .event(at, RecordedEvent::Healed { kind, stations })
-            .unwrap();
+        for event in [RecordedEvent::Fault { kind, stations }, healed] {
+            recorder.event(at, event).unwrap();
+        }
         if !wipe_after_ack {
             recorder.line(&ack).unwrap();
         }
         let outcome = commit(0, 0, &[], census(0, 3, 0));
         recorder.line(&Line::Outcome(outcome)).unwrap();
         recorder.finish(&mut summary()).unwrap();
-        assert_eq!(check_folder(folder.path(), None).unwrap().passed(), sound);
+        assert_eq!(check_folder(folder.path(), None).unwrap().passed, sound);
     }
 }

@@ -3,7 +3,7 @@
 mod folders;
 mod story;
 
-use quiet_mesh_check::*;
+use quiet_mesh_check::{RecordedFault::*, Rule::*, *};
 use serde_json::{Value, json};
 
 use self::story::*;
@@ -12,7 +12,7 @@ use self::story::*;
 fn a_sound_history_passes() {
     let report = Story::new().add(1, 5).run(&[], 5).add(2, 3).run(&[], 8);
     let report = report.report();
-    assert!(report.passed(), "{report}");
+    assert!(report.passed, "{report}");
     assert_eq!((report.committed_runs, report.acks), (2, 2));
 }
 
@@ -23,137 +23,116 @@ fn outcomes_come_exactly_at_the_deadline() {
             end_slot,
             ..abort(0, 0)
         };
-        Story::new().outcome(outcome).breaks(&[Rule::OnTime]);
+        Story::new().outcome(outcome).breaks(&[OnTime]);
     }
     let (station, run) = (0, 0);
     let seen = RecordedEvent::Seen { station, run };
-    Story::new().event(seen.clone()).breaks(&[Rule::OnTime]);
+    Story::new().event(seen.clone()).breaks(&[OnTime]);
     Story::new().run(&[], 0).event(seen).breaks(&[]);
     let late = Story::new().run(&[], 0).run(&[], 0);
     late.event(RecordedEvent::Pending { station, run })
-        .breaks(&[Rule::Ends]);
-    let stations = vec![0];
-    Story::new()
-        .event(RecordedEvent::Joined { run, stations })
-        .breaks(&[Rule::Ends]);
+        .breaks(&[Ends]);
+    Story::new().joined(run, &[0]).breaks(&[Ends]);
 }
 
 #[test]
 fn a_late_outcome_is_excused_only_while_a_fault_lasts() {
-    let (kind, stations) = (RecordedFault::Disk, || vec![0]);
-    let strike = || RecordedEvent::Fault {
-        kind,
-        stations: stations(),
-    };
-    let heal = || RecordedEvent::Healed {
-        kind,
-        stations: stations(),
-    };
     let late = |story: Story| {
         let story = story.run(&[], 0).run(&[], 0).run(&[], 0);
         story.event(RecordedEvent::Pending { station: 0, run: 1 })
     };
-    late(Story::new().event(strike())).breaks(&[]);
-    late(Story::new().event(strike()).event(strike()).event(heal())).breaks(&[]);
-    late(Story::new().event(strike()).event(heal())).breaks(&[Rule::Ends]);
+    let struck = || Story::new().strike(Disk, 0);
+    late(struck()).breaks(&[]);
+    late(struck().fault(Disk, 0)).breaks(&[]);
+    late(struck().heal(Disk, 0)).breaks(&[Ends]);
 }
 
 #[test]
 fn stations_agree_and_keep_their_word() {
     let played = || Story::new().run(&[1], 0);
     let other_result = commit(2, 0, &[1], census(0, 2, 1));
-    played().outcome(other_result).breaks(&[Rule::Agreement]);
+    played().outcome(other_result).breaks(&[Agreement]);
     let other_members = commit(2, 0, &[2], census(0, 2, 0));
-    played().outcome(other_members).breaks(&[Rule::Agreement]);
-    let wiped = || played().fault(RecordedFault::Wipe, 2);
-    wiped().outcome(abort(2, 0)).breaks(&[Rule::WriteOnce]);
+    played().outcome(other_members).breaks(&[Agreement]);
+    let wiped = || played().fault(Wipe, 2);
+    wiped().outcome(abort(2, 0)).breaks(&[WriteOnce]);
     let forgot = RecordedEvent::NoRecord { station: 2, run: 0 };
     wiped().event(forgot.clone()).breaks(&[]);
-    let crashed = played().fault(RecordedFault::Crash, 2);
-    crashed.event(forgot).breaks(&[Rule::Kept]);
+    let crashed = played().fault(Crash, 2);
+    crashed.event(forgot).breaks(&[Kept]);
 }
 
 #[test]
 fn a_result_is_exact() {
     let added = || Story::new().add(1, 5).add(2, 3);
-    added().run(&[], 9).breaks(&[Rule::Exact]);
-    added().run(&[], 7).breaks(&[Rule::Counted]);
+    added().run(&[], 9).breaks(&[Exact]);
+    added().run(&[], 7).breaks(&[Counted]);
     added().run(&[1], 3).breaks(&[]);
-    added().run(&[1], 8).breaks(&[Rule::Exact]);
-    added().run(&[0], 8).breaks(&[Rule::Exact]);
-    added().result(&[], census(0, 2, 8)).breaks(&[Rule::Exact]);
-    added().result(&[], census(9, 3, 8)).breaks(&[Rule::Exact]);
+    added().run(&[1], 8).breaks(&[Exact]);
+    added().run(&[0], 8).breaks(&[Exact]);
+    added().result(&[], census(0, 2, 8)).breaks(&[Exact]);
+    added().result(&[], census(9, 3, 8)).breaks(&[Exact]);
     let twice = added().result(&[1, 1], census(0, 1, 3));
-    twice.breaks(&[Rule::WellFormed]);
+    twice.breaks(&[WellFormed]);
 }
 
 #[test]
 fn an_input_counts_from_its_first_run_and_no_sooner() {
     let late = || Story::new().add_from(1, 5, 1);
     late().run(&[], 0).run(&[], 5).breaks(&[]);
-    late().run(&[], 5).breaks(&[Rule::Exact]);
+    late().run(&[], 5).breaks(&[Exact]);
     let put_off = Story::new().add_from(1, 5, 9);
-    put_off.run(&[], 0).breaks(&[Rule::Counted]);
+    put_off.run(&[], 0).breaks(&[Counted]);
 }
 
 #[test]
 fn an_unanswered_offer_lands_once_or_never() {
     let offered = || Story::new().offer(1, "tally", OfferedChange::Add(5));
     offered().run(&[], 0).run(&[], 5).run(&[1], 0).breaks(&[]);
-    offered().run(&[], 5).run(&[], 0).breaks(&[Rule::Counted]);
-    offered().run(&[], 4).breaks(&[Rule::Exact]);
+    offered().run(&[], 5).run(&[], 0).breaks(&[Counted]);
+    offered().run(&[], 4).breaks(&[Exact]);
     let refused = offered().event(RecordedEvent::Refused { offer: 0 });
-    refused.run(&[], 5).breaks(&[Rule::Exact]);
+    refused.run(&[], 5).breaks(&[Exact]);
 }
 
 #[test]
 fn only_an_uncounted_input_may_go_with_a_disk() {
-    let wiped = |kind| {
-        Story::new()
-            .add(1, 10)
-            .run(&[], 10)
-            .add(1, 5)
-            .fault(kind, 1)
-    };
-    let back = || wiped(RecordedFault::Wipe).run(&[1], 0);
+    let counted = || Story::new().add(1, 10).run(&[], 10);
+    let wiped = |kind| counted().add(1, 5).fault(kind, 1);
+    let back = || wiped(Wipe).run(&[1], 0);
     back().run(&[], 15).breaks(&[]);
     assert_eq!(back().run(&[], 10).report().lost_with_disks, 1);
-    back().run(&[], 5).breaks(&[Rule::Counted]);
-    back().run(&[], 10).run(&[], 15).breaks(&[Rule::Exact]);
-    back().run(&[], 15).run(&[], 10).breaks(&[Rule::Counted]);
-    back().add(1, 5).run(&[], 10).breaks(&[Rule::Counted]);
-    let crashed = wiped(RecordedFault::Crash).run(&[1], 0);
-    crashed.run(&[], 10).breaks(&[Rule::Counted]);
+    back().run(&[], 5).breaks(&[Counted]);
+    back().run(&[], 10).run(&[], 15).breaks(&[Exact]);
+    back().run(&[], 15).run(&[], 10).breaks(&[Counted]);
+    back().add(1, 5).run(&[], 10).breaks(&[Counted]);
+    let crashed = wiped(Crash).run(&[1], 0);
+    crashed.run(&[], 10).breaks(&[Counted]);
 }
 
 #[test]
 fn a_client_is_told_the_truth_about_a_loss() {
-    let back = |sum| {
-        let story = Story::new().add(1, 10).run(&[], 10).add(1, 5);
-        story
-            .fault(RecordedFault::Rollback, 1)
-            .run(&[1], 0)
-            .run(&[], sum)
-    };
+    let at_risk = || Story::new().add(1, 10).run(&[], 10).add(1, 5);
+    let recovered = || at_risk().fault(Rollback, 1).run(&[1], 0);
+    let back = |sum| recovered().run(&[], sum);
     back(10).fate(1, ToldFate::Lost).breaks(&[]);
-    back(15).fate(1, ToldFate::Lost).breaks(&[Rule::Exact]);
-    back(10).fate(1, ToldFate::Counted).breaks(&[Rule::Counted]);
+    back(15).fate(1, ToldFate::Lost).breaks(&[Exact]);
+    back(10).fate(1, ToldFate::Counted).breaks(&[Counted]);
     let silent = back(10).run(&[], 10).fate(1, ToldFate::Waiting);
-    silent.breaks(&[Rule::Counted]);
+    silent.breaks(&[Counted]);
     let restarted_at = |slot| {
-        let mut story = Story::new().add(1, 10).run(&[], 10).add(1, 5);
-        story = story.fault(RecordedFault::Rollback, 1).run(&[1], 0);
+        let mut story = recovered();
         story.clock = ClockReading::at(2, slot);
-        story = story.fault(RecordedFault::Crash, 1);
+        story = story.fault(Crash, 1);
         story.clock = ClockReading::at(1, DEADLINE);
         story.run(&[], 10).run(&[1], 0).fate(1, ToldFate::Waiting)
     };
     restarted_at(DEADLINE / 2).breaks(&[]);
-    restarted_at(DEADLINE).breaks(&[Rule::Counted]);
+    restarted_at(DEADLINE).breaks(&[Counted]);
     back(10).fate(1, ToldFate::Unknown).breaks(&[]);
-    back(15).fate(0, ToldFate::Lost).breaks(&[Rule::Reported]);
+    back(15).fate(0, ToldFate::Lost).breaks(&[Reported]);
     let hasty = Story::new().add(1, 5).fate(0, ToldFate::Counted);
-    hasty.run(&[], 5).breaks(&[Rule::Reported]);
+    hasty.run(&[], 5).breaks(&[Reported]);
 }
 
 #[test]
@@ -162,11 +141,9 @@ fn the_seasons_sum_has_the_last_counted_tally_and_no_later_input() {
     let gone = |season_sum| counted().add(1, 2).season(&[1], [3, season_sum], Some(0));
     gone(8).season(&[1, 2], [0, 8], Some(1)).breaks(&[]);
     gone(8).season(&[], [10, 10], Some(1)).breaks(&[]);
-    gone(3).breaks(&[Rule::Season]);
-    gone(10).breaks(&[Rule::Season]);
-    gone(8)
-        .season(&[1], [3, 3], Some(1))
-        .breaks(&[Rule::Season]);
+    gone(3).breaks(&[Season]);
+    gone(10).breaks(&[Season]);
+    gone(8).season(&[1], [3, 3], Some(1)).breaks(&[Season]);
 }
 
 #[test]
@@ -180,23 +157,17 @@ fn no_committed_run_is_undone_while_the_spare_disks_suffice() {
         first.add(1, 2).play(few)
     };
     story().season(&[1], [0, 7], Some(1)).breaks(&[]);
-    story()
-        .season(&[1], [0, 5], Some(1))
-        .breaks(&[Rule::Season]);
-    story()
-        .season(&[1], [0, 5], Some(0))
-        .breaks(&[Rule::Follows]);
+    story().season(&[1], [0, 5], Some(1)).breaks(&[Season]);
+    story().season(&[1], [0, 5], Some(0)).breaks(&[Follows]);
     for follows in [None, Some(0), Some(2)] {
-        story()
-            .season(&[], [7, 7], follows)
-            .breaks(&[Rule::Follows]);
+        story().season(&[], [7, 7], follows).breaks(&[Follows]);
     }
     let wiped = |stations: &[StationId]| {
-        let wipe = |story: Story, &id| story.fault(RecordedFault::Wipe, id);
+        let wipe = |story: Story, &id| story.fault(Wipe, id);
         (stations.iter().fold(story(), wipe)).season(&[], [7, 7], Some(0))
     };
-    wiped(&[1]).breaks(&[Rule::Follows]);
-    wiped(&[0, 2]).breaks(&[Rule::Follows]);
+    wiped(&[1]).breaks(&[Follows]);
+    wiped(&[0, 2]).breaks(&[Follows]);
     wiped(&[1, 2]).breaks(&[]);
 }
 
@@ -208,34 +179,29 @@ fn a_run_that_nobody_committed_may_be_followed_with_the_tallies_of_its_time() {
     };
     after(5).breaks(&[]);
     after(7).breaks(&[]);
-    after(4).breaks(&[Rule::Season]);
-    after(17).breaks(&[Rule::Season]);
+    after(4).breaks(&[Season]);
+    after(17).breaks(&[Season]);
 }
 
 #[test]
 fn corrections_and_clears_count_as_other_inputs_do() {
-    let subtracted = |story: Story| {
-        story
-            .add(1, 9)
-            .offer(1, "tally", OfferedChange::Subtract(4))
-    };
+    let unanswered = || (Story::new().add(1, 9)).offer(1, "tally", OfferedChange::Subtract(4));
     let taken = |offer| RecordedEvent::Taken {
         offer,
         first_run: 0,
     };
-    let corrected = || subtracted(Story::new()).event(taken(1));
+    let corrected = || unanswered().event(taken(1));
     corrected().run(&[], 5).breaks(&[]);
-    corrected().run(&[], 9).breaks(&[Rule::Exact]);
-    let unanswered = || subtracted(Story::new());
+    corrected().run(&[], 9).breaks(&[Exact]);
     unanswered().run(&[], 9).run(&[], 5).breaks(&[]);
-    unanswered().run(&[], 5).run(&[], 9).breaks(&[Rule::Exact]);
+    unanswered().run(&[], 5).run(&[], 9).breaks(&[Exact]);
     let cleared = |elected| {
         let story = Story::new().priority(1, 50).priority(2, 10);
         let story = story.offer(1, "priority", OfferedChange::Clear);
         story.event(taken(2)).result(&[], census(elected, 3, 0))
     };
     cleared(2).breaks(&[]);
-    cleared(1).breaks(&[Rule::Exact]);
+    cleared(1).breaks(&[Exact]);
 }
 
 #[test]
@@ -281,55 +247,39 @@ fn a_sender_is_told_the_truth_about_its_order() {
         (None, Withdrawn, true),
     ] {
         let story = tell(carry(sent(to, None), to).run(&[], 0), told);
-        story.breaks(if is_true { &[] } else { &[Rule::Orders] });
+        story.breaks(if is_true { &[] } else { &[Orders] });
     }
-    carry(sent(Some(1), None), None).breaks(&[Rule::Orders]);
-    carry(sent(None, Some(0)).run(&[], 0), None).breaks(&[Rule::Orders]);
-    carry(tell(sent(None, None), Withdrawn), None).breaks(&[Rule::Orders]);
+    carry(sent(Some(1), None), None).breaks(&[Orders]);
+    carry(sent(None, Some(0)).run(&[], 0), None).breaks(&[Orders]);
+    carry(tell(sent(None, None), Withdrawn), None).breaks(&[Orders]);
 }
 
 #[test]
 fn relays_are_no_members_and_those_that_are_down_are_named() {
     let fenced = |excluded: &[StationId], relays_down: &[StationId]| {
-        let story = Story::of(Summary {
-            stations: Some(5),
-            non_rovers: vec![3, 4],
-            ..summary()
-        });
+        let story = Story::with(|it| (it.stations, it.non_rovers) = (Some(5), vec![3, 4]));
         let mut result = census(0, 3, 0);
         result["relays_down"] = json!(relays_down);
         let (run, up, down) = (0, vec![3], vec![4]);
         (story.result(excluded, result)).event(RecordedEvent::Relays { run, up, down })
     };
-    assert!(fenced(&[], &[4]).report().passed());
-    assert!(!fenced(&[], &[]).report().passed());
-    assert!(!fenced(&[], &[3, 4]).report().passed());
-    fenced(&[4], &[4]).breaks(&[Rule::WellFormed, Rule::Exact]);
-    fenced(&[], &[4])
-        .outcome(abort(3, 0))
-        .breaks(&[Rule::WellFormed]);
+    assert!(fenced(&[], &[4]).report().passed);
+    assert!(!fenced(&[], &[]).report().passed);
+    assert!(!fenced(&[], &[3, 4]).report().passed);
+    fenced(&[4], &[4]).breaks(&[WellFormed, Exact]);
+    fenced(&[], &[4]).outcome(abort(3, 0)).breaks(&[WellFormed]);
 }
 
 #[test]
 fn the_last_line_says_when_runs_aborted_everywhere_and_little_was_owed() {
     let last_line = |story: Story| {
-        story
-            .report()
-            .to_string()
-            .lines()
-            .last()
-            .unwrap()
-            .to_owned()
+        let text = story.report().to_string();
+        text.lines().last().unwrap().to_owned()
     };
     assert_eq!(last_line(Story::new().run(&[], 0)), "PASS");
-    let (run, stations) = (1, Vec::new());
-    let story = Story::of(Summary {
-        runs: 2,
-        ..summary()
-    });
-    let story = story.run(&[], 0).play(abort);
+    let story = Story::with(|it| it.runs = 2).run(&[], 0).play(abort);
     assert_eq!(
-        last_line(story.event(RecordedEvent::Joined { run, stations })),
+        last_line(story.joined(1, &[])),
         "PASS, but 1 of 2 runs aborted everywhere, and 50% of the rovers' commits were owed"
     );
 }
@@ -337,52 +287,37 @@ fn the_last_line_says_when_runs_aborted_everywhere_and_little_was_owed() {
 #[test]
 fn the_coordinator_stays_while_it_is_fit() {
     let sitting = || Story::new().priority(1, 50).result(&[], census(1, 3, 0));
-    let next = |priority, elected| {
-        sitting()
-            .priority(2, priority)
-            .result(&[], census(elected, 3, 0))
-    };
+    let next = |level, won| (sitting().priority(2, level)).result(&[], census(won, 3, 0));
     next(100, 1).breaks(&[]);
-    next(100, 2).breaks(&[Rule::Exact]);
+    next(100, 2).breaks(&[Exact]);
     next(101, 2).breaks(&[]);
-    next(101, 1).breaks(&[Rule::Exact]);
+    next(101, 1).breaks(&[Exact]);
 }
 
 #[test]
 fn progress_is_owed_to_the_joined() {
-    assert!(!Story::new().play(abort).report().passed());
-    assert!(!Story::new().run(&[1], 0).report().passed());
-    let recovering = || Story::new().fault(RecordedFault::Crash, 1).run(&[1], 0);
-    assert!(recovering().run(&[], 0).report().passed());
-    assert!(!recovering().run(&[1], 0).report().passed());
+    assert!(!Story::new().play(abort).report().passed);
+    assert!(!Story::new().run(&[1], 0).report().passed);
+    let recovering = || Story::new().fault(Crash, 1).run(&[1], 0);
+    assert!(recovering().run(&[], 0).report().passed);
+    assert!(!recovering().run(&[1], 0).report().passed);
 }
 
 #[test]
 fn a_rover_behind_a_long_link_is_counted_apart_and_still_owes_an_outcome() {
-    let behind_a_long_link = |story: Story, run| {
-        let (all, rest) = (ALL.to_vec(), ALL[1..].to_vec());
-        let story = story.event(RecordedEvent::JoinedByLongLinks { run, stations: all });
-        story.event(RecordedEvent::Joined {
-            run,
-            stations: rest,
-        })
-    };
-    let report = behind_a_long_link(Story::new().run(&[1], 0), 0).report();
-    assert!(!report.passed(), "the others are still owed");
+    let by_long_links =
+        |story: Story, stations| story.event(RecordedEvent::JoinedByLongLinks { run: 0, stations });
+    let behind_a_long_link = |story| by_long_links(story, ALL.to_vec()).joined(0, &ALL[1..]);
+    let report = behind_a_long_link(Story::new().run(&[1], 0)).report();
+    assert!(!report.passed, "the others are still owed");
     let story = Story::new().result(&[0], census(1, ALL.len() - 1, 0));
-    let progress = behind_a_long_link(story, 0).report().progress;
+    let progress = behind_a_long_link(story).report().progress;
     assert_eq!(progress.verdict, Verdict::Held);
     let members = progress.with_long_links.unwrap().members;
     assert_eq!(members.owed - members.done, 1);
 
-    let (run, stations) = (0, vec![0]);
-    let silent = Story::new().event(RecordedEvent::JoinedByLongLinks { run, stations });
-    silent
-        .event(RecordedEvent::Joined {
-            run,
-            stations: Vec::new(),
-        })
-        .breaks(&[Rule::Ends]);
+    let silent = by_long_links(Story::new(), vec![0]);
+    silent.joined(0, &[]).breaks(&[Ends]);
 }
 
 #[test]
@@ -401,9 +336,7 @@ impl Functions for Maximum {
         members: &[(StationId, Inputs<'_>)],
         _: &mut AlgorithmState,
     ) -> Option<Value> {
-        let values = members
-            .iter()
-            .filter_map(|(_, inputs)| inputs.get("priority"));
+        let values = members.iter().filter_map(|it| it.1.get("priority"));
         Some(json!(values.max()))
     }
 }
@@ -411,13 +344,10 @@ impl Functions for Maximum {
 #[test]
 fn another_algorithm_is_judged_by_the_callers_function() {
     for (result, sound) in [(7, true), (4, false)] {
-        let story = Story::of(Summary {
-            algorithms: vec!["maximum".to_owned()],
-            ..summary()
-        });
+        let story = Story::with(|it| it.algorithms = vec!["maximum".to_owned()]);
         let story = story.priority(1, 7).priority(2, 4);
         let judge = story.result(&[], json!({ "maximum": result })).judge;
-        assert_eq!(judge.finish(Some(&Maximum), MIN_PROGRESS).passed(), sound);
+        assert_eq!(judge.finish(Some(&Maximum), MIN_PROGRESS).passed, sound);
     }
 }
 
@@ -444,10 +374,7 @@ impl Functions for Counter {
 #[test]
 fn a_state_is_judged_along_the_runs_that_follow_each_other_or_said_to_be_unknown() {
     let report = |results: &[(Option<Run>, u8)]| {
-        let mut story = Story::of(Summary {
-            algorithms: vec!["counter".to_owned()],
-            ..summary()
-        });
+        let mut story = Story::with(|it| it.algorithms = vec!["counter".to_owned()]);
         for &(follows, count) in results {
             story = match count {
                 0 => story.play(abort),
@@ -457,10 +384,10 @@ fn a_state_is_judged_along_the_runs_that_follow_each_other_or_said_to_be_unknown
         story.judge.finish(Some(&Counter), 0.0)
     };
     let sound = report(&[(None, 1), (None, 0), (Some(0), 2)]);
-    assert!(sound.passed() && sound.notes.is_empty(), "{sound}");
-    assert!(!report(&[(None, 1), (Some(0), 1)]).passed());
+    assert!(sound.passed && sound.notes.is_empty(), "{sound}");
+    assert!(!report(&[(None, 1), (Some(0), 1)]).passed);
     let unseen = report(&[(None, 1), (None, 0), (Some(1), 3)]);
-    assert!(unseen.passed() && unseen.notes[0].contains("agreement only"));
+    assert!(unseen.passed && unseen.notes[0].contains("agreement only"));
 }
 
 #[test]
@@ -469,22 +396,17 @@ fn nothing_is_said_to_hold_without_evidence() {
     let verdicts = |story: Story| {
         let report = story.report();
         let text = report.to_string();
-        assert_eq!(text.contains("PASS"), report.passed(), "{text}");
+        assert_eq!(text.contains("PASS"), report.passed, "{text}");
         (report.promises, report.progress.verdict, report.verdict)
     };
     assert_eq!(verdicts(Story::new()), ([Untested; 3], Untested, Broken));
-    let (run, stations) = (0, Vec::new());
-    let apart = Story::new().add(1, 5).outcome(abort(0, 0));
+    let apart = Story::new().add(1, 5).outcome(abort(0, 0)).joined(0, &[]);
+    let untested = ([Held, Untested, Untested], Untested, Untested);
+    assert_eq!(verdicts(apart), untested);
+    let (idle, busy) = (Story::new(), Story::new().add(1, 5));
     assert_eq!(
-        verdicts(apart.event(RecordedEvent::Joined { run, stations })),
-        ([Held, Untested, Untested], Untested, Untested)
-    );
-    assert_eq!(
-        verdicts(Story::new().run(&[], 0)),
+        verdicts(idle.run(&[], 0)),
         ([Held, Held, Untested], Held, Held)
     );
-    assert_eq!(
-        verdicts(Story::new().add(1, 5).run(&[], 5)),
-        ([Held; 3], Held, Held)
-    );
+    assert_eq!(verdicts(busy.run(&[], 5)), ([Held; 3], Held, Held));
 }

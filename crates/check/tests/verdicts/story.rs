@@ -56,7 +56,10 @@ pub fn season(excluded: &[StationId], [sum, season_sum]: [u64; 2], follows: Opti
 }
 
 impl Story {
-    pub fn of(summary: Summary) -> Self {
+    /// A story whose summary has had a `change`.
+    pub fn with(change: impl FnOnce(&mut Summary)) -> Self {
+        let mut summary = summary();
+        change(&mut summary);
         Story {
             judge: Judge::new(summary),
             clock: ClockReading::BEFORE_FIRST_RUN,
@@ -65,7 +68,7 @@ impl Story {
     }
 
     pub fn new() -> Self {
-        Story::of(summary())
+        Story::with(|_| ())
     }
 
     pub fn next_run(&self) -> Run {
@@ -116,16 +119,23 @@ impl Story {
             .event(RecordedEvent::Taken { offer, first_run })
     }
 
+    pub fn strike(self, kind: RecordedFault, station: StationId) -> Self {
+        let stations = vec![station];
+        self.event(RecordedEvent::Fault { kind, stations })
+    }
+
+    pub fn heal(self, kind: RecordedFault, station: StationId) -> Self {
+        let stations = vec![station];
+        self.event(RecordedEvent::Healed { kind, stations })
+    }
+
     pub fn fault(self, kind: RecordedFault, station: StationId) -> Self {
-        let stations = || vec![station];
-        self.event(RecordedEvent::Fault {
-            kind,
-            stations: stations(),
-        })
-        .event(RecordedEvent::Healed {
-            kind,
-            stations: stations(),
-        })
+        self.strike(kind, station).heal(kind, station)
+    }
+
+    pub fn joined(self, run: Run, stations: &[StationId]) -> Self {
+        let stations = stations.to_vec();
+        self.event(RecordedEvent::Joined { run, stations })
     }
 
     pub fn fate(self, offer: u64, fate: ToldFate) -> Self {
@@ -139,8 +149,7 @@ impl Story {
         for station in ALL {
             self = self.outcome(outcome(station, run));
         }
-        let stations = ALL.to_vec();
-        self.event(RecordedEvent::Joined { run, stations })
+        self.joined(run, &ALL)
     }
 
     pub fn result(self, excluded: &[StationId], result: Value) -> Self {

@@ -1,0 +1,191 @@
+//! Reads a record line by line, and judges what one line can break.
+
+mod offers;
+mod outcomes;
+
+use std::collections::HashMap;
+
+use crate::facts::{Answer, Facts, Input, SentOrder};
+use crate::{
+    ClockReading, Functions, Line, RecordedEvent, RecordedFault, Report, Rule, Run, StationId,
+    Summary, Verdict, orders, progress, results,
+};
+
+/// The share of commits and memberships that is owed by default, in percent.
+pub const MIN_PROGRESS: f64 = 99.0;
+
+/// Judges a record. Give it the lines and events in the order in which they happened.
+pub struct Judge {
+    facts: Facts,
+    report: Report,
+    position: u64,
+    lines: u64,
+    input_of_offer: HashMap<u64, usize>,
+    /// The latest first run named since the clock was last read, and who named it.
+    latest_first_run: Option<(Run, StationId)>,
+    clock: ClockReading,
+}
+
+impl Judge {
+    /// A judge of the runs that `summary` describes.
+    pub fn new(summary: Summary) -> Self {
+        let mut facts = Facts {
+            summary,
+            ..Facts::default()
+        };
+        for station in (0..=StationId::MAX).take(facts.summary.stations.unwrap_or(0)) {
+            if facts.is_rover(station) {
+                facts.station(station);
+            }
+        }
+        Judge {
+            facts,
+            report: Report::default(),
+            position: 0,
+            lines: 0,
+            input_of_offer: HashMap::new(),
+            latest_first_run: None,
+            clock: ClockReading::BEFORE_FIRST_RUN,
+        }
+    }
+
+    /// Takes a line of `history.jsonl`.
+    pub fn line(&mut self, line: Line) {
+        self.position += 1;
+        self.lines += 1;
+        match line {
+            Line::Ack(ack) => self.ack(ack),
+            Line::Outcome(outcome) => self.outcome(outcome),
+        }
+    }
+
+    /// Takes a line of `events.jsonl`.
+    pub fn event(&mut self, at: ClockReading, event: RecordedEvent) {
+        self.position += 1;
+        self.read_clock(at);
+        let deadline = |run| ClockReading::at(run, self.facts.summary.slots_per_run);
+        match event {
+            RecordedEvent::Offer {
+                offer,
+                station,
+                field,
+                change,
+            } => {
+                let input = self.new_input(station, field, change, at);
+                self.input_of_offer.insert(offer, input);
+            }
+            RecordedEvent::Taken { offer, first_run } => {
+                if let Some(&input) = self.input_of_offer.get(&offer) {
+                    self.acknowledge(input, first_run);
+                }
+            }
+            RecordedEvent::Refused { offer } => {
+                if let Some(&input) = self.input_of_offer.get(&offer) {
+                    self.facts.inputs[input].answer = Answer::Refused;
+                }
+            }
+            RecordedEvent::Fault { kind, stations } => self.fault(at, kind, &stations, false),
+            RecordedEvent::Healed { kind, stations } => self.fault(at, kind, &stations, true),
+            RecordedEvent::Joined { run, mut stations } => {
+                stations.sort_unstable();
+                self.facts.joined.insert(run, stations);
+            }
+            RecordedEvent::JoinedByLongLinks { run, mut stations } => {
+                stations.sort_unstable();
+                self.facts.joined_by_long_links.insert(run, stations);
+            }
+            RecordedEvent::Relays { run, up, down } => {
+                _ = self.facts.relays.insert(run, [up, down])
+            }
+            RecordedEvent::Order {
+                station,
+                text,
+                to,
+                last_run,
+            } => {
+                self.facts.station(station);
+                let told = Vec::new();
+                let sent = SentOrder { to, last_run, told };
+                self.facts.orders.insert((station, text), sent);
+            }
+            RecordedEvent::OrderFate {
+                station,
+                text,
+                told,
+            } => {
+                let sent = self.facts.orders.get_mut(&(station, text));
+                if let Some(sent) = sent.filter(|it| it.told.last().map(|it| it.1) != Some(told)) {
+                    sent.told.push((at, told));
+                }
+            }
+            RecordedEvent::Seen { station, run } if at < deadline(run) => {
+                let detail = format!("told its outcome by slot {} of run {}", at.slot, at.run);
+                self.breach(Rule::OnTime, run, station, &detail);
+            }
+            RecordedEvent::Pending { station, run } if at > deadline(run) => {
+                let own = self.facts.station(station);
+                if own.open_faults == 0 && own.troubles.range(run as i64..).next().is_none() {
+                    let detail = format!("still had no outcome in run {}", at.run);
+                    self.breach(Rule::Ends, run, station, &detail);
+                }
+            }
+            RecordedEvent::NoRecord { station, run } => self.no_record(station, run),
+            RecordedEvent::Learned {
+                station,
+                run,
+                excluded,
+                result,
+            } => self.decide(station, run, excluded, result),
+            RecordedEvent::Fate { offer, fate } => self.fate(at, offer, fate),
+            RecordedEvent::Seen { .. } | RecordedEvent::Pending { .. } => {}
+            RecordedEvent::Recovered { .. } => {}
+        }
+    }
+
+    /// Ends the record and gives the verdict. Progress must reach `min_progress` percent.
+    pub fn finish(self, functions: Option<&dyn Functions>, min_progress: f64) -> Report {
+        let (facts, mut report) = (&self.facts, self.report);
+        results::judge(facts, functions, &mut report);
+        orders::judge(facts, &mut report);
+        progress::judge(facts, min_progress, &mut report);
+        let is_committed = |&&run: &&Run| facts.stations.values().any(|it| it.committed(run));
+        report.committed_runs = facts.decisions.keys().filter(is_committed).count() as u64;
+        (report.runs, report.rovers) = (facts.summary.runs, facts.stations.len() as u64);
+        let (lines, written) = (self.lines, facts.summary.history_lines.unwrap_or(0));
+        let cut_short = format!("{lines} of the {written} lines that were written");
+        let gaps = [
+            (lines < written, &*cut_short),
+            (report.outcomes == 0, "no outcome"),
+        ];
+        let mut is_broken =
+            !report.breaches.is_empty() || report.progress.verdict == Verdict::Broken;
+        for (_, gap) in gaps.into_iter().filter(|it| it.0) {
+            is_broken = true;
+            (report.notes).push(format!("the history has {gap}, so it cannot pass"));
+        }
+        let has_result =
+            (facts.decisions.values()).any(|it| facts.rovers() != Some(it.excluded.len()));
+        let last_decided = facts.decisions.keys().next_back();
+        let was_due = |it: &Input| matches!(&it.answer, Answer::Acknowledged { first_run, .. } if Some(first_run) <= last_decided);
+        let has_input = has_result && facts.inputs.iter().any(was_due);
+        let tested = [(1, report.outcomes > 0), (2, has_result), (3, has_input)];
+        report.promises = tested.map(|it| Verdict::of(report.breaches_of(it.0) > 0, it.1));
+        report.verdict = Verdict::of(is_broken, has_result);
+        report.passed = report.verdict == Verdict::Held;
+        report
+    }
+
+    fn breach(&mut self, rule: Rule, run: Run, by: StationId, detail: &str) {
+        self.report.breach(rule, run, Some(by), detail);
+    }
+
+    fn fault(&mut self, at: ClockReading, kind: RecordedFault, ids: &[StationId], healed: bool) {
+        let is_mid_run = at.slot < self.facts.summary.slots_per_run;
+        for &station in ids.iter().filter(|_| kind != RecordedFault::Cut) {
+            if self.facts.is_rover(station) {
+                let healed_at = healed.then_some(self.position);
+                (self.facts.station(station)).suffer(kind, at, is_mid_run, healed_at);
+            }
+        }
+    }
+}
