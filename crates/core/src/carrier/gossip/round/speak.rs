@@ -14,9 +14,6 @@ use crate::{Slot, TAG_LEN};
 /// A count of votes is soon overtaken, so it is news for less long than an entry.
 const VOTE_NEWS_LAPS: Slot = 6;
 
-/// From the vote slot on, only so much of a frame is used. That shows what shorter slots would cost.
-const SHORT_BODY_LEN: usize = 68;
-
 /// What one frame is about.
 #[derive(Clone, Copy)]
 enum Subject<'a> {
@@ -36,13 +33,8 @@ impl Round {
         let body_len = frame.len() - TAG_LEN;
         let blobs = catch_up.urgency(slot).map(|it| (it, Subject::Blobs));
         let [absent, entries, votes] = self.subjects(slot, seed >> 63 == 0);
-        let subject = choose(&mut [blobs, absent, entries, votes], seed);
-        let is_short =
-            slot >= self.fleet.timing().vote_slot && !matches!(subject, Some(Subject::Blobs));
-        let body_len = body_len.min(if is_short { SHORT_BODY_LEN } else { body_len });
-        frame.fill(0);
         let mut writer = FrameWriter::new(&mut frame[..body_len], self.layout, sign);
-        match subject {
+        match choose(&mut [blobs, absent, entries, votes], seed) {
             Some(Subject::Blobs) => {
                 // The header still carries the election, or tells a neighbour of the decision.
                 writer.header(Header::CatchUp(match self.own_name() {
