@@ -2,34 +2,28 @@
 
 mod common;
 
-use std::fs;
+use std::iter::zip;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use common::{assert_refused, json, printed};
+use common::{Scratch, json, printed};
 use quiet_mesh_core::{Role, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
 use serde_json::{Value, json};
-use tempfile::tempdir;
-
-fn read(folder: &Path, name: &str) -> String {
-    fs::read_to_string(folder.join(name)).unwrap()
-}
 
 fn load(folder: &Path, name: &str) -> Scenario {
     Scenario::load(folder.join(name)).unwrap()
 }
 
 /// Plans thirty rovers in degrees, along a kilometre of meridian, into `planned`.
-fn plan_survey(folder: &Path, options: &str) -> Value {
+fn plan_survey(folder: &Scratch, options: &str) -> Value {
     let rows: String = (0..30)
         .map(|at| format!("R{at};46,{:04};7,0\r\n", at * 4))
         .collect();
-    fs::write(
-        folder.join("fleet.csv"),
-        "Name;Latitude;Longitude\r\n".to_owned() + &rows,
-    )
-    .unwrap();
+    folder.write(
+        "fleet.csv",
+        &("Name;Latitude;Longitude\r\n".to_owned() + &rows),
+    );
     json(
         folder,
         &format!("plan fleet.csv --range 250 --runs 0 --out planned {options}"),
@@ -38,8 +32,7 @@ fn plan_survey(folder: &Path, options: &str) -> Value {
 
 #[test]
 fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     let canyon = "generate canyon --stations 60 --winding";
     printed(
         folder,
@@ -68,27 +61,26 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
     );
     assert!(camps.strays().is_empty() && !camps.moves.is_empty());
     for name in ["ground", "posts", "inputs", "faults", "moves"] {
-        let [old, new] = ["bare", "fenced"].map(|it| read(folder, &format!("{it}/{name}.csv")));
+        let [old, new] = ["bare", "fenced"].map(|it| folder.read(&format!("{it}/{name}.csv")));
         assert_eq!(old, new);
     }
 
-    assert_refused(
-        folder,
+    folder.refuses(
         "plan fenced --schedule apertures",
         "--fence none gives it up",
     );
-    assert!(
-        printed(folder, "plan fenced --runs 0 --fence none --out alone").contains("posts can tell")
+    folder.says(
+        "plan fenced --runs 0 --fence none --out alone",
+        &["posts can tell"],
     );
     assert!(!load(folder, "alone").has_fence());
     printed(folder, "generate basin --stations 100 --out basin");
-    assert_refused(folder, "plan basin --fence floor", "do not follow a canyon");
+    folder.refuses("plan basin --fence floor", "do not follow a canyon");
 }
 
 #[test]
 fn a_crew_gets_its_walk_and_brings_back_a_survey() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     let plan = plan_survey(folder, "--fence sides");
     for file in folder.join("planned").read_dir().unwrap() {
         assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o077, 0);
@@ -98,16 +90,9 @@ fn a_crew_gets_its_walk_and_brings_back_a_survey() {
     for format in ["csv", "gpx", "geojson"] {
         let command =
             format!("plan planned --runs 0 --built planned/relays.{format} --out {format}");
-        assert!(printed(folder, &command).contains("No relay has to be moved or added"));
-        let pairs = load(folder, format)
-            .positions()
-            .into_iter()
-            .zip(planned.positions());
-        assert!(
-            pairs
-                .into_iter()
-                .all(|(built, meant)| built.distance(meant) < 0.01)
-        );
+        folder.says(&command, &["No relay has to be moved or added"]);
+        let mut pairs = zip(load(folder, format).positions(), planned.positions());
+        assert!(pairs.all(|(built, meant)| built.distance(meant) < 0.01));
     }
 
     // One relay is 3 m out, which is within the tolerance, and another 90 m along its row.
@@ -115,11 +100,10 @@ fn a_crew_gets_its_walk_and_brings_back_a_survey() {
         let place = planned.stations[id].place;
         format!("{id},{},{}\n", place.x_m, place.y_m + north_m)
     };
-    fs::write(
-        folder.join("built.csv"),
-        format!("id,x_m,y_m\n{}{}", stands(40, 3.0), stands(45, 90.0)),
-    )
-    .unwrap();
+    folder.write(
+        "built.csv",
+        &format!("id,x_m,y_m\n{}{}", stands(40, 3.0), stands(45, 90.0)),
+    );
     let built = json(
         folder,
         "plan planned --runs 0 --built built.csv --out built",
@@ -140,18 +124,13 @@ fn a_crew_gets_its_walk_and_brings_back_a_survey() {
         "stations must be told where it really stands"
     );
 
-    fs::write(folder.join("built.csv"), "id,x_m,y_m\n3,0,0").unwrap();
-    assert_refused(
-        folder,
-        "plan planned --built built.csv",
-        "is not in the fence",
-    );
+    folder.write("built.csv", "id,x_m,y_m\n3,0,0");
+    folder.refuses("plan planned --built built.csv", "is not in the fence");
 }
 
 #[test]
 fn a_missing_relay_is_asked_for_and_taken() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     plan_survey(folder, "--fence floor");
     let mut scenario = load(folder, "planned");
     let middle = quiet_mesh_core::Place::default();
@@ -161,7 +140,7 @@ fn a_missing_relay_is_asked_for_and_taken() {
         }
     }
     scenario.save(folder.join("gappy")).unwrap();
-    fs::write(folder.join("built.csv"), "id,x_m,y_m,fence\n").unwrap();
+    folder.write("built.csv", "id,x_m,y_m,fence\n");
     let gappy = json(folder, "plan gappy --runs 0 --built built.csv");
     assert!(gappy["fence"]["served_share"].as_f64().unwrap() < 0.95);
 
@@ -177,7 +156,7 @@ fn a_missing_relay_is_asked_for_and_taken() {
         .iter()
         .map(row)
         .collect();
-    fs::write(folder.join("built.csv"), read(folder, "built.csv") + &rows).unwrap();
+    folder.write("built.csv", &(folder.read("built.csv") + &rows));
     let mended = json(folder, "plan gappy --runs 0 --built built.csv");
     assert_eq!(
         (
@@ -190,8 +169,7 @@ fn a_missing_relay_is_asked_for_and_taken() {
 
 #[test]
 fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     let polygon = |name: &str, [west, south, east, north]: [f64; 4]| {
         let ring = [
             [west, south],
@@ -200,11 +178,10 @@ fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
             [west, north],
             [west, south],
         ];
-        fs::write(
-            folder.join(name),
-            json!({"type": "Polygon", "coordinates": [ring]}).to_string(),
-        )
-        .unwrap();
+        folder.write(
+            name,
+            &json!({"type": "Polygon", "coordinates": [ring]}).to_string(),
+        );
     };
     polygon("area.geojson", [6.995, 45.999, 7.001, 46.012]);
     polygon("cliff.geojson", [7.0005, 46.003, 7.02, 46.009]);
@@ -231,10 +208,8 @@ fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
 
 #[test]
 fn decoys_are_refused_until_they_are_laid_as_relays() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
-    fs::create_dir(folder.join("old")).unwrap();
-    let write = |name: &str, text: &str| fs::write(folder.join("old").join(name), text).unwrap();
+    let folder = &Scratch::new();
+    let write = |name: &str, text: &str| folder.write(&format!("old/{name}"), text);
     let class =
         "stations = 3\nmax_diameter = 2\nmin_degree = 1\nmax_degree = 4\nschedule = \"apertures\"";
     write(
@@ -246,11 +221,7 @@ fn decoys_are_refused_until_they_are_laid_as_relays() {
         "id,x_m,y_m,role\n0,0,0,rover\n1,90,0,rover\n2,50,0,decoy",
     );
     write("ground.csv", "x_m,y_m,width_m\n0,0,100\n500,0,100");
-    assert_refused(
-        folder,
-        "simulate old --out played",
-        "quiet-mesh plan old --out NEW",
-    );
+    folder.refuses("simulate old --out played", "quiet-mesh plan old --out NEW");
     assert_eq!(
         json(folder, "plan old --runs 0 --out new")["crew"]["moves"][0]["id"],
         2
@@ -260,15 +231,14 @@ fn decoys_are_refused_until_they_are_laid_as_relays() {
 
 #[test]
 fn fixes_beyond_the_fences_bound_get_a_warning_whose_advice_works() {
-    let dir = tempdir().unwrap();
-    let folder = dir.path();
+    let folder = &Scratch::new();
     printed(folder, "generate canyon --stations 20 --faults 0 --out a");
-    let settings = read(folder, "a/scenario.toml") + "\n[impairments]\nposition_error_m = 12.0\n";
-    fs::write(folder.join("a/scenario.toml"), settings).unwrap();
+    let settings = folder.read("a/scenario.toml") + "\n[impairments]\nposition_error_m = 12.0\n";
+    folder.write("a/scenario.toml", &settings);
     let warnings = |line| String::from_utf8(common::run(folder, line).stderr).unwrap();
     let advice = "plan a --out NEW --fix-error 12";
     assert!(warnings("simulate a --runs 1 --out first").contains(advice));
     printed(folder, &format!("{advice} --runs 0"));
     assert!(!warnings("simulate NEW --runs 1 --out second").contains("--fix-error"));
-    assert!(read(folder, "second/history.jsonl").contains("\"count\":20"));
+    assert!(folder.read("second/history.jsonl").contains("\"count\":20"));
 }

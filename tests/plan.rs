@@ -2,16 +2,12 @@
 
 mod common;
 
-use std::fs;
-
-use common::{assert_refused, json, printed};
+use common::{Scratch, json, printed};
 use serde_json::Value;
-use tempfile::tempdir;
 
 #[test]
 fn a_sound_mesh_commits_and_one_without_a_quorum_does_not() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     printed(folder, "generate basin --stations 60 --out basin");
     let sound = json(folder, "plan basin --runs 4");
     assert_eq!(
@@ -30,26 +26,25 @@ fn a_sound_mesh_commits_and_one_without_a_quorum_does_not() {
     let shattered = json(folder, "plan basin --runs 2 --range 40");
     assert_eq!(shattered["commits"]["committed"], 0);
     assert!(shattered["outside_class"].to_string().contains("min_cut"));
-    assert!(
-        printed(folder, "plan basin --runs 0 --radio lora").contains("does not fit the period")
+    folder.says(
+        "plan basin --runs 0 --radio lora",
+        &["does not fit the period"],
     );
 }
 
 #[test]
 fn posts_that_learn_something_are_named() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     printed(folder, "generate ladder --stations 60 --out line");
     let hidden = json(folder, "plan line --runs 0");
     assert_eq!(
         hidden["exposure"]["overlapping_posts"],
         serde_json::json!([])
     );
-    fs::write(
-        folder.join("line/posts.csv"),
+    folder.write(
+        "line/posts.csv",
         "id,x_m,y_m\n1,-240,0\n2,500,0\n3,700,0\n4,1500,0\n5,1500,900",
-    )
-    .unwrap();
+    );
     let expected = serde_json::json!({"posts": 5, "silent_posts": [5], "fragile_posts": [1], "overlapping_posts": [2, 3],
         "counting_posts": [], "beside_posts": [],  "stray_stations": []});
     assert_eq!(json(folder, "plan line --runs 0")["exposure"], expected);
@@ -58,7 +53,7 @@ fn posts_that_learn_something_are_named() {
             folder,
             &format!("plan line --runs 0 --schedule {schedule} --map map.svg"),
         );
-        let map = fs::read_to_string(folder.join("map.svg")).unwrap();
+        let map = folder.read("map.svg");
         map.lines()
             .filter(|it| it.contains("data-post") && it.contains("#d55e00"))
             .count()
@@ -68,17 +63,12 @@ fn posts_that_learn_something_are_named() {
 
 #[test]
 fn nothing_of_the_user_s_is_overwritten() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     printed(folder, "generate canyon --stations 20 --out canyon");
-    assert_refused(folder, "generate basin --out canyon", "not empty");
-    assert_refused(folder, "plan canyon --out canyon", "not an empty folder");
-    assert_refused(
-        folder,
-        "plan canyon --map canyon/stations.csv",
-        "is not a map",
-    );
-    assert_refused(folder, "plan canyon/stations.csv", "--range is needed");
+    folder.refuses("generate basin --out canyon", "not empty");
+    folder.refuses("plan canyon --out canyon", "not an empty folder");
+    folder.refuses("plan canyon --map canyon/stations.csv", "is not a map");
+    folder.refuses("plan canyon/stations.csv", "--range is needed");
     for _ in 0..2 {
         printed(folder, "plan canyon --runs 0 --map map.svg");
     }
@@ -86,8 +76,7 @@ fn nothing_of_the_user_s_is_overwritten() {
 
 #[test]
 fn the_scenario_s_own_moves_and_faults_are_played() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     printed(
         folder,
         "generate basin --stations 20 --runs 2 --faults 0 --out basin",
@@ -96,17 +85,16 @@ fn the_scenario_s_own_moves_and_faults_are_played() {
     assert_eq!(committed(), 4);
     let scattered = (0..20).map(|id| format!("1,{id},{},0\n", id * 1_000));
     let moves = "run,station,x_m,y_m\n".to_owned() + &scattered.collect::<String>();
-    fs::write(folder.join("basin/moves.csv"), moves).unwrap();
+    folder.write("basin/moves.csv", &moves);
     assert_eq!(committed(), 2);
     let faults = "at,until,kind,stations\n0,,crash,0 1 2 3 4 5 6 7 8 9";
-    fs::write(folder.join("basin/faults.csv"), faults).unwrap();
+    folder.write("basin/faults.csv", faults);
     assert_eq!(committed(), 0);
 }
 
 #[test]
 fn positions_alone_lead_to_a_ground_for_rovers_alone() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     printed(
         folder,
         "generate canyon --stations 100 --winding --fence none --out canyon",
@@ -123,7 +111,7 @@ fn positions_alone_lead_to_a_ground_for_rovers_alone() {
     assert_eq!(again["class"]["schedule"], "apertures");
     assert_eq!(again["ground"]["length_m"], plan["ground"]["length_m"]);
     assert!(again["ground"]["cover_backoff"].as_f64().unwrap() < 0.9);
-    let map = fs::read_to_string(folder.join("planned/map.svg")).unwrap();
+    let map = folder.read("planned/map.svg");
     assert!(map.contains("class=\"floor\""));
 
     let rough = json(folder, "plan canyon --runs 0 --shadowing 0.15 --fence none");
@@ -131,9 +119,11 @@ fn positions_alone_lead_to_a_ground_for_rovers_alone() {
     assert_eq!(rough["obstacle_to_apertures"], "shadowing is over 0.05");
 
     // Fifty posts on so short a ground see through the close cuts that long links need.
-    let settings = folder.join("canyon/scenario.toml");
-    let text = fs::read_to_string(&settings).unwrap();
-    fs::write(settings, format!("longest_link = 0.7\n{text}")).unwrap();
+    let text = folder.read("canyon/scenario.toml");
+    folder.write(
+        "canyon/scenario.toml",
+        &format!("longest_link = 0.7\n{text}"),
+    );
     let compared = json(folder, "plan canyon --runs 1 --schedule apertures");
     let told_apart = |nth: usize| {
         compared["fences"][2 + nth]["told_apart"]["random"]
@@ -145,17 +135,15 @@ fn positions_alone_lead_to_a_ground_for_rovers_alone() {
 
 #[test]
 fn a_link_that_apertures_cannot_carry_is_marked() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     let plan = |gap_m: u32| {
         let rows =
             (0..39).map(|id| format!("{id},{},0\n", id * 50 + (gap_m - 50) * u32::from(id >= 25)));
-        fs::write(
-            folder.join("line.csv"),
-            // The same last rover, so that both get the same ground.
-            "id,x_m,y_m\n39,2140,0\n".to_owned() + &rows.collect::<String>(),
-        )
-        .unwrap();
+        // The same last rover, so that both get the same ground.
+        folder.write(
+            "line.csv",
+            &("id,x_m,y_m\n39,2140,0\n".to_owned() + &rows.collect::<String>()),
+        );
         json(
             folder,
             "plan line.csv --range 250 --runs 0 --schedule apertures --map map.svg",
@@ -175,14 +163,13 @@ fn a_link_that_apertures_cannot_carry_is_marked() {
         (&near["class"], &far["splits"]["whole_share"]),
         (&far["class"], &0.0.into())
     );
-    let map = fs::read_to_string(folder.join("map.svg")).unwrap();
+    let map = folder.read("map.svg");
     assert!(map.contains("link too long") && map.contains("narrowest cut\n"));
 }
 
 #[test]
 fn relays_take_no_room_for_state() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     let room = |fence: &str| {
         printed(
             folder,
@@ -201,8 +188,7 @@ fn relays_take_no_room_for_state() {
 
 /// Plans a canyon, and holds each radio's row to what `simulate` makes of a fleet planned for it.
 fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
-    let folder = &tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     printed(folder, &format!("generate canyon {canyon} --out canyon"));
     let options = match canyon.contains("--fence none") {
         true => "--runs 0 --fence none",
@@ -239,8 +225,7 @@ fn each_radio_s_figures_are_those_of_a_fleet_on_that_radio() {
 
 #[test]
 fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = &Scratch::new();
     printed(folder, "generate canyon --stations 60 --out canyon");
     let plan = |antenna_m| {
         json(
@@ -261,26 +246,24 @@ fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
 
 #[test]
 fn no_command_takes_a_class_whose_frames_its_radio_cannot_send() {
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
-    let settings = folder.join("c/scenario.toml");
+    let folder = &Scratch::new();
     printed(folder, "generate canyon --stations 20 --out c");
-    let text = fs::read_to_string(&settings).unwrap();
+    let text = folder.read("c/scenario.toml");
     let set = |most: usize, algorithms: &str| {
         let radio = format!("{{ bits_per_s = 250000, overhead_us = 350, max_frame_len = {most} }}");
         let text = text.replace("\"reference\"", &radio);
-        fs::write(&settings, text.replace("\"census\"", algorithms)).unwrap();
+        folder.write("c/scenario.toml", &text.replace("\"census\"", algorithms));
     };
     // Rovers alone would need longer frames, and so does a wider entry.
     set(72, "'census'");
-    assert!(printed(folder, "simulate c --runs 1 --out fits").contains("count 20"));
-    assert_refused(folder, "plan c --fence none", "at most 72 bytes");
+    folder.says("simulate c --runs 1 --out fits", &["count 20"]);
+    folder.refuses("plan c --fence none", "at most 72 bytes");
     let wide = String::from_iter(('a'..='l').map(|it| format!("'mean:{it}_tally', "))) + "'census'";
     for (most, algorithms) in [(40, "'census'"), (72, &wide)] {
         set(most, algorithms);
         for command in ["plan", "simulate", "cluster", "audit", "provision"] {
             let line = format!("{command} c --out refused");
-            assert_refused(folder, &line, &format!("at most {most} bytes"));
+            folder.refuses(&line, &format!("at most {most} bytes"));
         }
     }
 }

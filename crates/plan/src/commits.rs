@@ -22,8 +22,10 @@ const USUAL_STATION_RUNS: u64 = 20 * 800;
 /// A run with more slots than this counts as several. One with fewer has busier slots.
 const USUAL_SLOTS: u64 = 1_500_000;
 const USUAL_RUNS: u64 = 100;
-/// Every station keeps a row for every rover, and the runs in play may have this many: about 7 GB.
-const ROWS_AT_ONCE: usize = 100_000_000;
+/// A run's memory grows with the square of its stations, and this much of that is about 10 GB.
+const SQUARES_AT_ONCE: usize = 600_000_000;
+/// A run of this many stations takes a few seconds.
+const QUICK_STATIONS: usize = 3_000;
 /// The steps of the progress bar that a run takes, where an option takes one.
 pub(crate) const RUN_STEPS: u64 = 50;
 /// The tallies of a scenario that has no inputs go up to this, as late in a season.
@@ -70,12 +72,12 @@ pub(crate) struct Trial {
 impl Trial {
     /// How many runs of a fleet fit in memory together.
     pub fn at_once(scenario: &Scenario) -> usize {
-        (ROWS_AT_ONCE / scenario.stations.len().pow(2)).max(1)
+        (SQUARES_AT_ONCE / scenario.stations.len().pow(2)).max(1)
     }
 
     /// Whether a fleet is small enough for a run of each of its options.
     pub fn is_quick(scenario: &Scenario) -> bool {
-        Self::at_once(scenario) >= quiet_mesh_scenario::RadioProfile::ALL.len()
+        scenario.stations.len() <= QUICK_STATIONS
     }
 
     /// Plays the `nth` of `runs` that are spread over the scenario's from its last back. Beside its

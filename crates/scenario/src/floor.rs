@@ -3,7 +3,16 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use geo::{Coord, Vector2DOps};
 use quiet_mesh_core::{Ground, GroundPoint, Place};
+
+pub(crate) fn coord(place: Place) -> Coord {
+    Coord::from([place.x_m, place.y_m])
+}
+
+pub(crate) fn place(Coord { x, y }: Coord) -> Place {
+    Place { x_m: x, y_m: y }
+}
 
 /// A ground's lines laid end to end, so that one distance names any cross-section of the floor.
 #[derive(Clone, Debug)]
@@ -47,12 +56,8 @@ impl Floor {
     /// The place `left_m` to the left of the centre line. The first and last lines go on straight.
     pub fn place(&self, along_m: f64, left_m: f64) -> Place {
         let ([from, to], share) = self.piece(along_m);
-        let (east_m, north_m) = (to.place.x_m - from.place.x_m, to.place.y_m - from.place.y_m);
-        let aside = left_m / east_m.hypot(north_m);
-        Place {
-            x_m: from.place.x_m + share * east_m - aside * north_m,
-            y_m: from.place.y_m + share * north_m + aside * east_m,
-        }
+        let step = coord(to.place) - coord(from.place);
+        place(coord(from.place) + step * share + step.left() * (left_m / step.x.hypot(step.y)))
     }
 
     /// The piece at a distance, and the share of it that lies before.

@@ -3,10 +3,12 @@
 //! Posts can hear where a ground lies, so a proposal says little else: its lines are smooth, and
 //! it has one width throughout. Lengths here are in ranges.
 
+use geo::Vector2DOps;
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 
+use crate::floor::{coord, place};
 use crate::graph::Graph;
-use crate::{Floor, Mesh, Scenario};
+use crate::{Floor, Mesh, Scenario, generate};
 
 /// Between a line's points.
 const STEP: f64 = 0.4;
@@ -35,11 +37,7 @@ impl Scenario {
         let (mut lines, mut offsets_m) = (Vec::new(), vec![f64::INFINITY; rovers.len()]);
         while !joined.is_empty() {
             let tip = graph.longest_path(&from, &joined);
-            let path: Vec<Place> = tip
-                .iter()
-                .rev()
-                .map(|&it| rovers[usize::from(it)])
-                .collect();
+            let path = Vec::from_iter(tip.iter().rev().map(|&it| rovers[usize::from(it)]));
             if lines.len() == MAX_LINES || path[0].distance(path[path.len() - 1]) < STEP * range_m {
                 return None;
             }
@@ -73,10 +71,7 @@ impl Scenario {
 
 fn ground(lines: &[Vec<Place>], width_m: f64) -> Ground {
     let point = |it: &Place| GroundPoint {
-        place: Place {
-            x_m: (it.x_m * 10.0).round() / 10.0,
-            y_m: (it.y_m * 10.0).round() / 10.0,
-        },
+        place: generate::place(it.x_m, it.y_m),
         width_m,
     };
     Ground {
@@ -120,24 +115,17 @@ fn centred(path: &[Place], rovers: &[Place], range_m: f64, starts_dead: bool) ->
             let [behind, at, ahead] =
                 [-STEP, 0.0, STEP].map(|it| floor.place(along_m + it * range_m, 0.0));
             let span_m = behind.distance(ahead).max(f64::MIN_POSITIVE);
-            let (east, north) = (
-                (ahead.x_m - behind.x_m) / span_m,
-                (ahead.y_m - behind.y_m) / span_m,
-            );
+            let forward = (coord(ahead) - coord(behind)) / span_m;
             let (mut pull_m, mut weight) = (0.0, 1.0);
-            for rover in rovers {
-                let (dx_m, dy_m) = (rover.x_m - at.x_m, rover.y_m - at.y_m);
-                let nearness = 1.0 - (dx_m * east + dy_m * north).abs() / (WINDOW * range_m);
-                let left_m = dy_m * east - dx_m * north;
+            for offset in rovers.iter().map(|&it| coord(it) - coord(at)) {
+                let nearness = 1.0 - offset.dot_product(forward).abs() / (WINDOW * range_m);
+                let left_m = forward.wedge_product(offset);
                 if nearness > 0.0 && left_m.abs() < beside_m {
                     (pull_m, weight) = (pull_m + nearness * left_m, weight + nearness);
                     offsets_m.push(left_m.abs());
                 }
             }
-            Place {
-                x_m: at.x_m - north * pull_m / weight,
-                y_m: at.y_m + east * pull_m / weight,
-            }
+            place(coord(at) + forward.left() * pull_m / weight)
         };
         line = smoothed(&(0..=steps as usize).map(centre).collect::<Vec<_>>());
         beside_m = width_m(offsets_m).clamp(STEP * range_m, BESIDE * range_m);
@@ -154,22 +142,14 @@ fn centred(path: &[Place], rovers: &[Place], range_m: f64, starts_dead: bool) ->
 /// Posts on floor that no rover works would hear where the mesh ends.
 fn end_at_last_rover(line: &mut Vec<Place>, rovers: &[Place], beside_m: f64) {
     while let [_, .., before, end] = line[..] {
-        let (dx_m, dy_m) = (end.x_m - before.x_m, end.y_m - before.y_m);
-        let step_m = before.distance(end);
-        let near = rovers
-            .iter()
-            .filter(|it| it.distance(before) < step_m + beside_m);
-        let along = |it: &Place| {
-            ((it.x_m - before.x_m) * dx_m + (it.y_m - before.y_m) * dy_m) / step_m.powi(2)
-        };
+        let (step, step_m) = (coord(end) - coord(before), before.distance(end));
+        let near = (rovers.iter()).filter(|it| it.distance(before) < step_m + beside_m);
+        let along = |&it: &Place| (coord(it) - coord(before)).dot_product(step) / step_m.powi(2);
         let share = near.map(along).fold(0.0, f64::max).min(1.0);
         line.pop();
         // A shorter step would have no steady heading.
         if share > 0.1 {
-            return line.push(Place {
-                x_m: before.x_m + share * dx_m,
-                y_m: before.y_m + share * dy_m,
-            });
+            return line.push(place(coord(before) + step * share));
         }
     }
 }
@@ -177,8 +157,7 @@ fn end_at_last_rover(line: &mut Vec<Place>, rovers: &[Place], beside_m: f64) {
 fn smoothed(line: &[Place]) -> Vec<Place> {
     let mut smooth = line.to_vec();
     for (point, three) in smooth[1..].iter_mut().zip(line.windows(3)) {
-        point.x_m = (three[0].x_m + 2.0 * three[1].x_m + three[2].x_m) / 4.0;
-        point.y_m = (three[0].y_m + 2.0 * three[1].y_m + three[2].y_m) / 4.0;
+        *point = place((coord(three[0]) + coord(three[1]) * 2.0 + coord(three[2])) / 4.0);
     }
     smooth
 }

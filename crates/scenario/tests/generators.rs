@@ -76,9 +76,9 @@ fn a_canyon_is_sparse_at_its_chokepoints_and_dense_at_its_camps() {
                 .filter(|it| (it.place.x_m - x_m).abs() < 350.0)
                 .count()
         };
-        assert_eq!((canyon.chokepoints_m.len(), canyon.camps_m.len()), (3, 3));
-        assert!(canyon.chokepoints_m.iter().all(|&x_m| near(x_m) <= 11));
-        assert!(canyon.camps_m.iter().all(|&x_m| near(x_m) >= 40));
+        assert_eq!((canyon.chokepoints.len(), canyon.camps.len()), (3, 3));
+        assert!(canyon.chokepoints.iter().all(|it| near(it.x_m) <= 11));
+        assert!(canyon.camps.iter().all(|it| near(it.x_m) >= 40));
         assert!((125..150).contains(&Measures::of(&canyon.scenario).diameter));
     }
     assert_eq!(

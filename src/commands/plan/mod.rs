@@ -93,10 +93,11 @@ fn radio_parser() -> impl TypedValueParser<Value = &'static RadioProfile> {
 impl PlanOptions {
     pub fn run(&self, catalog: &Catalog) -> Result<ExitCode> {
         self.map
-            .as_deref()
-            .map(output::check_map_path)
-            .transpose()?;
-        self.out.as_deref().map(output::check_folder).transpose()?;
+            .iter()
+            .try_for_each(|it| output::check_map_path(it))?;
+        self.out
+            .iter()
+            .try_for_each(|it| output::check_folder(it))?;
         let mut survey = self.survey(catalog)?;
         let (had_ground, had_decoys) = (survey.scenario.ground.is_some(), survey.had_decoys);
         let before = survey.scenario.stations.clone();

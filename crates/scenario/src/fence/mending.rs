@@ -139,25 +139,21 @@ impl Terrain<'_> {
         local.retain(|it| it.place.distance(middle) < 2.0 * (range_m + scenario.relay_range_m()));
         let down = local.iter().position(|it| Some(it.place) == gap.without);
 
-        let round = |share: f64, duty| {
+        let round = |(share, duty): (f64, _)| {
             (0..12).map(move |nth| {
                 let (north, east) = (TAU * f64::from(nth) / 12.0).sin_cos();
-                let at = Place {
-                    x_m: middle.x_m + share * range_m * east,
-                    y_m: middle.y_m + share * range_m * north,
-                };
-                Stop::new(at, duty)
+                let offset = Coord::from([east, north]) * (share * range_m);
+                Stop::new(place(coord(middle) + offset), duty)
             })
         };
-        let guards = [0.7, 0.4]
-            .into_iter()
-            .flat_map(|it| round(it, FenceDuty::Guard));
-        let listeners = [0.3, 0.15]
-            .into_iter()
-            .flat_map(|it| round(it, FenceDuty::Listener));
-        let candidates = guards
-            .chain(listeners)
-            .chain([Stop::new(middle, FenceDuty::Listener)]);
+        let (guard, listener) = (FenceDuty::Guard, FenceDuty::Listener);
+        let rings = [
+            (0.7, guard),
+            (0.4, guard),
+            (0.3, listener),
+            (0.15, listener),
+        ];
+        let candidates = (rings.into_iter().flat_map(round)).chain([Stop::new(middle, listener)]);
         let is_free = |new: &Stop| {
             let is_linked =
                 |it: &&Stop| it.place.distance(new.place) < SPACING * scenario.relay_range_m();

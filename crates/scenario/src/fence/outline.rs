@@ -12,16 +12,10 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rstar::RTree;
 
+pub(super) use crate::floor::{coord, place};
+
 /// A disc becomes the polygon of this many sides that holds it.
 const DISC_SIDES: usize = 24;
-
-pub(super) fn coord(place: Place) -> Coord {
-    Coord::from([place.x_m, place.y_m])
-}
-
-pub(super) fn place(Coord { x, y }: Coord) -> Place {
-    Place { x_m: x, y_m: y }
-}
 
 /// The union of `areas` and of a ground, whose floor is taken as at least `least_width_m` wide.
 pub(super) fn polygons(

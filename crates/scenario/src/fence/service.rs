@@ -2,12 +2,13 @@
 
 use std::f64::consts::SQRT_2;
 
+use geo::Coord;
 use quiet_mesh_core::{FenceCells, Place, Run, StationId};
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::outline::{Outline, place};
+use super::outline::{self, Outline, coord, place};
 use crate::Scenario;
 
 /// Floor that is not served is reported in squares about this many ranges across.
@@ -78,12 +79,9 @@ fn unserved_in(cells: &FenceCells, floor: &Outline, centre: Place, side_m: f64) 
         }];
     }
     let quarters = [(-1.0, -1.0), (-1.0, 1.0), (1.0, -1.0), (1.0, 1.0)].into_par_iter();
-    let quarter = |(east, north): (f64, f64)| {
-        let middle = Place {
-            x_m: centre.x_m + east * side_m / 4.0,
-            y_m: centre.y_m + north * side_m / 4.0,
-        };
-        unserved_in(cells, floor, middle, side_m / 2.0)
+    let quarter = |toward: (f64, f64)| {
+        let middle = coord(centre) + Coord::from(toward) * side_m / 4.0;
+        unserved_in(cells, floor, outline::place(middle), side_m / 2.0)
     };
     quarters.flat_map_iter(quarter).collect()
 }

@@ -7,32 +7,19 @@ use anyhow::{Result, anyhow, bail};
 use geo::Point;
 use geojson::{Feature, FeatureCollection, Geometry};
 use gpx::{Gpx, GpxVersion, Route, Waypoint};
-use quiet_mesh_core::{MAX_STATIONS, Place, Role, StationId};
+use quiet_mesh_core::{MAX_STATIONS, Role, StationId};
 use serde::Serialize;
 
-use super::frame::{EAST_WEST, LAT, LON, NORTH_SOUTH, X, Y};
 use super::roster::{DUTIES, DUTY, ID, NAME, label};
-use super::table::{Column, Row, Schema};
+use super::table::{Column, Schema};
 use super::text::{self, quote};
 use super::{Reader, create_private};
 use crate::{FenceDuty, Located, Scenario, Station, Stop, Survey};
 
 /// Written for the crew, and of no use on the way back.
 const NOTES: [Column; 2] = [Column::plain(&["order"]), Column::plain(&["tolerance_m"])];
-const BUILT: Schema = Schema::new(
-    &[
-        ID,
-        NAME,
-        DUTY,
-        X,
-        Y,
-        LAT,
-        LON,
-        NORTH_SOUTH,
-        EAST_WEST,
-        NOTES[0],
-        NOTES[1],
-    ],
+const BUILT: Schema = Schema::of_places(
+    &[ID, NAME, DUTY, NOTES[0], NOTES[1]],
     MAX_STATIONS,
     "relays",
 );
@@ -117,19 +104,21 @@ impl Scenario {
     }
 }
 
-/// A relay's id or name, where it stands, and its duty if the file gives one.
-type Built = (String, Place, Option<FenceDuty>);
-
 impl Survey {
     /// Moves the fence's stations to the positions in a CSV, GeoJSON or GPX file. Each goes by its
     /// id or name there, and one whose name starts with `new` joins the roster.
     pub fn take_built(&mut self, path: &Path) -> Result<()> {
         let reader = Reader::default();
-        let built = self.rows(&reader, path)?;
+        let table = reader.table(path, BUILT)?;
+        let by_name = table.has(NAME) && !table.has(ID);
+        let called = if by_name { NAME } else { ID };
+        table.require(&[called])?;
         let stations = &mut self.scenario.stations;
         let mut unseen: Vec<bool> = stations.iter().map(Station::is_in_fence).collect();
         let fault = |name: &str, how| anyhow!("{}: {} {how}", path.display(), quote(name));
-        for (name, place, duty) in built {
+        for (row, place) in table.rows().zip(self.frame.places(&table)?) {
+            let name = row.text(called).to_owned();
+            let duty = row.optional(DUTY, |it| row.keyword(it, DUTIES))?;
             let by_id = label(&name)
                 .parse()
                 .ok()
@@ -169,24 +158,5 @@ impl Survey {
         }
         self.warnings.extend(reader.warnings.take());
         Ok(())
-    }
-
-    fn rows(&self, reader: &Reader, path: &Path) -> Result<Vec<Built>> {
-        let table = reader.table(path, BUILT)?;
-        let called = if table.has(NAME) && !table.has(ID) {
-            NAME
-        } else {
-            ID
-        };
-        table.require(&[called])?;
-        let built = |(row, place): (Row, Place)| {
-            let duty = row.optional(DUTY, |it| row.keyword(it, DUTIES))?;
-            Ok((row.text(called).to_owned(), place, duty))
-        };
-        table
-            .rows()
-            .zip(self.frame.places(&table)?)
-            .map(built)
-            .collect()
     }
 }

@@ -24,7 +24,7 @@ pub(super) fn csv(path: &Path, text: &str, schema: Schema) -> Result<Cells> {
                 .next()
                 .transpose()?
                 .unwrap_or_default();
-            let named = schema.columns.iter().filter(|column| {
+            let named = schema.columns().filter(|column| {
                 headings
                     .iter()
                     .any(|heading| column.rank(heading).is_some())
@@ -38,7 +38,7 @@ pub(super) fn csv(path: &Path, text: &str, schema: Schema) -> Result<Cells> {
             split(path, text.split_at(offset), line, separator, schema)
         }
         _ => {
-            let names: Vec<&str> = schema.columns.iter().map(|column| column.name()).collect();
+            let names: Vec<&str> = schema.columns().map(|column| column.name()).collect();
             let names = names.join(", ");
             if text.trim().is_empty() {
                 bail!(

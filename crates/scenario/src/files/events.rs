@@ -6,7 +6,6 @@ use anyhow::Result;
 use quiet_mesh_core::{Change, Field, Role, StationId};
 
 use super::Reader;
-use super::frame::{EAST_WEST, LAT, LON, NORTH_SOUTH, X, Y};
 use super::roster::Roster;
 use super::table::{Column, Row, Schema};
 use super::text::quote;
@@ -142,7 +141,7 @@ fn station_list(row: Row, roster: &Roster) -> Result<Vec<StationId>> {
 pub(super) fn moves(reader: &Reader, path: &Path, roster: &Roster) -> Result<Vec<Move>> {
     let table = reader.table(
         path,
-        Schema::unlimited(&[RUN, STATION, X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST]),
+        Schema::of_places(&[RUN, STATION], usize::MAX, "moves"),
     )?;
     table.require(&[RUN, STATION])?;
     let places = roster.frame.places(&table)?;

@@ -26,6 +26,7 @@ pub(super) const NORTH_SOUTH: Column = Column::plain(&["north_south", "ns", "lat
 pub(super) const EAST_WEST: Column = Column::plain(&["east_west", "ew", "lon_ref"]);
 const NORTH_OR_SOUTH: &[(&str, f64)] = &[("N", 1.0), ("S", -1.0), ("north", 1.0), ("south", -1.0)];
 const EAST_OR_WEST: &[(&str, f64)] = &[("E", 1.0), ("W", -1.0), ("east", 1.0), ("west", -1.0)];
+pub(super) const PLACING: [Column; 6] = [X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST];
 /// The line that a point is on.
 pub(super) const LINE: Column = Column::plain(&["line", "line_id", "branch"]);
 

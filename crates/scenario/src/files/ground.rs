@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use quiet_mesh_core::{Ground, GroundPoint, Role};
 
 use super::Reader;
-use super::frame::{EAST_WEST, LAT, LINE, LON, NORTH_SOUTH, X, Y};
+use super::frame::LINE;
 use super::roster::{self, Roster};
 use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
@@ -15,11 +15,7 @@ use super::text::quote;
 use crate::floor::joined;
 
 const WIDTH: Column = Column::decimal(&["width_m", "floor_width_m", "floor_width", "width"]);
-const SCHEMA: Schema = Schema::new(
-    &[LINE, X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST, WIDTH],
-    100_000,
-    "points",
-);
+const SCHEMA: Schema = Schema::of_places(&[LINE, WIDTH], 100_000, "points");
 const MAX_WIDTH_M: f64 = 100_000.0;
 /// A width is public, so one that comes from the rovers is rounded up to this share of a range.
 const WIDTH_STEP: f64 = 0.2;

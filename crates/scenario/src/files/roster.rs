@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::Result;
 use quiet_mesh_core::{MAX_STATIONS, Origin, Place, Role, StationId};
 
-use super::frame::{EAST_WEST, Frame, LAT, LINE, LON, NORTH_SOUTH, X, Y, largest_pile};
+use super::frame::{Frame, LINE, X, largest_pile};
 use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
 use super::text::{fold, quote};
@@ -36,21 +36,9 @@ pub(super) const DUTIES: &[(&str, FenceDuty)] = &[
 /// A spreadsheet takes a cell that starts with one of these for a formula, unless `'` leads it.
 pub(super) const FORMULA_SIGNS: [char; 5] = ['=', '+', '-', '@', '\''];
 
-const STATIONS: Schema = Schema::new(
-    &[ID, NAME, ROLE, DUTY, X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST],
-    MAX_STATIONS,
-    "stations",
-);
-const POSTS: Schema = Schema::new(
-    &[POST_ID, NAME, X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST],
-    10_000,
-    "posts",
-);
-const CORNERS: Schema = Schema::new(
-    &[ID, NAME, LINE, X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST],
-    10_000,
-    "corners",
-);
+const STATIONS: Schema = Schema::of_places(&[ID, NAME, ROLE, DUTY], MAX_STATIONS, "stations");
+const POSTS: Schema = Schema::of_places(&[POST_ID, NAME], 10_000, "posts");
+const CORNERS: Schema = Schema::of_places(&[ID, NAME, LINE], 10_000, "corners");
 
 /// No rovers are so small that they park closer.
 const LEAST_SPACING_M: f64 = 0.3;

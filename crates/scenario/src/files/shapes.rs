@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use geo::{Coord, Geometry};
 
-use super::frame::{EAST_WEST, LAT, LINE, LON, NORTH_SOUTH, X, Y};
+use super::frame::{EAST_WEST, LINE, NORTH_SOUTH, PLACING};
 use super::json::{Properties, cells};
 use super::table::{Cells, Schema};
 use super::text::error_at;
@@ -92,11 +92,12 @@ pub(super) fn rows(
         }
         skipped.extend(parts.is_empty().then_some(line));
         // Exports often repeat the geometry among the properties, and tag a river with hundreds.
-        let placing = [X, Y, LAT, LON, NORTH_SOUTH, EAST_WEST, LINE];
         properties.retain(|key, _| {
-            placing.iter().all(|it| it.rank(key).is_none())
-                && (wanted == Shapes::Points
-                    || schema.columns.iter().any(|it| it.rank(key).is_some()))
+            PLACING
+                .iter()
+                .chain([&LINE])
+                .all(|it| it.rank(key).is_none())
+                && (wanted == Shapes::Points || schema.columns().any(|it| it.rank(key).is_some()))
         });
         // Coordinates have their signs, whatever another property may say of sides.
         properties.extend([NORTH_SOUTH, EAST_WEST].map(|it| (it.name().to_owned(), "".into())));

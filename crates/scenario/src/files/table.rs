@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result, anyhow, ensure};
 
+use super::frame::PLACING;
 use super::numbers::{self, Mark};
 use super::text::{error_at, fold, quote, resembles};
 use super::{Reader, feet};
@@ -10,28 +11,39 @@ use super::{Reader, feet};
 /// What a table may hold.
 #[derive(Clone, Copy)]
 pub(super) struct Schema {
-    pub(super) columns: &'static [Column],
+    own: &'static [Column],
+    has_positions: bool,
     pub(super) max_rows: usize,
     /// What the rows are, for messages.
     items: &'static str,
 }
 
 impl Schema {
-    pub(super) const fn new(
-        columns: &'static [Column],
+    /// A table of positions, with these other columns.
+    pub(super) const fn of_places(
+        own: &'static [Column],
         max_rows: usize,
         items: &'static str,
     ) -> Self {
         Schema {
-            columns,
+            own,
+            has_positions: true,
             max_rows,
             items,
         }
     }
 
     /// A table that only the size of its file limits.
-    pub(super) const fn unlimited(columns: &'static [Column]) -> Self {
-        Schema::new(columns, usize::MAX, "rows")
+    pub(super) const fn unlimited(own: &'static [Column]) -> Self {
+        Schema {
+            has_positions: false,
+            ..Schema::of_places(own, usize::MAX, "rows")
+        }
+    }
+
+    pub(super) fn columns(self) -> impl Iterator<Item = Column> + Clone {
+        let placing = PLACING.into_iter().filter(move |_| self.has_positions);
+        self.own.iter().copied().chain(placing)
     }
 
     /// Stops a reader at the first row past the limit.
@@ -68,9 +80,8 @@ impl Column {
 
     pub(super) const fn decimal(names: &'static [&'static str]) -> Self {
         Column {
-            names,
             has_decimals: true,
-            signs: &[],
+            ..Column::plain(names)
         }
     }
 
@@ -136,7 +147,7 @@ impl Table {
             cells,
             indices: Vec::new(),
         };
-        for &column in schema.columns {
+        for column in schema.columns() {
             table.locate(column)?;
         }
         table.check_unread_columns(reader, schema)?;
@@ -168,7 +179,7 @@ impl Table {
     fn check_unread_columns(&self, reader: &Reader, schema: Schema) -> Result<()> {
         let mut skipped = Vec::new();
         for (heading, cells) in self.unread() {
-            let missing = schema.columns.iter().filter(|&&column| !self.has(column));
+            let missing = schema.columns().filter(|&column| !self.has(column));
             if let Some(meant) = missing.clone().find(|it| resembles(heading, it.name())) {
                 return Err(self.error(format!(
                     "no column is called {}; rename it `{}`, or `notes` to have it skipped",

@@ -78,12 +78,12 @@ fn drive(
                 .find(|&to| meshes.iter_mut().all(|mesh| mesh.bears(station, to)));
             if let Some(place) = place {
                 meshes.iter_mut().for_each(|mesh| mesh.put(station, place));
+                moves.push(Move {
+                    run,
+                    station,
+                    place,
+                });
             }
-            moves.extend(place.map(|place| Move {
-                run,
-                station,
-                place,
-            }));
         }
     }
     moves

@@ -19,14 +19,10 @@ use crate::{Floor, Measures, Scenario};
 pub struct Canyon {
     /// The mesh.
     pub scenario: Scenario,
-    /// The length of its floor, branches included.
-    pub length_m: f64,
     /// The middle of each sparse stretch.
     pub chokepoints: Vec<Place>,
-    /// How far along the [`Floor`] each of them is, in ascending order.
-    pub chokepoints_m: Vec<f64>,
-    /// How far along it the middle of each dense stretch is, in ascending order.
-    pub camps_m: Vec<f64>,
+    /// The middle of each dense stretch.
+    pub camps: Vec<Place>,
     /// Where the one relay in the pass stands.
     pub pass: Option<Place>,
 }
@@ -146,18 +142,11 @@ impl CanyonRecipe {
         scenario.ground_seed = self.ground_seed;
         scenario.set_ground(Some(ground));
 
-        let chokepoints_m: Vec<f64> = spaced(CHOKEPOINT_SPACING_M)
-            .map(Stretch::middle_m)
-            .collect();
+        let middle = |it: &Stretch| floor.place(it.middle_m(), 0.0);
         Ok(Canyon {
             scenario,
-            length_m: floor.length_m(),
-            chokepoints: chokepoints_m
-                .iter()
-                .map(|&it| floor.place(it, 0.0))
-                .collect(),
-            chokepoints_m,
-            camps_m: spaced(CAMP_SPACING_M).map(Stretch::middle_m).collect(),
+            chokepoints: spaced(CHOKEPOINT_SPACING_M).map(middle).collect(),
+            camps: spaced(CAMP_SPACING_M).map(middle).collect(),
             pass: pass_m.map(|it| floor.place(it, 0.0)),
         })
     }
