@@ -134,6 +134,14 @@ impl Gate {
         if self.planned_run != Some(run) {
             self.planner.start_run(&self.keys.schedule_key(run)?);
             self.planned_run = Some(run);
+            if let (Planning::Cued, Some(map), Ok(place)) =
+                (planning, self.identity.fleet.fence(), place)
+            {
+                // A cell's shape is worked out at its first use, which takes many turnarounds.
+                for listener in map.listeners_for(place) {
+                    map.speaking_range(listener, place, |_| true);
+                }
+            }
         }
         let mut plan = Plan::default();
         self.planner.plan_cued(block, place.ok(), cues, &mut plan);

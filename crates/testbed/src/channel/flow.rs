@@ -9,7 +9,7 @@ use rand::RngCore;
 
 use crate::channel::block::{Block, Shards};
 use crate::channel::calendar::{Calendar, Serial};
-use crate::channel::pace::WORK_LEAD;
+use crate::channel::pace::FRAME_LEAD;
 use crate::channel::peers::Message;
 use crate::channel::seats::{FrameRef, Owed, Presence, Seats};
 
@@ -34,8 +34,8 @@ pub(crate) struct Flow {
     cursors: Vec<Cursor>,
     /// For each station, the delivery that is worth waking it for.
     awaited: Vec<u32>,
-    /// Stations that may be able to go on.
-    woken: Vec<StationId>,
+    /// Stations that may be able to go on, with the most urgent frames first.
+    woken: VecDeque<StationId>,
     /// Stations that have got through every block in play, since these were last taken.
     pub arrivals: Vec<StationId>,
     /// Where the newest block that was ever in play ends.
@@ -52,7 +52,7 @@ impl Flow {
             first: 0,
             cursors: vec![Cursor::default(); stations],
             awaited: vec![0; stations],
-            woken: Vec::new(),
+            woken: VecDeque::new(),
             arrivals: Vec::new(),
             opened_until: Time::BeforeFirstRun,
             exports: Vec::new(),
@@ -69,7 +69,7 @@ impl Flow {
     }
 
     /// Puts the block after the newest into play.
-    pub fn open(&mut self, serial: Serial, block: Block) {
+    pub fn open(&mut self, serial: Serial, block: Block, seats: &mut Seats) {
         if self.blocks.is_empty() {
             self.first = serial;
             self.cursors.fill(Cursor { serial, done: None });
@@ -79,6 +79,7 @@ impl Flow {
         self.opened_until = Time::At { run, slot };
         self.blocks.push_back(block);
         self.woken.extend(0..self.cursors.len() as StationId);
+        self.advance(seats);
     }
 
     /// Whether a station has no step left in any block in play.
@@ -102,10 +103,10 @@ impl Flow {
             };
             while block.due < block.receptions.len() {
                 let delivery = block.receptions.get(block.due);
-                if !has_come(time(delivery.slot).saturating_sub(WORK_LEAD)) {
+                if !has_come(time(delivery.slot).saturating_sub(FRAME_LEAD)) {
                     break;
                 }
-                self.woken.push(delivery.speaker);
+                self.woken.push_back(delivery.speaker);
                 block.due += 1;
             }
             while block.audible < block.due {
@@ -191,7 +192,7 @@ impl Flow {
         for frame in seats[id].forget_frames() {
             self.fill(frame, seats[id].presence);
         }
-        self.woken.push(id);
+        self.woken.push_back(id);
     }
 
     fn fill(&mut self, frame: FrameRef, speaker: Presence) {
@@ -207,7 +208,7 @@ impl Flow {
 
     /// Takes every station as far as it can go.
     pub fn advance(&mut self, seats: &mut Seats) {
-        while let Some(id) = self.woken.pop() {
+        while let Some(id) = self.woken.pop_front() {
             self.advance_station(id, seats, false);
         }
     }
@@ -293,11 +294,12 @@ fn enter(id: StationId, block: &Block, seats: &mut Seats) {
     if seats[id].planning != Planning::Cued || kind.opens_cells() {
         return;
     }
+    if let Some(place) = seats[id].fix {
+        let block = block.layout.index;
+        seats.send(id, &ToStation::Overhear { run, block, place });
+    }
     if kind == PhaseKind::Silence {
         // It has something to save.
         seats.flush_soon(id);
-    } else if let Some(place) = seats[id].fix {
-        let block = block.layout.index;
-        seats.send(id, &ToStation::Overhear { run, block, place });
     }
 }

@@ -4,10 +4,12 @@ use std::time::{Duration, Instant};
 /// disk sync, misses no plan, so the stall does not show on the air.
 pub(crate) const PLAN_LEAD: Duration = Duration::from_secs(2);
 
-/// How far ahead of the real clock blocks are put into play, and frames are asked for if their
-/// speakers will hear nothing more before them. Hundreds of stations share each core, and this
-/// spreads out what they would do at one moment on cores of their own.
-pub(crate) const WORK_LEAD: Duration = Duration::from_millis(50);
+/// How far ahead of the real clock a block is resolved, if its plans are in.
+pub(crate) const BLOCK_LEAD: Duration = Duration::from_millis(50);
+
+/// How far ahead a frame is asked for, if its speaker will hear nothing more before it. Hundreds of
+/// stations share each core, and this spreads out what they would do at once on cores of their own.
+pub(crate) const FRAME_LEAD: Duration = Duration::from_millis(10);
 
 /// A gap this long between two looks at the clock means that the channel itself was held up.
 const STALL: Duration = Duration::from_secs(1);

@@ -114,7 +114,7 @@ impl Seat {
 
     /// Binds the radio to the next `blocks` plans if it has them all, and otherwise to silence.
     pub fn take_pledge(&mut self, blocks: usize) {
-        self.pledge = self.plans.iter().take(blocks).flatten().cloned().collect();
+        self.pledge = (self.plans.iter_mut().take(blocks).flat_map(Option::take)).collect();
         if self.pledge.len() < blocks {
             self.pledge.clear();
         }

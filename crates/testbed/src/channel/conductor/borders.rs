@@ -212,7 +212,7 @@ impl Conductor {
         self.offered = None;
         self.flow.counts.radios.rovers += radios.rovers;
         self.flow.counts.radios.relays += radios.relays;
-        self.flow.open(serial, block);
+        self.flow.open(serial, block, &mut self.seats);
         for (time, speaker, frame) in take(&mut self.early_frames) {
             self.import(time, speaker, frame);
         }

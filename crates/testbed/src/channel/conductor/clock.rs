@@ -8,7 +8,7 @@ use quiet_mesh_radio::control::Clock;
 
 use super::{Conductor, Phase};
 use crate::channel::calendar::Calendar;
-use crate::channel::pace::{PLAN_LEAD, Pace, WORK_LEAD};
+use crate::channel::pace::{BLOCK_LEAD, PLAN_LEAD, Pace};
 use crate::channel::seats::Seat;
 
 /// How many blocks the virtual clock has in play at once.
@@ -221,5 +221,5 @@ fn begins(calendar: &Calendar, time: Time) -> Duration {
     let is_early = matches!(time, Time::At { slot, .. }
         if (1..calendar.0.guard_slot).contains(&slot)
             && calendar.0.block_at(slot).is_some_and(|it| it.kind != PhaseKind::Silence));
-    (calendar.air_time(time)).saturating_sub(WORK_LEAD * u32::from(is_early))
+    (calendar.air_time(time)).saturating_sub(BLOCK_LEAD * u32::from(is_early))
 }

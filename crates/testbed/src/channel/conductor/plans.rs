@@ -2,7 +2,7 @@
 
 use std::mem::{replace, take};
 
-use quiet_mesh_core::{Block, PhaseKind, Plan, RadioUse, StationId};
+use quiet_mesh_core::{Block, Plan, RadioUse, StationId};
 use quiet_mesh_radio::Planning;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{PackedPlan, ToStation};
@@ -158,6 +158,7 @@ impl Conductor {
         for id in self.seats.own.clone() {
             let packed = self.take_plan(id, &needs);
             let (seat, counts) = (&mut self.seats[id], &mut self.flow.counts);
+            let is_cued = seat.planning == Planning::Cued;
             let is_relay = seat.planning == Planning::Pledged;
             parts[usize::from(id)] = match packed {
                 Some(Some(packed)) => {
@@ -172,7 +173,7 @@ impl Conductor {
                     *counts.radios.of(is_relay) += RadioUse::of(&Plan::default(), &layout);
                     Part::Off
                 }
-                None if seat.is_on_air() && needs.is_overheard_by(seat) => {
+                None if seat.is_on_air() && is_cued && !layout.kind.opens_cells() => {
                     seat.fix = Some(self.mesh.fix(id, run));
                     Part::Overhears
                 }
@@ -225,10 +226,5 @@ impl Needs {
             Planning::Cued => self.block.kind.opens_cells().into(),
         };
         seat.is_on_air() && seat.plans.len() < plans
-    }
-
-    fn is_overheard_by(&self, seat: &Seat) -> bool {
-        let kind = self.block.kind;
-        seat.planning == Planning::Cued && !kind.opens_cells() && kind != PhaseKind::Silence
     }
 }
