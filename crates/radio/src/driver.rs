@@ -186,7 +186,11 @@ impl Session {
                 }
                 ToStation::AskPlan { run, block, place } => {
                     let plan = host.plan(run, block, Some(Fix::Metres(place)));
-                    wire::encode(&FromStation::Plan(plan.map(Into::into)), output);
+                    let answer = match (plan.map(Into::into), host.repeats()) {
+                        (Some(plan), repeats @ 1..) => FromStation::Standing(plan, repeats),
+                        (plan, _) => FromStation::Plan(plan),
+                    };
+                    wire::encode(&answer, output);
                 }
                 ToStation::Overhear { block, .. }
                     if block >= self.hello.fleet.timing.blocks_per_run() =>

@@ -44,6 +44,12 @@ pub trait Host {
     /// Ask when [`Self::planning`] says. A block may be asked for again after a move or a pause.
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan>;
 
+    /// How many of the next blocks have the plan that was just given, unless the station moves.
+    /// The radio need not ask for those.
+    fn repeats(&self) -> u32 {
+        0
+    }
+
     /// The frame for a slot of the current block, or `None` to have the radio send random filler.
     /// Ask in the order of the slots. One that nobody hears need not be asked for.
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>>;

@@ -113,6 +113,8 @@ pub enum FromStation<'a> {
     Shard(u32, usize, usize),
     /// Comes before a [`FromStation::Done`].
     Overheard(Overheard),
+    /// In place of [`FromStation::Plan`], one that also serves for so many more blocks of its phase.
+    Standing(PackedPlan, u32),
 }
 
 /// The sum of the plans that a radio has kept to itself, since it last reported them.

@@ -40,6 +40,7 @@ pub(super) struct Air<'a> {
     link: LinkState,
     silence: Option<Silence>,
     hearing: Hearing,
+    repeats: u32,
 }
 
 impl<'a> Air<'a> {
@@ -55,6 +56,7 @@ impl<'a> Air<'a> {
             link: LinkState::Connecting,
             silence: None,
             hearing: Hearing::default(),
+            repeats: 0,
         }
     }
 
@@ -243,6 +245,7 @@ impl Host for Air<'_> {
             Planning::Cued if is_this_run => self.errands.cues(),
             _ => None,
         };
+        self.repeats = (cues.as_ref().filter(|it| it.block == block)).map_or(0, |it| it.repeats);
         let plan = self.with_gate(|air, gate| {
             air.is_tuned_to(&gate.identity)
                 .then(|| gate.plan(run, block, fix, cues.as_ref()))?
@@ -256,6 +259,10 @@ impl Host for Air<'_> {
             });
         }
         Some(plan)
+    }
+
+    fn repeats(&self) -> u32 {
+        self.repeats
     }
 
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {

@@ -75,7 +75,9 @@ pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
         match message {
             FromStation::Plan(plan) => answers.push(plan.is_some()),
             FromStation::Frame(frame) => answers.push(frame.is_some()),
-            FromStation::Done | FromStation::AskTime => answers.push(true),
+            FromStation::Standing(..) | FromStation::Done | FromStation::AskTime => {
+                answers.push(true)
+            }
             FromStation::Hello(..) | FromStation::Shard(..) | FromStation::Overheard(_) => {}
         }
         input.drain(..used);

@@ -64,9 +64,9 @@ fn plans_follow_cues_and_frames_keep_the_turnaround() {
         let config = config(dir.path());
         let (mut channel, stations) = Running::with_fleet(&config, fleet);
         let slot = fleet.timing.slots_per_run;
-        channel.play_to(Time::At { run: 1, slot });
+        channel.play_to(Time::At { run: 3, slot });
 
-        let toys = reference_for(fleet.timing, &config, 2, expected.path(), |_, _| {});
+        let toys = reference_for(fleet.timing, &config, 4, expected.path(), |_, _| {});
         for (station, toy) in stations.iter().zip(&toys) {
             assert!(toy.heard > 100 && *station.toy() == *toy);
         }

@@ -176,6 +176,11 @@ impl Round {
             listens: self.listens(self.block.kind, library),
             ..Cues::default()
         };
+        if self.block.kind == PhaseKind::Entries && !self.seats.seeks_one(self.block.index) {
+            // To hear more never makes it seek a seat sooner.
+            let rest = self.block.index + 1..=self.station.timetable().last_block(self.block.kind);
+            cues.repeats = rest.take_while(|&it| !self.seats.seeks_one(it)).count() as u32;
+        }
         if has_seats {
             cues.seats.clone_from(&self.seats.seats);
         }

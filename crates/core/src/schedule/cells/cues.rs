@@ -23,6 +23,8 @@ pub struct Cues {
     pub seats: Vec<Seat>,
     /// Whether it needs what the relays say in this block's turns.
     pub listens: bool,
+    /// How many of the next blocks will have this one's plan, whatever it hears meanwhile.
+    pub repeats: u32,
 }
 
 /// Slots of one cell that its listener has given to one rover, for one run.

@@ -201,12 +201,10 @@ impl Conductor {
         match (answer, self.seats[id].owed.front().map(|&(owed, _)| owed)) {
             (FromStation::Done, Some(Owed::Done)) => self.seats[id].unconfirmed -= 1,
             (FromStation::Plan(plan), Some(Owed::Plan(Some(serial)))) => {
-                if let Some(plan) = &plan {
-                    plan.check(calendar.locate(serial).1.slots)?;
-                }
-                if serial == self.next_serial(calendar) + self.seats[id].plans.len() as u64 {
-                    self.seats[id].plans.push_back(plan);
-                }
+                self.keep_plan(id, serial, plan, 0, calendar)?;
+            }
+            (FromStation::Standing(plan, repeats), Some(Owed::Plan(Some(serial)))) => {
+                self.keep_plan(id, serial, Some(plan), repeats.into(), calendar)?;
             }
             (FromStation::Frame(bytes), Some(Owed::Frame(Some(frame)))) => {
                 let (time, &block) = self.flow.locate(frame);
@@ -225,7 +223,7 @@ impl Conductor {
                 }
                 self.flow.carry(frame, bytes);
             }
-            (FromStation::Plan(_), Some(Owed::Plan(None)))
+            (FromStation::Plan(_) | FromStation::Standing(..), Some(Owed::Plan(None)))
             | (FromStation::Frame(_), Some(Owed::Frame(None))) => {}
             _ => return Err(WireError::Invalid("an answer that was not asked for")),
         }

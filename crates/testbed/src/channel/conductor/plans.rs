@@ -5,7 +5,7 @@ use std::mem::{replace, take};
 use quiet_mesh_core::{Block, Plan, RadioUse, StationId};
 use quiet_mesh_radio::Planning;
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_radio::wire::{PackedPlan, ToStation};
+use quiet_mesh_radio::wire::{PackedPlan, ToStation, WireError};
 
 use super::{Conductor, Phase};
 use crate::channel::calendar::{Calendar, Serial};
@@ -108,6 +108,30 @@ impl Conductor {
         if is_awaited || is_paced || is_cued {
             self.seats.flush_soon(id);
         }
+    }
+
+    /// Keeps a station's plan for a block and for the `repeats` after it, unless it has come too late.
+    pub(super) fn keep_plan(
+        &mut self,
+        id: StationId,
+        serial: Serial,
+        plan: Option<PackedPlan>,
+        repeats: u64,
+        calendar: &Calendar,
+    ) -> Result<(), WireError> {
+        let [first, last] = [serial, serial + repeats].map(|it| calendar.locate(it).1);
+        if last.in_phase != first.in_phase + repeats || last.index != first.index + repeats {
+            return Err(WireError::Invalid("a plan that outlasts its phase"));
+        }
+        plan.iter().try_for_each(|it| it.check(first.slots))?;
+        let wanted = self.next_serial(calendar) + self.seats[id].plans.len() as u64;
+        if serial == wanted {
+            let seat = &mut self.seats[id];
+            seat.plans
+                .extend(std::iter::repeat_n(plan, repeats as usize + 1));
+            seat.unasked = seat.unasked.max(serial + repeats + 1);
+        }
+        Ok(())
     }
 
     /// Drops a station's coming plans and asks for them anew.
