@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::value_parser;
 use indicatif::ProgressBar;
-use quiet_mesh_core::{MAX_STATIONS, MemoryStore};
+use quiet_mesh_core::MemoryStore;
 use quiet_mesh_search::{Drive, Redb, Sweep, Trial};
 
 #[derive(Debug, clap::Args)]
@@ -18,21 +18,8 @@ pub struct Search {
     /// Play this seed alone, and print every step
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed", "json"])]
     replay: Option<u64>,
-    /// The fleet's rovers [default: drawn for each seed, from 1 to 24]
-    #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_STATIONS as i64))]
-    stations: Option<u16>,
-    /// The runs with faults in each history, before the calm ones
-    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=1000))]
-    runs: u64,
-    /// Also change the epoch, and retire and reinstate rovers
-    #[arg(long)]
-    epochs: bool,
-    /// Put the rovers in a fence, whose relays fail too
-    #[arg(long)]
-    cells: bool,
-    /// Also keep a state, and send orders, corrections and clears
-    #[arg(long)]
-    orders: bool,
+    #[command(flatten)]
+    trial: Trial,
     /// The stations' stores
     #[arg(long, value_enum, default_value_t = StoreKind::Memory)]
     store: StoreKind,
@@ -59,16 +46,9 @@ impl Search {
     }
 
     fn play<D: Drive>(&self) -> anyhow::Result<bool> {
-        let trial = Trial {
-            seed: self.replay.unwrap_or(self.first_seed),
-            stations: self.stations.map(usize::from),
-            runs: self.runs,
-            epochs: self.epochs,
-            cells: self.cells,
-            orders: self.orders,
-            trace: self.replay.is_some(),
-        };
-        if trial.trace {
+        let mut trial = self.trial;
+        if let Some(seed) = self.replay {
+            (trial.seed, trial.trace) = (seed, true);
             return replay::<D>(trial);
         }
         let end = (self.first_seed.checked_add(self.seeds))
@@ -95,15 +75,13 @@ impl Search {
     }
 
     fn replay_command(&self, seed: u64) -> String {
-        let stations = self.stations.map(|count| format!(" --stations {count}"));
-        let (runs, stations) = (self.runs, stations.unwrap_or_default());
+        let it = self.trial;
+        let stations = it.stations.map(|count| format!(" --stations {count}"));
+        let (runs, stations) = (it.runs, stations.unwrap_or_default());
         let store = ["", " --store redb"][usize::from(self.store == StoreKind::Redb)];
-        let flags = [
-            (self.epochs, " --epochs"),
-            (self.cells, " --cells"),
-            (self.orders, " --orders"),
-        ];
-        let flags = String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));
+        let flags = [" --epochs", " --cells", " --orders"].into_iter();
+        let flags = flags.zip([it.epochs, it.cells, it.orders]);
+        let flags = String::from_iter(flags.filter(|it| it.1).map(|it| it.0));
         format!("quiet-mesh search --replay {seed} --runs {runs}{stations}{store}{flags}")
     }
 }

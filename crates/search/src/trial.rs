@@ -1,6 +1,8 @@
 //! One seed's history: a storm of faults, then calm until every rover is counted again.
 
+use clap::value_parser;
 use quiet_mesh_check::Rule;
+use quiet_mesh_core::MAX_STATIONS;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -12,21 +14,28 @@ use crate::{Action, Drive, TrialReport, World, meshes};
 const MAX_CALM_RUNS: usize = 5;
 
 /// What decides a history.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Trial {
-    /// The source of the mesh, the keys, the inputs and the faults.
+    /// The source of the mesh, the keys, the inputs and the faults
+    #[arg(skip)]
     pub seed: u64,
-    /// The fleet's size. None draws one from 1 to 24.
-    pub stations: Option<usize>,
-    /// The runs with faults.
+    /// The fleet's rovers [default: drawn for each seed, from 1 to 24]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_STATIONS as i64))]
+    pub stations: Option<u16>,
+    /// The runs with faults in each history, before the calm ones
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=1000))]
     pub runs: u64,
-    /// Whether the fleet also changes its epoch, about every third run.
+    /// Also change the epoch, and retire and reinstate rovers
+    #[arg(long)]
     pub epochs: bool,
-    /// Whether the rovers are in a fence, whose relays fail too.
+    /// Put the rovers in a fence, whose relays fail too
+    #[arg(long)]
     pub cells: bool,
-    /// Whether the fleet also keeps a state, and its clients send orders, corrections and clears.
+    /// Also keep a state, and send orders, corrections and clears
+    #[arg(long)]
     pub orders: bool,
-    /// Whether to keep every step in [`TrialReport::trace`].
+    /// Whether to keep every step in [`TrialReport::trace`]
+    #[arg(skip)]
     pub trace: bool,
 }
 
@@ -35,8 +44,8 @@ impl Trial {
     pub fn play<D: Drive>(self) -> TrialReport {
         let mut rng = SmallRng::seed_from_u64(self.seed);
         let mut setup = match self.cells {
-            true => meshes::draw_fenced(self.stations, &mut rng),
-            false => meshes::draw(self.stations, &mut rng),
+            true => meshes::draw_fenced(self.stations.map(usize::from), &mut rng),
+            false => meshes::draw(self.stations.map(usize::from), &mut rng),
         };
         if self.orders {
             let roles = setup.fleet.roles().to_vec();
