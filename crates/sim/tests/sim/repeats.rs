@@ -1,10 +1,10 @@
-//! A whole fleet that starts twice from the same disks, under the same clock.
+//! What a whole fleet sends when it is played twice.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use quiet_mesh_core::Census;
-use quiet_mesh_scenario::generate;
+use quiet_mesh_scenario::{FenceLayout, generate};
 use quiet_mesh_sim::player::setup;
 use quiet_mesh_sim::{Sim, on_frames};
 
@@ -29,4 +29,21 @@ fn no_frame_of_the_first_start_is_sent_again() {
     assert!(first.len() > 5_000);
     assert_eq!(first.intersection(&frames_after(2)).count(), 0);
     assert!(first == frames_after(1), "the control: the same salts");
+}
+
+#[test]
+fn a_large_fleet_sends_the_same_frames_on_one_thread_and_on_many() {
+    let canyon = generate::CanyonRecipe::new(1_250).generate(1);
+    let mut scenario = canyon.unwrap().scenario;
+    scenario.lay_fence(FenceLayout::Sides).unwrap();
+    assert!(scenario.stations.len() >= 2_000, "too few to use threads");
+    let play = || {
+        let mut sim = Sim::new(&setup(&scenario, Arc::new(Census), 1).unwrap());
+        let mut frames = blake3::Hasher::new();
+        sim.play_run(&mut on_frames(|_, frame| _ = frames.update(frame)));
+        assert!(sim.outcome(0, 0).unwrap().unwrap().decision.is_some());
+        frames.finalize()
+    };
+    // On a pool's thread, the simulator uses no other.
+    assert_eq!(play(), rayon::scope(|_| play()));
 }
