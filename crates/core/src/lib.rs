@@ -42,7 +42,7 @@ pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};
 pub use crypto::seal::Seal;
 pub use fence::{
     Direction, DownRelay, Fence, FenceCells, FenceError, FenceMap, FenceRelay, FenceShape,
-    PATH_LOSS_EXPONENT, Stretch, Upkeep, WeakRelay,
+    FoundTurns, PATH_LOSS_EXPONENT, Stretch, Upkeep, WeakRelay,
 };
 pub use fleet::calendar::Calendar;
 pub use fleet::class::{Class, RadioRate, ScheduleKind};

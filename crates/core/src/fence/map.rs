@@ -8,7 +8,7 @@ use core::ops::Deref;
 use serde::Serialize;
 
 use super::links::Links;
-use super::turns::{Direction, Turns};
+use super::turns::{Direction, FoundTurns, Turns};
 use super::{Fence, FenceCells, FenceError, FenceShape};
 use crate::{Role, StationId};
 
@@ -26,6 +26,15 @@ pub struct FenceMap {
 impl FenceMap {
     /// Maps a fence for radios that need this many slots to pass on what they hear.
     pub fn new(fence: Fence, turnaround_slots: u64) -> Result<FenceMap, FenceError> {
+        Self::recalling(fence, turnaround_slots, None)
+    }
+
+    /// The same map, several times as fast if it is given its own [`Self::found_turns`].
+    pub fn recalling(
+        fence: Fence,
+        turnaround_slots: u64,
+        found: Option<FoundTurns>,
+    ) -> Result<FenceMap, FenceError> {
         let cells = FenceCells::new(fence)?;
         let fence = cells.fence();
         let mut indices = BTreeMap::new();
@@ -36,7 +45,9 @@ impl FenceMap {
         }
         let relays = 0..fence.relays.len();
         let links = Links::new(fence, &cells.grid)?;
-        let turns = Turns::new(&links, turnaround_slots.clamp(1, 64) as u32);
+        let turnaround = turnaround_slots.clamp(1, 64) as u32;
+        let turns = found.and_then(|it| Turns::recall(&links, turnaround, it));
+        let turns = turns.unwrap_or_else(|| Turns::new(&links, turnaround));
         Ok(FenceMap {
             shape: FenceShape {
                 parked: 0,
@@ -53,6 +64,11 @@ impl FenceMap {
             links,
             turns,
         })
+    }
+
+    /// What [`Self::recalling`] needs.
+    pub fn found_turns(&self) -> FoundTurns {
+        self.turns.found()
     }
 
     /// The turnaround that the turns were ordered for.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use cells::FenceCells;
 pub use ladder::PATH_LOSS_EXPONENT;
 pub use map::FenceMap;
-pub use turns::Direction;
+pub use turns::{Direction, FoundTurns};
 pub use upkeep::{DownRelay, Stretch, Upkeep, WeakRelay};
 
 use self::grid::Grid;

@@ -5,8 +5,11 @@
 
 use alloc::vec::Vec;
 
+use serde::{Deserialize, Serialize};
+
 use super::beam::{Rivals, Search, Walk};
 use super::links::{Links, earliest};
+use crate::crypto::seal::FRAME_LAYOUT;
 
 /// The way that news is meant to travel in a phase.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +35,17 @@ const LATENESS: u64 = 16;
 
 /// How much collisions may add to the mean [`frailty`] of the relays.
 const TOLERANCE: u64 = 8;
+
+/// What the search for a fence's turns found. The search is most of a station's start, so an
+/// identity keeps this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FoundTurns {
+    /// A program of another layout may search in another way.
+    layout: Vec<u8>,
+    period: usize,
+    crossing: usize,
+    outward: Vec<usize>,
+}
 
 pub(super) struct Turns {
     pub period: usize,
@@ -70,6 +84,28 @@ impl Turns {
             (mean_links.min(USUAL_LINKS) as u32 + 1..).find_map(|period| attempt(period, NARROW));
         let found = found.expect("some period is long enough");
         attempt(found.period as u32, WIDE).unwrap_or(found)
+    }
+
+    pub fn found(&self) -> FoundTurns {
+        FoundTurns {
+            layout: FRAME_LAYOUT.into(),
+            period: self.period,
+            crossing: self.crossing,
+            outward: self.outward.clone(),
+        }
+    }
+
+    /// The turns that were `found`, if this program could have found them for these links.
+    pub fn recall(links: &Links, turnaround: u32, found: FoundTurns) -> Option<Turns> {
+        let FoundTurns {
+            layout,
+            period,
+            crossing,
+            outward,
+        } = found;
+        let fits = outward.len() == links.sure.len() && outward.iter().all(|&it| it < period);
+        (fits && layout == FRAME_LAYOUT)
+            .then(|| Turns::judge(links, outward, crossing, period, turnaround as usize))?
     }
 
     /// These turns, unless their collisions cost too much.

@@ -187,3 +187,24 @@ fn a_fence_that_cannot_work_is_refused() {
         None
     );
 }
+
+#[test]
+fn recalled_turns_give_the_same_map_and_foreign_ones_are_searched_anew() {
+    let [map, other] = [hairpin(), straight(250.0)].map(|it| FenceMap::new(it, 1).unwrap());
+    let turns = |map: &FenceMap| serde_json::to_value(map.found_turns()).unwrap();
+    let recall =
+        |found| FenceMap::recalling(hairpin(), 1, serde_json::from_value(found).unwrap()).unwrap();
+    let mut changed = turns(&map);
+    changed["crossing"] = 999.into();
+    assert_eq!(
+        turns(&recall(changed.clone())),
+        changed,
+        "it did not search"
+    );
+    changed["layout"] = b"frames 1".to_vec().into();
+    for found in [turns(&map), turns(&other), changed] {
+        let again = recall(found);
+        assert_eq!((again.shape(), turns(&again)), (map.shape(), turns(&map)));
+        assert!((0..map.shape().relays).all(|it| again.links(it) == map.links(it)));
+    }
+}

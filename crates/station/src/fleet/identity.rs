@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Catalog, Fleet, Keys, Role, Run, ScheduleKind, Serial, Site, StationId, Time, erase_stack,
+    Catalog, Fence, Fleet, FoundTurns, Keys, Role, Run, ScheduleKind, Serial, Site, StationId,
+    Time, erase_stack,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,14 @@ pub(crate) struct Identity {
     binding: [u8; 32],
 }
 
+#[derive(Serialize, Deserialize)]
+struct FenceFile {
+    #[serde(flatten)]
+    fence: Fence,
+    /// Release 0.2.0 wrote none.
+    turns: Option<FoundTurns>,
+}
+
 #[derive(Deserialize)]
 struct Versioned {
     format: u32,
@@ -91,10 +100,12 @@ impl Identity {
         let site = extras.get(SITE).map(|it| serde_json::from_slice(it));
         card.roster.had_planned_places = extras.contains_key(PLACES);
         let fence = extras.get(FENCE).map(|it| serde_json::from_slice(it));
-        card.roster.fence = fence.transpose().with_context(damaged(FENCE))?;
+        let fence: Option<FenceFile> = fence.transpose().with_context(damaged(FENCE))?;
+        let turns;
+        (card.roster.fence, turns) = fence.map(|it| (it.fence, it.turns)).unzip();
         Ok(Identity {
             path: path.into(),
-            fleet: (card.roster.fleet(catalog)).with_context(|| {
+            fleet: (card.roster.fleet_recalling(catalog, turns.flatten())).with_context(|| {
                 format!("this program cannot run the fleet of {}", path.display())
             })?,
             site: site.transpose().with_context(damaged(SITE))?,
@@ -232,7 +243,10 @@ pub(super) fn write(
 /// The files that say where a fleet works.
 pub(super) fn place_files(roster: &Roster, site: Option<&Site>) -> Result<Extras<Vec<u8>>> {
     let site = site.map(|site| Ok((SITE, serde_json::to_vec(site)?)));
-    let fence = (roster.fence.as_ref()).map(|fence| Ok((FENCE, serde_json::to_vec(fence)?)));
+    let fence = roster.map_fence(None)?.map(|map| {
+        let (fence, turns) = (map.fence().clone(), Some(map.found_turns()));
+        Ok((FENCE, serde_json::to_vec(&FenceFile { fence, turns })?))
+    });
     site.into_iter().chain(fence).collect()
 }
 

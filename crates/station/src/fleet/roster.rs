@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use quiet_mesh_core::{
-    Calendar, Catalog, Class, Fence, FenceMap, Fleet, Leaf, OldRoster, Origin, Role, Run,
-    ScheduleKind, Serial, StationId,
+    Calendar, Catalog, Class, Fence, FenceMap, Fleet, FoundTurns, Leaf, OldRoster, Origin, Role,
+    Run, ScheduleKind, Serial, StationId,
 };
 use serde::de::{Error, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -139,7 +139,9 @@ impl Roster {
         fence.relays.sort_by_key(|relay| relay.id);
         self.fence = Some(fence);
         self.class.schedule = ScheduleKind::Cells;
-        self.class.fence = self.map_fence()?.map(|map| map.shape_among(&self.roles()));
+        self.class.fence = self
+            .map_fence(None)?
+            .map(|map| map.shape_among(&self.roles()));
         Ok(self)
     }
 
@@ -199,12 +201,20 @@ impl Roster {
 
     /// The fleet, with its algorithms from `catalog`.
     pub fn fleet(&self, catalog: &Catalog) -> Result<Arc<Fleet>> {
+        self.fleet_recalling(catalog, None)
+    }
+
+    pub(super) fn fleet_recalling(
+        &self,
+        catalog: &Catalog,
+        turns: Option<FoundTurns>,
+    ) -> Result<Arc<Fleet>> {
         let algorithm = catalog.resolve(&self.algorithms)?;
         let mut class = self.class.clone();
         if self.format < FORMAT {
             class.fit(&*algorithm);
         }
-        let fleet = match self.map_fence()? {
+        let fleet = match self.map_fence(turns)? {
             Some(map) => Fleet::fenced(class, self.epoch, self.roles(), algorithm, map.into()),
             None => Fleet::new(class, self.epoch, self.roles(), algorithm),
         };
@@ -237,8 +247,8 @@ impl Roster {
         serial(self.epoch, self.issued_ms)
     }
 
-    fn map_fence(&self) -> Result<Option<FenceMap>> {
-        let map = |fence| FenceMap::new(fence, self.class.radio.turnaround_slots);
+    pub(super) fn map_fence(&self, turns: Option<FoundTurns>) -> Result<Option<FenceMap>> {
+        let map = |fence| FenceMap::recalling(fence, self.class.radio.turnaround_slots, turns);
         Ok(self.fence.clone().map(map).transpose()?)
     }
 
