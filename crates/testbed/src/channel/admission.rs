@@ -43,7 +43,7 @@ pub(crate) fn check(
     let (id, roster, stations) = (
         hello.station,
         hello.fleet.timing.stations,
-        seats.ids().len(),
+        usize::from(seats.roster()),
     );
     if roster != stations || usize::from(id) >= stations {
         return Err(format!(

@@ -82,7 +82,7 @@ impl Block {
             layout,
             due: 0,
             audible: 0,
-            unfinished: stations,
+            unfinished: 0,
             steps,
             starts,
             frames: vec![0; receptions.len() * layout.frame_len],

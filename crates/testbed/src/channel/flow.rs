@@ -69,7 +69,7 @@ impl Flow {
     }
 
     /// Puts the block after the newest into play.
-    pub fn open(&mut self, serial: Serial, block: Block, seats: &mut Seats) {
+    pub fn open(&mut self, serial: Serial, mut block: Block, seats: &mut Seats) {
         if self.blocks.is_empty() {
             self.first = serial;
             self.cursors.fill(Cursor { serial, done: None });
@@ -77,8 +77,9 @@ impl Flow {
         self.counts.frames += block.spoken as u64;
         let (run, slot) = (block.run, block.layout.end_slot());
         self.opened_until = Time::At { run, slot };
+        block.unfinished = seats.ids().len();
         self.blocks.push_back(block);
-        self.woken.extend(0..self.cursors.len() as StationId);
+        self.woken.extend(seats.ids());
         self.advance(seats);
     }
 
@@ -106,7 +107,10 @@ impl Flow {
                 if !has_come(time(delivery.slot).saturating_sub(FRAME_LEAD)) {
                     break;
                 }
-                self.woken.push_back(delivery.speaker);
+                // Another shard's stations have no steps, and no cursor that is kept up.
+                if block.step(delivery.speaker, 0).is_some() {
+                    self.woken.push_back(delivery.speaker);
+                }
                 block.due += 1;
             }
             while block.audible < block.due {

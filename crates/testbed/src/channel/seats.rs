@@ -134,7 +134,7 @@ impl Seat {
 pub(crate) struct Seats {
     seats: Vec<Seat>,
     /// Those of this shard. The others stay empty.
-    pub own: Vec<StationId>,
+    pub own: Arc<[StationId]>,
     to_flush: Vec<StationId>,
     /// When the event loop last woke.
     pub now: Instant,
@@ -157,8 +157,15 @@ impl Seats {
         }
     }
 
-    pub fn ids(&self) -> std::ops::Range<StationId> {
-        0..self.seats.len() as StationId
+    /// The stations of all shards.
+    pub fn roster(&self) -> StationId {
+        self.seats.len() as StationId
+    }
+
+    /// This shard's own.
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = StationId> + use<> {
+        let own = self.own.clone();
+        (0..own.len()).map(move |at| own[at])
     }
 
     /// This shard's own.

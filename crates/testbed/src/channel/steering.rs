@@ -75,7 +75,7 @@ fn carry_out(
     conductor: &mut Conductor,
     tcp: SocketAddr,
 ) -> Option<Reply> {
-    if let Err(reason) = check(request, conductor.seats.ids().end) {
+    if let Err(reason) = check(request, conductor.seats.roster()) {
         return Some(Reply::Error(reason));
     }
     let wait = |met: bool, timeout_ms: u64| match met {
@@ -134,14 +134,8 @@ fn check(request: &Request, roster: StationId) -> Result<(), String> {
 
 fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
     let seats = &conductor.seats;
-    let those = |test: fn(&Seat) -> bool| -> Vec<StationId> {
-        seats
-            .own
-            .iter()
-            .copied()
-            .filter(|&id| test(&seats[id]))
-            .collect()
-    };
+    let those =
+        |test: fn(&Seat) -> bool| Vec::from_iter(seats.ids().filter(|&id| test(&seats[id])));
     let since_epoch = conductor.time_set.duration_since(SystemTime::UNIX_EPOCH);
     ChannelStatus {
         clock: conductor.clock,

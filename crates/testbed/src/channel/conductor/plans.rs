@@ -159,7 +159,7 @@ impl Conductor {
                 }
             }
         }
-        let stations = self.seats.ids().end;
+        let stations = self.seats.roster();
         while self.awaited.checked < stations && !holds_up(&self.seats[self.awaited.checked]) {
             self.awaited.checked += 1;
         }
@@ -178,8 +178,8 @@ impl Conductor {
     pub(super) fn play_block(&mut self, calendar: &Calendar) {
         let (serial, needs) = (self.next_serial(calendar), self.needs(calendar));
         let (run, layout) = calendar.locate(serial);
-        let mut parts = vec![Part::Off; self.seats.ids().len()];
-        for id in self.seats.own.clone() {
+        let mut parts = vec![Part::Off; self.seats.roster().into()];
+        for id in self.seats.ids() {
             let packed = self.take_plan(id, &needs);
             let (seat, counts) = (&mut self.seats[id], &mut self.flow.counts);
             let is_cued = seat.planning == Planning::Cued;
