@@ -20,6 +20,7 @@ For the reasons behind today's design, read [a fence that relays](a-fence-that-r
 |---|---|---|
 | [A fence that relays](a-fence-that-relays.md) | Fixed relays carry the run, and an exact gate lets a rover speak | Stands |
 | [Laying a fence](laying-a-fence.md) | Rows follow the floor's contours, and the gate's own rule proves them | Stands |
+| [What a layout can buy](what-a-layout-can-buy.md) | Guards further out shorten the period and break the fence more often, so they stay | Record |
 | [Opening cells closer](opening-cells-closer.md) | A guard stops short of the nearest open listener, so fewer colours do | Stands |
 | [Ordering the turns](ordering-the-turns.md) | A beam search orders the relays, and allows a few collisions | Stands |
 | [One motion on the fence](one-motion-on-the-fence.md) | The entries name a committee, and its majority endorses | Stands |
@@ -27,7 +28,7 @@ For the reasons behind today's design, read [a fence that relays](a-fence-that-r
 | [The first census on cells](first-census-on-cells.md) | The first commit that did the whole job | Record |
 | [A listener that falls silent](a-listener-that-falls-silent.md) | A rover seeks a second seat in quiet cells, and contends again after two missing echoes | Stands |
 | [Cells under shadowing](cells-under-shadowing.md) | What rough terrain would take | Record. Nothing is built |
-| [Choosing a radio](choosing-a-radio.md) | `plan` recommends by a season's energy | Stands |
+| [Choosing a radio](choosing-a-radio.md) | `plan` plans and plays a fleet for each radio, and recommends by a season's energy | Stands |
 
 ## Hiding with rovers alone
 

@@ -104,3 +104,8 @@ greatest and is named unlike them. The test is on the numbers as written: on the
 
 **Kilometres** under `x_m` had only a warning, to let a depot through. No rovers park 0.3 m apart, so that is now the
 line. The old test of spacing also refused a true line with a vertex every metre; a heap must now be small as well as dense.
+
+**Feet** cannot be told from metres by their size, as degrees can: 123 ft between rovers is a fair spacing in metres too. So the file's words decide. A heading in feet is
+converted. Bare `x,y` are refused where a title, another heading or a column of units speaks of feet, although `elev_ft` may well stand beside metres: renaming two columns
+is cheaper than a fence in the wrong place. Names and notes are not searched, since a rover may be called Big Foot. The last sign is a mesh that falls apart as metres
+and is whole as feet. Behind a fence rovers may really stand so far apart, so that is only a warning.
