@@ -80,6 +80,7 @@ These apply to a fleet with no fence.
 |---|---|---|
 | [Keys and epochs on disk](keys-and-epochs-on-disk.md) | Two copies overwritten in turn; the next epoch waits beside the current one | Stands, but for planned places |
 | [An epoch over the air](an-epoch-over-the-air.md) | A signed announcement, encrypted for all but the retired | In part. [Both rosters count](superseding-an-epoch.md#both-rosters-count) replaced its limit on retirements |
+| [Epochs that keep apart](epochs-that-keep-apart.md) | A new fence or timing takes a part of the period that no earlier epoch used | Stands |
 | [Superseding an epoch](superseding-an-epoch.md) | The latest epoch wins, and needs the old quorum too | Stands |
 | [A salt in every frame](a-salt-in-every-frame.md) | A call sign of 24 bits | Stands |
 | [A note of used slots](a-note-of-used-slots.md) | An unsynced note that names the kernel's boot | Stands |
@@ -126,6 +127,8 @@ These apply to a fleet with no fence.
 | [Strengthening the rival](strengthening-the-rival.md) | Where posts stand matters more than the learner | Record. Its target was [replaced](apertures.md), and its layouts of posts stand |
 | [A rival that plays the schedule alone](a-rival-that-plays-the-schedule-alone.md) | Runs are played from the stations' own duties, under shared keys | Stands. Its figures for decoys fell to [the next rival](a-rival-built-for-the-fence.md) |
 | [A rival built for the fence](a-rival-built-for-the-fence.md) | Posts are placed from the geometry, and the rival knows which relays fail | Stands |
+| [An audit that calls the stations](an-audit-that-calls-the-stations.md) | The cells' draws and seats are the stations' code, played only near a post; the rival reads the polls | Stands |
+| [Four guards with no control](four-guards-with-no-control.md) | Each is needed, and a bench of late and replayed frames holds it | Record |
 
 ## Checks and milestones
 
@@ -139,7 +142,7 @@ These apply to a fleet with no fence.
 | [What a sceptical user found](what-a-sceptical-user-found.md) | Faults in combination, on the real binary | Record. [A note of used slots](a-note-of-used-slots.md) replaced its saving of the clock |
 | [What the checks of 0.1.2 found](what-the-checks-of-0.1.2-found.md) | The figures of that release | Record |
 | [Checking a release from outside](checking-a-release-from-outside.md) | The check of 0.1.3 | Record |
-| [A trial from the docs](a-trial-from-the-docs.md) | The check of 0.2.0 as an operator meets it; a relay that is alone falls silent | Stands |
+| [A trial from the docs](a-trial-from-the-docs.md) | The check of 0.2.0 as an operator meets it; a relay that is alone falls silent | In part. [Epochs that keep apart](epochs-that-keep-apart.md) replaced the silence |
 | [Checking 0.2.0 from outside](checking-0.2.0-from-outside.md) | The fence over eight machines, and the fault tests that had been changed | Record |
 | [The first census](first-census.md) | The plainest design that did the whole job | Record |
 | [The first census on apertures](first-census-on-apertures.md) | The same, with rovers that drive | Record |

@@ -216,7 +216,7 @@ fn what_cannot_be_audited_is_refused() {
         ("a b --with down=101", "expected 0 to 100"),
         ("a b --with receiver=ears", "expected one of `packet`"),
         ("a b --with top=48", "no such rover"),
-        ("a b --with control=no-masks", "for the apertures schedule"),
+        ("a b --with control=no-masks", "no effect on `one-speaker`"),
         ("a b --with split=on --with reach=2", "is played only"),
         ("a --schedule apertures", "need a ground"),
     ];

@@ -15,7 +15,7 @@ use quiet_mesh_core::Catalog;
 ///
 /// Exits 0 when the posts are shown to stay within promise 4, and 1 when they are not.
 #[derive(Debug, clap::Args)]
-#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true, after_help = Conditions::HELP)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true, after_help = Conditions::help())]
 pub struct Audit {
     #[command(subcommand)]
     other: Option<Other>,
@@ -32,10 +32,10 @@ enum Other {
     /// Tell two meshes apart from taps that `cluster` or `simulate` recorded
     Taps(scenarios::Taps),
     /// Tell many pairs of generated meshes apart, for each deployment of posts
-    #[command(after_help = Conditions::HELP)]
+    #[command(after_help = Conditions::help())]
     Pairs(generated::Pairs),
     /// Pool many runs of generated meshes, and look for chokepoints, crashes, density and depth
-    #[command(after_help = Conditions::HELP, visible_alias = "chokepoints")]
+    #[command(after_help = Conditions::help(), visible_alias = "chokepoints")]
     Pooled(generated::Pooled),
 }
 

@@ -7,7 +7,7 @@ mod rival;
 use std::iter::{repeat_n, zip};
 
 use anyhow::{Result, ensure};
-use itertools::{Itertools, iproduct};
+use itertools::{Itertools, iproduct, izip};
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -160,13 +160,13 @@ fn score(deployment: Deployment, runs: usize, cases: &[Case]) -> Result<PooledSc
     ) in zip(unseen, densities?)
     {
         // Anyone knows that there are fewer rovers in range at an end.
-        for at in 3..world.spots.len().saturating_sub(3) {
-            let range_m = world.subject.scenario.range_m;
-            let watches =
-                |it: &Witness| it.posts == 1 && it.place.distance(world.spots[at]) <= range_m;
+        let all = izip!(&world.spots, &world.truths, &densities);
+        let range_m = world.subject.scenario.range_m;
+        for (&spot, truth, &density) in all.take(densities.len().saturating_sub(3)).skip(3) {
+            let watches = |it: &Witness| it.posts == 1 && it.place.distance(spot) <= range_m;
             if witnesses.iter().any(watches) {
-                estimated.push(densities[at]);
-                actual.push(world.truths[at].density);
+                estimated.push(density);
+                actual.push(truth.density);
             }
         }
         // A hop falls short of the range by about one spacing, so depth grows with the spacing.

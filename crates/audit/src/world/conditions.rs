@@ -1,10 +1,12 @@
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{ApertureTuning, LINK_BOUNDS, PATH_LOSS_EXPONENT, StationId};
+use quiet_mesh_core::{ApertureTuning, LINK_BOUNDS, StationId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-/// What is done to a mesh's runs, and who listens. [`Conditions::HELP`] has the settings.
+use super::Control;
+
+/// What is done to a mesh's runs, and who listens. [`Conditions::help`] has the settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {
     pub(crate) down: f64,
@@ -25,7 +27,7 @@ pub struct Conditions {
     pub(crate) control: Option<Control>,
     /// The `tuning.` settings, without that prefix.
     #[serde(skip)]
-    tuning: Vec<String>,
+    pub(super) tuning: Vec<String>,
 }
 
 /// For how long the stations that fail are down.
@@ -75,53 +77,11 @@ pub(crate) enum Inputs {
     Huge,
 }
 
-/// A flaw that is planted to show that the audit catches it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub(crate) enum Control {
-    /// Every station speaks with one fixed probability.
-    Aloha,
-    /// Every cover has the same range.
-    FixedCover,
-    /// All apertures weigh the same, in every run.
-    NoMasks,
-    /// All the open apertures or cells of a slot have one level.
-    SharedLevel,
-    /// Rovers take every guard to be up.
-    NoRollCall,
-    /// Rovers speak to a listener that did not answer the roll call.
-    DeadListener,
-    /// Fixes are up to three times as far out as the gate allows for.
-    WideFixes,
-    /// Rovers speak one power step lower than the gate says.
-    TooQuiet,
-    /// The law of levels is sized for a camp of 40, and not for the roster.
-    FewLevels,
-    /// In the votes the listener takes the first half of every poll, and tosses no coin.
-    FixedPoll,
-    /// A rover votes in the second half of its poll alone.
-    HalfVote,
-    /// A relay that is down takes its turns in the cells' slots, as on an epoch that shares the air.
-    StaleRelay,
-    /// A shared probability for each slot gives every post one rate, with several speakers.
-    Mixture,
-    /// Every station speaks exactly once a lap.
-    Turns,
-    /// One rover in twenty is slow, and goes on covering while its frames are late.
-    Late,
-    /// The stations near the middle post turn 1% of their frames into covers.
-    Bias,
-    /// A station that holds no decision at the guard slot goes silent.
-    Quiet,
-    /// A frame's first byte is the low byte of its sender's id.
-    ClearByte,
-    /// The top rover, and any rover whose links are being cut, skip half of their frames.
-    Reacts,
-}
-
 impl Conditions {
     /// The settings, for `--help`.
-    pub const HELP: &str = "\
+    pub fn help() -> String {
+        let [schedule, protocol] = [false, true].map(Control::help);
+        format!("\
 Conditions, for --with:
   down=PERCENT      The stations that fail in each run [default: 5]
   failing=KIND      They are down for `whole` runs, `parts` of runs, `for-good`, or `mixed` [default]
@@ -135,15 +95,14 @@ Conditions, for --with:
   receiver=KIND     The posts have a `packet` [default], `energy` or `capture` receiver
   reach=FACTOR      The posts hear this many times as far as the stations do
   tuning.NAME=VALUE Change one number of the aperture schedule
-  control=KIND      Plant a leak: `aloha`, `fixed-cover`, `no-masks` or `shared-level`, or on cells
-                    `no-roll-call`, `dead-listener`, `wide-fixes`, `too-quiet`, `shared-level`, `few-levels`,
-                    `fixed-poll`, `half-vote` or `stale-relay`
+  control=KIND      Plant a leak:{schedule}
 These play the protocol, with real frames, and take far longer:
   protocol=on       With nothing else changed
   inputs=KIND       Fresh inputs are `random` [default], `zero` or `huge`
   top=ID            This rover enters more than any other
   split=on          The mesh is cut in three, so every run aborts
-  control=KIND      `mixture`, `turns`, `late`, `bias`, `quiet`, `clear-byte` or `reacts`";
+  control=KIND      Plant a leak in it:{protocol}")
+    }
 
     /// The defaults, changed by each `KEY=VALUE` in turn.
     pub fn parse(settings: &[impl AsRef<str>]) -> Result<Self> {
@@ -166,32 +125,8 @@ These play the protocol, with real frames, and take far longer:
 
     /// Whether the runs need the protocol. The schedule reads nothing of it, so most do not.
     pub fn plays_protocol(&self) -> bool {
-        use Control::{Bias, ClearByte, Late, Mixture, Quiet, Reacts, Turns};
-        let in_frames = matches!(
-            self.control,
-            Some(Mixture | Turns | Late | Bias | Quiet | ClearByte | Reacts)
-        );
         let changes_data = self.inputs != Inputs::Random || self.top.is_some() || self.split;
-        self.protocol || changes_data || in_frames
-    }
-
-    /// Whether they make sense only on a fence.
-    pub(crate) fn need_cells(&self) -> bool {
-        use Control::*;
-        let in_gate = matches!(
-            self.control,
-            Some(
-                NoRollCall
-                    | DeadListener
-                    | WideFixes
-                    | TooQuiet
-                    | FewLevels
-                    | FixedPoll
-                    | HalfVote
-                    | StaleRelay
-            )
-        );
-        self.sudden || in_gate
+        self.protocol || changes_data || self.control.is_some_and(Control::needs_protocol)
     }
 
     /// The settings that are not at their defaults, as `--with` takes them.
@@ -231,10 +166,8 @@ These play the protocol, with real frames, and take far longer:
 
     fn check(&self) -> Result<()> {
         let within = |value: f64, least: f64, most: f64| {
-            ensure!(
-                (least..=most).contains(&value),
-                "expected {least} to {most}"
-            );
+            let is_within = (least..=most).contains(&value);
+            ensure!(is_within, "expected {least} to {most}");
             Ok(())
         };
         within(self.down, 0.0, 100.0)?;
@@ -278,10 +211,4 @@ fn set<T: Serialize + DeserializeOwned>(fields: &T, setting: &str) -> Result<T> 
         _ => serde_json::from_str(text.trim_end_matches('%')).unwrap_or_else(|_| text.into()),
     };
     Ok(serde_json::from_value(fields)?)
-}
-
-/// The range of [`Control::TooQuiet`].
-pub(crate) fn a_step_lower(range: u16, step_db: f64) -> u16 {
-    let step = 10f64.powf(-step_db / (10.0 * PATH_LOSS_EXPONENT));
-    (f64::from(range) * step).ceil() as u16 + u16::from(range > 0)
 }

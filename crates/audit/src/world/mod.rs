@@ -3,6 +3,7 @@
 mod arena;
 mod cells;
 mod conditions;
+mod control;
 mod deployment;
 mod faults;
 mod population;
@@ -13,7 +14,8 @@ mod terrain;
 pub use arena::Arena;
 pub(crate) use cells::{CellRun, Lives, voices_of};
 pub use conditions::Conditions;
-pub(crate) use conditions::{Control, Inputs, Receiver, Secret, a_step_lower};
+pub(crate) use conditions::{Inputs, Receiver, Secret};
+pub(crate) use control::{Control, a_step_lower};
 pub use deployment::{Deployment, MAX_POSTS, POSTS};
 pub use faults::share_fence_faults;
 pub(crate) use faults::{fault, nearest_rovers, scripted_faults};

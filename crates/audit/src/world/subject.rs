@@ -197,29 +197,18 @@ impl Subject {
     /// Refuses conditions that would have no effect.
     fn check(&self) -> Result<()> {
         let (conditions, schedule) = (&self.conditions, self.scenario.class.schedule);
-        let link = self.scenario.longest_link;
-        let is_tuned = conditions.tuning(link)? != ApertureTuning::for_links(link);
-        let shares_levels = conditions.control == Some(Control::SharedLevel);
-        ensure!(
-            !is_tuned
-                || schedule == ScheduleKind::Apertures
-                || (shares_levels && self.cells.is_some()),
-            "that tuning or control is for the apertures schedule"
-        );
-        ensure!(
-            !conditions.need_cells() || self.cells.is_some(),
-            "that condition is for a scenario with a fence"
-        );
-        ensure!(
-            !matches!(conditions.control, Some(Control::Mixture | Control::Turns))
-                || schedule == ScheduleKind::OneSpeaker,
-            "that control is for the one-speaker schedule"
-        );
-        let is_in_plans = conditions.control == Some(Control::TooQuiet) && !conditions.sudden;
+        let control = conditions.control;
+        let suits = control.is_none_or(|it| it.suits(schedule))
+            && (conditions.tuning.is_empty() || schedule == ScheduleKind::Apertures)
+            && (!conditions.sudden || schedule == ScheduleKind::Cells);
+        ensure!(suits, "that condition has no effect on `{schedule}`");
+        let is_in_plans =
+            |it: Control| matches!(it, Control::Aloha | Control::TooQuiet) || it.needs_protocol();
         let usual_posts = conditions.receiver == Receiver::Packet && conditions.reach == 1.0;
+        let usual_stations = conditions.tuning.is_empty() && !conditions.sudden;
         ensure!(
             !conditions.plays_protocol()
-                || (usual_posts && !is_tuned && (!conditions.need_cells() || is_in_plans)),
+                || (usual_posts && usual_stations && control.is_none_or(is_in_plans)),
             "the protocol is played only with the stations' own tuning, gate, radio, receiver and reach"
         );
         Ok(())

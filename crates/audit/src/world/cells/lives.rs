@@ -1,5 +1,7 @@
 //! Who is up in a run's cells, and until when.
 
+use std::iter::zip;
+
 use quiet_mesh_core::Slot;
 use quiet_mesh_scenario::{Fault, FaultKind, RadioPath};
 
@@ -24,13 +26,14 @@ impl Lives {
             let block = timing.block_at(slot).filter(|_| !sudden);
             block.map_or(slot, |it| it.first_slot)
         };
-        let mut running = vec![vec![Slot::MAX; cells.relays.len()]; cells.roll_calls.len()];
+        let mut running = vec![vec![Slot::MAX; cells.relays.len()]; cells.pledges.len()];
         for fault in faults.iter().filter(|it| it.kind != FaultKind::Cut) {
             let (from, until) = (slot(fault.at), fault.until.map_or(Slot::MAX, slot));
-            for (running, &start) in running.iter_mut().zip(&cells.roll_calls) {
+            for (running, start) in zip(&mut running, cells.pledges.iter().map(|it| it.first_slot))
+            {
                 for id in fault.stations.iter().map(|&id| usize::from(id)) {
                     // A rover that has restarted has lost its seat.
-                    let since = cells.relays[id].map_or(cells.roll_calls[0], |_| start);
+                    let since = cells.relays[id].map_or(cells.pledges[0].first_slot, |_| start);
                     if until > since {
                         running[id] = running[id].min(if from <= start { 0 } else { from });
                     }
@@ -71,12 +74,13 @@ impl Lives {
             return None;
         }
         let (mut heard, mut is_cut_short, mut is_sudden) = (0, false, false);
-        for opening in &cells.openings {
-            let end = self.on_air[opening.roll_call][station];
-            is_cut_short |= end < opening.block.end_slot();
-            is_sudden |= (1..opening.block.end_slot()).contains(&end);
-            let first = opening.beats[0].first().filter(|it| it.slot < end);
-            heard |= first.map_or(0, |it| 1 << it.part);
+        for (pledge, end) in zip(&cells.pledges, self.on_air.iter().map(|it| it[station])) {
+            for (block, beats) in &pledge.openings {
+                is_cut_short |= end < block.end_slot();
+                is_sudden |= (1..block.end_slot()).contains(&end);
+                let first = beats[0].first().filter(|it| it.slot < end);
+                heard |= first.map_or(0, |it| 1 << it.part);
+            }
         }
         is_cut_short.then_some((!heard & ALL_PARTS, is_sudden))
     }

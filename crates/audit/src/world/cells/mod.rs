@@ -11,6 +11,7 @@ mod voices;
 
 use std::sync::Arc;
 
+use itertools::iproduct;
 use quiet_mesh_core::{Block, CellRule, CellSlot, FenceMap, PhaseKind, Slot, Timing};
 use quiet_mesh_scenario::{RadioPath, Scenario};
 
@@ -30,25 +31,28 @@ pub(crate) struct Cells {
     pub timing: Timing,
     /// Each station's index in the fence, if it has one.
     pub relays: Vec<Option<usize>>,
-    /// The first slot of each roll call.
-    roll_calls: Vec<Slot>,
-    openings: Vec<Opening>,
+    pledges: Vec<Pledge>,
     /// The length of any [`Beats`].
     pub words: usize,
-    /// For each roll call and colour, the slots that follow it.
-    pledges: Vec<Vec<Beats>>,
     rule: CellRule,
     /// Each rover's number in the law of contests, by station.
     numbers: Vec<usize>,
     echo_room: usize,
 }
 
-/// A block in which cells open.
-struct Opening {
-    block: Block,
-    roll_call: usize,
-    /// By colour.
-    beats: Vec<Vec<Beat>>,
+/// A roll call, and the blocks of cells that follow it.
+struct Pledge {
+    first_slot: Slot,
+    /// Each with its slots by colour.
+    openings: Vec<(Block, Vec<Vec<Beat>>)>,
+    /// By colour, the set of all those slots.
+    whole: Vec<Beats>,
+}
+
+impl Pledge {
+    fn beats(&self, colour: usize) -> impl Iterator<Item = Beat> {
+        (self.openings.iter()).flat_map(move |it| it.1[colour].iter().copied())
+    }
 }
 
 /// A slot in which one colour's rovers may speak.
@@ -78,68 +82,53 @@ impl Cells {
             numbers[usize::from(id)] = number % most_rovers;
         }
         let timetable = timing.timetable.expect("cells have phases");
-        let (mut roll_calls, mut openings) = (Vec::new(), Vec::new());
-        let mut counts = vec![[0; PARTS]; map.colours()];
+        let (mut pledges, mut counts) = (Vec::new(), vec![[0; PARTS]; map.colours()]);
         for block in (0..timing.blocks_per_run()).map(|index| timing.block(index)) {
-            if block.pledged_at == Some(block.index) {
-                roll_calls.push(block.first_slot);
-            }
-            let Some(part) = part_of(&timing, &block) else {
+            pledges.extend((block.pledged_at == Some(block.index)).then(|| Pledge {
+                first_slot: block.first_slot,
+                openings: Vec::new(),
+                whole: Vec::new(),
+            }));
+            let Some((pledge, part)) = pledges.last_mut().zip(part_of(&timing, &block)) else {
                 continue;
             };
             let mut beats = vec![Vec::new(); map.colours()];
-            for (offset, colour, kind) in timetable.cell_slots(&block) {
-                if kind != CellSlot::Echo {
-                    let (slot, number) = (block.first_slot + offset as Slot, counts[colour][part]);
-                    beats[colour].push(Beat {
-                        slot,
-                        kind,
-                        part,
-                        number,
-                    });
-                    counts[colour][part] += 1;
-                }
+            let slots = timetable.cell_slots(&block);
+            for (offset, colour, kind) in slots.filter(|it| it.2 != CellSlot::Echo) {
+                let (slot, number) = (block.first_slot + offset as Slot, counts[colour][part]);
+                beats[colour].push(Beat {
+                    slot,
+                    kind,
+                    part,
+                    number,
+                });
+                counts[colour][part] += 1;
             }
-            let roll_call = roll_calls.len() - 1;
-            openings.push(Opening {
-                block,
-                roll_call,
-                beats,
-            });
+            pledge.openings.push((block, beats));
         }
-        let mut cells = Cells {
+        let words = counts.concat().into_iter().fold(0, usize::max).div_ceil(64);
+        for pledge in &mut pledges {
+            let whole = |colour| set_of(words, pledge.beats(colour));
+            pledge.whole = (0..map.colours()).map(whole).collect();
+        }
+        Cells {
             relays: (0..).take(stations).map(|id| map.index_of(id)).collect(),
-            words: counts
-                .iter()
-                .flatten()
-                .max()
-                .map_or(0, |it| it.div_ceil(64)),
             rule: CellRule::new(timetable, rovers.len().min(most_rovers)),
             echo_room: timetable.echo_room(),
             numbers,
-            pledges: Vec::new(),
+            words,
+            pledges,
             map,
             timing,
-            roll_calls,
-            openings,
-        };
-        let pledge = |roll_call| {
-            let beats = |colour| cells.beats_before(Slot::MAX, roll_call, colour);
-            (0..cells.map.colours()).map(beats).collect()
-        };
-        cells.pledges = (0..cells.roll_calls.len()).map(pledge).collect();
-        cells
+        }
     }
 
     /// For each slot of a run in which rovers may speak, a bit in its part that is even in the first
     /// half of a poll.
     pub fn marks(&self) -> Vec<Slots> {
         let mut marks = vec![Slots::NONE; self.timing.slots_per_run as usize];
-        for beat in self
-            .openings
-            .iter()
-            .flat_map(|it| it.beats.iter().flatten())
-        {
+        let all = iproduct!(&self.pledges, 0..self.map.colours());
+        for beat in all.flat_map(|(pledge, colour)| pledge.beats(colour)) {
             marks[beat.slot as usize].0[beat.part] = 1 << (beat.number % 2);
         }
         marks
@@ -152,35 +141,27 @@ impl Cells {
         colour: usize,
     ) -> impl Iterator<Item = (&'a RadioPath, u16)> {
         earshot.iter().filter_map(move |path| {
-            let range = self
-                .map
-                .cover(self.relays[usize::from(path.station)]?, colour);
+            let relay = self.relays[usize::from(path.station)]?;
+            let range = self.map.cover(relay, colour);
             (range >= path.needs).then_some((path, range))
         })
     }
 
     /// The share of a run at which the second block of entries starts.
     pub fn early_in_entries(&self) -> f64 {
-        self.share_at(self.openings[0].block.end_slot() + 1)
+        self.share_at(self.pledges[0].openings[0].0.end_slot() + 1)
     }
 
     /// The share of a run's time that has passed at a slot.
     pub fn share_at(&self, slot: Slot) -> f64 {
         self.timing.ns_at(slot) as f64 / (1e9 * self.timing.deadline_seconds())
     }
+}
 
-    fn none(&self) -> Beats {
-        vec![Slots::NONE; self.words]
-    }
-
-    /// A colour's slots from a roll call until `end` or the next.
-    fn beats_before(&self, end: Slot, roll_call: usize, colour: usize) -> Beats {
-        let openings = self.openings.iter().filter(|it| it.roll_call == roll_call);
-        let beats = openings.flat_map(|it| &it.beats[colour]);
-        let mut before = self.none();
-        (beats.take_while(|it| it.slot < end)).for_each(|it| it.add_to(&mut before));
-        before
-    }
+fn set_of(words: usize, beats: impl IntoIterator<Item = Beat>) -> Beats {
+    let mut set = vec![Slots::NONE; words];
+    beats.into_iter().for_each(|it| it.add_to(&mut set));
+    set
 }
 
 fn part_of(timing: &Timing, block: &Block) -> Option<usize> {

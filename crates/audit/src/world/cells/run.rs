@@ -1,15 +1,16 @@
 //! One run in the cells. Who speaks in a slot, and who gets a seat, is the stations' own code.
 
 use std::borrow::Cow;
+use std::iter::zip;
 
 use quiet_mesh_core::{
-    CellSlot, Draws, FULL_RANGE, PhaseKind, Run, Seating, Seats, Sign, Slot, StationId,
+    Block, CellSlot, Draws, FULL_RANGE, PhaseKind, Run, Seating, Seats, Sign, Slot, StationId,
 };
 use quiet_mesh_scenario::RadioPath;
 use rand::prelude::*;
 
 use super::voices::{Voice, voices};
-use super::{Cells, Lives, Opening};
+use super::{Beat, Cells, Lives, Pledge, set_of};
 use crate::features::Slots;
 use crate::world::{Control, Receiver, Subject, Trial};
 
@@ -26,6 +27,8 @@ pub(crate) struct CellRun<'a> {
 struct Play<'a> {
     run: &'a CellRun<'a>,
     draws: Draws,
+    /// The last, counted from 0.
+    roll_call: usize,
     /// By listener.
     seatings: Vec<Seating>,
     /// By station, as is whether it offers its entry in the block.
@@ -66,34 +69,40 @@ impl<'a> CellRun<'a> {
         let mut play = Play {
             run: &played,
             draws: Draws::new(&rng.random()),
+            roll_call: 0,
             seatings: vec![Seating::default(); cells.map.shape().relays],
             seats: vec![Seats::default(); stations],
             contends: Vec::new(),
             speakers: Vec::new(),
         };
-        let pledge = |roll_call| {
-            let openings = || cells.openings.iter().filter(|it| it.roll_call == roll_call);
+        let pledge = |(roll_call, pledge): (usize, &Pledge)| {
             let gate = |ids: &mut dyn Iterator<Item = usize>| {
                 voices((subject, trial, run), &played.lives, roll_call, ids)
             };
             let mut voices = gate(&mut (0..stations).filter(is_near));
             voices.retain(is_heard);
-            if openings().any(|it| it.block.kind == PhaseKind::Entries) {
+            if pledge
+                .openings
+                .iter()
+                .any(|it| it.0.kind == PhaseKind::Entries)
+            {
                 voices = gate(&mut company(cells, trial, &voices));
             }
-            (voices.iter_mut().filter(|it| is_heard(it))).for_each(|it| it.beats = cells.none());
+            let heard = voices.iter_mut().filter(|it| is_heard(it));
+            heard.for_each(|it| it.beats = set_of(cells.words, []));
             let mut by_cell = Vec::from_iter(&mut voices);
             by_cell.sort_by_key(|it| it.listener);
-            openings().for_each(|opening| play.block(opening, &mut by_cell));
+            play.roll_call = roll_call;
+            (pledge.openings.iter()).for_each(|it| play.block(&it.0, &it.1, &mut by_cell));
             if subject.conditions.control == Some(Control::StaleRelay) {
                 let down = (0..stations).filter(|&id| played.lives.running[roll_call][id] == 0);
                 let stale = down.filter(is_near);
-                voices.extend(stale.flat_map(|id| stray_turns(cells, roll_call, id, rng)));
+                voices.extend(stale.flat_map(|id| stray_turns(cells, pledge, id, rng)));
                 voices.sort_by_key(|it| it.station);
             }
             voices
         };
-        played.voices = (0..cells.roll_calls.len()).map(pledge).collect();
+        played.voices = cells.pledges.iter().enumerate().map(pledge).collect();
         played
     }
 
@@ -105,37 +114,33 @@ impl<'a> CellRun<'a> {
     }
 
     /// A colour's slots in which a station is on the air, after each roll call.
-    pub fn on_air(
-        &self,
-        station: StationId,
-        colour: usize,
-    ) -> impl Iterator<Item = Cow<'_, [Slots]>> {
-        let ends = self.lives.on_air.iter().enumerate();
-        ends.map(move |(roll_call, ends)| match ends[usize::from(station)] {
-            Slot::MAX => Cow::from(&self.cells.pledges[roll_call][colour]),
-            end => self.cells.beats_before(end, roll_call, colour).into(),
+    pub fn on_air(&self, id: StationId, colour: usize) -> impl Iterator<Item = Cow<'_, [Slots]>> {
+        let ends = self.lives.on_air.iter().map(move |it| it[usize::from(id)]);
+        zip(&self.cells.pledges, ends).map(move |(pledge, end)| {
+            let beats = pledge.beats(colour).take_while(|it| it.slot < end);
+            match end {
+                Slot::MAX => Cow::from(&pledge.whole[colour]),
+                _ => set_of(self.cells.words, beats).into(),
+            }
         })
     }
 }
 
 impl Play<'_> {
     /// `voices` are in order of listener.
-    fn block(&mut self, opening: &Opening, voices: &mut [&mut Voice]) {
-        let is_contest = opening.block.kind == PhaseKind::Entries;
-        let seeks = |it: &Seats| is_contest && it.seeks_one(opening.block.index);
+    fn block(&mut self, block: &Block, beats: &[Vec<Beat>], voices: &mut [&mut Voice]) {
+        let is_contest = block.kind == PhaseKind::Entries;
+        let seeks = |it: &Seats| is_contest && it.seeks_one(block.index);
         self.contends = self.seats.iter().map(seeks).collect();
         for cell in voices.chunk_by_mut(|a, b| a.listener == b.listener) {
             self.speakers.clear();
             let matters = |it: &&mut Voice| !it.beats.is_empty() || self.is_contending(it);
             if cell.iter().any(matters) {
-                self.speak(opening, cell);
+                self.speak(block, &beats[cell[0].colour], cell);
             }
-            if is_contest
-                && cell
-                    .iter()
-                    .any(|it| self.run.cells.relays[it.station].is_none())
-            {
-                self.echo(opening, cell);
+            let is_rover = |it: &&mut Voice| self.run.cells.relays[it.station].is_none();
+            if is_contest && cell.iter().any(is_rover) {
+                self.echo(block, cell);
             }
         }
     }
@@ -146,20 +151,16 @@ impl Play<'_> {
             && self.seats[voice.station].at(voice.listener).is_none()
     }
 
-    fn speak(&mut self, opening: &Opening, cell: &mut [&mut Voice]) {
+    fn speak(&mut self, block: &Block, beats: &[Beat], cell: &mut [&mut Voice]) {
         let (cells, control) = (self.run.cells, self.run.subject.conditions.control);
         let (listener, colour) = (cell[0].listener, cell[0].colour);
-        let drawn_for = if control == Some(Control::SharedLevel) {
-            colour
-        } else {
-            listener
-        };
-        let open = cells.rule.open(&self.draws, &opening.block, drawn_for);
-        let beats = &opening.beats[colour];
+        let is_shared = control == Some(Control::SharedLevel);
+        let drawn_for = if is_shared { colour } else { listener };
+        let open = cells.rule.open(&self.draws, block, drawn_for);
         self.speakers.resize(beats.len(), (0, 0));
         for voice in cell {
             let (station, is_contending) = (voice.station, self.is_contending(voice));
-            let end = self.run.lives.on_air[opening.roll_call][station];
+            let end = self.run.lives.on_air[self.roll_call][station];
             let mut say = |speaks: &mut dyn FnMut(CellSlot) -> bool| {
                 for (beat, speakers) in beats.iter().zip(&mut self.speakers) {
                     if speaks(beat.kind) && beat.slot < end {
@@ -169,7 +170,7 @@ impl Play<'_> {
                 }
             };
             let is_first_half = |slot| matches!(slot, CellSlot::Poll { half: 0, .. });
-            let is_voting = opening.block.kind == PhaseKind::Votes;
+            let is_voting = block.kind == PhaseKind::Votes;
             if cells.relays[station].is_some() {
                 match control {
                     Some(Control::FixedPoll) if is_voting => say(&mut { is_first_half }),
@@ -186,10 +187,10 @@ impl Play<'_> {
     }
 
     /// The listener seats each rover that spoke alone, and every rover in its cell hears the echo.
-    fn echo(&mut self, opening: &Opening, cell: &[&mut Voice]) {
+    fn echo(&mut self, block: &Block, cell: &[&mut Voice]) {
         let (cells, listener) = (self.run.cells, cell[0].listener);
         let id = usize::from(cells.map.fence().relays[listener].id);
-        if self.run.lives.running[opening.roll_call][id] < opening.block.end_slot() {
+        if self.run.lives.running[self.roll_call][id] < block.end_slot() {
             return;
         }
         let sign = |station: usize| Sign {
@@ -203,7 +204,7 @@ impl Play<'_> {
         let echo = seating.echo(cells.echo_room);
         seating.echoed(cells.echo_room);
         for station in cell.iter().map(|it| it.station) {
-            self.seats[station].hear(sign(station), opening.block.index, listener, &echo);
+            self.seats[station].hear(sign(station), block.index, listener, &echo);
         }
     }
 }
@@ -227,22 +228,18 @@ fn company<'a>(
 }
 
 /// The frames of a relay that keeps the turns of another timetable.
-fn stray_turns(cells: &Cells, roll_call: usize, station: usize, rng: &mut SmallRng) -> Vec<Voice> {
+fn stray_turns(cells: &Cells, pledge: &Pledge, station: usize, rng: &mut SmallRng) -> Vec<Voice> {
     let Some(listener) = cells.relays[station] else {
         return Vec::new();
     };
     let voice = |colour: usize| {
-        let mut beats = cells.none();
-        let openings = cells.openings.iter().filter(|it| it.roll_call == roll_call);
-        let all = openings.flat_map(|it| &it.beats[colour]);
-        let turns = all.filter(|_| rng.random_ratio(1, cells.map.shape().period as u32));
-        turns.for_each(|it| it.add_to(&mut beats));
+        let is_turn = |_: &Beat| rng.random_ratio(1, cells.map.shape().period as u32);
         Voice {
             station,
             listener,
             colour,
             range: FULL_RANGE,
-            beats,
+            beats: set_of(cells.words, pledge.beats(colour).filter(is_turn)),
         }
     };
     (0..cells.map.colours()).map(voice).collect()
