@@ -193,11 +193,13 @@ impl Host for Air<'_> {
             Some(now) if state.identity.fleet.epoch() == epoch => state.advance(now),
             _ => state.lose_time(),
         };
-        // A run's end calls the algorithm, and before that a rover on a fence may be silent at will.
+        // Until a run's end only a rover calls the algorithm, and one that is cued may be silent.
+        let is_free =
+            self.planning() == Planning::Cued || !self.tuned.fleet.is_rover(self.tuned.id());
         let is_in_mid_run = matches!(reading, Time::At { run, slot }
             if slot < self.tuned.fleet.timing().guard_slot
                 && before.is_some_and(|it| it.0.run() == Some(run)));
-        match is_in_mid_run && self.planning() == Planning::Cued {
+        match is_in_mid_run && is_free {
             true => self.errands.tell_briefly(follow),
             false => self.errands.tell(follow),
         }

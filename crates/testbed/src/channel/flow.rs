@@ -295,15 +295,13 @@ fn awaiting(block: &Block, delivery: usize, awaited: &[u32]) -> impl Iterator<It
 fn enter(id: StationId, block: &Block, seats: &mut Seats) {
     seats.tell(id, block.start());
     let (run, kind) = (block.run, block.layout.kind);
-    if seats[id].planning != Planning::Cued || kind.opens_cells() {
-        return;
-    }
-    if let Some(place) = seats[id].fix {
+    let overhears = seats[id].planning == Planning::Cued && !kind.opens_cells();
+    if let Some(place) = seats[id].fix.filter(|_| overhears) {
         let block = block.layout.index;
         seats.send(id, &ToStation::Overhear { run, block, place });
     }
     if kind == PhaseKind::Silence {
-        // It has something to save.
+        // It has keys, inputs or a motion to save, which must not wait for the frames that follow.
         seats.flush_soon(id);
     }
 }
