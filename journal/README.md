@@ -22,9 +22,12 @@ For the reasons behind today's design, read [a fence that relays](a-fence-that-r
 | [Laying a fence](laying-a-fence.md) | Rows follow the floor's contours, and the gate's own rule proves them | Stands |
 | [What a layout can buy](what-a-layout-can-buy.md) | Guards further out shorten the period and break the fence more often, so they stay | Record |
 | [Opening cells closer](opening-cells-closer.md) | A guard stops short of the nearest open listener, so fewer colours do | Stands |
-| [Ordering the turns](ordering-the-turns.md) | A beam search orders the relays, and allows a few collisions | Stands |
+| [Ordering the turns](ordering-the-turns.md) | A beam search orders the relays, and allows a few collisions | In part: the next entry replaced its score |
+| [Turns for links that fail](turns-for-links-that-fail.md) | The order is chosen for the expected crossing, which also sizes the phases | Stands |
 | [One motion on the fence](one-motion-on-the-fence.md) | The entries name a committee, and its majority endorses | Stands |
-| [Sizing the phases](sizing-the-phases.md) | Contests and polls, sums chosen by gaps, and 0.47 s of air | Stands |
+| [Sizing the phases](sizing-the-phases.md) | Contests and polls, sums chosen by gaps, and 0.47 s of air | In part: the next two entries replaced its law of levels and its leads |
+| [A leader in each contest](a-leader-in-each-contest.md) | An exact law that needs six rounds a frame, not nine | Stands |
+| [Borrowing turns](borrowing-turns.md) | Relays keep to their own turns, and the spreading is at its floor for those | Stands |
 | [The first census on cells](first-census-on-cells.md) | The first commit that did the whole job | Record |
 | [A listener that falls silent](a-listener-that-falls-silent.md) | A rover seeks a second seat in quiet cells, and contends again after two missing echoes | Stands |
 | [Cells under shadowing](cells-under-shadowing.md) | What rough terrain would take | Record. Nothing is built |

@@ -39,3 +39,16 @@ It never contends in a cell where it has a seat, so a camp with one cell pays no
 | Commits in camps, with no loss | 99.60% | 99.54%: one more run had too few votes |
 
 The air time is unchanged. The first rule stays for crowded cells.
+
+## Whether one rule would do
+
+With the [leader's law](a-leader-in-each-contest.md) we took each rule out in turn. These are 256 runs of camps of 40, with 5% of the stations failing in mid-run.
+
+| | Members |
+|---|---|
+| **Both** | 99.72% |
+| No second seat | 99.67% |
+| No contending again after missing echoes | 99.61% |
+| A second seat in crowded cells too | 99.47%, and one run lost |
+
+The echoes serve camps, and the second seat serves the quiet cells for which it was added. Both stay.
