@@ -41,7 +41,7 @@ These were tried on 12 winding grounds, or on one straight one.
 - **A shorter period saves less than its share.** I expected a ninth of the turns. With fewer links the sweep grows, and takes most of it back.
 - **More relays in the same rows.** With guards at 145 m, 11% more broke in 0.81% of draws, and 25% more in 0.59%, for a quarter more air. A row bridges a dead relay only
   once its spacing is halved.
-- **Mending the weakest cuts.** There are none to mend: on 375 km, breaks fall about 300 times from 5% down to 1%, where sets of three would fall 125 times and sets of four 625. Most come from sets of four, spread along the whole fence.
+- **Mending the weakest cuts.** There are none to mend: on 375 km, breaks fall from 640 draws in 10,000 with 5% down to 2 with 1%. That is roughly 300 times, where sets of three would fall 125 times and sets of four 625. Most come from sets of four, spread along the whole fence.
 - **Other offsets between the rows.** On a straight floor, guards abreast of their listeners at 145 m give a period of 7 and 7% less air, and break twice as often. Offsets of a quarter stride break
   in 0.42% of draws, and take a period of 9. Bends drift through all of these.
 - **Listeners off the rim,** 10 or 20 m either way, broke more often.

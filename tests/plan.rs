@@ -107,6 +107,11 @@ fn positions_alone_lead_to_a_ground_for_rovers_alone() {
         (&plan["ground"]["proposed"], &plan["fence"]),
         (&true.into(), &Value::Null)
     );
+    let speaker = "plan canyon/stations.csv --range 250 --runs 0 --schedule one-speaker";
+    assert_eq!(
+        plan["fences"][3]["air_seconds"],
+        json(folder, speaker)["air_seconds"]
+    );
     let again = json(folder, "plan planned --runs 0 --fence none");
     assert_eq!(again["class"]["schedule"], "apertures");
     assert_eq!(again["ground"]["length_m"], plan["ground"]["length_m"]);

@@ -24,5 +24,5 @@ pub use fence::{CrewWork, Errand, FenceSummary};
 pub use long_links::{LongLink, LongLinks};
 pub use options::{FenceOption, RadioOption};
 pub use radio::{DutyLimit, RadioReach, power_span_db};
-pub use report::{GroundSummary, PlanQuestions, PlanReport, cover_backoff};
+pub use report::{GroundSummary, Instead, PlanQuestions, PlanReport, cover_backoff};
 pub use splits::{Splits, WeakSpot};

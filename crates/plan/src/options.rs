@@ -8,7 +8,7 @@ use quiet_mesh_scenario::{FenceLayout, RadioProfile, Resilience, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::{PlanQuestions, RunCost};
+use crate::{Instead, PlanQuestions, RunCost};
 
 /// What a fleet would cost on one radio.
 #[derive(Serialize)]
@@ -45,7 +45,7 @@ pub(crate) const COUNT: usize = RadioProfile::ALL.len() + FENCES.len();
 pub(crate) fn radios(scenario: &Scenario, asked: &PlanQuestions) -> Vec<RadioOption> {
     let strays = scenario.strays().len();
     let cost = |profile: &RadioProfile| {
-        let other = (asked.on_radio)(profile.radio)?;
+        let other = (asked.instead)(Instead::Radio(profile.radio))?;
         ensure!(
             other.strays().len() <= strays,
             "its power is too coarse for this fence"
@@ -75,18 +75,13 @@ pub(crate) fn cheapest(radios: &[RadioOption]) -> Option<&'static str> {
     best.map(|it| it.1)
 }
 
-/// The options that fit the floor of `grounded`, the roster and the radio.
-pub(crate) fn fences(grounded: &Scenario, asked: &PlanQuestions) -> Vec<FenceOption> {
-    let is_audited = !grounded.has_fence() && grounded.ground.is_some() && asked.runs > 0;
-    let option = |(layout, schedule): (Option<FenceLayout>, _)| -> Result<FenceOption> {
-        let mut choice = grounded.clone();
-        match layout {
-            Some(_) if layout == choice.relays.layout && choice.has_fence() => {}
-            Some(layout) => choice.lay_fence(layout)?,
-            None if choice.has_fence() => choice.remove_fence(),
-            None => {}
-        }
-        choice.class.schedule = schedule;
+/// The options that fit the floor, the roster and the radio.
+pub(crate) fn fences(own: &Scenario, is_audited: bool, asked: &PlanQuestions) -> Vec<FenceOption> {
+    let option = |(layout, schedule)| -> Result<FenceOption> {
+        let choice = match (layout, schedule) == (own.relays.layout, own.class.schedule) {
+            true => own.clone(),
+            false => (asked.instead)(Instead::Fence(layout, schedule))?,
+        };
         let hides = matches!(schedule, ScheduleKind::Apertures | ScheduleKind::OneSpeaker);
         Ok(FenceOption {
             layout,

@@ -8,9 +8,8 @@ use serde::Serialize;
 
 use crate::duty::Duty;
 
-/// EN 300 328 V2.2.2 sets no duty limit under this power, and from there allows bursts this long.
+/// EN 300 328 V2.2.2 sets no duty limit under this power.
 const FREE_DBM: f64 = 10.0;
-const BURST_NS: f64 = 10e6;
 /// With this span, the lowest power reaches a fifth of the range, and so stays inside a cell.
 const LEAST_SPAN_DB: f64 = 20.0;
 
@@ -69,7 +68,8 @@ pub fn power_span_db(scenario: &Scenario, antenna_m: f64) -> Option<f64> {
 pub struct DutyLimit {
     /// What is limited.
     pub measure: &'static str,
-    pub share: f64,
+    pub unit: &'static str,
+    pub value: f64,
     pub limit: f64,
     pub is_kept: bool,
 }
@@ -83,23 +83,21 @@ impl DutyLimit {
         ];
         let seconds = sent / planned.max(1e-9) * timing.air_seconds();
         let duty = (seconds / (timing.period_ns as f64 / 1e9).min(3_600.0)).min(1.0);
+        // In percent, it is the mean power in milliwatts.
         let utilisation = most(|it| it.busiest_second_ns) / 1e9 * 10_f64.powf(output_dbm / 10.0);
-        let (utilisation, burst) = (utilisation / 100.0, most(|it| it.longest_burst_ns as f64));
-        let (measure, share, limit) = match band {
-            Band::Mhz868 => ("duty in an hour", duty, 0.01),
-            Band::Mhz2400 if output_dbm < FREE_DBM => ("duty under 10 dBm", duty, 1.0),
-            _ if utilisation / 0.1 > burst / BURST_NS => ("medium utilisation", utilisation, 0.1),
-            _ => (
-                "the longest burst, as a share of 10 ms,",
-                burst / BURST_NS,
-                1.0,
-            ),
+        let burst_ms = most(|it| it.longest_burst_ns as f64) / 1e6;
+        let (measure, unit, value, limit) = match band {
+            Band::Mhz868 => ("duty in an hour", "%", 100.0 * duty, 1.0),
+            Band::Mhz2400 if output_dbm < FREE_DBM => ("output", " dBm", output_dbm, FREE_DBM),
+            _ if utilisation > burst_ms => ("medium utilisation", "%", utilisation, 10.0),
+            _ => ("longest burst", " ms", burst_ms, 10.0),
         };
         DutyLimit {
             measure,
-            share,
+            unit,
+            value,
             limit,
-            is_kept: share <= limit,
+            is_kept: value <= limit,
         }
     }
 }

@@ -5,7 +5,7 @@ use indicatif::ProgressBar;
 use quiet_mesh_core::{
     Algorithm, Class, Origin, RadioRate, ScheduleKind, Timing, advised_cover_backoff,
 };
-use quiet_mesh_scenario::{Measures, Scenario};
+use quiet_mesh_scenario::{FenceLayout, Measures, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -24,9 +24,17 @@ pub struct PlanQuestions<'a> {
     pub seed: u64,
     /// How high the antennas are.
     pub antenna_m: f64,
-    /// The fleet as it would be planned for another radio.
-    pub on_radio: &'a (dyn Fn(RadioRate) -> Result<Scenario> + Sync),
+    /// The fleet as it would be planned with one thing changed.
+    pub instead: &'a (dyn Fn(Instead) -> Result<Scenario> + Sync),
     pub progress: ProgressBar,
+}
+
+/// What a fleet could have in place of its own.
+#[derive(Clone, Copy)]
+pub enum Instead {
+    Radio(RadioRate),
+    /// A new fence or none, and the schedule that goes with it.
+    Fence(Option<FenceLayout>, ScheduleKind),
 }
 
 /// Everything that `plan` says.
@@ -87,9 +95,10 @@ impl PlanReport {
         if !scenario.has_floor() {
             grounded.ground = scenario.proposed_ground();
         }
+        let is_audited = !scenario.has_fence() && grounded.ground.is_some() && asked.runs > 0;
         let options = || {
             let radios = || options::radios(scenario, asked);
-            rayon::join(radios, || options::fences(&grounded, asked))
+            rayon::join(radios, || options::fences(scenario, is_audited, asked))
         };
         let (trials, (radios, fences)) = rayon::join(|| trials(scenario, asked), options);
         let trials = trials?;

@@ -3,14 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use quiet_mesh_core::{Role, ScheduleKind};
 use quiet_mesh_plan::CrewWork;
-use quiet_mesh_scenario::{Scenario, Station, Survey};
+use quiet_mesh_scenario::{FenceLayout, Scenario, Station, Survey};
 
 use super::fence_text;
 use crate::commands::arguments::{FenceChoice, metres};
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Fence")]
 pub(super) struct Fencing {
     /// Lay the whole fence again, or have none [default: keep and extend the one that stands; else sides, if there is a ground]
@@ -49,6 +50,16 @@ pub(super) struct Wishes {
 }
 
 impl Fencing {
+    /// The same with another `--fence`.
+    pub(super) fn with(&self, layout: Option<FenceLayout>) -> Self {
+        let mut choices = FenceChoice::value_variants().iter().copied();
+        Fencing {
+            fence: choices.find(|it| it.layout() == layout),
+            built: None,
+            ..self.clone()
+        }
+    }
+
     pub(super) fn read_files(&self, survey: &mut Survey) -> Result<()> {
         if let Some(path) = &self.area {
             survey.scenario.areas = survey.polygons(path)?;

@@ -17,7 +17,7 @@ use clap::value_parser;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use quiet_mesh_core::{Catalog, ScheduleKind};
 use quiet_mesh_plan::{
-    Commits, PlanQuestions, PlanReport, cover_backoff, covering_class, power_span_db,
+    Commits, Instead, PlanQuestions, PlanReport, cover_backoff, covering_class, power_span_db,
 };
 use quiet_mesh_scenario::{RadioProfile, Scenario, Survey};
 
@@ -105,20 +105,28 @@ impl PlanOptions {
         let mut given = warned(survey);
         self.adjust(&mut given)?;
         let algorithm = given.algorithm(catalog)?;
-        let wishes = Wishes {
-            schedule: self.schedule,
-            had_decoys,
-            is_open: !self.scenario.is_dir(),
-        };
-        let planned = |radio| {
+        let is_open = !self.scenario.is_dir();
+        let radio = self.radio.map_or(given.class.radio, |it| it.radio);
+        let planned = |instead| {
+            let (radio, fencing, schedule) = match instead {
+                Instead::Radio(radio) => (radio, self.fencing.clone(), self.schedule),
+                Instead::Fence(layout, schedule) => {
+                    (radio, self.fencing.with(layout), Some(schedule))
+                }
+            };
             let mut scenario = given.clone();
             scenario.class.radio = radio;
             let stated = (given.relays.power_span_db).filter(|_| radio == given.class.radio);
             scenario.relays.power_span_db = power_span_db(&scenario, self.antenna).or(stated);
-            let crew = self.fencing.apply(&mut scenario, &before, wishes)?;
+            let wishes = Wishes {
+                schedule,
+                had_decoys,
+                is_open,
+            };
+            let crew = fencing.apply(&mut scenario, &before, wishes)?;
             // Only now does the class know which stations are relays, and need no room for state.
             scenario.class.fit(&*algorithm);
-            if self.refit || wishes.is_open {
+            if self.refit || is_open {
                 scenario.class = covering_class(&scenario);
             }
             anyhow::Ok((scenario, crew))
@@ -127,14 +135,14 @@ impl PlanOptions {
         let progress = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
         progress.set_style(style);
         progress.enable_steady_tick(Duration::from_millis(200));
-        let (scenario, crew) = planned(self.radio.map_or(given.class.radio, |it| it.radio))?;
+        let (scenario, crew) = planned(Instead::Radio(radio))?;
         let questions = PlanQuestions {
             algorithm: algorithm.clone(),
             down_share: self.down,
             runs: self.runs.unwrap_or_else(|| Commits::usual_runs(&scenario)),
             seed: self.seed,
             antenna_m: self.antenna,
-            on_radio: &|radio| Ok(planned(radio)?.0),
+            instead: &|it| Ok(planned(it)?.0),
             progress,
         };
         let mut report = PlanReport::of(&scenario, &questions)?;

@@ -1,9 +1,9 @@
 //! What a report says of radios.
 
-use quiet_mesh_plan::{PlanReport, RadioOption, RunCost, SEASON_DAYS, StationCost};
+use quiet_mesh_plan::{DutyLimit, PlanReport, RadioOption, RunCost, SEASON_DAYS, StationCost};
 use quiet_mesh_scenario::RadioProfile;
 
-use super::figures::{self, duration, figure, percent};
+use super::figures::{self, duration, figure};
 
 pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     let mut costs = report.radios.iter().filter_map(|it| it.cost.as_ref());
@@ -54,13 +54,9 @@ fn station_line(role: &str, cost: StationCost) -> String {
         format!(": {} Wh in a season of {SEASON_DAYS} days", figure(it))
     });
     let europe = cost.europe.map_or(String::new(), |it| {
-        format!(
-            " The busiest {} Europe's limits: {} is {}, and may be {}.",
-            if it.is_kept { "keeps" } else { "breaks" },
-            it.measure,
-            percent(it.share),
-            percent(it.limit)
-        )
+        let DutyLimit { measure, unit, value, limit, is_kept } = it;
+        let verb = if is_kept { "keeps" } else { "breaks" };
+        format!(" The busiest {verb} Europe's limits: its {measure} is {value:.2}{unit}, and may be {limit}{unit}.")
     });
     format!(
         "A {role}'s radio transmits for {} of a run (as {} at full power) and listens for {}{energy}.{europe}",

@@ -183,7 +183,7 @@ fn commit_lines(report: &PlanReport) -> Vec<String> {
             it.runs,
             percent(it.member_share)
         ),
-        None => format!("{down}: no run was played. --runs N plays some."),
+        None => format!("{down}: no commits were counted. --runs N counts some."),
     }];
     let Some(splits) = &report.splits else {
         return lines;

@@ -8,6 +8,8 @@ use quiet_mesh_scenario::{FenceLayout, Scenario, Station};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::winding;
+
 fn at(x_m: f64, y_m: f64) -> Place {
     Place { x_m, y_m }
 }
@@ -52,27 +54,11 @@ fn shut_share(scenario: &Scenario) -> f64 {
 
 #[test]
 fn all_of_any_floor_is_served() {
-    let plain = CanyonRecipe {
-        winding: true,
-        ..CanyonRecipe::new(120)
-    };
     let recipes = [
-        CanyonRecipe {
-            hairpins: true,
-            ..plain.clone()
-        },
-        CanyonRecipe {
-            branches: 2,
-            ..plain.clone()
-        },
-        CanyonRecipe {
-            floor_m: 10.0,
-            ..plain.clone()
-        },
-        CanyonRecipe {
-            floor_m: 400.0,
-            ..plain.clone()
-        },
+        winding(120, |it| it.hairpins = true),
+        winding(120, |it| it.branches = 2),
+        winding(120, |it| it.floor_m = 10.0),
+        winding(120, |it| it.floor_m = 400.0),
     ];
     let ring = (0..=40).map(|it| (TAU * f64::from(it) / 40.0).sin_cos());
     let mut camp = on(vec![line([(0.0, 0.0), (2e3, 0.0)])]);
@@ -115,11 +101,7 @@ fn the_exact_check_finds_what_sampling_finds() {
 
 #[test]
 fn thirty_kilometres_keep_their_budget() {
-    let recipe = CanyonRecipe {
-        winding: true,
-        ground_seed: 31,
-        ..CanyonRecipe::new(800)
-    };
+    let recipe = winding(800, |it| it.ground_seed = 31);
     for (layout, relay_range_m, most, served) in [
         (FenceLayout::Sides, 250.0, 517, 0.993),
         (FenceLayout::Floor, 250.0, 406, 0.965),
@@ -214,10 +196,7 @@ fn a_roster_with_only_roles_is_a_fence() {
 
 #[test]
 fn a_fence_built_within_its_tolerance_needs_nothing_more() {
-    let recipe = CanyonRecipe {
-        winding: true,
-        ..CanyonRecipe::new(400)
-    };
+    let recipe = winding(400, |_| ());
     let mut built = fenced(on(recipe.ground().lines), FenceLayout::Sides);
     let (off_m, rng) = (built.tolerance_m(), &mut StdRng::seed_from_u64(3));
     for Station { place, .. } in &mut built.stations {

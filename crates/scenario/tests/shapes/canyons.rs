@@ -4,12 +4,7 @@ use quiet_mesh_core::Place;
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
 use quiet_mesh_scenario::{Floor, Measures, Scenario};
 
-fn winding(stations: usize) -> CanyonRecipe {
-    CanyonRecipe {
-        winding: true,
-        ..CanyonRecipe::new(stations)
-    }
-}
+use crate::winding;
 
 fn farthest_off_floor_m(scenario: &Scenario, places: &[Place]) -> f64 {
     let ground = scenario.ground.as_ref().unwrap();
@@ -27,7 +22,7 @@ fn every_floor_holds_a_whole_mesh_and_seeds_share_it() {
                 floor_m,
                 branches,
                 ground_seed: stations as u64,
-                ..winding(stations)
+                ..winding(stations, |_| ())
             };
             let [a, b] = [1, 2].map(|seed| recipe.generate(seed).unwrap().scenario);
             assert!(a.site() == b.site() && a.positions() != b.positions());
@@ -51,7 +46,7 @@ fn density_and_depth_differ_within_one_class() {
             degree,
             depth,
             length_m: 12_000.0,
-            ..winding(800)
+            ..winding(800, |_| ())
         };
         let scenario = recipe.generate(1).unwrap().scenario;
         assert_eq!(scenario.class.stations, 800);
@@ -61,14 +56,7 @@ fn density_and_depth_differ_within_one_class() {
     assert!((28..=31).contains(&made(Some(30), None).median_degree));
     assert!(made(Some(30), None).diameter < 55);
     assert!((230..260).contains(&made(Some(30), Some(250)).diameter));
-    assert!(
-        CanyonRecipe {
-            degree: Some(30),
-            ..winding(800)
-        }
-        .generate(1)
-        .is_err()
-    );
+    assert!(winding(800, |it| it.degree = Some(30)).generate(1).is_err());
 }
 
 #[test]
@@ -79,7 +67,7 @@ fn one_relay_holds_a_pass_and_a_camp_spreads() {
             camp_spread_m: 500.0,
             floor_m: 100.0 + 60.0 * seed as f64,
             ground_seed: seed,
-            ..winding(400)
+            ..winding(400, |_| ())
         };
         let canyon = recipe.generate(seed).unwrap();
         let mut scenario = canyon.scenario;
@@ -95,13 +83,10 @@ fn one_relay_holds_a_pass_and_a_camp_spreads() {
 
 #[test]
 fn rovers_that_drive_stay_on_the_floor_and_in_their_class() {
-    let mut scenario = CanyonRecipe {
-        branches: 1,
-        ..winding(300)
-    }
-    .generate(1)
-    .unwrap()
-    .scenario;
+    let mut scenario = winding(300, |it| it.branches = 1)
+        .generate(1)
+        .unwrap()
+        .scenario;
     scenario.runs = 9;
     scenario.moves = generate::moves(&scenario, 1.0, 300.0, 1);
     assert_eq!(scenario.class_warnings(), [""; 0]);
@@ -129,7 +114,7 @@ fn a_proposed_ground_follows_the_true_one() {
             floor_m,
             branches,
             ground_seed: seed,
-            ..winding(800)
+            ..winding(800, |_| ())
         };
         let scenario = recipe.generate(seed).unwrap().scenario;
         let ground = scenario.proposed_ground().unwrap();
@@ -166,7 +151,7 @@ fn open_country_and_small_groups_get_no_ground() {
 
 #[test]
 fn only_reliable_moves_keep_the_short_links_together() {
-    let mut scenario = winding(300).generate(2).unwrap().scenario;
+    let mut scenario = winding(300, |_| ()).generate(2).unwrap().scenario;
     (scenario.runs, scenario.longest_link) = (12, 0.8);
     let mut narrowest_cut = |moves: fn(&Scenario, f64, f64, u64) -> Vec<_>| {
         scenario.moves = moves(&scenario, 1.0, 300.0, 1);

@@ -1,8 +1,10 @@
 //! Every generator keeps what its documentation says, at any size.
 
 use quiet_mesh_core::{Change, Place};
-use quiet_mesh_scenario::generate::{self, CanyonRecipe, Joint, PostLayout};
+use quiet_mesh_scenario::generate::{self, Joint, PostLayout};
 use quiet_mesh_scenario::{Measures, Move, Scenario};
+
+use crate::winding;
 
 fn assert_inside_class(scenario: &Scenario, what: &str) {
     assert_eq!(scenario.class.validate(), Ok(()), "{what}");
@@ -14,20 +16,12 @@ fn assert_inside_class(scenario: &Scenario, what: &str) {
 fn meshes_of_every_size_lie_inside_their_class() {
     for stations in (1..=70).chain([101, 257, 533, 800]) {
         for seed in 0..6 {
-            let what = format!("{stations} stations, seed {seed}");
-            assert_inside_class(
-                &generate::canyon(stations, seed).scenario,
-                &format!("canyon of {what}"),
-            );
-            assert_inside_class(
-                &generate::basin(stations, seed),
-                &format!("basin of {what}"),
-            );
+            let canyon = generate::canyon(stations, seed).scenario;
+            assert_inside_class(&canyon, &format!("canyon of {stations}, seed {seed}"));
+            let basin = generate::basin(stations, seed);
+            assert_inside_class(&basin, &format!("basin of {stations}, seed {seed}"));
         }
-        assert_inside_class(
-            &generate::ladder(stations, 1),
-            &format!("ladder of {stations}"),
-        );
+        assert_inside_class(&generate::ladder(stations, 1), "a ladder");
         for size in [2, 6, 40] {
             for joint in [Joint::Links(1), Joint::Links(4), Joint::SharedStation] {
                 let what = format!("{stations} in cliques of {size} with {joint:?}");
@@ -51,18 +45,13 @@ fn shapes_have_the_depth_and_cut_that_they_are_built_for() {
         (it.diameter, it.min_degree, it.min_cut)
     };
     assert_eq!(shape(generate::ladder(800, 1)), (397, 5, 4));
-    assert_eq!(
-        shape(generate::cliques(800, 8, Joint::Links(1), 1)),
-        (199, 7, 1)
-    );
-    assert_eq!(
-        shape(generate::cliques(800, 40, Joint::Links(4), 1)),
-        (39, 39, 4)
-    );
-    assert_eq!(
-        shape(generate::cliques(781, 40, Joint::SharedStation, 1)),
-        (20, 39, 32)
-    );
+    for (stations, size, joint, expected) in [
+        (800, 8, Joint::Links(1), (199, 7, 1)),
+        (800, 40, Joint::Links(4), (39, 39, 4)),
+        (781, 40, Joint::SharedStation, (20, 39, 32)),
+    ] {
+        assert_eq!(shape(generate::cliques(stations, size, joint, 1)), expected);
+    }
 }
 
 #[test]
@@ -81,14 +70,8 @@ fn a_canyon_is_sparse_at_its_chokepoints_and_dense_at_its_camps() {
         assert!(canyon.camps.iter().all(|it| near(it.x_m) >= 40));
         assert!((125..150).contains(&Measures::of(&canyon.scenario).diameter));
     }
-    assert_eq!(
-        generate::canyon(80, 7).scenario,
-        generate::canyon(80, 7).scenario
-    );
-    assert_ne!(
-        generate::canyon(80, 7).scenario,
-        generate::canyon(80, 8).scenario
-    );
+    let [one, same, other] = [7, 7, 8].map(|seed| generate::canyon(80, seed).scenario);
+    assert!(one == same && one != other);
 }
 
 #[test]
@@ -106,14 +89,10 @@ fn only_spaced_posts_share_no_station() {
     for (mut scenario, least) in [
         (generate::canyon(800, 1).scenario, 50),
         (
-            CanyonRecipe {
-                winding: true,
-                branches: 2,
-                ..CanyonRecipe::new(900)
-            }
-            .generate(1)
-            .unwrap()
-            .scenario,
+            winding(900, |it| it.branches = 2)
+                .generate(1)
+                .unwrap()
+                .scenario,
             45,
         ),
         (generate::basin(800, 1), 9),
