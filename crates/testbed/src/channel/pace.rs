@@ -50,6 +50,11 @@ impl Pace {
         self.air()
     }
 
+    /// Whether the air has got to `time`. A clock that does not run holds nothing back.
+    pub fn has_come(&self, time: Duration) -> bool {
+        self.air().is_none_or(|air| time <= air)
+    }
+
     pub fn air(&self) -> Option<Duration> {
         match self {
             Pace::Standing(_) => None,

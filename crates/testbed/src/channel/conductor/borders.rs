@@ -13,7 +13,7 @@ use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::PackedPlan;
 
 use super::Conductor;
-use super::attendance::grace;
+use super::patience::grace;
 use crate::channel::block::Shards;
 use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::pace::Pace;

@@ -60,7 +60,7 @@ impl Conductor {
         match phase {
             Phase::Playing => {
                 let next = calendar.next(self.time);
-                if self.offered.is_some() || !self.may_begin(calendar, next) {
+                if self.offered.is_some() || !self.pace.has_come(begins(calendar, next)) {
                     return Ok(false);
                 }
                 self.set_time(next)?;
@@ -84,10 +84,8 @@ impl Conductor {
                 self.phase = Phase::Settled;
                 if standing {
                     // Nothing from here on has been played, so a restart need skip nothing.
-                    self.resolver
-                        .stage()
-                        .folder
-                        .set_mark(calendar.after_pledge(self.time))?;
+                    let mark = calendar.after_pledge(self.time);
+                    self.resolver.stage().folder.set_mark(mark)?;
                 }
             }
             _ if standing => {
@@ -110,8 +108,7 @@ impl Conductor {
     pub(super) fn is_time_to_save(&self, calendar: &Calendar) -> bool {
         let (run, slot) = (self.time.run().unwrap_or(0), calendar.0.guard_slot);
         let spare = calendar.save_time() / 2 * u32::from(calendar.0.timetable.is_some());
-        let due = calendar.air_time(Time::At { run, slot }) + spare;
-        self.pace.air().is_none_or(|air| due <= air)
+        (self.pace).has_come(calendar.air_time(Time::At { run, slot }) + spare)
     }
 
     pub(super) fn is_at_run_start(&self) -> bool {
@@ -135,19 +132,10 @@ impl Conductor {
 
     /// A real clock keeps its beat through a hold that ends before the next block is due.
     fn stand(&mut self, calendar: &Calendar, standing: bool) {
-        if standing && self.has_come(calendar, calendar.start(self.next_serial(calendar))) {
+        let due = calendar.air_time(calendar.start(self.next_serial(calendar)));
+        if standing && self.pace.has_come(due) {
             self.pace = Pace::Standing(None);
         }
-    }
-
-    fn has_come(&self, calendar: &Calendar, time: Time) -> bool {
-        self.pace
-            .air()
-            .is_none_or(|air| calendar.air_time(time) <= air)
-    }
-
-    fn may_begin(&self, calendar: &Calendar, time: Time) -> bool {
-        (self.pace.air()).is_none_or(|air| begins(calendar, time) <= air)
     }
 
     fn is_ready_for_block(&mut self, calendar: &Calendar) -> bool {
@@ -161,7 +149,7 @@ impl Conductor {
         let start = calendar.start(self.next_serial(calendar));
         match (self.clock, self.pace) {
             (Clock::Virtual, _) => true,
-            (Clock::Real, Pace::Going { .. }) => self.may_begin(calendar, start),
+            (Clock::Real, Pace::Going { .. }) => self.pace.has_come(begins(calendar, start)),
             (Clock::Real, Pace::Standing(free)) => {
                 let (seen, air) = (self.seats.now, calendar.air_time(start));
                 let free = free.unwrap_or(seen);

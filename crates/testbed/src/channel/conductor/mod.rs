@@ -3,6 +3,7 @@
 mod attendance;
 mod borders;
 mod clock;
+mod patience;
 mod plans;
 
 use std::time::{Duration, Instant, SystemTime};
