@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quiet_mesh_core::{Class, FenceShape, PhaseKind, RadioRate, ScheduleKind, Slot, Time, Timing};
 use quiet_mesh_radio::control::Clock;
@@ -221,5 +221,20 @@ fn air_that_is_behind_still_carries_the_last_frames_of_a_run() {
     channel.play_to(in_run_0(timing.slots_per_run));
     assert!(channel.control.status().unwrap().counts.late_frames > 0);
     assert_hear_as_much(&stations, 0, timing, dir.path());
+    channel.stop();
+}
+
+#[test]
+fn a_frame_that_is_built_early_is_not_heard_early() {
+    let dir = tempfile::tempdir().unwrap();
+    let (timing, mut channel, stations) = start_slow_fleet(dir.path());
+    let [_, cells] = first_pledge(&timing);
+    let started = Instant::now();
+    channel.play_to(in_run_0(cells.end));
+    let heard = Vec::from_iter(stations.iter().flat_map(Station::heard_at));
+    assert!(heard.len() > 100);
+    for (slot, at) in heard {
+        assert!(at - started >= Duration::from_nanos(timing.ns_at(slot + 1)));
+    }
     channel.stop();
 }

@@ -1,7 +1,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
 use quiet_mesh_core::{PhaseKind, Place, Plan, Run, Slot, StationId, Time, Timing};
@@ -122,6 +122,7 @@ struct Shared {
     /// Locked by a test to stall the station at its next frame.
     frame_gate: Mutex<()>,
     serving: Mutex<()>,
+    heard_at: Mutex<Vec<(Slot, Instant)>>,
     /// From this slot on, each frame takes so long.
     delay: Mutex<(Slot, Duration)>,
     /// The times that the channel sent at once and had confirmed, and did not leave to ride along.
@@ -138,6 +139,7 @@ impl Station {
             state: Mutex::default(),
             frame_gate: Mutex::default(),
             serving: Mutex::default(),
+            heard_at: Mutex::default(),
             delay: Mutex::default(),
             announced: Mutex::default(),
             killed: AtomicBool::new(false),
@@ -177,6 +179,10 @@ impl Station {
 
     pub fn delay_frames(&self, from: Slot, delay: Duration) {
         *self.shared.delay.lock().unwrap() = (from, delay);
+    }
+
+    pub fn heard_at(&self) -> Vec<(Slot, Instant)> {
+        self.shared.heard_at.lock().unwrap().clone()
     }
 
     pub fn announced(&self) -> Vec<Time> {
@@ -245,6 +251,7 @@ impl Host for &Shared {
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        self.heard_at.lock().unwrap().push((slot, Instant::now()));
         self.toy.lock().unwrap().hear(slot, frame);
     }
 }
