@@ -4,7 +4,6 @@ mod common;
 
 use std::collections::HashSet;
 use std::path::Path;
-use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use common::process::Process;
@@ -15,26 +14,18 @@ const STATIONS: usize = 16;
 struct Shell<'a>(&'a Path);
 
 impl Shell<'_> {
-    fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
-        command.args(line.split(' ')).current_dir(self.0);
-        command
-    }
-
     fn spawn(&self, line: &str) -> Process {
-        Process(self.command(line).stderr(Stdio::null()).spawn().unwrap())
+        Process::start(self.0, line, "log")
     }
 
     #[track_caller]
     fn run(&self, line: &str) -> Value {
-        let output = self.command(line).output().unwrap();
-        assert!(output.status.success(), "{output:?}");
-        serde_json::from_slice(&output.stdout).unwrap_or_default()
+        serde_json::from_str(&common::printed(self.0, line)).unwrap_or_default()
     }
 
     /// What the command prints, whether or not it succeeds.
     fn answer(&self, line: &str) -> Value {
-        serde_json::from_slice(&self.command(line).output().unwrap().stdout).unwrap_or_default()
+        serde_json::from_slice(&common::run(self.0, line).stdout).unwrap_or_default()
     }
 
     /// The channel's status, once it passes `test`.

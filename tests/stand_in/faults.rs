@@ -9,11 +9,8 @@ const STAGES: [&str; 2] = ["simulate", "cluster"];
 
 fn bench(runs: u64, inputs: &str, faults: &str) -> Workbench {
     let bench = Workbench::new(runs);
-    bench.write("mesh/inputs.csv", &format!("run,station,add\n{inputs}\n"));
-    bench.write(
-        "mesh/faults.csv",
-        &format!("at,until,kind,stations\n{faults}\n"),
-    );
+    bench.set_inputs(inputs);
+    bench.set_faults(faults);
     bench
 }
 
@@ -124,9 +121,9 @@ fn the_promises_hold_under_load_with_kills_stops_and_a_lost_channel() {
 #[test]
 fn on_the_real_clock_outcomes_come_at_the_deadline() {
     let bench = Workbench::new(1);
-    let summary = json(bench.path(), "cluster mesh --clock real --out out");
+    let summary = json(&bench, "cluster mesh --clock real --out out");
     // A loaded machine may make frames late and the run abort, but no outcome early.
-    printed(bench.path(), "check out --min-progress 0");
+    printed(&bench, "check out --min-progress 0");
     let run = &summary["per_run"][0];
     assert!(run["wall_seconds"].as_f64() >= summary["air_seconds"].as_f64());
     assert_eq!(run["silent"], 0);

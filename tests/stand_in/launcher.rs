@@ -1,12 +1,11 @@
 //! The launcher's care of its children, and a cluster that is kept running.
 
-use std::fs;
 use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::common::{assert_refused, json, printed, run};
+use crate::common::{json, printed, run};
 use crate::running::{Running, children, wait_until};
 use crate::workbench::{STATIONS, Workbench};
 
@@ -28,7 +27,7 @@ fn pass_deadlines(bench: &Workbench, count: usize) {
 fn a_killed_launcher_takes_even_its_stopped_children_with_it() {
     let bench = Workbench::new(1);
     let launcher = Running::start(&bench, KEPT);
-    printed(bench.path(), "fault out pause 0-9");
+    printed(&bench, "fault out pause 0-9");
     assert_eq!(children(&bench).len(), STATIONS + 1);
     launcher.end(Signal::KILL);
     wait_until(|| children(&bench).is_empty());
@@ -37,11 +36,11 @@ fn a_killed_launcher_takes_even_its_stopped_children_with_it() {
 #[test]
 fn check_says_that_other_clients_may_explain_a_wrong_sum() {
     let bench = Workbench::new(1);
-    let (folder, launcher) = (bench.path(), Running::start(&bench, KEPT));
-    printed(folder, "submit out/fleet/station-3 --add 5 --wait");
+    let launcher = Running::start(&bench, KEPT);
+    printed(&bench, "submit out/fleet/station-3 --add 5 --wait");
     pass_deadlines(&bench, 1);
     assert!(launcher.end(Signal::INT).success());
-    let verdict = run(folder, "check out");
+    let verdict = run(&bench, "check out");
     assert_eq!(verdict.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&verdict.stdout).contains("lacks other clients' inputs"));
 }
@@ -49,8 +48,8 @@ fn check_says_that_other_clients_may_explain_a_wrong_sum() {
 #[test]
 fn injected_faults_strike_and_are_recorded() {
     let bench = Workbench::new(1);
-    let (folder, launcher) = (bench.path(), Running::start(&bench, KEPT));
-    assert_refused(folder, "fault out crash 3 4000", "there is no station 4000");
+    let launcher = Running::start(&bench, KEPT);
+    bench.refuses("fault out crash 3 4000", "there is no station 4000");
     for fault in [
         "crash 1,2",
         "pause 3",
@@ -58,13 +57,13 @@ fn injected_faults_strike_and_are_recorded() {
         "wipe 5 --for 0.5",
         "rollback 6 --for 0.1",
     ] {
-        printed(folder, &format!("fault out {fault}"));
+        printed(&bench, &format!("fault out {fault}"));
     }
     pass_deadlines(&bench, 5);
-    let excluded = || json(folder, "result out/fleet/station-0")["excluded"].clone();
+    let excluded = || json(&bench, "result out/fleet/station-0")["excluded"].clone();
     assert_eq!(excluded(), json!([1, 2, 3, 4]));
-    printed(folder, "fault out channel");
-    assert_eq!(printed(folder, "fault out heal"), "faults healed: 3\n");
+    printed(&bench, "fault out channel");
+    assert_eq!(printed(&bench, "fault out heal"), "faults healed: 3\n");
     pass_deadlines(&bench, 4);
     assert_eq!(excluded(), json!([]));
 
@@ -107,7 +106,7 @@ fn a_station_that_someone_else_stops_is_passed_over() {
     signal(&bench, "station-7", Signal::STOP);
     pass_deadlines(&bench, 3);
     assert!(bench.read("said").contains("station 7, asked for run"));
-    let latest = json(bench.path(), "result out/fleet/station-0");
+    let latest = json(&bench, "result out/fleet/station-0");
     assert_eq!(latest["excluded"], json!([7]));
 }
 
@@ -134,7 +133,7 @@ fn it_works_from_a_long_path_with_a_low_descriptor_limit() {
             r#"ulimit -Sn 24 && exec "$0" cluster mesh --out "$1" --json"#,
         ])
         .args([env!("CARGO_BIN_EXE_quiet-mesh"), &out])
-        .current_dir(bench.path())
+        .current_dir(&**bench)
         .output()
         .unwrap();
     assert!(output.status.success(), "{output:?}");
@@ -146,11 +145,11 @@ fn it_works_from_a_long_path_with_a_low_descriptor_limit() {
 #[test]
 fn the_demo_leaves_nothing_behind_whether_it_ends_or_is_interrupted() {
     let bench = Workbench::new(1);
-    let entries = || fs::read_dir(bench.path()).unwrap().count();
+    let entries = || bench.read_dir().unwrap().count();
     let output = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"))
         .args(["demo", "--stations", "60"])
-        .env("TMPDIR", bench.path())
-        .current_dir(bench.path())
+        .env("TMPDIR", &**bench)
+        .current_dir(&**bench)
         .output()
         .unwrap();
     let text = String::from_utf8_lossy(&output.stdout);

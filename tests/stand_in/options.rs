@@ -1,24 +1,17 @@
 //! Options, warnings and the output folder.
 
-use std::fs;
-
-use crate::common::{assert_refused, json, printed, run};
+use crate::common::{json, printed, run};
 use crate::workbench::{STATIONS, Workbench};
 
 #[test]
 fn an_earlier_result_and_a_users_files_are_left_alone() {
     let bench = Workbench::new(1);
-    fs::create_dir_all(bench.path().join("out/logs")).unwrap();
     bench.write("out/logs/notes.txt", "mine");
-    assert_refused(bench.path(), "cluster mesh --out out", "out/logs exists");
+    bench.refuses("cluster mesh --out out", "out/logs exists");
     bench.play("simulate", "out");
     let history = bench.read("out/history.jsonl");
     for command in ["simulate mesh", "cluster mesh", "demo --stations 20"] {
-        assert_refused(
-            bench.path(),
-            &format!("{command} --out out"),
-            "summary.json exists",
-        );
+        bench.refuses(&format!("{command} --out out"), "summary.json exists");
     }
     assert_eq!(bench.read("out/history.jsonl"), history);
     assert_eq!(bench.read("out/logs/notes.txt"), "mine");
@@ -28,7 +21,7 @@ fn an_earlier_result_and_a_users_files_are_left_alone() {
 fn the_printed_seed_replays_a_run() {
     let bench = Workbench::new(3);
     let options = "--runs 1 --tap csv --snaplen 4";
-    let text = printed(bench.path(), &format!("simulate mesh --out a {options}"));
+    let text = printed(&bench, &format!("simulate mesh --out a {options}"));
     let seed = text
         .strip_prefix("seed ")
         .unwrap()
@@ -36,7 +29,7 @@ fn the_printed_seed_replays_a_run() {
         .next()
         .unwrap();
     let summary = json(
-        bench.path(),
+        &bench,
         &format!("simulate mesh --out b {options} --seed {seed}"),
     );
     assert_eq!(
@@ -61,12 +54,8 @@ fn the_printed_seed_replays_a_run() {
 #[test]
 fn a_mesh_outside_its_class_runs_with_a_warning() {
     let bench = Workbench::generate("ladder --stations 30 --runs 1");
-    let settings = bench.read("mesh/scenario.toml");
-    bench.write(
-        "mesh/scenario.toml",
-        &settings.replace("max_diameter = 15", "max_diameter = 2"),
-    );
-    let output = run(bench.path(), "simulate mesh --out out");
+    bench.change("max_diameter = 15", "max_diameter = 2");
+    let output = run(&bench, "simulate mesh --out out");
     let warnings = String::from_utf8_lossy(&output.stderr);
     assert!(
         output.status.success() && warnings.contains("max_diameter"),
@@ -77,18 +66,10 @@ fn a_mesh_outside_its_class_runs_with_a_warning() {
 #[test]
 fn a_bad_request_starts_nothing() {
     let bench = Workbench::new(1);
-    let folder = bench.path();
-    assert_refused(folder, "cluster mesh --out out --runs 0", "--runs");
-    assert_refused(
-        folder,
-        "cluster mesh --out out --clock real --pace 1",
-        "--pace",
-    );
-    assert_refused(folder, "fault out heal", "no cluster is running in out");
-    bench.write(
-        "mesh/faults.csv",
-        "at,until,kind,stations\n0.5,,crash,4000\n",
-    );
-    assert_refused(folder, "cluster mesh --out out", "faults.csv");
-    assert!(!folder.join("out").exists());
+    bench.refuses("cluster mesh --out out --runs 0", "--runs");
+    bench.refuses("cluster mesh --out out --clock real --pace 1", "--pace");
+    bench.refuses("fault out heal", "no cluster is running in out");
+    bench.set_faults("0.5,,crash,4000");
+    bench.refuses("cluster mesh --out out", "faults.csv");
+    assert!(!bench.join("out").exists());
 }

@@ -30,12 +30,7 @@ fn without_faults_both_backends_write_the_same_history_and_tap() {
         }
         if schedule == "cells" {
             // A radio that needs two slots to turn round.
-            let settings = bench.read("mesh/scenario.toml");
-            assert!(settings.contains("\"reference\""));
-            bench.write(
-                "mesh/scenario.toml",
-                &settings.replace("reference", "lr2021"),
-            );
+            bench.change("\"reference\"", "\"lr2021\"");
         }
         let [simulated, real] = ["simulate", "cluster"]
             .map(|it| bench.play(&format!("{it} --tap csv --schedule {schedule}"), it));
@@ -87,10 +82,7 @@ fn hears_the_same_slots(bench: &Workbench) {
     let (usual, slots) = heard("cluster", "usual");
 
     let inputs = everyone(0..STATIONS).join(",4000000000\n0,");
-    bench.write(
-        "mesh/inputs.csv",
-        &format!("run,station,add\n0,{inputs},4000000000\n"),
-    );
+    bench.set_inputs(&format!("0,{inputs},4000000000"));
     let (rich, rich_slots) = heard("cluster", "rich");
     assert_eq!(
         rich["per_run"][0]["result"]["sum"],
@@ -100,18 +92,12 @@ fn hears_the_same_slots(bench: &Workbench) {
     assert!(rich_slots == slots);
 
     let half = everyone(0..STATIONS / 2).join(" ");
-    bench.write(
-        "mesh/faults.csv",
-        &format!("at,until,kind,stations\n0,,cut,{half}\n"),
-    );
+    bench.set_faults(&format!("0,,cut,{half}"));
     let (split, split_slots) = heard("cluster", "split");
     assert_eq!(per_run(&split, "aborted"), json!([STATIONS]));
     assert!(split_slots == slots);
 
     // The control: stations that die do change the slots, though not their distribution.
-    bench.write(
-        "mesh/faults.csv",
-        &format!("at,until,kind,stations\n0,,crash,{half}\n"),
-    );
+    bench.set_faults(&format!("0,,crash,{half}"));
     assert!(heard("simulate", "dead").1 != slots);
 }

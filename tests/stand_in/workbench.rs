@@ -1,15 +1,21 @@
-use std::fs;
-use std::path::Path;
+use std::ops::Deref;
 
 use serde_json::Value;
-use tempfile::TempDir;
 
-use crate::common::{json, printed};
+use crate::common::{Scratch, json, printed};
 
 pub const STATIONS: usize = 40;
 
 /// A folder that holds the scenario `mesh`: a small basin with inputs and no faults.
-pub struct Workbench(TempDir);
+pub struct Workbench(Scratch);
+
+impl Deref for Workbench {
+    type Target = Scratch;
+
+    fn deref(&self) -> &Scratch {
+        &self.0
+    }
+}
 
 impl Workbench {
     pub fn new(runs: u64) -> Self {
@@ -17,37 +23,40 @@ impl Workbench {
     }
 
     pub fn generate(what: &str) -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        printed(
-            folder.path(),
-            &format!("generate {what} --faults 0 --out mesh"),
-        );
+        let folder = Scratch::new();
+        printed(&folder, &format!("generate {what} --faults 0 --out mesh"));
         Workbench(folder)
     }
 
-    pub fn path(&self) -> &Path {
-        self.0.path()
+    /// Replaces a text that the scenario's settings must hold.
+    pub fn change(&self, old: &str, new: &str) {
+        let settings = self.read("mesh/scenario.toml");
+        assert!(settings.contains(old));
+        self.write("mesh/scenario.toml", &settings.replacen(old, new, 1));
     }
 
-    pub fn write(&self, file: &str, text: &str) {
-        fs::write(self.path().join(file), text).unwrap();
+    pub fn set_faults(&self, rows: &str) {
+        self.write(
+            "mesh/faults.csv",
+            &format!("at,until,kind,stations\n{rows}\n"),
+        );
     }
 
-    pub fn read(&self, file: &str) -> String {
-        fs::read_to_string(self.path().join(file)).unwrap()
+    pub fn set_inputs(&self, rows: &str) {
+        self.write("mesh/inputs.csv", &format!("run,station,add\n{rows}\n"));
     }
 
     /// Plays `mesh` into `out` from seed 1, has `check` pass the history, and returns the summary.
     #[track_caller]
     pub fn play(&self, command: &str, out: &str) -> Value {
-        let summary = json(self.path(), &format!("{command} mesh --seed 1 --out {out}"));
+        let summary = json(self, &format!("{command} mesh --seed 1 --out {out}"));
         self.check(out);
         summary
     }
 
     #[track_caller]
     pub fn check(&self, out: &str) {
-        let output = crate::common::run(self.path(), &format!("check {out}"));
+        let output = crate::common::run(self, &format!("check {out}"));
         assert!(output.status.success(), "{output:?}");
     }
 

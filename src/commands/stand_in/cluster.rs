@@ -97,23 +97,14 @@ impl ClusterOptions {
 
 impl From<ProcessOptions> for ClusterSettings {
     fn from(options: ProcessOptions) -> Self {
-        let ProcessOptions {
-            clock,
-            pace,
-            cores,
-            live,
-            load,
-            chaos,
-            kill_channel,
-        } = options;
         ClusterSettings {
-            clock,
-            pace,
-            cores,
-            live,
-            load,
-            chaos,
-            kill_channel,
+            clock: options.clock,
+            pace: options.pace,
+            cores: options.cores,
+            live: options.live,
+            load: options.load,
+            chaos: options.chaos,
+            kill_channel: options.kill_channel,
         }
     }
 }

@@ -26,5 +26,5 @@ mod steering;
 mod territory;
 
 pub use config::Config;
-pub use process::raise_descriptor_limit;
+pub(crate) use process::{raise_descriptor_limit, thread_states};
 pub use server::Channel;

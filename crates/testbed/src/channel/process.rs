@@ -1,4 +1,4 @@
-use std::fs;
+use procfs::process::Process;
 
 /// What a station's process is doing, where it runs on this machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,18 +13,18 @@ pub(crate) enum Activity {
 
 /// The most telling state among the threads of a process.
 pub(crate) fn activity(pid: Option<i32>) -> Activity {
-    let threads = pid.and_then(|pid| fs::read_dir(format!("/proc/{pid}/task")).ok());
-    let state = |thread: fs::DirEntry| {
-        let stat = fs::read(thread.path().join("stat")).ok()?;
-        // The state follows the command's name, which is in brackets and may hold any byte.
-        match stat.rsplit(|&byte| byte == b')').next()?.get(1)? {
-            b'T' => Some(Activity::Stopped),
-            b'R' | b'D' => Some(Activity::Busy),
-            _ => None,
-        }
+    let activity = |state| match state {
+        'T' => Activity::Stopped,
+        'R' | 'D' => Activity::Busy,
+        _ => Activity::Unknown,
     };
-    let states = threads.into_iter().flatten().flatten().filter_map(state);
-    states.max().unwrap_or(Activity::Unknown)
+    let activities = pid.into_iter().flat_map(thread_states).map(activity);
+    activities.fold(Activity::Unknown, Activity::max)
+}
+
+pub(crate) fn thread_states(pid: i32) -> impl Iterator<Item = char> {
+    let threads = Process::new(pid).and_then(|it| it.tasks()).into_iter();
+    (threads.flatten().flatten().flat_map(|it| it.stat())).map(|it| it.state)
 }
 
 /// Makes room for a socket to each station, as far as the hard limit allows.

@@ -13,6 +13,7 @@ use rustix::process::{
     Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
 };
 
+use crate::channel::thread_states;
 use quiet_mesh_sim::player::ProcessUsage;
 
 /// How long a process gets to act on a signal.
@@ -73,14 +74,7 @@ impl Child {
 
     /// Whether every thread has stopped or ended.
     pub fn is_still(&self) -> bool {
-        let tasks =
-            procfs::process::Process::new(self.process.id() as i32).and_then(|it| it.tasks());
-        let mut states = tasks
-            .into_iter()
-            .flatten()
-            .flatten()
-            .flat_map(|task| task.stat());
-        states.all(|stat| matches!(stat.state, 'T' | 't' | 'Z' | 'X'))
+        thread_states(self.process.id() as i32).all(|it| matches!(it, 'T' | 't' | 'Z' | 'X'))
     }
 
     pub fn has_ended(&mut self) -> bool {
@@ -95,14 +89,8 @@ impl Child {
             "ended unplanned ({status}); its log is {}",
             self.log.display()
         );
-        for line in log
-            .lines()
-            .rev()
-            .take(3 * usize::from(failed))
-            .collect::<Vec<_>>()
-            .iter()
-            .rev()
-        {
+        let lines = Vec::from_iter(log.lines().filter(|_| failed));
+        for line in &lines[lines.len().saturating_sub(3)..] {
             how += &format!("\n  {line}");
         }
         Some(Exit { how, failed })

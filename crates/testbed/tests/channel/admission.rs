@@ -15,6 +15,13 @@ use rand::{Rng, SeedableRng};
 use crate::fixture::*;
 use crate::toy::Station;
 
+fn epoch(number: u8) -> PublicFleet {
+    PublicFleet {
+        fingerprint: [number; 32],
+        ..toy_fleet()
+    }
+}
+
 fn hello(station: u16, boot: u64, returning: bool) -> Vec<u8> {
     let hello = Hello {
         station,
@@ -55,23 +62,14 @@ fn clones_and_strangers_are_refused_and_listed() {
 
     let mut other_class = toy_fleet();
     other_class.timing.frame_len += 1;
-    let fingerprint = [2; 32];
     let cases = [
         (3, toy_fleet(), "clone"),
         (STATIONS, toy_fleet(), "does not fit"),
         (4, other_class, "another class"),
-        (
-            5,
-            PublicFleet {
-                fingerprint,
-                ..toy_fleet()
-            },
-            "another class, algorithm or epoch",
-        ),
+        (5, epoch(2), "another class, algorithm or epoch"),
     ];
     for (id, fleet, words) in cases {
-        let address = Address::Unix(dir.path().into());
-        let stranger = Station::start(address, id, fleet, Time::BeforeFirstRun);
+        let stranger = station_of(fleet, &config, id);
         assert!(eventually(|| stranger.refusal()).contains(words));
         assert!(stranger.toy().times.is_empty());
         let status = channel.control.status().unwrap();
@@ -109,13 +107,7 @@ fn a_new_epoch_takes_over_from_fewer_stations_at_the_next_run() {
     let (mut channel, mut retired) = Running::with_stations(&config);
     channel.play_to(at(0, 3));
     retired.drain(..10);
-    let (address, fingerprint) = (Address::of_channel(dir.path()), [2; 32]);
-    let fleet = PublicFleet {
-        fingerprint,
-        ..toy_fleet()
-    };
-    let start = |id| Station::start(address.clone(), id, fleet, Time::BeforeFirstRun);
-    let stations = [0, 1, 2].map(start);
+    let stations = [0, 1, 2].map(|id| station_of(epoch(2), &config, id));
     channel.await_stations(&[0, 1, 2]);
     channel.play_to(at(1, 1));
     assert_eq!(stations[0].toy().times, [deadline(0), at(1, 0), at(1, 1)]);
@@ -128,22 +120,19 @@ fn a_new_epoch_takes_over_from_fewer_stations_at_the_next_run() {
 fn the_first_to_change_epoch_wait_for_the_rest_and_one_left_alone_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let (mut channel, mut stations) = Running::with_stations(&config(dir.path()));
-    let mut change = |id: u16, fingerprint| {
-        let fleet = PublicFleet {
-            fingerprint,
-            ..toy_fleet()
-        };
+    let mut change = |id: u16, number| {
         drop(stations.remove(id.into()));
-        let address = Address::of_channel(dir.path());
-        let station = Station::start(address, id, fleet, Time::BeforeFirstRun);
-        stations.insert(id.into(), station);
+        stations.insert(
+            id.into(),
+            station_of(epoch(number), &config(dir.path()), id),
+        );
     };
     let started = Instant::now();
-    change(0, [2; 32]);
+    change(0, 2);
     let refusal = eventually(|| channel.control.status().unwrap().refusals.pop());
     assert_eq!(refusal.station, Some(0));
     assert!(started.elapsed() >= Duration::from_secs(2));
-    everyone().into_iter().for_each(|id| change(id, [3; 32]));
+    everyone().into_iter().for_each(|id| change(id, 3));
     channel.await_stations(&everyone());
     channel.stop();
 }
@@ -198,11 +187,7 @@ fn change_epoch(clock: Clock, then: impl FnOnce(&mut Running, Instant)) {
     config.clock = clock;
     let (mut channel, old) = Running::with_stations(&config);
     let started = Instant::now();
-    let hold = if clock == Clock::Real {
-        at(1, 1)
-    } else {
-        at(0, 1)
-    };
+    let hold = at((clock == Clock::Real).into(), 1);
     channel.control.hold_at(hold).unwrap();
     assert!(channel.control.wait_until(at(0, 1), LONG).unwrap());
     drop(old);
@@ -210,18 +195,7 @@ fn change_epoch(clock: Clock, then: impl FnOnce(&mut Running, Instant)) {
     if clock == Clock::Virtual {
         channel.control.release().unwrap();
     }
-    let fleet = PublicFleet {
-        fingerprint: [2; 32],
-        ..toy_fleet()
-    };
-    let start = |id| {
-        Station::start(
-            Address::of_channel(dir.path()),
-            id,
-            fleet,
-            Time::BeforeFirstRun,
-        )
-    };
+    let start = |id| station_of(epoch(2), &config, id);
     let _new: Vec<Station> = (0..STATIONS - 1).map(start).collect();
     channel.await_stations(&everyone()[..usize::from(STATIONS) - 1]);
     then(&mut channel, started);

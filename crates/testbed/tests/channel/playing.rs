@@ -101,7 +101,7 @@ fn the_clock_starts_by_itself_once_the_roster_is_full() {
 }
 
 #[test]
-fn the_real_clock_is_never_ahead_of_the_radio() {
+fn the_real_clock_is_never_ahead_of_the_radio_and_announces_the_last_block() {
     let dir = tempfile::tempdir().unwrap();
     let mut config = config(dir.path());
     config.clock = Clock::Real;
@@ -109,25 +109,15 @@ fn the_real_clock_is_never_ahead_of_the_radio() {
     let started = Instant::now();
     channel.play_to(deadline(0));
     assert!(started.elapsed().as_secs_f64() >= toy_fleet().timing.air_seconds());
+    let last_block = at(0, toy_fleet().timing.blocks_per_run() - 1);
+    for station in &stations {
+        assert!(station.announced().ends_with(&[last_block, deadline(0)]));
+    }
     channel.play_to(at(1, 1));
     assert!(started.elapsed() >= Duration::from_nanos(toy_fleet().timing.period_ns));
     for station in &stations {
         let toy = station.toy();
         assert!(toy.times.contains(&deadline(0)) && toy.heard > 0);
-    }
-    channel.stop();
-}
-
-#[test]
-fn the_real_clock_announces_the_last_block_before_the_deadline() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut config = config(dir.path());
-    config.clock = Clock::Real;
-    let (mut channel, stations) = Running::with_stations(&config);
-    channel.play_to(deadline(0));
-    let last_block = at(0, toy_fleet().timing.blocks_per_run() - 1);
-    for station in &stations {
-        assert!(station.announced().ends_with(&[last_block, deadline(0)]));
     }
     channel.stop();
 }
