@@ -12,7 +12,8 @@ of the rule had to be made twice. Nor had any control broken a poll, and an audi
 | One cell and one block at a time: `OpenCell`, `Seating` and `Seats` | About as before | Chosen (16e21b3) |
 
 The planner and the audit now ask one `OpenCell` who speaks in a slot, with the same keyed draws. What stays modelled is what a rover hears.
-The posts' side keeps its own rule, since it has receivers that the channel lacks.
+The posts' side keeps its own rule of collisions, since it has receivers that the channel lacks. It had two copies, for cells and for rovers alone, and now
+has one. That gave the same features to the last bit in 11 of 12 cases, and differs by rounding for capture on apertures. It costs rovers alone about a tenth more CPU.
 
 ## The rival could not see a poll
 
@@ -49,11 +50,10 @@ Accuracy in percent over 10 pairs together, `--seed 77 --test 300`:
 | `no-roll-call` | 83.8 | 81.0 | 80.8 |
 | `dead-listener` | 58.8 | 56.0 | 56.9 |
 
-The drop came with the law, most likely because a rover now sends fewer frames before it is seated. With rovers alone, the frames heard were the same to the
-last digit before and after the crate was shortened, for all three schedules and receivers.
+The drop came with the law, most likely because a rover now sends fewer frames before it is seated.
 
 ## Size
 
-The crate, its command and their tests had 8,531 lines, and have about 7,800 with three more controls. The tournament and the pooling share an arena, a
+The crate, its command and their tests had 8,524 lines, and have about 7,800 with three more controls. The tournament and the pooling share an arena, a
 subject keeps its terrain, both verdicts follow one rule, and the tests share their set-up. The rest is features that the manual promises. The largest
-is the fast player for rovers alone, about 570 lines, without which their audit would take hours.
+is the fast player for rovers alone, about 450 lines, without which their audit would take hours.

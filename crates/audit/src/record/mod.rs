@@ -9,6 +9,7 @@ mod coins;
 mod controls;
 mod key;
 mod protocol;
+mod receiver;
 pub(crate) mod taps;
 #[cfg(test)]
 mod tests;
