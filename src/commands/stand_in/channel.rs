@@ -26,8 +26,8 @@ pub struct ChannelOptions {
     /// Where stations may join over TCP. Anyone who can reach it can attach as a station.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
-    // Eight machines play 3,000 rovers over twice as fast as one. It is off because it takes those
-    // machines, and lags on the real clock. Use it on the virtual clock, for a fleet that outgrows
+    // Eight machines play 3,000 rovers over three times as fast as one. It is off because it takes
+    // those machines, and a small fleet only waits for the network. Use it for a fleet that outgrows
     // one machine (`journal/a-channel-in-shards.md`).
     /// Cut the channel into shards along the ground: where each listens, in the same order for all.
     #[arg(
