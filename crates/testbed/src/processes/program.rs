@@ -15,6 +15,9 @@ use crate::cluster::ClusterSettings;
 /// and waking an idle core for that costs more than the work.
 const VIRTUAL_CORES: usize = 16;
 
+/// With this many cores, one that the channel has to itself saves more than the stations lose by it.
+const CORES_TO_SPARE_ONE: u32 = 8;
+
 #[derive(Clone)]
 pub(super) struct Program {
     path: PathBuf,
@@ -40,6 +43,17 @@ impl Program {
         }
         let path = env::current_exe().context("finding this program")?;
         Ok(Program { path, cores, batch })
+    }
+
+    /// The same for stations, which all wait for the channel and so should leave it a core.
+    pub fn for_stations(&self) -> Self {
+        let mut program = self.clone();
+        let first = (0..CpuSet::MAX_CPU).find(|&core| self.cores.is_set(core));
+        if let Some(core) = first.filter(|_| self.batch && self.cores.count() >= CORES_TO_SPARE_ONE)
+        {
+            program.cores.unset(core);
+        }
+        program
     }
 
     #[allow(unsafe_code)]

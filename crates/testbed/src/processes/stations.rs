@@ -36,7 +36,7 @@ impl Backup {
 impl Stations {
     pub fn new(program: &Program, out: &Path, roster: usize) -> Self {
         Stations {
-            program: program.clone(),
+            program: program.for_stations(),
             out: out.to_owned(),
             children: (0..roster).map(|_| None).collect(),
             paused: vec![false; roster],
