@@ -31,7 +31,7 @@ burst, and a rover's contest one of 60 ms. No fence keeps the limits from 10 dBm
 **Too much range is a fault.** At 250 m LoRa needs −3 dBm, and the chip's lowest power is −9, which leaves no room for a short cover. Refusing such a
 radio would have been wrong: an attenuator at every antenna restores the whole span. `plan` gives its size, and counts it toward the limits.
 But `lr2021` spans 250 m at 9.0 dBm, and the 1.5 dB that restore its whole span took it to 10.5 dBm, over the free limit. The old table hid this by taking the shortest
-transmission from another radio's fence. Giving up the lowest 3.5 dB costs nothing that we could measure, since it only lengthens a rover's shortest frame from 22 to 29 m. So a fence is now
+transmission from another radio's fence. Giving up the lowest 3.5 dB leaves the floor that is served the same to six places, since it only lengthens a rover's shortest frame from 22 to 29 m. So a fence is now
 told its true span, if that is 20 dB or more, which is what the 802.15.4 profile has.
 
 **The profiles were too kind.** `lora` had 20 ms of overhead where its preamble and header alone take 25.9. `sx1262-fsk` had 0.4 ms where a working flood allows
