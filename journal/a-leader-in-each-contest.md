@@ -51,6 +51,10 @@ Gauss's rule is in `ffbce8d`, and the leader came in `d16d8c2`. Each row is 320 
 The battery gains most, which we had not foreseen: the high levels were where a camp spent its transmissions. The ceiling's height hardly
 matters. From 2.5 to 5 speakers at the ceiling, members moved by 0.02 points. An echo every 8 or 12 rounds in place of 16 moved them as little.
 
+So we kept 16, and that was wrong. Camps packed at one end, with 10% loss, then had 95.7% members where Gauss's rule had 96.2%, in 800 runs. An echo names three
+rovers, and 16 rounds now bring 2.7, so where every cell is busy the echoes fell behind and rovers spoke again. With 12 rounds, for 2 ms more, 97.9% are echoed, against
+97.2% with 16 and 97.8% before (192 runs).
+
 ## What it costs
 
 Two copies of one rover have one number, so they lead or are silent together. While both contend in one cell, a post hears about 2% fewer

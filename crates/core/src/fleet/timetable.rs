@@ -7,8 +7,9 @@ use crate::{Block, Direction, FenceShape, Phase, PhaseKind, TAG_LEN};
 
 pub(crate) const ROLL_CALL_PERIODS: usize = 4;
 
-/// The rounds of contention between two echoes.
-pub(crate) const ROUNDS: usize = 16;
+/// The rounds of contention between two echoes. A crowd gets two frames through in so many, and an
+/// echo names three, so it keeps up.
+pub(crate) const ROUNDS: usize = 12;
 
 /// The rovers of a crowd that speak at the ceiling. With fewer the listener takes their rounds, and
 /// with more they collide.
