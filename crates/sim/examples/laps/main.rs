@@ -28,12 +28,6 @@ struct Options {
     /// By default `apertures` with a ground, and `one-speaker` without.
     #[arg(long)]
     schedule: Option<Schedule>,
-    /// The class's narrowest cut, in place of the mesh's own.
-    #[arg(long)]
-    min_cut: Option<usize>,
-    /// The run's length, in place of the class's.
-    #[arg(long)]
-    laps: Option<u64>,
     /// Fleets of each kind, each with a new mesh and new keys.
     #[arg(long, default_value_t = 8)]
     fleets: u64,
@@ -43,30 +37,15 @@ struct Options {
     /// The seed of the first fleet. Each later one takes the next.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The share of rovers that crash or pause in each run, and are back before it ends.
-    #[arg(long, default_value_t = 0.0)]
-    faults: f64,
-    /// The share that do so for up to a whole run, as with `simulate --chaos`.
+    /// The share of rovers that crash or pause in each run, for up to a whole run, as with `simulate --chaos`.
     #[arg(long)]
     chaos: Option<f64>,
     /// Have every rover drive up to so many metres before each run but the first.
     #[arg(long)]
     drive: Option<f64>,
-    /// The longest link that apertures must carry, as a share of the range.
-    #[arg(long)]
-    longest_link: Option<f64>,
-    /// Cut off one end for part of each run.
-    #[arg(long)]
-    cut: bool,
-    /// Restart the whole fleet at the end of its first run.
-    #[arg(long)]
-    cold: bool,
     /// Give every rover a priority, and a tally of this many bits. By default most are under 30.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=32))]
     bits: Option<u32>,
-    /// Print each run's progress. It suits `--fleets 1`.
-    #[arg(long)]
-    trace: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]

@@ -24,7 +24,7 @@ pub fn play(options: &Options, scenario: Scenario, seed: u64) -> Result<Sample> 
     let (folder, stations) = (tempfile::tempdir()?, scenario.stations.len());
     let is_calm = scenario.faults.is_empty() && options.chaos.is_none();
     let experiment = Experiment::new(scenario, Arc::new(Census), seed)?;
-    let mut watch = Watch::new(stations, options.trace);
+    let mut watch = Watch::new(stations);
     let mut fleet = Simulated::new(&experiment, &mut watch, TapOptions::default(), "".into());
     let history = History::create(folder.path())?;
     let mut player = Player::new(&experiment, &mut fleet, history, &());

@@ -1,13 +1,13 @@
 use anyhow::{Context, Result, bail};
-use quiet_mesh_core::{Change, Role, Run, ScheduleKind};
+use quiet_mesh_core::{Change, ScheduleKind};
 use quiet_mesh_scenario::generate::{self, CanyonRecipe, Joint};
-use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput};
+use quiet_mesh_scenario::{Scenario, ScriptedInput};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::{Options, Schedule};
 
-/// The mesh called `name` with the inputs and faults that `options` ask for. A folder's scenario
+/// The mesh called `name` with the inputs and moves that `options` ask for. A folder's scenario
 /// is played as it is.
 pub fn scenario(options: &Options, name: &str, seed: u64) -> Result<Scenario> {
     let mut scenario = match name.contains('/') {
@@ -20,8 +20,6 @@ pub fn scenario(options: &Options, name: &str, seed: u64) -> Result<Scenario> {
         Some(Schedule::Aloha) => scenario.class.schedule = ScheduleKind::Aloha,
         None => {}
     }
-    scenario.class.laps = options.laps.or(scenario.class.laps);
-    scenario.longest_link = options.longest_link.unwrap_or(scenario.longest_link);
     Ok(scenario)
 }
 
@@ -56,7 +54,6 @@ fn mesh(name: &str, stations: usize, seed: u64) -> Result<Scenario> {
 
 fn with_events(options: &Options, mut scenario: Scenario, seed: u64) -> Scenario {
     let (rovers, rng) = (scenario.rovers(), &mut SmallRng::seed_from_u64(seed));
-    scenario.class.min_cut = options.min_cut.unwrap_or(scenario.class.min_cut);
     scenario.runs = options.runs;
     if let Some(reach_m) = options.drive {
         scenario.moves = generate::moves(&scenario, 1.0, reach_m, seed);
@@ -79,31 +76,6 @@ fn with_events(options: &Options, mut scenario: Scenario, seed: u64) -> Scenario
         }
     }
     scenario.inputs.sort_by_key(|input| input.run);
-    scenario.faults = generate::faults(&scenario, options.faults, 0..options.runs, seed);
-    for run in (0..options.runs).filter(|_| options.cut) {
-        scenario.faults.push(cut(&scenario, run, rng));
-    }
-    if options.cold {
-        scenario.faults.push(Fault {
-            at: 0.9,
-            until: Some(0.99),
-            kind: FaultKind::Crash,
-            stations: rovers,
-        });
-    }
-    scenario.faults.sort_by(|a, b| a.at.total_cmp(&b.at));
+    scenario.faults.clear();
     scenario
-}
-
-/// Cuts off up to 40% of the mesh, in half of the runs from the start, for 10 to 60% of the run.
-fn cut(scenario: &Scenario, run: Run, rng: &mut SmallRng) -> Fault {
-    let mut stations = scenario.west_to_east(Role::Rover);
-    stations.truncate(rng.random_range(1..=stations.len() * 2 / 5));
-    let at = run as f64 + rng.random_range(-0.4..0.4_f64).max(0.0);
-    Fault {
-        at,
-        until: Some(at + rng.random_range(0.1..0.6)),
-        kind: FaultKind::Cut,
-        stations,
-    }
 }

@@ -41,11 +41,10 @@ pub struct Watch {
     /// When that flood last brought news.
     pub floor: Slot,
     reached_by: Vec<FixedBitSet>,
-    trace: bool,
 }
 
 impl Watch {
-    pub fn new(stations: usize, trace: bool) -> Self {
+    pub fn new(stations: usize) -> Self {
         let own = |id| {
             let mut bits = FixedBitSet::with_capacity(stations);
             bits.insert(id);
@@ -55,7 +54,6 @@ impl Watch {
             runs: Vec::new(),
             floor: 0,
             reached_by: (0..stations).map(own).collect(),
-            trace,
         }
     }
 }
@@ -72,26 +70,14 @@ impl Probe for Watch {
             });
         }
         let run = self.runs.last_mut().expect("a run starts at slot 0");
-        let mut entries: Vec<_> = statuses.values().map(|it| it.entries).collect();
-        entries.sort_unstable();
-        run.largest
-            .push((slot, entries.last().copied().unwrap_or(0)));
+        let entries = statuses.values().map(|it| it.entries);
+        run.largest.push((slot, entries.max().unwrap_or(0)));
         run.reached.retain(|id, _| statuses.contains_key(id));
         for (id, [endorsed, chosen, decided]) in &mut run.reached {
             let holds_motion = || block.nodes[*id]?.motion_digest().map(|_| slot);
             *endorsed = endorsed.or(statuses[id].voted.then_some(slot));
             *chosen = chosen.or_else(holds_motion);
             *decided = decided.or(statuses[id].decided.then_some(slot));
-        }
-        if self.trace && run.largest.len() % 4 == 1 && !entries.is_empty() {
-            println!(
-                "run {}, slot {slot}: entries {:?}, {} voted, at most {} votes known, {} decided",
-                block.run,
-                [0, 1, 2, 3, 4].map(|quarter| entries[(entries.len() - 1) * quarter / 4]),
-                statuses.values().filter(|it| it.voted).count(),
-                statuses.values().map(|it| it.votes).max().unwrap_or(0),
-                statuses.values().filter(|it| it.decided).count(),
-            );
         }
     }
 
