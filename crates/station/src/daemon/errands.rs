@@ -1,6 +1,5 @@
 //! How the radio's thread reaches the node, which may be busy with an algorithm for any time.
 
-use std::mem::take;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, MutexGuard};
@@ -25,9 +24,7 @@ type Errand = Box<dyn FnOnce(&mut State) + Send>;
 pub(super) struct Errands<'a> {
     shared: &'a Shared,
     pub clock_waits: bool,
-    queue: Sender<Vec<Errand>>,
-    /// Heard frames go with the next errand, to wake the protocol's thread less often.
-    batch: Vec<Errand>,
+    queue: Sender<Errand>,
     /// The errands that are not done yet.
     pending: Arc<AtomicUsize>,
     /// Closes once the node has got past the question that it did not answer in time.
@@ -39,13 +36,12 @@ pub(super) struct Errands<'a> {
 impl<'a> Errands<'a> {
     /// The radio's end, and the body of the protocol's thread, which ends when that is dropped.
     pub fn new(shared: &'a Shared) -> (Self, impl FnOnce() + Send) {
-        let (queue, batches) = mpsc::channel::<Vec<Errand>>();
+        let (queue, queued) = mpsc::channel::<Errand>();
         let pending = Arc::new(AtomicUsize::new(0));
         let errands = Errands {
             shared,
             clock_waits: false,
             queue,
-            batch: Vec::new(),
             pending: pending.clone(),
             overdue: None,
             unheard: 0,
@@ -54,7 +50,7 @@ impl<'a> Errands<'a> {
             shared.update(errand);
             pending.fetch_sub(1, Ordering::Release);
         };
-        (errands, move || batches.into_iter().flatten().for_each(run))
+        (errands, move || queued.into_iter().for_each(run))
     }
 
     /// The node, if the radio may have it now.
@@ -63,11 +59,6 @@ impl<'a> Errands<'a> {
             true => Some(self.shared.lock()),
             false => (self.pending.load(Ordering::Acquire) == 0).then(|| self.shared.try_lock())?,
         }
-    }
-
-    fn add(&mut self, errand: Errand) {
-        self.pending.fetch_add(1, Ordering::Relaxed);
-        self.batch.push(errand);
     }
 
     /// As [`Self::tell`], for an errand whose length can delay no plan that hiding rests on.
@@ -82,9 +73,9 @@ impl<'a> Errands<'a> {
         if self.clock_waits {
             return self.shared.update(errand);
         }
-        self.add(Box::new(errand));
+        self.pending.fetch_add(1, Ordering::Relaxed);
         // The protocol's thread is gone only when the station stops.
-        let _ = self.queue.send(take(&mut self.batch));
+        let _ = self.queue.send(Box::new(errand));
     }
 
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
@@ -94,7 +85,7 @@ impl<'a> Errands<'a> {
         self.unheard = if self.is_stuck() { self.unheard + 1 } else { 0 };
         if self.unheard < MAX_UNHEARD {
             let frame = frame.to_vec();
-            self.add(Box::new(move |state| state.hear(slot, &frame)));
+            self.tell(move |state| state.hear(slot, &frame));
         }
     }
 
