@@ -4,7 +4,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::Time;
+use quiet_mesh_core::{Plan, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{self, FromStation, Hello};
 use quiet_mesh_radio::{Address, PublicFleet, control};
@@ -134,6 +134,30 @@ fn the_first_to_change_epoch_wait_for_the_rest_and_one_left_alone_is_refused() {
     assert!(started.elapsed() >= Duration::from_secs(2));
     everyone().into_iter().for_each(|id| change(id, 3));
     channel.await_stations(&everyone());
+    channel.stop();
+}
+
+#[test]
+fn a_plan_may_not_stand_beyond_its_phase() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = config(dir.path());
+    config.clock = Clock::Real;
+    let mut channel = Running::start(&config);
+    let mut station = UnixStream::connect(dir.path().join(Address::SOCKET)).unwrap();
+    station.write_all(&hello(0, 0, false)).unwrap();
+    eventually(|| (channel.control.status().unwrap().attached == 1).then_some(()));
+    // It is asked to confirm its joining and the hold, and then for its plans.
+    let blocks = toy_fleet().timing.blocks_per_run() as u32;
+    let (standing, mut bytes) = (
+        FromStation::Standing(Plan::default().into(), blocks),
+        vec![],
+    );
+    for answer in [FromStation::Done, FromStation::Done, standing] {
+        wire::encode(&answer, &mut bytes);
+    }
+    station.write_all(&bytes).unwrap();
+    let refusal = eventually(|| channel.control.status().unwrap().refusals.pop());
+    assert!(refusal.reason.contains("outlasts its phase"), "{refusal:?}");
     channel.stop();
 }
 
