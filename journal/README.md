@@ -140,9 +140,11 @@ These apply to a fleet with no fence.
 |---|---|---|
 | [Judging a history](judging-a-history.md) | Subset sums settle the inputs in doubt | Stands |
 | [Searching for faults](searching-for-faults.md) | Real nodes in the search and the model check; bugs planted by edits | Stands |
+| [One simulated station](one-simulated-station.md) | One host and one history for every tool; simulated stations share rows and cores | Stands |
 | [Pinning the frames](pinning-and-checking-the-vote.md) | Golden frames; a model check that remembers each station's steps | Stands |
 | [Checking the fence and the book](checking-the-fence-and-the-book.md) | The search asks each node for its motion, and the model check has an air with no geometry | Stands |
 | [A second witness](a-second-witness.md) | A second judge, in another language, on real machines | Stands |
+| [A fault driver that keeps up](a-fault-driver-that-keeps-up.md) | No question is cut short, and both drivers stay | Stands |
 | [What a sceptical user found](what-a-sceptical-user-found.md) | Faults in combination, on the real binary | Record. [A note of used slots](a-note-of-used-slots.md) replaced its saving of the clock |
 | [What the checks of 0.1.2 found](what-the-checks-of-0.1.2-found.md) | The figures of that release | Record |
 | [Checking a release from outside](checking-a-release-from-outside.md) | The check of 0.1.3 | Record |
