@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::{env, fs};
 
-use crate::crypto::seal::FRAME_LAYOUT;
+use crate::wire::FRAME_LAYOUT;
 
 /// Fails unless `bytes` are those recorded under `name` for this [`FRAME_LAYOUT`].
 /// `RECORD_GOLDEN=1` records a name that is new to the layout, and never replaces one.

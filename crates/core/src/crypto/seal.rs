@@ -5,10 +5,8 @@ use aes_gcm_siv::{AesGcmSiv, Nonce, Tag};
 use zeroize::Zeroize;
 
 use crate::crypto::keys::{Key, without_traces};
+use crate::wire::FRAME_LAYOUT;
 use crate::{Fleet, Keys, Slot, TAG_LEN};
-
-/// Part of the frames' key, so that a program never reads a frame of another layout as its own.
-pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 12";
 
 /// Seals and opens the frames of one run. The slot is the nonce, so a frame is ciphertext and tag
 /// alone, and opens in no other slot, run or fleet.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::beam::{Rivals, Search, Walk};
 use super::links::{Links, earliest};
-use crate::crypto::seal::FRAME_LAYOUT;
+use crate::wire::FRAME_LAYOUT;
 
 /// The way that news is meant to travel in a phase.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,3 +8,6 @@ pub(crate) mod mix;
 
 /// The bytes of a frame that are its tag.
 pub const TAG_LEN: usize = 16;
+
+/// Part of the frames' key, so that a program never reads a frame of another layout as its own.
+pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 12";
