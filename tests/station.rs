@@ -30,7 +30,7 @@ fn start_fleet(dir: &Scratch) -> Vec<Process> {
     let settings = "range_m = 100\nruns = 1\nalgorithms = [\"census\", \"min\"]\n\
                     [class]\nstations = 4\nmax_diameter = 1\nmin_degree = 3\nmax_degree = 3\n\
                     save_ms = 1\n";
-    dir.write("mesh/scenario.toml", &settings);
+    dir.write("mesh/scenario.toml", settings);
     let roster = "id,x_m,y_m,name\n0,0,0,Ada\n1,1,0,Bo\n2,2,0,Cy\n3,3,0,Di\n";
     dir.write("mesh/stations.csv", roster);
     assert_eq!(
