@@ -1,13 +1,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::lengths::fenced::timetable;
-use super::lengths::gossip::{APERTURE_LAP_SLOTS, body_len, needed_laps, with_orders};
+use super::lengths::gossip::{
+    APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, with_orders,
+};
 use crate::{Block, Class, FenceShape, Phase, PhaseKind, ScheduleKind, Slot, TAG_LEN, Timetable};
 
 const BLOCK_LAPS: u64 = 8;
-
-/// The second vote, as a share of the time that entries and the first take.
-const SECOND_VOTE_PERCENT: u64 = 20;
 
 /// The sizes and times of a run. They depend on the [`Class`] alone, so they hide nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,11 +90,7 @@ impl Timing {
             .unwrap_or_else(|| with_orders(class, needed_laps(class)));
         let blocks = (laps * lap_slots).div_ceil(block_slots).max(8);
         let share = |percent: u64| (blocks * percent).div_ceil(100) * block_slots;
-        // On apertures the narrowest place is the limit, and only the entries queue there.
-        let (rank, vote) = match class.schedule {
-            ScheduleKind::Apertures => (42, 72),
-            _ => (38, 50),
-        };
+        let [rank, vote, end] = stage_percents(class, laps);
         // Inputs on their way to the disk hold up an entry, the motion the vote, and the outcome the
         // deadline.
         let save = (class.save_ms * 1_000_000)
@@ -104,7 +99,7 @@ impl Timing {
         let entry_slot = save.max(2 * block_slots);
         let at = |percent| entry_slot - 2 * block_slots + share(percent);
         let vote_slot = at(vote);
-        let guard_slot = at(100 + SECOND_VOTE_PERCENT) + save - block_slots;
+        let guard_slot = at(end) + save - block_slots;
         let slots_per_run = guard_slot + save;
         Timing {
             stations: class.stations,

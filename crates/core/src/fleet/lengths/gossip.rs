@@ -58,6 +58,20 @@ pub(crate) fn needed_laps(class: &Class) -> u64 {
     }
 }
 
+/// Where the election begins, where the votes do, and where they end, in hundredths of `laps`.
+pub(crate) fn stage_percents(class: &Class, laps: u64) -> [u64; 3] {
+    match class.schedule {
+        // Only the entries queue at the narrowest place. The votes of a long run need less of it, but
+        // never fewer laps than those of the shortest.
+        ScheduleKind::Apertures => [
+            42,
+            72,
+            72 + (48 * APERTURE_LEAST_LAPS).div_ceil(laps).clamp(28, 48),
+        ],
+        _ => [38, 50, 120],
+    }
+}
+
 /// The laps that the deepest meshes of the class need with one speaker. The factors are fitted to
 /// the meshes of the `laps` benchmark.
 fn chain_laps(class: &Class) -> u64 {
