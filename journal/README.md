@@ -59,8 +59,10 @@ These apply to a fleet with no fence.
 | [Sizing a run](sizing-a-run.md) | 30 s on apertures, and 299 s on `one-speaker` | Replaced by [long links](long-links-for-rovers-alone.md) and [one speaker, for its whole class](one-speaker-for-its-whole-class.md) |
 | [The shortest run on apertures](the-shortest-run-on-apertures.md) | No run is shorter than 768 laps | Stands. [Long links](long-links-for-rovers-alone.md) took up its open question |
 | [One speaker, for its whole class](one-speaker-for-its-whole-class.md) | Laps follow from depth, and frames from the narrowest cut | Stands |
+| [Where a run of rovers alone goes](where-a-run-of-rovers-alone-goes.md) | The votes on apertures get less time, and frames keep one size | Stands |
+| [One rule for a frame](one-rule-for-a-frame.md) | Subjects queue by urgency, and each takes three frames in four | Stands |
 | [Learning a missed result](learning-a-missed-result.md) | Old results travel in frames that a run can spare | In part. [Coded pieces](streaming-a-blob.md) replaced its plain ones |
-| [Streaming a blob](streaming-a-blob.md) | Long data travels as random XORs of its pieces | In part. The coding stands, and [the book](the-book.md#lending-frames) replaced its shares of frames |
+| [Streaming a blob](streaming-a-blob.md) | Long data travels as random XORs of its pieces | In part. The coding stands, and [one rule](one-rule-for-a-frame.md) replaced its shares of frames |
 
 ## Right answers
 
@@ -86,8 +88,9 @@ These apply to a fleet with no fence.
 | [Epochs that keep apart](epochs-that-keep-apart.md) | A new fence or timing takes a part of the period that no earlier epoch used | Stands |
 | [Superseding an epoch](superseding-an-epoch.md) | The latest epoch wins, and needs the old quorum too | Stands |
 | [A salt in every frame](a-salt-in-every-frame.md) | A call sign of 24 bits | Stands |
-| [A note of used slots](a-note-of-used-slots.md) | An unsynced note that names the kernel's boot | Stands |
-| [Three defences of a nonce](three-defences-of-a-nonce.md) | The cipher, the salt and the note each cover a case of their own | Stands |
+| [A note of used slots](a-note-of-used-slots.md) | An unsynced note that names the kernel's boot | Replaced by [one rule for relays](doing-without-the-note.md) |
+| [Doing without the note](doing-without-the-note.md) | A relay that restarts sits out its run, and the salt does the rest | Stands |
+| [Three defences of a nonce](three-defences-of-a-nonce.md) | The cipher, the salt and the note each cover a case of their own | In part. [The note has gone](doing-without-the-note.md) |
 
 ## The station
 

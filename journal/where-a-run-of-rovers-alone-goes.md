@@ -1,0 +1,43 @@
+# Where a run of rovers alone goes
+
+A run of 800 took 62 s on apertures, where one bit crosses in 7.6 s, and 1,130 s on `one-speaker`. We had `laps` print [each stage](../docs/air-time.md#where-the-time-goes), and tried what had
+shortened the fence's run. All figures are for 800 rovers with 32-bit tallies and 5% failing.
+
+## Apertures
+
+The median run gathers in 11 s, waits until 37 s, and is decided 5 s later. I took the wait for the waste. It is not: the slowest gather took 36 s, through one weak link. The waste was after the vote slot,
+where 25 s were allowed and the slowest decision of 144 took 7.4 s. The second vote had been given a fifth of the whole run, though votes do not queue at a weak link as entries do.
+
+| 144 driving canyons, from seed 6000 | Air | Owed commits and members | Over links of any length |
+|---|---|---|---|
+| 0.2.0's lengths | 62.2 s | 100%, 100% | 99.73%, 99.89% |
+| Every stage shorter (`--laps 1080`) | 43.5 s | 100%, 100% | 98.44%, 99.16% |
+| **Only the votes shorter** | 51.9 s | 100%, 100% | 99.73%, 99.89% |
+
+A canyon of 56 km made every commit of 6 runs, the slowest with 5 s to spare. A small fleet keeps its length, since [its weak links are as slow](the-shortest-run-on-apertures.md). The schedule is unchanged, so posts
+hear less of the same. We did not audit it again.
+
+## A frame's size for each phase
+
+The fence gains most from short frames for votes. We cut the content of every frame but a blob's from the vote slot on, and worked out the air that such slots would take (8c32d1f, with the rule of baaaa55 when measured).
+
+| Body after the vote slot | Air | 40-cliques on 4 links | 20-cliques that share a station | Ladder |
+|---|---|---|---|---|
+| `one-speaker`, whole | 1,130 s | 100% | 100% | 100% |
+| 160 bytes | About 940 s | 100% | 100% | Not played |
+| 68 bytes | About 740 s | 96% | 77% | 100% |
+
+Each cell is 6 runs. On the fence everyone has the table before the vote. In gossip only the middle has, and the ends fetch it through the bridges while the votes travel.
+
+At 160 bytes a sixth of the air would go, and the run would still take two periods. Pieces of orders, motions and announcements would have to fit the shorter frame, and twelve runs cannot show that the slowest
+meshes lose nothing. We did not build it. On apertures 68 bytes lost none of 36 runs, but would now save only 5 s.
+
+## What does not carry over
+
+On the fence the entries name the root, which saves a vote. That needs a root which everyone knows before entering. Rovers alone learn who is central from the entries themselves. Naming the last
+run's proposer would need the first vote as a fallback, and a run of fixed length must allow for its fallback.
+
+## What is left
+
+Apertures are at seven times their floor, nearly all for the weakest link of the worst run in a hundred. `one-speaker` is no shorter. Its gather is sized for cliques and its votes for ladders, and each mesh idles
+through the other's part. A fleet that knows its mesh can set `laps`.
