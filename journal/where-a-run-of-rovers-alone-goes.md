@@ -19,7 +19,7 @@ hear less of the same. We did not audit it again.
 
 ## A frame's size for each phase
 
-The fence gains most from short frames for votes. We cut the content of every frame but a blob's from the vote slot on, and worked out the air that such slots would take (8c32d1f, with the rule of baaaa55 when measured).
+The fence gains most from short frames for votes. We cut the content of every frame but a blob's from the vote slot on, and worked out the air that such slots would take (8c32d1f). The row of 68 bytes was played under the rule of baaaa55.
 
 | Body after the vote slot | Air | 40-cliques on 4 links | 20-cliques that share a station | Ladder |
 |---|---|---|---|---|
