@@ -122,7 +122,7 @@ These apply to a fleet with no fence.
 | [Reading files that people saved](reading-files-people-saved.md) | One table under every format, and whatever could be misread is refused | Stands |
 | [Measuring and sizing a mesh](measuring-and-sizing-a-mesh.md) | Exact depth and cut; a class with room to spare | In part. [Laying a fence](laying-a-fence.md) replaced its placing of decoys |
 | [Folders are layers](folders-are-layers.md) | Which crates there are | Stands |
-| [What the tree is made of](what-the-tree-is-made-of.md) | Lengths lie below the carriers; which second copies stay | Stands |
+| [What the tree is made of](what-the-tree-is-made-of.md) | What two passes removed; lengths lie below the carriers; which second copies stay | Stands |
 
 ## The audit
 

@@ -22,7 +22,7 @@ We planted the bugs behind a switch, so that one build serves all, in the commit
 | A motion that no deputy endorses | `--cells` | 28 | 4 of 50 |
 | Parcels that are given twice | `--cells --orders` | 28 | 1 of 50 |
 
-The search's other seven were as alike, and so were the finds of `simulate`, the model check and the hand-made tests. The quick cases of the model check visit the same numbers of states.
+The search's other seven were as alike, and so were the finds of `simulate`, the model check and the hand-made tests. The quick cases of the model check visit the same numbers of states, and four deep ones are within their spread from run to run.
 Of the coverage counts of 300 seeds, two rose by half, because a crash just after a write had been counted only once the station was dead. No other moved by over 0.6%.
 
 The weakest find is the motion on an older book, at one seed in a thousand. The model check finds it too.

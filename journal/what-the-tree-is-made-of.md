@@ -1,35 +1,40 @@
 # What the tree is made of
 
-Release 0.1.3 had 64,168 lines of Rust. The fence and the book were meant to be paid for by what they replaced, and were not:
-at b2bed38 there were 84,666. We went through the tree to get the difference back, and did not. Figures are `wc -l` of all `.rs` files.
+Release 0.1.3 had 64,168 lines of Rust. The fence and the book were meant to be paid for by what they replaced, and were not: 0.2.0 had 86,195.
+We have twice gone through the tree to get the difference back, and both times missed by far. Figures are `wc -l` of all `.rs` files.
 
-| Lines | 0.1.3 | b2bed38 |
-|---|---|---|
-| `core` | 13,214 | 20,796 |
-| `station` | 8,315 | 11,018 |
-| `scenario` | 7,223 | 9,371 |
-| `audit` | 5,896 | 7,604 |
-| `sim` | 5,407 | 6,741 |
-| `search` | 5,130 | 6,265 |
-| `testbed` | 4,998 | 6,226 |
-| The rest | 13,985 | 16,645 |
-| Of all these, test files and benchmarks | 14,132 | 19,232 |
+| Lines | 0.1.3 | 0.2.0 | 3ced1a4 |
+|---|---|---|---|
+| `core` | 13,214 | 21,006 | 21,506 |
+| `station` | 8,315 | 11,139 | 10,358 |
+| `scenario` | 7,223 | 10,172 | 10,018 |
+| `testbed` | 4,998 | 6,353 | 7,091 |
+| `audit` | 5,896 | 7,611 | 6,987 |
+| `sim` | 5,407 | 6,843 | 6,570 |
+| `search` | 5,130 | 6,297 | 5,457 |
+| The rest | 13,985 | 16,774 | 16,442 |
+| All | 64,168 | 86,195 | 84,429 |
 
-The fence replaced only the decoys. A fleet with no relays still needs gossip and apertures, so the core has two carriers. The fence's
-geometry, carrier, planner, laying and rival are 6,300 new lines.
+Of the last, 18,900 are test files, examples and benchmarks. The fence replaced only the decoys. A fleet with no relays still needs gossip and apertures, so the core has two carriers.
 
-## What we looked for
+## What went
 
-| Search | Found |
+The first pass looked for repeats by machine: runs of like lines, unused names, unused dependencies. It found 110 lines, and put the hard merges off. The second made those merges.
+
+| Merge or cut | Lines, net |
 |---|---|
-| Runs of six or more like lines | 119 pairs. Nearly all are lists of constants, fields or arguments |
-| Unused public functions, constants and fields: mark each `#[deprecated]`, build every target, and see which raise no warning | Two functions that could go |
-| Unused dependencies, and examples that no page or benchmark uses | None |
-| One rule in different words | Two-way links, links that lose too much, the links of relays, the relays behind a break, a schedule's name, reading GPX, and the test fleets of `sim`. Each is now written once |
-| Imports that run upward in the core | One circle of 24 files, through the timing |
+| [One station and one history](one-simulated-station.md) for the simulator, the search, the model check and their tests; one client for the search's inputs; the model's cases as a table; an example and seven options that nothing used | About -1,100 |
+| The note of used slots | -678 |
+| The audit, which now calls the stations' own draws and has one rule of collisions | -624 |
+| Scenarios and `plan` | -332 |
+| The set-up of the stations' tests | -222 |
+| The judge and its tests | -143 |
+| Storage, gossip's eight cases, and the second elimination over GF(2) | -178 |
 
-The merges removed about 110 lines. The imports of smaller files added 151, and a test of the layers, a fix and comments 91. With the other work
-of that hour the tree came to about 86,100 lines.
+Faster runs, the real clock and the shards put about 1,500 back.
+
+We had hoped for 4,000 lines from the search's "own world" alone. It already played on the simulator, so what was doubled was the thin layer round a node, and the writing of the record.
+The rest is kinds of fault, and a test for each history that once went wrong.
 
 ## The circle
 
@@ -46,7 +51,7 @@ With the sizes in one place, a bug showed. The class took every station of the f
 ## What stays
 
 **Parities.** We expected the longer runs of rovers alone to have made them needless. They have not. These are seconds until the entries are gathered,
-the median and the worst, from `laps --bits 32 --seed 7000` with 800 rovers and no faults.
+the median and the worst, from `laps --bits 32 --seed 7000` with 800 rovers and no faults, before 0.2.0.
 
 | Mesh | Runs | The vote begins | With parities | Without |
 |---|---|---|---|---|
@@ -56,12 +61,15 @@ the median and the worst, from `laps --bits 32 --seed 7000` with 800 rovers and 
 
 | Kept | Why |
 |---|---|
-| Two eliminations over GF(2) | The parities' is 20 lines on single words, solved once for many bit planes. A blob's keeps rows of bytes, and passes them on while half solved |
+| Two drivers of load and faults | [One must not depend on the product](a-fault-driver-that-keeps-up.md), and the other is documented |
+| The model check's own judge | Its state must be small, and hashed, for millions of histories. The judge of `check` keeps the whole record |
+| A storm of orders beside `search --orders` | It holds a sender with an old disk to rules from which the search must excuse it, since the search's clients send again |
 | Two stores of missed decisions | They share the blob and the packed decision. The rest is who asks and when, which is all that differs between the carriers |
+| The exact cut and depth of a mesh | A library's flows cost the whole graph for each of N pairs |
 | `scenario::Floor` beside the core's centre lines | The core's must round alike on every machine. Sharing it would change the arithmetic under every generated scenario, to save 30 lines |
-| Reading decoys and archives | Released scenarios, rosters and stores have them |
+| The upgrade from formats 1 to 4, and reading decoys and archives | Released scenarios, rosters and stores have them |
 | `decoys` as a key of `summary.json` | Scripts read it. It lists relays and retired ids |
 | The second copies in `check` and `audit` | [Architecture](../docs/architecture.md#written-twice-on-purpose) has the reasons |
 
-Wrong guess: that a tree which grew by a third in one release would be full of repeats. The size is features. The one large cut left is
-to drop fleets with no fence: `carrier/gossip` and `schedule/apertures` are 5,200 lines, before their tests and their rival.
+Wrong guess, twice: that a tree which grew by a third in one release would be full of repeats. The size is features. The one large cut left is
+to drop fleets with no fence: `carrier/gossip` and `schedule/apertures` are 5,050 lines, before their tests and their rival.
