@@ -1,9 +1,11 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use mio::Registry;
 use quiet_mesh_radio::Outlet;
+use quiet_mesh_radio::control::Clock;
 
 const MAX_THREADS: usize = 4;
 const CORES_PER_THREAD: usize = 4;
@@ -11,35 +13,50 @@ const CORES_PER_THREAD: usize = 4;
 /// Waking a thread costs as much as one send, so it is worth it only for several.
 const LEAST_BATCH: usize = 8;
 
+/// On the virtual clock the next batch is seldom further off, so a thread stays awake this long,
+/// and is then worth a smaller batch.
+const LINGER: Duration = Duration::from_micros(200);
+const LEAST_LINGERING_BATCH: usize = 2;
+
 type Batch = Vec<Arc<Outlet>>;
 
 /// Threads that share the sending. A send wakes a process on another core, which costs more than
 /// everything else that the channel does for a frame.
 pub(crate) struct Senders {
     registry: Arc<Registry>,
+    least_batch: usize,
     queues: Vec<mpsc::Sender<Batch>>,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl Senders {
-    pub fn new(registry: &Registry) -> io::Result<Self> {
+    pub fn new(registry: &Registry, clock: Clock) -> io::Result<Self> {
+        let (linger, least_batch) = match clock {
+            Clock::Virtual => (LINGER, LEAST_LINGERING_BATCH),
+            Clock::Real => (Duration::ZERO, LEAST_BATCH),
+        };
         let registry = Arc::new(registry.try_clone()?);
         let count = MAX_THREADS.min(thread::available_parallelism()?.get() / CORES_PER_THREAD);
         let start = |_| {
             let (registry, (queue, batches)) = (registry.clone(), mpsc::channel::<Batch>());
-            let work = move || batches.iter().for_each(|batch| drain(&batch, &registry));
+            let work = move || {
+                while let Some(batch) = next_batch(&batches, linger) {
+                    drain(&batch, &registry);
+                }
+            };
             (queue, thread::spawn(work))
         };
         let (queues, threads) = (0..count).map(start).unzip();
         Ok(Senders {
             registry,
+            least_batch,
             queues,
             threads,
         })
     }
 
     pub fn send(&mut self, outlets: &[Arc<Outlet>]) {
-        let shares = self.queues.len().min(outlets.len() / LEAST_BATCH);
+        let shares = self.queues.len().min(outlets.len() / self.least_batch);
         if shares == 0 {
             return drain(outlets, &self.registry);
         }
@@ -63,6 +80,17 @@ impl Drop for Senders {
             let _ = thread.join();
         }
     }
+}
+
+fn next_batch(batches: &mpsc::Receiver<Batch>, linger: Duration) -> Option<Batch> {
+    let since = Instant::now();
+    while since.elapsed() < linger {
+        match batches.try_recv() {
+            Ok(batch) => return Some(batch),
+            Err(_) => thread::yield_now(),
+        }
+    }
+    batches.recv().ok()
 }
 
 fn drain(outlets: &[Arc<Outlet>], registry: &Registry) {

@@ -97,7 +97,7 @@ impl Channel {
         registry.register(&mut control, LISTENERS, Interest::READABLE)?;
         let waker = Waker::new(registry, RESOLVED)?;
         Ok(Channel {
-            senders: Senders::new(registry)?,
+            senders: Senders::new(registry, config.clock)?,
             poll,
             unix,
             tcp_address: tcp.local_addr()?,
