@@ -2,7 +2,7 @@
 
 use quiet_mesh_audit::Deployment::{self, Corners, Holes, Slivers};
 use quiet_mesh_audit::Population::{self, Camps, Canyons, Depots, Stretches};
-use quiet_mesh_audit::{Arena, Conditions, Finding, Pooling, Recorder, RunCounts};
+use quiet_mesh_audit::{Arena, Conditions, Finding, Pooling, Recorder, RunCounts, Tournament};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceLayout, Scenario};
 
@@ -12,21 +12,22 @@ fn fenced(rovers: usize) -> [Scenario; 1] {
     [scenario]
 }
 
-fn verdict(population: Population, deployments: &[Deployment], settings: &[&str]) -> Finding {
+fn play(population: Population, deployments: &[Deployment], settings: &[&str]) -> Tournament {
     // A law for a camp of 40 is close enough for a depot of 100.
     let templates = fenced(if population == Depots { 800 } else { 300 });
     let mut arena = Arena::new(&templates, deployments, 1);
     (arena.population, arena.conditions) = (population, Conditions::parse(settings).unwrap());
-    let runs = RunCounts::new(150, if settings.is_empty() { 800 } else { 150 });
-    let played = arena.tournament(1, runs, Recorder::default());
-    played.unwrap().verdict
+    let runs = RunCounts::new(150, if settings.is_empty() { 2000 } else { 150 });
+    arena.tournament(1, runs, Recorder::default()).unwrap()
 }
 
 #[test]
 fn a_sound_fence_hides_stretches_and_depots() {
     for population in [Stretches, Depots] {
-        let verdict = verdict(population, &[Holes, Corners, Slivers], &[]);
+        let Tournament { verdict, scores } = play(population, &[Holes, Corners, Slivers], &[]);
         assert_eq!(verdict, Finding::Pass, "{population:?}");
+        // Luck takes one score in ten thousand this far.
+        assert!(scores.iter().all(|it| it.worst < 0.529), "{scores:?}");
     }
 }
 
@@ -44,8 +45,8 @@ fn every_flaw_in_the_gate_the_contests_or_the_polls_is_caught() {
         ("stale-relay", Camps, Holes),
     ];
     for (flaw, population, deployment) in flaws {
-        let verdict = verdict(population, &[deployment], &[&format!("control={flaw}")]);
-        assert_eq!(verdict, Finding::Leak, "{flaw}");
+        let played = play(population, &[deployment], &[&format!("control={flaw}")]);
+        assert_eq!(played.verdict, Finding::Leak, "{flaw}");
     }
 }
 
