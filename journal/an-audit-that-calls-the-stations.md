@@ -52,6 +52,12 @@ Accuracy in percent over 10 pairs together, `--seed 77 --test 300`:
 
 The drop came with the law, most likely because a rover now sends fewer frames before it is seated.
 
+## Two scares
+
+Two scores of 55.8% came up in one table of 280, where luck should give 53 to 55. The same trained classifiers scored at most 52% on five times the
+runs, and 80 fresh pairs at `corners` had a mean of 50.2 and a deviation of 1.51, against 1.58 for coins. Later the test of a sound fence scored 53.9% on
+its 800 runs, and 50.2% on 16,000. It would have failed after about one change of the draws in ten, so it now scores 2,000 runs against the same bound.
+
 ## Size
 
 The crate, its command and their tests had 8,524 lines, and have about 7,800 with three more controls. The tournament and the pooling share an arena, a
