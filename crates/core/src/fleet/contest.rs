@@ -98,40 +98,89 @@ impl Contest {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::mix::mix;
 
-    const DRAWS: u64 = 400_000;
+    /// The cells into which each draw's levels are cut.
+    const STEPS: i32 = 1_500;
 
-    /// The chance of exactly one speaker among `numbers` and the listener, over that which is promised.
-    fn heard(rovers: usize, ceiling: f64, numbers: &[usize]) -> f64 {
+    /// For each crowd, the chance of exactly one speaker, over that which is promised. It sums over
+    /// the law's own draws, for the rounds in which the silent rovers start at number 0.
+    fn heard(rovers: usize, ceiling: f64, crowds: &[Vec<usize>]) -> Vec<f64> {
         let law = ContestLaw::new(rovers);
-        let words = |nth| [0, 1, 2].map(|word| mix(mix(nth, word), 7) as u32);
-        let contests = Vec::from_iter((0..DRAWS).filter_map(|it| law.draw(ceiling, words(it))));
-        let alone = contests.iter().map(|it| {
-            let count = |coin| numbers.iter().filter(move |&&n| it.rover_speaks(n, coin));
-            let (sure, p) = (count(u32::MAX).count(), f64::from(it.level) / WORD_VALUES);
-            let tossing = (count(0).count() - sure) as i32;
-            match sure + usize::from(it.listener_speaks()) {
-                0 => f64::from(tossing) * p * (1.0 - p).powi(tossing - 1),
-                1 => (1.0 - p).powi(tossing),
-                _ => 0.0,
+        let (mut alone, mut rounds) = (vec![0.0; crowds.len()], 0.0);
+        let firsts = [0].into_iter().chain(law.bounds.iter().copied());
+        for (place, kind) in firsts.enumerate() {
+            let end = law.bounds.get(place).map_or(WORD_VALUES, |&it| it.into());
+            let leader = ((place as f64 - 0.5) / rovers as f64 * WORD_VALUES) as u32;
+            let draw = |level: f64| law.draw(ceiling, [kind, (level * WORD_VALUES) as u32, leader]);
+            let roles = draw(1.0).expect("the lowest level");
+            let speakers = crowds.iter().map(|numbers| {
+                let any = Contest { level: 1, ..roles };
+                let count = |coin| {
+                    numbers
+                        .iter()
+                        .filter(|&&it| any.rover_speaks(it, coin))
+                        .count()
+                };
+                let sure = count(1);
+                (
+                    sure + usize::from(any.listener_speaks()),
+                    (count(0) - sure) as i32,
+                )
+            });
+            let speakers = Vec::from_iter(speakers);
+            // The cells are finest at low levels, which large crowds need.
+            let lowest = (1.0 - ceiling).powi(place as i32) * f64::from(u8::from(place > 0));
+            let edge =
+                |step: i32| 1.0 - (1.0 - lowest) * (f64::from(step) / f64::from(STEPS)).powi(3);
+            assert!(lowest < 0.01 || draw(0.99 * lowest).is_none());
+            for (high, low) in (0..STEPS).map(|step| (edge(step), edge(step + 1))) {
+                let p = f64::from(draw((high + low) / 2.0).unwrap().level) / WORD_VALUES;
+                let weight = (end - f64::from(kind)) * (high - low);
+                rounds += weight;
+                for (alone, &(sure, tossing)) in alone.iter_mut().zip(&speakers) {
+                    *alone += weight
+                        * match sure {
+                            0 => f64::from(tossing) * p * (1.0 - p).powi(tossing - 1),
+                            1 => (1.0 - p).powi(tossing),
+                            _ => 0.0,
+                        };
+                }
             }
-        });
-        alone.sum::<f64>() / contests.len() as f64 * ContestLaw::rounds_a_frame(rovers, ceiling)
+        }
+        let promised = rounds / ContestLaw::rounds_a_frame(rovers, ceiling);
+        alone.into_iter().map(|it| it / promised).collect()
     }
 
     #[test]
     fn one_speaker_is_heard_as_often_from_a_depot_as_from_an_empty_cell() {
-        for (rovers, ceiling) in [(1, 0.9), (12, 0.3), (200, 0.07), (200, 0.7)] {
-            for step in [1, 3, 50, 200] {
-                for first in [0, rovers / 2, rovers] {
-                    let numbers = Vec::from_iter((first..rovers).step_by(step));
-                    let heard = heard(rovers, ceiling, &numbers);
-                    assert!((heard - 1.0).abs() < 0.015, "{numbers:?}: {heard}");
-                }
+        let laws = [
+            (1, 0.6),
+            (12, 0.3),
+            (40, 0.08),
+            (100, 0.5),
+            (800, 0.08),
+            (800, 0.5),
+            (10_000, 0.03),
+        ];
+        for (rovers, ceiling) in laws {
+            let step = if rovers > 100 { 6 } else { 0 };
+            let next = |&size: &usize| {
+                Some((size + 1 + size * step).min(rovers)).filter(|_| size < rovers)
+            };
+            let first = |size| Vec::from_iter(0..size);
+            let from_last =
+                |size| Vec::from_iter((0..size).map(|it| rovers - 1 - it * (rovers / size)));
+            let sizes = core::iter::successors(Some(0), next);
+            let crowds = Vec::from_iter(sizes.flat_map(|it| [first(it), from_last(it)]));
+            for (heard, crowd) in heard(rovers, ceiling, &crowds).into_iter().zip(&crowds) {
+                assert!(
+                    (heard - 1.0).abs() < 1e-4,
+                    "{} of {rovers}: {heard}",
+                    crowd.len()
+                );
             }
         }
         let too_many = Vec::from_iter((0..120).map(|it| it % 40));
-        assert!(heard(40, 0.07, &too_many) < 0.8);
+        assert!(heard(40, 0.08, &[too_many])[0] < 0.9);
     }
 }

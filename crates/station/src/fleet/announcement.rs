@@ -200,5 +200,17 @@ mod tests {
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
         assert_eq!((LAYOUT, &digest[..16]), (2, "d4692e9c167c9686"));
+
+        let [relays, parked, period, sweep, colours, roll_len, crossing] = [1, 2, 3, 4, 5, 6, 7];
+        let shape = quiet_mesh_core::FenceShape {
+            relays,
+            parked,
+            period,
+            sweep,
+            crossing,
+            colours,
+            roll_len,
+        };
+        assert_eq!(postcard::to_stdvec(&shape).unwrap(), [1, 2, 3, 4, 5, 6]);
     }
 }
