@@ -14,7 +14,7 @@ where 25 s were allowed and the slowest decision of 144 took 7.4 s. The second v
 | Every stage shorter (`--laps 1080`) | 43.5 s | 100%, 100% | 98.44%, 99.16% |
 | **Only the votes shorter** | 51.9 s | 100%, 100% | 99.73%, 99.89% |
 
-At 52 s, 72 more runs from seed 3000 made every owed commit. A canyon of 56 km made every commit of 6 runs, the slowest with 5 s to spare. A small fleet keeps its length, since [its weak links are as slow](the-shortest-run-on-apertures.md). The schedule is unchanged, so posts
+At 52 s, 72 more runs from seed 3000 made every owed commit, where 0.2.0 lost one run. A canyon of 56 km made every commit of 6 runs, the slowest with 5 s to spare. A small fleet keeps its length, since [its weak links are as slow](the-shortest-run-on-apertures.md). The schedule is unchanged, so posts
 hear less of the same. We did not audit it again.
 
 ## A frame's size for each phase
