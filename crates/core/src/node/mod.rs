@@ -115,6 +115,15 @@ impl Node {
         })
     }
 
+    /// Closes the epoch's last run at its `deadline`, and goes no further. A node that has read no
+    /// clock takes no time from this, or its successor would not know that it had started in mid-run.
+    pub fn end_epoch(&mut self, deadline: Time) {
+        if self.now.is_some() {
+            self.advance(deadline);
+        }
+        self.lose_time();
+    }
+
     /// Goes on where `previous` ended, as the node of the next epoch. That one must have saved all
     /// that it holds before this one booted. It is no restart, so no recovery follows.
     pub fn succeed(&mut self, previous: &Node) {

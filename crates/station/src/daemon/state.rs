@@ -240,8 +240,7 @@ impl State {
         let Some(last) = self.begun_epoch().map(|next| next.first_run() - 1) else {
             return false;
         };
-        self.node.advance(self.identity.deadline(last));
-        self.node.lose_time();
+        self.node.end_epoch(self.identity.deadline(last));
         self.in_step = false;
         true
     }

@@ -90,6 +90,22 @@ fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
 }
 
 #[test]
+fn a_rover_that_starts_during_an_epochs_first_run_stays_out_of_it() {
+    let mut site = counted_site(5);
+    let out = provision_next(&mut site, 5, 2, &[]);
+    install_in(&site, 0..5, &out);
+    site.stop(3);
+    site.play_through(1);
+    await_epoch(&mut site, 1);
+    site.play_to(2, site.timing().block_slots);
+    site.start_stations([3]);
+    await_epoch(&mut site, 1);
+    site.play_through(4);
+    // It claims its row in run 3.
+    assert_eq!([3, 4].map(|run| site.census(0, run)), [(4, 23), (5, 31)]);
+}
+
+#[test]
 fn a_fleet_with_most_rovers_gone_goes_on_with_new_ones_and_every_tally() {
     let mut site = counted_site(7);
     (3..7).for_each(|id| site.stop(id));
