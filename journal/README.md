@@ -112,11 +112,13 @@ These apply to a fleet with no fence.
 |---|---|---|
 | [The channel as a dataflow](the-channel-as-a-dataflow.md) | Resolve a block at once, and ask only for frames that somebody hears | Stands. [On a fence](playing-a-fence-on-processes.md) a rover's plan now depends on what it heard |
 | [Playing a fence on processes](playing-a-fence-on-processes.md) | Plans are made ahead, pledged or cued, and frames wait out the turnaround | Stands. A rover now [overhears](keeping-the-real-clock.md) the relays' turns |
-| [A channel in shards](a-channel-in-shards.md) | Each machine has a whole channel for one stretch of the ground | Stands |
+| [A channel in shards](a-channel-in-shards.md) | Each machine has a whole channel for one stretch of the ground | Stands. [The floor of a border](the-floor-of-a-border.md) has later figures |
+| [The floor of a border](the-floor-of-a-border.md) | Borders pass where a period crosses least, and shards beat and hand over pledges | Stands |
+| [What a demo waits for](what-a-demo-waits-for.md) | An identity keeps the fence's turns, and the channel's loop gets a core | Stands |
 | [The last block on the real clock](the-last-block-on-the-real-clock.md) | The last block is announced on time, like the deadline | Stands. On a fence, air that is behind may delay it |
 | [Keeping the real clock](keeping-the-real-clock.md) | Rovers overhear the relays' turns, waits do not add up, and a wake sets the floor | Stands |
 | [One player, two stages](one-player-two-stages.md) | `cluster` and `simulate` follow one list of cues | Stands |
-| [What a cluster spends its time on](what-a-cluster-spends-its-time-on.md) | Waking a core is the cost, so the launcher packs its children | Stands, [on 8 cores](playing-a-fence-on-processes.md#the-floor-and-what-a-wake-costs) where it chose 6 |
+| [What a cluster spends its time on](what-a-cluster-spends-its-time-on.md) | Waking a core is the cost, so the launcher packs its children | Stands, [on 16 cores](what-a-demo-waits-for.md#cores) where it chose 6 |
 | [One stream for the live page](one-stream-for-the-live-page.md) | The map and each state come in order, on one connection | Stands |
 | [What a simulated run costs](what-a-simulated-run-costs.md) | Where the simulator's time went | Record |
 | [Reading files that people saved](reading-files-people-saved.md) | One table under every format, and whatever could be misread is refused | Stands |

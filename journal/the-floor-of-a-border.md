@@ -69,3 +69,19 @@ neighbours alone. A script worked out every committed sum from the acknowledgeme
 | Real, `802.15.4` | 221,265 | 26 (24) | 10,333 | None | The same |
 
 On the virtual clock the smaller side of a partition runs faster, so the larger one skips when they meet. In the one or two runs after that, most rovers are excluded.
+
+## Ten thousand on the real clock
+
+With [rovers that overhear](keeping-the-real-clock.md), the first play on eight machines committed. The log of frames then showed the gathering, the count and the decision within 5 ms of the clock, and two bursts.
+
+| Burst | Cause | Change |
+|---|---|---|
+| The entries ended 0.7 s behind | 1,250 rovers on a machine were asked for a plan in each block, and each shard walked all 11,269 seats several times a block | A seated rover's plan stands for two blocks, and a shard looks at its own seats |
+| The spread fell up to 1.9 s behind, for some seconds | Every station decodes and saves a motion of 10,000 rows at about one moment. Much of that was the first touch of fresh memory | None. It is about halved on 16 machines |
+
+Sixteen machines did not remove the lateness, and it did not follow the time that the hosts withheld from each. A relay decodes the motion before it passes on the last piece, so the delays may add up along the fence. We did not try deferring that.
+
+One play on eight machines aborted its second run, and left two shards out of its third. The benchmark had asked every rover for its outcome between runs, with that shard's clock held, and the slowest shard was let go after the others
+had begun. It now asks after the last run, and [the next play](../docs/performance.md#several-machines) committed all three. In the earlier play 19 to 36% of the first run's frames were late, with one host withholding a quarter of its machine's time.
+
+An earlier comparison on the virtual clock gave 2.8 to 3.8 s for eight machines against 6.7 to 7.4 for one. Sixteen other machines were playing the 10,000 meanwhile, so we stopped it and began again without them.
