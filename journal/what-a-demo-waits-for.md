@@ -13,7 +13,7 @@ also lay inside each run, since the virtual clock stands while a struck station 
 | Option | Result |
 |---|---|
 | Sort the search's choices as single words (71b6b68) | 29 to 25 ms. The rest was spread over the whole search, and the next change to its score replaced this |
-| Keep what the search found in the identity's `fence.json` (506d9f7) | `demo --runs 3` went from 15 to 10 s, and a run from 2.2 to 1.6 s with the spare core below |
+| Keep what the search found in the identity's `fence.json` (506d9f7) | `demo --runs 3` went from 15 to 10 s, and a run from 2.2 to 1.6 s, together with the spare core below and shorter phases |
 
 We first put the second off as a change of format. It is none: the file's reader ignores a key that it does not know, and the key file already vouches for its bytes. The turns name the frames' layout,
 so a program that may search differently searches again, as it does for an identity of 0.2.0. A station that takes an epoch over the air searches once, as it installs it.
@@ -30,20 +30,22 @@ The launcher now starts stations from several threads, and the demo removes thei
 
 ## The event loop
 
-With no fence the stations' profile is flat, and no function of theirs has 5%. A run has 1,450,000 frames, twice as many as in `49a1d5f`, and the channel's loop was busy for 91% of it. A fifth of that went in waking its sending
+With no fence the stations' profile is flat, and no function of theirs has 5%. A run then had 1,450,000 frames, twice as many as in `49a1d5f`, and the channel's loop was busy for 91% of it. A fifth of that went in waking its sending
 threads and the stations. Each variant was played once on each of eight machines of 8 cores, in random order, and the table has the median of the ratios to the unchanged program. The plays with no fence had 500 rovers.
 
 | Variant | No fence, 8 cores | Fence, 8 cores | No fence, 16 of 32 cores, seconds |
 |---|---|---|---|
 | Unchanged | 1 | 1 | 12.0 to 13.2 |
-| No sending threads | 1.33 | 1.40 | |
+| No sending threads | 1.33 | 1.37 | |
 | Stations at nice 19 | 1.02 | 0.94 | |
 | That, and fewer events in each turn of the loop | 0.99 | 1.02 | 12.1 and 12.5 |
 | **The stations keep off one core** | **0.91** | **0.94** | Not played alone |
-| **Senders stay awake for 200 µs, and take batches of 2** | 1.01 | 0.98 | **9.8 to 9.9** |
+| **Senders stay awake for 200 µs, and take batches of 2** | 1.01 | 0.97 | **9.8 to 9.9** |
 | The same with 6 senders | | | 10.2 |
 
 The other variants on 8 cores, apart from the spare core, also had the stations at nice 19, and those on 32 did not. We expected priority to do what the spare core does. It did not, perhaps because a process under `SCHED_BATCH` that wakes waits its turn whatever its weight. Senders that linger gain only where cores are idle, and cost no more CPU in all. The real clock has neither change, since we did not measure them there.
+
+The final program took 10.0 s with no fence, although its run had meanwhile lost a sixth of its frames. So the 9.9 s above, which was played once for each of three variants, may owe something to the machine.
 
 ## Not built
 
