@@ -90,3 +90,5 @@ left. With that mended, sending the window with the most news beat the schedule 
   under an erasure code, the spreading would fall to about 45 ms. It changes the book, and recovery with it.
 - **Let a relay use a dead neighbour's turns.** That would double the rate at the narrowest place. We kept to the rule that a relay's slots follow from nothing that it hears.
 - **Name the root in the run before.** It saves 14 ms, and costs a run whenever the committee has died in between.
+
+The first two were later [tried or refuted](borrowing-turns.md), and the entries got [a better law](a-leader-in-each-contest.md) after all.
