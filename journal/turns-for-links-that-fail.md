@@ -38,3 +38,17 @@ By itself the change took a run from 0.436 to 0.404 s, with commits and members 
 Phases were a fitted multiple of the sweep, which varies more between fences than the crossing does: like fences took 0.396 to 0.422 s. They now
 use the expected time itself (`997b754`), and take 0.398 to 0.407 s. The naming has one deviation more, since a name that arrives late loses the run: two periods
 less lost 5 runs of 160, for camps at one end with 10% loss.
+
+## What the trimming broke
+
+The same commit took two periods off the spreading, which 3,000 runs of large fleets did not miss. The fault search did: 9 of 12,000 histories of small fleets stalled, where 0.2.0 had none.
+If only the last deputy held the newest book, its time to propose came in the phase's last block. Its motion was then whole nowhere else, so it was alone with the newest book again, in every run.
+
+| Cure, on 3,000 histories | Stalled | Commits in calm runs | Members |
+|---|---|---|---|
+| None | 2 | 99.66% | 99.73% |
+| **A deputy does not wait once another member has reported that it has no motion** | 0 | 99.93% | 99.82% |
+| The book is offered whenever the root lacks it | 0 | 99.95% | 99.95% |
+| The two periods back | 0 | 99.92% | 99.84% |
+
+The second scores best there. We did not take it, because in a large fleet it would send the whole book through the gathering after every restart of the root, which we did not measure.

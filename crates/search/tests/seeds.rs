@@ -73,6 +73,20 @@ fn small_fences_keep_it_all_while_their_relays_fail() {
     passes(trial, 60, &reached);
 }
 
+/// In this history only the last deputy holds the newest book.
+#[test]
+fn a_late_deputy_proposes_in_time_when_the_others_cannot() {
+    let sweep = Sweep::of::<MemoryStore>(
+        Trial {
+            cells: true,
+            ..SMALL
+        },
+        926..927,
+        || (),
+    );
+    assert!(sweep.passed(), "{sweep}");
+}
+
 #[test]
 fn the_daemons_store_keeps_them_through_torn_writes() {
     let stations = Some(4);

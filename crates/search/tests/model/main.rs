@@ -89,10 +89,10 @@ cases! {
         adds: 0, orders: 1, sights: &[CommitBesideAbort, Delivery]
     }
     deep_a_change_of_roster_and_a_lost_disk: RECOVERY {
-        rovers: 5, air: Groups, frail: 3, talks: 1, adds: 0, swaps: 1,
+        rovers: 5, air: Groups, frail: 3, talks: 2, adds: 0, swaps: 1,
         sights: &[CommitBesideAbort, CommitOfANewRoster]
     }
-    deep_four_rovers_in_every_order_of_seven_messages: ONE_RUN { talks: 7 }
+    deep_four_rovers_in_every_order_of_eight_messages: ONE_RUN { talks: 8 }
     deep_three_rovers_in_every_order_with_a_wipe_and_a_stalled_disk: ONE_RUN {
         rovers: 3, frail: 2, disk_losses: 1, stalls: 1
     }

@@ -324,5 +324,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.0.finalize().to_hex()[..16], "5fd4e84fc17529fc");
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "bd32d72401eb906b");
 }

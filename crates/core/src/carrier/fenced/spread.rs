@@ -70,9 +70,11 @@ impl Spread {
         });
     }
 
-    /// The member's time has come once as many blocks have passed as members are before it.
+    /// The member's time has come once as many blocks have passed as members are before it, or once
+    /// one of them has reported that it has no motion.
     pub fn propose(&mut self, fleet: &Fleet, blocks: usize) {
-        let member = self.member.as_ref().filter(|it| it.place <= blocks);
+        let has_failed = self.followed.is_some_and(|it| !it.is_motion);
+        let member = (self.member.as_ref()).filter(|it| it.place <= blocks || has_failed);
         if let Some(&(proposal, _)) = member.and_then(|it| it.draft.as_ref())
             && (self.followed).is_none_or(|it| proposal.is_motion && !it.is_motion)
         {
