@@ -47,8 +47,10 @@ If only the last deputy held the newest book, its time to propose came in the ph
 | Cure, on 3,000 histories | Stalled | Commits in calm runs | Members |
 |---|---|---|---|
 | None | 2 | 99.66% | 99.73% |
-| **A deputy does not wait once another member has reported that it has no motion** | 0 | 99.93% | 99.82% |
+| A deputy does not wait once another member has reported that it has no motion (`4464ed5`) | 0 | 99.93% | 99.82% |
 | The book is offered whenever the root lacks it | 0 | 99.95% | 99.95% |
 | The two periods back | 0 | 99.92% | 99.84% |
 
 The second scores best there. We did not take it, because in a large fleet it would send the whole book through the gathering after every restart of the root, which we did not measure.
+We took the first, and then measured it on 800 rovers. With 10% loss it cost 0.2% of commits: deputies that propose at once with different drafts split the committee. **So the last two
+deputies hurry only from the third member's time on,** when two have already failed.

@@ -10,6 +10,7 @@ use core::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 
 use crate::book::{Digest, Motion, hash};
+use crate::fleet::lengths::frames::COMMITTEE;
 use crate::wire::blob::{Blob, GENERATION, Gap, Share};
 use crate::{Fleet, RunReport, Slot};
 
@@ -70,11 +71,11 @@ impl Spread {
         });
     }
 
-    /// The member's time has come once as many blocks have passed as members are before it, or once
-    /// one of them has reported that it has no motion.
+    /// The member's time has come once as many blocks have passed as members are before it. If by the middle
+    /// member's time there is only a report, the rest go too, or their motion could not spread.
     pub fn propose(&mut self, fleet: &Fleet, blocks: usize) {
-        let has_failed = self.followed.is_some_and(|it| !it.is_motion);
-        let member = (self.member.as_ref()).filter(|it| it.place <= blocks || has_failed);
+        let is_late = blocks >= COMMITTEE / 2 && self.followed.is_some_and(|it| !it.is_motion);
+        let member = (self.member.as_ref()).filter(|it| it.place <= blocks || is_late);
         if let Some(&(proposal, _)) = member.and_then(|it| it.draft.as_ref())
             && (self.followed).is_none_or(|it| proposal.is_motion && !it.is_motion)
         {
