@@ -39,6 +39,10 @@ We had hoped that skipping idle cells would pay for the real draws. It did not, 
 stand on bare ground, whatever the length. Rovers further off can change only when the heard ones find their seats, by taking seats in the cells between.
 The test against the simulator now plays the model to two posts at a time, so that it leaves out as many rovers as it ever does.
 
+The whole audit then took 3,500 s of CPU on 375 km, but 7,200 on 75 km, which is about what 0.2.0 took there. The short trial had given 57 s on 75 km
+against 55, and we wrongly took that for the whole. There the posts' surroundings are most of the ground, and each cell has a crowd whose every
+coin and echo is now played. The next lead is to skip the echoes of rovers that have their seats, which are an eighth of the time.
+
 What is left still grows with the fleet: the faults, the fixes, and the rehearsals that place the posts.
 
 ## Two controls score less, and the rival is not why
@@ -50,7 +54,7 @@ Accuracy in percent over 10 pairs together, `--seed 77 --test 300`:
 | `no-roll-call` | 83.8 | 81.0 | 80.8 |
 | `dead-listener` | 58.8 | 56.0 | 56.9 |
 
-The drop came with the law, most likely because a rover now sends fewer frames before it is seated.
+On the 3 pairs of the manual (`--seed 5150`), 0.2.0 scores 68.9 and 54.3 where today scores 68.0 and 52.8. The drop came with the law, most likely because a rover now sends fewer frames before it is seated.
 
 ## Two scares
 
