@@ -155,5 +155,6 @@ These apply to a fleet with no fence.
 | [Checking a release from outside](checking-a-release-from-outside.md) | The check of 0.1.3 | Record |
 | [A trial from the docs](a-trial-from-the-docs.md) | The check of 0.2.0 as an operator meets it; a relay that is alone falls silent | In part. [Epochs that keep apart](epochs-that-keep-apart.md) replaced the silence |
 | [Checking 0.2.0 from outside](checking-0.2.0-from-outside.md) | The fence over eight machines, and the fault tests that had been changed | Record |
+| [Checking 0.3.0 from outside](checking-0.3.0-from-outside.md) | A deputy that stalled the fleet and its four cures, announcements across an upgrade, and a model check that depends on order | Record |
 | [The first census](first-census.md) | The plainest design that did the whole job | Record |
 | [The first census on apertures](first-census-on-apertures.md) | The same, with rovers that drive | Record |
