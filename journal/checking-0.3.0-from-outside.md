@@ -36,7 +36,7 @@ No wrong result, and one lost input.
 
 | Finding | Evidence | State |
 |---|---|---|
-| An acknowledged input was lost in a power cut | [Below](#a-rename-that-was-undone) | Open |
+| An acknowledged input was lost in a power cut | [Below](#a-rename-that-was-undone) | Mended after the check |
 | A fenced fleet could not read 0.2.0's announcements | A field had been added in the middle of the class, and the test that pins the bytes has no fence. An epoch that was spreading stopped, a station that was away never caught up, and a retired rover took inputs again | Mended in `18dde76` |
 | A late deputy stalled the fleet | [Below](#a-deputy-that-stalled-the-fleet) | Mended in `621a9f2` |
 | The model check depends on the order of its threads | [Below](#a-model-check-that-depends-on-order) | Open |
@@ -49,7 +49,8 @@ In the last play on the real clock, `verify` said that a rover had forgotten a k
 went. Its tally had been 104,451, was 2,614 after the rollback, and 104,464 after the cut: the store from before the rename was back. `check` allowed the loss, since it came just after a lost disk.
 
 A station syncs the store's data, which need not save a rename, and syncs the folder only when it makes the store. One station reproduces it, on this release and on 0.2.0: rename a copy over its store, start it, submit, and cut the power.
-We left the driver as it is, since an operator would do the same. The cure is to sync the folder when the store is opened.
+We left the driver as it is, since an operator would do the same. The cure is to sync the folder. A trial that did so before every write passed that reproduction.
+The product does it once, as the station starts, so that a save stays one sync. We saw those syncs in a trace of its system calls, and did not cut the power again.
 
 ## A deputy that stalled the fleet
 
