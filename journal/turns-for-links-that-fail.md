@@ -22,7 +22,7 @@ The slots until the last relay has the news, in half of the draws and in 99% of 
 | **One time in 7** (`784224a`) | 128 | 85 | 95, 110 | 114, 138 |
 
 A relay's expected time is the mean of the first of its sources to succeed, and a source that fails comes again a period later. That
-ignores the spread of the sources' own times, and is still close: over 27 fences of nine kinds it was within 9% of the median crossing that we played, and mostly within 5%.
+ignores the spread of the sources' own times, and is still close: over 25 fences of nine kinds it was within 9% of the median crossing that we played, and mostly within 5%.
 
 By itself the change took a run from 0.436 to 0.404 s, with commits and members unchanged.
 
