@@ -71,11 +71,6 @@ impl Daemon {
         folder.check()?;
         let lock = folder.lock()?;
         folder.make_private()?;
-        // A backup may just have been renamed into place, and a power cut must not undo that. A
-        // folder that is missing or read-only must not keep the station from starting.
-        for above in folder.store().ancestors().skip(1).take(3) {
-            drop(crate::folder::sync(above));
-        }
         epochs::finish_retiring(folder).context("cannot erase the keys of an ended epoch")?;
         let identity = Arc::new(epochs::current(folder, catalog)?);
         let outlook = Outlook::read(folder, &identity, catalog)?;

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use redb::backends::InMemoryBackend;
 use redb::{BackendError, StorageBackend};
 
+use super::page_sums::PageSums;
 use super::{Fault, NO_PANIC, Volume};
 
 /// The head has a page to itself, so that a torn one harms nothing.
@@ -17,13 +18,13 @@ const HEAD_PAGE: u64 = 4096;
 /// Files of formats 1 to 4 have no head, and begin with this.
 const HEADLESS: &[u8] = b"redb";
 
-/// In those files, the upper half of this byte is the complement of its lower half.
-const GUARDED_BYTE: usize = 9;
+/// This byte of redb's names the current commit, and no checksum covers it. So on the disk its
+/// upper half is the complement of its lower half. Format 5 left that half empty.
+const GUARDED_BYTE: u64 = 9;
 
 /// How many commits had been synced, the salt of the start that wrote this, and a checksum.
 ///
-/// A commit takes one sync, so redb takes a damaged last commit for a torn one, and drops it. The
-/// head is written after that sync, and tells the two apart.
+/// It shows a database that has fallen back to an earlier commit, or been overwritten by a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Head([u8; 32]);
 
@@ -34,6 +35,7 @@ pub(super) struct StoreFile(Arc<Parts>);
 struct Parts {
     view: RwLock<View>,
     disk: Mutex<OnDisk>,
+    sums: PageSums,
     salt: u64,
 }
 
@@ -61,6 +63,10 @@ enum Step {
 struct OnDisk {
     /// What the volume's file begins with, unless a write of that has failed.
     head: Option<Option<Head>>,
+    /// The file's inode, unless it has just been made.
+    inode: Option<u64>,
+    /// Whether the file that was found at the start, and its name, are yet to be synced.
+    is_unsettled: bool,
     /// How many steps are synced. Taking those again could undo later ones.
     steps: usize,
     /// The room for the database that is known to be synced.
@@ -95,11 +101,15 @@ impl StoreFile {
     /// The file on `volume`, or an empty one, and how many commits it must hold.
     pub fn open(volume: &dyn Volume) -> Result<(Self, u64), Fault> {
         let mut view = View::over(Arc::new(InMemoryBackend::new()), 0, 0);
-        let mut head = None;
+        let (mut head, mut inode) = (None, None);
         if let Some(file) = volume.open()? {
-            // A killed process may have left its last write unsynced, and it is about to be
-            // served. If this fails, so will the next write.
-            let _ = file.sync_data();
+            inode = Some(volume.inode()?);
+            // A killed process may have left its last write unsynced. After a failed sync, here or
+            // in an earlier process, the cache holds pages that the disk will never get.
+            if let Err(error) = file.sync_data() {
+                log::warn!("cannot sync the store, so only what its disk holds is read: {error}");
+            }
+            volume.forget_cache()?;
             let (len, found) = (file.len()?, Head::of(&*file)?);
             (view, head) = (View::of_file(file, len, found)?, Some(found));
         }
@@ -107,9 +117,12 @@ impl StoreFile {
             view: RwLock::new(view),
             disk: Mutex::new(OnDisk {
                 head: Some(head),
+                inode,
+                is_unsettled: head.is_some(),
                 steps: 0,
                 room: 0,
             }),
+            sums: PageSums::default(),
             salt: getrandom::u64().map_err(|error| Fault::Disk(error.to_string()))?,
         };
         let commits = head.and_then(Head::commits).unwrap_or(0);
@@ -132,10 +145,18 @@ impl StoreFile {
         if disk.head.is_some_and(|known| known != found) {
             return Err(Fault::Replaced);
         }
+        let inode = file.is_some().then(|| volume.inode()).transpose()?;
+        if disk.inode.is_some() && disk.inode != inode {
+            return Err(Fault::Replaced);
+        }
         let head = Head::new(commits, self.0.salt);
         let file = match has_head {
             true => {
                 let file = file.ok_or(Fault::Replaced)?;
+                if disk.is_unsettled {
+                    file.sync_data()?;
+                    volume.sync_name()?;
+                }
                 disk.follow(&steps, &*file)?;
                 disk.head = None;
                 file.write(0, &head.0)?;
@@ -145,14 +166,15 @@ impl StoreFile {
                 let (mut image, len) = (head.0.to_vec(), self.len()?);
                 image.resize((HEAD_PAGE + len) as usize, 0);
                 self.read(0, &mut image[HEAD_PAGE as usize..])?;
+                guard(0, &mut image[HEAD_PAGE as usize..]);
                 image.resize((HEAD_PAGE + 2 * len) as usize, 0);
-                disk.head = None;
+                (disk.head, disk.inode) = (None, None);
                 volume.create(&image)?;
-                disk.room = 2 * len;
+                (disk.room, disk.inode) = (2 * len, Some(volume.inode()?));
                 volume.open()?.ok_or(Fault::Replaced)?
             }
         };
-        (disk.head, disk.steps) = (Some(Some(head)), 0);
+        (disk.head, disk.steps, disk.is_unsettled) = (Some(Some(head)), 0, false);
         let mut view = self.view_mut();
         *view = View::over(file, HEAD_PAGE, view.len);
         Ok(())
@@ -212,17 +234,30 @@ impl View {
         // redb would make a new database of no bytes.
         if len <= HEAD_PAGE {
             return damaged("it is cut short");
-        } else if !head.0.starts_with(HEADLESS) || head.commits().is_some() {
-            return Ok(View::over(file, HEAD_PAGE, len - HEAD_PAGE));
         }
-        let flags = head.0[GUARDED_BYTE] & 0x0f;
-        if head.0[GUARDED_BYTE] != flags | !flags << 4 {
+        let has_head = !head.0.starts_with(HEADLESS) || head.commits().is_some();
+        let (start, mut found) = (if has_head { HEAD_PAGE } else { 0 }, [0]);
+        file.read(start + GUARDED_BYTE, &mut found)?;
+        let is_of_format_5 = has_head && found[0] >> 4 == 0;
+        if found[0] != guarded(found[0]) && !is_of_format_5 {
             return damaged("its header has changed");
         }
-        Ok(View {
-            steps: vec![Step::Write(GUARDED_BYTE as u64, [flags].into())],
-            ..View::over(file, 0, len)
-        })
+        Ok(View::over(file, start, len - start))
+    }
+}
+
+fn guarded(flags: u8) -> u8 {
+    flags & 0x0f | !flags << 4
+}
+
+/// The guarded byte, if it is among the database's `bytes` from `offset` on.
+fn guarded_byte(offset: u64, bytes: &mut [u8]) -> Option<&mut u8> {
+    bytes.get_mut(GUARDED_BYTE.checked_sub(offset)? as usize)
+}
+
+fn guard(offset: u64, bytes: &mut [u8]) {
+    if let Some(byte) = guarded_byte(offset, bytes) {
+        *byte = guarded(*byte);
     }
 }
 
@@ -254,7 +289,10 @@ impl StorageBackend for StoreFile {
                 Step::Grow(_) | Step::Sync => {}
             }
         }
-        Ok(())
+        if let Some(byte) = guarded_byte(offset, out) {
+            *byte &= 0x0f;
+        }
+        Ok(self.0.sums.verify(offset, out)?)
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
@@ -266,6 +304,7 @@ impl StorageBackend for StoreFile {
         };
         (view.len, view.base_len) = (len, view.base_len.min(len));
         view.steps.push(step(len));
+        self.0.sums.forget_from(len);
         Ok(())
     }
 
@@ -277,6 +316,9 @@ impl StorageBackend for StoreFile {
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         let mut view = self.view_mut();
         view.len = view.len.max(offset + data.len() as u64);
+        self.0.sums.note(offset, data);
+        let mut data = data.to_vec();
+        guard(offset, &mut data);
         view.steps.push(Step::Write(offset, data.into()));
         Ok(())
     }

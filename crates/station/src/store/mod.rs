@@ -2,6 +2,7 @@
 
 mod fault;
 mod file;
+mod page_sums;
 mod upgrade;
 mod volume;
 
@@ -43,7 +44,7 @@ const CACHE_BYTES: usize = 256 << 10;
 const NO_PANIC: &str = "no thread has panicked";
 
 /// A station's store. It only reads its volume until the first write, so a damaged one stays as it
-/// was found. A write takes one sync, and reads go on whether it succeeds or not.
+/// was found. A write takes two syncs, and reads go on whether it succeeds or not.
 pub struct RedbStore {
     volume: Box<dyn Volume>,
     file: StoreFile,
@@ -219,7 +220,8 @@ impl RedbStore {
         query: impl FnOnce(&Snapshot) -> Result<Option<T>>,
     ) -> Result<Option<T>, StoreError> {
         let snapshot = self.snapshot.read().expect(NO_PANIC);
-        Ok(query(snapshot.as_ref().ok_or_else(unreadable)?).map_err(Fault::from)?)
+        let found = query(snapshot.as_ref().ok_or_else(unreadable)?).map_err(Fault::from);
+        Ok(found.inspect_err(|fault| self.report(fault))?)
     }
 }
 
@@ -242,7 +244,9 @@ impl Writer {
     fn commit(&mut self, edit: impl FnOnce(&mut Records) -> Result<()>) -> Result<(), Fault> {
         let database = self.database.take().ok_or_else(unreadable)?;
         let commit = || -> Result<()> {
-            let transaction = database.begin_write()?;
+            let mut transaction = database.begin_write()?;
+            // With one, a damaged last commit would pass for a torn one, and be dropped.
+            transaction.set_two_phase_commit(true);
             let mut table = transaction.open_table(RECORDS)?;
             edit(&mut table)?;
             table.insert(COMMITS, &(self.commits + 1).to_le_bytes()[..])?;

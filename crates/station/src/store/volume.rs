@@ -1,10 +1,12 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
+use rustix::fs::{Advice, fadvise, syncfs};
 
 use crate::folder::{create_private_file, create_private_folder, remove_if_present, sync};
 
@@ -15,6 +17,21 @@ pub trait Volume: Send + Sync + 'static {
 
     /// Makes a store that holds `image`, durably, and either whole or not at all.
     fn create(&self, image: &[u8]) -> io::Result<()>;
+
+    /// A number that changes when another file takes the store's name.
+    fn inode(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    /// Makes the store's name outlast a power cut. A backup may just have been given it.
+    fn sync_name(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Has later reads come from the disk itself.
+    fn forget_cache(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A store in the file at this path.
@@ -39,8 +56,34 @@ impl Volume for FileVolume {
         remove_if_present(&draft)?;
         create_private_file(&draft, image)?.sync_all()?;
         fs::rename(&draft, &self.0)?;
-        // The store's folder may be new as well.
-        self.0.ancestors().skip(1).take(2).try_for_each(sync)
+        self.sync_name()
+    }
+
+    fn inode(&self) -> io::Result<u64> {
+        Ok(fs::metadata(&self.0)?.ino())
+    }
+
+    fn sync_name(&self) -> io::Result<()> {
+        let path = fs::canonicalize(&self.0)?;
+        let device = fs::metadata(&path)?.dev();
+        // The store's folder, or the station's, may be what was put in place.
+        for folder in path.ancestors().skip(1).take(3) {
+            if fs::metadata(folder)?.dev() != device {
+                break;
+            }
+            match sync(folder) {
+                // A station's user need not be able to list the folders above its own.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                    syncfs(File::open(&path)?)?
+                }
+                synced => synced?,
+            }
+        }
+        Ok(())
+    }
+
+    fn forget_cache(&self) -> io::Result<()> {
+        Ok(fadvise(File::open(&self.0)?, 0, None, Advice::DontNeed)?)
     }
 }
 

@@ -55,6 +55,10 @@ impl Volume for Faulty<FileVolume> {
     fn create(&self, image: &[u8]) -> io::Result<()> {
         self.1.room().and_then(|()| self.0.create(image))
     }
+
+    fn inode(&self) -> io::Result<u64> {
+        self.0.inode()
+    }
 }
 
 impl StorageBackend for Faulty<Arc<dyn StorageBackend>> {
@@ -197,11 +201,11 @@ fn inputs_that_wait_for_the_disk_hold_up_no_status_and_the_disk_is_named() {
 }
 
 #[test]
-fn a_run_takes_two_syncs() {
+fn a_run_takes_two_saves_of_two_syncs() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
     let before = faults.syncs.load(Ordering::SeqCst);
     site.play_through(99);
-    assert_eq!(faults.syncs.load(Ordering::SeqCst) - before, 200);
+    assert_eq!(faults.syncs.load(Ordering::SeqCst) - before, 400);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Real daemons on threads, with real folders, sockets and a real channel.
 
 mod api;
+mod cache;
 mod clock;
 mod disk;
 mod epochs;

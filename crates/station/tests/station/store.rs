@@ -70,19 +70,59 @@ fn a_damaged_store_is_whole_or_reported_and_is_never_changed() {
 }
 
 #[test]
-fn only_the_head_tells_a_damaged_last_write_from_a_torn_one() {
+fn damage_to_the_last_write_is_found_though_a_power_cut_took_the_head() {
     let dir = TempDir::new().unwrap();
     let file = dir.path().join("store.redb");
     let ([mut image, _], last) = (images(&file), value(RUNS - 1));
-    let at = image.windows(last.len()).position(|it| it == last).unwrap();
-    image[at] ^= 1;
-    fs::write(&file, &image).unwrap();
-    assert!(open(&file).is_err());
     image[..HEAD].fill(0);
+    let in_the_record = image.windows(last.len()).position(|it| it == last).unwrap();
+    let names_the_commit = HEAD + 9;
+    for at in [in_the_record, names_the_commit] {
+        let mut damaged = image.clone();
+        damaged[at] ^= 1;
+        fs::write(&file, &damaged).unwrap();
+        assert!(open(&file).is_err(), "byte {at}");
+    }
     fs::write(&file, &image).unwrap();
-    let torn = open(&file).unwrap();
-    let holds = |run| torn.get(Record::Outcome(run)).unwrap().is_some();
-    assert!(holds(RUNS - 2) && !holds(RUNS - 1));
+    let found = open(&file).unwrap().get(Record::Outcome(RUNS - 1));
+    assert_eq!(found.unwrap(), Some(last));
+}
+
+#[test]
+fn a_page_that_goes_bad_under_an_open_store_is_reported_and_ends_its_writes() {
+    let zeroed = |page: &mut [u8]| page.fill(0);
+    // The keys come before the values, and redb would only miss the record.
+    let keys_changed = |page: &mut [u8]| page[16..100].iter_mut().for_each(|byte| *byte ^= 1);
+    for damage in [zeroed, keys_changed] {
+        let dir = TempDir::new().unwrap();
+        let file = dir.path().join("store.redb");
+        let mut store = open(&file).unwrap();
+        // Far more than redb's cache holds.
+        let record = |run| (Record::Outcome(run), format!("{run:300}").into_bytes());
+        store.put(&(0..10_000).map(record).collect()).unwrap();
+        (100..10_000).for_each(|run| drop(store.get(Record::Outcome(run)).unwrap()));
+        let (mut image, (key, held)) = (fs::read(&file).unwrap(), record(7));
+        let at = image.windows(held.len()).position(|it| it == held).unwrap();
+        damage(&mut image[at / 4096 * 4096..][..4096]);
+        fs::write(&file, &image).unwrap();
+        assert_says(store.get(key).unwrap_err().to_string(), "is damaged");
+        assert!(store.put(&vec![record(10_000)]).is_err());
+    }
+}
+
+#[test]
+fn a_copy_that_is_renamed_over_an_open_store_is_not_written_to() {
+    let dir = TempDir::new().unwrap();
+    let [file, copy] = ["store.redb", "copy"].map(|name| dir.path().join(name));
+    let write = |run| vec![(Record::Outcome(run), value(run))];
+    // A store that this start made, and one that it found.
+    for _ in 0..2 {
+        let mut store = open(&file).unwrap();
+        store.put(&write(0)).unwrap();
+        fs::copy(&file, &copy).unwrap();
+        fs::rename(&copy, &file).unwrap();
+        assert_says(store.put(&write(1)).unwrap_err().to_string(), "replaced");
+    }
 }
 
 #[test]

@@ -1,0 +1,162 @@
+//! The store behind Linux's page cache, which keeps what a failed sync did not write and never
+//! tries it again.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use quiet_mesh_core::{Record, Store, StoreError};
+use quiet_mesh_station::redb::{BackendError, StorageBackend};
+use quiet_mesh_station::{RedbStore, Volume};
+
+const PAGE: usize = 4096;
+
+#[derive(Clone, Debug, Default)]
+struct Card(Arc<Mutex<Layers>>);
+
+#[derive(Debug, Default)]
+struct Layers {
+    cached: Vec<u8>,
+    held: Vec<u8>,
+    dirty: BTreeSet<usize>,
+    /// How many syncs succeed before one fails.
+    fuse: Option<u32>,
+    /// What a power cut would leave under the store's name, until that is synced.
+    renamed_over: Option<Vec<u8>>,
+    fails_names: bool,
+}
+
+impl Card {
+    fn layers(&self) -> MutexGuard<'_, Layers> {
+        self.0.lock().unwrap()
+    }
+
+    fn start(&self) -> Result<RedbStore, StoreError> {
+        RedbStore::open(self.clone(), "fleet")
+    }
+
+    fn cut_power(&self) {
+        let mut it = self.layers();
+        it.held = it.renamed_over.take().unwrap_or(it.held.clone());
+        (it.cached, it.dirty) = (it.held.clone(), BTreeSet::new());
+    }
+}
+
+impl StorageBackend for Card {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.layers().cached.len() as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        out.copy_from_slice(&self.layers().cached[offset as usize..][..out.len()]);
+        Ok(())
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        let mut it = self.layers();
+        it.cached.resize(len as usize, 0);
+        it.held.resize(len as usize, 0);
+        Ok(())
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        let it = &mut *self.layers();
+        let (dirty, fails) = (std::mem::take(&mut it.dirty), it.fuse == Some(0));
+        it.fuse = it.fuse.and_then(|it| it.checked_sub(1));
+        if fails {
+            return Err(io::Error::other("the card failed").into());
+        }
+        for page in dirty.into_iter().map(|it| it * PAGE..(it + 1) * PAGE) {
+            it.held[page.clone()].copy_from_slice(&it.cached[page]);
+        }
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        let (mut it, at) = (self.layers(), offset as usize);
+        it.cached[at..][..data.len()].copy_from_slice(data);
+        it.dirty.extend(at / PAGE..(at + data.len()).div_ceil(PAGE));
+        Ok(())
+    }
+}
+
+impl Volume for Card {
+    fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
+        Ok((!self.layers().cached.is_empty()).then(|| Arc::new(self.clone()) as _))
+    }
+
+    fn create(&self, image: &[u8]) -> io::Result<()> {
+        let mut it = self.layers();
+        (it.cached, it.held) = (image.to_vec(), image.to_vec());
+        Ok(())
+    }
+
+    fn sync_name(&self) -> io::Result<()> {
+        let mut it = self.layers();
+        if it.fails_names {
+            return Err(io::Error::other("the card failed"));
+        }
+        it.renamed_over = None;
+        Ok(())
+    }
+
+    fn forget_cache(&self) -> io::Result<()> {
+        let it = &mut *self.layers();
+        let pages = it.cached.chunks_mut(PAGE).zip(it.held.chunks(PAGE));
+        let clean = (pages.enumerate()).filter(|(page, _)| !it.dirty.contains(page));
+        clean.for_each(|(_, (cached, held))| cached.copy_from_slice(held));
+        Ok(())
+    }
+}
+
+fn save(store: &RedbStore, runs: std::ops::Range<u64>) -> Result<(), StoreError> {
+    let record = |run| (Record::Outcome(run), vec![1; 300]);
+    store.save(&runs.map(record).collect())
+}
+
+fn holds(store: &RedbStore, mut runs: std::ops::Range<u64>) -> bool {
+    runs.all(|run| store.get(Record::Outcome(run)).unwrap().is_some())
+}
+
+#[test]
+fn nothing_is_built_on_what_a_failed_sync_left_in_the_cache() {
+    for fuse in 0..8 {
+        let card = Card::default();
+        let store = card.start().unwrap();
+        save(&store, 0..300).unwrap();
+        card.layers().fuse = Some(fuse);
+        let saved = save(&store, 300..600);
+        drop(store);
+        let store = card.start().unwrap();
+        save(&store, 1000..1001)
+            .or_else(|_| save(&store, 1000..1001))
+            .unwrap();
+        card.cut_power();
+        let store = card.start().unwrap();
+        assert!(holds(&store, 0..300) && holds(&store, 1000..1001), "{fuse}");
+        assert!(saved.is_err() || holds(&store, 300..600), "{fuse}");
+    }
+}
+
+#[test]
+fn a_backup_that_never_reached_the_disk_is_not_taken_for_a_store() {
+    let card = Card::default();
+    save(&card.start().unwrap(), 0..300).unwrap();
+    card.layers().held.fill(0);
+    assert!(card.start().is_err());
+}
+
+#[test]
+fn a_restored_store_takes_no_write_until_its_name_is_synced() {
+    let card = Card::default();
+    save(&card.start().unwrap(), 0..1).unwrap();
+    let before = card.layers().held.clone();
+    card.layers().renamed_over = Some(before);
+    card.layers().fails_names = true;
+    let store = card.start().unwrap();
+    assert!(holds(&store, 0..1) && save(&store, 1..2).is_err());
+    card.layers().fails_names = false;
+    save(&store, 1..2).unwrap();
+    card.cut_power();
+    assert!(holds(&card.start().unwrap(), 0..2));
+}
