@@ -113,15 +113,29 @@ impl Account {
         }
     }
 
-    pub fn succeed(&mut self, previous: &Account, next_run: Run) {
-        self.standing = previous.standing;
-        self.book =
-            Arc::new(Book::clone(&previous.book).adopted(previous.fleet.fields(), &self.fleet));
-        let places = places(previous.fleet.fields(), self.fleet.fields());
-        self.memos = rearranged(&previous.memos, &places);
-        let (intake, earlier) = (&mut self.saver.intake, &previous.saver.intake);
-        intake.resume(next_run);
-        (intake.sole_from, intake.sound_from) = (earlier.sole_from, earlier.sound_from);
+    /// Takes up the fleet of the next epoch, whose fields may lie elsewhere.
+    pub fn succeed(&mut self, next: Arc<Fleet>, fresh_salt: u64) -> Result<(), StoreError> {
+        // Every field is named, so that a new one cannot be overlooked.
+        let Account {
+            fleet,
+            salt,
+            saver,
+            book,
+            own_entry,
+            memos,
+            id: _,
+            outbox: _,
+            saved_outbox: _,
+            saved_commit: _,
+            standing: _,
+        } = self;
+        saver.adopt(&next)?;
+        let places = places(fleet.fields(), next.fields());
+        *book = Arc::new(Book::clone(book).adopted(fleet.fields(), &next));
+        own_entry.values = rearranged(&own_entry.values, &places);
+        *memos = rearranged(memos, &places);
+        (*fleet, *salt) = (next, fresh_salt);
+        Ok(())
     }
 
     pub fn doubt(&mut self, since: Option<Run>) {

@@ -106,13 +106,22 @@ impl<S: Store> Host<S> {
         self.inbox.clear();
     }
 
-    /// Kills it, and starts it from its store and its keys. Returns the node that it had.
-    pub fn restart(&mut self, fleet: &Arc<Fleet>, salt: u64) -> Result<Node, StoreError> {
+    /// Kills it, and starts it from its store and its keys.
+    pub fn restart(&mut self, fleet: &Arc<Fleet>, salt: u64) -> Result<(), StoreError> {
         self.crash();
         let (keys, boot) = (self.keys.clone(), Boot::Restart { salt });
-        let node = Node::boot(fleet.clone(), self.id, keys, boot, &self.store)?;
+        self.node = Node::boot(fleet.clone(), self.id, keys, boot, &self.store)?;
         self.power = Power::Up;
-        Ok(std::mem::replace(&mut self.node, node))
+        Ok(())
+    }
+
+    /// Takes it into the epoch of `fleet` with no restart, and with any write in flight.
+    pub fn succeed(&mut self, fleet: &Arc<Fleet>, salt: u64) -> Result<(), StoreError> {
+        let mut recent = self.node.recent();
+        recent.read(&self.store)?;
+        (self.node).succeed(fleet.clone(), (self.keys.clone(), salt), recent)?;
+        self.power = Power::Up;
+        Ok(())
     }
 
     /// Its protocol, if it is up.

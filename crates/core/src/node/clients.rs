@@ -45,8 +45,11 @@ impl Node {
     /// Stops offering an order. Its [fate](Self::order_fate) says so once the disk has that. A run
     /// that has started may still carry it.
     pub fn withdraw(&mut self, id: OrderId) {
+        let before = self.account.outbox.clone();
         self.account.outbox.withdraw(id);
-        self.account.save_outbox();
+        if self.account.outbox != before {
+            self.account.save_outbox();
+        }
     }
 
     /// What has become of an order. None unless the disk has it.

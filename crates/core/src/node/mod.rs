@@ -1,4 +1,5 @@
 mod clients;
+pub(crate) mod epochs;
 mod run;
 pub(crate) mod status;
 
@@ -12,10 +13,7 @@ use crate::account::Account;
 use crate::algorithms::shown;
 use crate::carrier::{Carrier, carrier_of};
 use crate::crypto::seal::fill;
-use crate::{
-    Decision, Fleet, Keys, LEARNABLE_RUNS, Outcome, Run, Slot, StationId, Store, StoreError, Time,
-    Write,
-};
+use crate::{Decision, Fleet, Keys, Outcome, Run, Slot, StationId, Store, StoreError, Time, Write};
 
 /// How a station came to be running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,20 +85,9 @@ impl Node {
     ) -> Result<Self, StoreError> {
         let (Boot::First { salt } | Boot::Restart { salt }) = boot;
         let has_run = matches!(boot, Boot::Restart { .. });
-        let account = Account::load(fleet.clone(), id, salt, has_run, store)?;
-        let mut carrier = carrier_of(&fleet, id, salt);
-        if let Some(carrier) = &mut carrier {
-            carrier.hold_book(account.book.clone());
-            let latest = account.saved_at().and_then(Time::run).into_iter();
-            for run in latest.flat_map(|run| run.saturating_sub(LEARNABLE_RUNS)..=run) {
-                if let Some(decision) = Decision::known(run, store)? {
-                    carrier.hold_decision(run, &decision);
-                }
-            }
-        }
-        Ok(Node {
-            account,
-            carrier,
+        let mut node = Node {
+            account: Account::load(fleet.clone(), id, salt, has_run, store)?,
+            carrier: carrier_of(&fleet, id, salt),
             fleet,
             id,
             keys,
@@ -112,31 +99,11 @@ impl Node {
             unproven: None,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
-        })
-    }
-
-    /// Closes the epoch's last run at its `deadline`, and goes no further. A node that has read no
-    /// clock takes no time from this, or its successor would not know that it had started in mid-run.
-    pub fn end_epoch(&mut self, deadline: Time) {
-        if self.now.is_some() {
-            self.advance(deadline);
-        }
-        self.lose_time();
-    }
-
-    /// Goes on where `previous` ended, as the node of the next epoch. That one must have saved all
-    /// that it holds before this one booted. It is no restart, so no recovery follows.
-    pub fn succeed(&mut self, previous: &Node) {
-        if let Some(run) = previous.now.and_then(Time::run)
-            && previous.is_over(run)
-        {
-            let slot = self.fleet.timing().slots_per_run;
-            self.now = Some(Time::At { run, slot });
-            self.account.succeed(&previous.account, run + 1);
-            if let Some(carrier) = &mut self.carrier {
-                carrier.hold_book(self.account.book.clone());
-            }
-        }
+        };
+        let mut recent = node.recent();
+        recent.read(store)?;
+        node.load_carrier(recent);
+        Ok(node)
     }
 
     /// Follows the radio's clock. Returns whether the station is in step, and so may go on the
@@ -166,7 +133,7 @@ impl Node {
         }
         let learned = self.carrier.as_mut().map(|carrier| carrier.take_learned());
         (learned.into_iter().flatten()).for_each(|(run, decision)| self.learn(run, decision));
-        self.account.saver.allow_retry();
+        self.retry();
         self.publish();
         true
     }
@@ -227,6 +194,11 @@ impl Node {
     /// The next write for [`Store::put`]. No other follows until [`written`](Self::written).
     pub fn poll_write(&mut self) -> Option<Write> {
         self.account.saver.start(self.now?)
+    }
+
+    /// Lets a write that failed be tried once more. Each reading of the clock does so too.
+    pub fn retry(&mut self) {
+        self.account.saver.allow_retry();
     }
 
     /// Reports whether the last write was synced.

@@ -58,7 +58,7 @@ impl Node {
     }
 
     /// Freezes the run, settles its motion, and saves a rover's outcome.
-    fn close(&mut self) {
+    pub(super) fn close(&mut self) {
         let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
             return;
         };

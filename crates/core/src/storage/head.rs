@@ -45,7 +45,7 @@ impl Head {
     }
 
     /// Takes up the fleet's fields. A new epoch may have added some, but no input may be dropped.
-    fn adopt(&mut self, fields: &[Field]) -> Result<(), StoreError> {
+    pub fn adopt(&mut self, fields: &[Field]) -> Result<(), StoreError> {
         let is_dropped = |it: &&Field| it.kind != FieldKind::Memo && !fields.contains(it);
         if let Some(Field { name, .. }) = self.fields.iter().find(is_dropped) {
             let whose = format!("an algorithm with other fields, such as `{name}`");

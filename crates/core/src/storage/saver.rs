@@ -6,7 +6,7 @@ use crate::storage::head::Head;
 use crate::storage::inputs::intake::{Intake, MAX_REQUESTS, Request, Staged};
 use crate::storage::inputs::ledger::Totals;
 use crate::storage::store::encode;
-use crate::{Ack, Change, Decision, Outcome, Record, Refusal, Run, Time, Write};
+use crate::{Ack, Change, Decision, Fleet, Outcome, Record, Refusal, Run, StoreError, Time, Write};
 
 /// The most outcomes that wait for the disk. Of any earlier run the station has no record.
 pub(crate) const MAX_UNSAVED_OUTCOMES: usize = 256;
@@ -53,6 +53,20 @@ impl Saver {
             failed: false,
             retry: false,
         }
+    }
+
+    /// Takes up the fields of the next epoch, for the inputs on their way to the disk too.
+    pub fn adopt(&mut self, next: &Fleet) -> Result<(), StoreError> {
+        let old = self.head.fields.clone();
+        self.head.adopt(next.fields())?;
+        self.intake.adopt(next);
+        let staged = self.in_flight.iter_mut().flat_map(|it| &mut it.0.changes);
+        let requested = self.requests.iter_mut().map(|it| &mut it.field);
+        for field in staged.map(|it| &mut it.0).chain(requested) {
+            let place = next.fields().iter().position(|it| *it == old[*field]);
+            *field = place.expect("no field that takes input is dropped");
+        }
+        Ok(())
     }
 
     pub fn request(&mut self, request: Request) -> Result<(), Refusal> {
@@ -128,10 +142,17 @@ impl Saver {
     }
 
     pub fn unsaved(&self) -> impl Iterator<Item = &Outcome> {
+        self.cargoes().flat_map(|cargo| &cargo.outcomes)
+    }
+
+    pub fn unsaved_decisions(&self) -> impl Iterator<Item = (Run, Decision)> {
+        let committed = (self.unsaved()).filter_map(|it| Some((it.run, it.decision.clone()?)));
+        committed.chain(self.cargoes().flat_map(|it| it.learned.clone()))
+    }
+
+    fn cargoes(&self) -> impl Iterator<Item = &Cargo> {
         let in_flight = self.in_flight.iter().map(|(_, cargo)| cargo);
-        in_flight
-            .chain([&self.waiting])
-            .flat_map(|cargo| &cargo.outcomes)
+        in_flight.chain([&self.waiting])
     }
 
     pub fn start(&mut self, now: Time) -> Option<Write> {

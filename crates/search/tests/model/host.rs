@@ -251,9 +251,9 @@ impl Host {
         }
     }
 
-    fn reboot(&mut self) -> quiet_mesh_core::Node {
+    fn reboot(&mut self) {
         self.stalled = false;
-        self.station.restart(&self.fleet, self.salt + 1).unwrap()
+        self.station.restart(&self.fleet, self.salt + 1).unwrap();
     }
 
     fn undergo(&mut self, what: Befall) {
@@ -285,9 +285,9 @@ impl Host {
                 roles.swap(old.into(), new.into());
                 self.fleet = next_epoch(&[&self.fleet], roles).unwrap();
                 assert!(!self.fleet.is_rover(old));
-                let previous = self.reboot();
-                if self.station.id != new {
-                    self.station.node.succeed(&previous);
+                match self.station.id == new {
+                    true => self.reboot(),
+                    false => self.station.succeed(&self.fleet, self.salt + 1).unwrap(),
                 }
                 self.advance();
             }

@@ -209,7 +209,8 @@ impl<S: Store + Send> Sim<S> {
 
     /// Starts a station from its store, killing it first if need be.
     pub fn restart(&mut self, id: StationId) -> Result<(), StoreError> {
-        self.boot(id)?;
+        let salt = self.fresh_salt();
+        self.hosts[usize::from(id)].restart(&self.fleet, salt)?;
         self.tell_time(id);
         Ok(())
     }
@@ -221,8 +222,9 @@ impl<S: Store + Send> Sim<S> {
         let secret = insecure_secret(self.seed.wrapping_add(fleet.epoch().into()));
         self.keys = Keys::new(&secret, self.time.run().unwrap_or(0));
         for (host, &role) in self.hosts.iter_mut().zip(fleet.roles()) {
+            let writing = host.writing.take();
             host.crash();
-            host.keys = keys_for(role, &self.keys);
+            (host.keys, host.writing) = (keys_for(role, &self.keys), writing);
         }
         if fleet.fence().is_some() {
             self.planner = FleetPlanner::cells(&fleet);
@@ -232,8 +234,8 @@ impl<S: Store + Send> Sim<S> {
 
     /// Starts a station that was up as the epoch began, as a daemon's changeover does.
     pub fn succeed(&mut self, id: StationId) -> Result<(), StoreError> {
-        let previous = self.boot(id)?;
-        self[id].node.succeed(&previous);
+        let salt = self.fresh_salt();
+        self.hosts[usize::from(id)].succeed(&self.fleet, salt)?;
         self.tell_time(id);
         Ok(())
     }
@@ -263,10 +265,9 @@ impl<S: Store + Send> Sim<S> {
         self.announce(self.time, false);
     }
 
-    fn boot(&mut self, id: StationId) -> Result<Node, StoreError> {
+    fn fresh_salt(&mut self) -> u64 {
         self.restarts += 1;
-        let salt = self.restarts.wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        self.hosts[usize::from(id)].restart(&self.fleet, salt)
+        self.restarts.wrapping_mul(0x9E37_79B9_7F4A_7C15)
     }
 
     /// Each write in flight waits one more block, if one `has_passed`.

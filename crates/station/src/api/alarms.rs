@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use quiet_mesh_core::{Role, Stall};
 use quiet_mesh_radio::LinkState;
 
-use crate::daemon::{Shared, State, hearing};
+use crate::daemon::{Duty, Shared, State, hearing};
 
 /// `sockets` are where the API listens.
 pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
@@ -16,7 +16,7 @@ pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
         has_failed.then(|| format!("the radio is {}", state.link)),
         state.silence.map(|silence| silence.to_string()),
         state.doubts_fix.then(|| hearing::ALARM.to_owned()),
-        (condemned.or(state.saves.error.clone()))
+        (condemned.as_deref().or(state.faults.of(Duty::Save)))
             .map(|error| format!("the station cannot save, so it takes no input: {error}")),
         slow_disk(&state),
         lone_relay(&state),
@@ -27,7 +27,8 @@ pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
              what runs have counted"
                 .to_owned()
         }),
-        (state.keys_error.as_ref()).map(|error| format!("old keys could not be erased: {error}")),
+        (state.faults.of(Duty::EraseKeys)).map(|it| format!("old keys could not be erased: {it}")),
+        (state.faults.of(Duty::BeginEpoch)).map(|it| format!("the next epoch cannot begin: {it}")),
         state.shut_out.as_ref().map(ToString::to_string),
         state.announcement_error.clone(),
     ];

@@ -41,7 +41,7 @@ pub(super) fn of(state: &State) -> Status {
         clock: node.time.map(Into::into),
         last_run: state.last_run,
         recovering: node.recovering,
-        disk_failing: state.saves.error.is_some() || state.keys_error.is_some(),
+        disk_failing: state.faults.any(),
         input: (filled.map(|(field, value)| FieldValue {
             field: field.name.clone(),
             kind: field.kind,

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use quiet_mesh_core::{Fountain, Keys, Pieces, Run, erase_stack};
 
-use super::disk::{Disk, report_erasure};
+use super::disk::{Disk, report};
+use super::faults::Duty;
 use super::gate::Gate;
-use super::{Shared, State, boot_node, random_salt, restart};
+use super::{Shared, State, random_salt};
 use crate::fleet::{Identity, Outlook, ShutOut, epochs, signed_serial};
 use crate::{Folder, install_announcement};
 
@@ -55,20 +56,23 @@ impl Disk {
         let Some(turn) = epochs::hold(&self.folder, &next)? else {
             return self.find_next_epoch(shared);
         };
-        let (node, keys) = boot_node(&self.folder, &next, restart()?, &shared.store)?;
-        self.keys = keys;
-        let last_run = shared.lock().last_run;
-        move_gate(shared, &next, node.keys(), last_run);
-        let courier = next.open_courier(random_salt()?)?;
+        let (file, keys) = next.open_keys()?;
+        let (salt, courier) = (random_salt()?, next.open_courier(random_salt()?)?);
+        let (last_run, mut recent) = shared.update(|state| (state.last_run, state.node.recent()));
+        // Others can pass on what a failing store does not give.
+        drop(recent.read(&shared.store));
+        move_gate(shared, &next, &keys, last_run);
         drop(turn);
         self.unerased_before = Some(next.fleet.epoch());
         let erased = self.erase_ended();
         shared.update(|state| {
-            state.begin_epoch(node, courier, next);
+            state.begin_epoch((keys, salt), recent, courier, next)?;
             let now = shared.gate().clock.now();
             now.into_iter().for_each(|now| state.advance(now));
-        });
-        report_erasure(shared, erased);
+            anyhow::Ok(())
+        })?;
+        self.keys = file;
+        report(shared, Duty::EraseKeys, erased);
         self.find_next_epoch(shared)
     }
 

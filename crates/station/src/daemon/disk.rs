@@ -1,8 +1,9 @@
 //! The thread that keeps the identity: it erases keys, and installs and begins epochs.
 
 use anyhow::Result;
-use quiet_mesh_core::{Catalog, erase_stack};
+use quiet_mesh_core::{Catalog, Keys, erase_stack};
 
+use super::faults::Duty;
 use super::last_run::LastRun;
 use super::state::Chore;
 use super::{Notice, Shared};
@@ -19,14 +20,14 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    pub fn serve(&mut self, shared: &Shared) -> Result<()> {
+    pub fn serve(&mut self, shared: &Shared) {
         while let Some(chore) = (shared.wait_for_chores()).and_then(|mut state| state.take_chore())
         {
             let handles_keys = !matches!(chore, Chore::NoteLastRun(_));
             match chore {
                 Chore::SaveKeys(keys) => {
-                    let saved = self.keys.save(&keys).map_err(Into::into);
-                    report_erasure(shared, saved.and(self.erase_ended()));
+                    let erased = self.save_keys(&keys).and(self.erase_ended());
+                    report(shared, Duty::EraseKeys, erased);
                 }
                 // Without the note, a restarted station only waits for the clock.
                 Chore::NoteLastRun(run) => drop(self.last_run.write(run)),
@@ -40,22 +41,26 @@ impl Disk {
                         state.announcement_taken(error.map(|it| format!("{it:#}")))
                     });
                 }
-                Chore::ChangeEpoch(next) => self.change_epoch(shared, next)?,
+                Chore::ChangeEpoch(next) => {
+                    report(shared, Duty::BeginEpoch, self.change_epoch(shared, next))
+                }
             }
             if handles_keys {
                 erase_stack();
             }
         }
+    }
+
+    fn save_keys(&mut self, keys: &Keys) -> Result<()> {
+        // Nothing comes before those of run 0.
+        if keys.run() > 0 {
+            self.keys.save(keys)?;
+        }
         Ok(())
     }
 }
 
-pub(super) fn report_erasure(shared: &Shared, erased: Result<()>) {
-    let error = erased.err().map(|error| error.to_string());
-    shared.update(|state| {
-        if error != state.keys_error {
-            state.keys_error = error;
-            state.tell(Notice::Changed);
-        }
-    });
+pub(super) fn report(shared: &Shared, duty: Duty, done: Result<()>) {
+    let error = done.err().map(|error| format!("{error:#}"));
+    shared.update(|state| state.report(duty, error));
 }

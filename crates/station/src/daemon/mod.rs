@@ -7,6 +7,7 @@ mod air;
 mod changeover;
 mod disk;
 mod errands;
+mod faults;
 mod gate;
 pub(crate) mod hearing;
 mod last_run;
@@ -33,6 +34,7 @@ use crate::{FileVolume, Folder, RedbStore, Volume};
 use air::Air;
 use disk::Disk;
 use errands::Errands;
+pub(crate) use faults::Duty;
 use gate::Gate;
 pub(crate) use last_run::LastRun;
 pub(crate) use shared::Shared;
@@ -71,7 +73,6 @@ impl Daemon {
         folder.check()?;
         let lock = folder.lock()?;
         folder.make_private()?;
-        epochs::finish_retiring(folder).context("cannot erase the keys of an ended epoch")?;
         let identity = Arc::new(epochs::current(folder, catalog)?);
         let outlook = Outlook::read(folder, &identity, catalog)?;
         let boot = take_first_start(folder, &identity)?;
@@ -85,11 +86,12 @@ impl Daemon {
         let save_error = is_rover.then(|| store.prepare().err()).flatten();
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let mut state = State::new(node, identity.clone(), seen_through);
-        state.saves.error = save_error.map(|it| it.to_string());
+        state.report(Duty::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
         let last_note = store.last_note(0..=Run::MAX).ok().flatten();
         state.run_start = last_note.and_then(|(run, note)| Some((run, note.started_at?)));
         state.courier = identity.open_courier(random_salt()?)?;
+        let epoch = identity.fleet.epoch();
         let mut gate = Gate::open(
             identity,
             state.node.keys(),
@@ -113,7 +115,7 @@ impl Daemon {
                 catalog: catalog.clone(),
                 keys,
                 last_run,
-                unerased_before: None,
+                unerased_before: Some(epoch),
             },
             shared,
             driver: Box::new(driver),
@@ -166,7 +168,8 @@ impl Daemon {
             })?;
             let disk = named("disk").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();
-                self.disk.serve(shared)
+                self.disk.serve(shared);
+                Ok(())
             })?;
             let saves = named("saves").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();

@@ -9,13 +9,16 @@ use quiet_mesh_core::{Record, Run, Write};
 use super::{Shared, State};
 use crate::store::RunNote;
 
-/// A write, and a note for each of its outcomes.
-pub(super) type Save = (Write, Vec<(Run, RunNote)>);
+/// What the store is asked to do. Its end is reported to whoever began it, and to nobody else.
+pub(super) enum Save {
+    /// The node's write, and a note for each of its outcomes.
+    Write(Write, Vec<(Run, RunNote)>),
+    /// Another try at a store that has failed, for which the node has nothing to write.
+    Probe,
+}
 
 #[derive(Default)]
 pub(crate) struct Saves {
-    /// Why the last one failed.
-    pub error: Option<String>,
     /// The longest that one has taken, with its wait for the one before it.
     pub slowest: Duration,
     due: Option<Save>,
@@ -28,10 +31,11 @@ pub(crate) struct Saves {
 }
 
 impl Saves {
+    /// Only while none is under way.
     pub(super) fn begin(&mut self, save: Option<Save>) {
         if save.is_some() {
             (self.due, self.began) = (save, Some(Instant::now()));
-        } else if self.began.is_none() {
+        } else {
             self.waited = Duration::ZERO;
         }
     }
@@ -69,7 +73,7 @@ impl State {
             _ => None,
         });
         let notes = notes.collect();
-        (write, notes)
+        Save::Write(write, notes)
     }
 
     fn note(&self, run: Run) -> Option<RunNote> {
@@ -90,9 +94,16 @@ impl State {
 
 /// The body of the thread.
 pub(super) fn serve(shared: &Shared) {
-    while let Some((write, notes)) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take())
-    {
-        let error = shared.store.save_noted(&write, &notes).err();
-        shared.update(|state| state.written(error.map(|it| it.to_string())));
+    while let Some(save) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take()) {
+        let error = match &save {
+            Save::Write(write, notes) => shared.store.save_noted(write, notes).err(),
+            Save::Probe => shared.store.prepare().err().map(Into::into),
+        };
+        shared.update(|state| {
+            if let Save::Write(..) = save {
+                state.node.written(error.is_none());
+            }
+            state.saved(error.map(|it| it.to_string()));
+        });
     }
 }

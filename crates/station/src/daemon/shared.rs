@@ -1,6 +1,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use mio::Waker;
 use quiet_mesh_core::{Run, erase_stack};
@@ -75,13 +76,15 @@ impl Shared {
         mut state: Locked,
         change: impl FnOnce(&mut State) -> T,
     ) -> T {
-        let run = state.node.keys().run();
+        let (run, was_failing) = (state.node.keys().run(), state.faults.any());
         let result = change(&mut state);
         if state.node.keys().run() != run {
             erase_stack();
         }
         let has_news = state.collect();
-        let (has_chores, has_save) = (state.has_chores(), state.saves.is_due());
+        // The disk's thread keeps the time of the next try.
+        let has_chores = state.has_chores() || state.faults.any() && !was_failing;
+        let has_save = state.saves.is_due();
         drop(state);
         if has_save {
             self.save_is_due.notify_one();
@@ -103,18 +106,23 @@ impl Shared {
 
     /// The state, once the disk has something to do. `None` when the station stops.
     pub(super) fn wait_for_chores(&self) -> Option<Locked<'_>> {
-        self.wait_for_work(&self.disk_has_work, State::has_chores)
+        self.disk_has_worked.notify_one();
+        loop {
+            self.update(State::retry);
+            let state = self.lock();
+            if self.is_stopping() || state.has_chores() {
+                return Some(state).filter(|_| !self.is_stopping());
+            }
+            let pause = state.faults.until_retry().unwrap_or(Duration::MAX);
+            drop(self.disk_has_work.wait_timeout(state, pause));
+        }
     }
 
     /// The same for a write to the store.
     pub(super) fn wait_for_save(&self) -> Option<Locked<'_>> {
-        self.wait_for_work(&self.save_is_due, |state| state.saves.is_due())
-    }
-
-    fn wait_for_work(&self, bell: &Condvar, is_due: fn(&State) -> bool) -> Option<Locked<'_>> {
         self.disk_has_worked.notify_one();
-        let idle = |state: &mut State| !is_due(state) && !self.is_stopping();
-        let state = bell.wait_while(self.lock(), idle);
+        let idle = |state: &mut State| !state.saves.is_due() && !self.is_stopping();
+        let state = self.save_is_due.wait_while(self.lock(), idle);
         Some(state.expect(NO_PANIC)).filter(|_| !self.is_stopping())
     }
 

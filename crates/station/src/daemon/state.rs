@@ -6,11 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use quiet_mesh_core::{Courier, Event, FenceMap, Keys, Node, Pieces, Run, Slot, StationId, Time};
+use quiet_mesh_core::{
+    Courier, Event, FenceMap, Keys, Node, Pieces, Recent, Run, Slot, StationId, StoreError, Time,
+};
 use quiet_mesh_radio::LinkState;
 
+use super::faults::{Duty, Faults};
 use super::gate::Silence;
-use super::saves::Saves;
+use super::saves::{Save, Saves};
 use crate::fleet::{Identity, ShutOut};
 
 /// The most notices that wait for a blocked API thread.
@@ -41,7 +44,7 @@ pub(crate) struct State {
     pub saves: Saves,
     /// Whether this start found no store, though it was not the first.
     pub has_lost_store: bool,
-    pub keys_error: Option<String>,
+    pub faults: Faults,
     pub counts: Counts,
     chores: Chores,
     notices: VecDeque<Notice>,
@@ -73,6 +76,9 @@ struct Chores {
     keys: bool,
     /// The run whose deadline the keys wait for.
     keys_after: Option<Run>,
+    /// Whether what has failed is due for another try.
+    retries_save: bool,
+    retries_epoch: bool,
     last_run: bool,
     reloads: Vec<u64>,
     announcement: Option<Pieces>,
@@ -118,14 +124,14 @@ impl State {
             fence: None,
             saves: Saves::default(),
             has_lost_store: false,
-            keys_error: None,
+            faults: Faults::default(),
             counts: Counts::default(),
             chores: Chores::default(),
             notices: VecDeque::new(),
             has_news: false,
         };
-        // A crash between the two copies of the keys leaves an old one to erase.
-        state.chores.keys = state.node.keys().run() > 0;
+        // A crash may have left an old copy of the keys, or an ended epoch.
+        state.chores.keys = true;
         state.last_run = last_run.max(state.identity.last_run_at(state.latest_known()));
         state
     }
@@ -238,6 +244,7 @@ impl State {
     /// Once the next epoch has begun, lets the node close this one's last run and go no further.
     pub(super) fn end_epoch_if_due(&mut self) -> bool {
         let Some(last) = self.begun_epoch().map(|next| next.first_run() - 1) else {
+            self.report(Duty::BeginEpoch, None);
             return false;
         };
         self.node.end_epoch(self.identity.deadline(last));
@@ -252,15 +259,17 @@ impl State {
 
     pub(super) fn begin_epoch(
         &mut self,
-        mut node: Node,
+        secrets: (Keys, u64),
+        recent: Recent,
         courier: Option<Courier>,
         identity: Arc<Identity>,
-    ) {
-        node.succeed(&self.node);
+    ) -> Result<(), StoreError> {
+        self.node.succeed(identity.fleet.clone(), secrets, recent)?;
         (self.courier, self.announcement_error) = (courier, None);
-        (self.node, self.identity, self.next) = (node, identity, None);
+        (self.identity, self.next) = (identity, None);
         self.lose_time();
         self.tell(Notice::Changed);
+        Ok(())
     }
 
     /// Has the disk's thread look for a new epoch. A [`Notice::Reloaded`] with `ticket` follows.
@@ -268,18 +277,28 @@ impl State {
         self.chores.reloads.push(ticket);
     }
 
-    pub(super) fn written(&mut self, error: Option<String>) {
+    pub(super) fn saved(&mut self, error: Option<String>) {
         // A clock that waits lets no save be late.
         let now = self.node.status().time.filter(|_| !self.clock_waits);
         let next_run = now.map(Time::next_run);
         self.saves.end(self.save_time(), next_run);
         self.counts.writes += 1;
         self.counts.failed_writes += u64::from(error.is_some());
-        self.node.written(error.is_none());
-        self.chores.keys |= error.is_none() && self.keys_error.is_some();
-        if error != self.saves.error {
-            self.saves.error = error;
+        self.report(Duty::Save, error);
+    }
+
+    pub(super) fn report(&mut self, duty: Duty, error: Option<String>) {
+        if self.faults.note(duty, error) {
             self.tell(Notice::Changed);
+        }
+    }
+
+    /// Has all that the disk failed to do tried again, if it is time.
+    pub(super) fn retry(&mut self) {
+        if self.faults.take_retry() {
+            self.node.retry();
+            self.chores.keys |= self.faults.of(Duty::EraseKeys).is_some();
+            (self.chores.retries_save, self.chores.retries_epoch) = (true, true);
         }
     }
 
@@ -297,8 +316,12 @@ impl State {
 
     /// Takes the node's write and events. Returns whether the API's thread has new notices.
     pub(super) fn collect(&mut self) -> bool {
-        let write = self.node.poll_write();
-        self.saves.begin(write.map(|it| self.with_notes(it)));
+        if !self.saves.is_under_way() {
+            let probes =
+                take(&mut self.chores.retries_save) && self.faults.of(Duty::Save).is_some();
+            let write = self.node.poll_write().map(|it| self.with_notes(it));
+            self.saves.begin(write.or(probes.then_some(Save::Probe)));
+        }
         while let Some(event) = self.node.poll_event() {
             match event {
                 Event::KeysAdvanced => self.keys_advanced(),
@@ -321,8 +344,7 @@ impl State {
 
     /// Whether the next epoch has begun or may have, and nothing but the disk's work stands in its way.
     pub(super) fn is_changing_epoch(&self) -> bool {
-        self.chores.is_taking_announcement
-            || self.begun_epoch().is_some() && self.saves.error.is_none()
+        self.chores.is_taking_announcement || self.epoch_to_begin().is_some()
     }
 
     pub(super) fn has_chores(&self) -> bool {
@@ -344,7 +366,9 @@ impl State {
         } else if let Some(pieces) = self.chores.announcement.take() {
             Some(Chore::TakeAnnouncement(pieces))
         } else {
-            self.epoch_to_begin().cloned().map(Chore::ChangeEpoch)
+            let next = self.epoch_to_begin().cloned();
+            self.chores.retries_epoch = false;
+            next.map(Chore::ChangeEpoch)
         }
     }
 
@@ -352,9 +376,8 @@ impl State {
         (self.next.as_ref()).filter(|next| next.has_begun(self.last_run))
     }
 
-    /// The old node must have saved all that it holds, since the new one starts from the store.
     fn epoch_to_begin(&self) -> Option<&Arc<Identity>> {
-        let is_saved = !self.saves.is_under_way() && self.saves.error.is_none();
-        self.begun_epoch().filter(|_| is_saved)
+        let may_try = self.faults.of(Duty::BeginEpoch).is_none() || self.chores.retries_epoch;
+        self.begun_epoch().filter(|_| may_try)
     }
 }

@@ -6,7 +6,7 @@
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::Keys;
@@ -18,7 +18,7 @@ const COPY_LEN: usize = 4096;
 const CONTENT_LEN: usize = 128;
 
 pub(crate) struct KeyFile {
-    file: File,
+    path: PathBuf,
     binding: [u8; 32],
     /// The copy to overwrite next. The other one is known to be whole.
     spare: usize,
@@ -37,9 +37,7 @@ impl KeyFile {
 
     /// Reads the later of the whole copies.
     pub fn open(path: &Path, binding: [u8; 32]) -> Result<(Self, Keys)> {
-        // On a disk that has turned read-only, it is the saving that fails.
-        let file = OpenOptions::new().read(true).write(true).open(path);
-        let file = file.or_else(|_| File::open(path))?;
+        let file = File::open(path)?;
         let read = |copy: usize| {
             let mut bytes = Zeroizing::new([0; CONTENT_LEN + blake3::OUT_LEN]);
             let offset = (copy * COPY_LEN) as u64;
@@ -52,7 +50,7 @@ impl KeyFile {
         let (copy, keys) = latest.context("it is damaged, or a file beside it has changed")?;
         let spare = 1 - copy;
         let file = KeyFile {
-            file,
+            path: path.into(),
             binding,
             spare,
         };
@@ -61,11 +59,13 @@ impl KeyFile {
 
     /// Puts `keys` in the place of the earlier ones.
     pub fn save(&mut self, keys: &Keys) -> io::Result<()> {
+        // Opened each time, since a disk that was read-only may have been mended.
+        let file = OpenOptions::new().write(true).open(&self.path)?;
         let image = Self::image(keys, &self.binding);
         for _ in 0..2 {
             let offset = (self.spare * COPY_LEN) as u64;
-            self.file.write_all_at(&image[..COPY_LEN], offset)?;
-            self.file.sync_data()?;
+            file.write_all_at(&image[..COPY_LEN], offset)?;
+            file.sync_data()?;
             self.spare = 1 - self.spare;
         }
         Ok(())

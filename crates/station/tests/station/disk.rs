@@ -13,10 +13,10 @@ use quiet_mesh_station::{Daemon, FileVolume, RedbStore, Volume};
 use crate::fixture::*;
 
 #[derive(Debug, Default)]
-struct Faults {
-    is_full: AtomicBool,
+pub struct Faults {
+    pub is_full: AtomicBool,
     /// A test holds this to stall every read and sync.
-    gate: RwLock<()>,
+    pub gate: RwLock<()>,
     arrivals: AtomicUsize,
     syncs: AtomicUsize,
     fails_reads: AtomicBool,
@@ -38,7 +38,7 @@ impl Faults {
         drop(self.gate.read());
     }
 
-    fn await_arrival<T>(&self, cause: impl FnOnce() -> T) -> T {
+    pub fn await_arrival<T>(&self, cause: impl FnOnce() -> T) -> T {
         let before = self.arrivals.load(Ordering::SeqCst);
         let result = cause();
         wait_until(|| self.arrivals.load(Ordering::SeqCst) > before);
@@ -91,7 +91,7 @@ impl StorageBackend for Faulty<Arc<dyn StorageBackend>> {
     }
 }
 
-fn volume(site: &Site, faults: &Arc<Faults>) -> impl Volume + use<> {
+pub fn volume(site: &Site, faults: &Arc<Faults>) -> impl Volume + use<> {
     Faulty(FileVolume(site.folder(0).store()), faults.clone())
 }
 

@@ -49,7 +49,7 @@ fn counted_site(count: StationId) -> Site {
     site
 }
 
-fn await_epoch(site: &mut Site, epoch: u32) {
+pub fn await_epoch(site: &mut Site, epoch: u32) {
     for &id in site.stations.keys() {
         wait_until(|| site.status(id).epoch == epoch);
     }

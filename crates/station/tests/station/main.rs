@@ -2,6 +2,7 @@
 
 mod api;
 mod cache;
+mod changeover;
 mod clock;
 mod disk;
 mod epochs;

@@ -34,7 +34,7 @@ pub struct Screened {
 #[derive(Clone, Debug)]
 pub(crate) struct Request {
     ticket: u64,
-    field: usize,
+    pub field: usize,
     /// With the change as ledgers hold it.
     screened: Screened,
 }
@@ -121,9 +121,14 @@ impl Intake {
             index,
             sole_from: Run::MAX,
             sound_from: None,
-            runs_per_day: DAY_NS.div_ceil(fleet.timing().period_ns),
+            runs_per_day: runs_per_day(fleet),
             recent: VecDeque::new(),
         }
+    }
+
+    /// Takes up the next epoch's period.
+    pub fn adopt(&mut self, next: &Fleet) {
+        self.runs_per_day = runs_per_day(next);
     }
 
     /// Another disk may have taken inputs for runs up to `next_run`, so numbers begin afresh.
@@ -259,6 +264,10 @@ impl Staged {
         }
         number
     }
+}
+
+fn runs_per_day(fleet: &Fleet) -> Run {
+    DAY_NS.div_ceil(fleet.timing().period_ns)
 }
 
 fn overflow(field: &Field) -> Refusal {

@@ -1,0 +1,96 @@
+//! How a running node goes from one epoch into the next.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::ops::RangeInclusive;
+
+use super::Node;
+use crate::carrier::carrier_of;
+use crate::{Decision, Fleet, Keys, LEARNABLE_RUNS, Run, Store, StoreError, Time};
+
+/// The decisions that a station passes on to those who missed them.
+pub struct Recent {
+    runs: Option<RangeInclusive<Run>>,
+    decisions: Vec<(Run, Decision)>,
+}
+
+impl Recent {
+    /// Adds those that are saved.
+    pub fn read(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        for run in self.runs.take().into_iter().flatten() {
+            (self.decisions).extend(Decision::known(run, store)?.map(|it| (run, it)));
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    /// The recent decisions that are not saved yet. A driver may [read](Recent::read) the others
+    /// away from its node.
+    pub fn recent(&self) -> Recent {
+        let latest = self.account.saved_at().and_then(Time::run);
+        Recent {
+            runs: latest.map(|run| run.saturating_sub(LEARNABLE_RUNS)..=run),
+            decisions: self.account.saver.unsaved_decisions().collect(),
+        }
+    }
+
+    /// Closes the epoch's last run at its `deadline`, and goes no further. A node that has read no
+    /// clock takes no time from this, or it would not know that it had started in mid-run.
+    pub fn end_epoch(&mut self, deadline: Time) {
+        if self.now.is_some() {
+            self.advance(deadline);
+        }
+        self.lose_time();
+    }
+
+    /// Goes on in the epoch of `next`, with its `keys` and a fresh `salt`. It stays the same node,
+    /// so a write may be under way or failing, and no recovery follows. After an error it is still
+    /// in the old epoch.
+    pub fn succeed(
+        &mut self,
+        next: Arc<Fleet>,
+        (keys, salt): (Keys, u64),
+        recent: Recent,
+    ) -> Result<(), StoreError> {
+        // An epoch that arrives late ends the run under way.
+        self.close();
+        self.account.succeed(next.clone(), salt)?;
+        let slots = next.timing().slots_per_run;
+        let now = self.now.and_then(Time::run).map(|run| {
+            let slot = if self.is_over(run) { slots } else { 0 };
+            Time::At { run, slot }
+        });
+        // Every field is named, so that a new one cannot be overlooked.
+        let Node {
+            fleet,
+            id,
+            keys: own_keys,
+            salt: own_salt,
+            now: own_now,
+            in_step,
+            carrier,
+            account: _,
+            playing: _,
+            motion_saved: _,
+            unproven: _,
+            unpublished: _,
+            events: _,
+        } = self;
+        *carrier = carrier_of(&next, *id, salt);
+        (*fleet, *own_keys, *own_salt) = (next, keys, salt);
+        (*own_now, *in_step) = (now, false);
+        self.load_carrier(recent);
+        Ok(())
+    }
+
+    pub(super) fn load_carrier(&mut self, mut recent: Recent) {
+        if let Some(carrier) = &mut self.carrier {
+            carrier.hold_book(self.account.book.clone());
+            recent.decisions.sort_by_key(|it| it.0);
+            for (run, decision) in &recent.decisions {
+                carrier.hold_decision(*run, decision);
+            }
+        }
+    }
+}
