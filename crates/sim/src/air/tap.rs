@@ -1,4 +1,5 @@
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -43,6 +44,10 @@ pub struct Tap {
     snaplen: usize,
     start: Duration,
     timing: Timing,
+    /// The latest slot, and the length and kept bytes of what each post heard in it. The order
+    /// in which they came would show who spoke.
+    slot: Slot,
+    heard: BTreeMap<u16, (usize, Vec<u8>)>,
 }
 
 enum Sink {
@@ -81,24 +86,40 @@ impl Tap {
             snaplen: options.snaplen.map_or(usize::MAX, |bytes| bytes as usize),
             start: Duration::from_nanos(run.saturating_mul(timing.period_ns)),
             timing: *timing,
+            slot: 0,
+            heard: BTreeMap::new(),
         })
     }
 
-    /// Records that the posts at these indices heard `frame`. Slots come in order.
+    /// Records that the posts at these indices heard `frame`. Slots come in order, and each is
+    /// written in the order of the posts.
     pub fn record(&mut self, slot: Slot, posts: &[u16], frame: &[u8]) -> io::Result<()> {
+        if slot != self.slot {
+            self.write_slot()?;
+            self.slot = slot;
+        }
         let kept = &frame[..frame.len().min(self.snaplen)];
-        let written = posts.iter().try_for_each(|&post| match &mut self.sink {
+        let rows = posts
+            .iter()
+            .map(|&post| (post, (frame.len(), kept.to_vec())));
+        self.heard.extend(rows);
+        Ok(())
+    }
+
+    fn write_slot(&mut self) -> io::Result<()> {
+        let (slot, mut heard) = (self.slot, std::mem::take(&mut self.heard).into_iter());
+        let written = heard.try_for_each(|(post, (len, kept))| match &mut self.sink {
             Sink::None => Ok(()),
             Sink::Csv(file) => {
                 let (post, hex) = (self.post_ids[usize::from(post)], const_hex::encode(kept));
-                writeln!(file, "{slot},{post},{},{hex}", frame.len())
+                writeln!(file, "{slot},{post},{len},{hex}")
             }
             Sink::Pcapng(file) => {
                 let packet = EnhancedPacketBlock {
                     interface_id: post.into(),
                     timestamp: self.start + Duration::from_nanos(self.timing.ns_at(slot)),
-                    original_len: frame.len() as u32,
-                    data: Cow::Borrowed(kept),
+                    original_len: len as u32,
+                    data: Cow::Owned(kept),
                     options: Vec::new(),
                 };
                 let written = file.write_pcapng_block(packet);
@@ -108,8 +129,9 @@ impl Tap {
         written.map_err(|error| naming(&self.path, &error))
     }
 
-    /// Writes out what is buffered. Call it at the end: dropping a tap hides any error.
+    /// Writes out what is buffered. Call it between slots, and at the end.
     pub fn flush(&mut self) -> io::Result<()> {
+        self.write_slot()?;
         let flushed = match &mut self.sink {
             Sink::None => Ok(()),
             Sink::Csv(file) => file.flush(),

@@ -60,6 +60,32 @@ fn pcapng_has_an_interface_for_each_post() {
 }
 
 #[test]
+fn a_tap_does_not_show_in_which_order_a_slot_s_speakers_came() {
+    for (tap, file) in [
+        (TapFormat::Csv, "run-0.csv"),
+        (TapFormat::Pcapng, "run-0.pcapng"),
+    ] {
+        let written = |speeches: [(&[u16], u8); 2]| {
+            let (dir, options) = (
+                tempfile::tempdir().unwrap(),
+                TapOptions { tap, snaplen: None },
+            );
+            let mut tap = Tap::open(dir.path(), options, &timing(), &[0, 1, 2], 0).unwrap();
+            for slot in [5, 6] {
+                for (posts, byte) in speeches {
+                    tap.record(slot, posts, &[byte]).unwrap();
+                }
+            }
+            tap.flush().unwrap();
+            fs::read(dir.path().join(file)).unwrap()
+        };
+        let usual = written([(&[0, 2], 7), (&[1], 8)]);
+        assert_eq!(usual, written([(&[1], 8), (&[2, 0], 7)]));
+        assert_ne!(usual, written([(&[0, 2], 8), (&[1], 7)]));
+    }
+}
+
+#[test]
 fn no_tap_makes_no_folder() {
     let dir = tempfile::tempdir().unwrap();
     let folder = dir.path().join("tap");
