@@ -49,8 +49,14 @@ pub(super) struct Frame {
 
 impl Frame {
     /// The frame of a table of stations. Unless the scenario states an origin, degrees are laid on
-    /// the plane that touches the Earth at the median station.
-    pub(super) fn of(table: &Table, stated: Option<Origin>, range_m: f64) -> Result<Self> {
+    /// the plane that touches the Earth at the middle of the `ground`, or with none at the median
+    /// station. The relays' turns are sensitive to the plane, and must not follow the rovers.
+    pub(super) fn of(
+        table: &Table,
+        stated: Option<Origin>,
+        ground: impl FnOnce() -> Result<Option<Origin>>,
+        range_m: f64,
+    ) -> Result<Self> {
         let mut frame = Frame {
             origin: stated,
             takes_metres: true,
@@ -59,13 +65,10 @@ impl Frame {
         if stated.is_some() || !has_degrees(table) {
             return Ok(frame);
         }
-        table.require(&[LAT, LON])?;
-        check_hemispheres(table)?;
-        let points: Vec<[f64; 2]> = table.rows().map(lat_lon).collect::<Result<_>>()?;
-        // The median is not drawn away by a bad fix, nor by the antimeridian.
-        let [lat, lon] =
-            [0, 1].map(|axis| median(points.iter().map(|point| point[axis]).collect()));
-        frame.origin = Some(Origin { lat, lon });
+        let stations = middle_in_degrees(table)?;
+        // A ground that is somewhere else is refused when it is read.
+        let is_near = |it: &Origin| it.place(stations.lat, stations.lon).is_ok();
+        frame.origin = Some(ground()?.filter(is_near).unwrap_or(stations));
         frame.takes_metres = false;
         Ok(frame)
     }
@@ -146,6 +149,15 @@ impl Frame {
     }
 }
 
+/// The median is not drawn away by a bad fix, nor by the antimeridian.
+pub(super) fn middle_in_degrees(table: &Table) -> Result<Origin> {
+    table.require(&[LAT, LON])?;
+    check_hemispheres(table)?;
+    let points: Vec<[f64; 2]> = table.rows().map(lat_lon).collect::<Result<_>>()?;
+    let [lat, lon] = [0, 1].map(|axis| median(points.iter().map(|point| point[axis]).collect()));
+    Ok(Origin { lat, lon })
+}
+
 fn middle(places: &[Place]) -> Place {
     let along = |axis: fn(&Place) -> f64| median(places.iter().map(axis).collect());
     Place {
@@ -173,7 +185,7 @@ fn missing_fix(places: &[Place]) -> Option<usize> {
     at.filter(|_| nearest_m > MISSING_FIX_M)
 }
 
-fn has_degrees(table: &Table) -> bool {
+pub(super) fn has_degrees(table: &Table) -> bool {
     let filled = |row: Row| !row.text(LAT).is_empty() || !row.text(LON).is_empty();
     table.rows().any(filled)
 }

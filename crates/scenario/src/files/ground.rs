@@ -4,10 +4,10 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
-use quiet_mesh_core::{Ground, GroundPoint, Role};
+use quiet_mesh_core::{Ground, GroundPoint, Origin, Role};
 
 use super::Reader;
-use super::frame::LINE;
+use super::frame::{LINE, has_degrees, middle_in_degrees};
 use super::roster::{self, Roster};
 use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
@@ -33,6 +33,18 @@ pub(super) enum Width {
     Given(f64),
     /// The file if it gives the floor's, or else the rovers.
     StatedOrFitted,
+}
+
+/// The middle of a ground that is given in degrees, to about a kilometre, so that a small change
+/// to the ground seldom moves it. [`read`] gives the file's warnings.
+pub(super) fn middle(path: &Path) -> Result<Option<Origin>> {
+    let table = Reader::default().shapes(path, SCHEMA, Shapes::Lines, false)?;
+    if !has_degrees(&table) {
+        return Ok(None);
+    }
+    let Origin { lat, lon } = middle_in_degrees(&table)?;
+    let [lat, lon] = [lat, lon].map(|it| (100.0 * it).round() / 100.0);
+    Ok(Some(Origin { lat, lon }))
 }
 
 /// Reads the points of each line in order. With no `line` column they are all one.

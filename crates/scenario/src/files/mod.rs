@@ -106,8 +106,8 @@ impl Survey {
         let reader = Reader::default();
         let settings = Settings::read(&folder.require("scenario", &["toml"])?)?;
         let stations = folder.require("stations", PLACE_FORMATS)?;
-        let roster = settings.roster(&reader, &stations)?;
         let ground = folder.find("ground", PLACE_FORMATS)?;
+        let roster = settings.roster(&reader, &stations, ground.as_deref())?;
         let ground = ground.map(|path| ground::read(&reader, &path, &roster, Width::Stated));
         let mut scenario = settings.scenario(&roster, &stations, ground.transpose()?)?;
         let polygons = |stem| match folder.find(stem, PLACE_FORMATS)? {
@@ -170,7 +170,14 @@ impl Survey {
             settings::RANGE_RULE
         );
         let reader = Reader::default();
-        let roster = Roster::read(&reader, path, Ids::Any, None, range_m)?;
+        let roster = Roster::read(
+            &reader,
+            path,
+            Ids::Any,
+            None,
+            ground.map(|it| it.0),
+            range_m,
+        )?;
         let mut scenario = Scenario::new(Class::new(roster.stations.len(), 1, 1, 1), range_m, []);
         scenario.stations.clone_from(&roster.stations);
         scenario.links = links

@@ -10,7 +10,7 @@ use super::frame::{Frame, LINE, X, largest_pile};
 use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
 use super::text::{fold, quote};
-use super::{Reader, feet, numbers, summaries};
+use super::{Reader, feet, ground, numbers, summaries};
 use crate::{FenceDuty, Post, Station};
 
 pub(super) const ID: Column = Column::plain(&["id", "station_id", "rover_id", "station", "rover"]);
@@ -67,6 +67,7 @@ impl Roster {
         path: &Path,
         ids: Ids,
         origin: Option<Origin>,
+        ground: Option<&Path>,
         range_m: f64,
     ) -> Result<Self> {
         let table = reader.table(path, STATIONS)?;
@@ -74,7 +75,12 @@ impl Roster {
             return Err(table.error("no station follows"));
         }
         summaries::check(&table, ID)?;
-        let frame = Frame::of(&table, origin, range_m)?;
+        let frame = Frame::of(
+            &table,
+            origin,
+            || ground.map_or(Ok(None), ground::middle),
+            range_m,
+        )?;
         let places = frame.places(&table)?;
         let spacing_m = frame.heap_spacing_m(&places);
         if spacing_m.is_some_and(|it| it < LEAST_SPACING_M) && frame.origin.is_none() {

@@ -127,9 +127,21 @@ impl Settings {
         Ok(())
     }
 
-    pub(super) fn roster(&self, reader: &Reader, path: &Path) -> Result<Roster> {
+    pub(super) fn roster(
+        &self,
+        reader: &Reader,
+        path: &Path,
+        ground: Option<&Path>,
+    ) -> Result<Roster> {
         let keys = &self.keys;
-        Roster::read(reader, path, Ids::FromZero, keys.origin, keys.range_m)
+        Roster::read(
+            reader,
+            path,
+            Ids::FromZero,
+            keys.origin,
+            ground,
+            keys.range_m,
+        )
     }
 
     /// A scenario of these settings, the roster, which came from `stations_path`, and the ground.

@@ -275,3 +275,20 @@ fn feet_are_converted_or_named() {
         "whose unit is the foot",
     );
 }
+
+#[test]
+fn a_ground_in_degrees_is_the_same_in_metres_wherever_the_rovers_stand() {
+    let river = "lat,lon,width_m\n36.1,-112.1,100\n36.1,-112.098,100\n36.1,-112.096,100\n";
+    let other = "name,lat,lon\nr0,36.1,-112.1\nr1,36.1001,-112.0995\nr2,36.1,-112.097";
+    let [a, b] = [ROVERS, other].map(|rovers| {
+        let files = [("stations.csv", rovers), ("ground.csv", river)];
+        let folder = folder(&files.map(|(name, text)| (name, text.as_bytes())));
+        let [fleet, ground] = files.map(|it| folder.path().join(it.0));
+        let loose = Survey::of_positions(&fleet, None, Some((&ground, None)), 250.0);
+        [loose, Survey::to_plan(folder.path(), None)].map(|it| it.unwrap().scenario)
+    });
+    for (a, b) in a.into_iter().zip(b) {
+        assert_eq!(a.ground.unwrap(), b.ground.unwrap());
+        assert_ne!(a.stations, b.stations);
+    }
+}
