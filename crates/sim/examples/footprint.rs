@@ -77,7 +77,7 @@ fn replay(setup: &Setup, host: &Host, heard: &[Heard], calls: &mut [Calls; 5]) -
     let (mut node, mut plan) = (host.node.clone(), Plan::default());
     let mut frame = vec![0; timing.frame_len];
     let mut planner = match &setup.site {
-        _ if setup.fleet.fence().is_some() => Planner::cells(&setup.fleet, id),
+        _ if setup.fleet.fence().is_some() => Planner::cells(&setup.fleet, id, 0),
         Some(site) => Planner::apertures(class, id, setup.fleet.roles()[usize::from(id)], site),
         None => Planner::new(class, id),
     };

@@ -68,6 +68,8 @@ pub struct Host<S = MemoryStore> {
     pub events: Vec<Event>,
     /// The write in flight, and the blocks that it has waited.
     pub writing: Option<(Write, u32)>,
+    /// That of its last start.
+    pub(crate) salt: u64,
     pub(crate) power: Power,
     pub(crate) on_air: bool,
     /// What the radio has received and not passed on: each frame's slot, and where its bytes are.
@@ -93,6 +95,7 @@ impl<S: Store> Host<S> {
             disk: Disk::default(),
             events: Vec::new(),
             writing: None,
+            salt,
             power: Power::Up,
             on_air: false,
             inbox: VecDeque::new(),
@@ -111,7 +114,7 @@ impl<S: Store> Host<S> {
         self.crash();
         let (keys, boot) = (self.keys.clone(), Boot::Restart { salt });
         self.node = Node::boot(fleet.clone(), self.id, keys, boot, &self.store)?;
-        self.power = Power::Up;
+        (self.power, self.salt) = (Power::Up, salt);
         Ok(())
     }
 
@@ -120,7 +123,7 @@ impl<S: Store> Host<S> {
         let mut recent = self.node.recent();
         recent.read(&self.store)?;
         (self.node).succeed(fleet.clone(), (self.keys.clone(), salt), recent)?;
-        self.power = Power::Up;
+        (self.power, self.salt) = (Power::Up, salt);
         Ok(())
     }
 

@@ -152,8 +152,8 @@ impl Class {
         motion_room(self.rovers(), self.input_bits, self.order_bytes) + self.state_bytes
     }
 
-    /// The stations that are no relays.
-    pub(super) fn rovers(&self) -> usize {
+    /// The stations that are no relays, whether or not they are retired.
+    pub fn rovers(&self) -> usize {
         let relays = self
             .fence
             .map_or(0, |it| it.relays.saturating_sub(it.parked));

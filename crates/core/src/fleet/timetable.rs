@@ -11,11 +11,14 @@ pub(crate) const ROLL_CALL_PERIODS: usize = 4;
 /// echo names three, so it keeps up.
 pub(crate) const ROUNDS: usize = 12;
 
+/// The entries have time for a crowd twice over: for a first seat, and then for a second.
+pub(crate) const PASSES: usize = 2;
+
 /// The rovers of a crowd that speak at the ceiling. With fewer the listener takes their rounds, and
 /// with more they collide.
 const SPEAKERS_AT_CEILING: f64 = 3.5;
 
-/// The ceiling rises as a crowd on one spot dwindles, and `passed` is the share of the entries so far.
+/// The ceiling rises as a crowd on one spot dwindles, and `passed` is the share of the pass so far.
 pub(crate) fn ceiling(crowd: usize, passed: f64) -> f64 {
     let left = crowd as f64 * (1.0 - passed);
     1.0 - libm::exp(-SPEAKERS_AT_CEILING / (left + SPEAKERS_AT_CEILING))
@@ -28,6 +31,8 @@ pub struct Timetable {
     pub(crate) period: usize,
     colours: usize,
     crowd: usize,
+    /// The seats of a cell. Each is polled.
+    pub(crate) seats: usize,
 }
 
 /// What a slot is for in the cells that are open.
@@ -50,12 +55,13 @@ pub enum CellSlot {
 }
 
 impl Timetable {
-    pub(crate) fn new(phases: [Phase; 14], fence: &FenceShape, crowd: usize) -> Self {
+    pub(crate) fn new(phases: [Phase; 14], fence: &FenceShape, crowd: usize, seats: usize) -> Self {
         Timetable {
             phases,
             period: fence.period,
             colours: fence.colours,
             crowd,
+            seats,
         }
     }
 
@@ -66,8 +72,18 @@ impl Timetable {
     }
 
     /// The rovers that one echo names.
-    pub fn echo_room(&self) -> usize {
-        echo_room(self.body_len(PhaseKind::Entries))
+    pub(crate) fn echo_room(&self) -> usize {
+        echo_room(self.body_len(PhaseKind::Entries), self.seats)
+    }
+
+    fn pass_blocks(&self) -> u64 {
+        let entries = self.phases.iter().find(|it| it.kind == PhaseKind::Entries);
+        entries.map_or(0, |it| it.blocks) / PASSES as u64
+    }
+
+    /// The index of the first block of the entries' second pass.
+    pub(crate) fn second_pass(&self) -> u64 {
+        self.last_block(PhaseKind::Entries) + 1 - self.pass_blocks()
     }
 
     /// The index of the last block of the first phase of this kind.
@@ -92,12 +108,9 @@ impl Timetable {
 
     /// The rounds in each cell of a block of entries, and their [ceiling](crate::ContestLaw).
     pub fn contests(&self, block: &Block) -> Option<(usize, f64)> {
-        let phase = self
-            .phases
-            .iter()
-            .find(|it| it.kind == PhaseKind::Entries)?;
-        let passed = (block.in_phase as f64 + 0.5) / phase.blocks as f64;
-        (block.kind == phase.kind).then(|| (ROUNDS, ceiling(self.crowd, passed)))
+        let blocks = self.pass_blocks();
+        let passed = ((block.in_phase % blocks) as f64 + 0.5) / blocks as f64;
+        (block.kind == PhaseKind::Entries).then(|| (ROUNDS, ceiling(self.crowd, passed)))
     }
 
     /// The colour that is open at `offset` in a block of cells, and what for.

@@ -44,6 +44,9 @@ trait Schedule: dyn_clone::DynClone + Send + Sync {
     /// Replaces `plans`, one for each of its stations, with those for a block.
     fn plan(&mut self, draws: &Draws, block: u64, senses: &Senses, plans: &mut [Plan]);
 
+    /// Takes the salt of a station's start.
+    fn set_salt(&mut self, _id: StationId, _salt: u64) {}
+
     /// Whether a station with this fix goes on the air.
     fn is_on_ground(&self, _fix: Option<Place>) -> bool {
         true
@@ -72,9 +75,12 @@ impl Planner {
         Planner(FleetPlanner::on_ground(class, id, &[role], rules))
     }
 
-    /// The planner of station `id` in a fleet with a fence.
-    pub fn cells(fleet: &Arc<Fleet>, id: StationId) -> Self {
-        Planner(FleetPlanner::on_fence(fleet, id, 1))
+    /// The planner of station `id` in a fleet with a fence. `salt` must be that of its node's
+    /// [`Boot`](crate::Boot), since a listener tells it to the rovers.
+    pub fn cells(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Self {
+        let mut planner = FleetPlanner::on_fence(fleet, id, 1);
+        planner.set_salt(id, salt);
+        Planner(planner)
     }
 
     /// Starts a run. The key must be fresh for each run, and the same at every station.
@@ -144,6 +150,11 @@ impl FleetPlanner {
     /// The planner of a whole fleet with a fence.
     pub fn cells(fleet: &Arc<Fleet>) -> Self {
         Self::on_fence(fleet, 0, fleet.class().stations)
+    }
+
+    /// Gives station `id` the [salt](Planner::cells) of its start, which is 0 until then.
+    pub fn set_salt(&mut self, id: StationId, salt: u64) {
+        self.schedule.set_salt(id, salt);
     }
 
     /// Starts a run. The key must be fresh for each run.

@@ -122,9 +122,9 @@ impl<'a> Scene<'a> {
                 .copied()
                 .filter(|_| !rng.random_bool(missed))
                 .collect();
-            cues.heard = cues.up.clone();
+            cues.heard = cues.up.iter().map(|&it| (it, it as u64)).collect();
             cues.heard
-                .retain(|&it| fence.relays[it].place.distance(fix) < fence.range_m);
+                .retain(|&(it, _)| fence.relays[it].place.distance(fix) < fence.range_m);
             plans.push((id, entries_of(fleet, id, &key, fix, cues)));
         }
 
@@ -216,7 +216,7 @@ fn entries_of(
     fix: Place,
     mut cues: Cues,
 ) -> Vec<(u16, bool)> {
-    let (mut planner, mut plan) = (Planner::cells(fleet, id as u16), Plan::default());
+    let (mut planner, mut plan) = (Planner::cells(fleet, id as u16, id as u64), Plan::default());
     planner.start_run(key);
     let blocks = (0..fleet.timing().blocks_per_run()).map(|it| fleet.timing().block(it));
     let mut slots = Vec::new();

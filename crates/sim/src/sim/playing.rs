@@ -41,6 +41,7 @@ impl<S: Store + Send> Sim<S> {
             let roll_call = block.pledged_at.filter(|_| is_relay);
             if roll_call == Some(block.index) && host.on_air {
                 host.pledge = Some((run, block.index));
+                self.planner.set_salt(host.id, host.salt);
             }
             if !roll_call.map_or(host.on_air, |index| host.pledge == Some((run, index))) {
                 *plan = Plan::default();

@@ -3,6 +3,7 @@
 mod algorithms;
 mod book;
 mod census;
+mod crowds;
 mod fence;
 mod fleets;
 mod healing;

@@ -57,7 +57,8 @@ impl Disk {
             return self.find_next_epoch(shared);
         };
         let (file, keys) = next.open_keys()?;
-        let (salt, courier) = (random_salt()?, next.open_courier(random_salt()?)?);
+        let salt = shared.salt_in(next.fleet.epoch());
+        let courier = next.open_courier(random_salt()?)?;
         let (last_run, mut recent) = shared.update(|state| (state.last_run, state.node.recent()));
         // Others can pass on what a failing store does not give.
         drop(recent.read(&shared.store));
@@ -104,7 +105,12 @@ pub(super) fn move_gate_if_due(folder: &Folder, shared: &Shared) -> Result<()> {
 fn move_gate(shared: &Shared, next: &Arc<Identity>, keys: &Keys, last_run: Option<Run>) {
     if shared.gate().identity.fleet.epoch() < next.fleet.epoch() {
         let latest = last_run.map_or(next.begins(), |run| next.deadline(run));
-        let gate = Gate::open(next.clone(), keys, latest, true);
+        let gate = Gate::open(
+            next.clone(),
+            keys,
+            latest,
+            shared.salt_in(next.fleet.epoch()),
+        );
         *shared.gate() = gate;
         shared.wake_air();
     }

@@ -1,6 +1,7 @@
 //! All that decides when a station transmits. Of the node it sees only a rover's cues, without
 //! which the rover is silent, as it may be at any moment.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quiet_mesh_core::{
@@ -18,10 +19,6 @@ pub(crate) enum Silence {
     Clock(BadReading),
     #[error("the station is silent until epoch {0} begins, with run {1}")]
     Early(u32, Run),
-    #[error(
-        "the relay is silent until run {0} ends, since it may have played part of it before it restarted"
-    )]
-    SitsOut(Run),
     #[error("the station is silent, and keeps its inputs: it has no fix")]
     NoFix,
     #[error("the station is silent: its fix is in degrees, and its fleet has no origin")]
@@ -56,9 +53,9 @@ pub(super) struct Gate {
     /// The first run of an announced epoch that the station is not part of.
     pub shut_out_from: Option<Run>,
     pub clock: Timekeeper,
-    /// The run that a relay may have played in part before it restarted. If its clock has stepped
-    /// back, its draws would sound again with no rover beside them, and show where rovers had spoken.
-    sits_out: Option<Run>,
+    /// The roll calls that this gate has planned, by run and block. In any other the radio may hold
+    /// the draws of another start or epoch, and a rover that counted on these would be heard.
+    roll_calls: BTreeSet<(Run, u64)>,
     /// The schedule's keys alone, moved forward with the clock.
     keys: Keys,
     planner: Planner,
@@ -68,19 +65,17 @@ pub(super) struct Gate {
 }
 
 impl Gate {
-    /// `latest` is the latest time on the station's disk. A station that `is_entering` the epoch
-    /// has used none of its slots.
-    pub fn open(identity: Arc<Identity>, keys: &Keys, latest: Time, is_entering: bool) -> Self {
+    /// `latest` is the latest time on the station's disk. `salt` is that of the epoch's node.
+    pub fn open(identity: Arc<Identity>, keys: &Keys, latest: Time, salt: u64) -> Self {
         identity.mark_entered();
         let latest = within_run(&identity, latest);
-        let is_relay = planning(&identity) == Planning::Pledged;
         Gate {
             clock: Timekeeper::new(*identity.fleet.timing(), latest),
-            planner: planner(&identity),
+            planner: planner(&identity, salt),
             identity,
             next: None,
             shut_out_from: None,
-            sits_out: (is_relay && !is_entering).then(|| keys.run()),
+            roll_calls: BTreeSet::new(),
             keys: keys.without_seal(),
             planned_run: None,
             bad_reading: None,
@@ -95,8 +90,7 @@ impl Gate {
         if self.is_in_epoch() {
             self.keys.advance_to(now.run().unwrap_or(0));
         }
-        // Such a clock is the stand-in's, which must play as the simulator does.
-        self.sits_out.take_if(|_| clock_waits);
+        self.roll_calls.retain(|it| it.0 >= self.keys.run());
         self.bad_reading.is_none()
     }
 
@@ -124,7 +118,6 @@ impl Gate {
         let first = first.unwrap_or(block);
         let plays = self.clock.may_plan(run, first)
             && self.identity.card.roster.lost_cover().is_none()
-            && self.sits_out != Some(run)
             && run >= self.identity.first_run()
             && self.shut_out_from.is_none_or(|first| run < first)
             && self.next.as_ref().is_none_or(|next| run < next.first_run());
@@ -143,6 +136,9 @@ impl Gate {
                 }
             }
         }
+        if layout.kind == PhaseKind::RollCall {
+            self.roll_calls.insert((run, block));
+        }
         let mut plan = Plan::default();
         self.planner.plan_cued(block, place.ok(), cues, &mut plan);
         let is_awake = plan.transmit.iter().chain(&plan.listen).any(|&it| it != 0);
@@ -151,7 +147,10 @@ impl Gate {
 
     /// Whether the frame for `slot` may be sealed, or must be filler.
     pub fn may_seal(&mut self, slot: Slot) -> bool {
-        self.is_in_epoch() && self.clock.take_slot(slot)
+        let block = self.identity.fleet.timing().block_at(slot);
+        let is_own = (block.filter(|it| it.kind == PhaseKind::RollCall))
+            .is_none_or(|it| self.roll_calls.contains(&(self.keys.run(), it.index)));
+        self.is_in_epoch() && is_own && self.clock.take_slot(slot)
     }
 
     pub fn silence(&self) -> Option<Silence> {
@@ -163,8 +162,7 @@ impl Gate {
         };
         let early = Silence::Early(self.identity.fleet.epoch(), self.identity.first_run());
         let early = (now < self.identity.begins()).then_some(early);
-        let sits_out = (self.sits_out).filter(|&run| now < self.identity.deadline(run));
-        (early.or(sits_out.map(Silence::SitsOut))).or(self.bad_fix)
+        early.or(self.bad_fix)
     }
 
     /// The next epoch, once this one has ended.
@@ -206,10 +204,10 @@ impl Gate {
     }
 }
 
-fn planner(identity: &Identity) -> Planner {
+fn planner(identity: &Identity, salt: u64) -> Planner {
     let (class, id) = (identity.fleet.class(), identity.id());
     match &identity.site {
-        _ if identity.fleet.fence().is_some() => Planner::cells(&identity.fleet, id),
+        _ if identity.fleet.fence().is_some() => Planner::cells(&identity.fleet, id, salt),
         Some(site) => Planner::apertures(class, id, identity.role(), site),
         None => Planner::new(class, id),
     }

@@ -92,12 +92,8 @@ impl Daemon {
         state.run_start = last_note.and_then(|(run, note)| Some((run, note.started_at?)));
         state.courier = identity.open_courier(random_salt()?)?;
         let epoch = identity.fleet.epoch();
-        let mut gate = Gate::open(
-            identity,
-            state.node.keys(),
-            state.latest_known(),
-            !is_restart,
-        );
+        let (Boot::First { salt } | Boot::Restart { salt }) = boot;
+        let mut gate = Gate::open(identity, state.node.keys(), state.latest_known(), salt);
         changeover::follow(outlook, &mut state, &mut gate);
         state.silence = gate.silence();
 
@@ -107,6 +103,7 @@ impl Daemon {
             gate,
             store,
             Waker::new(air_poll.registry(), WAKE)?,
+            random_salt()?,
         ));
         Ok(Daemon {
             server: Server::bind(folder, shared.clone())?,

@@ -25,6 +25,7 @@ pub(crate) struct Shared {
     questions: Mutex<Vec<Question>>,
     api: Notify,
     stopping: AtomicBool,
+    later_salts: u64,
 }
 
 pub(super) struct StopOnDrop<'a>(&'a Shared);
@@ -37,7 +38,13 @@ type Locked<'a> = MutexGuard<'a, State>;
 const NO_PANIC: &str = "no thread has panicked";
 
 impl Shared {
-    pub(super) fn new(state: State, gate: Gate, store: RedbStore, air: Waker) -> Self {
+    pub(super) fn new(
+        state: State,
+        gate: Gate,
+        store: RedbStore,
+        air: Waker,
+        later_salts: u64,
+    ) -> Self {
         Shared {
             store,
             state: Mutex::new(state),
@@ -49,7 +56,13 @@ impl Shared {
             questions: Mutex::default(),
             api: Notify::new(),
             stopping: AtomicBool::new(false),
+            later_salts,
         }
+    }
+
+    /// The salt of a later epoch. Its gate and its node open apart, and must have the same.
+    pub(super) fn salt_in(&self, epoch: u32) -> u64 {
+        self.later_salts.wrapping_add(epoch.into())
     }
 
     /// Do no IO while holding this.

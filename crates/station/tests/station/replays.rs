@@ -2,16 +2,16 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::io::Write;
 
-use quiet_mesh_core::{Fence, Place, Role, Run, StationId, Time};
+use quiet_mesh_core::{Fence, FenceRelay, PhaseKind, Place, Role, Run, StationId, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
-use quiet_mesh_station::Folder;
+use quiet_mesh_station::{Folder, Roster};
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
-use crate::identity::holds_keys_of;
-use crate::script::{Script, answers};
+use crate::script::{Script, answers, encoded, next_plan};
 
 /// Whether the station at `place` has a plan for a block, and a frame for its first slot.
 fn play(site: &Site, clock: Clock, script: &Script, place: Place, at: (Run, u64)) -> [bool; 2] {
@@ -58,26 +58,93 @@ fn no_frame_is_heard_twice_when_slots_are_played_again() {
     assert!(frames_heard_twice(&[0, 1, 2]) > 10);
 }
 
-#[test]
-fn a_relay_that_restarts_plays_no_more_of_its_run_on_a_real_clock() {
-    let fence = Fence::straight(500.0, 250.0, 3);
-    let (relay, mut roles) = (fence.relays[0], vec![Role::Rover; 3]);
-    roles.resize(3 + fence.relays.len(), Role::Relay);
-    for clock in [Clock::Real, Clock::Virtual] {
-        let mut site = Site::provision(&roster(&roles).fenced(fence.clone()).unwrap());
-        let script = Script::of(&site);
-        let plans = |site: &Site, at| play(site, clock, &script, relay.place, at)[0];
-        site.start_stations([relay.id]);
-        assert!(plans(&site, (5, 0)) && plans(&site, (5, 1)));
-        wait_until(|| holds_keys_of(&site.folder(relay.id), 5) == [true; 2]);
-        for _restart in 0..2 {
-            site.stop(relay.id);
-            site.folder(relay.id).wipe().unwrap();
-            site.start_stations([relay.id]);
-            assert!(!plans(&site, (4, 0)));
-            assert_eq!(plans(&site, (5, 0)), clock == Clock::Virtual);
+/// A roster with a fence, and a listener of it. So many rovers' polls never fall alike by chance.
+fn fenced() -> (Roster, FenceRelay) {
+    let fence = Fence::straight(500.0, 250.0, 40);
+    let listener = *fence.relays.iter().find(|it| it.listens).unwrap();
+    let mut roles = vec![Role::Rover; 40];
+    roles.resize(40 + fence.relays.len(), Role::Relay);
+    (roster(&roles).fenced(fence).unwrap(), listener)
+}
+
+/// A listener's plans for the cells of run 5, phase by phase.
+fn draws(site: &Site, clock: Clock, script: &Script, place: Place) -> Vec<Vec<u8>> {
+    let (run, timing, mut phases) = (5, site.timing(), Vec::<Vec<u8>>::new());
+    let mut stream = script.attach(&[ToStation::Welcome(clock)]);
+    let blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
+    for layout in blocks.filter(|it| it.pledged_at.is_some()) {
+        let (block, slot) = (layout.index, layout.first_slot);
+        let time = Some(Time::At { run, slot }).filter(|_| layout.kind == PhaseKind::RollCall);
+        let asked = Vec::from_iter(time.map(ToStation::Time));
+        stream.write_all(&encoded(&asked)).unwrap();
+        let plan = next_plan(&mut stream, ToStation::AskPlan { run, block, place });
+        if layout.kind == PhaseKind::Entries {
+            phases.extend((layout.in_phase == 0).then(Vec::new));
+            phases.last_mut().unwrap().extend(plan);
+        } else if layout.kind.opens_cells() {
+            phases.push(plan);
         }
-        assert!(plans(&site, (6, 0)));
+    }
+    phases
+}
+
+/// Whatever its disk has kept, on either clock, also if the whole folder is from before its first start.
+#[test]
+fn a_listeners_draws_never_sound_twice() {
+    let (roster, listener) = fenced();
+    for clock in [Clock::Real, Clock::Virtual] {
+        let mut site = Site::provision(&roster);
+        let (script, folder) = (Script::of(&site), site.folder(listener.id));
+        copy_folder(folder.path(), &site.path("seeded"));
+        let start = |site: &mut Site| {
+            site.start_stations([listener.id]);
+            let draws = draws(site, clock, &script, listener.place);
+            site.stop(listener.id);
+            draws
+        };
+        let mut heard = vec![start(&mut site)];
+        copy_folder(folder.path(), &site.path("used"));
+        heard.push(start(&mut site));
+        folder.wipe().unwrap();
+        heard.push(start(&mut site));
+        copy_folder(&site.path("used"), folder.path());
+        heard.push(start(&mut site));
+        for _ in 0..2 {
+            // As `provision` leaves it without a seed.
+            copy_folder(&site.path("seeded"), folder.path());
+            fs::write(folder.path().join("identity/never-started"), "").unwrap();
+            heard.push(start(&mut site));
+        }
+        let (contests, votes) = (0, heard[0].len() - 1);
+        for phase in [contests, votes] {
+            let distinct: HashSet<_> = heard.iter().map(|it| &it[phase]).collect();
+            assert_eq!(distinct.len(), heard.len(), "{clock:?}, phase {phase}");
+        }
+        // The control: a seeded folder's first start draws no salt.
+        copy_folder(&site.path("seeded"), folder.path());
+        assert_eq!(start(&mut site), heard[0]);
+    }
+}
+
+/// The radio may still hold an earlier start's draws, which this start's salt does not describe.
+#[test]
+fn a_relay_answers_only_a_roll_call_that_it_has_planned() {
+    let (roster, FenceRelay { id, place, .. }) = fenced();
+    for has_planned in [false, true] {
+        let mut site = Site::provision(&roster);
+        let (script, timing) = (Script::of(&site), site.timing());
+        site.start_stations([id]);
+        let mut blocks = (0..).map(|it| timing.block(it));
+        let roll_call = blocks.find(|it| it.kind == PhaseKind::RollCall).unwrap();
+        let (run, block, slot) = (5, roll_call.index, roll_call.first_slot);
+        let block = block + u64::from(!has_planned);
+        let mut stream = script.attach(&[
+            ToStation::Welcome(Clock::Virtual),
+            ToStation::Time(Time::At { run, slot }),
+            ToStation::AskPlan { run, block, place },
+            ToStation::AskFrame(slot),
+        ]);
+        assert_eq!(answers(&mut stream, 2).unwrap()[1], has_planned);
     }
 }
 

@@ -12,7 +12,7 @@ mod voices;
 use std::sync::Arc;
 
 use itertools::iproduct;
-use quiet_mesh_core::{Block, CellRule, CellSlot, FenceMap, PhaseKind, Slot, Timing};
+use quiet_mesh_core::{Block, CellRule, CellSlot, FenceMap, PhaseKind, Slot, Timetable, Timing};
 use quiet_mesh_scenario::{RadioPath, Scenario};
 
 use crate::features::{PARTS, Slots};
@@ -37,7 +37,7 @@ pub(crate) struct Cells {
     rule: CellRule,
     /// Each rover's number in the law of contests, by station.
     numbers: Vec<usize>,
-    echo_room: usize,
+    timetable: Timetable,
 }
 
 /// A roll call, and the blocks of cells that follow it.
@@ -77,10 +77,8 @@ impl Cells {
     /// With a law of contests that is sized for at most `most_rovers`.
     pub fn new(map: Arc<FenceMap>, scenario: &Scenario, most_rovers: usize) -> Self {
         let (timing, stations) = (Timing::of(&scenario.class), scenario.stations.len());
-        let (rovers, mut numbers) = (scenario.rovers(), vec![0; stations]);
-        for (number, &id) in rovers.iter().enumerate() {
-            numbers[usize::from(id)] = number % most_rovers;
-        }
+        let roles = scenario.roles();
+        let numbers = Vec::from_iter(CellRule::numbers(&roles).map(|it| it % most_rovers));
         let timetable = timing.timetable.expect("cells have phases");
         let (mut pledges, mut counts) = (Vec::new(), vec![[0; PARTS]; map.colours()]);
         for block in (0..timing.blocks_per_run()).map(|index| timing.block(index)) {
@@ -113,8 +111,8 @@ impl Cells {
         }
         Cells {
             relays: (0..).take(stations).map(|id| map.index_of(id)).collect(),
-            rule: CellRule::new(timetable, rovers.len().min(most_rovers)),
-            echo_room: timetable.echo_room(),
+            rule: CellRule::new(timetable, scenario.class.rovers().min(most_rovers)),
+            timetable,
             numbers,
             words,
             pledges,

@@ -130,7 +130,7 @@ impl Play<'_> {
     /// `voices` are in order of listener.
     fn block(&mut self, block: &Block, beats: &[Vec<Beat>], voices: &mut [&mut Voice]) {
         let is_contest = block.kind == PhaseKind::Entries;
-        let seeks = |it: &Seats| is_contest && it.seeks_one(block.index);
+        let seeks = |it: &Seats| is_contest && it.seeks_one(&self.run.cells.timetable, block.index);
         self.contends = self.seats.iter().map(seeks).collect();
         for cell in voices.chunk_by_mut(|a, b| a.listener == b.listener) {
             self.speakers.clear();
@@ -156,7 +156,7 @@ impl Play<'_> {
         let (listener, colour) = (cell[0].listener, cell[0].colour);
         let is_shared = control == Some(Control::SharedLevel);
         let drawn_for = if is_shared { colour } else { listener };
-        let open = cells.rule.open(&self.draws, block, drawn_for);
+        let open = cells.rule.open(&self.draws, block, drawn_for, 0);
         self.speakers.resize(beats.len(), (0, 0));
         for voice in cell {
             let (station, is_contending) = (voice.station, self.is_contending(voice));
@@ -201,8 +201,8 @@ impl Play<'_> {
         for &(_, station) in self.speakers.iter().filter(|it| it.0 == 1 && it.1 != id) {
             seating.hear(sign(station), None);
         }
-        let echo = seating.echo(cells.echo_room);
-        seating.echoed(cells.echo_room);
+        let echo = seating.echo(&cells.timetable);
+        seating.echoed(&cells.timetable);
         for station in cell.iter().map(|it| it.station) {
             self.seats[station].hear(sign(station), block.index, listener, &echo);
         }

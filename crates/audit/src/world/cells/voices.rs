@@ -72,10 +72,11 @@ fn is_contradicted(map: &FenceMap, place: Place, fix: Place) -> bool {
     if fix.distance(place) <= map.fence().fix_error_m {
         return false;
     }
-    let mut cues = Cues {
-        heard: map.within_reach(place),
+    let mut heard = map.within_reach(place);
+    heard.retain(|&it| map.place(it).distance(place) <= map.fence().relay_range_m);
+    let cues = Cues {
+        heard: heard.into_iter().map(|it| (it, 0)).collect(),
         ..Cues::default()
     };
-    (cues.heard).retain(|&it| map.place(it).distance(place) <= map.fence().relay_range_m);
     cues.gate(map, Some(fix)) == Gate::Contradicted
 }

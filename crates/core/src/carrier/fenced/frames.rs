@@ -12,7 +12,7 @@ use crate::StationId;
 use crate::book::Entry;
 use crate::fleet::lengths::frames::{
     AGE_BITS, COMMITTEE, GENERATION_BITS, ID_BITS, NEARNESS_BITS, PIECE_BITS, PIECE_HEADER_LEN,
-    SEAT_BITS, SIGN_BITS,
+    SIGN_BITS,
 };
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 use crate::wire::blob::{Combination, GENERATION, Gap, Share};
@@ -20,6 +20,8 @@ use crate::wire::mix::mix;
 
 pub(super) struct RollCall {
     pub standing: Standing,
+    /// That of the sender's start, and so of its draws.
+    pub salt: u64,
     /// The decisions that the sender can pass on.
     pub holds: Recent,
     pub has_notice: bool,
@@ -74,7 +76,7 @@ impl Codec<'_> {
 
     pub fn put_echo(&self, bits: &mut BitWriter, echo: &Echo) {
         let put_seat = |bits: &mut BitWriter, seat: Option<usize>| {
-            bits.put(seat.map_or(0, |seat| seat as u64 + 1), SEAT_BITS);
+            bits.put(seat.map_or(0, |seat| seat as u64 + 1), self.seat_bits);
         };
         put_seat(bits, echo.parcels);
         for &(sign, seat) in &echo.seated {
@@ -84,7 +86,7 @@ impl Codec<'_> {
     }
 
     pub fn take_echo(&self, bits: &mut BitReader) -> Echo {
-        let take_seat = |bits: &mut BitReader| (bits.take(SEAT_BITS) as usize).checked_sub(1);
+        let take_seat = |bits: &mut BitReader| (bits.take(self.seat_bits) as usize).checked_sub(1);
         let parcels = take_seat(bits);
         let seated = core::iter::from_fn(|| {
             let seat = take_seat(bits)?;
@@ -206,6 +208,7 @@ impl Standing {
 impl RollCall {
     pub fn write(&self, bits: &mut BitWriter) {
         self.standing.write(bits);
+        bits.put(self.salt, u64::BITS);
         bits.put(self.holds.into(), Recent::BITS);
         bits.put(self.has_notice.into(), 1);
         self.up.iter().for_each(|&it| bits.put(it.into(), 1));
@@ -214,6 +217,7 @@ impl RollCall {
     pub fn read(bits: &mut BitReader, reported: usize) -> Self {
         RollCall {
             standing: Standing::read(bits),
+            salt: bits.take(u64::BITS),
             holds: bits.take(Recent::BITS) as Recent,
             has_notice: bits.take_flag(),
             up: (0..reported).map(|_| bits.take_flag()).collect(),

@@ -37,7 +37,7 @@ use crate::book::{Book, Bundle, Entry, Motion};
 use crate::carrier::{Carrier, Progress};
 use crate::crypto::keys::Key;
 use crate::crypto::seal::fill;
-use crate::fleet::lengths::frames::PIECE_HEADER_LEN;
+use crate::fleet::lengths::frames::{PIECE_HEADER_LEN, seat_bits};
 use crate::wire::mix::mix;
 use crate::{
     Block, CellSlot, Cues, Decision, FenceMap, Field, Fleet, Keys, PhaseKind, Run, RunReport, Seal,
@@ -99,6 +99,7 @@ struct Codec<'a> {
     fields: &'a [Field],
     run: Run,
     piece_len: usize,
+    seat_bits: u32,
 }
 
 impl Station {
@@ -133,6 +134,7 @@ impl Station {
             fields: self.fleet.fields(),
             run,
             piece_len: self.piece_len(),
+            seat_bits: seat_bits(self.timetable().seats),
         }
     }
 }

@@ -20,13 +20,13 @@ impl Round {
         let before = core::mem::replace(&mut self.block, block);
         let timetable = self.station.timetable();
         if before.kind == PhaseKind::Entries {
-            (self.seating).echoed(timetable.echo_room());
+            (self.seating).echoed(timetable);
         }
         match block.kind {
             PhaseKind::RollCall => self.roll = Roll::new(block.index, self.station.relay),
             PhaseKind::Entries => {
                 if block.index + GRANTING_ECHOES > timetable.last_block(block.kind) {
-                    self.seating.grant_parcels();
+                    self.seating.grant_parcels(timetable);
                 }
                 self.make_request(library);
             }
@@ -160,6 +160,7 @@ impl Round {
     }
 
     pub(super) fn cues(&self, library: &Library) -> Cues {
+        let seeks_one = |block| self.seats.seeks_one(self.station.timetable(), block);
         let wants_parcels = self.request.is_some_and(|it| it.want.is_some());
         let has_seats = match self.block.kind {
             PhaseKind::Entries => true,
@@ -172,14 +173,14 @@ impl Round {
             salt: self.station.salt,
             contends: self.block.kind == PhaseKind::Entries
                 && self.request.is_some()
-                && self.seats.seeks_one(self.block.index),
+                && seeks_one(self.block.index),
             listens: self.listens(self.block.kind, library),
             ..Cues::default()
         };
-        if self.block.kind == PhaseKind::Entries && !self.seats.seeks_one(self.block.index) {
+        if self.block.kind == PhaseKind::Entries && !seeks_one(self.block.index) {
             // To hear more never makes it seek a seat sooner.
             let rest = self.block.index + 1..=self.station.timetable().last_block(self.block.kind);
-            cues.repeats = rest.take_while(|&it| !self.seats.seeks_one(it)).count() as u32;
+            cues.repeats = rest.take_while(|&it| !seeks_one(it)).count() as u32;
         }
         if has_seats {
             cues.seats.clone_from(&self.seats.seats);

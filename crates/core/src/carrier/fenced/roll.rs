@@ -12,8 +12,8 @@ pub(super) struct Roll {
     pub block: Option<u64>,
     /// The relays that have answered, as far as the station knows. Ascending.
     pub up: Vec<usize>,
-    /// Those that it heard itself. Ascending.
-    pub heard: Vec<usize>,
+    /// Those that it heard itself, with their salts. Ascending.
+    pub heard: Vec<(usize, u64)>,
     /// The decisions that some listener in range can pass on, and those that some listener cannot.
     pub held: Recent,
     pub lacked: Recent,
@@ -36,7 +36,7 @@ impl Roll {
     }
 
     pub fn hear(&mut self, map: &FenceMap, from: usize, frame: &RollCall) {
-        insert(&mut self.heard, from);
+        insert(&mut self.heard, (from, frame.salt));
         let reported = map.near(from).iter().zip(&frame.up);
         (reported.filter(|it| *it.1)).for_each(|(&relay, _)| insert(&mut self.up, relay));
         self.has_notice |= frame.has_notice;
@@ -47,7 +47,7 @@ impl Roll {
     }
 }
 
-fn insert(relays: &mut Vec<usize>, relay: usize) {
+fn insert<T: Ord>(relays: &mut Vec<T>, relay: T) {
     if let Err(place) = relays.binary_search(&relay) {
         relays.insert(place, relay);
     }

@@ -8,13 +8,10 @@
 use alloc::vec::Vec;
 
 use crate::book::Entry;
-use crate::fleet::lengths::frames::SEAT_BITS;
-use crate::{Run, Seat, StationId};
+use crate::{Run, Seat, StationId, Timetable};
 
-/// All who come after the others share this number, which is never polled.
-const NO_SEAT: usize = (1 << SEAT_BITS) - 2;
-
-/// A cell that has given out more seats is crowded, and nobody near it seeks a second.
+/// A cell that has given out more seats is crowded, and nobody near it seeks a second until the
+/// crowd has had time for its first.
 const QUIET_SEATS: usize = 8;
 
 /// A listener is taken to be dead once so many of its echoes in a row are missing. One alone might
@@ -84,34 +81,35 @@ impl Seating {
         }
     }
 
-    pub fn echo(&self, room: usize) -> Echo {
-        let seat = |place: usize| (self.guests[place].sign, place.min(NO_SEAT));
+    /// All who come after the seats are gone share the next number, which no poll has.
+    pub fn echo(&self, timetable: &Timetable) -> Echo {
+        let seat = |place: usize| (self.guests[place].sign, place.min(timetable.seats));
         Echo {
             parcels: self.parcels,
-            seated: self.due(room).into_iter().map(seat).collect(),
+            seated: self.due(timetable).into_iter().map(seat).collect(),
         }
     }
 
     /// Notes that [`Self::echo`] has gone out.
-    pub fn echoed(&mut self, room: usize) {
-        for place in self.due(room) {
+    pub fn echoed(&mut self, timetable: &Timetable) {
+        for place in self.due(timetable) {
             self.guests[place].echoes += 1;
         }
     }
 
     /// Gives the parcels to the most pressing claim, unless they have been given.
-    pub fn grant_parcels(&mut self) {
-        let claims = self.guests.iter().take(NO_SEAT).enumerate();
+    pub fn grant_parcels(&mut self, timetable: &Timetable) {
+        let claims = self.guests.iter().take(timetable.seats).enumerate();
         let best = claims
             .filter_map(|(place, it)| Some((it.claim?, place)))
             .max();
         self.parcels = self.parcels.or(best.map(|it| it.1));
     }
 
-    fn due(&self, room: usize) -> Vec<usize> {
+    fn due(&self, timetable: &Timetable) -> Vec<usize> {
         let mut places = Vec::from_iter(0..self.guests.len());
         places.sort_by_key(|&place| self.guests[place].echoes);
-        places.truncate(room);
+        places.truncate(timetable.echo_room());
         places
     }
 }
@@ -130,10 +128,12 @@ pub struct Seats {
 
 impl Seats {
     /// Whether the rover offers its entry in `block`. A listener may fail before it passes an entry on,
-    /// so the rover seeks a second where there is time to spare, and another if its own fall silent.
-    pub fn seeks_one(&self, block: u64) -> bool {
+    /// so the rover seeks a second, and another if its own fall silent.
+    pub fn seeks_one(&self, timetable: &Timetable, block: u64) -> bool {
         let has_listener = self.last_echo.is_some_and(|it| block <= it + MISSED_ECHOES);
-        !has_listener || (self.seats.len() < 2 && !self.is_crowded)
+        let is_polled = self.seats.iter().any(|it| it.number < timetable.seats);
+        let has_time = !self.is_crowded || block >= timetable.second_pass();
+        !has_listener || !is_polled || (self.seats.len() < 2 && has_time)
     }
 
     /// Its seat in the cell of `listener`.

@@ -52,8 +52,7 @@ impl Round {
         let codec = self.station.codec(self.run);
         match (self.station.cell_slot(block, slot)?, self.station.relay) {
             (CellSlot::Echo, Some(_)) if !self.is_barred => {
-                let room = self.station.timetable().echo_room();
-                codec.put_echo(bits, &self.seating.echo(room));
+                codec.put_echo(bits, &self.seating.echo(self.station.timetable()));
             }
             (CellSlot::Contest { .. }, None) => codec.put_request(bits, self.request.as_ref()?),
             (CellSlot::Poll { pair, .. }, None) if block.kind == PhaseKind::Parcels => {
@@ -94,6 +93,7 @@ impl Round {
             PhaseKind::RollCall if self.roll.block == Some(block.index) => {
                 let frame = RollCall {
                     standing,
+                    salt: self.station.salt,
                     holds: library.recent(self.run),
                     has_notice: self.station.has_notice,
                     up: map

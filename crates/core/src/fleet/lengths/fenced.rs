@@ -2,7 +2,7 @@
 
 use super::frames::{self, BARE_LEN, COUNT_HEADER_LEN, NAMING_LEN, PIECE_HEADER_LEN};
 use super::room::bundle_room;
-use crate::fleet::timetable::{ROLL_CALL_PERIODS, ROUNDS, ceiling};
+use crate::fleet::timetable::{PASSES, ROLL_CALL_PERIODS, ROUNDS, ceiling};
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
 use crate::{Class, ContestLaw, FenceShape, Phase, PhaseKind, TAG_LEN, Timetable};
 
@@ -17,7 +17,8 @@ const NOTICE_LEN: usize = 208;
 const ITEM_OVERHEAD_BITS: usize = 6;
 
 /// With 5% of the relays down, one camp in forty has a single cell, and most have three or four. Many
-/// camps average out to this, where a fleet that is one camp must do with one.
+/// camps average out to this, and one with a single cell takes both passes. A fleet that is one
+/// camp must do with one in each.
 const CELLS_IN_REACH: f64 = 1.8;
 
 /// The periods between two members' times to propose.
@@ -61,8 +62,10 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
     // A fleet so large that it crowds every cell is not held to a smaller bound of its class.
     let spread_out = sizes.rovers * fence.colours * 2 / fence.relays;
     let crowd = (class.max_degree + 1).max(spread_out).min(sizes.rovers);
-    // A quorum is enough, so a crowd is polled in full only where it is most of the fleet.
-    let seats = (2 * crowd + 3 * crowd * crowd / sizes.rovers) / 5;
+    let contests = PASSES * sizes.pass_blocks(crowd);
+    // A run may need every vote, so a cell has as many seats as it has time to give.
+    let seats = (contests as f64 * sizes.frames_a_block(crowd)) as usize;
+    let seats = seats.min(sizes.rovers);
     let phases = [
         // An input that was acknowledged as the run began must reach the disk first.
         silence(class.save_ms.div_ceil(2)),
@@ -71,8 +74,8 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
         roll_call,
         sizes.phase(
             PhaseKind::Entries,
-            [sizes.contest_blocks(crowd), (ROUNDS + 1) * colours + pause],
-            frames::entry_len(class.entry_bits),
+            [contests, (ROUNDS + 1) * colours + pause],
+            frames::entry_len(class.entry_bits, seats),
         ),
         parcels,
         gather,
@@ -85,7 +88,7 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
         sizes.turns(PhaseKind::Notice, 1, sizes.notice_len()),
         silence(class.save_ms),
     ];
-    Timetable::new(phases, fence, crowd)
+    Timetable::new(phases, fence, crowd, seats)
 }
 
 impl Sizes<'_> {
@@ -161,12 +164,15 @@ impl Sizes<'_> {
         [self.turns(PhaseKind::Count, periods, COUNT_HEADER_LEN + window_len)]
     }
 
+    fn frames_a_block(&self, crowd: usize) -> f64 {
+        ROUNDS as f64 / ContestLaw::rounds_a_frame(self.rovers, ceiling(crowd, 0.5))
+    }
+
     /// Time for a crowd on one spot, and for the last of it to be unlucky.
-    fn contest_blocks(&self, crowd: usize) -> usize {
-        let success = 1.0 / ContestLaw::rounds_a_frame(self.rovers, ceiling(crowd, 0.5));
+    fn pass_blocks(&self, crowd: usize) -> usize {
         let frames = crowd as f64 + 2.0 * libm::sqrt(crowd as f64) + 8.0;
         let cells = CELLS_IN_REACH - (CELLS_IN_REACH - 1.0) * crowd as f64 / self.rovers as f64;
-        let blocks = frames / (success * cells * ROUNDS as f64);
+        let blocks = frames / (cells * self.frames_a_block(crowd));
         libm::ceil(blocks) as usize + 1
     }
 }

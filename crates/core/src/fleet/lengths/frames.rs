@@ -6,7 +6,6 @@ use crate::{LEARNABLE_RUNS, MAX_STATIONS};
 
 pub(crate) const SIGN_BITS: u32 = 24;
 pub(crate) const ID_BITS: u32 = width_of(MAX_STATIONS as u64);
-pub(crate) const SEAT_BITS: u32 = 7;
 pub(crate) const AGE_BITS: u32 = width_of(LEARNABLE_RUNS);
 pub(crate) const PIECE_BITS: u32 = width_of(MAX_PIECES as u64 - 1);
 pub(crate) const GENERATION_BITS: u32 = width_of((MAX_PIECES / GENERATION - 1) as u64);
@@ -35,16 +34,21 @@ const fn bytes(bits: u32) -> usize {
 }
 
 pub(crate) fn roll_call_len(reported: usize) -> usize {
-    bytes(STANDING_BITS + LEARNABLE_RUNS as u32 + 1 + reported as u32)
+    bytes(STANDING_BITS + u64::BITS + LEARNABLE_RUNS as u32 + 1 + reported as u32)
 }
 
-/// A frame of the entries' phase holds an entry, or an echo of at least two rovers.
-pub(crate) fn entry_len(entry_bits: usize) -> usize {
-    let echo = SEAT_BITS + 2 * (SIGN_BITS + SEAT_BITS);
+/// An echo gives no seat, one of the `seats`, or the number of those who came too late for one.
+pub(crate) fn seat_bits(seats: usize) -> u32 {
+    width_of(seats as u64 + 1)
+}
+
+/// A frame of the entries' phase holds an entry, or an echo of at least three rovers.
+pub(crate) fn entry_len(entry_bits: usize, seats: usize) -> usize {
+    let echo = seat_bits(seats) + 3 * (SIGN_BITS + seat_bits(seats));
     bytes(SIGN_BITS + echo.max(2 + AGE_BITS + entry_bits as u32))
 }
 
 /// The rovers that one echo names.
-pub(crate) fn echo_room(body_len: usize) -> usize {
-    (8 * body_len - (SIGN_BITS + SEAT_BITS) as usize) / (SIGN_BITS + SEAT_BITS) as usize
+pub(crate) fn echo_room(body_len: usize, seats: usize) -> usize {
+    8 * body_len / (SIGN_BITS + seat_bits(seats)) as usize - 1
 }

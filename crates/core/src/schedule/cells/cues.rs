@@ -15,8 +15,8 @@ pub struct Cues {
     pub salt: u64,
     /// The relays known to have answered the latest roll call, by index and ascending.
     pub up: Vec<usize>,
-    /// Those of them that the rover heard itself, ascending.
-    pub heard: Vec<usize>,
+    /// Those of them that the rover heard itself, ascending, each with the salt of its draws.
+    pub heard: Vec<(usize, u64)>,
     /// Whether it offers its entry, in each cell where it has no seat.
     pub contends: bool,
     /// The seats in which it has something to say in this block.
@@ -91,9 +91,14 @@ impl Cues {
             .ok_or(Gate::NotServed)
     }
 
+    /// The salt of a listener's draws. A rover that has not heard it cannot contend in that cell.
+    pub(super) fn salt_of(&self, listener: usize) -> Option<u64> {
+        Some(self.heard.iter().find(|it| it.0 == listener)?.1)
+    }
+
     /// Whether the rover heard a relay that is out of range of `fix`.
     fn contradict(&self, map: &FenceMap, fix: Place) -> bool {
         let within_reach = map.within_reach(fix);
-        (self.heard.iter()).any(|relay| within_reach.binary_search(relay).is_err())
+        (self.heard.iter()).any(|(relay, _)| within_reach.binary_search(relay).is_err())
     }
 }

@@ -23,8 +23,10 @@ pub(super) struct CellSchedule {
     timetable: Timetable,
     first: StationId,
     rule: CellRule,
-    /// Each station's place among the roster's rovers.
+    /// Each station's place among the class's rovers.
     numbers: Vec<usize>,
+    /// Each relay's salt.
+    salts: Vec<u64>,
     /// Whether each station was away from its place when the last roll call began.
     has_moved: Vec<bool>,
 }
@@ -39,16 +41,12 @@ struct Draft<'a> {
 
 impl CellSchedule {
     pub(super) fn new(fleet: &Arc<Fleet>, first: StationId, stations: usize) -> Self {
-        let is_rover = |id: &usize| fleet.is_rover(*id as StationId);
-        let mut before = (0..first.into()).filter(is_rover).count();
-        let numbers = (first.into()..).take(stations).map(|id| {
-            let next = before + usize::from(is_rover(&id));
-            core::mem::replace(&mut before, next)
-        });
+        let numbers = CellRule::numbers(fleet.roles()).skip(first.into());
         let timetable = fleet.timing().timetable.expect("cells have phases");
         CellSchedule {
-            numbers: numbers.collect(),
-            rule: CellRule::new(timetable, fleet.rovers()),
+            numbers: numbers.take(stations).collect(),
+            salts: vec![0; stations],
+            rule: CellRule::new(timetable, fleet.class().rovers()),
             map: fleet.fence().expect("cells need a fence").clone(),
             timetable,
             fleet: fleet.clone(),
@@ -72,7 +70,8 @@ impl CellSchedule {
 
     fn keep_cells(&self, relay: usize, draft: &mut Draft) {
         let (own, call) = (self.map.colour(relay), self.map.call(relay));
-        let cell = own.map(|_| self.rule.open(draft.draws, draft.block, relay));
+        let salt = self.salts[usize::from(draft.id - self.first)];
+        let cell = own.map(|_| self.rule.open(draft.draws, draft.block, relay, salt));
         let mut calls = cell.as_ref().map(|it| it.listener(draft.id));
         for (offset, colour, slot) in self.timetable.cell_slots(draft.block) {
             match (calls.as_mut().filter(|_| own == Some(colour)), slot) {
@@ -94,8 +93,10 @@ impl CellSchedule {
         let number = self.numbers[usize::from(draft.id - self.first)];
         for (listener, range) in cues.cells(&self.map, fix).unwrap_or_default() {
             let seat = cues.seats.iter().find(|it| it.listener == listener);
-            let number = (cues.contends && seat.is_none()).then_some(number);
-            let cell = self.rule.open(draft.draws, draft.block, listener);
+            let salt = cues.salt_of(listener);
+            let number = (cues.contends && seat.is_none() && salt.is_some()).then_some(number);
+            // A seat is polled whatever the listener draws.
+            let cell = (self.rule).open(draft.draws, draft.block, listener, salt.unwrap_or(0));
             let mut speaks = cell.rover(draft.id, cues.salt, number, seat.copied());
             let (own, slots) = (
                 self.map.colour(listener),
@@ -140,6 +141,10 @@ impl Schedule for CellSchedule {
                 }
             }
         }
+    }
+
+    fn set_salt(&mut self, id: StationId, salt: u64) {
+        self.salts[usize::from(id - self.first)] = salt;
     }
 
     fn is_on_ground(&self, fix: Option<Place>) -> bool {

@@ -6,7 +6,7 @@ use core::cell::OnceCell;
 use super::cues::Seat;
 use crate::fleet::contest::{Contest, ContestLaw};
 use crate::schedule::draws::{Draws, Purpose, Stream};
-use crate::{Block, CellSlot, PhaseKind, StationId, Timetable};
+use crate::{Block, CellSlot, PhaseKind, Role, StationId, Timetable};
 
 /// The rule of one fleet's cells.
 #[derive(Clone)]
@@ -21,24 +21,42 @@ pub struct OpenCell<'a> {
     draws: &'a Draws,
     block: &'a Block,
     listener: usize,
+    salt: u64,
     /// A seated rover never needs them.
     contests: OnceCell<Vec<Contest>>,
 }
 
 impl CellRule {
-    /// The rule for a roster of so many rovers.
+    /// The rule for a class of so many [rovers](crate::Class::rovers).
     pub fn new(timetable: Timetable, rovers: usize) -> Self {
         let law = ContestLaw::new(rovers);
         CellRule { timetable, law }
     }
 
-    /// The cell of the relay with the index `listener`.
-    pub fn open<'a>(&'a self, draws: &'a Draws, block: &'a Block, listener: usize) -> OpenCell<'a> {
+    /// Each station's number in the contests. A retired id keeps one, or their rate would tell how
+    /// many rovers are left.
+    pub fn numbers(roles: &[Role]) -> impl Iterator<Item = usize> {
+        roles.iter().scan(0, |before, &role| {
+            let next = *before + usize::from(role != Role::Relay);
+            Some(core::mem::replace(before, next))
+        })
+    }
+
+    /// The cell of the relay with the index `listener`, in its start with this `salt`. Draws that
+    /// sounded twice would show where a rover had spoken, and no disk can rule out a replay.
+    pub fn open<'a>(
+        &'a self,
+        draws: &'a Draws,
+        block: &'a Block,
+        listener: usize,
+        salt: u64,
+    ) -> OpenCell<'a> {
         OpenCell {
             rule: self,
             draws,
             block,
             listener,
+            salt,
             contests: OnceCell::new(),
         }
     }
@@ -47,7 +65,7 @@ impl CellRule {
 impl OpenCell<'_> {
     /// Says whether the listener, station `id`, calls. It is asked of each of the cell's slots in turn.
     pub fn listener(&self, id: StationId) -> impl FnMut(CellSlot) -> bool {
-        let (mut coins, mut own_half) = (self.coins(id, 0), 0);
+        let (mut coins, mut own_half) = (self.coins(id, self.salt), 0);
         move |slot| match slot {
             CellSlot::Contest { round } => self.contests()[round].listener_speaks(),
             CellSlot::Poll { half, .. } => {
@@ -60,7 +78,7 @@ impl OpenCell<'_> {
         }
     }
 
-    /// The same for a rover. One that contends here gives its `number` among the roster's rovers.
+    /// The same for a rover. One that contends here gives its `number` in the contests.
     pub fn rover(
         &self,
         id: StationId,
@@ -84,7 +102,8 @@ impl OpenCell<'_> {
     fn contests(&self) -> &[Contest] {
         self.contests.get_or_init(|| {
             let (rounds, ceiling) = self.rule.timetable.contests(self.block).unwrap_or_default();
-            let stream = Stream::new(Purpose::Level, self.block.index, self.listener as StationId);
+            let position = self.block.index ^ self.salt.rotate_left(32);
+            let stream = Stream::new(Purpose::Level, position, self.listener as StationId);
             let draw = |[words @ .., _]: [u32; 4]| self.rule.law.draw(ceiling, words);
             self.draws
                 .words(stream)
