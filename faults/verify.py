@@ -17,7 +17,7 @@ from .notices import (
     judge_repeats,
 )
 from .orders import judge_orders
-from .record import Input, Record, Rover, rovers_of, spare_disks
+from .record import Input, Record, Rover, quorum_of, rovers_of, spare_disks
 from .verdict import Decision, Verdict
 
 
@@ -241,7 +241,10 @@ def judge_season(
             lost = {
                 key for key, it in rovers.items() for loss in it.losses if undone <= loss.run <= run
             }
-            keepers = {it for it in counted[run] if rovers[it].outcomes.get(undone) == "committed"}
+            put_back = {key for key in lost if any(it.kind != "wipe" for it in rovers[key].losses)}
+            # A rollback may go unnoticed, and then only the run's members are sure to be asked.
+            asked = counted[run] if len(put_back) > spare_disks(len(rovers)) else rovers
+            keepers = {it for it in asked if rovers[it].outcomes.get(undone) == "committed"}
             is_excused = len(lost) > spare_disks(len(rovers)) and keepers <= lost
             verdict.require(is_excused, "season", None, run, f"undoes run {undone}")
         # A run that nobody told leaves tallies that nobody knows.
@@ -263,12 +266,15 @@ def judge_progress(
     last_commit: dict[int, int] = {}
     for event in sorted((it for it in record.events if it["type"] == "joined"), key=run_of):
         run = event["run"]
+        is_owed = can_commit(rovers, run, event["stations"])
         for station in event["stations"]:
             rover = rovers[station]
             status = rover.outcomes.get(run)
             if status is None:
                 is_excused = bool({run, run + 1} & rover.troubled_in)
                 verdict.require(is_excused, "ends", station, run, "told no outcome")
+                continue
+            if not is_owed:
                 continue
             figures["commits owed"] += 1
             figures["commits made"] += status == "committed"
@@ -299,6 +305,18 @@ def judge_progress(
         made, owed = figures[f"{what} made"], figures[f"{what} owed"]
         if made < 0.99 * owed or not decisions:
             verdict.breaches["progress"].append(f"{made} of {owed} {what}")
+
+
+def can_commit(rovers: dict[int, Rover], run: int, joined: list[int]) -> bool:
+    """Whether a quorum that is `joined` has enough sound disks, or needs none."""
+    sound, holds_last_run = 0, False
+    for rover in (rovers[it] for it in joined):
+        lost_in = max((it.run for it in rover.losses if it.run < run), default=-2)
+        since = {it for it in range(lost_in + 1, run) if rover.outcomes.get(it) == "committed"}
+        sound += lost_in == -2 or bool(since)
+        holds_last_run |= run - 1 in since
+    is_enough = sound >= min(len(joined), quorum_of(len(rovers)))
+    return is_enough or holds_last_run or len(joined) == len(rovers)
 
 
 def run_of(event: Line) -> int:

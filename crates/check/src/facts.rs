@@ -59,6 +59,8 @@ pub(crate) struct SentOrder {
 /// A wipe or a rollback.
 pub(crate) struct DiskLoss {
     pub struck: ClockReading,
+    /// A station always notices a wipe. A rollback can look like having been off.
+    pub is_wipe: bool,
     /// Where in the record the station came back. An input acknowledged before then is at risk.
     pub back_at: u64,
 }
@@ -103,10 +105,14 @@ impl StationFacts {
             self.restarts.insert(at.run);
             self.interrupted.extend(is_mid_run.then_some(at.run));
         }
-        let (struck, back_at) = (at, u64::MAX);
+        let (struck, is_wipe, back_at) = (at, kind == RecordedFault::Wipe, u64::MAX);
         let open = self.disk_losses.iter_mut().find(|it| it.back_at == back_at);
         match (loses_disk, healed, open) {
-            (true, None, _) => self.disk_losses.push(DiskLoss { struck, back_at }),
+            (true, None, _) => self.disk_losses.push(DiskLoss {
+                struck,
+                is_wipe,
+                back_at,
+            }),
             (true, Some(position), Some(loss)) => loss.back_at = position,
             _ => {}
         }
@@ -146,11 +152,12 @@ impl Facts {
         Some(stations.saturating_sub(self.summary.non_rovers.len()))
     }
 
-    /// How many stations lost a disk in the runs from `first` on, up to the end of `last`.
-    pub fn disks_lost(&self, first: Run, last: Run) -> usize {
+    /// How many stations lost a disk `so` in the runs from `first` on, up to the end of `last`.
+    pub fn disks_lost(&self, first: Run, last: Run, so: fn(&DiskLoss) -> bool) -> usize {
         let span = ClockReading::at(first, 0)..ClockReading::at(last, self.summary.slots_per_run);
-        let has_lost =
-            |it: &&StationFacts| (it.disk_losses.iter()).any(|it| span.contains(&it.struck));
+        let has_lost = |it: &&StationFacts| {
+            (it.disk_losses.iter()).any(|it| so(it) && span.contains(&it.struck))
+        };
         self.stations.values().filter(has_lost).count()
     }
 

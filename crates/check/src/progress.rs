@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 
 use crate::facts::{Facts, StationFacts};
+use crate::quorum::can_commit;
 use crate::{
     LongLinkShares, Progress, Report, Rule, Run, Share, StationId, ToldStatus, Verdict,
     disks_tolerated,
@@ -114,7 +115,10 @@ fn owed<'a>(
 
 fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
     let mut progress = Progress::default();
-    for (&run, joined) in by_run {
+    for (&run, joined) in by_run
+        .iter()
+        .filter(|(run, it)| can_commit(facts, **run, it))
+    {
         let (mut commits, mut members) = (Share::default(), Share::default());
         let decision = facts.decisions.get(&run);
         for (station, own) in owed(facts, run, joined) {

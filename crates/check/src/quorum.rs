@@ -1,6 +1,7 @@
 //! Who is owed progress.
 
-use crate::StationId;
+use crate::facts::Facts;
+use crate::{Run, StationId};
 
 /// The rovers among `up` that reach a quorum of the fleet's `rovers` over `links` between rovers
 /// that are up. Pass only links that work both ways for the whole run.
@@ -21,7 +22,7 @@ pub fn joined_to_quorum(
             neighbours[usize::from(b)].push(a);
         }
     }
-    let quorum = (rovers + disks_tolerated(rovers)) / 2 + 1;
+    let quorum = quorum_of(rovers);
     for &first in up {
         let mut part = Vec::new();
         let mut frontier = vec![first];
@@ -37,6 +38,31 @@ pub fn joined_to_quorum(
         }
     }
     Vec::new()
+}
+
+/// Whether the `joined` rovers, which are a quorum, must commit `run` whatever disks they have lost.
+/// One that has lost its disk counts once it has committed since. Before that it counts only if
+/// every rover is there, or if one of them holds the run just before.
+pub(crate) fn can_commit(facts: &Facts, run: Run, joined: &[StationId]) -> bool {
+    let rovers = facts.rovers().unwrap_or(facts.stations.len());
+    let last_loss = |id| {
+        let losses = facts.stations.get(id)?.disk_losses.iter();
+        losses.map(|it| it.struck.run).rfind(|&it| it < run as i64)
+    };
+    let has_committed_since = |id, first: Run| {
+        let first = first.max(last_loss(id).map_or(0, |it| (it + 1) as Run));
+        (facts.stations.get(id)).is_some_and(|own| (first..run).rev().any(|it| own.committed(it)))
+    };
+    let is_behind = |id| last_loss(id).is_some() && !has_committed_since(id, 0);
+    let behind = joined.iter().filter(|&id| is_behind(id)).count();
+    behind == 0
+        || joined.len() - behind >= quorum_of(rovers)
+        || joined.len() == rovers
+        || (joined.iter()).any(|id| has_committed_since(id, run.saturating_sub(1)))
+}
+
+fn quorum_of(rovers: usize) -> usize {
+    (rovers + disks_tolerated(rovers)) / 2 + 1
 }
 
 /// How many disks a fleet of `rovers` may lose at once and keep every counted input: 5%,

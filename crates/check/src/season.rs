@@ -137,7 +137,8 @@ fn followed(facts: &Facts, run: Run) -> Option<Run> {
 }
 
 /// A run follows an earlier one, and skips none that has committed. With more disks lost since
-/// than the promises allow for, it still skips none that a member has committed and kept.
+/// than a quorum spares, it still skips none that a rover has committed and kept. Only if so many
+/// were put back, perhaps unnoticed, must that rover be a member.
 fn follows_fault(facts: &Facts, run: Run, follows: Option<Run>) -> Option<String> {
     let decision = &facts.decisions[&run];
     let told = decision.result.get("follows").unwrap_or(&Value::Null);
@@ -146,16 +147,18 @@ fn follows_fault(facts: &Facts, run: Run, follows: Option<Run>) -> Option<String
     }
     let skipped = follows.map_or(0, |follows| follows + 1)..run;
     let (&undone, _) = facts.decisions.range(skipped.clone()).next_back()?;
-    if facts.disks_lost(undone, run) <= disks_tolerated(facts.stations.len()) {
+    let spare = disks_tolerated(facts.stations.len());
+    if facts.disks_lost(undone, run, |_| true) <= spare {
         return Some(format!("follows {told}, and so undoes run {undone}"));
     }
-    let mut members = (facts.stations.iter()).filter(|&(&id, _)| decision.counts(id));
-    members.find_map(|(id, own)| {
+    let is_noticed = facts.disks_lost(undone, run, |it| !it.is_wipe) <= spare;
+    let mut keepers = (facts.stations.iter()).filter(|&(&id, _)| is_noticed || decision.counts(id));
+    keepers.find_map(|(id, own)| {
         let mut told_runs = own.outcomes.range(skipped.clone()).map(|(&it, _)| it);
         let known = told_runs.rfind(|&it| own.committed(it))?;
         let since = ClockReading::at(known, 0)..ClockReading::at(run, 0);
         let mut losses = own.disk_losses.iter();
         (!losses.any(|loss| since.contains(&loss.struck)))
-            .then(|| format!("follows {told}, but its member {id} had committed run {known}"))
+            .then(|| format!("follows {told}, but station {id} had committed run {known}"))
     })
 }

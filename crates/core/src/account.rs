@@ -32,6 +32,8 @@ pub(crate) struct Account {
     pub book: Arc<Book>,
     /// Its own row in the last book that it saved, from a file that may outlive its store.
     own_entry: Stamped,
+    /// Whether its store is known to be gone or old, and it has held no motion since.
+    is_behind: bool,
     /// With every change made, and as the disk has it.
     pub outbox: Outbox,
     pub saved_outbox: Outbox,
@@ -59,7 +61,7 @@ pub(crate) struct Decided<'a> {
 
 impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.saver, &self.book, self.own_entry).hash(state);
+        (&self.saver, &self.book, self.own_entry, self.is_behind).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
     }
 }
@@ -78,9 +80,13 @@ impl Account {
         let is_new = !has_run && head.saved_at.is_none();
         intake.sound_from = is_new.then_some(0);
         let outbox: Outbox = load(store, Record::Outbox)?.unwrap_or_default();
+        let book = shelf::load_book(&fleet, head.has_book, store)?;
+        let own_entry = shelf::load_own_entry(&fleet, store);
+        let is_gone = has_run && store.get(Record::Book)?.is_none();
         Ok(Account {
-            book: Arc::new(shelf::load_book(&fleet, head.has_book, store)?),
-            own_entry: shelf::load_own_entry(&fleet, store),
+            is_behind: is_gone || own_entry.run > book.run(),
+            book: Arc::new(book),
+            own_entry,
             saved_outbox: outbox.clone(),
             outbox,
             saved_commit: head.committed,
@@ -128,6 +134,7 @@ impl Account {
             saved_outbox: _,
             saved_commit: _,
             standing: _,
+            is_behind: _,
         } = self;
         saver.adopt(&next)?;
         let places = places(fleet.fields(), next.fields());
@@ -158,8 +165,9 @@ impl Account {
         let head = &mut self.saver.head;
         let mut entry = Entry {
             claim: None,
-            committed: self.saved_commit,
-            book: self.book.run(),
+            committed: self.saved_commit.filter(|_| !self.is_behind),
+            book: self.book.edition(fleet),
+            is_behind: self.is_behind,
             values: Values::default(),
         };
         if let Standing::Claimant { since } = self.standing {
@@ -188,7 +196,7 @@ impl Account {
         if self.fleet.is_rover(self.id) {
             self.keep(Kept::Book(Book::clone(&book)));
         }
-        self.book = book;
+        (self.book, self.is_behind) = (book, false);
     }
 
     pub fn save_outbox(&mut self) {

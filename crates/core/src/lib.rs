@@ -77,5 +77,6 @@ pub use storage::inputs::intake::Screened;
 pub use storage::inputs::receipt::{BadReceipt, InputNumber, Receipt};
 pub use storage::outbox::{Order, OrderFate, OrderRefusal};
 pub use storage::outcome::{Outcome, Recovery};
+pub use storage::shelf::first_write;
 pub use storage::store::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};
 pub use wire::TAG_LEN;

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Run, Slot, StationId, Store,
-    StoreError, Time, Write,
+    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Role, Run, Slot, StationId, Store,
+    StoreError, Time, Write, first_write,
 };
 
 use crate::player::RunAnswer;
@@ -84,8 +84,12 @@ impl<S: Store> Host<S> {
         fleet: &Arc<Fleet>,
         id: StationId,
         (keys, salt): (Keys, u64),
-        store: S,
+        mut store: S,
     ) -> Result<Self, StoreError> {
+        // An id that is retired now stands for the new hardware of a later epoch.
+        if fleet.roles()[usize::from(id)] != Role::Relay {
+            store.put(&first_write(fleet, &store)?)?;
+        }
         let boot = Boot::First { salt };
         Ok(Host {
             node: Node::boot(fleet.clone(), id, keys.clone(), boot, &store)?,

@@ -169,6 +169,15 @@ fn no_committed_run_is_undone_while_the_spare_disks_suffice() {
     wiped(&[1]).breaks(&[Follows]);
     wiped(&[0, 2]).breaks(&[Follows]);
     wiped(&[1, 2]).breaks(&[]);
+    // Wipes are noticed, so the run waits for a rover that has kept its commit.
+    let without_the_keeper = |kind| {
+        story()
+            .fault(kind, 0)
+            .fault(kind, 2)
+            .season(&[1], [0, 5], Some(0))
+    };
+    without_the_keeper(Wipe).breaks(&[Follows]);
+    without_the_keeper(Rollback).breaks(&[]);
 }
 
 #[test]
@@ -301,6 +310,23 @@ fn progress_is_owed_to_the_joined() {
     let recovering = || Story::new().fault(Crash, 1).run(&[1], 0);
     assert!(recovering().run(&[], 0).report().passed);
     assert!(!recovering().run(&[1], 0).report().passed);
+}
+
+#[test]
+fn progress_is_not_owed_to_a_quorum_of_lost_disks() {
+    let owed = |rovers, story: fn(Story) -> Story| {
+        let story = story(Story::with(|it| it.stations = Some(rovers)));
+        story.play(abort).report().progress.commits.owed
+    };
+    assert_eq!(owed(4, |it| it.fault(Crash, 1)), 3);
+    assert_eq!(owed(4, |it| it.fault(Wipe, 1)), 0);
+    assert_eq!(owed(3, |it| it.fault(Wipe, 1)), 3, "every rover is there");
+    assert_eq!(
+        owed(4, |it| it.run(&[], 0).fault(Wipe, 1)),
+        6,
+        "it follows a commit"
+    );
+    assert_eq!(owed(4, |it| it.run(&[], 0).play(abort).fault(Wipe, 1)), 6);
 }
 
 #[test]

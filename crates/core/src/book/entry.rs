@@ -1,11 +1,20 @@
 //! What a rover brings to a run.
 
-use super::count;
+use super::{Edition, count};
 use crate::algorithms::Values;
 pub(crate) use crate::fleet::lengths::room::Salt;
-use crate::fleet::lengths::room::{COMMIT_LAG_BITS, LONG_AGO, entry_room};
+use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
 use crate::wire::bits::{BitReader, BitWriter, number_len};
 use crate::{Field, FieldKind, Run};
+
+/// The top bit of the commit's lag says that the book is not [current](Edition::is_current).
+const OUTDATED: u32 = 1 << (COMMIT_LAG_BITS - 1);
+
+/// Stands for the commit's lag of a rover that [is behind](Entry::is_behind).
+const BEHIND: u32 = OUTDATED - 1;
+
+/// A rover whose last commit is so many runs behind its book names none.
+const LONG_AGO: u32 = BEHIND - 1;
 
 /// Where two copies of a rover both enter, a carrier keeps the greater entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -15,25 +24,39 @@ pub(crate) struct Entry {
     /// The last run whose commit is on its disk.
     pub committed: Option<Run>,
     /// The newest book that it holds.
-    pub book: Option<Run>,
+    pub book: Option<Edition>,
+    /// Whether it knows that its store is gone or old, and has held no motion since. It then names
+    /// no commit.
+    pub is_behind: bool,
     pub values: Values,
 }
 
 impl Entry {
     /// How far the book is behind `run`, and the commit behind the book. Both are mostly 0.
     pub fn lags(&self, run: Run) -> [u32; 2] {
-        let commit_lag = count(self.book).saturating_sub(count(self.committed));
-        [run - count(self.book), commit_lag.min(LONG_AGO.into())].map(|lag| lag as u32)
+        let books = count(self.book.map(|it| it.run));
+        let commit_lag = match self.is_behind {
+            true => BEHIND,
+            false => (books.saturating_sub(count(self.committed))).min(LONG_AGO.into()) as u32,
+        };
+        let is_outdated = self.book.is_some_and(|it| !it.is_current);
+        let mark = OUTDATED * u32::from(is_outdated);
+        [(run - books) as u32, mark | commit_lag]
     }
 
     /// The entry of `run` that has these [lags](Self::lags), if there can be one.
     pub fn of_lags(run: Run, lags: [u32; 2], claim: Option<Salt>, values: Values) -> Option<Self> {
         let books = run.checked_sub(lags[0].into())?;
-        let commits = books.checked_sub(lags[1].into())?;
+        let (is_current, commit_lag) = (lags[1] & OUTDATED == 0, lags[1] & !OUTDATED);
+        let commits = match commit_lag {
+            LONG_AGO | BEHIND => 0,
+            lag => books.checked_sub(lag.into())?,
+        };
         Some(Entry {
             claim,
-            committed: commits.checked_sub(1).filter(|_| lags[1] < LONG_AGO),
-            book: books.checked_sub(1),
+            committed: commits.checked_sub(1),
+            book: books.checked_sub(1).map(|run| Edition { is_current, run }),
+            is_behind: commit_lag == BEHIND,
             values,
         })
     }

@@ -10,6 +10,7 @@ pub(crate) mod entry;
 mod motion;
 pub(crate) mod order_id;
 pub(crate) mod orders;
+mod quorum;
 pub(crate) mod rows;
 mod settle;
 #[cfg(test)]
@@ -31,8 +32,16 @@ use crate::{Field, Fleet, Run, StationId};
 /// Names a motion or a table.
 pub(crate) type Digest = u64;
 
-/// Every rover's row, the algorithms' states, and the orders on their way. Only one motion a run
-/// can be saved, so a run's number names its book.
+/// Names a book. The greater one is the newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub(crate) struct Edition {
+    /// Whether its epoch is one of those whose quorums are tied to this one's. Among them only one
+    /// motion a run can be saved. An earlier epoch may have gone on by itself, to any run.
+    pub is_current: bool,
+    pub run: Run,
+}
+
+/// Every rover's row, the algorithms' states, and the orders on their way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Book {
     head: Head,
@@ -54,6 +63,14 @@ struct Head {
     season_from: Option<Run>,
 }
 
+impl Head {
+    fn edition(&self, fleet: &Fleet) -> Option<Edition> {
+        let tied_from = (fleet.old_rosters().first()).map_or(fleet.epoch(), |it| it.epoch);
+        let is_current = self.epoch >= tied_from;
+        self.run.map(|run| Edition { is_current, run })
+    }
+}
+
 impl Book {
     /// The book before any run.
     pub fn new(fleet: &Fleet) -> Self {
@@ -69,6 +86,11 @@ impl Book {
     /// The run that wrote it.
     pub fn run(&self) -> Option<Run> {
         self.head.run
+    }
+
+    /// None before any run.
+    pub fn edition(&self, fleet: &Fleet) -> Option<Edition> {
+        self.head.edition(fleet)
     }
 
     pub fn season_from(&self) -> Option<Run> {

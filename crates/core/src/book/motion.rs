@@ -37,28 +37,22 @@ pub(crate) struct Papers<'a> {
 }
 
 /// Why there is no motion.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum WhyNot {
     /// Too few rovers were heard, of this roster or of an old one that still counts.
     NoQuorum,
-    /// Too few entries are left without those that name newer books. This is the newest.
-    NeedsBook(Run),
+    /// Too few entries are left without those that name newer books.
+    NeedsBook,
+    /// Too few are left without the rovers that are behind. These are the first of those not heard.
+    Awaits(Vec<StationId>),
     TooLong,
 }
 
 impl Motion {
     /// Lays the entries of `run` on their base, in at most `room` bytes.
     pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>, room: usize) -> Result<Self, WhyNot> {
-        let base = papers.base;
-        let heard = papers.entries.iter().filter(|it| fleet.is_rover(it.0));
-        let (entries, ahead): (Vec<_>, Vec<_>) = heard.partition(|it| it.1.book <= base.run());
-        let head = base.head.next(fleet, run, &entries);
-        let mut entrants = StationSet::new(fleet.class().stations);
-        entries.iter().for_each(|&(id, _)| entrants.insert(id));
-        if !head.is_quorum(fleet, &entrants) || base.run() >= Some(run) {
-            let newest = ahead.iter().filter_map(|(_, entry)| entry.book).max();
-            return Err(newest.map_or(WhyNot::NoQuorum, WhyNot::NeedsBook));
-        }
+        let entries = papers.base.admit(fleet, run, papers.entries)?;
+        let head = papers.base.head.next(fleet, run, &entries);
         let claims = entries.iter().filter(|it| it.1.claim.is_some()).count();
         // Short of room, it is brief, and then it puts claims off.
         let fewer = (0..=usize::BITS - claims.leading_zeros()).map(|cuts| (true, claims >> cuts));
@@ -188,8 +182,11 @@ fn letters(fleet: &Fleet, book: &Book, papers: Papers<'_>) -> Vec<(StationId, Le
 }
 
 impl Head {
-    fn next(self, fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Head {
-        let has_committed = |it: &(_, Entry)| self.run.is_some() && it.1.committed == self.run;
+    pub(super) fn next(self, fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Head {
+        let edition = self.edition(fleet);
+        let has_committed = |(_, it): &(_, Entry)| {
+            edition.is_some() && (it.book, it.committed) == (edition, self.run)
+        };
         Head {
             run: Some(run),
             epoch: fleet.epoch(),
@@ -203,15 +200,5 @@ impl Head {
                 false => self.season_from,
             },
         }
-    }
-
-    /// A quorum of a new roster need not hold the last book, so the old rosters count too.
-    fn is_quorum(&self, fleet: &Fleet, rovers: &StationSet) -> bool {
-        let mut old_rosters = fleet.old_rosters().iter();
-        rovers.iter().filter(|&id| fleet.is_rover(id)).count() >= fleet.quorum()
-            && old_rosters.all(|old| {
-                let voters = || old.voters.iter().filter(|&&id| rovers.contains(id)).count();
-                old.epoch < self.proven_epoch || voters() >= old.quorum
-            })
     }
 }

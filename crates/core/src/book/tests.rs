@@ -26,13 +26,21 @@ fn papers<'a>(base: &'a Book, entries: &'a [(StationId, Entry)]) -> Papers<'a> {
     }
 }
 
+fn current(run: Run) -> Edition {
+    Edition {
+        is_current: true,
+        run,
+    }
+}
+
 fn entry(book: &Book, tally: u32, priority: u32) -> Entry {
     let mut values = Values::default();
     (values[0], values[1]) = (tally, priority);
     Entry {
         claim: None,
         committed: book.run(),
-        book: book.run(),
+        book: book.run().map(current),
+        is_behind: false,
         values,
     }
 }
@@ -89,7 +97,7 @@ fn entries_that_name_a_newer_book_are_left_out_and_do_not_count() {
     let base = Book::new(&fleet);
     let draft = |ahead: StationId| {
         let entries = (0..ROVERS).map(|id| {
-            let book = (id < ahead).then_some(3);
+            let book = (id < ahead).then_some(current(3));
             (
                 id,
                 Entry {
@@ -107,7 +115,7 @@ fn entries_that_name_a_newer_book_are_left_out_and_do_not_count() {
         motion.map(|motion| motion.settle(&fleet).1.unwrap().result["sum"].clone())
     };
     assert_eq!(draft(379), Ok(421.into()));
-    assert_eq!(draft(380), Err(WhyNot::NeedsBook(3)));
+    assert_eq!(draft(380), Err(WhyNot::NeedsBook));
 }
 
 #[test]
@@ -165,4 +173,55 @@ fn any_entry_reads_back_within_its_bound() {
         }
         assert_eq!(read, entry, "seed {seed}");
     }
+}
+
+#[test]
+fn too_few_entries_are_no_quorum_whatever_books_they_name() {
+    let fleet = fleet(&["census"]);
+    let base = Book::new(&fleet);
+    let book = Some(current(3));
+    let entries = Vec::from_iter((0..420).map(|id| {
+        (
+            id,
+            Entry {
+                book,
+                ..entry(&base, 1, 0)
+            },
+        )
+    }));
+    assert_eq!(base.admit(&fleet, 5, &entries), Err(WhyNot::NoQuorum));
+}
+
+#[test]
+fn a_book_of_an_epoch_that_went_on_by_itself_is_older_than_any_of_a_later_one() {
+    let first = fleet(&["census"]);
+    let (class, roles) = (first.class().clone(), first.roles().to_vec());
+    let voters = Vec::from_iter(0..ROVERS);
+    let old_rosters = vec![crate::OldRoster {
+        epoch: 1,
+        quorum: 421,
+        voters,
+    }];
+    let fleet = Fleet::new(class, 2, roles, Arc::new(crate::Census)).unwrap();
+    let fleet = fleet.following(old_rosters, 0);
+    let [astray, sound] = [(0, 24), (1, 23)].map(|(epoch, run)| {
+        let mut book = Book::new(&fleet);
+        (book.head.epoch, book.head.run) = (epoch, Some(run));
+        book
+    });
+    let entries = Vec::from_iter((0..ROVERS).map(|id| {
+        let own = if id < 400 { &astray } else { &sound };
+        let sent = Entry {
+            book: own.edition(&fleet),
+            ..entry(own, 1, 0)
+        };
+        (
+            id,
+            Entry::of_lags(25, sent.lags(25), None, sent.values).unwrap(),
+        )
+    }));
+    let follows =
+        |base| Motion::draft(&fleet, 25, papers(base, &entries), usize::MAX).map(|it| it.follows);
+    assert_eq!(follows(&astray), Err(WhyNot::NeedsBook));
+    assert_eq!(follows(&sound), Ok(Some(23)));
 }

@@ -4,6 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use crate::book::WhyNot;
 use crate::{Run, StationId};
 
 /// Why a run did not commit at a station.
@@ -16,6 +17,9 @@ pub enum Stall {
     NoWordFromRoot,
     /// The root heard of too few rovers.
     TooFewRovers,
+    /// Enough entered, but too many of them have lost their stores. One that was not heard may
+    /// hold a run that they have forgotten.
+    TooFewDisks,
     /// The relays have lost the book, and rovers are handing it back.
     FetchingBook,
     /// The motion is longer than a run can carry.
@@ -37,4 +41,18 @@ pub struct RunReport {
     pub rovers_needed: usize,
     /// The relays that the root did not hear of, if word of that arrived.
     pub relays_down: Option<Vec<StationId>>,
+    /// With [`Stall::TooFewDisks`], the first few of the rovers that the fleet waits for.
+    pub awaited: Vec<StationId>,
+}
+
+impl WhyNot {
+    /// The reason, and the rovers that are awaited.
+    pub(super) fn into_stall(self) -> (Stall, Vec<StationId>) {
+        match self {
+            WhyNot::NoQuorum => (Stall::TooFewRovers, Vec::new()),
+            WhyNot::NeedsBook => (Stall::FetchingBook, Vec::new()),
+            WhyNot::Awaits(rovers) => (Stall::TooFewDisks, rovers),
+            WhyNot::TooLong => (Stall::MotionTooLong, Vec::new()),
+        }
+    }
 }

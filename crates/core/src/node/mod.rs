@@ -19,7 +19,7 @@ use crate::{Decision, Fleet, Keys, Outcome, Run, Slot, StationId, Store, StoreEr
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Boot {
     /// The station has never run. Only a mark kept with its identity can say so: an empty store
-    /// may be a lost one.
+    /// may be a lost one. A rover's driver saves [`first_write`](crate::first_write) at once.
     First {
         /// Fresh randomness, so that a copy of the folder sends other frames. A stand-in that must
         /// repeat itself passes 0.

@@ -9,7 +9,7 @@ use crate::book::entry::clear;
 use crate::book::rows::Stamped;
 use crate::book::{Book, Motion};
 use crate::storage::store::{encode, load, require};
-use crate::{Field, FieldKind, Fleet, Record, StationId, Store, StoreError};
+use crate::{Field, FieldKind, Fleet, Record, StationId, Store, StoreError, Write};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Kept {
@@ -24,6 +24,20 @@ pub(crate) fn records(fleet: &Fleet, id: StationId, kept: &Kept) -> [(Record, Ve
         encode(Record::Book, &(fleet.fields(), kept)),
         encode(Record::OwnEntry, &(fleet.fields(), book.row(id).stamped)),
     ]
+}
+
+/// What a rover saves as it first starts, so that a store with no book is known to be a lost one.
+/// It is nothing if the store has a book.
+pub fn first_write(fleet: &Fleet, store: &dyn Store) -> Result<Write, StoreError> {
+    let empty = || {
+        encode(
+            Record::Book,
+            &(fleet.fields(), Kept::Book(Book::new(fleet))),
+        )
+    };
+    Ok(Vec::from_iter(
+        store.get(Record::Book)?.is_none().then(empty),
+    ))
 }
 
 pub(crate) fn load_book(

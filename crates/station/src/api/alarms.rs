@@ -20,6 +20,7 @@ pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
             .map(|error| format!("the station cannot save, so it takes no input: {error}")),
         slow_disk(&state),
         lone_relay(&state),
+        awaited_rovers(&state),
         (state.fence.as_ref().is_some_and(|it| it.needs_mending))
             .then(|| "relays are down: `quiet-mesh status` says which to mend first".to_owned()),
         (state.has_lost_store && state.node.status().recovering).then(|| {
@@ -58,6 +59,19 @@ fn lone_relay(state: &State) -> Option<String> {
         "the relay hears no other relay. Either they are down, or it has missed an epoch and may \
          need `rekey --catch-up`"
             .to_owned()
+    })
+}
+
+fn awaited_rovers(state: &State) -> Option<String> {
+    let report = state.node.status().last_run?;
+    let missing = (state.identity.fleet.rovers()).saturating_sub(report.rovers_heard?);
+    (report.stall == Some(Stall::TooFewDisks)).then(|| {
+        format!(
+            "too many rovers have lost their stores, so runs wait for the {missing} that are not \
+             heard, among them {:?}: bring those back, or retire them in a new epoch and give up \
+             any run that they alone hold",
+            report.awaited
+        )
     })
 }
 

@@ -24,7 +24,7 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use mio::{Poll, Token, Waker};
-use quiet_mesh_core::{Boot, Catalog, Node, Run, erase_stack};
+use quiet_mesh_core::{Boot, Catalog, Node, Run, erase_stack, first_write};
 use quiet_mesh_radio::Driver;
 
 use crate::api::Server;
@@ -84,6 +84,10 @@ impl Daemon {
         let is_rover = identity.fleet.is_rover(identity.id());
         let has_lost_store = is_rover && is_restart && !folder.store().exists();
         let save_error = is_rover.then(|| store.prepare().err()).flatten();
+        if is_rover && !is_restart {
+            // If this fails, the next start errs on the safe side, and takes the store for a lost one.
+            drop(first_write(&identity.fleet, &store).and_then(|it| store.save(&it)));
+        }
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let mut state = State::new(node, identity.clone(), seen_through);
         state.report(Duty::Save, save_error.map(|it| it.to_string()));

@@ -6,7 +6,7 @@ use super::gather::{Gather, entries};
 use super::library::{Label, Library};
 use super::spread::Text;
 use crate::book::{Motion, Papers, WhyNot};
-use crate::{Fleet, Run, RunReport, Stall};
+use crate::{Fleet, Run, RunReport};
 
 pub(super) fn draft(
     fleet: &Fleet,
@@ -36,11 +36,9 @@ pub(super) fn draft(
         WhyNot::TooLong => Motion::draft(fleet, run, papers, 2 * usual),
         why => Err(why),
     });
-    let stall = match motion {
+    let (stall, awaited) = match motion {
         Ok(motion) => return Text::Motion(motion.to_bytes(fleet)),
-        Err(WhyNot::NoQuorum) => Stall::TooFewRovers,
-        Err(WhyNot::NeedsBook(_)) => Stall::FetchingBook,
-        Err(WhyNot::TooLong) => Stall::MotionTooLong,
+        Err(why) => why.into_stall(),
     };
     Text::Report(RunReport {
         run,
@@ -48,5 +46,6 @@ pub(super) fn draft(
         rovers_heard: Some(papers.entries.len()),
         rovers_needed: fleet.quorum(),
         relays_down: Some(relays_down),
+        awaited,
     })
 }

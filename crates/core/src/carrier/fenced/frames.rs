@@ -9,7 +9,7 @@ use super::naming::{Name, Standing};
 use super::seats::{Echo, Request, Sign, Want};
 use super::spread::Proposal;
 use crate::StationId;
-use crate::book::Entry;
+use crate::book::{Edition, Entry};
 use crate::fleet::lengths::frames::{
     AGE_BITS, COMMITTEE, GENERATION_BITS, ID_BITS, NEARNESS_BITS, PIECE_BITS, PIECE_HEADER_LEN,
     SIGN_BITS,
@@ -109,7 +109,7 @@ impl Codec<'_> {
         match load {
             Load::Share(label, share) => {
                 let (kind, number, from) = match *label {
-                    Label::Book(run) => (0, run as u32, 0),
+                    Label::Book(it) => (0, it.run as u32, it.is_current.into()),
                     Label::Decision(run) => (1, run as u32, 0),
                     Label::Orders { bid, from } => (2, bid, from),
                 };
@@ -129,7 +129,10 @@ impl Codec<'_> {
         if bits.take_flag() {
             let (kind, number, from) = (bits.take(2), bits.take(u32::BITS), bits.take(ID_BITS));
             let label = match kind {
-                0 => Label::Book(number),
+                0 => Label::Book(Edition {
+                    is_current: from != 0,
+                    run: number,
+                }),
                 1 => Label::Decision(number),
                 _ => Label::Orders {
                     bid: number as u32,

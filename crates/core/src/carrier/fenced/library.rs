@@ -8,7 +8,7 @@ use core::hash::{Hash, Hasher};
 use serde::Serialize;
 
 use crate::book::decision::PackedDecision;
-use crate::book::{Book, count};
+use crate::book::{Book, Edition};
 use crate::wire::blob::{Blob, Share};
 use crate::{Decision, Fleet, LEARNABLE_RUNS, Run, StationId};
 
@@ -19,7 +19,7 @@ const _: () = assert!(Recent::BITS as Run == LEARNABLE_RUNS);
 /// Names something that travels in pieces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub(super) enum Label {
-    Book(Run),
+    Book(Edition),
     Orders { bid: u32, from: StationId },
     Decision(Run),
 }
@@ -27,6 +27,7 @@ pub(super) enum Label {
 #[derive(Clone)]
 pub(super) struct Library {
     pub book: Arc<Book>,
+    pub edition: Option<Edition>,
     /// Decisions, and any book that is on its way to the root. Pieces may take runs to arrive.
     blobs: BTreeMap<Label, Blob>,
     pub learned: Vec<(Run, Decision)>,
@@ -37,18 +38,22 @@ impl Library {
     pub fn new(fleet: &Fleet, piece_len: usize) -> Self {
         Library {
             book: Arc::new(Book::new(fleet)),
+            edition: None,
             blobs: BTreeMap::new(),
             learned: Vec::new(),
             piece_len,
         }
     }
 
-    pub fn books(&self) -> u32 {
-        count(self.book.run()) as u32
+    /// Keeps the newer of `book` and its own.
+    pub fn hold_book(&mut self, fleet: &Fleet, book: Arc<Book>) {
+        if book.edition(fleet) >= self.edition {
+            (self.edition, self.book) = (book.edition(fleet), book);
+        }
     }
 
     pub fn start_run(&mut self, run: Run) {
-        let newest = self.book.run();
+        let newest = self.edition;
         self.blobs.retain(|label, _| match *label {
             Label::Book(of) => Some(of) > newest,
             Label::Orders { .. } => false,
@@ -64,7 +69,7 @@ impl Library {
 
     /// Cuts the book into pieces, and returns their label.
     pub fn offer_book(&mut self, fleet: &Fleet) -> Option<Label> {
-        let label = Label::Book(self.book.run()?);
+        let label = Label::Book(self.edition?);
         self.hold(label, &self.book.to_bytes(fleet));
         Some(label)
     }
@@ -102,7 +107,7 @@ impl Library {
     pub fn add(&mut self, fleet: &Fleet, run: Run, label: Label, share: Share) -> bool {
         let is_past = |of| of < run;
         let is_kept = match label {
-            Label::Book(of) => is_past(of) && Some(of) > self.book.run(),
+            Label::Book(of) => is_past(of.run) && Some(of) > self.edition,
             Label::Decision(of) => is_past(of) && of + LEARNABLE_RUNS >= run,
             Label::Orders { .. } => true,
         };
@@ -124,7 +129,7 @@ impl Library {
         match label {
             Label::Book(_) => {
                 let bytes: Vec<u8> = blob.unpack(&label)?;
-                self.book = Arc::new(Book::from_bytes(fleet, &bytes)?);
+                self.hold_book(fleet, Arc::new(Book::from_bytes(fleet, &bytes)?));
             }
             Label::Decision(run) => {
                 let packed: PackedDecision = blob.unpack(&label)?;

@@ -193,6 +193,7 @@ impl Round {
             rovers_heard: motion.map(|it| it.entrants(fleet)),
             rovers_needed: fleet.quorum(),
             relays_down: motion.map(|it| it.relays_down().to_vec()),
+            awaited: Vec::new(),
         };
         self.spread.report.clone().unwrap_or(heard)
     }
@@ -212,7 +213,7 @@ impl Carrier for Fenced {
                 is_barred: under_way_at_boot,
                 block: station.fleet.timing().block(0),
                 last_turn: None,
-                naming: Naming::new(station.map(), own.map(|it| (it, self.library.books()))),
+                naming: Naming::new(station.map(), own.map(|it| (it, self.library.edition))),
                 roll: Roll::default(),
                 own: None,
                 request: None,
@@ -236,9 +237,7 @@ impl Carrier for Fenced {
     }
 
     fn hold_book(&mut self, book: Arc<Book>) {
-        if book.run() >= self.library.book.run() {
-            self.library.book = book;
-        }
+        self.library.hold_book(&self.station.fleet, book);
     }
 
     fn hold_decision(&mut self, run: Run, decision: &Decision) {

@@ -7,6 +7,7 @@
 use alloc::vec::Vec;
 
 use crate::FenceMap;
+use crate::book::{Edition, count};
 use crate::fleet::lengths::frames::COMMITTEE;
 
 /// A root and its deputies. The least name wins.
@@ -15,8 +16,8 @@ pub(super) struct Name {
     root_rank: u16,
     /// Which of the root's [`candidates`] are its deputies.
     deputies: u16,
-    /// The [count](crate::book::count) of the newest book that any of them holds.
-    pub books: u32,
+    /// The newest book that any of them holds.
+    pub book: Option<Edition>,
 }
 
 /// What a relay says of the naming.
@@ -34,30 +35,36 @@ pub(super) struct Naming {
     /// The best that has been heard, or claimed.
     pub standing: Standing,
     /// The station's index and its book, if it may serve on a committee.
-    own: Option<(usize, u32)>,
+    own: Option<(usize, Option<Edition>)>,
     /// The same for the neighbours that have greeted it.
-    greeted: Vec<(usize, u32)>,
+    greeted: Vec<(usize, Option<Edition>)>,
 }
 
 impl Name {
-    fn alone(map: &FenceMap, (relay, books): (usize, u32)) -> Name {
+    fn alone(map: &FenceMap, (relay, book): (usize, Option<Edition>)) -> Name {
         Name {
             root_rank: map.rank(relay) as u16,
             deputies: 0,
-            books,
+            book,
         }
     }
 
     /// The name as a number, to which the later frames of its run are bound.
     pub fn binding(self) -> u64 {
-        u64::from(self.root_rank) << 48 | u64::from(self.deputies) << 32 | u64::from(self.books)
+        let is_outdated = self.book.is_some_and(|it| !it.is_current);
+        let committee = u64::from(self.root_rank) << 48 | u64::from(self.deputies) << 32;
+        u64::from(is_outdated) << 63 | committee | count(self.book.map(|it| it.run)) as u32 as u64
     }
 
     pub fn of_binding(binding: u64) -> Name {
+        let (is_current, run) = (binding >> 63 == 0, (binding as u32).checked_sub(1));
         Name {
-            root_rank: (binding >> 48) as u16,
+            root_rank: (binding << 1 >> 49) as u16,
             deputies: (binding >> 32) as u16,
-            books: binding as u32,
+            book: run.map(|run| Edition {
+                is_current,
+                run: run.into(),
+            }),
         }
     }
 
@@ -90,7 +97,7 @@ fn candidates(map: &FenceMap, root: usize) -> Vec<usize> {
 impl Naming {
     /// A relay with neighbours claims nothing until one has greeted it. Otherwise one that is deaf
     /// would be the root of every run.
-    pub fn new(map: &FenceMap, own: Option<(usize, u32)>) -> Self {
+    pub fn new(map: &FenceMap, own: Option<(usize, Option<Edition>)>) -> Self {
         let lone = own.filter(|it| map.links(it.0).is_empty());
         let standing = Standing {
             name: lone.map(|own| Name::alone(map, own)),
@@ -116,7 +123,7 @@ impl Naming {
             return;
         };
         if heard.is_greeting {
-            self.greeted.push((from, name.books));
+            self.greeted.push((from, name.book));
             return self.claim(map);
         }
         let (own, hops) = (self.standing, heard.hops.saturating_add(1));
@@ -137,9 +144,9 @@ impl Naming {
         // An even committee needs as many endorsements as the next odd one.
         live.truncate(live.len() / 2 * 2);
         let mut name = Name::alone(map, own);
-        for (bit, books) in live {
+        for (bit, book) in live {
             name.deputies |= 1 << bit;
-            name.books = name.books.max(books);
+            name.book = name.book.max(book);
         }
         self.standing.name = Some(name);
     }

@@ -70,7 +70,7 @@ impl Round {
         let lacked = self.roll.lacked & library.recent(self.run);
         // An announcement's first run is fixed, so orders wait until the fence has it, and then take turns.
         let is_announcing = self.station.has_notice && (!self.roll.has_notice || self.run % 2 == 1);
-        let want = if library.books() > name.books {
+        let want = if library.edition > name.book {
             self.parcel = library.offer_book(fleet);
             Some(Want::Urgent)
         } else if let Some(bundle) = bundle.as_ref().filter(|_| !is_announcing) {
@@ -114,7 +114,7 @@ impl Round {
                 self.gather.add((fleet.class().stations + link, None));
             }
         }
-        if library.books() > name.books {
+        if library.edition > name.book {
             library.offer_book(fleet);
         }
         library.partial_books().for_each(|it| self.gather.carry(it));

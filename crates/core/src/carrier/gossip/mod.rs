@@ -15,7 +15,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use self::round::Round;
-use crate::book::{Book, Bundle, Entry, Motion};
+use crate::book::{Book, Bundle, Entry, Motion, WhyNot};
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::{Carrier, Progress};
 use crate::{Decision, Fleet, Keys, Run, RunReport, Slot, Stall, StationId};
@@ -51,16 +51,15 @@ impl Carrier for Gossiper {
 
     fn end_run(&mut self) {
         self.last_report = self.round.take().map(|round| {
-            let (heard, needed) = (round.progress().entries, self.fleet.quorum());
+            let why_not = round.why_not(&self.book).map(WhyNot::into_stall);
+            let (stall, awaited) = why_not.unwrap_or((Stall::TooFewVotes, Vec::new()));
             RunReport {
                 run: round.run,
-                stall: (!round.is_decided()).then_some(match heard < needed {
-                    true => Stall::TooFewRovers,
-                    false => Stall::TooFewVotes,
-                }),
-                rovers_heard: Some(heard),
-                rovers_needed: needed,
+                stall: (!round.is_decided()).then_some(stall),
+                rovers_heard: Some(round.progress().entries),
+                rovers_needed: self.fleet.quorum(),
                 relays_down: None,
+                awaited,
             }
         });
     }

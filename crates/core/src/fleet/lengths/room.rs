@@ -3,9 +3,6 @@
 use crate::wire::bits::number_len;
 use crate::{Field, FieldKind};
 
-/// A rover whose last commit is so many runs behind its book names none.
-pub(crate) const LONG_AGO: u32 = (1 << COMMIT_LAG_BITS) - 1;
-
 pub(crate) const COMMIT_LAG_BITS: u32 = 8;
 
 /// Tells the claims of two copies of a rover apart.
@@ -32,8 +29,8 @@ pub(crate) fn entry_room(fields: &[Field]) -> usize {
     let memos = || fields.iter().filter(|it| it.kind == FieldKind::Memo);
     let (all, memo_bits): (u32, u32) =
         (fields.iter().map(longest).sum(), memos().map(longest).sum());
-    let long_lags =
-        number_len(u32::MAX.into(), u32::BITS) + number_len(LONG_AGO.into(), COMMIT_LAG_BITS);
+    let long_lags = number_len(u32::MAX.into(), u32::BITS)
+        + number_len((1 << COMMIT_LAG_BITS) - 1, COMMIT_LAG_BITS);
     let without_memos = long_lags + (all - memo_bits + memos().count() as u32).max(Salt::BITS);
     1 + without_memos.max(SHORT_LAG_BITS + all) as usize
 }

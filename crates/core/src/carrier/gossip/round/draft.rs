@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use super::Round;
 use crate::StationId;
 use crate::book::orders::bid_field;
-use crate::book::{Book, Bundle, Digest, Entry, Motion, Papers};
+use crate::book::{Book, Bundle, Digest, Entry, Motion, Papers, WhyNot};
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::gossip::table::row::FIRST_VALUE;
 
@@ -85,7 +85,15 @@ impl Round {
 
     /// Whether an entry names a newer book than this station's.
     pub(super) fn lacks_book(&self, book: &Book) -> bool {
-        self.table.entries().any(|(_, it)| it.book > book.run())
+        let edition = book.edition(&self.fleet);
+        self.table.entries().any(|(_, it)| it.book > edition)
+    }
+
+    /// Why the table makes no motion on `book`, unless the station has one or only lacks a book.
+    pub fn why_not(&self, book: &Book) -> Option<WhyNot> {
+        let entries = Vec::from_iter(self.table.entries());
+        let why_not = book.admit(&self.fleet, self.run, &entries).err();
+        why_not.filter(|it| self.draft.is_none() && *it != WhyNot::NeedsBook)
     }
 
     /// The senders whose bundles the table wants, and those that have arrived.

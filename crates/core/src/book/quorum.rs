@@ -1,0 +1,62 @@
+//! Whose entries are enough for a motion, and whose votes decide it.
+
+use alloc::vec::Vec;
+
+use super::{Book, Entry, Head, WhyNot, count};
+use crate::basics::set::StationSet;
+use crate::{Fleet, Run, StationId};
+
+/// The most rovers that a report names.
+const MOST_AWAITED: usize = 16;
+
+impl Book {
+    /// Those of the entries that the motion of `run` can lay on this book, if they are enough.
+    pub fn admit(
+        &self,
+        fleet: &Fleet,
+        run: Run,
+        entries: &[(StationId, Entry)],
+    ) -> Result<Vec<(StationId, Entry)>, WhyNot> {
+        let edition = self.edition(fleet);
+        let heard = Vec::from_iter(entries.iter().copied().filter(|it| fleet.is_rover(it.0)));
+        let laid = Vec::from_iter(heard.iter().copied().filter(|it| it.1.book <= edition));
+        let set = |ids: &mut dyn Iterator<Item = &(StationId, Entry)>| {
+            let mut set = StationSet::new(fleet.class().stations);
+            ids.for_each(|&(id, _)| set.insert(id));
+            set
+        };
+        let head = self.head.next(fleet, run, &laid);
+        // A rover that is behind may have voted for a newer book than anyone heard holds, unless
+        // there can be no newer one, or nobody is left to hold it.
+        let is_newest = edition.is_some_and(|it| it.is_current && it.run + 1 == run);
+        let counts =
+            |it: &&(_, Entry)| !it.1.is_behind || is_newest || laid.len() == fleet.rovers();
+        if count(self.run()) > run || heard.len() < fleet.quorum() {
+            Err(WhyNot::NoQuorum)
+        } else if head.is_quorum(fleet, &set(&mut laid.iter().filter(counts))) {
+            Ok(laid)
+        } else if laid.len() < heard.len() {
+            Err(WhyNot::NeedsBook)
+        } else if let heard = set(&mut heard.iter())
+            && head.is_quorum(fleet, &heard)
+        {
+            let stations = 0..fleet.class().stations as StationId;
+            let missing = stations.filter(|&id| fleet.is_rover(id) && !heard.contains(id));
+            Err(WhyNot::Awaits(missing.take(MOST_AWAITED).collect()))
+        } else {
+            Err(WhyNot::NoQuorum)
+        }
+    }
+}
+
+impl Head {
+    /// A quorum of a new roster need not hold the last book, so the old rosters count too.
+    pub(super) fn is_quorum(&self, fleet: &Fleet, rovers: &StationSet) -> bool {
+        let mut old_rosters = fleet.old_rosters().iter();
+        rovers.iter().filter(|&id| fleet.is_rover(id)).count() >= fleet.quorum()
+            && old_rosters.all(|old| {
+                let voters = || old.voters.iter().filter(|&&id| rovers.contains(id)).count();
+                old.epoch < self.proven_epoch || voters() >= old.quorum
+            })
+    }
+}
