@@ -58,6 +58,7 @@ pub use fleet::timing::Timing;
 pub use fleet::{Fleet, FleetError, quorum_of};
 pub use node::epochs::Recent;
 pub use node::status::{Event, NodeStatus};
+pub use node::work::{Work, Worked};
 pub use node::{Boot, Node};
 pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, runs_to_spread};
 pub use schedule::apertures::{

@@ -149,6 +149,7 @@ fn reason(abort: &AbortReport) -> String {
         Stall::FetchingBook => ": the relays had restarted, and were fetching the book from rovers",
         Stall::MotionTooLong => ": its rows and orders took more room than a run has",
         Stall::TooFewVotes => ": too few votes arrived",
+        Stall::AlgorithmFailed => ": the algorithm failed on its inputs",
     });
     if let Some(heard) = abort.rovers_heard {
         text += &format!(

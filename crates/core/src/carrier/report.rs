@@ -26,6 +26,8 @@ pub enum Stall {
     MotionTooLong,
     /// It had the motion, and did not hear that a quorum had voted.
     TooFewVotes,
+    /// A quorum voted, but the algorithm gave no result. No carrier says this.
+    AlgorithmFailed,
 }
 
 /// How far a run got, as one station heard.

@@ -73,6 +73,7 @@ impl Node {
             account: _,
             playing: _,
             motion_saved: _,
+            worked: _,
             unproven: _,
             unpublished: _,
             events: _,

@@ -2,6 +2,7 @@ mod clients;
 pub(crate) mod epochs;
 mod run;
 pub(crate) mod status;
+pub(crate) mod work;
 
 use alloc::boxed::Box;
 use alloc::collections::VecDeque;
@@ -9,6 +10,7 @@ use alloc::sync::Arc;
 use core::hash::{Hash, Hasher};
 
 use self::status::{Event, NodeStatus};
+use self::work::Worked;
 use crate::account::Account;
 use crate::algorithms::shown;
 use crate::carrier::{Carrier, carrier_of};
@@ -53,6 +55,8 @@ pub struct Node {
     playing: Option<Run>,
     /// The last run whose motion has gone to the disk.
     motion_saved: Option<Run>,
+    /// What the driver has worked out ahead of the close of that run.
+    worked: Option<Worked>,
     /// The decision of the book that the station holds, unless it has committed or learned it. It
     /// stands once a decided run follows that book.
     unproven: Option<(Run, Decision)>,
@@ -96,6 +100,7 @@ impl Node {
             in_step: false,
             playing: None,
             motion_saved: None,
+            worked: None,
             unproven: None,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
@@ -233,6 +238,11 @@ impl Node {
     /// The keys of the current run.
     pub fn keys(&self) -> &Keys {
         &self.keys
+    }
+
+    /// The run that the station takes part in, until it closes.
+    pub fn playing(&self) -> Option<Run> {
+        self.playing
     }
 
     /// Whether the station has seen the deadline of `run` pass.

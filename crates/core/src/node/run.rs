@@ -59,21 +59,18 @@ impl Node {
 
     /// Freezes the run, settles its motion, and saves a rover's outcome.
     pub(super) fn close(&mut self) {
+        let settled = self.playing.and_then(|_| self.settle());
         let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
             return;
         };
         let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
         let heard_copy = carrier.has_foreign_own_entry();
         carrier.end_run();
-        let settled = motion.as_ref().map(|motion| motion.settle(&self.fleet));
         let (book, decision) = settled.map(|it| (Arc::new(it.0), it.1)).unzip();
         let decision = decision.flatten();
-        match &book {
-            Some(book) => {
-                carrier.hold_book(book.clone());
-                self.account.take_book(book.clone());
-            }
-            None => self.account.book.rehearse(&self.fleet),
+        if let Some(book) = &book {
+            carrier.hold_book(book.clone());
+            self.account.take_book(book.clone());
         }
         if let Some(decision) = decision.as_ref().filter(|_| is_decided) {
             carrier.hold_decision(run, decision);

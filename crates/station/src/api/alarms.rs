@@ -7,8 +7,7 @@ use quiet_mesh_radio::LinkState;
 
 use crate::daemon::{Duty, Shared, State, hearing};
 
-/// `sockets` are where the API listens.
-pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
+pub(super) fn of(shared: &Shared) -> Vec<String> {
     let state = shared.lock();
     let has_failed = matches!(state.link, LinkState::Down(_) | LinkState::Refused(_));
     let condemned = shared.store.condemned().map(ToString::to_string);
@@ -45,12 +44,7 @@ pub(super) fn of(shared: &Shared, sockets: &[PathBuf]) -> Vec<String> {
             let file = file.display();
             format!("{file} is missing, so the station cannot start again: give it a new epoch")
         });
-    let lost_sockets = (sockets.iter().filter(|it| is_missing(it))).map(|socket| {
-        let socket = socket.display();
-        format!("{socket} is missing, so clients cannot connect: restart the station")
-    });
-    let alarms = alarms.into_iter().flatten();
-    alarms.chain(lost_files).chain(lost_sockets).collect()
+    alarms.into_iter().flatten().chain(lost_files).collect()
 }
 
 fn lone_relay(state: &State) -> Option<String> {

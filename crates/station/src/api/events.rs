@@ -16,9 +16,14 @@ pub(super) struct Cursor {
     next: Run,
     /// Bit `i` is set if run `next - 1 - i` had no result, which the station may yet learn.
     open: u64,
+    /// The first of the runs with no result that have left those bits since the last with one.
+    /// However long ago a station voted for a run, it learns it once a committed run follows it.
+    unproven_from: Option<Run>,
 }
 
-const _: () = assert!(LEARNABLE_RUNS < u64::BITS as Run);
+const WINDOW: Run = u64::BITS as Run;
+
+const _: () = assert!(LEARNABLE_RUNS < WINDOW);
 
 /// What one client has been told.
 pub(super) struct Events {
@@ -30,12 +35,20 @@ pub(super) struct Events {
 
 impl Cursor {
     pub fn at(next: Run) -> Self {
-        Cursor { next, open: 0 }
+        Cursor {
+            next,
+            open: 0,
+            unproven_from: None,
+        }
     }
 
     /// Moves past `run`, and past any before it that the station has no record of.
     fn pass(&mut self, run: Run, has_result: bool) {
-        for _ in 0..(run + 1 - self.next).min(u64::BITS.into()) {
+        for passed in (self.next..=run).take(WINDOW as usize) {
+            let leaving = passed
+                .checked_sub(WINDOW)
+                .filter(|_| self.open >> (WINDOW - 1) == 1);
+            self.unproven_from = leaving.map(|it| self.unproven_from.unwrap_or(it));
             self.open = self.open << 1 | 1;
         }
         (self.next, self.open) = (run + 1, self.open ^ u64::from(has_result));
@@ -43,7 +56,7 @@ impl Cursor {
 
     /// The next report that is news, in one step of the cursor.
     fn step(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
-        for age in (0..self.next.min(u64::BITS.into())).rev() {
+        for age in (0..self.next.min(WINDOW)).rev() {
             if self.open >> age & 1 == 1 {
                 let report = records.report(self.next - 1 - age)?;
                 if report.decision().is_some() {
@@ -54,13 +67,34 @@ impl Cursor {
         }
         let report = records.first_from(self.next)?;
         let report = report.filter(|it| it.status != RunStatus::Pending);
+        if report
+            .as_ref()
+            .is_some_and(|it| it.status == RunStatus::Committed)
+            && let Some(proven) = self.take_proven(records)?
+        {
+            return Ok(Some(proven));
+        }
         Ok(report.inspect(|it| self.pass(it.run, it.decision().is_some())))
+    }
+
+    /// The next run that was learned after it had left the bits.
+    fn take_proven(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
+        while let Some(from) = self.unproven_from {
+            let report = records.first_from(from)?;
+            let report = report.filter(|it| it.run < self.next.saturating_sub(WINDOW));
+            self.unproven_from = report.as_ref().map(|it| it.run + 1);
+            if report.as_ref().is_some_and(|it| it.decision().is_some()) {
+                return Ok(report);
+            }
+        }
+        Ok(None)
     }
 }
 
 impl Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{:x}", self.next, self.open)
+        write!(f, "{}-{:x}", self.next, self.open)?;
+        (self.unproven_from).map_or(Ok(()), |run| write!(f, "-{run}"))
     }
 }
 
@@ -69,9 +103,12 @@ impl FromStr for Cursor {
 
     /// An event's id, or a run's number.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (next, open) = text.split_once('-').unwrap_or((text, "0"));
-        let (next, open) = (next.parse()?, u64::from_str_radix(open, 16)?);
-        Ok(Cursor { next, open })
+        let mut parts = text.splitn(3, '-');
+        Ok(Cursor {
+            next: parts.next().unwrap_or_default().parse()?,
+            open: u64::from_str_radix(parts.next().unwrap_or("0"), 16)?,
+            unproven_from: parts.next().map(str::parse).transpose()?,
+        })
     }
 }
 

@@ -16,6 +16,8 @@ pub(super) struct Journal {
     pub excluded: u64,
     pub aborted: u64,
     pub learned: u64,
+    /// Whether the answer to a request has panicked.
+    pub has_panicked: bool,
     /// The aborts since the last commit, and the first of them.
     aborts: Option<(u64, Run)>,
     clone_heard: Option<Run>,
@@ -81,7 +83,10 @@ impl Journal {
                 "every run since run {first} has aborted here: the latest one's report says why"
             )
         });
-        [aborts, clone, loss, overflow, failure]
+        let panic = self.has_panicked.then(|| {
+            "a request made the station panic, and got no answer: the log says where".to_owned()
+        });
+        [aborts, clone, loss, overflow, failure, panic]
             .into_iter()
             .flatten()
     }

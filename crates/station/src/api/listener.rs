@@ -1,61 +1,116 @@
+use std::cell::RefCell;
 use std::fs::{self, File, Permissions};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::task::{Context, Poll};
 
-use anyhow::{Context, Result};
+use anyhow::{Context as _, Result};
 use quiet_mesh_radio::with_short_path;
-use tokio::net::{UnixListener, UnixSocket};
+use tokio::net::{UnixListener, UnixSocket, UnixStream};
 
 use crate::Folder;
 
 /// The kernel cuts this to its own limit.
 const BACKLOG: u32 = u16::MAX as u32;
 
-/// A socket of the API. Its mode says who may connect.
+/// A socket of the API, which is made again if it is removed.
 pub(super) struct Listener {
-    pub socket: UnixListener,
-    pub path: PathBuf,
+    folder: Folder,
+    /// Whether the socket's group may connect too.
+    is_shared: bool,
+    bound: RefCell<Result<Bound>>,
+}
+
+struct Bound {
+    socket: UnixListener,
     _lock: Option<File>,
 }
 
 impl Listener {
-    /// For the station's own user. The caller holds the folder's lock.
+    /// For the station's own user. The caller holds the folder's lock. A disk that is read-only or
+    /// full must not keep the station from starting.
     pub fn private(folder: &Folder) -> Result<Self> {
-        Self::bind(folder.socket(), 0o600, None)
-    }
-
-    /// For the socket's group too.
-    pub fn shared(path: &Path) -> Result<Self> {
-        let cannot = || format!("cannot make the folder {}", path.display());
-        fs::create_dir_all(path).with_context(cannot)?;
-        let folder = Folder::new(path);
-        Self::bind(folder.socket(), 0o660, Some(folder.lock()?))
-    }
-
-    /// The lock shows that any socket at `path` is stale.
-    fn bind(path: PathBuf, mode: u32, lock: Option<File>) -> Result<Self> {
-        let bind = || -> io::Result<UnixListener> {
-            if fs::symlink_metadata(&path).is_ok_and(|found| found.file_type().is_socket()) {
-                fs::remove_file(&path)?;
-            }
-            let socket = UnixSocket::new_stream()?;
-            with_short_path(&path, |path| socket.bind(path))?;
-            // Nobody can connect before the socket listens.
-            fs::set_permissions(&path, Permissions::from_mode(mode))?;
-            socket.listen(BACKLOG)
+        let is_bad_disk = |error: &anyhow::Error| {
+            let kind = error.downcast_ref().map(io::Error::kind);
+            matches!(
+                kind,
+                Some(ErrorKind::ReadOnlyFilesystem | ErrorKind::StorageFull)
+            )
+        };
+        let bound = match bind(folder, false) {
+            Err(error) if !is_bad_disk(&error) => return Err(error),
+            bound => bound,
         };
         Ok(Listener {
-            socket: bind().with_context(|| format!("cannot listen on {}", path.display()))?,
-            path,
-            _lock: lock,
+            folder: folder.clone(),
+            is_shared: false,
+            bound: RefCell::new(bound),
         })
     }
+
+    pub fn shared(path: &Path) -> Result<Self> {
+        let folder = Folder::new(path);
+        Ok(Listener {
+            bound: RefCell::new(Ok(bind(&folder, true)?)),
+            folder,
+            is_shared: true,
+        })
+    }
+
+    pub fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<UnixStream>> {
+        match &*self.bound.borrow() {
+            Ok(bound) => bound.socket.poll_accept(context).map_ok(|it| it.0),
+            Err(_) => Poll::Pending,
+        }
+    }
+
+    /// Makes the socket if it is not there. Returns why clients cannot connect, if they cannot.
+    pub fn mend(&self) -> Option<String> {
+        let mut bound = self.bound.borrow_mut();
+        if bound.is_err() || self.path().try_exists().is_ok_and(|exists| !exists) {
+            // The folder's lock is let go first.
+            *bound = Err(anyhow::anyhow!("it was removed"));
+            *bound = bind(&self.folder, self.is_shared);
+        }
+        (bound.as_ref().err()).map(|error| format!("clients cannot connect: {error:#}"))
+    }
+
+    fn path(&self) -> PathBuf {
+        self.folder.socket()
+    }
+}
+
+/// The folder's lock shows that any socket there is stale.
+fn bind(folder: &Folder, is_shared: bool) -> Result<Bound> {
+    let lock = || {
+        let cannot = || format!("cannot make the folder {}", folder.path().display());
+        fs::create_dir_all(folder.path()).with_context(cannot)?;
+        folder.lock()
+    };
+    let (path, lock) = (folder.socket(), is_shared.then(lock).transpose()?);
+    let listen = || -> io::Result<UnixListener> {
+        if fs::symlink_metadata(&path).is_ok_and(|found| found.file_type().is_socket()) {
+            fs::remove_file(&path)?;
+        }
+        let socket = UnixSocket::new_stream()?;
+        with_short_path(&path, |path| socket.bind(path))?;
+        // Nobody can connect before the socket listens.
+        let mode = if is_shared { 0o660 } else { 0o600 };
+        fs::set_permissions(&path, Permissions::from_mode(mode))?;
+        socket.listen(BACKLOG)
+    };
+    Ok(Bound {
+        socket: listen().with_context(|| format!("cannot listen on {}", path.display()))?,
+        _lock: lock,
+    })
 }
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        // The next start removes a socket that is left.
-        let _ = fs::remove_file(&self.path);
+        if self.bound.get_mut().is_ok() {
+            // The next start removes a socket that is left.
+            let _ = fs::remove_file(self.path());
+        }
     }
 }

@@ -46,6 +46,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// When to accept again after a failure, such as a lack of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// How often the station looks whether its sockets are still there.
+const MEND_PAUSE: Duration = Duration::from_secs(1);
+
 pub(crate) struct Server {
     shared: Arc<Shared>,
     folder: Folder,
@@ -85,15 +88,23 @@ impl Server {
 
     /// Answers clients on this thread until the station stops.
     pub fn serve(&self) {
-        let sockets = self.listeners.iter().map(|it| it.path.clone()).collect();
-        let handlers = Handlers::new(self.shared.clone(), self.folder.clone(), sockets);
-        let handlers = Rc::new(handlers);
+        let handlers = Rc::new(Handlers::new(self.shared.clone(), self.folder.clone()));
         LocalSet::new().block_on(&self.runtime, async {
             tokio::select! {
+                biased;
                 () = handlers.follow_notices() => {}
+                () = self.mend_sockets(&handlers) => {}
                 () = self.accept(&handlers) => {}
             }
         });
+    }
+
+    /// It shares a task with [`Self::accept`], which is thus polled again for a new socket.
+    async fn mend_sockets(&self, handlers: &Handlers) {
+        loop {
+            handlers.report_sockets(self.listeners.iter().filter_map(Listener::mend).collect());
+            sleep(MEND_PAUSE).await;
+        }
     }
 
     async fn accept(&self, handlers: &Rc<Handlers>) {
@@ -107,16 +118,19 @@ impl Server {
         let room = Arc::new(Semaphore::new(MAX_IDLE + MAX_REQUESTS));
         while let Ok(place) = room.clone().acquire_owned().await {
             let next = poll_fn(|context| {
-                let mut polls = (self.listeners.iter()).map(|it| it.socket.poll_accept(context));
+                let mut polls = (self.listeners.iter()).map(|it| it.poll_accept(context));
                 polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
             });
-            let Ok((stream, _)) = next.await else {
+            let Ok(stream) = next.await else {
                 sleep(ACCEPT_PAUSE).await;
                 continue;
             };
-            let clients = clients.clone();
+            let (clients, handlers) = (clients.clone(), handlers.clone());
+            let attend = task::spawn_local(async move { clients.attend(stream).await });
             task::spawn_local(async move {
-                clients.attend(stream).await;
+                if attend.await.is_err_and(|it| it.is_panic()) {
+                    handlers.report_panic();
+                }
                 drop(place);
             });
             // The requests that are here must be read before newer connections crowd them out.

@@ -74,8 +74,11 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
 
 fn next_run(state: &State, run: Run) -> NextRun {
     let period = Duration::from_nanos(state.identity.fleet.timing().period_ns);
-    // An earlier epoch may have had another period.
-    let is_in_pace = |timed| !state.clock_waits && timed >= state.identity.first_run();
+    // Another epoch may have another period, or keep to another part of it.
+    let air = |it: &Identity| (*it.fleet.timing(), it.card.roster.shift_ns);
+    let next = state.next.as_ref().filter(|next| next.first_run() <= run);
+    let keeps_pace = !state.clock_waits && next.is_none_or(|it| air(it) == air(&state.identity));
+    let is_in_pace = |timed| keeps_pace && timed >= state.identity.first_run();
     let starts_at = (state.run_start).filter(|&(timed, _)| is_in_pace(timed));
     let starts_at = starts_at.and_then(|(timed, start)| {
         let periods = run.checked_sub(timed)?.try_into().ok()?;

@@ -199,9 +199,9 @@ impl Host for Air<'_> {
         let is_in_mid_run = matches!(reading, Time::At { run, slot }
             if slot < self.tuned.fleet.timing().guard_slot
                 && before.is_some_and(|it| it.0.run() == Some(run)));
-        match is_in_mid_run && is_free {
-            true => self.errands.tell_briefly(follow),
-            false => self.errands.tell(follow),
+        match now {
+            Some(now) if !(is_in_mid_run && is_free) => self.errands.tell_time(now, follow),
+            _ => self.errands.tell_briefly(follow),
         }
         if waits {
             self.shared.wait_for_disk();

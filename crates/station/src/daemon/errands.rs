@@ -1,11 +1,12 @@
 //! How the radio's thread reaches the node, which may be busy with an algorithm for any time.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::sync::{Arc, MutexGuard};
+use std::thread;
 use std::time::Duration;
 
-use quiet_mesh_core::{Cues, Slot};
+use quiet_mesh_core::{Cues, Slot, Time};
 
 use super::{Shared, State};
 
@@ -13,10 +14,13 @@ use super::{Shared, State};
 /// this makes none of those late.
 const PATIENCE: Duration = Duration::from_millis(500);
 
+/// How soon a thread that waits for the algorithm sees that the station stops.
+const STOP_PAUSE: Duration = Duration::from_millis(100);
+
 /// The most heard frames that are kept for a node that is stuck. Later ones are lost, as on the air.
 const MAX_UNHEARD: usize = 4096;
 
-type Errand = Box<dyn FnOnce(&mut State) + Send>;
+type Errand = Box<dyn FnOnce(&Shared) + Send>;
 
 /// Work for the node, done in order. What may take long goes to the protocol's thread, unless the
 /// clock waits. The rest is done at once if the node is free, since two more wakes would cost most of
@@ -46,8 +50,10 @@ impl<'a> Errands<'a> {
             overdue: None,
             unheard: 0,
         };
-        let run = move |errand| {
-            shared.update(errand);
+        let run = move |errand: Errand| {
+            if !shared.is_stopping() {
+                errand(shared);
+            }
             pending.fetch_sub(1, Ordering::Release);
         };
         (errands, move || queued.into_iter().for_each(run))
@@ -70,8 +76,27 @@ impl<'a> Errands<'a> {
     }
 
     pub fn tell(&mut self, errand: impl FnOnce(&mut State) + Send + 'static) {
+        self.send(|shared| shared.update(errand));
+    }
+
+    /// As [`Self::tell`], for an errand that takes the node to `now`. Any run that this closes is
+    /// worked out first, with the state unlocked, so that the algorithm holds up no client.
+    pub fn tell_time(&mut self, now: Time, errand: impl FnOnce(&mut State) + Send + 'static) {
+        self.send(move |shared| {
+            let work = shared.lock().node.work_due(now);
+            if let Some(work) = work {
+                let Some(worked) = unless_stopped(shared, || work.run()) else {
+                    return;
+                };
+                shared.lock().node.take_work(worked);
+            }
+            shared.update(errand);
+        });
+    }
+
+    fn send(&mut self, errand: impl FnOnce(&Shared) + Send + 'static) {
         if self.clock_waits {
-            return self.shared.update(errand);
+            return errand(self.shared);
         }
         self.pending.fetch_add(1, Ordering::Relaxed);
         // The protocol's thread is gone only when the station stops.
@@ -131,4 +156,21 @@ impl<'a> Errands<'a> {
         (self.overdue).take_if(|answer| answer.try_recv() != Err(TryRecvError::Empty));
         self.overdue.is_some()
     }
+}
+
+/// Does `work` on a thread that a station which stops leaves behind, since it may never end.
+fn unless_stopped<T: Send + 'static>(
+    shared: &Shared,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let (reply, answer) = mpsc::sync_channel(1);
+    let thread = thread::Builder::new().name("algorithm".into());
+    (thread.spawn(move || drop(reply.send(work())))).expect("a thread for the algorithm");
+    while !shared.is_stopping() {
+        match answer.recv_timeout(STOP_PAUSE) {
+            Err(RecvTimeoutError::Timeout) => {}
+            answer => return Some(answer.expect("the algorithm's panics are contained")),
+        }
+    }
+    None
 }

@@ -1,10 +1,12 @@
 //! The writes to the store. They have a thread to themselves, so that no vote waits for the keys
 //! to be erased or for an epoch to be installed.
 
+use std::collections::BTreeMap;
+use std::mem::replace;
 use std::time::{Duration, Instant};
 
 use quiet_mesh_client::AbortReport;
-use quiet_mesh_core::{Record, Run, Write};
+use quiet_mesh_core::{Record, Run, Stall, Write};
 
 use super::{Shared, State};
 use crate::store::RunNote;
@@ -22,6 +24,10 @@ pub(crate) struct Saves {
     /// The longest that one has taken, with its wait for the one before it.
     pub slowest: Duration,
     due: Option<Save>,
+    /// For the outcomes that are not saved yet.
+    notes: BTreeMap<Run, RunNote>,
+    /// The run that the node was in when those were last made.
+    playing: Option<Run>,
     /// When the one under way was asked for.
     began: Option<Instant>,
     /// How long the one before it took, if it may have waited for that.
@@ -67,28 +73,43 @@ impl Saves {
 }
 
 impl State {
+    /// Notes what the station knows of a run that it has just closed, which may be saved much later.
+    pub(super) fn note_closed_run(&mut self, has_algorithm_failed: bool) {
+        let node = &self.node;
+        self.saves.notes.retain(|&run, _| node.is_saving(run));
+        let played = replace(&mut self.saves.playing, node.playing());
+        for run in played.into_iter().chain(self.run_start.map(|it| it.0)) {
+            if node.is_saving(run) && !self.saves.notes.contains_key(&run) {
+                let note = self.note(run, has_algorithm_failed && Some(run) == played);
+                self.saves.notes.insert(run, note);
+            }
+        }
+    }
+
     pub(super) fn with_notes(&self, write: Write) -> Save {
         let notes = write.iter().filter_map(|(record, _)| match *record {
-            Record::Outcome(run) => Some((run, self.note(run)?)),
+            Record::Outcome(run) => Some((run, self.saves.notes.get(&run)?.clone())),
             _ => None,
         });
         let notes = notes.collect();
         Save::Write(write, notes)
     }
 
-    fn note(&self, run: Run) -> Option<RunNote> {
+    fn note(&self, run: Run, has_algorithm_failed: bool) -> RunNote {
         let started_at = self.run_start.filter(|it| it.0 == run).map(|it| it.1);
         let report = self.node.status().last_run.filter(|it| it.run == run);
-        let abort = report.and_then(|report| {
-            let fence = self.identity.fleet.fence().zip(report.relays_down);
-            Some(AbortReport {
-                reason: report.stall?,
-                rovers_heard: report.rovers_heard,
-                rovers_needed: report.rovers_needed,
-                fence_heard: fence.and_then(|(map, unheard)| map.heard(&unheard)),
-            })
+        let stall = report.as_ref().and_then(|it| it.stall);
+        let reason = stall.or(has_algorithm_failed.then_some(Stall::AlgorithmFailed));
+        let fleet = &self.identity.fleet;
+        let abort = reason.map(|reason| AbortReport {
+            reason,
+            rovers_heard: report.as_ref().and_then(|it| it.rovers_heard),
+            rovers_needed: report
+                .as_ref()
+                .map_or(fleet.quorum(), |it| it.rovers_needed),
+            fence_heard: report.and_then(|it| fleet.fence()?.heard(&it.relays_down?)),
         });
-        (started_at.is_some() || abort.is_some()).then_some(RunNote { started_at, abort })
+        RunNote { started_at, abort }
     }
 }
 

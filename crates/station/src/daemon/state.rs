@@ -316,17 +316,20 @@ impl State {
 
     /// Takes the node's write and events. Returns whether the API's thread has new notices.
     pub(super) fn collect(&mut self) -> bool {
+        let mut has_algorithm_failed = false;
+        while let Some(event) = self.node.poll_event() {
+            has_algorithm_failed |= matches!(event, Event::AlgorithmFailed(_));
+            match event {
+                Event::KeysAdvanced => self.keys_advanced(),
+                event => self.tell(Notice::Event(event)),
+            }
+        }
+        self.note_closed_run(has_algorithm_failed);
         if !self.saves.is_under_way() {
             let probes =
                 take(&mut self.chores.retries_save) && self.faults.of(Duty::Save).is_some();
             let write = self.node.poll_write().map(|it| self.with_notes(it));
             self.saves.begin(write.or(probes.then_some(Save::Probe)));
-        }
-        while let Some(event) = self.node.poll_event() {
-            match event {
-                Event::KeysAdvanced => self.keys_advanced(),
-                event => self.tell(Notice::Event(event)),
-            }
         }
         let is_over = |run: &mut Run| Some(*run) <= self.last_run || !self.in_step;
         self.chores.keys |= self.chores.keys_after.take_if(is_over).is_some();

@@ -237,10 +237,20 @@ fn a_shared_socket_lies_apart_from_the_keys_and_serves_one_station() {
     let mut other = site.open(&site.folder(1)).unwrap();
     assert!(other.share_api(&shared).is_err());
 
-    for file in [SOCKET, "identity/epoch-0/station.json"] {
-        std::fs::remove_file(site.folder(0).path().join(file)).unwrap();
-        await_alarm(&Client::new(&shared), &format!("{file} is missing"));
-    }
+    let file = "identity/epoch-0/station.json";
+    std::fs::remove_file(site.folder(0).path().join(file)).unwrap();
+    await_alarm(&Client::new(&shared), &format!("{file} is missing"));
+
+    // A socket that is removed is made again, and one that cannot be is an alarm until it can.
+    std::fs::remove_dir_all(&shared).unwrap();
+    wait_until(|| Client::new(&shared).status().is_ok());
+    assert_eq!(mode(&shared), 0o660);
+    let (private, in_the_way) = (site.folder(0).path().join(SOCKET), site.path("link"));
+    std::os::unix::fs::symlink("nowhere", &in_the_way).unwrap();
+    std::fs::rename(&in_the_way, &private).unwrap();
+    await_alarm(&Client::new(&shared), "clients cannot connect");
+    std::fs::remove_file(&private).unwrap();
+    wait_until(|| site.client(0).status().is_ok());
 }
 
 #[test]
@@ -257,4 +267,13 @@ fn the_status_tells_when_the_next_run_starts_even_after_a_restart() {
         (next.run, next.starts_at),
         (1, Some(started.unwrap() + period))
     );
+
+    // It does not guess at the first run of an epoch with another timing.
+    site.roster.class.save_ms += 100;
+    let out = crate::epochs::provision_next(&mut site, 3, 2, &[]);
+    crate::epochs::install(&site, 0, quiet_mesh_station::Folder::of(&out, 0)).unwrap();
+    assert_eq!(site.status(0).next_run.unwrap().starts_at, next.starts_at);
+    site.play_to(1, 0);
+    let next = eventually(|| site.status(0).next_run.filter(|it| it.run == 2));
+    assert_eq!(next.starts_at, None);
 }

@@ -160,6 +160,7 @@ fn a_full_disk_holds_up_neither_the_next_epoch_nor_the_erasure_of_keys() {
 
     // With no reading of the clock and no client to prompt it.
     assert_eq!(site.report(0, 1).status, RunStatus::Pending);
+    assert_eq!(site.client(0).next_run(Duration::ZERO).unwrap().run, 3);
     faults.is_full.store(false, SeqCst);
     wait_until(|| site.report(0, 1).status != RunStatus::Pending);
     site.play_through(3);

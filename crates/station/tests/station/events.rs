@@ -85,3 +85,25 @@ fn a_stream_resumes_with_nothing_missed_or_repeated_and_tells_of_alarms() {
     site.air = None;
     while !stream.next().1.to_string().contains("the radio is down") {}
 }
+
+#[test]
+fn a_run_that_is_learned_after_a_long_night_is_streamed_with_its_orders() {
+    let mut site = Site::start(&with_orders(rovers(5)));
+    site.client(0).order(&NewOrder::new("flood", None)).unwrap();
+    // Station 1 votes in run 0 and misses its end. No run has a quorum for the next 70.
+    let mut slots = (0..).step_by(site.timing().block_slots as usize);
+    while !site.status(1).progress.voted {
+        site.play_to(0, slots.next().unwrap());
+    }
+    site.control().set_cuts(&[vec![1]]).unwrap();
+    site.play_through(0);
+    site.control().set_cuts(&[vec![1], vec![2, 3]]).unwrap();
+    site.play_through(70);
+    let mut stream = Stream::open(&site, "0");
+    assert_eq!(stream.through(70), Vec::from_iter(0..=70));
+
+    site.control().set_cuts(&[]).unwrap();
+    site.play_through(72);
+    let told = Stream::open(&site, &stream.last_id).through(72);
+    assert_eq!(told, [json!("flood"), json!(0), json!(71), json!(72)]);
+}

@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
-use quiet_mesh_core::{Algorithm, Catalog, Field, Member};
+use quiet_mesh_client::{RunStatus, Submission};
+use quiet_mesh_core::{Algorithm, Catalog, Field, Member, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_station::{Daemon, Folder, install_epoch};
 use serde_json::{Value, json};
@@ -16,6 +17,7 @@ struct Stall {
     /// The algorithm runs for as long as a test holds this.
     gate: RwLock<()>,
     has_begun: AtomicBool,
+    panics: AtomicBool,
 }
 
 struct Slow(Arc<Stall>);
@@ -32,6 +34,7 @@ impl Algorithm for Slow {
     fn evaluate(&self, members: &[Member<'_>]) -> Value {
         self.0.has_begun.store(true, Ordering::SeqCst);
         drop(self.0.gate.read());
+        assert!(!self.0.panics.load(Ordering::SeqCst), "a test's algorithm");
         json!(members.len())
     }
 }
@@ -66,6 +69,41 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
     let (mut quick, _) = start(Clock::Virtual);
     quick.play_through(4);
     assert_eq!(site.slots_heard(0..5), quick.slots_heard(0..5));
+}
+
+#[test]
+fn an_algorithm_that_never_ends_holds_up_neither_clients_nor_a_stop() {
+    for clock in [Clock::Real, Clock::Virtual] {
+        let (mut site, stall) = start(clock);
+        site.play_through(0);
+        let client = site.client(0);
+        client.wait_for_run(0, LONG).unwrap();
+        let _held = stall.gate.write();
+        stall.has_begun.store(false, Ordering::SeqCst);
+        let (run, slot) = (1, site.timing().slots_per_run);
+        site.control().hold_at(Time::At { run, slot }).unwrap();
+        wait_until(|| stall.has_begun.load(Ordering::SeqCst));
+        assert!(client.run(0).unwrap().outcome().is_some());
+        assert_eq!(client.run(1).unwrap().status, RunStatus::Pending);
+        assert_eq!(
+            client
+                .submit(&Submission::set("reading", 1))
+                .unwrap()
+                .first_run,
+            2
+        );
+        site.stop(0);
+    }
+}
+
+#[test]
+fn a_run_that_the_algorithm_aborts_says_so() {
+    let (mut site, stall) = start(Clock::Virtual);
+    stall.panics.store(true, Ordering::SeqCst);
+    site.play_through(0);
+    let reason = site.report(0, 0).abort.unwrap().reason;
+    assert_eq!(reason, quiet_mesh_core::Stall::AlgorithmFailed);
+    assert_eq!(site.report(1, 0).abort, None);
 }
 
 #[test]

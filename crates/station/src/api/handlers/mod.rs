@@ -5,7 +5,6 @@ mod runs;
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +22,7 @@ use super::lobby::Lobby;
 use super::records::Records;
 use super::{OPENAPI, alarms, metrics, orders, status};
 use crate::Folder;
-use crate::daemon::{Notice, Shared};
+use crate::daemon::{Duty, Notice, Shared};
 use crate::store::Fault;
 
 /// The most clients that wait for a run to end. Each costs 11 KiB.
@@ -48,7 +47,8 @@ type Answer = Result<Response, Failure>;
 pub(super) struct Handlers {
     shared: Arc<Shared>,
     folder: Folder,
-    sockets: Vec<PathBuf>,
+    /// Why clients cannot connect, for each socket that is not there.
+    socket_faults: RefCell<Vec<String>>,
     journal: RefCell<Journal>,
     last_ticket: Cell<u64>,
     /// The clients that wait for the disk, by ticket.
@@ -59,11 +59,11 @@ pub(super) struct Handlers {
 }
 
 impl Handlers {
-    pub fn new(shared: Arc<Shared>, folder: Folder, sockets: Vec<PathBuf>) -> Self {
+    pub fn new(shared: Arc<Shared>, folder: Folder) -> Self {
         Handlers {
             shared,
             folder,
-            sockets,
+            socket_faults: RefCell::default(),
             journal: RefCell::default(),
             last_ticket: Cell::new(0),
             saving: RefCell::default(),
@@ -151,7 +151,7 @@ impl Handlers {
 
     async fn saved_order(&self, id: OrderId, is_unsaved: fn(OrderStatus) -> bool) -> Answer {
         match self.order_unless(id, is_unsaved, SAVE_PATIENCE).await? {
-            report if is_unsaved(report.status) => Err(slow_disk()),
+            report if is_unsaved(report.status) => Err(self.not_saved_yet()),
             report => Ok(Response::json(&report)),
         }
     }
@@ -224,7 +224,18 @@ impl Handlers {
             return answer;
         }
         self.saving.borrow_mut().remove(&ticket);
-        Err(slow_disk())
+        Err(self.not_saved_yet())
+    }
+
+    fn not_saved_yet(&self) -> Failure {
+        let state = self.shared.lock();
+        let why = match state.faults.of(Duty::Save) {
+            Some(error) => format!("the disk is failing ({error})"),
+            None => "the disk is slow".to_owned(),
+        };
+        Cause::NotSaved.because(format!(
+            "{why}, and may yet save this: send it again with its key"
+        ))
     }
 
     fn reply(&self, ticket: u64, answer: Answer) {
@@ -272,6 +283,17 @@ impl Handlers {
         false
     }
 
+    pub fn report_sockets(&self, faults: Vec<String>) {
+        if self.socket_faults.replace(faults.clone()) != faults {
+            self.publish();
+        }
+    }
+
+    pub fn report_panic(&self) {
+        self.journal.borrow_mut().has_panicked = true;
+        self.publish();
+    }
+
     /// Tells the log and the clients that wait.
     fn publish(&self) {
         let status = self.status();
@@ -282,7 +304,8 @@ impl Handlers {
     fn status(&self) -> Status {
         let mut status = status::of(&self.shared.lock());
         status.disk_failing |= self.shared.store.condemned().is_some();
-        status.alarms = alarms::of(&self.shared, &self.sockets);
+        status.alarms = alarms::of(&self.shared);
+        status.alarms.extend(self.socket_faults.borrow().clone());
         status.alarms.extend(self.journal.borrow().alarms());
         status
     }
@@ -296,9 +319,4 @@ impl Handlers {
         }
         Ok(answer?)
     }
-}
-
-fn slow_disk() -> Failure {
-    let message = "the disk is slow, and may yet save this: send it again with its key";
-    Cause::NotSaved.because(message)
 }

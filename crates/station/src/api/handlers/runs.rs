@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quiet_mesh_client::RunStatus;
 use quiet_mesh_core::{Refusal, Run};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, Handlers};
 use crate::api::call::WhichRun;
@@ -29,13 +29,19 @@ impl Handlers {
     /// Whether the station knows the present time. It cannot tell by itself that it has been
     /// frozen or cut off, so it asks the radio.
     async fn catch_up(&self) -> bool {
-        let caught_up = async {
-            let ended = self.shared.ask_last_run().await;
+        let until = Instant::now() + CLOCK_PATIENCE;
+        let Ok(ended) = timeout_at(until, self.shared.ask_last_run()).await else {
+            return false;
+        };
+        let saved = async {
             while ended.is_some_and(|run| !is_settled(&self.shared.lock(), run)) {
                 self.news.notified().await;
             }
         };
-        timeout(CLOCK_PATIENCE, caught_up).await.is_ok() && self.shared.lock().in_step
+        // An outcome that the disk holds up is pending, and no fault of the clock.
+        let _ = timeout_at(until, saved).await;
+        let state = self.shared.lock();
+        state.in_step && state.last_run >= ended
     }
 
     fn number(&self, which: WhichRun, is_current: bool) -> Result<Run, Failure> {
