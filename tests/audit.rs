@@ -5,6 +5,9 @@ mod common;
 use std::fs;
 
 use common::{assert_refused, printed, run};
+use quiet_mesh_core::Timing;
+use quiet_mesh_scenario::Scenario;
+use rand::prelude::*;
 use serde_json::{Value, json};
 use tempfile::{TempDir, tempdir};
 
@@ -141,8 +144,7 @@ fn the_commands_of_a_leak_close_it() {
         let line = format!("audit {mesh} {effort} --test 100 --out {mesh}-audit");
         let words = String::from_utf8(run(folder.0.path(), &line).stdout).unwrap();
         assert!(words.contains("LEAK: "), "{words}");
-        let commands = (words.lines()).filter_map(|it| it.strip_prefix("    quiet-mesh "));
-        let [plan, again] = Vec::from_iter(commands)[..] else {
+        let [plan, again] = commands(&words)[..] else {
             panic!("{words}");
         };
         folder.run(&format!("{plan} --runs 0"));
@@ -151,6 +153,80 @@ fn the_commands_of_a_leak_close_it() {
     }
     let few = "bare-fenced --rivals 1 --meshes 0 --train 20 --test 1500 --out few";
     folder.audit(few, "inconclusive");
+}
+
+/// The commands that an audit's words end with, without the program's name.
+fn commands(words: &str) -> Vec<&str> {
+    Vec::from_iter((words.lines()).filter_map(|it| it.strip_prefix("    quiet-mesh ")))
+}
+
+#[test]
+fn the_advice_names_every_cause_and_keeps_the_posts_that_leaked() {
+    let folder = Folder::with_two_meshes();
+    let settings = folder.read("a/scenario.toml") + "\n[impairments]\nposition_error_m = 15\n";
+    folder.write("a/scenario.toml", &settings);
+    let line = "audit a b --posts pairs --post-gap 30 --with down=2 --train 30 --test 30 --out out";
+    let words = String::from_utf8(run(folder.0.path(), line).stdout).unwrap();
+    let report: Value = serde_json::from_str(&folder.read("out/audit.json")).unwrap();
+    assert_eq!(report["posts"].as_array().unwrap().len(), 50);
+    assert!(folder.read("out/audit.html").contains("with 50 posts"));
+    assert_eq!(report["cause"], "no-fence");
+    assert_eq!(
+        report["further_causes"],
+        json!(["other-fence", {"wide-fixes": 15.0}])
+    );
+    let commands = commands(&words);
+    assert!(
+        commands[0].contains("--fence sides --fix-error 15"),
+        "{words}"
+    );
+    assert!(
+        commands[2].contains("--posts pairs --post-gap 30 --seed 1 --with 'down=2'"),
+        "{words}"
+    );
+
+    folder.run("generate canyon --stations 40 --out fenced");
+    let line = "fenced --schedule aloha --rivals 1 --meshes 0 --train 30 --test 30 --out aloha";
+    assert_eq!(folder.audit(line, "leak")["cause"], "other-schedule");
+}
+
+#[test]
+fn meshes_whose_fences_differ_get_no_pass() {
+    let folder = Folder::with(&[
+        "canyon --stations 40 --length 2000 --faults 0 --out a",
+        "canyon --stations 40 --length 2000 --faults 0 --out b",
+    ]);
+    let line = "a b --train 100 --test 1500";
+    folder.audit(&format!("{line} --out same"), "pass");
+    let stations = folder.read("a/stations.csv");
+    let slots = |mesh: &str| {
+        let scenario = Scenario::load(folder.0.path().join(mesh)).ok()?;
+        let class = serde_json::to_value(&scenario.class).unwrap();
+        Some((class, Timing::of(&scenario.class).slots_per_run))
+    };
+    let (class, usual) = slots("a").unwrap();
+    // The first moves of one relay that keep the class as it is written, and the run's length or not.
+    for (keeps_length, verdict) in [(true, "inconclusive"), (false, "leak")] {
+        let mut rows = (1 + 40..stations.lines().count())
+            .flat_map(|row| [(row, 30.0), (row, -30.0), (row, 0.1)]);
+        let found = rows.any(|(row, east_m)| {
+            let mut rows = Vec::from_iter(
+                stations
+                    .lines()
+                    .map(|it| Vec::from_iter(it.split(',').map(String::from))),
+            );
+            let x = rows[0].iter().position(|it| it == "x_m").unwrap();
+            rows[row][x] = format!("{:.1}", rows[row][x].parse::<f64>().unwrap() + east_m);
+            folder.write(
+                "b/stations.csv",
+                &String::from_iter(rows.iter().map(|it| it.join(",") + "\n")),
+            );
+            slots("b").is_some_and(|it| it.0 == class && (it.1 == usual) == keeps_length)
+        });
+        assert!(found, "{verdict}");
+        let report = folder.audit(&format!("{line} --out {verdict}"), verdict);
+        assert_eq!(report["cause"], "other-fence");
+    }
 }
 
 #[test]
@@ -206,11 +282,54 @@ fn recorded_taps_are_scored() {
 }
 
 #[test]
+fn the_order_of_a_tap_s_rows_is_read_and_empty_taps_get_no_pass() {
+    let folder = Folder::with(&["ladder --stations 6 --faults 0 --out a"]);
+    let stations = Scenario::load(folder.0.path().join("a")).unwrap().stations;
+    let place = format!("{},{}", stations[0].place.x_m, stations[0].place.y_m);
+    folder.write(
+        "a/posts.csv",
+        &format!("id,x_m,y_m\n0,{place}\n1,{place}\n"),
+    );
+    let record = |name: &str, runs: std::ops::Range<u64>, posts: &[u8]| {
+        fs::create_dir(folder.0.path().join(name)).unwrap();
+        for (run, seed) in runs.enumerate() {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let mut tap = "slot,post,len,frame\n".to_owned();
+            for slot in (0..20)
+                .map(|it| 5 * it + rng.random_range(0..5))
+                .collect::<Vec<_>>()
+            {
+                let frame: u64 = rng.random();
+                tap.extend(
+                    posts
+                        .iter()
+                        .map(|post| format!("{slot},{post},8,{frame:016x}\n")),
+                );
+            }
+            folder.write(&format!("{name}/run-{run}.csv"), &tap);
+        }
+    };
+    record("first", 0..1500, &[0, 1]);
+    record("second", 1500..3000, &[0, 1]);
+    record("reversed", 1500..3000, &[1, 0]);
+    record("empty", 0..1500, &[]);
+    let line = |a: &str, b: &str| {
+        format!("taps a a --taps-a {a} --taps-b {b} --train 100 --out {b}-audit")
+    };
+    folder.audit(&line("first", "second"), "pass");
+    folder.audit(&line("first", "reversed"), "leak");
+    folder.audit(&line("empty", "empty"), "inconclusive");
+}
+
+#[test]
 fn what_cannot_be_audited_is_refused() {
     let folder = Folder::with_two_meshes();
     folder.run("generate canyon --stations 60 --no-ground --out larger");
     folder.run("generate canyon --stations 48 --no-ground --posts 1 --out one-post");
+    folder.run("generate canyon --stations 48 --no-ground --out deaf");
+    folder.write("deaf/posts.csv", "id,x_m,y_m\n0,450000,4100000\n");
     let refusals = [
+        ("deaf deaf", "no post has a station in range"),
         ("a larger", "a class is public"),
         ("a one-post", "B has 1"),
         ("a b --with down=101", "expected 0 to 100"),

@@ -8,7 +8,7 @@ use quiet_mesh_core::{Place, ScheduleKind};
 use quiet_mesh_scenario::{FenceLayout, Located, Scenario};
 use serde::Serialize;
 
-use crate::advice::Cause;
+use crate::advice::{Cause, Diagnosis};
 use crate::pooled::{PooledScore, Pooling};
 use crate::record::Recorder;
 use crate::two_meshes::{DeploymentScore, Finding, LIMIT, RunCounts, Tournament};
@@ -56,7 +56,8 @@ pub struct Exposure {
     /// Where the best-placed posts learn most, if it leaks.
     pub hotspots: Vec<Hotspot>,
     /// Why it leaks, if that is known.
-    pub cause: Option<Cause>,
+    #[serde(flatten)]
+    pub diagnosis: Diagnosis,
     /// The same mesh with a fence, if it leaks for want of one.
     pub remedy: Option<Remedy>,
 }
@@ -148,8 +149,9 @@ impl Exposure {
         if (pooled.iter().filter_map(|it| it.chokepoint)).any(|it| it.is_learned()) {
             verdict = Finding::Leak;
         }
-        let cause = Cause::of(&[&subject]).filter(|_| verdict == Finding::Leak);
-        let remedy = (cause == Some(Cause::NoFence)).then(|| {
+        let diagnosis = (verdict == Finding::Leak).then(|| Diagnosis::of(&[&subject]));
+        let diagnosis = diagnosis.unwrap_or_default();
+        let remedy = (diagnosis.cause == Some(Cause::NoFence)).then(|| {
             let fenced = fenced(scenario)?;
             let found = search(&fenced, effort.rivals.div_ceil(2)).ok()?;
             Some(Remedy {
@@ -166,7 +168,7 @@ impl Exposure {
             limit: LIMIT,
             effort,
             hotspots,
-            cause,
+            diagnosis,
             remedy: remedy.flatten(),
             deployments,
             pooled,
@@ -180,6 +182,8 @@ fn fenced(scenario: &Scenario) -> Option<Scenario> {
     if !fenced.has_floor() {
         fenced.ground = scenario.proposed_ground();
     }
+    let error_m = fenced.impairments.position_error_m;
+    fenced.relays.fix_error_m = Some(error_m.max(fenced.fix_error_m()));
     fenced.lay_fence(FenceLayout::Sides).ok()?;
     Some(fenced)
 }

@@ -22,14 +22,14 @@ mod two_meshes;
 mod wording;
 mod world;
 
-pub use advice::Cause;
+pub use advice::{Cause, Diagnosis};
 pub use exposure::{Effort, Exposure, Glance, Hotspot, Remedy, glance};
 pub use learn::Score;
 pub use pooled::{Located, PooledScore, Pooling};
 pub use record::{Progress, Recorder};
 pub use two_meshes::{
-    Attempt, Clue, Comparison, DeploymentScore, Finding, LIMIT, MeshSummary, PoolScore, Recordings,
-    RunCounts, Tournament,
+    Attempt, Clue, Comparison, DeploymentScore, Finding, LIMIT, MeshSummary, Obstacle, PoolScore,
+    Recordings, RunCounts, Tournament,
 };
 pub use wording::{Explanation, Listing};
 pub use world::{

@@ -6,8 +6,8 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use crate::{
-    Attempt, Cause, Clue, Comparison, DeploymentScore, Exposure, Finding, Hotspot, LIMIT, Located,
-    PoolScore, PooledScore, Remedy, RunCounts, Score,
+    Attempt, Cause, Clue, Comparison, DeploymentScore, Diagnosis, Exposure, Finding, Hotspot,
+    LIMIT, Located, Obstacle, PoolScore, PooledScore, Remedy, RunCounts, Score,
 };
 
 /// A report in words.
@@ -105,9 +105,18 @@ impl Comparison {
     /// The report in words, given the scenarios' folders.
     pub fn explain(&self, paths: [&str; 2]) -> Explanation {
         let finding = match self.verdict {
+            _ if self.obstacle == Some(Obstacle::OtherTimes) => {
+                "The meshes' runs keep different times, so one run tells them apart."
+            }
+            Finding::Inconclusive if self.obstacle == Some(Obstacle::UnplayedTurns) => {
+                "The fences differ, and these runs leave out the relays' turns, in which that shows."
+            }
+            Finding::Inconclusive if self.obstacle == Some(Obstacle::NothingHeard) => {
+                "No post heard a frame, so these runs show nothing."
+            }
             Finding::Pass => "These posts did not tell the meshes apart.",
             Finding::Faint => {
-                "The promise is kept, but the meshes differ, and pooling runs can tell them apart."
+                "These posts stay within the limit, but the meshes differ, and pooling runs can tell them apart."
             }
             Finding::Leak if self.best.lower > LIMIT => "The meshes can be told apart.",
             Finding::Leak => "The meshes differ, and pooling runs can tell them apart.",
@@ -119,9 +128,10 @@ impl Comparison {
             }
         };
         let mut conclusion = format!(
-            "{finding} On {}, the best classifier is right on {} of {} unseen runs, and at most {} with 95% \
+            "{finding} On {}, with {}, the best classifier is right on {} of {} unseen runs, and at most {} with 95% \
              confidence. Chance is 50%, and the limit is {:.0}%.",
             self.schedule,
+            self.count_of_posts(),
             percent(self.best.accuracy),
             self.best.trials,
             percent(self.best.upper),
@@ -134,8 +144,18 @@ impl Comparison {
         if self.verdict.keeps_promise() {
             conclusion += " An audit of one mesh looks for better places.";
         }
-        let cause = self.cause.map(|it| (it, &paths[..]));
-        Explanation::new(self.verdict, conclusion, cause, self.listings())
+        let leak = Some((&self.diagnosis, &paths[..]));
+        Explanation::new(self.verdict, conclusion, leak, self.listings())
+    }
+
+    fn count_of_posts(&self) -> String {
+        let is_deaf = |&post: &usize| self.meshes.iter().all(|it| it.earshots[post] == 0);
+        let count = self.posts.len();
+        let posts = format!("{count} post{}", if count == 1 { "" } else { "s" });
+        match (0..count).filter(is_deaf).count() {
+            0 => posts,
+            deaf => format!("{posts} ({deaf} with no station in range)"),
+        }
     }
 
     fn listings(&self) -> Vec<Listing> {
@@ -225,14 +245,19 @@ impl Exposure {
                 " From {runs} runs, posts name a chokepoint on this ground {score} of the time, where chance is {chance}."
             );
         }
-        let mut cause = self.cause;
-        if cause == Some(Cause::NoFence) && self.remedy.is_none() {
-            conclusion += " No fence could be laid: draw the floor that the rovers work, and `quiet-mesh plan` lays one.";
-            cause = None;
-        }
+        let no_remedy = match &self.remedy {
+            None if self.diagnosis.cause == Some(Cause::NoFence) => {
+                " No fence could be laid: draw the floor that the rovers work, and `quiet-mesh plan` lays one."
+            }
+            Some(it) if it.verdict == Finding::Leak => " It leaks inside a fence too.",
+            _ => "",
+        };
+        conclusion += no_remedy;
         let paths = [path];
-        let cause = cause.map(|it| (it, &paths[..]));
-        Explanation::new(self.verdict, conclusion, cause, self.listings())
+        let leak = no_remedy
+            .is_empty()
+            .then_some((&self.diagnosis, &paths[..]));
+        Explanation::new(self.verdict, conclusion, leak, self.listings())
     }
 
     fn listings(&self) -> Vec<Listing> {
@@ -265,21 +290,21 @@ impl Exposure {
 }
 
 impl Explanation {
-    /// `leak` is its cause, with the folders of the scenarios that have it.
+    /// `leak` has the causes, with the folders of the scenarios that have them.
     fn new(
         verdict: Finding,
         mut conclusion: String,
-        leak: Option<(Cause, &[&str])>,
+        leak: Option<(&Diagnosis, &[&str])>,
         mut listings: Vec<Listing>,
     ) -> Self {
-        if let Some((cause, _)) = leak {
+        for cause in leak.iter().flat_map(|it| it.0.causes()) {
             conclusion += &format!(" {}", cause.advice());
         }
         listings.retain(|it| !it.rows.is_empty());
         Explanation {
             verdict,
             conclusion,
-            commands: leak.map_or_else(Vec::new, |(cause, paths)| cause.commands(paths)),
+            commands: leak.map_or_else(Vec::new, |(found, paths)| found.commands(paths)),
             listings,
         }
     }

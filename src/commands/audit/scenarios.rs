@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use quiet_mesh_audit::{
     Comparison, Conditions, Deployment, Effort, Exposure, MAX_POSTS, POSTS, Recordings, Subject,
     share_fence_faults,
@@ -46,7 +47,7 @@ pub struct Meshes {
     /// Replace both meshes' posts, and save the new ones as posts.csv
     #[arg(long, value_name = "DEPLOYMENT", requires = "other")]
     posts: Option<Deployment>,
-    /// The posts in that deployment [default: one for 16 stations, and at most 50]
+    /// The posts in that deployment [default: 50]
     #[arg(long, value_name = "N", requires = "posts", value_parser = count(1).range(1..=MAX_POSTS as u64))]
     post_count: Option<usize>,
     /// The distance within a pair, along a chain, or from a cluster's centre
@@ -81,9 +82,10 @@ impl Meshes {
                 pooled_meshes: self.meshes,
                 runs,
             };
-            let report = recording(catalog, |it| {
+            let mut report = recording(catalog, |it| {
                 Exposure::of(&a, &conditions, effort, playing.seed, it)
             })?;
+            report.diagnosis.options = self.options_to_keep(playing);
             let name = self.scenario.to_string_lossy();
             let page = report.page(&name, &a)?;
             return output.publish(&report, &report.explain(&name), &page, playing.json);
@@ -98,8 +100,7 @@ impl Meshes {
         };
         if let Some(deployment) = self.posts {
             Deployment::check(&[deployment], std::slice::from_ref(&a))?;
-            let usual = (a.class.stations / 16).clamp(2, POSTS);
-            let count = self.post_count.unwrap_or(usual);
+            let count = self.post_count.unwrap_or(POSTS);
             let subjects = [&subject(0, &a)?, &subject(1, &b)?];
             let places = deployment.places(&subjects, count, self.post_gap, playing.seed);
             a.posts = Post::numbered(places);
@@ -113,12 +114,39 @@ impl Meshes {
             output.save_posts(&a.posts)?;
         }
         let mut recordings = recording(catalog, |it| Recordings::play(subjects, runs, it))?;
-        let report = recording(catalog, |it| {
+        let mut report = recording(catalog, |it| {
             recordings.play_until_decided(most_tests, it)?;
             recordings.compare_under_all_secrets(it)
         })?;
+        report.diagnosis.options = self.options_to_keep(playing);
         let export = self.export.then_some(&recordings);
         conclude(&report, export, meshes, &output, playing.json)
+    }
+
+    /// The options that say who listens and under what conditions, for an audit of the fenced meshes.
+    fn options_to_keep(&self, playing: &Playing) -> Vec<String> {
+        let deployment = self.posts.and_then(|it| it.to_possible_value());
+        let posts = [
+            ("--posts", deployment.map(|it| it.get_name().to_owned())),
+            ("--post-count", self.post_count.map(|it| it.to_string())),
+            ("--post-gap", self.post_gap.map(|it| it.to_string())),
+            ("--seed", self.posts.map(|_| playing.seed.to_string())),
+        ];
+        let mut options = Vec::new();
+        for (name, value) in posts {
+            options.extend(value.into_iter().flat_map(|it| [name.to_owned(), it]));
+        }
+        for (name, settings) in [
+            ("--with", &playing.with),
+            ("--with-a", &self.with_a),
+            ("--with-b", &self.with_b),
+        ] {
+            let kept = settings
+                .iter()
+                .filter(|it| Conditions::applies_on_a_fence(it));
+            options.extend(kept.flat_map(|it| [name.to_owned(), it.clone()]));
+        }
+        options
     }
 }
 

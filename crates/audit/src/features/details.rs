@@ -45,6 +45,7 @@ families! {
     Close: Axis::Posts(1), "frames 1 to 3 slots after another";
     Lags: Axis::Bins(CLOSE_SLOTS as usize + 1), "pairs of frames at one lag";
     Crowds: Axis::Bins(9), "slots heard by a number of posts";
+    OutOfOrder: Axis::Posts(2), "rows of a slot that are out of the posts' order";
     Repeats: Axis::Bins(2), "frames, or their first bytes, heard again";
     Lengths: Axis::Posts(1), "mean length of a frame";
     ByteValues: Axis::Bins(256), "share of the bytes with one value";
@@ -115,6 +116,12 @@ impl Details {
         self.count_rhythm(slot, post);
         self.count_coincidences(slot, post);
         self.count_content(slot, post, len, frame);
+    }
+
+    /// Counts two rows of a file that follow each other within a slot.
+    pub fn count_order(&mut self, [first, second]: [usize; 2]) {
+        *self.values.at(OutOfOrder, 2 * first) += f64::from(first > second);
+        *self.values.at(OutOfOrder, 2 * second + 1) += f64::from(first > second);
     }
 
     /// The values of each of [`FAMILIES`].

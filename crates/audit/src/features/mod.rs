@@ -21,6 +21,12 @@ pub(crate) struct Heard {
     pub failures: Vec<Failure>,
 }
 
+impl Heard {
+    pub fn has_a_frame(&self) -> bool {
+        self.counts.all.iter().flatten().any(|&count| count > 0)
+    }
+}
+
 /// A relay that is in a post's range, and fails in a run.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Failure {

@@ -18,11 +18,12 @@ use crate::world::{Inputs, Subject, Trial};
 
 /// Plays the subject's `run` as the first of a new fleet.
 pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog) -> Result<Heard> {
-    let Trial { mut mesh, faults } = subject.trial(run);
+    let Trial { mut mesh, faults } = subject.first_trial(run);
     let earshots = subject.earshots(&mut mesh, &posts.places);
     let failures = failures(subject, &faults, &earshots);
     let mut scenario = Scenario {
         runs: 1,
+        ground_seed: mesh.seed,
         faults,
         moves: Vec::new(),
         posts: Post::numbered(mesh.posts),

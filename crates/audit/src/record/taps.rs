@@ -87,6 +87,9 @@ impl<'a> TapReader<'a> {
         ensure!(is_first, "post {id} hears two frames in one slot");
         ensure!(len <= u16::MAX.into(), "no frame has {len} bytes");
         let frame = const_hex::decode(line.frame).context("frame")?;
+        if let Some(&before) = self.hearing.last().filter(|_| slot == self.slot) {
+            self.details.count_order([before, post]);
+        }
         self.hear(slot, post, len, &frame);
         Ok(())
     }

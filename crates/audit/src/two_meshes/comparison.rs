@@ -6,14 +6,14 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use itertools::{Itertools, iproduct};
-use quiet_mesh_core::{Place, ScheduleKind};
+use quiet_mesh_core::{Place, ScheduleKind, Timing};
 use quiet_mesh_scenario::Scenario;
 use serde::Serialize;
 
 use super::judge::{Attempt, Clue, Judgement, RunCounts, judge};
 use super::table::{Table, features};
 use super::verdict::{Finding, LEAST_TRAINING, LIMIT};
-use crate::advice::Cause;
+use crate::advice::Diagnosis;
 use crate::features::{Groups, Heard};
 use crate::learn::{Score, mean};
 use crate::record::{Posts, Progress, Recorder, groups, taps};
@@ -53,7 +53,22 @@ pub struct Comparison {
     /// What differs, strongest first.
     pub clues: Vec<Clue>,
     /// Why a fence leaks, if that is known.
-    pub cause: Option<Cause>,
+    #[serde(flatten)]
+    pub diagnosis: Diagnosis,
+    /// What tells the meshes apart, or keeps them from a pass, whatever the classifiers score.
+    pub obstacle: Option<Obstacle>,
+}
+
+/// Why two meshes cannot pass, however many runs are played.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Obstacle {
+    /// Their runs keep different times.
+    OtherTimes,
+    /// Their fences differ, and the relays' turns were not played.
+    UnplayedTurns,
+    /// No post heard a frame.
+    NothingHeard,
 }
 
 /// The truth about one mesh, beside what the posts heard of it.
@@ -77,7 +92,8 @@ pub struct Recordings<'a> {
 }
 
 impl<'a> Recordings<'a> {
-    /// Checks that two meshes can be compared: they share a class and have equally many posts.
+    /// Checks that two meshes can be compared: they share a class and have equally many posts, and
+    /// some post has a station in range.
     pub fn check(subjects: [&Subject; 2]) -> Result<()> {
         common_groups(subjects).map(drop)
     }
@@ -98,7 +114,7 @@ impl<'a> Recordings<'a> {
     /// While the verdict is inconclusive, plays on to four times as many runs to score, up to
     /// `most` of each mesh.
     pub fn play_until_decided(&mut self, most: usize, recorder: Recorder) -> Result<()> {
-        let can_pass = self.runs.train >= LEAST_TRAINING;
+        let can_pass = self.runs.train >= LEAST_TRAINING && self.obstacle().is_none();
         while can_pass
             && 4 * self.runs.test <= most
             && self.compare()?.verdict == Finding::Inconclusive
@@ -140,8 +156,7 @@ impl<'a> Recordings<'a> {
                 .map(|it| it.to_bits())
                 .collect_vec()
         };
-        let is_heard = |run: &&Heard| run.counts.all.iter().flatten().any(|&count| count > 0);
-        let runs = heard.iter().flatten().filter(is_heard);
+        let runs = heard.iter().flatten().filter(|it| it.has_a_frame());
         ensure!(
             runs.map(|run| (&run.counts, details(run))).all_unique(),
             "the same tap is given twice; record each fleet with a --seed of its own"
@@ -173,11 +188,21 @@ impl<'a> Recordings<'a> {
         let differs = !clues.is_empty() || attempts.iter().any(|it| it.significant);
         let schedule = scenario.class.schedule;
         let bounds = [best.score.lower, best.score.upper];
-        let verdict = Finding::of(schedule, differs, bounds, self.runs.train);
+        let obstacle = self.obstacle();
+        let verdict = match (
+            Finding::of(schedule, differs, bounds, self.runs.train),
+            obstacle,
+        ) {
+            (Finding::Leak, _) | (_, Some(Obstacle::OtherTimes)) => Finding::Leak,
+            (_, Some(_)) => Finding::Inconclusive,
+            (verdict, None) => verdict,
+        };
+        let has_cause = verdict == Finding::Leak || obstacle == Some(Obstacle::UnplayedTurns);
+        let diagnosis = has_cause.then(|| Diagnosis::of(&self.subjects));
         Ok(Comparison {
             verdict,
             schedule,
-            real_frames: !self.heard[0][0].details.is_empty(),
+            real_frames: self.has_real_frames(),
             limit: LIMIT,
             best_classifier: best.classifier,
             best: best.score,
@@ -188,8 +213,27 @@ impl<'a> Recordings<'a> {
             meshes: [0, 1].map(|mesh| self.summary(mesh)),
             classifiers: attempts,
             clues,
-            cause: Cause::of(&self.subjects).filter(|_| verdict == Finding::Leak),
+            diagnosis: diagnosis.unwrap_or_default(),
+            obstacle,
         })
+    }
+
+    fn obstacle(&self) -> Option<Obstacle> {
+        let [a, b] = self.subjects.map(|it| &it.scenario);
+        // Such runs leave out the turns, which every post in range of a relay would hear.
+        let is_cells_alone = self.subjects[0].cells.is_some() && !self.has_real_frames();
+        let is_heard = self.heard.iter().flatten().any(Heard::has_a_frame);
+        if self.subjects[0].cells.is_some() && Timing::of(&a.class) != Timing::of(&b.class) {
+            Some(Obstacle::OtherTimes)
+        } else if is_cells_alone {
+            (a.fence() != b.fence()).then_some(Obstacle::UnplayedTurns)
+        } else {
+            (!is_heard).then_some(Obstacle::NothingHeard)
+        }
+    }
+
+    fn has_real_frames(&self) -> bool {
+        !self.heard[0][0].details.is_empty()
     }
 
     /// As [`Self::compare`]. Runs that were played on apertures under a shared secret, without the
@@ -270,6 +314,11 @@ fn common_groups(subjects: [&Subject; 2]) -> Result<Groups> {
          give both one posts.csv, or use --posts",
         a.len(),
         b.len(),
+    );
+    ensure!(
+        zip(subjects, [&a, &b]).any(|(subject, posts)| subject.is_in_earshot(posts)),
+        "no post has a station in range, so an audit would show nothing: are the posts in the \
+         stations' own metres? Or use --posts"
     );
     Ok(groups(&[&a, &b], subjects[0]))
 }

@@ -8,7 +8,7 @@ mod table;
 mod tournament;
 mod verdict;
 
-pub use comparison::{Comparison, MeshSummary, Recordings};
+pub use comparison::{Comparison, MeshSummary, Obstacle, Recordings};
 pub use judge::{Attempt, Clue, PoolScore, RunCounts};
 pub use tournament::{DeploymentScore, Tournament};
 pub use verdict::{Finding, LIMIT};

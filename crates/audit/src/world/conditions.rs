@@ -129,6 +129,11 @@ These play the protocol, with real frames, and take far longer:
         self.protocol || changes_data || self.control.is_some_and(Control::needs_protocol)
     }
 
+    /// Whether a `KEY=VALUE` still means something once the mesh has a fence.
+    pub fn applies_on_a_fence(setting: &str) -> bool {
+        !setting.starts_with("tuning.")
+    }
+
     /// The settings that are not at their defaults, as `--with` takes them.
     pub(crate) fn changes(&self) -> Vec<String> {
         let [all, usual] = [self, &Conditions::default()].map(|it| serde_json::json!(it));

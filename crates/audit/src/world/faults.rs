@@ -1,7 +1,7 @@
 //! What fails in a run: a share of all stations at random, and what the scenario scripts.
 
 use quiet_mesh_core::{FenceRelay, Gate, Place, Run, StationId};
-use quiet_mesh_scenario::{Fault, FaultKind, Move, Scenario};
+use quiet_mesh_scenario::{Fault, FaultKind, Mesh, Move, Scenario};
 use rand::prelude::*;
 
 use super::conditions::Failing;
@@ -9,15 +9,16 @@ use super::{Subject, draws};
 use crate::features::PARTS;
 
 impl Subject {
-    /// The faults of the audit's `run`, in shares of it and in order of start. A relay that is not
-    /// at its place among `places` keeps off the air.
-    pub(super) fn faults(&self, run: Run, places: &[Place]) -> Vec<Fault> {
-        let mut faults = self.random_faults(run);
+    /// The faults of the audit's `run`, in shares of it and in order of start. A relay that has
+    /// been moved keeps off the air if its fix, which is that of the run `fixed_in`, shows that.
+    pub(super) fn faults(&self, run: Run, mesh: &Mesh, fixed_in: Run) -> Vec<Fault> {
+        let (mut faults, places) = (self.random_faults(run), &mesh.stations);
         if let Some(map) = self.cells.as_ref().map(|it| &it.map) {
-            let place = |relay: &FenceRelay| Some(places[usize::from(relay.id)]);
+            // A relay needs no fix, so poor fixes cannot be counted on to silence a fence that leaks.
+            let is_moved = |relay: &FenceRelay| places[usize::from(relay.id)] != relay.place;
+            let fix = |relay: &FenceRelay| is_moved(relay).then(|| mesh.fix(relay.id, fixed_in));
             let relays = map.fence().relays.iter().enumerate();
-            let moved =
-                relays.filter(|(at, it)| Gate::of_relay(map, *at, place(it)) == Gate::Moved);
+            let moved = relays.filter(|(at, it)| Gate::of_relay(map, *at, fix(it)) == Gate::Moved);
             faults.extend(moved.map(|it| fault([0.0, 1.0], FaultKind::Pause, vec![it.1.id])));
         }
         faults.extend(scripted_faults(&self.scenario, self.scripted(run)));
@@ -135,4 +136,42 @@ pub(crate) fn nearest_rovers(scenario: &Scenario, place: Place) -> Vec<StationId
     rovers.retain(|&id| scenario.stations[usize::from(id)].is_free_rover());
     rovers.sort_by(|a, b| distance(a).total_cmp(&distance(b)));
     rovers
+}
+
+#[cfg(test)]
+mod tests {
+    use quiet_mesh_scenario::FenceLayout;
+    use quiet_mesh_scenario::generate::CanyonRecipe;
+
+    use super::*;
+    use crate::world::{Conditions, Trial};
+
+    #[test]
+    fn a_relay_that_is_moved_by_little_is_silent_only_when_its_fix_shows_that() {
+        let mut scenario = CanyonRecipe::new(24).generate(1).unwrap().scenario;
+        scenario.lay_fence(FenceLayout::Sides).unwrap();
+        let station = scenario.fence().unwrap().relays[0].id;
+        let home = scenario.stations[usize::from(station)].place;
+        for (east_m, silent_runs) in [(0.0, 0..1), (6.0, 50..90), (12.0, 100..101)] {
+            let place = Place {
+                x_m: home.x_m + east_m,
+                ..home
+            };
+            (scenario.faults, scenario.moves) = (
+                Vec::new(),
+                vec![Move {
+                    run: 0,
+                    station,
+                    place,
+                }],
+            );
+            let conditions = Conditions::parse(&["down=0"]).unwrap();
+            let subject = Subject::new(scenario.clone(), conditions, 1, 0).unwrap();
+            for trial in [Subject::trial, Subject::first_trial] {
+                let trials = (0..100).map(|run| trial(&subject, run));
+                let silent = trials.filter(|it: &Trial| !it.faults.is_empty()).count();
+                assert!(silent_runs.contains(&silent), "{east_m} m: {silent}");
+            }
+        }
+    }
 }

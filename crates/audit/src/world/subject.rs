@@ -2,6 +2,7 @@ use std::f64::consts::TAU;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use quiet_mesh_core::{ApertureTuning, Fence, FenceMap, Place, Run, ScheduleKind, Site};
 use quiet_mesh_scenario::{Fault, Mesh, RadioPath, RadioProfile, Scenario};
 use rand::prelude::*;
@@ -160,6 +161,36 @@ impl Subject {
 
     /// A scripted run, with fresh faults and moves on top.
     pub(crate) fn trial(&self, run: Run) -> Trial {
+        let mesh = self.mesh(run);
+        Trial {
+            faults: self.faults(run, &mesh, run),
+            mesh,
+        }
+    }
+
+    /// The same, to be played as a new fleet's run 0. Its fixes are drawn afresh, unless the seed
+    /// that they come from also lays the terrain.
+    pub(crate) fn first_trial(&self, run: Run) -> Trial {
+        let mut mesh = self.mesh(run);
+        if mesh.impairments.shadowing == 0.0 {
+            mesh.seed = mesh.seed.wrapping_add(run);
+        }
+        Trial {
+            faults: self.faults(run, &mesh, 0),
+            mesh,
+        }
+    }
+
+    /// Whether a station comes into the range of any of these posts.
+    pub(crate) fn is_in_earshot(&self, posts: &[Place]) -> bool {
+        let runs = self.scenario.moves.iter().map(|it| it.run).dedup();
+        [0].into_iter().chain(runs).any(|run| {
+            let earshots = self.earshots(&mut self.mesh(run), posts);
+            earshots.iter().any(|it| !it.is_empty())
+        })
+    }
+
+    fn mesh(&self, run: Run) -> Mesh {
         let rng = &mut self.draws("trial", run);
         let mut mesh = self.scenario.mesh_at(self.scripted(run));
         mesh.posts.clear();
@@ -171,10 +202,7 @@ impl Subject {
                 *place = self.drifted(id, *place, rng);
             }
         }
-        Trial {
-            faults: self.faults(run, &mesh.stations),
-            mesh,
-        }
+        mesh
     }
 
     /// For each of some posts, the paths from the stations of `mesh` that it can hear.

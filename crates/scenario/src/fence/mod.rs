@@ -129,7 +129,7 @@ impl Scenario {
     }
 
     /// The bound on a fix's error that the fence allows for.
-    pub(crate) fn fix_error_m(&self) -> f64 {
+    pub fn fix_error_m(&self) -> f64 {
         (self.relays.fix_error_m).unwrap_or(Fence::empty(self.range_m).fix_error_m)
     }
 
