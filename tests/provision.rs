@@ -155,22 +155,32 @@ fn a_later_epoch_supersedes_one_that_has_not_begun() {
         printed(dir, &format!("rekey fleet/station-{id} --from far"));
     }
     make("a", "--after far --first-run 500 --over-the-air");
-    make("b", "--after far --first-run 501");
-    make("c", "--after fleet --first-run 502");
-    let sibling = "--after fleet --first-run 503 --over-the-air";
-    dir.refuses(&format!("provision mesh --out d {sibling}"), "far");
+    printed(dir, "rekey fleet/station-0 --from a");
+    make("b", "--after a --first-run 501");
+    printed(dir, "rekey fleet/station-1 --from b");
+    let sibling = "--after fleet --first-run";
+    for way in ["", " --over-the-air"] {
+        dir.refuses(
+            &format!("provision mesh --out c {sibling} 9{way}"),
+            "/b first",
+        );
+    }
     fs::copy(dir.join("far/announcement"), dir.join("kept")).unwrap();
-    fs::remove_dir_all(dir.join("far")).unwrap();
-    make("d", sibling);
-    for (id, from, epoch) in [(0, "a", 2), (1, "b", 2), (2, "c", 1), (3, "d", 1)] {
+    (["far", "a", "b"].iter()).for_each(|it| fs::remove_dir_all(dir.join(it)).unwrap());
+    make("c", &format!("{sibling} 502"));
+    printed(dir, "rekey fleet/station-2 --from c");
+    fs::rename(dir.join("c/station-0"), dir.join("c-0")).unwrap();
+    fs::remove_dir_all(dir.join("c")).unwrap();
+    make("d", &format!("{sibling} 503 --over-the-air"));
+    printed(dir, "rekey fleet/station-3 --from d");
+    for id in 0..4 {
         let station = format!("fleet/station-{id}");
-        printed(dir, &format!("rekey {station} --from {from}"));
         let back = run(dir, &format!("rekey {station} --from kept"));
         assert!(!back.status.success());
-        assert_eq!(epochs_of(dir, &station), [(0, 0), (epoch, 500 + id)]);
+        assert_eq!(epochs_of(dir, &station), [(0, 0), (2 + id, 500 + id)]);
     }
-    printed(dir, "rekey fleet/station-0 --from c");
-    assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0), (1, 502)]);
+    printed(dir, "rekey fleet/station-0 --from c-0");
+    assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0), (4, 502)]);
 }
 
 #[test]
@@ -202,6 +212,7 @@ fn a_new_period_counts_from_the_start_of_its_first_run() {
     dir.refuses(&format!("{line} 7 --out a"), "whether it begins");
     printed(dir, &format!("{line} 7 --out a --has-committed"));
     assert_eq!(starts_s("a", 900, 7), 5 * 600 + 2 * 60);
+    fs::remove_dir_all(dir.join("a")).unwrap();
     printed(dir, &format!("{line} 4 --out b"));
     assert_eq!(starts_s("b", 900, 4), 4 * 600);
 }

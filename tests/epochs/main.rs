@@ -6,5 +6,7 @@ mod common;
 mod erasure;
 mod fence;
 mod fleet;
+mod history;
 mod over_the_air;
+mod taken_back;
 mod upgrade;

@@ -51,7 +51,7 @@ pub use fleet::contest::{Contest, ContestLaw};
 pub use fleet::lengths::gossip::HOPS_PER_RANGE;
 pub use fleet::levels::ContentionLevel;
 pub use fleet::limits::ClassError;
-pub use fleet::past::OldRoster;
+pub use fleet::past::{OldRoster, dropped_field};
 pub use fleet::phase::{Block, Phase, PhaseKind};
 pub use fleet::timetable::{CellSlot, Timetable};
 pub use fleet::timing::Timing;

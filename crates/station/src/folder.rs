@@ -1,6 +1,6 @@
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -94,7 +94,10 @@ impl Folder {
 
     /// Takes any names that the folder `from` has: a later epoch's, or this station's in it.
     pub fn take_names(&self, from: &Path) -> io::Result<()> {
-        absent_is_fine(fs::copy(from.join(NAMES_FILE), self.0.join(NAMES_FILE)).map(drop))
+        match fs::read(from.join(NAMES_FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            names => replace_file(&self.0.join(NAMES_FILE), &names?),
+        }
     }
 
     /// The stations' names by id, if the fleet has any.
@@ -190,6 +193,26 @@ pub(crate) fn create_private_file(path: &Path, content: &[u8]) -> io::Result<Fil
     let mut file = options.open(path)?;
     file.write_all(content)?;
     Ok(file)
+}
+
+/// Puts `content` in the file at `path`, whole or not at all, for the owner of its folder.
+pub(crate) fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let (home, new) = (path.with_file_name("."), path.with_extension("new"));
+    remove_if_present(&new)?;
+    let file = create_private_file(&new, content)?;
+    give_to_owner_of(&home, &new)?;
+    file.sync_all()?;
+    fs::rename(&new, path)?;
+    sync(&home)
+}
+
+/// What root installs must be of use to the user whom the station runs as.
+pub(crate) fn give_to_owner_of(model: &Path, path: &Path) -> io::Result<()> {
+    let owner = Some(fs::metadata(model)?.uid());
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| lchown(entry?.path(), owner, None))?;
+    }
+    lchown(path, owner, None)
 }
 
 /// Makes a file's bytes or a folder's entries survive a power cut.

@@ -11,6 +11,10 @@ pub struct EpochDifference {
     added: Vec<StationId>,
     reinstated: Vec<StationId>,
     replaced: Vec<StationId>,
+    /// The epochs whose folders are gone.
+    taken_back: Vec<u32>,
+    /// The stations that one of those had shut out.
+    unretired: Vec<StationId>,
     /// One sentence for each setting that has changed.
     pub settings: Vec<String>,
 }
@@ -48,8 +52,21 @@ impl EpochDifference {
         Ok(difference)
     }
 
+    /// Notes that `next` takes the place of the `others`.
+    pub fn take_back(&mut self, others: &[Roster], next: &Roster) {
+        self.taken_back = others.iter().map(|it| it.epoch).collect();
+        let is_let_in = |&id: &StationId| {
+            others.iter().any(|it| {
+                let before = it.epoch - 1;
+                next.has_stayed_since(before, id) && !it.has_stayed_since(before, id)
+            })
+        };
+        self.unretired = next.ids().filter(is_let_in).collect();
+    }
+
+    /// An epoch that is taken back may have given folders out.
     pub fn shuts_out_hardware(&self) -> bool {
-        !(self.retired.is_empty() && self.replaced.is_empty())
+        !(self.retired.is_empty() && self.replaced.is_empty() && self.taken_back.is_empty())
     }
 
     pub fn lines(&self, last: &Roster, next: &Roster) -> Vec<String> {
@@ -67,6 +84,15 @@ impl EpochDifference {
             (ids.iter()).map(move |&id| format!("{verb}: {}, a {}", next.describe(id), role(id)))
         });
         let settings = self.settings.iter().map(|it| format!("changed: {it}"));
-        retired.chain(joined).chain(settings).collect()
+        let taken_back = (self.taken_back.iter())
+            .map(|epoch| format!("taken back: epoch {epoch}, and any folder that it gave out"));
+        let unretired = (self.unretired.iter())
+            .map(|&id| format!("not shut out after all: {}", next.describe(id)));
+        let undone = taken_back.chain(unretired);
+        undone
+            .chain(retired)
+            .chain(joined)
+            .chain(settings)
+            .collect()
     }
 }

@@ -3,6 +3,7 @@
 mod changes;
 mod provision;
 mod rekey;
+mod warnings;
 
 use std::process::ExitCode;
 

@@ -4,17 +4,22 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{
-    OperatorFolder, Roster, RosterChanges, Secret, announce, provision, random_secret, sync_tree,
+    OperatorFolder, Roster, RosterChanges, Secret, announce, provision, provision_after,
+    random_secret, sync_tree,
 };
 use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
+use super::warnings::warnings;
 use crate::commands::terminal::{counted, print};
 
 const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where no rover is in \
     range, so posts can tell which ground the rovers are on. Well-placed ones also find where the \
     mesh is dense or narrow, and which rovers are down, and what they learn adds up over runs.";
+
+/// The book counts runs in 32 bits. This leaves a fleet 68 years at one run a second.
+const LATEST_FIRST_RUN: Run = 1 << 31;
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -30,7 +35,7 @@ pub struct Provision {
     #[arg(long, value_name = "ROSTER", requires = "first_run")]
     after: Option<PathBuf>,
     /// The first run under the new keys [default for a new fleet: 0]
-    #[arg(long, value_name = "RUN")]
+    #[arg(long, value_name = "RUN", value_parser = clap::value_parser!(Run).range(..=LATEST_FIRST_RUN))]
     first_run: Option<Run>,
     /// Sign an announcement that the mesh carries, and make folders for new hardware alone
     #[arg(long, requires = "after")]
@@ -81,10 +86,11 @@ impl Provision {
         roster.first_run = self.first_run.unwrap_or(0);
         self.check_fence(&roster, last.as_ref().map(|it| &it.roster))?;
         let (mut changes, mut difference) = Default::default();
-        if let Some(OperatorFolder { roster: last, .. }) = &last {
+        if let Some(folder @ OperatorFolder { roster: last, .. }) = &last {
             changes = self.changes(last)?;
-            roster = roster.after(last, &changes)?;
+            roster = folder.followed_by(roster, &changes, catalog)?;
             difference = EpochDifference::between(last, &roster, &changes.replace)?;
+            difference.take_back(&folder.successors()?, &roster);
             if site != last_site || roster.origin != last.origin || roster.fence != last.fence {
                 let change = "the ground, the fence or their settings".to_owned();
                 difference.settings.push(change);
@@ -94,6 +100,9 @@ impl Provision {
             }
         }
         let fleet = roster.fleet(catalog)?;
+        for warning in warnings(&scenario, &roster)? {
+            eprintln!("warning: {warning}");
+        }
         let (out, site) = (&self.out, site.as_ref());
         let new_hardware = match &last {
             Some(last) if self.over_the_air => Some(announce(
@@ -104,10 +113,12 @@ impl Provision {
                 Secret::Random,
                 &changes,
             )?),
-            _ => provision(out, &roster, site, Secret::Random).map(|()| None)?,
+            Some(last) => {
+                provision_after(out, last, &roster, site, Secret::Random).map(|()| None)?
+            }
+            None => provision(out, &roster, site, Secret::Random).map(|()| None)?,
         };
         sync_tree(out).context("cannot sync the new folders")?;
-        last.iter().for_each(|last| last.note_air(&roster));
         let last = last.as_ref().map_or(&roster, |last| &last.roster);
         let mut lines = difference.lines(last, &roster);
         lines.extend(self.next_steps(last, &roster, new_hardware.as_deref()));
@@ -117,7 +128,7 @@ impl Provision {
     fn read_scenario(&self, catalog: &Catalog) -> Result<Scenario> {
         let mut survey = Survey::of_folder(&self.scenario, Some(catalog))?;
         survey.scenario.algorithm(catalog)?;
-        for warning in (survey.warnings.into_iter()).chain(survey.scenario.class_warnings()) {
+        for warning in survey.warnings {
             eprintln!("warning: {warning}");
         }
         Ok(survey.scenario)
@@ -202,7 +213,7 @@ impl Provision {
                 steps.push(format!("The timing or the fence changes, so a station that has not heard by run {run} needs that command too, with --catch-up."));
             }
         }
-        if roster.epoch > 1 && !self.has_committed {
+        if last.epoch > 0 && !self.has_committed {
             steps.push(format!(
                 "If epoch {} has not begun, this one supersedes it: its changes then wait for run {run} too.",
                 last.epoch

@@ -1,12 +1,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use quiet_mesh_client::Error;
-use quiet_mesh_core::Catalog;
+use quiet_mesh_core::{Catalog, Run};
 use quiet_mesh_station::{
-    Folder, Installed, OperatorFolder, check_time_to_spread, install_announcement, install_epoch,
-    station_of,
+    Folder, Installed, OperatorFolder, check_time_to_spread, enter_begun_epochs,
+    install_announcement, install_epoch, station_of,
 };
 use serde_json::json;
 
@@ -31,8 +33,12 @@ impl Rekey {
     pub(super) fn run(self, catalog: &Catalog) -> Result<()> {
         let folder = Folder::new(&self.folder);
         let from = self.source(&folder, catalog)?;
+        let next_run = next_run_of(&folder);
+        if next_run.is_none() {
+            enter_begun_epochs(&folder, catalog)?;
+        }
         let (next, advice) = if from.is_file() {
-            let next = self.install_announcement(&folder, &from, catalog);
+            let next = self.install_announcement(&folder, &from, next_run, catalog);
             let next = next.with_context(|| format!("cannot install {}", from.display()))?;
             let advice = "The station passes it on over the air, and its status shows who has it";
             (next, advice.to_owned())
@@ -57,11 +63,12 @@ impl Rekey {
         &self,
         folder: &Folder,
         file: &Path,
+        next_run: Option<Run>,
         catalog: &Catalog,
     ) -> Result<Installed> {
         let bytes = fs::read(file)?;
         if !self.catch_up {
-            check_time_to_spread(folder, &bytes, catalog)?;
+            check_time_to_spread(folder, &bytes, next_run, catalog)?;
         }
         // A station that it shuts out must learn that too.
         install_announcement(folder, &bytes, catalog)
@@ -86,6 +93,18 @@ impl Rekey {
             _ => own.path().into(),
         })
     }
+}
+
+/// The next run to start, if the station is running and has the time. It lacks that for a moment when
+/// it starts or changes over.
+fn next_run_of(folder: &Folder) -> Option<Run> {
+    for _ in 0..20 {
+        match folder.client().status().ok()?.clock {
+            Some(clock) => return Some(clock.run.map_or(0, |run| run + 1)),
+            None => sleep(Duration::from_millis(100)),
+        }
+    }
+    None
 }
 
 fn tell_station(folder: &Folder, next: &Installed) -> Result<()> {

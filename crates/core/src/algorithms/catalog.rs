@@ -35,6 +35,16 @@ impl Catalog {
     /// The algorithm that runs all of `names`, in whatever order, in one run. Its result is an
     /// object that has the census's keys, and every other algorithm's result under its name.
     pub fn resolve(&self, names: &[String]) -> Result<Arc<dyn Algorithm>, CatalogError> {
+        self.resolve_keeping(names, &[])
+    }
+
+    /// The same for a fleet in which the fields named `plain` have always had a value, and so do not
+    /// become optional.
+    pub fn resolve_keeping(
+        &self,
+        names: &[String],
+        plain: &[String],
+    ) -> Result<Arc<dyn Algorithm>, CatalogError> {
         let mut names: Vec<&str> = names.iter().map(String::as_str).collect();
         names.sort_by_key(|&name| (name != CENSUS, name));
         if let Some([name, _]) = names.array_windows().find(|[a, b]| a == b) {
@@ -45,7 +55,7 @@ impl Catalog {
         match names[..] {
             [] => Err(CatalogError(format!("no algorithm: {}", self.choices()))),
             [CENSUS] => Ok(parts.remove(0)),
-            _ => Ok(Arc::new(Combined::new(parts)?)),
+            _ => Ok(Arc::new(Combined::new(parts, plain)?)),
         }
     }
 

@@ -28,7 +28,10 @@ struct Part {
 }
 
 impl Combined {
-    pub fn new(algorithms: Vec<Arc<dyn Algorithm>>) -> Result<Self, CatalogError> {
+    pub fn new(
+        algorithms: Vec<Arc<dyn Algorithm>>,
+        plain: &[String],
+    ) -> Result<Self, CatalogError> {
         let mut shared = Vec::new();
         let mut parts = Vec::new();
         for algorithm in algorithms {
@@ -51,6 +54,9 @@ impl Combined {
                 algorithm,
                 name,
             });
+        }
+        for field in &mut shared {
+            field.optional &= !plain.contains(&field.name);
         }
         if !(1..=MAX_FIELDS).contains(&shared.len()) {
             let names: Vec<&str> = shared.iter().map(|field| &*field.name).collect();

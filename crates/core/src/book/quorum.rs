@@ -31,14 +31,17 @@ impl Book {
         let is_newest = edition.is_some_and(|it| it.is_current && it.run + 1 == run);
         let counts =
             |it: &&(_, Entry)| !it.1.is_behind || is_newest || laid.len() == fleet.rovers();
+        let are_enough = |rovers: &StationSet| {
+            head.is_quorum(fleet, rovers) && fleet.may_follow(self.head.epoch, rovers)
+        };
         if count(self.run()) > run || heard.len() < fleet.quorum() {
             Err(WhyNot::NoQuorum)
-        } else if head.is_quorum(fleet, &set(&mut laid.iter().filter(counts))) {
+        } else if are_enough(&set(&mut laid.iter().filter(counts))) {
             Ok(laid)
         } else if laid.len() < heard.len() {
             Err(WhyNot::NeedsBook)
         } else if let heard = set(&mut heard.iter())
-            && head.is_quorum(fleet, &heard)
+            && are_enough(&heard)
         {
             let stations = 0..fleet.class().stations as StationId;
             let missing = stations.filter(|&id| fleet.is_rover(id) && !heard.contains(id));

@@ -6,7 +6,8 @@ use alloc::vec::Vec;
 use serde::Serialize;
 
 use super::{Fleet, hash};
-use crate::StationId;
+use crate::basics::set::StationSet;
+use crate::{Field, FieldKind, StationId};
 
 /// The roster of an earlier epoch, which may have committed the latest run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -33,6 +34,37 @@ impl Fleet {
         })
     }
 
+    /// The same fleet after epochs that were taken back. Those of `rosters` may have committed the
+    /// latest run, where that news was missed.
+    pub fn taking_back(self: Arc<Self>, rosters: Vec<OldRoster>) -> Arc<Self> {
+        Arc::new(Fleet {
+            binding: hash(&(self.binding, &rosters)),
+            taken_back: Some(rosters),
+            ..Arc::unwrap_or_clone(self)
+        })
+    }
+
+    /// One of a store's `fields` whose inputs this fleet would lose. Only an algorithm that was taken
+    /// back may go.
+    pub fn dropped_field<'a>(&self, fields: &'a [Field]) -> Option<&'a Field> {
+        dropped_field(fields, &self.fields).filter(|_| self.taken_back.is_none())
+    }
+
+    /// Whether these `entrants` can build on a book of `epoch`, which is the newest that they hold.
+    ///
+    /// An epoch that was taken back commits first with a quorum of the old rosters, and the entrants
+    /// are one too. If none of them has a book of it, it has not committed and never will.
+    pub(crate) fn may_follow(&self, epoch: u32, entrants: &StationSet) -> bool {
+        let taken_back = self.taken_back.as_deref().unwrap_or_default();
+        let is_in_line = epoch == self.epoch || self.old_rosters.iter().any(|it| it.epoch == epoch);
+        let has_begun = |it: &OldRoster| it.epoch == epoch || it.epoch < epoch && !is_in_line;
+        let has_quorum = |it: &OldRoster| {
+            let voters = it.voters.iter().filter(|&&id| entrants.contains(id));
+            voters.count() >= it.quorum
+        };
+        !taken_back.iter().any(has_begun) || taken_back.iter().all(has_quorum)
+    }
+
     /// The rosters whose quorums a run needs too, until one of this epoch has committed.
     pub fn old_rosters(&self) -> &[OldRoster] {
         &self.old_rosters
@@ -42,4 +74,9 @@ impl Fleet {
     pub fn season(&self) -> u32 {
         self.season
     }
+}
+
+/// One of the `held` fields that has inputs, and is not among the `new` as it is.
+pub fn dropped_field<'a>(held: &'a [Field], new: &[Field]) -> Option<&'a Field> {
+    (held.iter()).find(|it| it.kind != FieldKind::Memo && !new.contains(it))
 }

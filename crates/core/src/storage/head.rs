@@ -8,7 +8,7 @@ use crate::storage::inputs::index::Index;
 use crate::storage::inputs::intake::Staged;
 use crate::storage::inputs::ledger::Ledger;
 use crate::storage::store::{load, require};
-use crate::{Field, FieldKind, Fleet, Record, Run, StationId, Store, StoreError, Time};
+use crate::{Field, Fleet, Record, Run, StationId, Store, StoreError, Time};
 
 /// The value of [`Record::Ledger`], which is part of every write.
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
@@ -40,14 +40,14 @@ impl Head {
             None => Default::default(),
         };
         head.station = station;
-        head.adopt(fleet.fields())?;
+        head.adopt(fleet)?;
         Ok((head, index))
     }
 
     /// Takes up the fleet's fields. A new epoch may have added some, but no input may be dropped.
-    pub fn adopt(&mut self, fields: &[Field]) -> Result<(), StoreError> {
-        let is_dropped = |it: &&Field| it.kind != FieldKind::Memo && !fields.contains(it);
-        if let Some(Field { name, .. }) = self.fields.iter().find(is_dropped) {
+    pub fn adopt(&mut self, fleet: &Fleet) -> Result<(), StoreError> {
+        let fields = fleet.fields();
+        if let Some(Field { name, .. }) = fleet.dropped_field(&self.fields) {
             let whose = format!("an algorithm with other fields, such as `{name}`");
             return Err(StoreError::Foreign(whose));
         }

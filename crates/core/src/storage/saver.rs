@@ -58,7 +58,7 @@ impl Saver {
     /// Takes up the fields of the next epoch, for the inputs on their way to the disk too.
     pub fn adopt(&mut self, next: &Fleet) -> Result<(), StoreError> {
         let old = self.head.fields.clone();
-        self.head.adopt(next.fields())?;
+        self.head.adopt(next)?;
         self.intake.adopt(next);
         let staged = self.in_flight.iter_mut().flat_map(|it| &mut it.0.changes);
         let requested = self.requests.iter_mut().map(|it| &mut it.field);

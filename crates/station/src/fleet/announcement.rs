@@ -1,7 +1,7 @@
 //! An epoch as it travels over the air: signed by the operator, with keys that only its stations
 //! can read.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use quiet_mesh_core::{
     Broadcast, Class, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN, PathKeys, Role, Run, Serial,
@@ -11,10 +11,14 @@ use zeroize::Zeroizing;
 
 use super::Roster;
 use super::key_file::secret_bytes;
+use super::taken_back::TakenBack;
 use super::terrain::{Terrain, TerrainPatch};
 
 /// The version of an announcement's layout, which includes those of [`Class`] and [`Terrain`].
-const LAYOUT: u8 = 2;
+const LAYOUT: u8 = 3;
+
+/// That of 0.2.0 and 0.3.0, which ends before [`Announcement::taken_back`].
+const RELEASED_LAYOUT: u8 = 2;
 
 /// The secret from which the operator's signature and every station's [`Recipient`] follow.
 pub(super) struct OperatorKey(pub Zeroizing<[u8; 32]>);
@@ -43,6 +47,9 @@ pub(super) struct Announcement {
     terrain_id: [u8; 8],
     terrain_patch: Option<TerrainPatch>,
     secrets: Broadcast,
+    /// None if no epoch ever was.
+    taken_back: Option<Vec<TakenBack>>,
+    plain_fields: Vec<String>,
 }
 
 /// The encrypted part of an announcement.
@@ -101,6 +108,8 @@ impl OperatorKey {
                 &revoked,
                 &secret_bytes(secrets),
             ),
+            taken_back: roster.has_taken_back.then(|| roster.taken_back.clone()),
+            plain_fields: roster.plain_fields.clone(),
         };
         let mut bytes = postcard::to_extend(&announcement, vec![LAYOUT])?;
         bytes.extend(self.signing_key().sign(&bytes).to_bytes());
@@ -136,9 +145,16 @@ impl Recipient {
         let (signed, _) = (bytes.split_last_chunk().filter(is_signed)).context(
             "it is damaged, or was not signed with the operator key of this station's epoch",
         )?;
-        let content = signed.strip_prefix(&[LAYOUT]);
-        let content = content.context("another release of this program made it")?;
-        Ok(postcard::from_bytes(content)?)
+        Ok(match signed {
+            [LAYOUT, content @ ..] => postcard::from_bytes(content)?,
+            [RELEASED_LAYOUT, content @ ..] => postcard::from_bytes(&[content, &[0, 0]].concat())?,
+            _ => bail!("another release of this program made it"),
+        })
+    }
+
+    /// Whether its keys have not moved past the announced epoch.
+    pub fn reaches(&self, announcement: &Announcement) -> bool {
+        self.path.epoch() <= announcement.epoch
     }
 
     /// The announced secrets, unless this station is shut out. It can never open them again.
@@ -167,6 +183,9 @@ impl Announcement {
         (roster.epoch, roster.issued_ms) = (self.epoch, self.issued_ms);
         (roster.first_run, roster.shift_ns) = (self.first_run, self.shift_ns);
         (roster.season, roster.old_quorums) = (self.season, self.old_quorums.clone());
+        roster.plain_fields.clone_from(&self.plain_fields);
+        roster.has_taken_back = self.taken_back.is_some();
+        roster.taken_back = self.taken_back.clone().unwrap_or_default();
         roster.joined = joined.filter(|&(_, epoch)| epoch > 0).collect();
         roster
     }
@@ -199,7 +218,7 @@ mod tests {
             &secrets,
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (2, "d4692e9c167c9686"));
+        assert_eq!((LAYOUT, &digest[..16]), (3, "0b33c2a7aaf145f9"));
 
         let [relays, parked, period, sweep, colours, roll_len, crossing] = [1, 2, 3, 4, 5, 6, 7];
         let shape = quiet_mesh_core::FenceShape {

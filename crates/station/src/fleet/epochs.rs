@@ -1,20 +1,20 @@
-//! The epochs in one station's folder: the one in force, and the latest that waits to begin.
+//! The epochs in one station's folder, and how they get there and go.
 
 use std::fs::{self, File};
-use std::io;
-use std::path::Path;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::{Catalog, StationId};
 
-use super::Identity;
 use super::identity::{ENTERED, KEYS, RECIPIENT};
-use super::install::check_succession;
 use super::key_file::overwrite;
+use super::standing::{Standing, standing};
+use super::{Identity, Roster};
 use crate::Folder;
-use crate::folder::{absent_is_fine, sync};
+use crate::folder::{absent_is_fine, create_private_folder, give_to_owner_of, sync};
 
-/// Where an epoch lies while it is being copied in.
+/// Starts the name of a folder in which an epoch lies while it is being copied in.
 const INCOMING: &str = "incoming";
 
 /// Where an epoch lies while it is being erased.
@@ -24,16 +24,22 @@ const OUTGOING: &str = "outgoing";
 pub(super) struct Epochs<'a> {
     pub folder: &'a Folder,
     pub in_force: Identity,
-    pub waiting: Option<Identity>,
+    /// In the order of their numbers. A crash may have left some that are superseded.
+    pub waiting: Vec<Identity>,
+    /// The latest announcement that the station could not join, and its roster.
+    pub refused: Option<(Vec<u8>, Roster)>,
     _turn: File,
 }
 
-/// The epoch that a station starts in: its earliest.
+/// The epoch in force: the latest that the station has entered, or else its earliest.
 pub(crate) fn current(folder: &Folder, catalog: &Catalog) -> Result<Identity> {
     folder.check()?;
-    let first = numbers(folder)?.into_iter().min();
-    let first = first.with_context(|| format!("{} is empty", folder.identity().display()))?;
-    Identity::load(&folder.epoch(first), catalog)
+    let all = numbers(folder)?;
+    let entered = all.iter().rfind(|&&it| is_entered(folder, it));
+    let kept = all.iter().find(|&&it| !is_erased(folder, it));
+    let epoch = entered.max(kept).or(all.last());
+    let epoch = epoch.with_context(|| format!("{} is empty", folder.identity().display()))?;
+    Identity::load(&folder.epoch(*epoch), catalog)
 }
 
 /// The id of the station whose folder this is.
@@ -41,72 +47,117 @@ pub fn station_of(folder: &Folder, catalog: &Catalog) -> Result<StationId> {
     Ok(current(folder, catalog)?.id())
 }
 
-/// The epoch that follows `current`: one that the station has entered before, or else the latest.
-pub(super) fn next(
-    folder: &Folder,
-    current: &Identity,
-    catalog: &Catalog,
-) -> Result<Option<Identity>> {
-    let mut later = numbers(folder)?;
-    later.retain(|&epoch| epoch > current.fleet.epoch());
-    let entered = later.iter().filter(|&&it| is_entered(folder, it)).min();
-    let Some(&epoch) = entered.or(later.iter().max()) else {
-        return Ok(None);
-    };
-    let next = Identity::load(&folder.epoch(epoch), catalog)?;
-    check_succession(current, &next)?;
-    Ok(Some(next))
-}
-
 impl<'a> Epochs<'a> {
     pub fn lock(folder: &'a Folder, catalog: &Catalog) -> Result<Self> {
         folder.check()?;
         let turn = lock(folder)?;
-        let mut in_force = current(folder, catalog)?;
-        let waiting = loop {
-            match next(folder, &in_force, catalog)? {
-                Some(next) if is_entered(folder, next.fleet.epoch()) => in_force = next,
-                waiting => break waiting,
-            }
+        let in_force = current(folder, catalog)?;
+        let later = (numbers(folder)?.into_iter()).filter(|&it| it > in_force.fleet.epoch());
+        let load = |epoch| {
+            let later = Identity::load(&folder.epoch(epoch), catalog)?;
+            in_force.check_successor(&later).map(|()| later)
         };
-        Ok(Epochs {
+        let mut epochs = Epochs {
+            waiting: later.map(load).collect::<Result<_>>()?,
             folder,
             in_force,
-            waiting,
+            refused: None,
             _turn: turn,
-        })
+        };
+        let refused = fs::read(folder.refused_announcement()).ok();
+        epochs.refused = refused.and_then(|bytes| {
+            let signed_for = |it: &Identity| Some(it.verify(&bytes)?.roster(&it.card.roster));
+            let (roster, last) = (
+                epochs.all().find_map(signed_for)?,
+                &epochs.last().card.roster,
+            );
+            // An operator key that has been replaced supersedes nothing.
+            let counts = roster.lineage == last.lineage || roster.made() < last.made();
+            counts.then_some((bytes, roster))
+        });
+        Ok(epochs)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Identity> {
+        [&self.in_force].into_iter().chain(&self.waiting)
+    }
+
+    /// The one that was made last.
     pub fn last(&self) -> &Identity {
-        self.waiting.as_ref().unwrap_or(&self.in_force)
+        (self.waiting.iter().max_by_key(|it| it.card.roster.made())).unwrap_or(&self.in_force)
     }
 
-    /// Has `write` make an epoch, and once it is whole on the disk puts it in the place of any that
-    /// waits.
+    pub fn refused(&self) -> Option<&Roster> {
+        self.refused.as_ref().map(|it| &it.1)
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing_with(None, self.refused())
+    }
+
+    /// How the station would stand with `new` waiting as well, in the last place.
+    pub fn standing_with(&self, new: Option<&Roster>, refused: Option<&Roster>) -> Standing {
+        let waiting = Vec::from_iter(self.waiting.iter().map(|it| &it.card.roster).chain(new));
+        let in_force = &self.in_force;
+        standing(in_force.id(), &in_force.card.roster, &waiting, refused)
+    }
+
+    /// Has `write` make an epoch, puts it in its place once it is whole on the disk, and erases any
+    /// that it supersedes.
     pub fn install(
         &self,
         catalog: &Catalog,
         write: impl FnOnce(&Path) -> io::Result<()>,
     ) -> Result<()> {
-        let (folder, home) = (self.folder, self.folder.identity());
-        let incoming = home.join(INCOMING);
+        let home = self.folder.identity();
         let cannot = || format!("cannot write to {}", home.display());
-        (erase(&incoming).and_then(|()| write(&incoming))).with_context(cannot)?;
-        let new = Identity::load(&incoming, catalog)?;
-        check_succession(&self.in_force, &new)?;
-        let (epoch, mut superseded) = (new.fleet.epoch(), numbers(folder)?);
-        superseded.retain(|&it| it > self.in_force.fleet.epoch());
-        // The highest number counts, so a lower one can stay until the new epoch is in place.
-        let (lower, higher): (Vec<_>, _) = superseded.into_iter().partition(|&it| it < epoch);
-        let discard = |all: Vec<u32>| all.into_iter().try_for_each(|it| discard(folder, it));
-        give_to_owner_of(&home, &incoming)
-            .and_then(|()| new.sync())
-            .and_then(|()| discard(higher))
-            .and_then(|()| fs::rename(&incoming, folder.epoch(epoch)))
-            .and_then(|()| absent_is_fine(fs::remove_file(folder.refused_announcement())))
-            .and_then(|()| sync(&home))
-            .and_then(|()| discard(lower))
-            .with_context(cannot)
+        erase_incoming(self.folder);
+        // Under a name of its own, since what another user has left may be out of reach.
+        let incoming = home.join(format!("{INCOMING}-{:x}", getrandom::u64()?));
+        let install = || {
+            create_private_folder(&incoming)
+                .and_then(|()| give_to_owner_of(&home, &incoming))
+                .and_then(|()| write(&incoming))
+                .and_then(|()| give_to_owner_of(&home, &incoming))
+                .with_context(cannot)?;
+            let new = Identity::load(&incoming, catalog)?;
+            self.in_force.check_successor(&new)?;
+            self.put_in_place(&new).with_context(cannot)
+        };
+        install().inspect_err(|_| erase_incoming(self.folder))
+    }
+
+    fn put_in_place(&self, new: &Identity) -> Result<()> {
+        let (folder, roster) = (self.folder, &new.card.roster);
+        let standing = self.standing_with(Some(roster), None);
+        let (mut twins, mut superseded) = (Vec::new(), Vec::new());
+        for (place, it) in self.waiting.iter().enumerate() {
+            match it.fleet.epoch() {
+                epoch if epoch == roster.epoch => twins.push(epoch),
+                _ if [standing.next, standing.latest].contains(&Some(place)) => {}
+                // The later of a queue's epochs wait their turn.
+                _ if roster.issued_ms == 0 => {}
+                epoch => superseded.push(epoch),
+            }
+        }
+        new.sync()?;
+        twins.into_iter().try_for_each(|it| discard(folder, it))?;
+        fs::rename(&new.path, folder.epoch(roster.epoch))?;
+        sync(&folder.identity())?;
+        if self.is_refusal_void(roster)? {
+            absent_is_fine(fs::remove_file(folder.refused_announcement()))?;
+            sync(&folder.identity())?;
+        }
+        Ok((superseded.into_iter()).try_for_each(|it| discard(folder, it))?)
+    }
+
+    /// Whether `new` takes the place of the refused epoch. If that has begun, the fleet is in it
+    /// until `new` begins.
+    fn is_refusal_void(&self, new: &Roster) -> Result<bool> {
+        let Some(refused) = self.refused().filter(|it| it.made() <= new.made()) else {
+            return Ok(self.refused.is_none());
+        };
+        Ok(self.in_force.open_keys()?.1.run() < refused.first_run)
     }
 }
 
@@ -116,15 +167,19 @@ pub(crate) fn hold(folder: &Folder, epoch: &Identity) -> io::Result<Option<File>
     Ok(epoch.is_on_disk()?.then_some(turn))
 }
 
-/// Erases every epoch before `running`, keys first. After a failure it can be called again.
+/// Erases every epoch before `running`. After a failure it can be called again.
 pub(crate) fn retire_before(folder: &Folder, running: u32) -> Result<()> {
     let _turn = lock(folder)?;
-    finish_retiring(folder)?;
+    erase_incoming(folder);
     let mut ended = numbers(folder)?;
     ended.retain(|&epoch| epoch < running);
-    // A station starts in its earliest epoch, which must not be one that it has skipped.
+    // A station that could not mark its epoch starts in its earliest, which must not be one that it skipped.
     ended.sort_by_key(|&epoch| (is_entered(folder, epoch), epoch));
-    Ok(ended.into_iter().try_for_each(|it| discard(folder, it))?)
+    let discarded = ended.iter().try_for_each(|&it| discard(folder, it));
+    if discarded.is_err() {
+        (ended.iter()).try_for_each(|&it| overwrite_keys(&folder.epoch(it)))?;
+    }
+    Ok(discarded.and_then(|()| finish_retiring(folder))?)
 }
 
 /// Erases what a crash while an epoch was erased has left.
@@ -134,6 +189,11 @@ pub(crate) fn finish_retiring(folder: &Folder) -> io::Result<()> {
 
 fn is_entered(folder: &Folder, epoch: u32) -> bool {
     folder.epoch(epoch).join(ENTERED).exists()
+}
+
+fn is_erased(folder: &Folder, epoch: u32) -> bool {
+    let keys = fs::read(folder.epoch(epoch).join(KEYS)).map(zeroize::Zeroizing::new);
+    keys.is_ok_and(|it| it.iter().all(|&byte| byte == 0))
 }
 
 fn lock(folder: &Folder) -> io::Result<File> {
@@ -148,31 +208,41 @@ fn discard(folder: &Folder, epoch: u32) -> io::Result<()> {
     finish_retiring(folder)
 }
 
+/// Erases what it can of any epochs that were never put in place.
+fn erase_incoming(folder: &Folder) {
+    let all = entries(folder).unwrap_or_default();
+    for (_, path) in all.iter().filter(|it| it.0.starts_with(INCOMING)) {
+        if let Err(error) = erase(path) {
+            log::warn!("cannot erase {}: {error}", path.display());
+        }
+    }
+}
+
 fn erase(path: &Path) -> io::Result<()> {
-    for name in [KEYS, RECIPIENT] {
-        absent_is_fine(overwrite(&path.join(name)))?;
+    match overwrite_keys(path) {
+        // Root's files, which can only be removed.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+        overwritten => overwritten?,
     }
     absent_is_fine(fs::remove_dir_all(path))
 }
 
-/// An epoch that root installs must be readable by the user whom the station runs as.
-fn give_to_owner_of(model: &Path, folder: &Path) -> io::Result<()> {
-    use std::os::unix::fs::{MetadataExt, chown};
-
-    let owner = Some(fs::metadata(model)?.uid());
-    for entry in fs::read_dir(folder)? {
-        chown(entry?.path(), owner, None)?;
-    }
-    chown(folder, owner, None)
+fn overwrite_keys(epoch: &Path) -> io::Result<()> {
+    let files = [KEYS, RECIPIENT].map(|name| epoch.join(name));
+    (files.iter()).try_for_each(|it| absent_is_fine(overwrite(it)))
 }
 
+fn entries(folder: &Folder) -> io::Result<Vec<(String, PathBuf)>> {
+    let named = |it: fs::DirEntry| (it.file_name().to_string_lossy().into(), it.path());
+    (fs::read_dir(folder.identity())?.map(|it| it.map(named))).collect()
+}
+
+/// In ascending order.
 fn numbers(folder: &Folder) -> Result<Vec<u32>> {
-    let number = |entry: fs::DirEntry| {
-        let name = entry.file_name();
-        name.to_str()?.strip_prefix("epoch-")?.parse().ok()
-    };
-    let entries = fs::read_dir(folder.identity()).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-    let entries =
-        entries.with_context(|| format!("cannot read {}", folder.identity().display()))?;
-    Ok(entries.into_iter().filter_map(number).collect())
+    let all = entries(folder);
+    let all = all.with_context(|| format!("cannot read {}", folder.identity().display()))?;
+    let number = |(name, _): &(String, _)| name.strip_prefix("epoch-")?.parse().ok();
+    let mut numbers = Vec::from_iter(all.iter().filter_map(number));
+    numbers.sort_unstable();
+    Ok(numbers)
 }

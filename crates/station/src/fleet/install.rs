@@ -1,19 +1,18 @@
 //! Takes a new epoch into a station's folder, from another folder or from an announcement.
 
-use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::{Catalog, Fountain, Role, Run, Serial, Site, runs_to_spread};
+use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::{Catalog, Role, Run, Serial, Site};
 
 use super::announcement::{Announcement, Recipient};
 use super::epochs::{self, Epochs};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::terrain::Terrain;
-use super::{Identity, Roster};
+use super::{Identity, Roster, ShutOut};
 use crate::Folder;
-use crate::folder::absent_is_fine;
+use crate::folder::replace_file;
 
 /// An epoch that a station has been given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -24,96 +23,51 @@ pub struct Installed {
     pub first_run: Run,
 }
 
-/// An epoch that the operator has signed, and that this station cannot join.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("this station cannot join epoch {epoch}, and is silent from run {first_run}: {reason}")]
-pub(crate) struct ShutOut {
-    epoch: u32,
-    pub first_run: Run,
-    reason: String,
-    serial: Serial,
-}
-
-/// What a station's folder holds beyond the epoch that it runs.
-pub(crate) struct Outlook {
-    pub next: Option<Identity>,
-    pub shut_out: Option<ShutOut>,
-    /// The latest epoch that the station knows of, with any announcement of one that is to come.
-    pub latest: (Serial, Option<Fountain>),
-}
-
-impl Outlook {
-    pub fn read(folder: &Folder, running: &Identity, catalog: &Catalog) -> Result<Self> {
-        // It is tried again, since a new program may know what the last one did not.
-        let refused = fs::read(folder.refused_announcement()).ok();
-        let shut_out = refused.and_then(|bytes| {
-            let error = install_announcement(folder, &bytes, catalog).err()?;
-            Some((error.downcast::<ShutOut>().ok()?, bytes))
-        });
-        let next = epochs::next(folder, running, catalog)?;
-        let latest = match (&shut_out, &next) {
-            (Some((it, bytes)), _) => (it.serial, Fountain::new(it.serial, bytes)),
-            (None, Some(next)) => (next.serial(), next.fountain()?),
-            (None, None) => (running.serial(), None),
-        };
-        Ok(Outlook {
-            next,
-            shut_out: shut_out.map(|it| it.0),
-            latest,
-        })
-    }
-}
-
 /// Copies the identity in `from`, a folder that was provisioned for a later epoch, into the same
-/// station's `folder`, in the place of any epoch that has not begun. The station changes to it
+/// station's `folder`, in the place of any epoch that it supersedes. The station changes to it
 /// before its first run.
 pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
-    let (last, new) = (epochs.last(), epochs::current(from, catalog)?);
-    if (last.id(), &last.card.key_id) != (new.id(), &new.card.key_id) {
-        check_succession(&epochs.in_force, &new)?;
-        // The operator may have gone back to an earlier epoch's folder, and so to a lower number.
-        let made = |it: &Identity| (it.card.roster.issued_ms, it.fleet.epoch());
-        let is_later = epochs.waiting.iter().all(|it| made(&new) > made(it));
-        check_order(is_later, &new.card.roster, last)?;
+    let new = epochs::current(from, catalog)?;
+    if new.id() != epochs.in_force.id() || !epochs.holds(&new.card.key_id) {
+        epochs.in_force.check_successor(&new)?;
+        epochs.check_is_of_use(&new.card.roster)?;
         epochs.install(catalog, |path| new.copy_to(path))?;
     }
     Ok(Installed::of(&new.card.roster))
 }
 
-/// Installs the epoch of an announcement in the place of any that has not begun, if the operator
+/// Installs the epoch of an announcement in the place of any that it supersedes, if the operator
 /// has signed it and left this station in.
 pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
     let (last, (mut recipient, announced)) = (epochs.last(), epochs.verify(bytes)?);
     let mut roster = announced.roster(&last.card.roster);
     let installed = Installed::of(&roster);
-    if announced.key_id == last.card.key_id {
+    if epochs.holds(&announced.key_id) {
         return Ok(installed);
     }
-    let (epoch, first_run, serial) = (roster.epoch, roster.first_run, roster.serial());
-    let is_later = serial > last.serial() && epoch > epochs.in_force.fleet.epoch();
-    check_order(is_later, &roster, last)?;
-    let shut_out = |reason| {
-        if let Err(error) = epochs.keep_refused(bytes) {
+    epochs.check_is_of_use(&roster)?;
+    let shut_out = |roster: &Roster, reason: String| {
+        if let Err(error) = epochs.keep_refused(bytes, roster) {
             log::warn!("a restart will forget that this station is shut out: {error}");
         }
-        ShutOut {
-            epoch,
-            first_run,
-            reason,
-            serial,
-        }
+        ShutOut::of(roster, reason)
     };
-    let secrets = recipient.open(&announced);
-    let secrets = secrets.ok_or_else(|| shut_out("it is retired or replaced".into()))?;
-    let known = [last, &epochs.in_force].map(|it| Terrain::of(&it.card.roster, it.site.as_ref()));
-    let terrain = known.iter().find_map(|it| announced.terrain(it));
-    let terrain = terrain.context(
-        "this station has missed the epoch that changed the ground or the fence: `rekey` it with that one first",
+    // Release 0.3.0 gave numbers twice, and keys that have moved past one say nothing of the station.
+    check_order(
+        recipient.reaches(&announced) || !last.stays_in(&roster),
+        &roster,
+        &last.card.roster,
     )?;
+    let secrets = recipient.open(&announced);
+    let secrets = secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
+    let known = |it: &Identity| Terrain::of(&it.card.roster, it.site.as_ref());
+    let terrain = epochs.all().find_map(|it| announced.terrain(&known(it)));
+    let missed = "it has missed the epoch that changed the ground or the fence: `rekey` it with that one first";
+    let terrain = terrain.ok_or_else(|| shut_out(&roster, missed.into()))?;
     (roster.origin, roster.fence) = (terrain.origin, terrain.fence);
-    (roster.fleet(catalog)).map_err(|error| shut_out(format!("{error:#}")))?;
+    (roster.fleet(catalog)).map_err(|error| shut_out(&roster, format!("{error:#}")))?;
     let site = terrain.site.zip(secrets.ground_secret);
     let site = site.map(|(site, secret)| Site { secret, ..site });
     let (places, recipient) = (
@@ -132,37 +86,10 @@ pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) ->
     epochs.install(catalog, write).map(|()| installed)
 }
 
-/// Fails unless an announcement that enters the mesh at this station can reach every other in time.
-/// Those that it misses would be a fleet of their own.
-pub fn check_time_to_spread(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<()> {
-    let epochs = Epochs::lock(folder, catalog)?;
-    let (in_force, announced) = (&epochs.in_force, epochs.verify(bytes)?.1);
-    if announced.serial() <= epochs.last().serial() {
-        return Ok(());
-    }
-    let now = in_force.open_keys()?.1.run();
-    let runs = runs_to_spread(&in_force.fleet, in_force.id(), bytes.len().try_into()?);
-    // Keys are at run 0 before the fleet has started, too.
-    let (earliest, first_run) = (now + u64::from(now > 0) + runs, announced.first_run);
-    let unless = "If the other stations have this epoch already, say --catch-up";
-    ensure!(
-        first_run >= earliest,
-        "run {first_run} is too soon: this station is at run {now}, and the announcement needs {runs} more to reach every other. Make an epoch --after it, with a --first-run of {earliest} or later. {unless}"
-    );
-    if let Some(waiting) = (epochs.waiting.as_ref()).filter(|it| it.first_run() < earliest) {
-        bail!(
-            "epoch {} begins with run {}, before this announcement can overtake it: give it to the station again once that epoch has begun. {unless}",
-            waiting.fleet.epoch(),
-            waiting.first_run()
-        );
-    }
-    Ok(())
-}
-
 /// The serial of an announcement, if the operator of either identity has signed it.
 pub(crate) fn signed_serial(bytes: &[u8], identities: [Option<&Identity>; 2]) -> Option<Serial> {
-    let verify = |it: &Identity| it.open_recipient().ok()??.verify(bytes).ok();
-    (identities.into_iter().flatten().find_map(verify)).map(|it| it.serial())
+    let announced = (identities.into_iter().flatten()).find_map(|it| it.verify(bytes));
+    announced.map(|it| it.serial())
 }
 
 impl Installed {
@@ -175,11 +102,15 @@ impl Installed {
 }
 
 impl Epochs<'_> {
-    /// An epoch that waits has moved its keys on, past those of another with the same number. So it
-    /// is asked only if it came with a new operator key.
-    fn verify(&self, bytes: &[u8]) -> Result<(Recipient, Announcement)> {
-        let is_new = |it: &&Identity| it.card.roster.lineage != self.in_force.card.roster.lineage;
-        let holder = (self.waiting.as_ref().filter(is_new)).unwrap_or(&self.in_force);
+    fn holds(&self, key_id: &str) -> bool {
+        self.all().any(|it| it.card.key_id == key_id)
+    }
+
+    /// Only the latest operator key counts, and its earliest epoch has the keys that open most.
+    pub(super) fn verify(&self, bytes: &[u8]) -> Result<(Recipient, Announcement)> {
+        let last = self.last();
+        let is_kin = |it: &&Identity| it.card.roster.lineage == last.card.roster.lineage;
+        let holder = self.all().find(is_kin).unwrap_or(last);
         let recipient = holder.open_recipient()?.context(
             "an earlier release provisioned this station: carry one epoch to it by hand",
         )?;
@@ -187,51 +118,91 @@ impl Epochs<'_> {
         Ok((recipient, announced))
     }
 
-    /// Keeps the latest announcement that shuts the station out. A torn copy fails its signature.
-    fn keep_refused(&self, bytes: &[u8]) -> Result<()> {
-        let file = self.folder.refused_announcement();
-        let serial = |bytes: &[u8]| self.verify(bytes).ok().map(|it| it.1.serial());
-        if fs::read(&file).ok().and_then(|kept| serial(&kept)) < serial(bytes) {
-            absent_is_fine(fs::remove_file(&file))?;
-            fs::write(&file, bytes)?;
-            crate::folder::sync(&file)?;
-            crate::folder::sync(&self.folder.identity())?;
+    /// Fails if `new` would never begin here.
+    fn check_is_of_use(&self, new: &Roster) -> Result<()> {
+        // An epoch that the station has missed may be what a refused one needs.
+        let retirement =
+            (self.refused()).filter(|it| it.lineage == new.lineage && !self.last().stays_in(it));
+        let (standing, place) = (
+            self.standing_with(Some(new), retirement),
+            self.waiting.len(),
+        );
+        let is_later = |it: &Identity| match it.fleet.epoch() == new.epoch {
+            true => new.made() > it.card.roster.made(),
+            false => true,
+        };
+        let is_of_use = [standing.latest, standing.next].contains(&Some(place))
+            && new.made() > self.in_force.card.roster.made()
+            && self.waiting.iter().all(is_later);
+        let last = &self.last().card.roster;
+        let known = retirement.filter(|it| it.made() > last.made());
+        check_order(is_of_use, new, known.unwrap_or(last))
+    }
+
+    /// Keeps the latest announcement that shuts the station out.
+    fn keep_refused(&self, bytes: &[u8], roster: &Roster) -> Result<()> {
+        if self
+            .refused()
+            .is_none_or(|kept| kept.made() < roster.made())
+        {
+            replace_file(&self.folder.refused_announcement(), bytes)?;
         }
         Ok(())
     }
 }
 
-pub(super) fn check_succession(old: &Identity, new: &Identity) -> Result<()> {
-    let path = new.path.display();
-    ensure!(
-        new.fleet_id() == old.fleet_id(),
-        "{path} belongs to another fleet: provision a new epoch with --after"
-    );
-    ensure!(
-        new.id() == old.id(),
-        "{path} is for station {}, but this is station {}",
-        new.id(),
-        old.id()
-    );
-    ensure!(
-        (new.role() == Role::Rover) == (old.role() == Role::Rover),
-        "{path} is for a station of another role"
-    );
-    ensure!(
-        (old.fleet.fields().iter()).all(|field| new.fleet.fields().contains(field)),
-        "{path} lacks an input field of this station's store"
-    );
-    check_order(new.fleet.epoch() > old.fleet.epoch(), &new.card.roster, old)
+impl Identity {
+    /// The announcement, if this epoch's operator has signed it.
+    pub(super) fn verify(&self, bytes: &[u8]) -> Option<Announcement> {
+        self.open_recipient().ok()??.verify(bytes).ok()
+    }
+
+    /// Whether `later` has this station's hardware on it.
+    fn stays_in(&self, later: &Roster) -> bool {
+        let (id, own) = (self.id(), &self.card.roster);
+        later.has(id)
+            && later.role(id) != Role::Retired
+            && later.joined.get(&id) == own.joined.get(&id)
+    }
+
+    pub(super) fn check_successor(&self, new: &Identity) -> Result<()> {
+        let path = new.path.display();
+        ensure!(
+            new.fleet_id() == self.fleet_id(),
+            "{path} belongs to another fleet: provision a new epoch with --after"
+        );
+        ensure!(
+            new.id() == self.id(),
+            "{path} is for station {}, but this is station {}",
+            new.id(),
+            self.id()
+        );
+        ensure!(
+            (new.role() == Role::Rover) == (self.role() == Role::Rover),
+            "{path} is for a station of another role"
+        );
+        if let Some(field) = new.fleet.dropped_field(self.fleet.fields()) {
+            anyhow::bail!(
+                "{path} lacks the input field `{}` of this station's store",
+                field.name
+            );
+        }
+        check_order(
+            new.fleet.epoch() > self.fleet.epoch(),
+            &new.card.roster,
+            &self.card.roster,
+        )
+    }
 }
 
-fn check_order(is_later: bool, new: &Roster, old: &Identity) -> Result<()> {
+fn check_order(is_later: bool, new: &Roster, old: &Roster) -> Result<()> {
     ensure!(
         is_later,
-        "epoch {} from run {} does not come after epoch {}, which this station has from run {}: make the next one --after that",
+        "epoch {} from run {} does not come after epoch {}, which this station has from run {}: make the next one --after the latest that you have",
         new.epoch,
         new.first_run,
-        old.fleet.epoch(),
-        old.first_run()
+        old.epoch,
+        old.first_run
     );
     Ok(())
 }

@@ -1,28 +1,20 @@
 //! The folder that provisioning fills, less the stations' folders: what the operator keeps.
 
-use std::ffi::OsString;
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::ffi::OsStringExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Calendar, ScheduleKind, Site, Timing};
-use serde_json::{Value, json};
+use quiet_mesh_core::{Catalog, ScheduleKind, Site};
+use serde_json::Value;
 use zeroize::Zeroizing;
 
-use super::Roster;
 use super::announcement::OperatorKey;
+use super::history::History;
 use super::identity::{ANNOUNCEMENT, FENCE, SITE, id_of, parse_versioned};
+use super::{Roster, RosterChanges};
 use crate::folder::ROSTER_FILE;
 
 pub(super) const OPERATOR_KEY: &str = "operator-key";
-
-/// Names the folder of the epoch that was last announced after this one.
-const SUCCESSOR: &str = "successor";
-
-/// The calendars of all the epochs that were made after this one. They outlast those taken back.
-const SUCCESSORS_AIR: &str = "successors-air";
 
 /// The operator's record of one epoch, from which the next one is made.
 pub struct OperatorFolder {
@@ -55,9 +47,6 @@ impl OperatorFolder {
                 // An earlier release may have given the same fence other turns.
                 roster = roster.fenced(serde_json::from_slice(&fence).context(FENCE)?)?;
             }
-            let later = fs::read(file.with_file_name(SUCCESSORS_AIR)).unwrap_or_default();
-            let later = serde_json::Deserializer::from_slice(&later).into_iter::<Calendar>();
-            roster.spent_air.extend(later.flatten());
             Ok(roster)
         };
         Ok(OperatorFolder {
@@ -84,36 +73,28 @@ impl OperatorFolder {
         Some(self.path.join(ANNOUNCEMENT)).filter(|file| file.exists())
     }
 
-    /// Two announcements after the same epoch share a number, and the later undoes the other's changes.
-    pub(super) fn check_is_latest(&self) -> Result<()> {
-        let path = fs::read(self.path.join(SUCCESSOR)).map(OsString::from_vec);
-        let successor = path.ok().and_then(|it| Self::open(Path::new(&it)).ok());
-        let follows = |it: &Self| {
-            it.roster.lineage == self.roster.lineage && it.roster.epoch > self.roster.epoch
-        };
-        if let Some(Self { path, roster }) = successor.filter(follows) {
-            anyhow::bail!(
-                "epoch {} follows this one already, so say --after {1}: the new epoch supersedes it if it has not begun. To undo its changes as well, erase {1} first",
-                roster.epoch,
-                path.display()
-            );
-        }
-        Ok(())
+    /// Makes `next` the epoch after this one, in the place of any that were taken back.
+    pub fn followed_by(
+        &self,
+        next: Roster,
+        changes: &RosterChanges,
+        catalog: &Catalog,
+    ) -> Result<Roster> {
+        let history = History::around(self)?;
+        history.check_is_latest(&self.roster)?;
+        let mut next = next.after_all(&history, &self.roster, changes)?;
+        next.keep_fields(&self.roster, catalog).map(|()| next)
     }
 
-    pub(super) fn note_successor(&self, out: &Path) -> Result<()> {
-        let out = fs::canonicalize(out)?.into_os_string().into_vec();
-        // The note only guards against a slip, so a folder that is kept read-only does without.
-        drop(fs::write(self.path.join(SUCCESSOR), out));
-        Ok(())
+    /// The epochs that were made after this one, less their names and fences.
+    pub fn successors(&self) -> Result<Vec<Roster>> {
+        let history = History::around(self)?;
+        let later = history.since(&self.roster);
+        Ok(later.map(|it| it.roster.clone()).collect())
     }
 
-    /// Has any other epoch that is made after this one keep clear of the runs of `next` too.
-    pub fn note_air(&self, next: &Roster) {
-        let calendar = json!(Calendar::new(&Timing::of(&next.class), next.shift_ns));
-        let file = (File::options().create(true).append(true)).open(self.path.join(SUCCESSORS_AIR));
-        // As above, a folder that is kept read-only does without.
-        drop(file.and_then(|mut file| writeln!(file, "{calendar}")));
+    pub(super) fn path(&self) -> PathBuf {
+        Path::new(".").join(&self.path)
     }
 
     pub(super) fn key(&self) -> Result<OperatorKey> {

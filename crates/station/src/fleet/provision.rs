@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::announcement::{EpochSecrets, OperatorKey};
+use super::history::History;
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::operator::OPERATOR_KEY;
@@ -49,12 +50,23 @@ struct Draft {
 /// The keys follow from `secret`, which is written nowhere. Only apertures use the `site`. Nothing
 /// is synced here: a station syncs its identity when it starts.
 pub fn provision(out: &Path, roster: &Roster, site: Option<&Site>, secret: Secret) -> Result<()> {
-    Draft::new(roster, site, secret)?.write(out, roster.ids().collect())
+    Draft::new(roster, site, secret)?.write(out, None, roster.ids().collect())
+}
+
+/// [`provision`] for a `roster` that `last` is [followed by](OperatorFolder::followed_by).
+pub fn provision_after(
+    out: &Path,
+    last: &OperatorFolder,
+    roster: &Roster,
+    site: Option<&Site>,
+    secret: Secret,
+) -> Result<()> {
+    Draft::new(roster, site, secret)?.write(out, Some(last), roster.ids().collect())
 }
 
 /// Makes an epoch that goes over the air, in `out`: the [`OperatorFolder`] with its announcement,
 /// and folders for new hardware alone. That is the stations that are added, reinstated or
-/// replaced, and their ids are returned. `roster` is [`Roster::after`] that of `last`.
+/// replaced, and their ids are returned. `last` is [followed by](OperatorFolder::followed_by) `roster`.
 pub fn announce(
     out: &Path,
     last: &OperatorFolder,
@@ -67,7 +79,12 @@ pub fn announce(
         last.roster.lost_cover().is_none(),
         "this fleet's stations are silent, so they cannot pass an announcement on: carry this epoch by hand"
     );
-    last.check_is_latest()?;
+    let history = History::around(last)?;
+    let in_doubt = roster.may_share_leaves(&history, &last.roster);
+    ensure!(
+        in_doubt.is_empty(),
+        "an earlier release may have given the keys of stations {in_doubt:?} to other hardware too, in an epoch that was taken back: carry this epoch by hand, or --replace them. If none was taken back, put the folders of all earlier epochs beside this one"
+    );
     let mut draft = Draft::new(roster, site, secret)?;
     draft.operator = last.key()?;
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
@@ -79,9 +96,13 @@ pub fn announce(
         let moved = draft.roster.moved.get_or_insert_default();
         moved.extend(terrain.moved_since(&last_terrain));
     }
+    for moved in history.since(last).flat_map(|it| &it.roster.moved) {
+        draft.roster.moved.get_or_insert_default().extend(moved);
+    }
     let is_new = |id: &StationId| roster.joined.get(id) == Some(&roster.epoch);
     // Whatever hardware had a leaf may be in a rival's hands, so no leaf is given twice.
-    let mut unused = last.unused_leaf()..LEAVES;
+    draft.roster.leaves_given = roster.leaves_given;
+    let mut unused = roster.leaves_given..LEAVES;
     let leaf = |id| match last.ids().contains(&id) && !is_new(&id) {
         true => Some(last.leaf(id)),
         false => unused.next(),
@@ -97,8 +118,7 @@ pub fn announce(
         (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, &secrets)?;
     draft.shared.insert(ANNOUNCEMENT, announcement);
     let new: Vec<_> = roster.ids().filter(is_new).collect();
-    draft.write(out, new.clone())?;
-    folder.note_successor(out).map(|()| new)
+    draft.write(out, Some(folder), new.clone()).map(|()| new)
 }
 
 impl Draft {
@@ -119,7 +139,7 @@ impl Draft {
         let mut roster = roster.clone();
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
-        (roster.leaves, roster.moved) = Default::default();
+        (roster.leaves, roster.leaves_given, roster.moved) = Default::default();
         Ok(Draft {
             // A station follows the clock from the deadline before its first run, to take inputs.
             keys: Keys::new(&secret, roster.first_run.saturating_sub(1)),
@@ -131,7 +151,12 @@ impl Draft {
         })
     }
 
-    fn write(&self, out: &Path, stations: Vec<StationId>) -> Result<()> {
+    fn write(
+        &self,
+        out: &Path,
+        last: Option<&OperatorFolder>,
+        stations: Vec<StationId>,
+    ) -> Result<()> {
         let cannot_make = || format!("cannot make the folder {}", out.display());
         create_private_folder(out).with_context(cannot_make)?;
         let first_entry = fs::read_dir(out).with_context(cannot_make)?.next();
@@ -140,17 +165,23 @@ impl Draft {
             "{} is not empty: provision into a new folder",
             out.display()
         );
+        match last {
+            Some(last) => History::extend(last, &self.roster, out)?,
+            None => History::begin(&self.roster, out).with_context(cannot_make)?,
+        }
         let write = || -> Result<()> {
             let for_stations = self.roster.for_stations();
-            if !self.roster.names.is_empty() {
-                let names = serde_json::to_vec(&self.roster.names)?;
-                create_private_file(&out.join(NAMES_FILE), &names)?;
-            }
+            let names = serde_json::to_vec(&self.roster.names)?;
+            let write_names = |folder: &Path| match self.roster.names.is_empty() {
+                true => Ok(()),
+                false => create_private_file(&folder.join(NAMES_FILE), &names).map(drop),
+            };
+            write_names(out)?;
             stations.into_par_iter().try_for_each(|id| {
                 let folder = Folder::of(out, id);
                 self.write_station(&folder, id, &for_stations)?;
                 if self.roster.role(id) == Role::Rover {
-                    folder.take_names(out)?;
+                    write_names(folder.path())?;
                 }
                 anyhow::Ok(())
             })?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use quiet_mesh_core::{
     Calendar, Catalog, Class, Fence, FenceMap, Fleet, FoundTurns, Leaf, OldRoster, Origin, Role,
-    Run, ScheduleKind, Serial, StationId,
+    Run, ScheduleKind, Serial, StationId, Timing,
 };
 use serde::de::{Error, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -13,10 +13,18 @@ use serde_json::{Map, Value};
 
 use super::OperatorFolder;
 use super::identity::FORMAT;
+use super::taken_back::TakenBack;
 
 /// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
 const ISSUED_BITS: u32 = 44;
 pub(super) const MAX_EPOCH: u32 = (Serial::MAX >> ISSUED_BITS) as u32;
+
+/// Orders epochs as they were made. Numbers alone do not, since 0.3.0 gave some twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Made {
+    issued_ms: u64,
+    pub epoch: u32,
+}
 
 /// Who is in a fleet during one epoch, and what it computes. It holds no key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,7 +36,7 @@ pub struct Roster {
     pub fleet_id: Option<String>,
     /// The key id of the last epoch that was carried by hand. Those announced since share it.
     pub(crate) lineage: Option<String>,
-    /// The epoch, from 0.
+    /// The epoch, from 0. No number is given twice, so one that was taken back is skipped.
     pub epoch: u32,
     /// The first run that this epoch plays.
     pub first_run: Run,
@@ -46,6 +54,9 @@ pub struct Roster {
     pub class: Class,
     /// The names of the algorithms that every run computes.
     pub algorithms: Vec<String>,
+    /// The fields that an algorithm added since would make optional. They stay as stores hold them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) plain_fields: Vec<String>,
     /// Formats 1 and 2 had decoys, whose ids these are. They count as retired.
     #[serde(default, skip_serializing)]
     pub(crate) decoys: Vec<StationId>,
@@ -61,6 +72,12 @@ pub struct Roster {
     /// The earlier epochs that may have committed the latest run, each with its quorum.
     #[serde(default)]
     pub(crate) old_quorums: Vec<(u32, usize)>,
+    /// The epochs that were taken back, and may have committed the latest run all the same.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) taken_back: Vec<TakenBack>,
+    /// Whether any epoch ever was, so that a store may have fields which no algorithm has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_taken_back: bool,
     /// The ids that no station holds any more, in ascending order.
     pub retired: Vec<StationId>,
     /// Where the ground's x = 0, y = 0 is, for stations that take fixes in degrees.
@@ -71,6 +88,9 @@ pub struct Roster {
     /// The stations' places in the key tree by id, or none while each is at its id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) leaves: Vec<Leaf>,
+    /// No leaf below this one is given again, whether or not a station has it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(crate) leaves_given: Leaf,
     /// If a station may lack this terrain, the ids whose places in the fence it may lack.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) moved: Option<BTreeSet<StationId>>,
@@ -103,6 +123,7 @@ impl Roster {
             first_run: 0,
             class,
             algorithms,
+            plain_fields: Vec::new(),
             decoys: Vec::new(),
             retired: with(Role::Retired).map(|(id, _)| id).collect(),
             origin: None,
@@ -115,6 +136,9 @@ impl Roster {
             fence: None,
             joined: BTreeMap::new(),
             old_quorums: Vec::new(),
+            taken_back: Vec::new(),
+            has_taken_back: false,
+            leaves_given: 0,
             moved: None,
             old_calendar: None,
             spent_air: Vec::new(),
@@ -209,7 +233,7 @@ impl Roster {
         catalog: &Catalog,
         turns: Option<FoundTurns>,
     ) -> Result<Arc<Fleet>> {
-        let algorithm = catalog.resolve(&self.algorithms)?;
+        let algorithm = catalog.resolve_keeping(&self.algorithms, &self.plain_fields)?;
         let mut class = self.class.clone();
         if self.format < FORMAT {
             class.fit(&*algorithm);
@@ -218,13 +242,23 @@ impl Roster {
             Some(map) => Fleet::fenced(class, self.epoch, self.roles(), algorithm, map.into()),
             None => Fleet::new(class, self.epoch, self.roles(), algorithm),
         };
-        let old_roster = |&(epoch, quorum)| OldRoster {
+        let old_roster = |(epoch, quorum)| OldRoster {
             epoch,
             quorum,
             voters: self.rovers_since(epoch).collect(),
         };
-        let old_rosters = self.old_quorums.iter().map(old_roster).collect();
-        Ok(fleet?.following(old_rosters, self.season))
+        let old_rosters = self.old_quorums.iter().copied().map(old_roster).collect();
+        let taken_back = |it: &TakenBack| {
+            let mut roster = old_roster((it.epoch, it.quorum));
+            roster.voters.retain(|id| !it.voteless.contains(id));
+            roster
+        };
+        let taken_back = self.taken_back.iter().map(taken_back).collect();
+        let fleet = fleet?.following(old_rosters, self.season);
+        Ok(match self.has_taken_back {
+            true => fleet.taking_back(taken_back),
+            false => fleet,
+        })
     }
 
     /// What an earlier release hid this fleet with, if this one no longer has it.
@@ -241,6 +275,19 @@ impl Roster {
     pub(super) fn rovers_since(&self, epoch: u32) -> impl Iterator<Item = StationId> {
         (self.ids())
             .filter(move |&id| self.role(id) == Role::Rover && self.has_stayed_since(epoch, id))
+    }
+
+    pub(super) fn has(&self, id: StationId) -> bool {
+        self.ids().contains(&id)
+    }
+
+    pub(super) fn made(&self) -> Made {
+        let (issued_ms, epoch) = (self.issued_ms, self.epoch);
+        Made { issued_ms, epoch }
+    }
+
+    pub(super) fn calendar(&self) -> Calendar {
+        Calendar::new(&Timing::of(&self.class), self.shift_ns)
     }
 
     pub(super) fn serial(&self) -> Serial {
@@ -261,6 +308,7 @@ impl Roster {
         Roster {
             names: Vec::new(),
             leaves: Vec::new(),
+            leaves_given: 0,
             moved: None,
             old_calendar: None,
             spent_air: Vec::new(),
@@ -276,7 +324,7 @@ impl Roster {
     /// Leaves are given in order, and this is the next.
     pub(super) fn unused_leaf(&self) -> Leaf {
         let after = |id| self.leaf(id) + 1;
-        self.ids().map(after).max().unwrap_or(0)
+        self.ids().map(after).fold(self.leaves_given, Leaf::max)
     }
 
     /// The leaves that were given to hardware which is no longer a station.
@@ -291,6 +339,10 @@ impl Roster {
 /// Of two epochs with one number, the one that was made later supersedes.
 pub(super) fn serial(epoch: u32, issued_ms: u64) -> Serial {
     (Serial::from(epoch) << ISSUED_BITS) | (issued_ms % (1 << ISSUED_BITS))
+}
+
+fn is_zero(leaf: &Leaf) -> bool {
+    *leaf == 0
 }
 
 /// An identity outlives releases, so a key that its class lacks takes the default.

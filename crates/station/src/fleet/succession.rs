@@ -3,10 +3,14 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::{Calendar, Role, ScheduleKind, StationId, Timing, quorum_of};
+use quiet_mesh_core::{
+    Calendar, Catalog, Field, Role, ScheduleKind, StationId, Timing, dropped_field, quorum_of,
+};
 
 use super::Roster;
+use super::history::{Gap, History};
 use super::roster::MAX_EPOCH;
+use super::taken_back::Spent;
 
 /// What the operator says of the next epoch, beyond what its scenario does.
 #[derive(Clone, Debug, Default)]
@@ -33,7 +37,18 @@ pub struct RosterChanges {
 impl Roster {
     /// Makes this roster the epoch after `last`. Keys and tallies go by id, so ids keep their
     /// meaning: a roster only grows, and a retired station stays so until it is reinstated.
-    pub fn after(mut self, last: &Roster, changes: &RosterChanges) -> Result<Self> {
+    ///
+    /// This knows of no other epoch. [`OperatorFolder::followed_by`](super::OperatorFolder::followed_by) does.
+    pub fn after(self, last: &Roster, changes: &RosterChanges) -> Result<Self> {
+        self.after_all(&History::default(), last, changes)
+    }
+
+    pub(super) fn after_all(
+        mut self,
+        history: &History,
+        last: &Roster,
+        changes: &RosterChanges,
+    ) -> Result<Self> {
         self.check_class(last, changes)?;
         for &id in &changes.reinstate {
             let station = last.describe(id);
@@ -60,18 +75,42 @@ impl Roster {
             ensure!(!is_retired, "{station} cannot be both retired and replaced");
         }
         for id in last.ids() {
-            self.check_station(last, id, changes)?;
+            self.check_role(history, last, id)?;
+            self.check_name(last, id, changes)?;
         }
         self.fleet_id.clone_from(&last.fleet_id);
-        ensure!(last.epoch < MAX_EPOCH, "no epoch is left");
-        self.epoch = last.epoch + 1;
+        let spent = Spent::by(history, last);
+        ensure!(spent.epoch < MAX_EPOCH, "no epoch is left");
+        (self.epoch, self.leaves_given) = (spent.epoch + 1, spent.leaves);
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.issued_ms = (now.as_millis() as u64).max(last.issued_ms + 1);
-        self.season = last.season + u32::from(changes.new_season);
+        self.issued_ms = (now.as_millis() as u64).max(spent.issued_ms + 1);
+        self.season = match changes.new_season {
+            true => spent.season + 1,
+            false => last.season,
+        };
+        self.has_taken_back = last.has_taken_back || spent.epoch > last.epoch;
         self.note_new_hardware(last, changes);
-        self.keep_old_quorums(last, changes)?;
-        self.keep_time(last, changes)?;
+        self.keep_old_quorums(history, last, changes)?;
+        self.keep_time(history, last, changes)?;
         Ok(self)
+    }
+
+    /// Keeps the input fields of `last` as its stations' stores hold them, or fails.
+    pub(super) fn keep_fields(&mut self, last: &Roster, catalog: &Catalog) -> Result<()> {
+        let fields = |it: &Roster, plain| -> Result<_> {
+            Ok(catalog.resolve_keeping(&it.algorithms, plain)?.fields())
+        };
+        let (held, asked) = (fields(last, &last.plain_fields)?, fields(self, &[])?);
+        let plain = (held.iter().filter(|it| !it.optional))
+            .filter(|it| asked.iter().any(|new| new.name == it.name && new.optional));
+        let plain = Vec::from_iter(plain.map(|it| it.name.clone()));
+        if let Some(Field { name, .. }) = dropped_field(&held, &fields(self, &plain)?) {
+            bail!(
+                "the algorithms change the field `{name}`, which holds the stations' inputs: give the new algorithm a field of its own"
+            );
+        }
+        self.plain_fields = plain;
+        Ok(())
     }
 
     fn note_new_hardware(&mut self, last: &Roster, changes: &RosterChanges) {
@@ -88,13 +127,20 @@ impl Roster {
 
     /// An epoch may reach only some rovers, and a retired one may go on voting. So it commits its
     /// first run only with a quorum of each roster that may have committed the run before.
-    fn keep_old_quorums(&mut self, last: &Roster, changes: &RosterChanges) -> Result<()> {
+    fn keep_old_quorums(
+        &mut self,
+        history: &History,
+        last: &Roster,
+        changes: &RosterChanges,
+    ) -> Result<()> {
         if changes.without_old_quorum {
             return Ok(());
         }
         if !changes.has_committed {
             self.old_quorums.clone_from(&last.old_quorums);
+            self.taken_back.clone_from(&last.taken_back);
         }
+        self.keep_taken_back(history, last);
         let rovers = last.rovers_since(last.epoch).count();
         self.old_quorums.push((last.epoch, quorum_of(rovers)));
         for &(epoch, quorum) in self.old_quorums.iter().rev() {
@@ -121,7 +167,12 @@ impl Roster {
     }
 
     /// Run numbers come from the clock, so a new period counts from the start of the first run.
-    fn keep_time(&mut self, last: &Roster, changes: &RosterChanges) -> Result<()> {
+    fn keep_time(
+        &mut self,
+        history: &History,
+        last: &Roster,
+        changes: &RosterChanges,
+    ) -> Result<()> {
         let timing = |roster: &Roster| -> Result<_> {
             roster.class.validate().context("the class is not valid")?;
             Ok(Timing::of(&roster.class))
@@ -141,7 +192,7 @@ impl Roster {
         let calendar = calendar.context("the first run is centuries away")?;
         self.old_calendar = (calendar.shift_ns != old.shift_ns).then_some(old);
         self.shift_ns = calendar.shift_ns;
-        self.spent_air.clone_from(&last.spent_air);
+        self.spent_air = [last.spent_air.clone(), history.air_unknown_to(last)].concat();
         if (self.fence.is_none() && last.fence.is_none()) || !self.is_out_of_step_with(last) {
             return Ok(());
         }
@@ -153,8 +204,8 @@ impl Roster {
             was.deadline_seconds() + is.deadline_seconds()
         );
         // Once the period is full, the oldest give way.
-        self.spent_air.clear();
-        for &other in last.spent_air.iter().chain([&old, &latest]).rev() {
+        let spent = std::mem::take(&mut self.spent_air);
+        for &other in spent.iter().chain([&old, &latest]).rev() {
             let all = [&[other], &self.spent_air[..]].concat();
             if let Some(clear) = (calendar.clear_of(&all)).filter(|_| !all[1..].contains(&other)) {
                 (self.shift_ns, self.spent_air) = (clear.shift_ns, all);
@@ -194,16 +245,25 @@ impl Roster {
         Ok(())
     }
 
-    fn check_station(&self, last: &Roster, id: StationId, changes: &RosterChanges) -> Result<()> {
-        let station = last.describe(id);
-        let roles = [last.role(id), self.role(id)];
-        if !roles.contains(&Role::Retired) && (roles[0] == Role::Rover) != (roles[1] == Role::Rover)
-        {
-            let [was, is] = roles.map(|role| format!("{role:?}").to_lowercase());
-            bail!(
-                "{station} was a {was} and is now a {is}: keep the rows in their order, and add new ones last, after any relays"
-            );
+    /// A relay has no row in the book, so a rover's id would lose its tally as one.
+    fn check_role(&self, history: &History, last: &Roster, id: StationId) -> Result<()> {
+        let (station, is) = (last.describe(id), self.role(id));
+        match history.role_until(last, id) {
+            Some(was) if is != Role::Retired && is != was => {
+                let [was, is] = [was, is].map(|role| format!("{role:?}").to_lowercase());
+                bail!(
+                    "{station} was a {was} and is now a {is}: keep the rows in their order, and add new ones last, after any relays"
+                )
+            }
+            None if is == Role::Relay && history.gap(last) == Some(Gap::Anywhere) => bail!(
+                "{station} may have been a rover, and would lose its tally: put the folders of the earlier epochs beside this one, or give the relay a new row"
+            ),
+            _ => Ok(()),
         }
+    }
+
+    fn check_name(&self, last: &Roster, id: StationId, changes: &RosterChanges) -> Result<()> {
+        let station = last.describe(id);
         let Some(name) = last.name(id).filter(|&name| self.name(id) != Some(name)) else {
             return Ok(());
         };

@@ -1,0 +1,265 @@
+//! Every epoch that was ever made for a fleet, whether or not its folder is still there.
+//!
+//! Any of them may have been given out, and may begin somewhere. So each is recorded before it is
+//! made, in the folder of every epoch that the operator could go back to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use quiet_mesh_core::{Calendar, Role, StationId};
+use serde::{Deserialize, Serialize};
+
+use super::identity::parse_versioned;
+use super::roster::Made;
+use super::{OperatorFolder, Roster};
+use crate::folder::{ROSTER_FILE, create_private_file, sync};
+
+/// One [`Record`] a line.
+const HISTORY: &str = "history";
+
+/// Release 0.3.0 noted no more than the calendar of each epoch that it made directly after this one.
+const SUCCESSORS_AIR: &str = "successors-air";
+
+/// What is kept of an epoch. It holds no key.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub roster: Roster,
+    pub calendar: Calendar,
+    /// Where its folder was made.
+    place: String,
+    /// Whether it was carried by hand, and so began a key tree.
+    pub is_by_hand: bool,
+    /// If a release that kept no history made it, the calendars that were noted beside it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unrecorded_successors: Option<Vec<Calendar>>,
+}
+
+/// What is known of a fleet's epochs.
+#[derive(Default)]
+pub(super) struct History {
+    records: BTreeMap<Made, Record>,
+    /// The operator's folders that are still there.
+    folders: BTreeMap<PathBuf, Made>,
+}
+
+/// Where a release that kept no history may have taken epochs back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Gap {
+    /// After the last epoch.
+    After,
+    /// Anywhere, so the last epoch may share its number, and its stations their leaves.
+    Anywhere,
+}
+
+impl Record {
+    fn of(roster: &Roster, place: &Path) -> Self {
+        Record {
+            calendar: roster.calendar(),
+            roster: Roster {
+                names: Vec::new(),
+                leaves: Vec::new(),
+                leaves_given: roster.unused_leaf(),
+                spent_air: Vec::new(),
+                ..roster.clone()
+            },
+            place: place.to_string_lossy().into(),
+            is_by_hand: roster.leaves.is_empty(),
+            unrecorded_successors: None,
+        }
+    }
+
+    fn line(&self) -> String {
+        serde_json::to_string(self).expect("plain data")
+    }
+}
+
+impl History {
+    /// Reads the folder of `last`, and the fleet's other folders: those beside it, and those at
+    /// any place on record.
+    pub fn around(last: &OperatorFolder) -> Result<Self> {
+        let (mut history, home) = (History::default(), fs::canonicalize(last.path())?);
+        let (mut to_see, mut seen) = (Vec::from_iter(beside(&home)), BTreeSet::new());
+        to_see.push(home);
+        while let Some(place) = to_see.pop() {
+            let place = fs::canonicalize(place).ok();
+            let Some(place) = place.filter(|it| seen.insert(it.clone())) else {
+                continue;
+            };
+            if fleet_at(&place).is_some_and(|id| id == last.roster.fleet_id) {
+                let cannot = || format!("cannot read the history in {}", place.display());
+                to_see.extend(history.read(&place).with_context(cannot)?);
+            }
+        }
+        Ok(history)
+    }
+
+    /// Takes in one folder, and returns the places that it names.
+    fn read(&mut self, place: &Path) -> Result<Vec<PathBuf>> {
+        // A line is torn only if its epoch was never made.
+        let lines = text_of(&place.join(HISTORY))?;
+        let records = lines.lines().flat_map(serde_json::from_str::<Record>);
+        let mut places = Vec::new();
+        for record in records {
+            places.push(PathBuf::from(&record.place));
+            let known = self.records.get(&record.roster.made());
+            if known.is_none() || record.unrecorded_successors.is_none() {
+                self.records.insert(record.roster.made(), record);
+            }
+        }
+        let roster: Roster = parse_versioned(&fs::read(place.join(ROSTER_FILE))?)?;
+        let record = self.records.entry(roster.made()).or_insert(Record {
+            unrecorded_successors: Some(Vec::new()),
+            ..Record::of(&roster, place)
+        });
+        if let Some(successors) = &mut record.unrecorded_successors {
+            let noted = text_of(&place.join(SUCCESSORS_AIR))?;
+            let noted = Vec::from_iter(noted.lines().flat_map(serde_json::from_str));
+            if noted.len() > successors.len() {
+                *successors = noted;
+            }
+            places.push(text_of(&place.join("successor"))?.into());
+        }
+        self.folders.insert(place.into(), roster.made());
+        Ok(places)
+    }
+
+    /// An epoch is taken back only on purpose, by erasing its folder.
+    pub fn check_is_latest(&self, last: &Roster) -> Result<()> {
+        let latest = self.folders.iter().max_by_key(|(_, made)| **made);
+        if let Some((path, made)) = latest.filter(|(_, made)| **made > last.made()) {
+            bail!(
+                "epoch {} follows this one already, so say --after {1}: the new epoch supersedes it if it has not begun. To undo its changes as well, erase {1} first",
+                made.epoch,
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn rosters(&self) -> impl DoubleEndedIterator<Item = &Roster> {
+        self.records.values().map(|it| &it.roster)
+    }
+
+    /// The epoch that began the key tree of `last`, or an earlier one.
+    pub fn planted(&self, last: &Roster) -> u32 {
+        let began = |it: &&Record| it.is_by_hand && it.roster.lineage == last.lineage;
+        (self.records.values().find(began)).map_or(0, |it| it.roster.epoch)
+    }
+
+    /// The epochs that one after `last` takes back, from the oldest.
+    pub fn since(&self, last: &Roster) -> impl Iterator<Item = &Record> {
+        let made = last.made();
+        (self.records.values()).filter(move |it| it.roster.made() > made)
+    }
+
+    /// The calendars of the epochs that a station may keep, though `last` does not know of them.
+    pub fn air_unknown_to(&self, last: &Roster) -> Vec<Calendar> {
+        let is_old = self.unrecorded_successors(last).is_some();
+        let old = self.records.values().filter(|_| is_old);
+        let old = old.flat_map(|it| it.unrecorded_successors.iter().flatten().copied());
+        old.chain(self.since(last).map(|it| it.calendar)).collect()
+    }
+
+    /// None if the folders show that every epoch up to `last` was made once, and none after it.
+    pub fn gap(&self, last: &Roster) -> Option<Gap> {
+        let after = self.unrecorded_successors(last)?;
+        let earlier = self.rosters().filter(|it| it.made() < last.made());
+        let has_one_successor = |it| self.unrecorded_successors(it).is_none_or(|it| it <= 1);
+        let line = earlier.map(|it| has_one_successor(it).then_some(it.epoch));
+        match line.eq((0..last.epoch).map(Some)) {
+            true => (after > 0).then_some(Gap::After),
+            false => Some(Gap::Anywhere),
+        }
+    }
+
+    fn unrecorded_successors(&self, roster: &Roster) -> Option<usize> {
+        let record = self.records.get(&roster.made())?;
+        record.unrecorded_successors.as_ref().map(Vec::len)
+    }
+
+    /// What `id` was until `last`, or until it was retired.
+    pub fn role_until(&self, last: &Roster, id: StationId) -> Option<Role> {
+        let earlier = self.rosters().rev().filter(|it| it.made() < last.made());
+        let rosters = [last].into_iter().chain(earlier);
+        let mut roles = rosters.filter(|it| it.has(id)).map(|it| it.role(id));
+        roles.find(|&role| role != Role::Retired)
+    }
+
+    /// Starts the history of a fleet whose epoch is made in `out`.
+    pub fn begin(roster: &Roster, out: &Path) -> io::Result<()> {
+        let line = Record::of(roster, &fs::canonicalize(out)?).line();
+        create_private_file(&out.join(HISTORY), line.as_bytes()).map(drop)
+    }
+
+    /// Records, for good, that `next` is about to be made in `out`.
+    pub fn extend(last: &OperatorFolder, next: &Roster, out: &Path) -> Result<()> {
+        let turn = File::open(last.path())?;
+        turn.lock()?;
+        let mut history = Self::around(last)?;
+        history.check_is_latest(&last.roster)?;
+        ensure!(
+            history.rosters().all(|it| it.epoch < next.epoch),
+            "another epoch {} has been made meanwhile",
+            next.epoch
+        );
+        let record = Record::of(next, &fs::canonicalize(out)?);
+        history.records.insert(next.made(), record);
+        for (place, made) in &history.folders {
+            let still_counts = next.old_quorums.iter().any(|it| it.0 == made.epoch);
+            let written = history.write_to(place);
+            // Nobody goes back past an epoch that has committed, so an archive may be read-only.
+            if still_counts || *made == last.roster.made() {
+                written.with_context(|| {
+                    format!(
+                        "cannot record the new epoch in {}, which must be writable",
+                        place.display()
+                    )
+                })?;
+            }
+        }
+        // One file under two names stays one wherever on the disk either folder is moved.
+        let (from, to) = (last.path().join(HISTORY), out.join(HISTORY));
+        let linked = fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop));
+        linked.with_context(|| format!("cannot write to {}", out.display()))
+    }
+
+    fn write_to(&self, place: &Path) -> io::Result<()> {
+        let path = place.join(HISTORY);
+        let held = text_of(&path)?;
+        let held = held.lines().flat_map(serde_json::from_str::<Record>);
+        let held = BTreeSet::from_iter(held.map(|it| it.roster.made()));
+        let mut file = (File::options().create(true).append(true).mode(0o600)).open(&path)?;
+        for (_, record) in self.records.iter().filter(|it| !held.contains(it.0)) {
+            file.write_all(format!("\n{}", record.line()).as_bytes())?;
+        }
+        file.sync_all().and_then(|()| sync(place))
+    }
+}
+
+fn beside(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(folder.join("..")).into_iter().flatten();
+    entries.flatten().map(|it| it.path())
+}
+
+/// The id of the fleet whose operator's folder is at `place`, if one is.
+fn fleet_at(place: &Path) -> Option<Option<String>> {
+    #[derive(Deserialize)]
+    struct Named {
+        fleet_id: Option<String>,
+    }
+    let file = Some(place.join(ROSTER_FILE)).filter(|it| it.is_file())?;
+    let named: Named = serde_json::from_slice(&fs::read(file).ok()?).ok()?;
+    Some(named.fleet_id)
+}
+
+/// Nothing, if there is no such file.
+fn text_of(file: &Path) -> io::Result<String> {
+    match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
+        read => Ok(String::from_utf8_lossy(&read?).into()),
+    }
+}

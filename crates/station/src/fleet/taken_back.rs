@@ -1,0 +1,89 @@
+//! What an epoch owes to those that were taken back. A station may miss that news, and begin one.
+
+use std::collections::BTreeSet;
+
+use quiet_mesh_core::{LEAVES, Leaf, Role, StationId, quorum_of};
+use serde::{Deserialize, Serialize};
+
+use super::Roster;
+use super::history::{Gap, History};
+
+/// The epochs in a row that a [`Gap`] may hide.
+const EPOCHS_IN_A_GAP: u32 = 10;
+
+/// The roster of an epoch that was taken back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TakenBack {
+    pub epoch: u32,
+    pub quorum: usize,
+    /// The later roster's rovers that had no vote in it, though their hardware is older.
+    pub voteless: Vec<StationId>,
+}
+
+/// The highest of each number that any epoch may have been given.
+pub(super) struct Spent {
+    pub epoch: u32,
+    pub season: u32,
+    pub issued_ms: u64,
+    /// In the key tree of the last epoch.
+    pub leaves: Leaf,
+}
+
+impl Spent {
+    pub fn by(history: &History, last: &Roster) -> Self {
+        let all = || history.rosters().chain([last]);
+        let in_tree = all().filter(|it| it.lineage == last.lineage);
+        let mut spent = Spent {
+            epoch: all().fold(0, |most, it| most.max(it.epoch)),
+            season: all().fold(0, |most, it| most.max(it.season)),
+            issued_ms: all().fold(0, |most, it| most.max(it.issued_ms)),
+            leaves: in_tree.fold(0, |most, it| most.max(it.unused_leaf())),
+        };
+        if history.gap(last).is_some() {
+            spent.epoch = spent.epoch.max(last.epoch + EPOCHS_IN_A_GAP);
+            // No epoch begins more than one season.
+            spent.season = spent.season.max(spent.epoch);
+            spent.leaves = spent.leaves.max(last.unused_leaf().midpoint(LEAVES));
+        }
+        spent
+    }
+}
+
+impl Roster {
+    /// Counts the rosters that are taken back as ones that may commit.
+    pub(super) fn keep_taken_back(&mut self, history: &History, last: &Roster) {
+        for other in history.since(last).map(|it| &it.roster) {
+            let had_vote = |&id: &StationId| {
+                other.has(id)
+                    && other.role(id) == Role::Rover
+                    && other.joined.get(&id) == self.joined.get(&id)
+            };
+            let voteless = self.rovers_since(other.epoch).filter(|id| !had_vote(id));
+            self.taken_back.push(TakenBack {
+                epoch: other.epoch,
+                quorum: quorum_of(other.rovers_since(other.epoch).count()),
+                voteless: voteless.collect(),
+            });
+        }
+        if let Some(gap) = history.gap(last) {
+            // Whichever roster it was, it kept a quorum of the rovers. So many meet all its quorums.
+            let rovers = last.rovers_since(last.epoch).count();
+            let enough = rovers + 1 - quorum_of(quorum_of(rovers));
+            self.taken_back.push(TakenBack {
+                epoch: last.epoch + u32::from(gap == Gap::After),
+                quorum: enough.min(self.rovers_since(last.epoch).count()),
+                voteless: Vec::new(),
+            });
+        }
+    }
+
+    /// The stations of this roster whose leaves may also be held by hardware that was taken back.
+    pub(super) fn may_share_leaves(&self, history: &History, last: &Roster) -> BTreeSet<StationId> {
+        let planted = history.planted(last);
+        let is_in_doubt = history.gap(last) == Some(Gap::Anywhere);
+        let came_by_air = |&id: &StationId| {
+            self.has_stayed_since(last.epoch, id) && !self.has_stayed_since(planted, id)
+        };
+        (self.ids().filter(|_| is_in_doubt).filter(came_by_air)).collect()
+    }
+}

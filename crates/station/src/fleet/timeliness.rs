@@ -1,0 +1,72 @@
+//! Whether an epoch that is given to one station can reach the others before its first run.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use quiet_mesh_core::{Catalog, Run, runs_to_spread};
+
+use super::epochs::Epochs;
+use super::identity::{ENTERED, KEYS};
+use crate::Folder;
+
+const UNLESS: &str = "If the other stations have this epoch already, say --catch-up";
+
+/// Fails unless an announcement that enters the mesh at this station can reach every other in time.
+/// Those that it misses would be a fleet of their own. `next_run` is the next to start, if the
+/// station has the time.
+pub fn check_time_to_spread(
+    folder: &Folder,
+    bytes: &[u8],
+    next_run: Option<Run>,
+    catalog: &Catalog,
+) -> Result<()> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    let (in_force, announced) = (&epochs.in_force, epochs.verify(bytes)?.1);
+    if announced.serial() <= epochs.last().serial() {
+        return Ok(());
+    }
+    let has_started = in_force.path.join(ENTERED).exists();
+    let before_start = (!has_started).then(|| in_force.first_run());
+    let Some(next_run) = next_run.or(before_start) else {
+        bail!(
+            "this station is stopped or lacks the time, so it cannot tell whether run {} is too soon: give it the announcement once it takes part in runs. {UNLESS}",
+            announced.first_run
+        );
+    };
+    let runs = runs_to_spread(&in_force.fleet, in_force.id(), bytes.len().try_into()?);
+    let (earliest, first_run) = (next_run + runs, announced.first_run);
+    ensure!(
+        first_run >= earliest,
+        "run {first_run} is too soon: this station's next run is {next_run}, and the announcement needs {runs} to reach every other. Make an epoch --after it, with a --first-run of {earliest} or later. {UNLESS}"
+    );
+    let next = epochs.standing().next.map(|place| &epochs.waiting[place]);
+    if let Some(waiting) = next.filter(|it| it.first_run() < earliest) {
+        bail!(
+            "epoch {} begins with run {}, before this announcement can overtake it: give it to the station again once that epoch has begun. {UNLESS}",
+            waiting.fleet.epoch(),
+            waiting.first_run()
+        );
+    }
+    Ok(())
+}
+
+/// For a station that lacks the time: enters any epoch that the fleet has begun meanwhile, so that
+/// no later one supersedes it. Its keys were last written when it last had the time.
+pub fn enter_begun_epochs(folder: &Folder, catalog: &Catalog) -> Result<()> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    let (in_force, next) = (&epochs.in_force, epochs.standing().next);
+    let Some(next) = next.filter(|_| in_force.path.join(ENTERED).exists()) else {
+        return Ok(());
+    };
+    let written = fs::metadata(in_force.path.join(KEYS))?.modified()?;
+    let period = Duration::from_nanos(in_force.fleet.timing().period_ns);
+    let runs_since = written
+        .elapsed()
+        .unwrap_or_default()
+        .div_duration_f64(period) as Run;
+    if in_force.open_keys()?.1.run() + runs_since >= epochs.waiting[next].first_run() {
+        epochs.waiting[next].mark_entered();
+    }
+    Ok(())
+}

@@ -1,0 +1,36 @@
+//! What a fleet that is being provisioned will fail to do.
+
+use anyhow::Result;
+use quiet_mesh_core::Role;
+use quiet_mesh_scenario::Scenario;
+use quiet_mesh_station::Roster;
+
+/// `roster` is that of `scenario`, less any stations that an epoch has retired.
+pub(super) fn warnings(scenario: &Scenario, roster: &Roster) -> Result<Vec<String>> {
+    let (mut left, mut gone) = (scenario.clone(), Vec::new());
+    for &id in &roster.retired {
+        let station = &mut left.stations[usize::from(id)];
+        if station.role == Role::Relay || station.duty.is_some() {
+            gone.push(id);
+        }
+        (station.role, station.duty) = (Role::Retired, None);
+    }
+    let mut warnings = left.class_warnings();
+    if !gone.is_empty()
+        && let Some(fence) = scenario.fence_map()?
+    {
+        warnings.extend(fence.upkeep(&gone).unserved.iter().map(|floor| {
+            let [from, to] = floor.ends.map(|it| format!("({:.0}, {:.0})", it.x_m, it.y_m));
+            format!(
+                "without the retired relays, the fence no longer serves the floor from {from} to {to}, and rovers there stay silent. Mark them `retired` in stations.csv, for `plan` and `audit` to know"
+            )
+        }));
+    }
+    let shadowing = scenario.impairments.shadowing;
+    if roster.fence.is_some() && shadowing > 0.0 {
+        warnings.push(format!(
+            "the scenario states shadowing of {shadowing}, under which covers do not end where the fence expects: rovers are jammed, runs may never commit, and posts can hear some rovers. `quiet-mesh plan` and `quiet-mesh audit` measure that"
+        ));
+    }
+    Ok(warnings)
+}

@@ -1,0 +1,209 @@
+//! What the operator's folders remember of epochs that were taken back, and what stations make of
+//! epochs that come in any order.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+
+use quiet_mesh_station::Roster;
+use serde_json::{Value, json};
+
+use crate::common::{json, run};
+use crate::fleet::{Fleet, copy_folder};
+
+impl Fleet {
+    /// Makes an epoch in `out`, and returns what `provision` says of it.
+    #[track_caller]
+    pub fn make(&self, out: &str, after: &str, first_run: u64, options: &str) -> Value {
+        json(self.dir(), &line(out, after, first_run, options))
+    }
+
+    pub fn erase(&self, folder: &str) {
+        fs::remove_dir_all(self.dir().join(folder)).unwrap();
+    }
+
+    pub fn rename(&self, from: &str, to: &str) {
+        fs::create_dir_all(self.dir().join(to).parent().unwrap()).unwrap();
+        fs::rename(self.dir().join(from), self.dir().join(to)).unwrap();
+    }
+
+    #[track_caller]
+    pub fn refuses(&self, line: &str, words: &str) {
+        crate::common::assert_refused(self.dir(), line, words);
+    }
+
+    fn roster(&self, out: &str) -> Roster {
+        Roster::load(&self.dir().join(out)).unwrap()
+    }
+}
+
+fn line(out: &str, after: &str, first_run: u64, options: &str) -> String {
+    let line = format!("provision mesh --out {out} --after {after} --first-run {first_run}");
+    format!("{line} {options}").trim().into()
+}
+
+pub const AIR: &str = "--over-the-air";
+
+#[test]
+fn hardware_of_an_epoch_that_was_taken_back_opens_no_later_one() {
+    let fleet = Fleet::provision("one-speaker");
+    fleet.make("wrong", "fleet", 50, "--over-the-air --replace 3 4");
+    fleet.rename("wrong/station-3", "lost-3");
+    fleet.rename("wrong/station-4", "lost-4");
+    fleet.erase("wrong");
+    let said = fleet.make("right", "fleet", 50, "--over-the-air --replace 3");
+    assert_eq!(said["epoch"], 2);
+    assert_eq!(said["changes"]["taken_back"], json!([1]));
+    assert_eq!(said["changes"]["unretired"], json!([4]));
+    fleet.make("next", "right", 90, "--over-the-air --has-committed");
+    for lost in ["lost-3", "lost-4"] {
+        let line = format!("rekey {lost} --from next/announcement");
+        fleet.refuses(&line, "retired or replaced");
+    }
+    for kept in ["right/station-3", "fleet/station-4"] {
+        fleet.run(&format!("rekey {kept} --from next/announcement"));
+    }
+}
+
+#[test]
+fn two_epochs_that_are_taken_back_are_remembered_wherever_the_first_folder_has_gone() {
+    let fleet = Fleet::fenced(&["census"]);
+    let mut starts = Vec::new();
+    let mut make = |out: &str, after: &str, save_ms: u64| {
+        fleet.change_scenario(|it| (it.class.period_s, it.class.save_ms) = (600, save_ms));
+        let share = if after == "fleet" { "--share-air" } else { "" };
+        let options = format!("--over-the-air --new-season --has-committed {share}");
+        fleet.make(out, after, save_ms, &options);
+        starts.push(fleet.roster(out).shift_ns.rem_euclid(600_000_000_000));
+        (fleet.roster(out).epoch, fleet.roster(out).season)
+    };
+    make("base", "fleet", 100);
+    make("first", "base", 200);
+    fleet.rename("base", "archive/2027/base");
+    make("second", "first", 300);
+    for it in ["first", "second"] {
+        fleet.erase(it);
+    }
+    assert_eq!(make("right", "archive/2027/base", 400), (4, 4));
+    starts.sort_unstable();
+    starts.dedup();
+    assert_eq!(starts.len(), 4, "each has its own part of the period");
+}
+
+#[test]
+fn an_epoch_whose_folder_is_still_there_is_not_taken_back_by_a_slip() {
+    let fleet = Fleet::provision("one-speaker");
+    fleet.rename("fleet", "keys/fleet");
+    fleet.make("keys/e1", "keys/fleet", 50, "--retire 3");
+    copy_folder(&fleet.dir().join("keys"), &fleet.dir().join("moved"));
+    fleet.erase("keys");
+    for way in ["", AIR] {
+        let line = line("e2", "moved/fleet", 60, way);
+        fleet.refuses(&line, "follows this one already");
+    }
+}
+
+#[test]
+fn no_epoch_is_made_that_cannot_be_recorded() {
+    let fleet = Fleet::provision("one-speaker");
+    let history = fleet.dir().join("fleet/history");
+    fs::remove_file(&history).unwrap();
+    symlink("gone/history", &history).unwrap();
+    fleet.refuses(&line("next", "fleet", 50, AIR), "must be writable");
+    assert!(!fleet.dir().join("next/announcement").exists());
+}
+
+#[test]
+fn a_retired_id_keeps_its_role() {
+    let fleet = Fleet::fenced(&["census"]);
+    fleet.make("without", "fleet", 50, "--retire 3");
+    fleet.make("later", "without", 60, "--has-committed");
+    for it in ["fleet", "without"] {
+        fleet.erase(it);
+    }
+    fleet.change_scenario(|it| it.stations[3].role = quiet_mesh_core::Role::Relay);
+    fleet.refuses(&line("back", "later", 70, "--reinstate 3"), "was a rover");
+}
+
+#[test]
+fn a_first_run_that_the_book_could_not_count_far_from_is_refused() {
+    let fleet = Fleet::provision("one-speaker");
+    fleet.refuses(&line("next", "fleet", 4_294_967_292, ""), "2147483648");
+}
+
+#[test]
+fn a_fence_that_will_not_serve_or_hide_is_not_provisioned_in_silence() {
+    let fleet = Fleet::fenced(&["census"]);
+    let warnings = |out, after, options: &str| {
+        let output = run(fleet.dir(), &line(out, after, 50, options));
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let sound = warnings("same", "fleet", "");
+    assert!(!sound.contains("silent") && !sound.contains("shadowing"));
+    let stations = fleet.scenario().stations.into_iter().enumerate().skip(8);
+    let western = stations.filter(|(_, it)| it.place.x_m < 130.0);
+    let western = Vec::from_iter(western.map(|it| it.0.to_string())).join(",");
+    let said = warnings("thin", "same", &format!("--share-air --retire {western}"));
+    assert!(said.contains("no longer serves the floor"), "{said}");
+    assert!(said.contains("station 0 is where the fence serves no rover"));
+    fleet.change_scenario(|it| it.impairments.shadowing = 0.05);
+    assert!(warnings("rough", "thin", "").contains("shadowing of 0.05"));
+}
+
+#[test]
+fn names_beside_an_announcement_in_the_station_s_own_folder_are_kept() {
+    let fleet = Fleet::provision("one-speaker");
+    fleet.change_scenario(|it| it.stations[0].name = Some("Ada".into()));
+    fleet.make("next", "fleet", 50, AIR);
+    for file in ["announcement", "names.json"] {
+        fleet.rename(&format!("next/{file}"), &format!("fleet/station-0/{file}"));
+    }
+    fleet.run("rekey fleet/station-0 --from fleet/station-0/announcement");
+    let names = fs::read_to_string(fleet.dir().join("fleet/station-0/names.json"));
+    assert!(names.unwrap().contains("Ada"));
+}
+
+/// Release 0.3.0 made `fleet`. It made an epoch after it with a new season that replaced rovers 3 and
+/// 4, which was taken back, and then `right`, which replaced rover 3 alone.
+fn fleet_of_0_3_0() -> Fleet {
+    let fleet = Fleet::provision("one-speaker");
+    for it in ["fleet", "mesh"] {
+        fleet.erase(it);
+    }
+    let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/fleet-of-0.3.0/.");
+    copy_folder(&old, fleet.dir());
+    fleet
+}
+
+#[test]
+fn a_fleet_in_which_0_3_0_took_an_epoch_back_is_safe_from_its_next_one() {
+    let fleet = fleet_of_0_3_0();
+    for announcement in ["taken-back", "right/announcement"] {
+        fleet.run(&format!("rekey fleet/station-0 --from {announcement}"));
+    }
+    fleet.refuses(&line("next", "right", 60, AIR), "keys of stations {3}");
+    fleet.make(
+        "next",
+        "right",
+        60,
+        "--over-the-air --replace 3 --new-season",
+    );
+    let roster = fleet.roster("next");
+    assert!(roster.epoch > 2 && roster.season > 1);
+    for lost in ["twin-of-3", "lost-4"] {
+        let line = format!("rekey {lost} --from next/announcement");
+        fleet.refuses(&line, "retired or replaced");
+    }
+    fleet.run("rekey fleet/station-0 --from next");
+}
+
+#[test]
+fn an_epoch_that_0_3_0_made_and_that_is_taken_back_now_gives_up_its_number() {
+    let fleet = fleet_of_0_3_0();
+    fleet.refuses(&line("next", "fleet", 60, AIR), "follows this one already");
+    fleet.erase("right");
+    assert!(fleet.make("next", "fleet", 60, AIR)["epoch"].as_u64() > Some(2));
+    let line = "rekey twin-of-3 --from next/announcement";
+    fleet.refuses(line, "retired or replaced");
+}

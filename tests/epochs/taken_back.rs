@@ -1,0 +1,246 @@
+//! Fleets of which some stations miss the news of an epoch, or of its being taken back.
+
+use std::fs::File;
+use std::time::{Duration, SystemTime};
+
+use serde_json::{Value, json};
+
+use crate::common::run;
+use crate::fleet::{Fleet, ROVERS};
+use crate::history::AIR;
+
+impl Fleet {
+    /// Eight rovers that all hear each other, and have counted `1 << id` each in run 0.
+    pub fn huddled() -> Self {
+        let mut fleet = Fleet::provision("one-speaker");
+        fleet.erase("fleet");
+        fleet.change_scenario(|it| {
+            (it.stations.iter_mut()).for_each(|it| it.place.x_m /= 10.0);
+            (it.class.max_degree, it.class.period_s) = (12, 600);
+        });
+        fleet.run("provision mesh --out fleet --unfenced");
+        fleet.count_each();
+        fleet
+    }
+
+    pub fn give(&self, ids: impl IntoIterator<Item = usize>, from: &str) {
+        for id in ids {
+            self.run(&format!("rekey fleet/station-{id} --from {from}"));
+        }
+    }
+
+    fn restart(&mut self, id: usize) {
+        self.stations.remove(&id);
+        self.start_station(id);
+    }
+
+    /// Plays run by run, so that no station is late for a change of epoch.
+    pub fn play(&self, runs: std::ops::RangeInclusive<u64>) {
+        runs.for_each(|run| self.play_through(run));
+    }
+
+    fn takes_inputs(&self, id: usize) -> bool {
+        let line = format!("submit fleet/station-{id} --add 0");
+        run(self.dir(), &line).status.success()
+    }
+}
+
+#[test]
+fn rovers_that_begin_an_epoch_that_was_taken_back_are_the_only_ones_to_commit() {
+    let mut fleet = Fleet::huddled();
+    // Its five rovers have a quorum of four, and the fleet's eight one of five.
+    fleet.make("wrong", "fleet", 10, "--over-the-air --retire 0 1 2");
+    fleet.give(3..ROVERS, "wrong");
+    fleet.run("steer air cut 0 1 2");
+    fleet.erase("wrong");
+    fleet.make("right", "fleet", 10, AIR);
+    fleet.give(0..3, "right");
+    fleet.play(1..=12);
+    assert_eq!(fleet.result(7, 12)["count"], 5);
+    fleet.run("submit fleet/station-7 --add 1000");
+    fleet.play(13..=13);
+    // With two of them, the others have a quorum of their own roster, but too few of that one.
+    fleet.run("steer air cut 0 1 2 3 4");
+    fleet.play(14..=20);
+    assert_eq!(fleet.status(4)["epoch"], 2);
+    assert_eq!(fleet.result(0, 20), Value::Null);
+    fleet.run("steer air heal");
+    fleet.restart(7);
+    fleet.play_until(21..60, |run| fleet.result(0, run)["sum"] == 1255);
+}
+
+#[test]
+fn taking_back_an_epoch_with_many_new_rovers_costs_no_run() {
+    let fleet = Fleet::huddled();
+    let scenario = fleet.scenario();
+    fleet.change_scenario(|it| {
+        it.stations = [&it.stations[..]; 3].concat();
+        it.class.stations *= 3;
+    });
+    fleet.make("wrong", "fleet", 10, AIR);
+    fleet.give([0], "wrong");
+    fleet.erase("wrong");
+    fleet.change_scenario(|it| *it = scenario);
+    fleet.make("right", "fleet", 10, AIR);
+    fleet.give([0], "right");
+    fleet.play(1..=10);
+    assert_eq!(fleet.result(0, 10)["sum"], 255);
+}
+
+#[test]
+fn a_rover_that_was_away_leaves_an_epoch_that_was_taken_back_and_its_field() {
+    let mut fleet = Fleet::huddled();
+    fleet.change_scenario(|it| it.algorithms.push("max".into()));
+    fleet.make("wrong", "fleet", 10, AIR);
+    fleet.stations.remove(&7);
+    fleet.run("rekey fleet/station-7 --from wrong --catch-up");
+    fleet.erase("wrong");
+    fleet.change_scenario(|it| it.algorithms.truncate(1));
+    fleet.make("right", "fleet", 10, AIR);
+    fleet.give([0], "right");
+    fleet.play(1..=11);
+    fleet.start_station(7);
+    quiet_mesh_testing::wait_until(|| fleet.status(7)["epoch"] == 1);
+    fleet.run("rekey fleet/station-7 --from right --catch-up");
+    fleet.await_epoch(7, 2);
+    fleet.restart(7);
+    fleet.play_until(12..20, |run| fleet.result(0, run)["sum"] == 255);
+}
+
+#[test]
+fn a_new_season_begins_though_an_earlier_one_that_was_taken_back_did() {
+    let fleet = Fleet::huddled();
+    fleet.make("wrong", "fleet", 10, "--over-the-air --new-season");
+    fleet.give([0], "wrong");
+    fleet.play(1..=11);
+    fleet.run("submit fleet/station-1 --add 1000");
+    fleet.erase("wrong");
+    fleet.make("right", "fleet", 21, "--over-the-air --new-season");
+    fleet.give([0], "right");
+    fleet.play(12..=22);
+    assert_eq!(fleet.result(0, 20)["season_sum"], 1000);
+    assert_eq!(fleet.result(0, 22)["season_sum"], 0);
+}
+
+#[test]
+fn a_rover_that_a_later_epoch_retires_stays_with_the_fleet_until_then_and_no_longer() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 12, AIR);
+    fleet.give([0, 4], "first");
+    fleet.make("second", "first", 16, "--over-the-air --retire 4");
+    fleet.give([0], "second");
+    fleet.play(1..=15);
+    assert_eq!(fleet.result(4, 15)["count"], ROVERS);
+    fleet.play(16..=17);
+    assert!(!fleet.takes_inputs(4));
+    fleet.restart(4);
+    assert!(!fleet.takes_inputs(4) && fleet.takes_inputs(5));
+    assert_eq!(fleet.status(4)["epoch"], 0);
+}
+
+#[test]
+fn an_epoch_over_the_air_is_taken_back_while_one_by_hand_waits() {
+    let fleet = Fleet::provision("one-speaker");
+    fleet.make("hand", "fleet", 40, "");
+    fleet.give([0], "hand");
+    for (out, first_run) in [("typo", 3000), ("right", 30)] {
+        fleet.make(out, "hand", first_run, AIR);
+        fleet.give([0], out);
+        fleet.erase(out);
+    }
+}
+
+#[test]
+fn a_later_epoch_leaves_a_stopped_station_the_one_that_the_fleet_has_begun() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 10, AIR);
+    fleet.give([0, 6, 7], "first");
+    for id in [6, 7] {
+        fleet.stations.remove(&id);
+    }
+    fleet.play(1..=11);
+    // One learns that from the time for which it has been off, and the other from the operator.
+    let keys = File::open(fleet.dir().join("fleet/station-6/identity/epoch-0/keys"));
+    let stopped = SystemTime::now() - Duration::from_secs(11 * 600);
+    keys.unwrap().set_modified(stopped).unwrap();
+    fleet.make("second", "first", 500, "");
+    fleet.give([6], "second");
+    fleet.erase("second");
+    fleet.make("third", "first", 500, "--has-committed");
+    fleet.give([7], "third");
+    for id in [6, 7] {
+        fleet.start_station(id);
+    }
+    fleet.play_until(12..16, |run| fleet.result(0, run)["sum"] == 255);
+    assert_eq!(fleet.status(7)["next_epoch"]["first_run"], 500);
+}
+
+#[test]
+fn a_stopped_station_cannot_tell_that_an_announcement_is_in_time() {
+    let mut fleet = Fleet::huddled();
+    fleet.stations.remove(&0);
+    fleet.play(1..=20);
+    fleet.make("next", "fleet", 22, AIR);
+    fleet.refuses("rekey fleet/station-0 --from next", "cannot tell");
+    fleet.refuses("rekey fleet/station-1 --from next", "too soon");
+}
+
+#[test]
+fn rovers_that_the_fleet_went_on_without_wait_for_the_epoch_that_reinstates_them() {
+    let mut fleet = Fleet::huddled();
+    fleet.make(
+        "without",
+        "fleet",
+        2,
+        "--retire 3,4,5,6,7 --without-old-quorum",
+    );
+    fleet.make("with", "without", 5, "--reinstate 3,4,5,6,7");
+    (0..3).for_each(|id| drop(fleet.stations.remove(&id)));
+    fleet.give(3..ROVERS, "with");
+    fleet.restart(3);
+    fleet.play(1..=3);
+    assert_eq!(fleet.result(3, 3), Value::Null);
+    assert!(
+        fleet.status(4)["alarms"]
+            .to_string()
+            .contains("waits for epoch 2")
+    );
+}
+
+#[test]
+fn a_station_that_knows_that_it_has_missed_a_ground_is_silent_until_it_has_it() {
+    let mut fleet = Fleet::provision("apertures");
+    fleet.start("virtual");
+    let ground = "line,x_m,y_m,width_m\n0,0,0,50\n0,660,0,50\n";
+    std::fs::write(fleet.dir().join("mesh/ground.csv"), ground).unwrap();
+    fleet.make("missed", "fleet", 1, AIR);
+    fleet.make("later", "missed", 2, "--over-the-air --has-committed");
+    fleet.stations.retain(|&id, _| id == 0);
+    fleet.refuses("rekey fleet/station-0 --from later --catch-up", "missed");
+    fleet.play(0..=2);
+    assert!(!fleet.tap(1).is_empty() && fleet.tap(2).is_empty());
+    fleet.run("rekey fleet/station-0 --from missed --catch-up");
+    fleet.await_epoch(0, 2);
+    fleet.play(3..=4);
+    assert!(!fleet.tap(4).is_empty());
+}
+
+#[test]
+fn a_statistic_of_the_priority_is_added_and_keeps_every_priority() {
+    let mut fleet = Fleet::huddled();
+    fleet.run("submit fleet/station-2 --field priority --set 127");
+    fleet.change_scenario(|it| it.algorithms.push("max:priority".into()));
+    fleet.make("next", "fleet", 10, AIR);
+    fleet.give([0], "next");
+    fleet.play(1..=9);
+    (0..ROVERS).for_each(|id| fleet.await_epoch(id, 1));
+    fleet.restart(2);
+    fleet.play(10..=12);
+    let result = fleet.result(0, 12);
+    assert_eq!(
+        json!([result["sum"], result["max:priority"]["value"]]),
+        json!([255, 127])
+    );
+    fleet.make("last", "next", 30, AIR);
+    fleet.give([0], "last");
+}
