@@ -1,12 +1,23 @@
-//! The census's coordinator: the sitting one while it is fit, else the highest priority.
+//! The census's coordinator, by the manual: a member with at least half the highest priority. The
+//! sitting one stays while that holds, unless it restarts or has committed no run that named it since
+//! it was elected. Otherwise the highest priority wins, and then the lowest id.
 
 use std::cmp::Reverse;
 
 use crate::facts::{Decision, Facts};
-use crate::ledger::{Ledger, Span};
+use crate::ledger::Ledger;
+use crate::season::followed;
 use crate::{Run, StationId, ToldStatus};
 
 const PRIORITY: &str = "priority";
+
+/// Whether a rover has the seat as a run begins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sits {
+    No,
+    Perhaps,
+    Surely,
+}
 
 /// Why `elected` cannot be the coordinator of `run`, whichever way the record's doubts fall.
 pub(crate) fn objection(
@@ -23,39 +34,47 @@ pub(crate) fn objection(
     if 2 * priority(elected).most < highest_least {
         return Some("has under half the highest priority".to_owned());
     }
-    let claim = term(facts, elected, run).most;
-    let best = (claim, priority(elected).most, Reverse(elected));
-    let rival = members()
-        .filter(|&s| s != elected && 2 * priority(s).least >= highest_most)
-        .find(|&s| (term(facts, s, run).least, priority(s).least, Reverse(s)) > best)?;
-    Some(format!("ranks below station {rival}"))
+    let rivals = || members().filter(|&s| s != elected);
+    let keeps_seat =
+        |&s: &_| 2 * priority(s).least >= highest_most && sits(facts, s, run) == Sits::Surely;
+    if let Some(sitting) = rivals().find(keeps_seat) {
+        return Some(format!("unseats station {sitting}, which is fit"));
+    }
+    let best = (priority(elected).most, Reverse(elected));
+    let rival = rivals().find(|&s| (priority(s).least, Reverse(s)) > best)?;
+    (sits(facts, elected, run) == Sits::No)
+        .then(|| format!("does not sit, and ranks below station {rival}"))
 }
 
-/// What `station` can claim in `run`: one more than its latest commit if that named it, else 0.
-fn term(facts: &Facts, station: StationId, run: Run) -> Span {
+/// Goes back from `run`, through the runs that follow each other, for as long as they name `station`.
+fn sits(facts: &Facts, station: StationId, run: Run) -> Sits {
     let own = &facts.stations[&station];
-    let claim = |run: Run| match facts.decisions.get(&run) {
-        Some(decision) if decision.result["coordinator"] != station => 0,
-        _ => i128::from(run) + 1,
-    };
-    let mut earlier = own.outcomes.range(..run).rev();
-    let latest = earlier.find(|(_, status)| **status == ToldStatus::Committed);
-    let latest = latest.map(|(&run, _)| run);
-    let sure = latest.map_or(0, claim);
-    let mut span = Span {
-        least: sure,
-        most: sure,
-    };
-    // A station that was troubled may have commits that nobody saw, or have lost one.
-    if own.troubles.range(..=run as i64).next().is_some() {
-        let unseen = (0..run)
-            .rev()
-            .filter(|run| own.outcomes.get(run) != Some(&ToldStatus::Aborted));
-        span.widen(unseen.map(claim).find(|&claim| claim > 0).unwrap_or(0));
-        let since = latest.map_or(-1, |latest| latest as i64);
-        if own.troubles.range(since..=run as i64).next().is_some() {
-            span.widen(0);
+    let (mut found, mut at_most, mut before) = (Sits::No, Sits::Surely, followed(facts, run));
+    while let Some(earlier) = before.filter(|&it| it < run) {
+        let Some(decision) = facts.decisions.get(&earlier) else {
+            // Nobody told that run, so it may have named anyone, and followed the last that was told.
+            at_most = Sits::Perhaps;
+            if own.outcomes.get(&earlier) != Some(&ToldStatus::Aborted) {
+                return Sits::Perhaps;
+            }
+            before = facts.decisions.range(..earlier).next_back().map(|it| *it.0);
+            continue;
+        };
+        if decision.result["coordinator"] != station {
+            break;
         }
+        // A station that was troubled may have a commit that nobody saw, or have forgotten one.
+        let is_troubled = own
+            .troubles
+            .range(earlier as i64..=run as i64)
+            .next()
+            .is_some();
+        match own.outcomes.get(&earlier) {
+            Some(ToldStatus::Committed) if !is_troubled => return at_most,
+            Some(ToldStatus::Aborted) => {}
+            _ => found = Sits::Perhaps,
+        }
+        before = followed(facts, earlier).filter(|&it| it < earlier && found == Sits::No);
     }
-    span
+    found
 }

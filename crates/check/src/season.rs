@@ -129,7 +129,7 @@ impl<'a> Season<'a> {
 }
 
 /// The run that a result says it follows, or if it does not say, the last to commit before it.
-fn followed(facts: &Facts, run: Run) -> Option<Run> {
+pub(crate) fn followed(facts: &Facts, run: Run) -> Option<Run> {
     match facts.decisions[&run].result.get("follows") {
         Some(told) => told.as_u64(),
         None => facts.decisions.range(..run).next_back().map(|(&it, _)| it),

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use quiet_mesh_check::{AlgorithmState, Functions, Inputs};
-use quiet_mesh_core::{Catalog, Field, FieldKind, Member, RunContext, StationId};
+use quiet_mesh_core::{Catalog, Field, FieldKind, MAX_STATIONS, Member, RunContext, StationId};
 use serde_json::Value;
 
 pub(crate) struct CatalogFunctions<'a>(pub &'a Catalog);
@@ -27,7 +27,11 @@ impl Functions for CatalogFunctions<'_> {
         let members = members.iter().zip(inputs.chunks(fields.len()));
         let members = members.map(|(&(station, _), input)| Member { station, input });
         let members: Vec<_> = members.collect();
-        let mut context = RunContext::default();
+        // A state that outgrew its room would have left no result to check, so give it the most.
+        let mut context = RunContext {
+            rovers: MAX_STATIONS,
+            ..RunContext::default()
+        };
         match state {
             AlgorithmState::Kept(bytes) => {
                 context.states = [(name.to_owned(), bytes.clone())].into()
@@ -59,6 +63,14 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_site_that_is_held_is_no_breach() {
+        let members = [(3, Inputs::from([("site", 4)]))];
+        let state = &mut AlgorithmState::Initial;
+        let result = CatalogFunctions(&Catalog::default()).evaluate("sites", &members, state);
+        assert_eq!(result, Some(json!({ "4": 3 })));
+    }
 
     #[test]
     fn a_field_without_input_is_unset_or_zero_as_its_kind_has_it() {

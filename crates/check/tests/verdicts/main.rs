@@ -304,6 +304,21 @@ fn the_coordinator_stays_while_it_is_fit() {
 }
 
 #[test]
+fn a_coordinator_that_was_deposed_does_not_sit() {
+    let away = |station, run| match station {
+        0 => abort(station, run),
+        _ => commit(station, run, &[0], census(1, 2, 0)),
+    };
+    let back = |elected| {
+        let story = Story::new().priority(0, 50).result(&[], census(0, 3, 0));
+        let story = story.priority(1, 90).priority(2, 80).play(away);
+        story.result(&[1], census(elected, 2, 0))
+    };
+    back(2).breaks(&[]);
+    back(0).breaks(&[Exact]);
+}
+
+#[test]
 fn progress_is_owed_to_the_joined() {
     assert!(!Story::new().play(abort).report().passed);
     assert!(!Story::new().run(&[1], 0).report().passed);

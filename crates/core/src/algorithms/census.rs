@@ -36,9 +36,13 @@ const TERM: usize = 2;
 /// last counted tallies of the rovers that are excluded or retired.
 ///
 /// The sitting coordinator stays while it is fit: a member with at least half the highest
-/// priority. Otherwise the highest priority wins, and the lowest id breaks a tie.
+/// priority. Otherwise the highest priority wins, and the lowest id breaks a tie. Only a run knows
+/// who sits, so [`evaluate`](Algorithm::evaluate) elects afresh.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Census;
+
+/// The census's state: the coordinator, and the first run that can have elected it.
+type Seat = Option<(StationId, Run)>;
 
 impl Algorithm for Census {
     fn name(&self) -> String {
@@ -54,40 +58,35 @@ impl Algorithm for Census {
     }
 
     fn evaluate(&self, members: &[Member<'_>]) -> Value {
-        let highest = members
-            .iter()
-            .map(|member| member.input[PRIORITY])
-            .max()
-            .unwrap_or(0);
-        let coordinator = members
-            .iter()
-            .filter(|member| 2 * member.input[PRIORITY] >= highest)
-            .max_by_key(|member| {
-                (
-                    member.input[TERM],
-                    member.input[PRIORITY],
-                    Reverse(member.station),
-                )
-            })
-            .map(|member| member.station);
-        json!({ "coordinator": coordinator, "count": members.len(), "sum": sum(members) })
+        json!({ "coordinator": elect(members), "count": members.len(), "sum": sum(members) })
     }
 
     fn needs(&self) -> Needs {
         Needs {
             absent_tallies: true,
+            states: vec![self.name()],
             ..Needs::default()
         }
     }
 
     fn evaluate_in(&self, members: &[Member<'_>], context: &mut RunContext) -> Value {
+        let state = context.states.entry(self.name()).or_default();
+        let seat: Seat = postcard::from_bytes(state).unwrap_or_default();
+        let seat = seat.filter(|&(id, since)| {
+            let has_committed = |it: &Member<'_>| Run::from(it.input[TERM]) > since;
+            fit(members).any(|it| it.station == id && has_committed(it))
+        });
+        let since = context.follows.map_or(0, |run| run + 1);
+        let seat: Seat = seat.or_else(|| Some((elect(members)?, since)));
+        *state = postcard::to_allocvec(&seat).expect("plain data");
         let mut result = self.evaluate(members);
+        result["coordinator"] = seat.map(|it| it.0).into();
         result["season_sum"] = (sum(members) + context.absent_sum).into();
         result[FOLLOWS] = context.follows.into();
         result
     }
 
-    /// A coordinator claims the run that last named it, so that the latest claim wins.
+    /// A coordinator shows the last run that named it, so that one which never knew does not stay.
     fn memo(&self, _field: &str, station: StationId, run: Run, result: &Value) -> u32 {
         if result["coordinator"] == station {
             (run as u32).wrapping_add(1)
@@ -95,6 +94,17 @@ impl Algorithm for Census {
             0
         }
     }
+}
+
+/// The members with at least half the highest priority.
+fn fit<'a>(members: &'a [Member<'a>]) -> impl Iterator<Item = &'a Member<'a>> {
+    let highest = members.iter().map(|it| it.input[PRIORITY]).max();
+    (members.iter()).filter(move |it| Some(2 * it.input[PRIORITY]) >= highest)
+}
+
+fn elect(members: &[Member<'_>]) -> Option<StationId> {
+    let rank = |it: &&Member<'_>| (it.input[PRIORITY], Reverse(it.station));
+    members.iter().max_by_key(rank).map(|it| it.station)
 }
 
 fn sum(members: &[Member<'_>]) -> u64 {

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use serde_json::{Value, json};
 
-use crate::{Field, FieldKind, Member, Stateful, StationId};
+use crate::{Field, FieldKind, MAX_STATIONS, Member, Stateful, StationId};
 
 pub(super) const FORM: &str = "sites[:RUNS]";
 
@@ -42,10 +42,10 @@ impl Stateful for Sites {
         vec![Field::new("site", FieldKind::Reading, 16)]
     }
 
-    /// A rover holds one site at most.
+    /// A rover holds one site at most. Its id may be any on the roster, which has relays too.
     fn max_state_len(&self, rovers: usize) -> usize {
         let len = |most: usize| (most | 1).ilog2() as usize / 7 + 1;
-        len(rovers) + rovers * (len(u16::MAX.into()) + len(rovers) + len(self.grace.into()))
+        len(rovers) + rovers * (len(u16::MAX.into()) + len(MAX_STATIONS) + len(self.grace.into()))
     }
 
     fn step(&self, members: &[Member<'_>], taken: &mut Self::State) -> Value {

@@ -12,7 +12,7 @@ use super::settle::rovers;
 use super::{Book, Entry, Head, Motion, count};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::column;
-use crate::{Fleet, StationId};
+use crate::{Fleet, Run, StationId};
 
 impl Book {
     pub fn to_bytes(&self, fleet: &Fleet) -> Vec<u8> {
@@ -23,12 +23,13 @@ impl Book {
         Book::unpack(fleet, bytes).map(|(book, (), _)| book)
     }
 
-    /// Postcard has the head, the states, the dispatches and `more`. The rows' columns and the
+    /// Postcard has the head, the states, the dispatches, the adopted runs and `more`. The rows' columns and the
     /// `extra` ones follow as bits, with each run as its age.
     fn pack(&self, fleet: &Fleet, more: &impl Serialize, extra: &[Vec<u32>]) -> Vec<u8> {
         let state = |name| self.states.get(name).map_or(&[][..], Vec::as_slice);
         let states = Vec::from_iter(fleet.needs().states.iter().map(state));
-        let parts = (self.head, states, &self.dispatches, more);
+        let ages = Vec::from_iter(self.adopted_runs.iter().map(|run| count(self.run()) - run));
+        let parts = (self.head, states, &self.dispatches, ages, more);
         let mut bytes = postcard::to_allocvec(&parts).expect("plain data");
         let (Rows { width, numbers }, start) = (&self.rows, bytes.len());
         let columns = (0..*width).map(|column| {
@@ -49,8 +50,9 @@ impl Book {
         fleet: &Fleet,
         bytes: &'a [u8],
     ) -> Option<(Self, T, BitReader<'a>)> {
-        let ((head, states, dispatches, more), rest): ((Head, Vec<Vec<u8>>, _, T), _) =
-            postcard::take_from_bytes(bytes).ok()?;
+        let (parts, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let (head, states, dispatches, ages, more): (Head, Vec<Vec<u8>>, _, Vec<Run>, T) = parts;
+        let adopted_runs = ages.into_iter().map(|age| count(head.run).checked_sub(age));
         let (mut rows, mut bits) = (Rows::new(fleet), BitReader::new(rest));
         let all = Arc::make_mut(&mut rows.numbers);
         for column in 0..rows.width {
@@ -65,6 +67,7 @@ impl Book {
             rows,
             states,
             dispatches,
+            adopted_runs: adopted_runs.collect::<Option<_>>()?,
         };
         Some((book, more, bits))
     }

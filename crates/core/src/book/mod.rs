@@ -49,7 +49,14 @@ pub(crate) struct Book {
     /// By the algorithm's name. An empty state is the default one.
     states: BTreeMap<String, Vec<u8>>,
     dispatches: Vec<Dispatch>,
+    /// The recent runs that it builds on though no entry showed their commit, in ascending order.
+    /// Those who saved them learn from this that their results stand. It has a record of its own.
+    #[serde(skip)]
+    pub adopted_runs: Vec<Run>,
 }
+
+/// The most runs that a book lists as adopted.
+pub(crate) const MOST_ADOPTED: usize = crate::LEARNABLE_RUNS as usize;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Head {
@@ -65,8 +72,7 @@ struct Head {
 
 impl Head {
     fn edition(&self, fleet: &Fleet) -> Option<Edition> {
-        let tied_from = (fleet.old_rosters().first()).map_or(fleet.epoch(), |it| it.epoch);
-        let is_current = self.epoch >= tied_from;
+        let is_current = is_current(fleet, self.epoch);
         self.run.map(|run| Edition { is_current, run })
     }
 }
@@ -106,6 +112,11 @@ impl Book {
     pub fn dispatches(&self, from: StationId) -> impl Iterator<Item = &Dispatch> {
         self.dispatches.iter().filter(move |it| it.from == from)
     }
+}
+
+/// Whether a book of `epoch` is [current](Edition::is_current).
+pub(crate) fn is_current(fleet: &Fleet, epoch: u32) -> bool {
+    epoch >= (fleet.old_rosters().first()).map_or(fleet.epoch(), |it| it.epoch)
 }
 
 /// The number of runs up to and including `run`.

@@ -7,9 +7,13 @@ use serde::{Deserialize, Serialize};
 use super::entry::{Salt, clear};
 use super::orders::{self, Letter};
 use super::rows::{Row, Stamped};
-use super::{Book, Bundle, Digest, Entry, Head, count};
+use super::{Book, Bundle, Digest, Entry, Head, MOST_ADOPTED, count};
 use crate::basics::set::StationSet;
-use crate::{FieldKind, Fleet, Run, StationId};
+use crate::wire::mix::mix;
+use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
+
+/// Claims may always lengthen a motion by its room divided by this.
+const CLAIMS_SHARE: usize = 8;
 
 /// All that a run's result and the next book follow from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,27 +53,46 @@ pub(crate) enum WhyNot {
 }
 
 impl Motion {
-    /// Lays the entries of `run` on their base, in at most `room` bytes.
+    /// Lays the entries of `run` on their base, within `room` bytes if it can, and twice that at most.
     pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>, room: usize) -> Result<Self, WhyNot> {
+        if run >= u32::MAX.into() {
+            // A row holds the count of a run in 32 bits.
+            return Err(WhyNot::TooLong);
+        }
         let entries = papers.base.admit(fleet, run, papers.entries)?;
         let head = papers.base.head.next(fleet, run, &entries);
         let claims = entries.iter().filter(|it| it.1.claim.is_some()).count();
-        // Short of room, it is brief, and then it puts claims off.
-        let fewer = (0..=usize::BITS - claims.leading_zeros()).map(|cuts| (true, claims >> cuts));
-        let drafts = [(false, claims)].into_iter().chain(fewer);
-        drafts
-            .map(|(is_brief, claims)| Motion::lay(fleet, head, &entries, papers, is_brief, claims))
-            .find(|motion| room == usize::MAX || motion.to_bytes(fleet).len() <= room)
-            .ok_or(WhyNot::TooLong)
+        let lay = |is_brief, claims| Motion::lay(fleet, head, &entries, papers, is_brief, claims);
+        let len = |motion: &Motion| motion.to_bytes(fleet).len();
+        let whole = lay(false, claims);
+        if room == usize::MAX || len(&whole) <= room {
+            return Ok(whole);
+        }
+        // Short of room, it is brief, and then it puts claims off. But they always have some room,
+        // since a longer motion than usual gets through wherever the fence is whole.
+        let (bare, most) = (len(&lay(true, 0)), 2 * room);
+        if bare > room && len(&whole) <= most {
+            return Ok(whole);
+        }
+        let room = room.max(bare + room / CLAIMS_SHARE).min(most);
+        let fewer = core::iter::successors(Some(claims), |&it| (it > 1).then_some(it / 2));
+        let mut drafts =
+            fewer.map(|claims| (lay(true, claims), if claims > 1 { room } else { most }));
+        let fitting = drafts.find(|(motion, room)| len(motion) <= *room);
+        fitting.map(|it| it.0).ok_or(WhyNot::TooLong)
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.book.head.epoch
+    }
+
+    /// Whether it follows `run`, or a run that is known to.
+    pub fn builds_on(&self, run: Run) -> bool {
+        self.follows == Some(run) || self.book.adopted_runs.contains(&run)
     }
 
     pub fn run(&self) -> Run {
         self.book.run().expect("a motion has a run")
-    }
-
-    /// The run whose book it builds on.
-    pub fn follows(&self) -> Option<Run> {
-        self.follows
     }
 
     /// How many rovers it counts or grants a claim.
@@ -115,10 +138,20 @@ impl Motion {
             clear(&mut row.stamped.values, fleet.fields(), FieldKind::Memo);
             rows.set(id, row);
         }
+        // Claims that are put off take turns, or a rover that keeps restarting could hold up another.
+        let mut claimants = Vec::from_iter(
+            entries
+                .iter()
+                .filter(|it| it.1.claim.is_some())
+                .map(|it| it.0),
+        );
+        claimants.sort_by_key(|&id| mix(count(head.run), id.into()));
+        claimants.truncate(most_claims);
+        claimants.sort_unstable();
         for &(id, entry) in entries {
             let (row, commits) = (rows.get(id), count(entry.committed));
             match entry.claim {
-                Some(salt) if claims.len() < most_claims => {
+                Some(salt) if claimants.binary_search(&id).is_ok() => {
                     claims.push((id, salt));
                     let claimed = head.run;
                     rows.set(id, Row { claimed, ..row });
@@ -147,6 +180,7 @@ impl Motion {
             rows,
             states: states.collect(),
             dispatches: base.dispatches.clone(),
+            adopted_runs: adopted_runs(fleet, base, entries),
         };
         orders::confirm(fleet, &mut book.dispatches, entries);
         let mut letters = letters(fleet, &book, papers);
@@ -164,33 +198,52 @@ impl Motion {
     }
 }
 
+/// Those of a book that follows `base`. A run stays listed until a much later one has committed.
+fn adopted_runs(fleet: &Fleet, base: &Book, entries: &[(StationId, Entry)]) -> Vec<Run> {
+    let mut runs = base.adopted_runs.clone();
+    match base.head.is_committed(fleet, entries) {
+        true => runs.retain(|run| Some(run + LEARNABLE_RUNS) >= base.run()),
+        false => runs.extend(base.run()),
+    }
+    runs.split_off(runs.len().saturating_sub(MOST_ADOPTED))
+}
+
 /// The letters of the wanted bundles whose senders are members, less any that have arrived.
 fn letters(fleet: &Fleet, book: &Book, papers: Papers<'_>) -> Vec<(StationId, Letter)> {
     let (run, mut letters) = (book.run(), Vec::new());
     for (from, bid) in Bundle::wanted(fleet, papers.entries) {
         let is_theirs = |(id, bundle): &&(StationId, Bundle)| {
-            *id == from && run.map(|run| bundle.bid(fleet, run)) == Some(bid)
+            *id == from && run.is_some_and(|run| bundle.has_bid(fleet, run, bid))
         };
         if let Some((_, bundle)) = papers.bundles.iter().find(is_theirs)
             && book.row(from).stamped.run == run
         {
             let is_new = |it: &&Letter| book.dispatches(from).all(|d| d.content != it.content());
-            letters.extend(bundle.0.iter().filter(is_new).map(|it| (from, it.clone())));
+            letters.extend(
+                bundle
+                    .letters
+                    .iter()
+                    .filter(is_new)
+                    .map(|it| (from, it.clone())),
+            );
         }
     }
     letters
 }
 
 impl Head {
-    pub(super) fn next(self, fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Head {
+    /// Whether an entry shows that the book's run has committed.
+    fn is_committed(&self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> bool {
         let edition = self.edition(fleet);
-        let has_committed = |(_, it): &(_, Entry)| {
-            edition.is_some() && (it.book, it.committed) == (edition, self.run)
-        };
+        let shows = |(_, it): &(_, Entry)| (it.book, it.committed) == (edition, self.run);
+        edition.is_some() && entries.iter().any(shows)
+    }
+
+    pub(super) fn next(self, fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Head {
         Head {
             run: Some(run),
             epoch: fleet.epoch(),
-            proven_epoch: match entries.iter().any(has_committed) {
+            proven_epoch: match self.is_committed(fleet, entries) {
                 true => self.epoch,
                 false => self.proven_epoch,
             },

@@ -17,9 +17,14 @@ const MAX_SENDERS: usize = 4;
 /// The most receipts that wait in the book for senders that have not seen them.
 const MAX_RECEIPTS: usize = 64;
 
-const HASH_BITS: u32 = 10;
+const HASH_BITS: u32 = 4;
 const SIZE_BITS: u32 = 4;
-const LONGEST_WAIT: Run = (1 << (BID_BITS - SIZE_BITS - HASH_BITS)) - 1;
+const WAIT_SHIFT: u32 = HASH_BITS + SIZE_BITS;
+const LONGEST_WAIT: Run = (1 << (BID_BITS - WAIT_SHIFT)) - 1;
+
+/// A bid tells so many runs of waiting exactly, and more in steps of [`WAIT_STEP`].
+const EXACT_WAIT: Run = LONGEST_WAIT / 2;
+const WAIT_STEP: Run = 16;
 
 /// A bid gives its bundle's size in so many parts of the room.
 const PARTS: usize = 1 << SIZE_BITS;
@@ -37,7 +42,12 @@ pub(crate) struct Letter {
 
 /// One station's orders in one run.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Bundle(pub(super) Vec<Letter>);
+pub(crate) struct Bundle {
+    pub(super) letters: Vec<Letter>,
+    /// The run from which the first has waited. It travels in the bid alone.
+    #[serde(skip)]
+    pub(super) since: Run,
+}
 
 /// An order that a run has carried.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -63,26 +73,40 @@ impl Letter {
 }
 
 impl Bundle {
-    /// The first of `waiting` that fit in the fleet's room together.
-    pub fn fill<'a>(fleet: &Fleet, waiting: impl Iterator<Item = &'a Letter>) -> Option<Self> {
+    /// Those of `waiting` that have waited longest, as far as they fit in the fleet's room. Each
+    /// comes after the run from which it has waited.
+    pub fn fill<'a>(
+        fleet: &Fleet,
+        waiting: impl Iterator<Item = (Run, &'a Letter)>,
+    ) -> Option<Self> {
         let (room, mut size) = (room(fleet), 0);
         // A new epoch may have less room than an order was taken for.
-        let fitting = waiting.filter(|it| it.size() <= room).take_while(|it| {
+        let mut waiting = Vec::from_iter(waiting.filter(|it| it.1.size() <= room));
+        waiting.sort_by_key(|it| it.0);
+        let since = waiting.first()?.0;
+        let fitting = waiting.into_iter().map(|it| it.1).take_while(|it| {
             size += it.size();
             size <= room
         });
-        Some(Bundle(fitting.cloned().collect())).filter(|bundle| !bundle.0.is_empty())
+        let letters = fitting.cloned().collect();
+        Some(Bundle { letters, since })
     }
 
     /// What the sender enters in `run`. From the top: the runs that the bundle has waited, a hash
     /// that breaks ties, and its size. It is never 0.
     pub fn bid(&self, fleet: &Fleet, run: Run) -> u32 {
-        let given = self.0.first().map_or(run, |letter| letter.given);
-        let wait = (run.saturating_sub(given) + 1).min(LONGEST_WAIT) as u32;
+        let runs = run.saturating_sub(self.since) + 1;
+        let steps = runs.saturating_sub(EXACT_WAIT).div_ceil(WAIT_STEP);
+        let wait = (runs.min(EXACT_WAIT) + steps).min(LONGEST_WAIT) as u32;
         let lot = (hash(&(run, self)) >> (Digest::BITS - HASH_BITS)) as u32;
-        let size: usize = self.0.iter().map(Letter::size).sum();
+        let size: usize = self.letters.iter().map(Letter::size).sum();
         let parts = (PARTS * size).div_ceil(room(fleet)).clamp(1, PARTS);
         (wait << HASH_BITS | lot) << SIZE_BITS | (parts - 1) as u32
+    }
+
+    /// Whether it may be the bundle behind `bid`, once it has travelled.
+    pub fn has_bid(&self, fleet: &Fleet, run: Run, bid: u32) -> bool {
+        (self.bid(fleet, run) ^ bid).trailing_zeros() >= WAIT_SHIFT
     }
 
     /// The senders whose bundles a run with these `entries` wants, each with its bid: from the
@@ -93,7 +117,8 @@ impl Bundle {
         };
         let bids = entries.iter().map(|(id, entry)| (*id, entry.values[field]));
         let mut bids: Vec<_> = bids.filter(|&(_, bid)| bid != 0).collect();
-        bids.sort_by_key(|&(id, bid)| (Reverse(bid), id));
+        // Relays keep bundles in the same order.
+        bids.sort_by_key(|&(id, bid)| Reverse((bid, id)));
         let mut room = PARTS;
         bids.retain(|(_, bid)| {
             let rest = room.checked_sub(*bid as usize % PARTS + 1);

@@ -123,13 +123,14 @@ fn two_orders_with_one_bid_make_motions_with_different_digests() {
     let fleet = fleet(&["census", "orders"]);
     let base = Book::new(&fleet);
     let bundle = |number: u32| {
-        Bundle(vec![orders::Letter {
+        let letters = vec![orders::Letter {
             id: OrderId::of_key("a"),
             given: 0,
             last_run: None,
             to: None,
             text: format!("go to {number:05}"),
-        }])
+        }];
+        Bundle { letters, since: 0 }
     };
     let bid = bundle(0).bid(&fleet, 0);
     let twin = (1..).map(bundle).find(|it| it.bid(&fleet, 0) == bid);
@@ -224,4 +225,72 @@ fn a_book_of_an_epoch_that_went_on_by_itself_is_older_than_any_of_a_later_one() 
         |base| Motion::draft(&fleet, 25, papers(base, &entries), usize::MAX).map(|it| it.follows);
     assert_eq!(follows(&astray), Err(WhyNot::NeedsBook));
     assert_eq!(follows(&sound), Ok(Some(23)));
+}
+
+#[test]
+fn claims_are_granted_however_little_room_the_rest_leaves() {
+    let fleet = fleet(&["census"]);
+    let base = Book::new(&fleet);
+    let entries = Vec::from_iter((0..ROVERS).map(|id| {
+        let claim = (id % 40 == 0).then_some(mix(1, id.into()) as u16);
+        (
+            id,
+            Entry {
+                claim,
+                ..entry(&base, mix(2, id.into()) as u32, 0)
+            },
+        )
+    }));
+    let draft = |room| Motion::draft(&fleet, 2_100, papers(&base, &entries), room).unwrap();
+    let longest = draft(usize::MAX).to_bytes(&fleet).len();
+    for room in longest - 200..longest {
+        assert_eq!(draft(room).claims.len(), 20, "{room} bytes");
+    }
+}
+
+#[test]
+fn a_run_whose_number_does_not_fit_a_row_has_no_motion() {
+    let fleet = fleet(&["census"]);
+    let base = Book::new(&fleet);
+    let entries = Vec::from_iter((0..ROVERS).map(|id| (id, entry(&base, 1, 0))));
+    let entrants = |run: u32| {
+        let motion = Motion::draft(&fleet, run.into(), papers(&base, &entries), usize::MAX);
+        motion.map(|it| it.entrants(&fleet))
+    };
+    assert_eq!(entrants(u32::MAX - 1), Ok(ROVERS.into()));
+    assert_eq!(entrants(u32::MAX), Err(WhyNot::TooLong));
+}
+
+#[test]
+fn the_longer_wait_has_the_greater_bid() {
+    let (fleet, run) = (fleet(&["census", "orders"]), 5_000);
+    let bid = |wait: Run| {
+        let letter = orders::Letter {
+            id: OrderId::of_key(&format!("{wait}")),
+            given: 0,
+            last_run: None,
+            to: None,
+            text: "go".into(),
+        };
+        let bundle = Bundle::fill(&fleet, [(run - wait, &letter)].into_iter());
+        bundle.unwrap().bid(&fleet, run)
+    };
+    assert!((0..127).all(|wait| bid(wait) < bid(wait + 1)));
+    assert!((127..2_000).all(|wait| bid(wait) < bid(wait + 16)));
+}
+
+#[test]
+fn the_state_of_sites_fits_whatever_ids_the_rovers_have() {
+    let algorithm = Catalog::default().resolve(&["sites".to_owned()]).unwrap();
+    let sites = [[u32::from(u16::MAX)], [u32::from(u16::MAX) - 1]];
+    let ids = (0..2).map(|it| (crate::MAX_STATIONS - 2 + it) as StationId);
+    let members = ids
+        .zip(&sites)
+        .map(|(station, input)| crate::Member { station, input });
+    let mut context = crate::RunContext {
+        rovers: 2,
+        ..Default::default()
+    };
+    algorithm.evaluate_in(&Vec::from_iter(members), &mut context);
+    assert!(!context.has_failed);
 }

@@ -15,7 +15,8 @@ use crate::account::Account;
 use crate::algorithms::shown;
 use crate::carrier::{Carrier, carrier_of};
 use crate::crypto::seal::fill;
-use crate::{Decision, Fleet, Keys, Outcome, Run, Slot, StationId, Store, StoreError, Time, Write};
+use crate::storage::unproven::Unproven;
+use crate::{Fleet, Keys, Outcome, Run, Slot, StationId, Store, StoreError, Time, Write};
 
 /// How a station came to be running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,9 +58,7 @@ pub struct Node {
     motion_saved: Option<Run>,
     /// What the driver has worked out ahead of the close of that run.
     worked: Option<Worked>,
-    /// The decision of the book that the station holds, unless it has committed or learned it. It
-    /// stands once a decided run follows that book.
-    unproven: Option<(Run, Decision)>,
+    unproven: Unproven,
     /// Saved, and waiting for their deadline.
     unpublished: VecDeque<Outcome>,
     events: VecDeque<Event>,
@@ -101,10 +100,13 @@ impl Node {
             playing: None,
             motion_saved: None,
             worked: None,
-            unproven: None,
+            unproven: Unproven::load(store)?,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
         };
+        if let Some((run, decision)) = Unproven::interrupted(&node.fleet, store)? {
+            node.hold_unproven(run, &decision);
+        }
         let mut recent = node.recent();
         recent.read(store)?;
         node.load_carrier(recent);

@@ -4,6 +4,7 @@ use alloc::sync::Arc;
 
 use super::{Event, Node};
 use crate::account::Decided;
+use crate::book::Motion;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
 use crate::{Decision, Run, Slot, Time};
 
@@ -11,14 +12,14 @@ impl Node {
     pub(super) fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
         self.close();
         if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {
-            let missed = before.next_run()..run;
+            let missed = before.next_run()..run + Run::from(slot >= self.fleet.timing().guard_slot);
             let recent = run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2);
             for run in missed.start.max(recent)..run {
                 self.account.close(run, None, false);
             }
             // Two runs are enough for a copy, or for the machine that this is a snapshot of, to be counted.
             if missed.end - missed.start >= 2 {
-                self.account.doubt(Some(run - 1));
+                self.account.doubt(Some(missed.end - 1));
                 self.account.saver.intake.resume(run + 1);
             }
         }
@@ -72,33 +73,53 @@ impl Node {
             carrier.hold_book(book.clone());
             self.account.take_book(book.clone());
         }
-        if let Some(decision) = decision.as_ref().filter(|_| is_decided) {
-            carrier.hold_decision(run, decision);
+        let mut decided = None;
+        match motion.as_deref().filter(|_| is_decided) {
+            Some(motion) => {
+                decision
+                    .iter()
+                    .for_each(|it| carrier.hold_decision(run, it));
+                self.prove(motion);
+                decided = Some(Decided { motion, decision });
+            }
+            None => decision.iter().for_each(|it| self.hold_unproven(run, it)),
         }
         if !self.fleet.is_rover(self.id) {
             return;
         }
-        let mut decided = None;
-        if let Some(motion) = &motion {
-            match (is_decided, self.unproven.take()) {
-                (false, _) => self.unproven = decision.map(|decision| (run, decision)),
-                (true, earlier) => {
-                    if let Some((run, it)) = earlier.filter(|it| Some(it.0) == motion.follows()) {
-                        carrier.hold_decision(run, &it);
-                        self.learn(run, it);
-                    }
-                    (self.events).extend(decision.is_none().then_some(Event::AlgorithmFailed(run)));
-                    decided = Some(Decided { motion, decision });
-                }
-            }
-        }
+        let has_failed = decided.as_ref().is_some_and(|it| it.decision.is_none());
+        (self.events).extend(has_failed.then_some(Event::AlgorithmFailed(run)));
         let closed = self.account.close(run, decided, heard_copy);
         (self.events).extend(closed.clone_heard.then_some(Event::CloneHeard(run)));
         (self.events).extend(closed.overflows.then_some(Event::RecoveryOverflow(run)));
     }
 
+    pub(super) fn hold_unproven(&mut self, run: Run, decision: &Decision) {
+        self.unproven.hold(&self.fleet, run, decision);
+        self.save_unproven();
+    }
+
+    /// Learns the results that a `decided` motion builds on, and passes them on.
+    fn prove(&mut self, decided: &Motion) {
+        if self.unproven.is_empty() {
+            return;
+        }
+        for (run, decision) in self.unproven.prove(&self.fleet, decided) {
+            (self.carrier.iter_mut()).for_each(|it| it.hold_decision(run, &decision));
+            self.learn(run, decision);
+        }
+        self.save_unproven();
+    }
+
+    /// A relay keeps no result on its disk.
+    fn save_unproven(&mut self) {
+        if self.fleet.is_rover(self.id) {
+            self.account.saver.save_record(self.unproven.record());
+        }
+    }
+
     pub(super) fn learn(&mut self, run: Run, decision: Decision) {
-        self.unproven.take_if(|it| it.0 == run);
+        self.unproven.forget(run);
         if self.fleet.is_rover(self.id) {
             self.account.saver.save_learned(run, decision);
         }

@@ -7,3 +7,4 @@ pub(crate) mod outcome;
 pub(crate) mod saver;
 pub(crate) mod shelf;
 pub(crate) mod store;
+pub(crate) mod unproven;

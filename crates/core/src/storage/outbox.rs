@@ -160,7 +160,10 @@ impl Outbox {
                 && dispatches.all(|it| it.content != letter.content())
                 && (carried.is_none() || letter.to.is_none_or(was_heard))
         });
-        Bundle::fill(fleet, due.map(|(letter, _)| letter))
+        // An order that a run has carried waits anew, or one to a deaf rover would block the rest.
+        let since =
+            |letter: &Letter, carried: Option<Run>| carried.map_or(letter.given, |run| run + 1);
+        Bundle::fill(fleet, due.map(|(it, carried)| (since(it, *carried), it)))
     }
 
     /// Takes what a committed run says of this station's orders.

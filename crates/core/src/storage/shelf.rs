@@ -18,10 +18,11 @@ pub(crate) enum Kept {
     Motion(Motion),
 }
 
-pub(crate) fn records(fleet: &Fleet, id: StationId, kept: &Kept) -> [(Record, Vec<u8>); 2] {
+pub(crate) fn records(fleet: &Fleet, id: StationId, kept: &Kept) -> [(Record, Vec<u8>); 3] {
     let (Kept::Book(book) | Kept::Motion(Motion { book, .. })) = kept;
     [
         encode(Record::Book, &(fleet.fields(), kept)),
+        encode(Record::Adopted, &book.adopted_runs),
         encode(Record::OwnEntry, &(fleet.fields(), book.row(id).stamped)),
     ]
 }
@@ -48,13 +49,15 @@ pub(crate) fn load_book(
     if !is_saved {
         return Ok(Book::new(fleet));
     }
-    Ok(match require::<(Vec<Field>, Kept)>(store, Record::Book)? {
+    let mut book = match require::<(Vec<Field>, Kept)>(store, Record::Book)? {
         (fields, Kept::Book(book)) => book.adopted(&fields, fleet),
         (fields, Kept::Motion(mut motion)) => {
             motion.book = motion.book.adopted(&fields, fleet);
             motion.settle(fleet).0
         }
-    })
+    };
+    book.adopted_runs = load(store, Record::Adopted)?.unwrap_or_default();
+    Ok(book)
 }
 
 /// It is only a hint, so one that is missing or damaged counts as never entered.

@@ -39,6 +39,10 @@ pub enum Record {
     Key(u8, u64),
     /// The orders that wait for a run.
     Outbox,
+    /// The runs that the book builds on, though they were not known to have committed.
+    Adopted,
+    /// The results of the runs that the station saved and did not commit, since its last commit.
+    Unproven,
 }
 
 impl Record {
@@ -54,6 +58,8 @@ impl Record {
             Record::Session(id) => (8, id),
             Record::Key(generation, hash) => (9 + generation, hash),
             Record::Outbox => (17, 0),
+            Record::Adopted => (18, 0),
+            Record::Unproven => (19, 0),
         }
     }
 

@@ -62,6 +62,39 @@ fn an_optional_reading_takes_its_largest_value_and_no_more() {
 }
 
 #[test]
+fn a_coordinator_that_was_deposed_while_it_was_away_has_no_claim() {
+    let mut sim = fleet_of("census");
+    for (id, priority) in [(0, 50), (5, 40), (7, 40)] {
+        set(&mut sim, id, "priority", priority);
+    }
+    assert_eq!(play(&mut sim)["coordinator"], 0);
+    set(&mut sim, 5, "priority", 90);
+    set(&mut sim, 7, "priority", 80);
+    abort_after_the_motion(&mut sim);
+    assert_eq!(
+        play(&mut sim)["coordinator"],
+        0,
+        "a run that nobody committed unseats nobody"
+    );
+    assert_eq!(play_without(&mut sim, 0..1)["coordinator"], 5);
+    sim.crash(5);
+    assert_eq!(play(&mut sim)["coordinator"], 7);
+}
+
+#[test]
+fn a_rover_that_sleeps_through_two_runs_recovers_wherever_it_wakes() {
+    for (runs, slot, recovers) in [(1, None, false), (2, None, true), (2, Some(1), true)] {
+        let mut sim = fleet_of("census");
+        play(&mut sim);
+        sim.pause(3);
+        (0..runs).for_each(|_| _ = play(&mut sim));
+        slot.inspect(|&slot| _ = sim.play_to(slot, &mut ()));
+        sim.resume(3);
+        assert_eq!(sim.node(3).unwrap().status().recovering, recovers);
+    }
+}
+
+#[test]
 fn the_coordinator_has_the_highest_priority_and_stays_while_it_is_fit() {
     for list in ["census", "census min:priority"] {
         let mut sim = fleet_of(list);

@@ -144,6 +144,26 @@ pub fn commit_alone(sim: &mut Sim, survivor: StationId) -> Value {
     end_alone(sim, survivor)
 }
 
+/// Plays a run whose motion is saved, and which no rover commits, since all then lose touch.
+pub fn abort_after_the_motion(sim: &mut Sim) -> Run {
+    sim.medium().set_cuts(&[]);
+    let has_motion = |sim: &Sim, id| sim.node(id).is_some_and(|it| it.motion_digest().is_some());
+    while !rovers(sim).any(|id| has_motion(sim, id)) {
+        sim.step(&mut ());
+    }
+    let apart = Vec::from_iter(rovers(sim).map(|id| vec![id]));
+    sim.medium().set_cuts(&apart);
+    let run = sim.play_run(&mut ());
+    assert!(up(sim).all(|id| committed(sim, id, run).is_none()));
+    run
+}
+
+/// The result of `run`, as each rover that has learned it tells it.
+pub fn learned_by_any(sim: &Sim, run: Run) -> Vec<Value> {
+    let learned = |id| sim[id].node.learned(run, &sim[id].store).unwrap();
+    Vec::from_iter(rovers(sim).filter_map(learned).map(|it| it.result))
+}
+
 fn up(sim: &Sim) -> impl Iterator<Item = StationId> {
     rovers(sim).filter(|&id| sim.power(id) == Power::Up)
 }

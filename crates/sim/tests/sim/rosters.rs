@@ -105,3 +105,64 @@ fn a_new_season_starts_from_nothing_but_the_inputs_that_no_run_has_counted() {
     }
     assert_eq!(committed(&sim, 0, 0).unwrap().result["sum"], 20_000);
 }
+
+#[test]
+fn a_run_that_nobody_committed_is_learned_once_it_is_followed_whatever_comes_between() {
+    type Between = fn(&mut Sim);
+    let betweens: [(&str, Between); 5] = [
+        ("nothing", |_| ()),
+        ("a restart", restart_all),
+        ("a new season", |sim| begin(sim, &[20], 1)),
+        ("more such runs", |sim| {
+            (0..3).for_each(|_| _ = abort_after_the_motion(sim))
+        }),
+        ("one more, and a night", |sim| {
+            abort_after_the_motion(sim);
+            (0..40).for_each(|_| assert_eq!(try_without(sim, 0..10), None));
+            restart_all(sim);
+        }),
+    ];
+    for (what, between) in betweens {
+        let mut sim = Sim::new(&clique(0, 20));
+        play(&mut sim);
+        add(&mut sim, 3, 7);
+        let run = abort_after_the_motion(&mut sim);
+        between(&mut sim);
+        assert!(
+            learned_by_any(&sim, run).is_empty(),
+            "it may yet be passed over"
+        );
+        play(&mut sim);
+        let learned = learned_by_any(&sim, run);
+        assert!(!learned.is_empty(), "after {what}");
+        assert!(learned.iter().all(|it| it["sum"] == 7), "after {what}");
+    }
+}
+
+#[test]
+fn a_run_that_a_blackout_cut_short_is_learned_once_it_is_followed() {
+    let mut sim = Sim::new(&clique(0, 20));
+    add(&mut sim, 3, 7);
+    play_until_decided(&mut sim);
+    rovers(&sim).for_each(|id| sim.crash(id));
+    let run = sim.play_run(&mut ());
+    restart_all(&mut sim);
+    assert_eq!(play(&mut sim)["follows"], run);
+    assert_eq!(learned_by_any(&sim, run)[0]["sum"], 7);
+}
+
+#[test]
+fn a_run_that_was_passed_over_is_never_learned() {
+    let mut sim = Sim::new(&clique(0, 20));
+    play(&mut sim);
+    let stores = Vec::from_iter(rovers(&sim).map(|id| sim[id].store.clone()));
+    play_until_decided(&mut sim);
+    // Rover 0 alone is left with the motion, as if the others had lost power before they saved it.
+    rovers(&sim).for_each(|id| sim.crash(id));
+    let run = sim.play_run(&mut ());
+    (1..20).for_each(|id| sim[id].store = stores[usize::from(id)].clone());
+    restart_all(&mut sim);
+    assert_eq!(play_without(&mut sim, 0..1)["follows"], 0);
+    play(&mut sim);
+    assert!(learned_by_any(&sim, run).is_empty());
+}

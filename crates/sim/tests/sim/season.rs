@@ -1,6 +1,8 @@
 //! What passes from run to run: the season's sum, and algorithms' states.
 
-use quiet_mesh_core::{Catalog, Event, Field, Fleet, Member, MemoryStore, Role, Stateful};
+use quiet_mesh_core::{
+    Catalog, Event, Field, Fleet, Member, MemoryStore, OrderFate, Role, Stateful,
+};
 use quiet_mesh_scenario::Link;
 use quiet_mesh_sim::Sim;
 use quiet_mesh_sim::air::Medium;
@@ -149,4 +151,23 @@ fn a_step_that_panics_or_outgrows_the_limit_aborts_and_leaves_the_state_as_it_wa
     }
     set(&mut sim, 0, "site", 2);
     assert_eq!(play(&mut sim), json!({ "diary": 2, "follows": 2 }));
+}
+
+#[test]
+fn orders_to_a_deaf_rover_block_no_others() {
+    let mut sim = fleet(12, "census orders");
+    deafen_first(&mut sim);
+    for (from, key, to) in [(1, "a", 0), (1, "b", 0), (1, "own", 2)] {
+        sim.order(from, order(key, Some(to), 500)).unwrap();
+    }
+    (0..8).for_each(|_| _ = sim.play_run(&mut ()));
+    sim.order(5, order("later", Some(2), 500)).unwrap();
+    (0..5).for_each(|_| _ = sim.play_run(&mut ()));
+    for (from, key) in [(1, "own"), (5, "later")] {
+        let fate = fate(&sim, from, key);
+        assert!(
+            matches!(fate, Some(OrderFate::Delivered { .. })),
+            "{key}: {fate:?}"
+        );
+    }
 }

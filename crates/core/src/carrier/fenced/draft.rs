@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use super::gather::{Gather, entries};
 use super::library::{Label, Library};
 use super::spread::Text;
-use crate::book::{Motion, Papers, WhyNot};
+use crate::book::{Motion, Papers};
 use crate::{Fleet, Run, RunReport};
 
 pub(super) fn draft(
@@ -30,12 +30,7 @@ pub(super) fn draft(
         bundles: &Vec::from_iter(bundles),
         relays_down: &relays_down,
     };
-    // A longer motion than usual gets through wherever the fence is whole, so it is worth a try.
-    let usual = fleet.class().motion_room();
-    let motion = Motion::draft(fleet, run, papers, usual).or_else(|why| match why {
-        WhyNot::TooLong => Motion::draft(fleet, run, papers, 2 * usual),
-        why => Err(why),
-    });
+    let motion = Motion::draft(fleet, run, papers, fleet.class().motion_room());
     let (stall, awaited) = match motion {
         Ok(motion) => return Text::Motion(motion.to_bytes(fleet)),
         Err(why) => why.into_stall(),

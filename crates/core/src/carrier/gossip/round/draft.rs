@@ -107,7 +107,7 @@ impl Round {
         let wanted = Bundle::wanted(&self.fleet, &bidders);
         for &(sender, bid) in &wanted {
             match catch_up.get::<Bundle>(Topic::Orders(sender)) {
-                Some(it) if it.bid(&self.fleet, self.run) == bid => bundles.push((sender, it)),
+                Some(it) if it.has_bid(&self.fleet, self.run, bid) => bundles.push((sender, it)),
                 // A copy of the sender has sent another.
                 Some(_) => catch_up.discard(Topic::Orders(sender)),
                 None => {}
