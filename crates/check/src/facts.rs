@@ -1,6 +1,7 @@
 //! What a record comes to once it has been read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde_json::Value;
 
@@ -47,6 +48,9 @@ pub(crate) struct Input {
     pub answer: Answer,
     /// The client's first firm answer on it, or else the latest.
     pub fate: Option<(ClockReading, ToldFate)>,
+    /// When it was first called `unknown`, and last called `waiting`.
+    pub first_unknown: Option<ClockReading>,
+    pub last_waiting: Option<ClockReading>,
 }
 
 pub(crate) struct SentOrder {
@@ -80,11 +84,29 @@ pub(crate) struct StationFacts {
     pub had_bad_disk: bool,
     /// How many of its faults have begun and not ended.
     pub open_faults: usize,
+    /// The first and last run of each stretch in which some fault had begun and not ended.
+    outages: Vec<RangeInclusive<i64>>,
+    /// The run in which each pause began that has not ended.
+    paused_in: Vec<i64>,
+    /// The runs that it called pending at their deadlines, and has not told since.
+    pub overdue: BTreeSet<Run>,
 }
 
 impl StationFacts {
     pub fn committed(&self, run: Run) -> bool {
         self.outcomes.get(&run) == Some(&ToldStatus::Committed)
+    }
+
+    /// Whether it had no fault in or after any of these runs.
+    pub fn was_sound(&self, runs: RangeInclusive<i64>) -> bool {
+        let overlaps =
+            |it: &RangeInclusive<i64>| it.start() <= runs.end() && runs.start() <= it.end();
+        !self.outages.iter().any(overlaps)
+    }
+
+    /// Whether it has had its disk since `run` began.
+    pub fn kept_disk_since(&self, run: Run) -> bool {
+        (self.disk_losses.iter()).all(|loss| loss.struck < ClockReading::at(run, 0))
     }
 
     /// Notes that a fault begins, or that it has `healed` at that place in the record.
@@ -96,11 +118,26 @@ impl StationFacts {
         healed: Option<u64>,
     ) {
         let loses_disk = matches!(kind, RecordedFault::Wipe | RecordedFault::Rollback);
-        let runs_since = (self.troubles.last()).map_or(0, |&last| at.run.abs_diff(last));
-        let slept_long = kind == RecordedFault::Pause && healed.is_some() && runs_since >= 2;
+        let mut slept_long = false;
+        match (kind, healed) {
+            (RecordedFault::Pause, None) => self.paused_in.push(at.run),
+            // Of pauses that overlap, the last to end is measured from the first to begin.
+            (RecordedFault::Pause, Some(_)) => {
+                slept_long = (self.paused_in.pop()).is_some_and(|it| at.run.abs_diff(it) >= 2)
+            }
+            _ => {}
+        }
+        let open = self.outages.pop_if(|it| *it.end() == i64::MAX);
+        let since = open.map_or(at.run, |it| at.run.min(*it.start()));
         self.troubles.insert(at.run);
         self.had_bad_disk |= kind == RecordedFault::Disk;
         self.open_faults = (self.open_faults).saturating_add_signed(healed.map_or(1, |_| -1));
+        let until = if self.open_faults == 0 {
+            at.run
+        } else {
+            i64::MAX
+        };
+        self.outages.push(since..=until);
         if loses_disk || slept_long || kind == RecordedFault::Crash {
             self.restarts.insert(at.run);
             self.interrupted.extend(is_mid_run.then_some(at.run));

@@ -68,6 +68,11 @@ impl<'a> Ledger<'a> {
         }
     }
 
+    /// The first run that can count an input that has not been taken in.
+    pub fn next_due(&self) -> Option<Run> {
+        self.waiting.keys().next().copied()
+    }
+
     fn take(&mut self, input: &'a Input, standing: Standing, from: Run) {
         let field = (input.station, input.field.as_str());
         match (input.change, input.change.amount(), standing) {

@@ -21,7 +21,7 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
     };
     judge_relays(facts, min_percent, &mut report.progress);
     if !facts.summary.outside_class.is_empty() {
-        report.progress.verdict = Verdict::Untested;
+        (report.progress.verdict, report.progress.is_outside_class) = (Verdict::Untested, true);
         let bounds = facts.summary.outside_class.join("; ");
         let note = format!("progress is not owed outside the class: {bounds}");
         report.notes.push(note);

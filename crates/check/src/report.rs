@@ -137,6 +137,8 @@ impl Verdict {
 pub struct Progress {
     /// Whether the shares are high enough. Untested if nothing was owed.
     pub verdict: Verdict,
+    /// Whether the mesh breaks its class, so that the shares are reported and not owed.
+    pub is_outside_class: bool,
     /// Commits by the stations that stayed up and joined to a quorum.
     pub commits: Share,
     /// Memberships of those of them that were not recovering.
@@ -178,6 +180,8 @@ pub struct Report {
     pub committed_runs: u64,
     /// The outcome lines read.
     pub outcomes: u64,
+    /// The outcomes that a station with no fault did not yet have at the deadline.
+    pub late_outcomes: u64,
     /// The acknowledged inputs.
     pub acks: u64,
     /// The acknowledged inputs that went with a disk before any committed run counted them.
@@ -274,13 +278,20 @@ impl fmt::Display for Report {
             writeln!(f, "note: {note}")?;
         }
         let aborted = self.runs.saturating_sub(self.committed_runs);
-        let owed = (100 * self.progress.commits.owed).checked_div(self.runs * self.rovers);
+        let owed = self.progress.commits.owed * u64::from(!self.progress.is_outside_class);
+        let owed = (100 * owed).checked_div(self.runs.saturating_mul(self.rovers));
+        let late = match self.late_outcomes {
+            0 => String::new(),
+            count => format!("; {count} outcomes came after their deadlines"),
+        };
         match (self.verdict, owed.unwrap_or(100)) {
-            (Verdict::Held, MOSTLY_OWED..) if aborted == 0 => f.write_str("PASS"),
+            (Verdict::Held, MOSTLY_OWED..) if aborted == 0 && late.is_empty() => {
+                f.write_str("PASS")
+            }
             (Verdict::Held, owed) => write!(
                 f,
                 "PASS, but {aborted} of {} runs aborted everywhere, and {owed}% of the rovers' \
-                 commits were owed",
+                 commits were owed{late}",
                 self.runs
             ),
             (Verdict::Broken, _) => f.write_str("FAIL"),

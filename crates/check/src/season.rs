@@ -60,11 +60,13 @@ impl<'a> Season<'a> {
             None => return Legacy::default(),
             // Nobody told these runs, so any rover may have been a member of any of them.
             Some(follows) if Some(follows) > latest && follows < run => {
-                for untold in latest.map_or(0, |it| it + 1)..=follows {
+                let mut next = Some(latest.map_or(0, |it| it + 1));
+                while let Some(untold) = next.filter(|&it| it <= follows) {
                     ledger.advance_to(untold);
                     for (station, span) in ledger.spans(TALLY) {
                         legacy.tallies.entry(station).or_default().cover(span);
                     }
+                    next = ledger.next_due();
                 }
             }
             Some(_) => {

@@ -51,6 +51,21 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
         report.breach(Rule::Reported, first_run, Some(station), detail);
         Standing::Owed(first_run)
     };
+    let had_its_disk = |told| first_loss.is_none_or(|loss| told < loss.struck);
+    if input.first_unknown.is_some_and(had_its_disk) {
+        return misreported("could not tell an input's fate, though it kept its disk");
+    }
+    // The answer may be a run older than its reading, and a fault starts a recovery.
+    let was_long_counted = |told: ClockReading| {
+        let mut since = facts.decisions.range(first_run..);
+        let counted = since.find(|(run, it)| it.counts(station) && own.committed(**run));
+        counted.is_some_and(|(&run, _)| {
+            (run as i64) < told.run.saturating_sub(1) && own.was_sound(first_run as i64..=told.run)
+        })
+    };
+    if !at_risk && input.last_waiting.is_some_and(was_long_counted) {
+        return misreported("called an input waiting after it had committed a run that counted it");
+    }
     match input.fate {
         Some((_, ToldFate::Lost)) if at_risk => {
             report.lost_with_disks += 1;
@@ -80,9 +95,6 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
             } else {
                 Standing::AtRisk(first_run)
             }
-        }
-        Some((_, ToldFate::Unknown)) if first_loss.is_none() => {
-            misreported("could not tell an input's fate, though it kept its disk")
         }
         None | Some((_, ToldFate::Unknown)) if at_risk => Standing::AtRisk(first_run),
         _ => Standing::Owed(first_run),

@@ -21,7 +21,7 @@ pub struct Judge {
     position: u64,
     lines: u64,
     input_of_offer: HashMap<u64, usize>,
-    /// The latest first run named since the clock was last read, and who named it.
+    /// The latest first run that no clock read after its answer has yet borne out, and who named it.
     latest_first_run: Option<(Run, StationId)>,
     clock: ClockReading,
 }
@@ -62,7 +62,7 @@ impl Judge {
     /// Takes a line of `events.jsonl`.
     pub fn event(&mut self, at: ClockReading, event: RecordedEvent) {
         self.position += 1;
-        self.read_clock(at);
+        self.read_clock(at, matches!(event, RecordedEvent::Seen { .. }));
         let deadline = |run| ClockReading::at(run, self.facts.summary.slots_per_run);
         match event {
             RecordedEvent::Offer {
@@ -122,12 +122,8 @@ impl Judge {
                 let detail = format!("told its outcome by slot {} of run {}", at.slot, at.run);
                 self.breach(Rule::OnTime, run, station, &detail);
             }
-            RecordedEvent::Pending { station, run } if at > deadline(run) => {
-                let own = self.facts.station(station);
-                if own.open_faults == 0 && own.troubles.range(run as i64..).next().is_none() {
-                    let detail = format!("still had no outcome in run {}", at.run);
-                    self.breach(Rule::Ends, run, station, &detail);
-                }
+            RecordedEvent::Pending { station, run } if at >= deadline(run) => {
+                self.pending(at, station, run)
             }
             RecordedEvent::NoRecord { station, run } => self.no_record(station, run),
             RecordedEvent::Learned {
@@ -143,7 +139,8 @@ impl Judge {
     }
 
     /// Ends the record and gives the verdict. Progress must reach `min_progress` percent.
-    pub fn finish(self, functions: Option<&dyn Functions>, min_progress: f64) -> Report {
+    pub fn finish(mut self, functions: Option<&dyn Functions>, min_progress: f64) -> Report {
+        self.judge_runs_told();
         let (facts, mut report) = (&self.facts, self.report);
         results::judge(facts, functions, &mut report);
         orders::judge(facts, &mut report);

@@ -6,14 +6,20 @@ use crate::{AckLine, ClockReading, OfferedChange, Rule, Run, StationId, ToldFate
 
 impl Judge {
     /// A station that names a distant first run would put off promise 3 at will. One run of slack
-    /// allows for a clock reading that was taken just before the acknowledgement came.
-    pub(super) fn read_clock(&mut self, at: ClockReading) {
+    /// allows for a reading that may have been taken before the acknowledgement came. A fresh one
+    /// was taken after it.
+    pub(super) fn read_clock(&mut self, at: ClockReading, is_fresh: bool) {
         self.clock = self.clock.max(at);
-        if let Some((first_run, station)) = self.latest_first_run.take()
-            && i128::from(first_run) > i128::from(self.clock.run) + 2
-        {
-            let detail = format!("named this as an input's first run in run {}", at.run);
-            self.breach(Rule::Counted, first_run, station, &detail);
+        let Some((first_run, station)) = self.latest_first_run.take() else {
+            return;
+        };
+        match i128::from(first_run) - i128::from(self.clock.run) {
+            ..=1 => {}
+            2 if !is_fresh => self.latest_first_run = Some((first_run, station)),
+            _ => {
+                let detail = format!("named this as an input's first run in run {}", at.run);
+                self.breach(Rule::Counted, first_run, station, &detail);
+            }
         }
     }
 
@@ -32,6 +38,8 @@ impl Judge {
             offered_at: at,
             answer: Answer::Unanswered,
             fate: None,
+            first_unknown: None,
+            last_waiting: None,
         });
         self.facts.inputs.len() - 1
     }
@@ -67,6 +75,11 @@ impl Judge {
             return;
         };
         let input = &mut self.facts.inputs[input];
+        match fate {
+            ToldFate::Unknown => _ = input.first_unknown.get_or_insert(at),
+            ToldFate::Waiting => input.last_waiting = Some(at),
+            ToldFate::Counted | ToldFate::Lost => {}
+        }
         match input.fate {
             None | Some((_, ToldFate::Waiting | ToldFate::Unknown)) => {
                 input.fate = Some((at, fate))

@@ -19,7 +19,12 @@ impl Judge {
             let detail = "told an outcome, but is no rover";
             return self.breach(Rule::WellFormed, run, station, detail);
         }
-        let outcomes = &mut self.facts.station(station).outcomes;
+        let own = self.facts.station(station);
+        let next_deadline = ClockReading::at(run.saturating_add(1), deadline);
+        if self.clock <= next_deadline {
+            own.overdue.remove(&run);
+        }
+        let outcomes = &mut own.outcomes;
         let first = *outcomes.entry(run).or_insert(status);
         if first != status {
             let detail = format!("told {first:?}, and later {status:?}").to_lowercase();
@@ -72,10 +77,57 @@ impl Judge {
 
     pub(super) fn no_record(&mut self, station: StationId, run: Run) {
         let facts = self.facts.station(station);
-        let mut losses = facts.disk_losses.iter();
-        if facts.committed(run) && !losses.any(|loss| loss.struck >= ClockReading::at(run, 0)) {
+        if facts.committed(run) && facts.kept_disk_since(run) {
             let detail = "committed, kept its disk, and later had no record";
             self.breach(Rule::Kept, run, station, detail);
+        }
+    }
+
+    /// A station called `run` pending at or after its deadline. Once a fault has ended, it has the
+    /// next run in which to find the time and save what it could not.
+    pub(super) fn pending(&mut self, at: ClockReading, station: StationId, run: Run) {
+        let own = self.facts.station(station);
+        if !own.was_sound((run as i64).max(at.run.saturating_sub(1))..=i64::MAX) {
+            // It needs no clock to know that a run before its last is over.
+            let is_known = own.committed(run) && own.outcomes.range(run..).nth(1).is_some();
+            if is_known && own.open_faults == 0 && own.kept_disk_since(run) {
+                let detail = "committed, kept its disk, and later called the run pending";
+                self.breach(Rule::Kept, run, station, detail);
+            }
+        } else if at.run == run as i64 {
+            let is_news = !own.outcomes.contains_key(&run) && own.overdue.insert(run);
+            self.report.late_outcomes += u64::from(is_news);
+        } else {
+            let detail = format!("still had no outcome in run {}", at.run);
+            self.breach(Rule::Ends, run, station, &detail);
+        }
+    }
+
+    /// Every rover that stayed up has told each run in time, joined or not, and none that was not played.
+    pub(super) fn judge_runs_told(&mut self) {
+        let (facts, report) = (&self.facts, &mut self.report);
+        let played = (facts.summary.runs).max(self.clock.run.saturating_add(1).max(0) as Run);
+        for (&station, own) in facts.stations.iter().filter(|it| facts.is_rover(*it.0)) {
+            let mut breach = |rule, run, detail| report.breach(rule, run, Some(station), detail);
+            let around = |run: Run| (run as i64).saturating_sub(1)..=(run as i64).saturating_add(1);
+            for (&run, _) in own.outcomes.range(played..) {
+                breach(Rule::WellFormed, run, "told a run that was not played");
+            }
+            for &run in own.overdue.iter().filter(|&&it| own.was_sound(around(it))) {
+                breach(
+                    Rule::Ends,
+                    run,
+                    "had no outcome at the deadline, and told none by the next",
+                );
+            }
+            // Progress holds the joined to theirs.
+            for (&run, joined) in &facts.joined {
+                let is_joined = joined.binary_search(&station).is_ok();
+                let could_tell = own.was_sound(around(run)) && own.kept_disk_since(run);
+                if !own.outcomes.contains_key(&run) && !is_joined && could_tell {
+                    breach(Rule::Ends, run, "stayed up and told no outcome");
+                }
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Small histories with one flaw each, beside the sound history that they differ from.
 
 mod folders;
+mod lapses;
 mod story;
 
 use quiet_mesh_check::{RecordedFault::*, Rule::*, *};
@@ -441,7 +442,10 @@ fn nothing_is_said_to_hold_without_evidence() {
         (report.promises, report.progress.verdict, report.verdict)
     };
     assert_eq!(verdicts(Story::new()), ([Untested; 3], Untested, Broken));
-    let apart = Story::new().add(1, 5).outcome(abort(0, 0)).joined(0, &[]);
+    let apart = ALL.into_iter().map(|id| abort(id, 0));
+    let apart = apart
+        .fold(Story::new().add(1, 5), Story::outcome)
+        .joined(0, &[]);
     let untested = ([Held, Untested, Untested], Untested, Untested);
     assert_eq!(verdicts(apart), untested);
     let (idle, busy) = (Story::new(), Story::new().add(1, 5));

@@ -71,6 +71,8 @@ pub struct Player<'a, S: Backend> {
     air_lost: bool,
     run_started: Instant,
     runs: Vec<RunSummary>,
+    /// Whether a rover had no outcome at the last deadline, and so is to be asked again.
+    was_any_pending: bool,
 }
 
 impl<'a, S: Backend> Player<'a, S> {
@@ -97,6 +99,7 @@ impl<'a, S: Backend> Player<'a, S> {
             moments: Vec::new(),
             run_started: Instant::now(),
             runs: Vec::new(),
+            was_any_pending: false,
             experiment,
             backend,
             history,

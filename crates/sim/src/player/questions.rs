@@ -10,7 +10,11 @@ use super::report::RunSummary;
 
 impl<S: Backend> Player<'_, S> {
     pub(super) fn collect(&mut self, run: Run) -> Result<()> {
+        if std::mem::take(&mut self.was_any_pending) {
+            self.ask(run - 1)?;
+        }
         let answers = self.ask(run)?;
+        self.was_any_pending = answers.iter().any(|it| matches!(it.1, RunAnswer::Pending));
         self.record_joined(run);
         self.history.flush()?;
         let rovers = self.experiment.setup.fleet.rovers();

@@ -1,0 +1,139 @@
+//! Outcomes and fates that are missing, late or taken back, and what does and does not excuse them.
+
+use quiet_mesh_check::{RecordedFault::*, Rule::*, *};
+
+use crate::story::*;
+
+#[test]
+fn a_fault_that_is_long_over_excuses_no_pending_run() {
+    let pending = |run| RecordedEvent::Pending { station: 0, run };
+    let restarted = || Story::new().run(&[], 0).run(&[], 0).fault(Crash, 0);
+    restarted().event(pending(1)).breaks(&[]);
+    restarted().event(pending(0)).breaks(&[Kept]);
+    let wiped = || {
+        Story::new()
+            .run(&[], 0)
+            .run(&[], 0)
+            .fault(Wipe, 0)
+            .run(&[], 0)
+    };
+    wiped().event(pending(0)).breaks(&[]);
+    wiped().run(&[], 0).event(pending(0)).breaks(&[Ends]);
+}
+
+#[test]
+fn an_outcome_that_is_pending_at_its_deadline_is_no_plain_pass() {
+    let late = || {
+        let mut story = Story::new();
+        story.clock = ClockReading::at(0, DEADLINE);
+        story = story.event(RecordedEvent::Pending { station: 0, run: 0 });
+        story
+    };
+    let told = |story: Story| {
+        (ALL.into_iter()).fold(story, |it, id| {
+            it.outcome(commit(id, 0, &[], census(0, 3, 0)))
+        })
+    };
+    let report = told(late()).joined(0, &ALL).report().to_string();
+    assert!(
+        report.ends_with("1 outcomes came after their deadlines"),
+        "{report}"
+    );
+    told(late().run(&[], 0)).breaks(&[]);
+    told(late().run(&[], 0).run(&[], 0)).breaks(&[Ends]);
+}
+
+#[test]
+fn a_rover_that_is_up_owes_an_outcome_though_it_is_not_joined() {
+    let played = |story: Story| {
+        let told = |id| commit(id, 0, &[2], census(0, 2, 0));
+        story.outcome(told(0)).outcome(told(1)).joined(0, &[0, 1])
+    };
+    played(Story::new().strike(Cut, 2)).breaks(&[Ends]);
+    played(Story::new().strike(Cut, 2).outcome(abort(2, 0))).breaks(&[]);
+    played(Story::new().strike(Crash, 2)).breaks(&[]);
+}
+
+#[test]
+fn a_run_that_was_not_played_is_a_breach_however_large_its_number() {
+    let far = 1_000_000_000_000;
+    let result = season(&[], [0, 0], Some(far - 1));
+    let story = Story::new().season(&[], [0, 0], None);
+    story
+        .outcome(commit(0, far, &[], result))
+        .breaks(&[WellFormed]);
+}
+
+#[test]
+fn pauses_that_overlap_are_one_sleep() {
+    let mut story = Story::new().run(&[], 0);
+    for (run, is_struck) in [(1, true), (2, true), (3, false), (3, false)] {
+        story.clock = ClockReading::at(run, 0);
+        story = if is_struck {
+            story.strike(Pause, 2)
+        } else {
+            story.heal(Pause, 2)
+        };
+    }
+    let report = story.run(&[2], 0).report();
+    assert!(report.passed, "{report}");
+    assert!(
+        !Story::new()
+            .run(&[], 0)
+            .fault(Pause, 2)
+            .run(&[2], 0)
+            .report()
+            .passed
+    );
+}
+
+#[test]
+fn a_pass_outside_the_class_says_that_nothing_was_owed() {
+    let said = |bounds: &[&str]| {
+        let story = Story::with(|it| {
+            it.outside_class
+                .extend(bounds.iter().map(|it| it.to_string()))
+        });
+        story.run(&[], 0).report().to_string()
+    };
+    assert!(said(&[]).ends_with("PASS"));
+    assert!(said(&["too deep"]).ends_with("0% of the rovers' commits were owed"));
+}
+
+#[test]
+fn an_input_is_not_put_off_by_one_run_while_the_clock_stands() {
+    let seen = RecordedEvent::Seen { station: 0, run: 0 };
+    let named = |first_run| {
+        Story::new()
+            .run(&[], 0)
+            .add_from(1, 5, first_run)
+            .joined(0, &ALL)
+    };
+    named(1).event(seen.clone()).breaks(&[]);
+    named(2).event(seen.clone()).breaks(&[Counted]);
+    named(2).run(&[], 0).event(seen).breaks(&[]);
+}
+
+#[test]
+fn every_fate_that_is_told_is_judged() {
+    use ToldFate::{Counted, Unknown, Waiting};
+    let counted = || Story::new().add(1, 5).run(&[], 5).run(&[], 5);
+    counted().fate(0, Waiting).breaks(&[]);
+    counted().run(&[], 5).fate(0, Waiting).breaks(&[Reported]);
+    counted()
+        .run(&[], 5)
+        .fault(Crash, 1)
+        .fate(0, Waiting)
+        .breaks(&[]);
+    counted()
+        .fate(0, Counted)
+        .fate(0, Unknown)
+        .breaks(&[Reported]);
+    counted()
+        .fate(0, Unknown)
+        .fate(0, Counted)
+        .breaks(&[Reported]);
+    let wiped_later = counted().fate(0, Unknown).run(&[], 5).fault(Wipe, 1);
+    wiped_later.breaks(&[Reported]);
+    counted().fault(Wipe, 1).fate(0, Unknown).breaks(&[]);
+}
