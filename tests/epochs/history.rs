@@ -207,3 +207,12 @@ fn an_epoch_that_0_3_0_made_and_that_is_taken_back_now_gives_up_its_number() {
     let line = "rekey twin-of-3 --from next/announcement";
     fleet.refuses(line, "retired or replaced");
 }
+
+#[test]
+fn hardware_that_is_replaced_does_not_get_the_new_hardware_s_folder() {
+    let fleet = Fleet::provision("one-speaker");
+    fleet.make("air", "fleet", 50, "--over-the-air --replace 3");
+    fleet.refuses("rekey fleet/station-3 --from air", "retired or replaced");
+    fleet.make("hand", "air", 60, "--replace 4");
+    fleet.refuses("rekey fleet/station-4 --from hand", "for the new hardware");
+}

@@ -61,12 +61,16 @@ fn rovers_that_begin_an_epoch_that_was_taken_back_are_the_only_ones_to_commit() 
     fleet.play(13..=13);
     // With two of them, the others have a quorum of their own roster, but too few of that one.
     fleet.run("steer air cut 0 1 2 3 4");
-    fleet.play(14..=20);
-    assert_eq!(fleet.status(4)["epoch"], 2);
-    assert_eq!(fleet.result(0, 20), Value::Null);
+    let joined = fleet.play_until(14..54, |_| {
+        [3, 4].iter().all(|&id| fleet.status(id)["epoch"] == 2)
+    });
+    fleet.play(joined + 1..=joined + 3);
+    assert_eq!(fleet.result(0, joined + 3), Value::Null);
     fleet.run("steer air heal");
     fleet.restart(7);
-    fleet.play_until(21..60, |run| fleet.result(0, run)["sum"] == 1255);
+    fleet.play_until(joined + 4..joined + 44, |run| {
+        fleet.result(0, run)["sum"] == 1255
+    });
 }
 
 #[test]
@@ -136,6 +140,10 @@ fn a_rover_that_a_later_epoch_retires_stays_with_the_fleet_until_then_and_no_lon
     fleet.restart(4);
     assert!(!fleet.takes_inputs(4) && fleet.takes_inputs(5));
     assert_eq!(fleet.status(4)["epoch"], 0);
+    fleet.make("third", "second", 500, AIR);
+    fleet.refuses("rekey fleet/station-4 --from third/announcement", "retired");
+    fleet.restart(4);
+    assert!(!fleet.takes_inputs(4));
 }
 
 #[test]
@@ -243,4 +251,34 @@ fn a_statistic_of_the_priority_is_added_and_keeps_every_priority() {
     );
     fleet.make("last", "next", 30, AIR);
     fleet.give([0], "last");
+}
+
+#[test]
+fn an_epoch_that_is_forced_on_one_relay_does_not_cut_the_fence() {
+    let mut fleet = Fleet::fenced(&["census"]);
+    fleet.count_each();
+    fleet.play(1..=1);
+    fleet.make("now", "fleet", 2, AIR);
+    for id in [0, ROVERS] {
+        let line = format!("rekey fleet/station-{id} --from now --catch-up");
+        fleet.refuses(&line, "do not have this epoch");
+    }
+    fleet.make("soon", "now", 3, AIR);
+    let line = format!("rekey fleet/station-{ROVERS} --from soon --catch-up");
+    assert!(fleet.run(&line).contains("keeps it to itself"));
+    fleet.play(2..=20);
+    let mut others = fleet.stations.keys().filter(|&&id| id != ROVERS);
+    assert!(others.all(|&id| fleet.status(id)["epoch"] == 0));
+    assert!((2..=20).all(|run| fleet.result(4, run)["count"].as_u64() >= Some(7)));
+}
+
+#[test]
+fn an_epoch_that_is_forced_on_nearly_all_reaches_the_rest_once_it_has_committed() {
+    let mut fleet = Fleet::fenced(&["census"]);
+    fleet.count_each();
+    fleet.make("soon", "fleet", 2, AIR);
+    for id in fleet.stations.keys().filter(|&&id| id != 4) {
+        fleet.run(&format!("rekey fleet/station-{id} --from soon --catch-up"));
+    }
+    fleet.play_until(1..40, |_| fleet.status(4)["epoch"] == 1);
 }

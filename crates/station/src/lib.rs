@@ -15,9 +15,9 @@ mod store;
 pub use api::read_history;
 pub use daemon::{Daemon, Stopper};
 pub use fleet::{
-    Installed, OperatorFolder, Roster, RosterChanges, Secret, announce, check_time_to_spread,
-    enter_begun_epochs, install_announcement, install_epoch, provision, provision_after,
-    random_secret, station_of,
+    Installed, OperatorFolder, Roster, RosterChanges, Secret, Spreading, announce, catch_up,
+    check_time_to_spread, enter_begun_epochs, install_announcement, install_epoch, provision,
+    provision_after, random_secret, station_of,
 };
 pub use folder::{Folder, sync_tree};
 pub use redb;

@@ -4,11 +4,11 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use quiet_mesh_client::Error;
-use quiet_mesh_core::{Catalog, Run};
+use quiet_mesh_client::{Error, FenceReport, RunStatus};
+use quiet_mesh_core::{Catalog, Role, Run};
 use quiet_mesh_station::{
-    Folder, Installed, OperatorFolder, check_time_to_spread, enter_begun_epochs,
-    install_announcement, install_epoch, station_of,
+    Folder, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
+    enter_begun_epochs, install_announcement, install_epoch, station_of,
 };
 use serde_json::json;
 
@@ -39,8 +39,16 @@ impl Rekey {
         }
         let (next, advice) = if from.is_file() {
             let next = self.install_announcement(&folder, &from, next_run, catalog);
-            let next = next.with_context(|| format!("cannot install {}", from.display()))?;
-            let advice = "The station passes it on over the air, and its status shows who has it";
+            let (next, spreading) =
+                next.with_context(|| format!("cannot install {}", from.display()))?;
+            let advice = match spreading {
+                Spreading::PassedOn => {
+                    "The station passes it on over the air, and its status shows who has it"
+                }
+                Spreading::Withheld => {
+                    "That is too soon for it to spread, so the station keeps it to itself: give it to every other one that lacks it"
+                }
+            };
             (next, advice.to_owned())
         } else {
             let next = install_epoch(&folder, &Folder::new(&from), catalog)?;
@@ -65,14 +73,17 @@ impl Rekey {
         file: &Path,
         next_run: Option<Run>,
         catalog: &Catalog,
-    ) -> Result<Installed> {
+    ) -> Result<(Installed, Spreading)> {
         let bytes = fs::read(file)?;
-        if !self.catch_up {
+        let installed = if self.catch_up {
+            let next_run = next_run.filter(|_| has_played_with_fleet(folder) == Some(true));
+            catch_up(folder, &bytes, next_run, catalog)
+        } else {
             check_time_to_spread(folder, &bytes, next_run, catalog)?;
-        }
+            install_announcement(folder, &bytes, catalog).map(|it| (it, Spreading::PassedOn))
+        };
         // A station that it shuts out must learn that too.
-        install_announcement(folder, &bytes, catalog)
-            .inspect_err(|_| drop(folder.client().reload()))
+        installed.inspect_err(|_| drop(folder.client().reload()))
     }
 
     /// The station's new folder, or else the announcement.
@@ -88,8 +99,14 @@ impl Rekey {
         if epoch.roster.retired.contains(&id) {
             bail!("{station} is retired in that epoch");
         }
+        // The folder of a replaced id is the new hardware's alone.
+        let is_replaced = epoch.roster.replaced.contains(&id);
         Ok(match epoch.announcement() {
-            Some(announcement) if !own.path().exists() => announcement,
+            Some(announcement) if is_replaced || !own.path().exists() => announcement,
+            None if is_replaced => bail!(
+                "{station} is replaced in that epoch, and {} is for the new hardware",
+                own.path().display()
+            ),
             _ => own.path().into(),
         })
     }
@@ -105,6 +122,20 @@ fn next_run_of(folder: &Folder) -> Option<Run> {
         }
     }
     None
+}
+
+/// Whether a rover has committed its last run, or a relay has heard of most of the fence in it.
+fn has_played_with_fleet(folder: &Folder) -> Option<bool> {
+    let client = folder.client();
+    let status = client.status().ok()?;
+    Some(match status.role {
+        Role::Rover => client.run(status.last_run?).ok()?.status == RunStatus::Committed,
+        _ => {
+            let FenceReport { run, upkeep } = client.fence().ok()??;
+            let unheard = upkeep.down.len() + upkeep.cut_off.len();
+            Some(run) == status.last_run && 2 * unheard < upkeep.relays
+        }
+    })
 }
 
 fn tell_station(folder: &Folder, next: &Installed) -> Result<()> {

@@ -12,7 +12,7 @@ mod pace;
 mod roll;
 
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
-pub use pace::runs_to_spread;
+pub use pace::{RUNS_TO_CROSS_A_FENCE, runs_to_spread};
 
 use self::fountain::Piece;
 use self::header::{Content, HEADER_LEN, Header};
@@ -35,6 +35,8 @@ pub struct Courier {
     /// The latest announcement that the station knows of.
     known: Serial,
     current: Option<Fountain>,
+    /// The same, until the fleet is seen to be in that epoch.
+    withheld: Option<Fountain>,
     next: Option<Next>,
     inbox: Inbox,
 }
@@ -80,8 +82,22 @@ impl Courier {
             of_run: None,
             known: serial,
             current,
+            withheld: None,
             next: None,
             inbox: Inbox::default(),
+        }
+    }
+
+    /// Keeps the current announcement from others until [`Self::release`]. The station was only told
+    /// that they have begun its epoch. If they have not, each that heard of it would leave the fleet.
+    pub fn withhold(&mut self) {
+        self.withheld = self.current.take();
+    }
+
+    /// Passes on a withheld announcement from now on, if a run of its epoch `is_decided`.
+    pub fn release(&mut self, is_decided: impl FnOnce() -> bool) {
+        if let Some(fountain) = self.withheld.take_if(|_| is_decided()) {
+            self.current = Some(fountain);
         }
     }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use quiet_mesh_core::{
-    Courier, Event, FenceMap, Keys, Node, Pieces, Recent, Run, Slot, StationId, StoreError, Time,
+    Courier, Event, FenceMap, Keys, Node, Pieces, Recent, Run, RunReport, Slot, StationId,
+    StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 
@@ -163,7 +164,10 @@ impl State {
                 self.time_run(now);
             }
         }
-        if let Some(courier) = &self.courier {
+        if let Some(courier) = &mut self.courier {
+            let is_decided =
+                |it: RunReport| it.stall.is_none() && it.run >= self.identity.first_run();
+            courier.release(|| self.node.status().last_run.is_some_and(is_decided));
             (self.node).ask_for_parcels(courier.has_news(&self.identity.fleet));
         }
         if let (Some(courier), Time::At { slot, .. }) = (&mut self.courier, now)

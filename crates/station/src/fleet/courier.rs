@@ -6,12 +6,24 @@ use quiet_mesh_core::{Courier, Fountain};
 use super::Identity;
 use super::identity::ANNOUNCEMENT;
 
+/// Marks an epoch that [is forced](Identity::is_forced).
+pub(super) const FORCED: &str = "forced";
+
 impl Identity {
     /// The station's courier during this epoch. An identity of format 1 has none.
     pub fn open_courier(&self, salt: u64) -> Result<Option<Courier>> {
         let (timing, current) = (*self.fleet.timing(), self.fountain()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
-        Ok(self.open_recipient()?.map(|it| open(it.courier_key)))
+        let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
+        if self.is_forced() {
+            courier.iter_mut().for_each(Courier::withhold);
+        }
+        Ok(courier)
+    }
+
+    /// Whether the station was given this epoch with too little time to pass it on.
+    pub(super) fn is_forced(&self) -> bool {
+        self.path.join(FORCED).exists()
     }
 
     /// Any announcement of this epoch, ready to be passed on.

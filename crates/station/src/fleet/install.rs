@@ -139,12 +139,14 @@ impl Epochs<'_> {
         check_order(is_of_use, new, known.unwrap_or(last))
     }
 
-    /// Keeps the latest announcement that shuts the station out.
+    /// Keeps the announcement that shuts the station out: the latest, unless an earlier one has begun.
     fn keep_refused(&self, bytes: &[u8], roster: &Roster) -> Result<()> {
-        if self
-            .refused()
-            .is_none_or(|kept| kept.made() < roster.made())
-        {
+        let reached = self.in_force.open_keys()?.1.run();
+        let stands = |kept: &Roster| {
+            kept.made() >= roster.made() || kept.first_run <= reached || kept.leads_to(roster)
+        };
+        let is_silenced = self.standing().silent_from.is_some();
+        if !(is_silenced && self.refused().is_some_and(stands)) {
             replace_file(&self.folder.refused_announcement(), bytes)?;
         }
         Ok(())

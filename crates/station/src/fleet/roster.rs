@@ -80,6 +80,9 @@ pub struct Roster {
     pub(crate) has_taken_back: bool,
     /// The ids that no station holds any more, in ascending order.
     pub retired: Vec<StationId>,
+    /// The ids that this epoch gives to new hardware.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced: Vec<StationId>,
     /// Where the ground's x = 0, y = 0 is, for stations that take fixes in degrees.
     pub origin: Option<Origin>,
     /// The stations' names by id, or none at all.
@@ -126,6 +129,7 @@ impl Roster {
             plain_fields: Vec::new(),
             decoys: Vec::new(),
             retired: with(Role::Retired).map(|(id, _)| id).collect(),
+            replaced: Vec::new(),
             origin: None,
             names: Vec::new(),
             leaves: Vec::new(),
@@ -309,6 +313,7 @@ impl Roster {
             names: Vec::new(),
             leaves: Vec::new(),
             leaves_given: 0,
+            replaced: Vec::new(),
             moved: None,
             old_calendar: None,
             spent_air: Vec::new(),

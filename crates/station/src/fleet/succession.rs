@@ -123,6 +123,7 @@ impl Roster {
         };
         let active = self.ids().filter(|&id| self.role(id) != Role::Retired);
         self.joined = active.filter_map(joined).collect();
+        self.replaced.clone_from(&changes.replace);
     }
 
     /// An epoch may reach only some rovers, and a retired one may go on voting. So it commits its

@@ -4,11 +4,23 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use quiet_mesh_core::{Catalog, Run, runs_to_spread};
+use quiet_mesh_core::{Catalog, RUNS_TO_CROSS_A_FENCE, Run, runs_to_spread};
 
+use super::courier::FORCED;
 use super::epochs::Epochs;
 use super::identity::{ENTERED, KEYS};
+use super::{Installed, install_announcement};
 use crate::Folder;
+use crate::folder::replace_file;
+
+/// What a station does with an announcement that it was given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spreading {
+    /// It passes it on at once.
+    PassedOn,
+    /// It waits until a run of that epoch has been decided.
+    Withheld,
+}
 
 const UNLESS: &str = "If the other stations have this epoch already, say --catch-up";
 
@@ -49,6 +61,41 @@ pub fn check_time_to_spread(
         );
     }
     Ok(())
+}
+
+/// Installs an announcement that the other stations are said to have. `in_fleet_until` is the next
+/// run to start, if the station has just played one with the fleet and so shows that they may not.
+pub fn catch_up(
+    folder: &Folder,
+    bytes: &[u8],
+    in_fleet_until: Option<Run>,
+    catalog: &Catalog,
+) -> Result<(Installed, Spreading)> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    let announced = epochs.verify(bytes)?.1;
+    let next_run = in_fleet_until.filter(|_| announced.serial() > epochs.last().serial());
+    let runs_left = next_run.map(|run| announced.first_run.saturating_sub(run));
+    ensure!(
+        runs_left != Some(0),
+        "the other stations do not have this epoch: this one has just played a run with them in epoch {}, and has not heard of it. Make an epoch --after it with a later --first-run, and give it without --catch-up",
+        epochs.in_force.fleet.epoch()
+    );
+    // One that gets only part of the way along a fence would cut it in two.
+    let is_fenced = epochs.in_force.fleet.fence().is_some();
+    let is_forced = is_fenced && runs_left.is_some_and(|it| it < RUNS_TO_CROSS_A_FENCE);
+    drop(epochs);
+    let installed = install_announcement(folder, bytes, catalog)?;
+    if is_forced {
+        replace_file(&folder.epoch(installed.epoch).join(FORCED), &[])?;
+    }
+    Ok((
+        installed,
+        if is_forced {
+            Spreading::Withheld
+        } else {
+            Spreading::PassedOn
+        },
+    ))
 }
 
 /// For a station that lacks the time: enters any epoch that the fleet has begun meanwhile, so that

@@ -48,7 +48,7 @@ impl Outlook {
             .filter(|_| standing.silent_from.is_some());
         let latest = match (standing.latest, refused) {
             (None, Some((bytes, it))) => (it.serial(), Fountain::new(it.serial(), bytes)),
-            _ if last.serial() == running.serial() => (last.serial(), None),
+            _ if last.serial() == running.serial() || last.is_forced() => (last.serial(), None),
             _ => (last.serial(), last.fountain()?),
         };
         let shut_out =
