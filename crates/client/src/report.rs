@@ -178,6 +178,9 @@ impl RunReport {
             recovery: None,
             recovering: false,
             clone_heard: false,
+            closed_through: None,
+            void_corrections: Vec::new(),
+            doubtful_runs: Vec::new(),
         })
     }
 }

@@ -12,14 +12,16 @@ use crate::book::rows::Stamped;
 use crate::book::{Book, Bundle, Entry, Motion, count};
 use crate::storage::head::Head;
 use crate::storage::inputs::intake::Intake;
+use crate::storage::inputs::ledger::{Ledger, values_of};
 use crate::storage::outbox::Outbox;
+use crate::storage::recovery::recovered;
 use crate::storage::saver::{Saved, Saver};
 use crate::storage::shelf::{self, Kept};
 use crate::storage::store::{encode, load};
 use crate::wire::mix::mix;
 use crate::{
-    Decision, FieldKind, Fleet, MemoryStore, Outcome, Record, Recovery, Run, StationId, Store,
-    StoreError, Time,
+    Decision, FieldKind, Fleet, MemoryStore, Outcome, Record, Run, StationId, Store, StoreError,
+    Time,
 };
 
 #[derive(Clone)]
@@ -30,8 +32,6 @@ pub(crate) struct Account {
     pub saver: Saver,
     /// The newest that the rover holds.
     pub book: Arc<Book>,
-    /// Its own row in the last book that it saved, from a file that may outlive its store.
-    own_entry: Stamped,
     /// Whether its store is known to be gone or old, and it has held no motion since.
     is_behind: bool,
     /// With every change made, and as the disk has it.
@@ -61,7 +61,7 @@ pub(crate) struct Decided<'a> {
 
 impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.saver, &self.book, self.own_entry, self.is_behind).hash(state);
+        (&self.saver, &self.book, self.is_behind).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
     }
 }
@@ -75,18 +75,17 @@ impl Account {
         has_run: bool,
         store: &dyn Store,
     ) -> Result<Self, StoreError> {
-        let (head, index) = Head::load(&fleet, id, store)?;
+        let (mut head, index) = Head::load(&fleet, id, store)?;
+        let book = shelf::load_book(&fleet, head.has_book, store)?;
+        let is_put_back = head.catch_up(&fleet, shelf::season(&book), store);
         let mut intake = Intake::new(&fleet, index, salt);
-        let is_new = !has_run && head.saved_at.is_none();
+        let is_new = !has_run && head.saved_at.is_none() && !is_put_back;
         intake.sound_from = is_new.then_some(0);
         let outbox: Outbox = load(store, Record::Outbox)?.unwrap_or_default();
-        let book = shelf::load_book(&fleet, head.has_book, store)?;
-        let own_entry = shelf::load_own_entry(&fleet, store);
         let is_gone = has_run && store.get(Record::Book)?.is_none();
-        Ok(Account {
-            is_behind: is_gone || own_entry.run > book.run(),
+        let mut account = Account {
+            is_behind: is_gone || head.newest_book > book.run(),
             book: Arc::new(book),
-            own_entry,
             saved_outbox: outbox.clone(),
             outbox,
             saved_commit: head.committed,
@@ -99,7 +98,20 @@ impl Account {
             id,
             salt,
             saver: Saver::new(head, intake),
-        })
+        };
+        // A later store may have withdrawn any of them.
+        if is_put_back {
+            account.outbox.doubt(Some(Run::MAX));
+            account.save_outbox();
+        }
+        Ok(account)
+    }
+
+    /// The input with every acknowledged change.
+    pub fn input(&self) -> Values {
+        let ledger = &self.saver.head.ledger;
+        // Only an older format can have left a correction that does not fit, until the recovery.
+        values_of(ledger.totals()).unwrap_or(ledger.anchor().values)
     }
 
     pub fn saved_at(&self) -> Option<Time> {
@@ -114,7 +126,7 @@ impl Account {
     /// run may be the copy of one that has.
     pub fn lock_time(&mut self, time: Time) {
         self.saver.intake.resume(time.next_run());
-        if time.run().is_some() {
+        if time.run().is_some() || self.standing != Standing::Owner {
             self.doubt(time.run());
         }
     }
@@ -127,7 +139,6 @@ impl Account {
             salt,
             saver,
             book,
-            own_entry,
             memos,
             id: _,
             outbox: _,
@@ -139,7 +150,6 @@ impl Account {
         saver.adopt(&next)?;
         let places = places(fleet.fields(), next.fields());
         *book = Arc::new(Book::clone(book).adopted(fleet.fields(), &next));
-        own_entry.values = rearranged(&own_entry.values, &places);
         *memos = rearranged(memos, &places);
         (*fleet, *salt) = (next, fresh_salt);
         Ok(())
@@ -148,6 +158,7 @@ impl Account {
     pub fn doubt(&mut self, since: Option<Run>) {
         self.standing = Standing::Claimant { since };
         self.saver.intake.sound_from = None;
+        self.saver.head.stop_entering(since);
     }
 
     /// What the rover brings to `run`, once the disk has settled what that is.
@@ -227,6 +238,9 @@ impl Account {
                     .as_ref()
                     .is_some_and(|it| self.shows_copy(it.motion)),
             recovery: None,
+            closed_through: None,
+            void_corrections: Vec::new(),
+            doubtful_runs: Vec::new(),
         };
         if outcome.clone_heard {
             self.doubt(Some(run));
@@ -256,8 +270,9 @@ impl Account {
     }
 
     fn keep(&mut self, kept: Kept) {
-        self.saver.head.has_book = true;
-        for record in shelf::records(&self.fleet, self.id, &kept) {
+        let head = &mut self.saver.head;
+        (head.has_book, head.newest_book) = (true, head.newest_book.max(kept.book().run()));
+        for record in shelf::records(&self.fleet, &kept) {
             self.saver.save_record(record);
         }
     }
@@ -316,60 +331,61 @@ impl Account {
         let counted = self.counted();
         match self.standing {
             Standing::Owner => {
-                let ledger = &mut self.saver.head.ledger;
+                let mut ledger = self.saver.head.ledger.clone();
                 ledger.still_owns(run);
-                ledger.enter_season(self.book.season_from(), counted, fleet.fields());
+                if !self.settle(ledger, outcome) {
+                    self.doubt(Some(run));
+                    return false;
+                }
             }
             Standing::Claimant { since }
                 if Some(run) > since && motion.claim(self.id).is_some() =>
             {
                 // The rover itself has been a member of no run after `since`.
                 outcome.clone_heard = counted.run > since || self.saver.head.shows_copy(counted);
-                outcome.recovery = self.recover(since, run, counted);
-                return outcome.recovery.is_some();
+                return self.recover(since, outcome);
             }
             Standing::Claimant { .. } => {}
         }
         true
     }
 
-    /// Lays the ledger's changes on the row that `run` has granted to this rover.
-    fn recover(&mut self, since: Option<Run>, run: Run, counted: Stamped) -> Option<Recovery> {
-        let (fields, season_from) = (self.fleet.fields(), self.book.season_from());
-        let mut ledger = self.saver.head.ledger.clone();
-        let disk = ledger.anchor();
-        let vouched = Some(self.own_entry).filter(|it| it.extends(&counted));
-        let vouched = vouched.unwrap_or(counted);
-        ledger.rebase(vouched, season_from);
-        let restored_through = ledger.anchor().run;
-        // Compared where the two meet, since a later reading would hide the difference.
-        let [on_disk, restored] = [&self.saver.head.ledger, &ledger]
-            .map(|ledger| ledger.totals_through(restored_through.unwrap_or(0)));
-        ledger.enter_season(season_from, counted, fields);
-        let totals = ledger.totals();
-        // Inputs on their way to the disk were checked against the old total.
-        let mut limits = fields.iter().zip(totals).zip(self.saver.staged_additions());
-        if limits.any(|((field, total), staged)| total + staged > field.stored_max().into()) {
-            return None;
+    /// Takes `ledger` as the run of `outcome` leaves it. Returns false if it would not fit.
+    fn settle(&mut self, mut ledger: Ledger, outcome: &mut Outcome) -> bool {
+        let (fields, season) = (self.fleet.fields(), shelf::season(&self.book));
+        let Some(settled) = ledger.settle((outcome.run, season), self.counted(), fields) else {
+            return false;
+        };
+        if !self.saver.has_room_for_staged(ledger.totals()) {
+            return false;
         }
-        let is_same = (vouched.run, vouched.values) == (disk.run, disk.values);
-        let unbroken_from = (!is_same && !disk.extends(&vouched)).then_some(vouched.term);
         self.saver.head.ledger = ledger;
+        outcome.closed_through = settled.closed_through;
+        (outcome.void_corrections, outcome.doubtful_runs) = (settled.void, settled.doubtful);
+        true
+    }
+
+    /// Lays the ledger's changes on the row that the run of `outcome` has granted to this rover.
+    /// Returns false if they do not fit.
+    fn recover(&mut self, since: Option<Run>, outcome: &mut Outcome) -> bool {
+        let (run, row) = (outcome.run, self.counted());
+        let (mut ledger, mut recovery) =
+            recovered(&self.saver.head, row, shelf::season(&self.book));
+        ledger.owns_from(run + 1);
+        if !self.settle(ledger, outcome) {
+            return false;
+        }
+        let head = &mut self.saver.head;
+        if row.run > Some(head.open_run()) {
+            self.outbox.doubt(row.run);
+        }
+        (head.entered, head.was_put_back) = (None, false);
         self.standing = Standing::Owner;
         self.saver.intake.sound_from = Some(run + 1);
-        // A sound disk has seen the end of every run but the last that its rover entered.
-        if restored_through > Some(count(self.saver.head.owned_through)) {
-            self.outbox.doubt(restored_through);
-        }
-        Some(Recovery {
-            since_run: since,
-            restored_through,
-            disk_through: disk.run.or(self.saver.head.owned_through),
-            unbroken_from,
-            follows_disk: unbroken_from.is_some_and(|run| run <= disk.term),
-            disk_was_old: on_disk != restored,
-            input: shown(fields, totals.map(|it| it as u32)).collect(),
-        })
+        recovery.since_run = since;
+        recovery.input = shown(self.fleet.fields(), self.input()).collect();
+        outcome.recovery = Some(recovery.into());
+        true
     }
 }
 

@@ -34,6 +34,9 @@ pub struct Trial {
     /// Also keep a state, and send orders, corrections and clears
     #[arg(long)]
     pub orders: bool,
+    /// Let a rover's `identity/own-entry` outlive most of its wipes and rollbacks
+    #[arg(long)]
+    pub own_entries: bool,
     /// Whether to keep every step in [`TrialReport::trace`]
     #[arg(skip)]
     pub trace: bool,
@@ -54,6 +57,9 @@ impl Trial {
         let mut world = World::<D>::new(&setup);
         if self.trace {
             world.keep_trace();
+        }
+        if self.own_entries {
+            world.keep_own_entries(0.8);
         }
         let seeds = [rng.random(), rng.random()];
         let is_reckless = Nemesis::new(&mut world, &setup.mesh, seeds).rage(self.runs, self.epochs);

@@ -171,9 +171,8 @@ fn restarts_within_runs_take_every_input_and_do_not_grow_the_ledger() {
 }
 
 #[test]
-fn restarts_across_the_starts_of_runs_fill_the_ledger_and_then_inputs_are_refused() {
+fn restarts_across_the_starts_of_runs_take_every_input_at_a_few_bytes_each() {
     let sizes = restart_in_every_run(true);
-    assert!(sizes[100].1 < sizes[200].1, "the scale sees no batch");
-    assert_eq!(sizes[300], sizes[599]);
-    assert_eq!(sizes[599].0, 256);
+    assert_eq!(sizes[599].0, 600);
+    assert!((300..=300 * 10).contains(&(sizes[599].1 - sizes[299].1)));
 }

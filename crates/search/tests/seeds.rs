@@ -10,6 +10,7 @@ const SMALL: Trial = Trial {
     epochs: false,
     cells: false,
     orders: false,
+    own_entries: false,
     trace: false,
 };
 
@@ -56,6 +57,13 @@ fn they_keep_orders_and_a_state() {
     let orders = true;
     let reached = ["orders delivered", "orders expired", "orders withdrawn"];
     passes(Trial { orders, ..SMALL }, 60, &reached);
+}
+
+#[test]
+fn they_keep_them_when_own_entries_outlive_stores() {
+    let mut trial = SMALL;
+    (trial.own_entries, trial.orders) = (true, true);
+    passes(trial, 100, &["own entries that outlived a store"]);
 }
 
 #[test]

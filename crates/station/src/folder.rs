@@ -54,15 +54,20 @@ impl Folder {
 
     /// Puts a backup in the store's place, and leaves nothing later. The station must be down.
     pub fn roll_back(&self, backup: &Path) -> io::Result<()> {
-        remove_if_present(&self.own_entry())?;
+        self.remove_own_files()?;
         mirror(backup, &self.store())
     }
 
     /// Removes the store and keeps the identity. The station must be down.
     pub fn wipe(&self) -> io::Result<()> {
         remove_if_present(&self.store())?;
-        remove_if_present(&self.own_entry())?;
+        self.remove_own_files()?;
         remove_if_present(&self.last_run())
+    }
+
+    fn remove_own_files(&self) -> io::Result<()> {
+        let mut files = self.taken_keys().into_iter().chain([self.own_entry()]);
+        files.try_for_each(|file| remove_if_present(&file))
     }
 
     /// Fails, with what to do instead, unless this is a station's folder.
@@ -142,6 +147,11 @@ impl Folder {
     /// It lies with the identity, which is never put back from a backup.
     pub(crate) fn own_entry(&self) -> PathBuf {
         self.identity().join("own-entry")
+    }
+
+    /// The keys of inputs, in an older file and a newer. They lie there for the same reason.
+    pub(crate) fn taken_keys(&self) -> [PathBuf; 2] {
+        ["taken-keys.old", "taken-keys"].map(|name| self.identity().join(name))
     }
 
     pub(crate) fn identity(&self) -> PathBuf {

@@ -99,6 +99,10 @@ impl Book {
         self.head.edition(fleet)
     }
 
+    pub fn season(&self) -> u32 {
+        self.head.season
+    }
+
     pub fn season_from(&self) -> Option<Run> {
         self.head.season_from
     }

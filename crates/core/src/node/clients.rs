@@ -21,14 +21,13 @@ impl Node {
     pub fn submit_screened(&mut self, ticket: u64, input: Screened) {
         let queued = if self.fleet.is_rover(self.id) {
             Request::new(&self.fleet, ticket, input).and_then(|request| match self.in_step {
-                true => self.account.saver.request(request),
-                false => Err(Refusal::NoTimeLock),
+                true => self.account.saver.request(request).map(|()| None),
+                false => self.account.saver.answer_with_no_clock(&request).map(Some),
             })
         } else {
             Err(Refusal::NotARover)
         };
-        if let Err(refusal) = queued {
-            let answer = Err(refusal);
+        if let Some(answer) = queued.transpose() {
             self.events.push_back(Event::Answer { ticket, answer });
         }
     }
@@ -40,6 +39,11 @@ impl Node {
             self.account.save_outbox();
         }
         Ok(())
+    }
+
+    /// Whether it has taken an order with this `id`, which may be on its way to the disk.
+    pub fn has_order(&self, id: OrderId) -> bool {
+        self.account.outbox.fate(id, |_| true).is_some()
     }
 
     /// Stops offering an order. Its [fate](Self::order_fate) says so once the disk has that. A run

@@ -269,7 +269,7 @@ impl Node {
     /// The station's state.
     pub fn status(&self) -> NodeStatus {
         let progress = self.active().map(Carrier::progress).unwrap_or_default();
-        let totals = self.account.saver.head.ledger.totals().map(|it| it as u32);
+        let totals = self.account.input();
         NodeStatus {
             time: self.now.filter(|_| self.in_step),
             recovering: self.account.is_recovering(),

@@ -3,17 +3,20 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::algorithms::places;
+use crate::book::count;
 use crate::book::rows::Stamped;
 use crate::storage::inputs::index::Index;
 use crate::storage::inputs::intake::Staged;
-use crate::storage::inputs::ledger::Ledger;
-use crate::storage::store::{load, require};
-use crate::{Field, Fleet, Record, Run, StationId, Store, StoreError, Time};
+use crate::storage::inputs::ledger::{Ledger, Season};
+use crate::storage::older::{self, OlderHead};
+use crate::storage::own_entry::{Entered, OwnEntry, Writes};
+use crate::storage::store::{decode, load, load_bytes, require};
+use crate::{FORMAT_VERSION, Field, Fleet, Record, Run, StationId, Store, StoreError, Time};
 
 /// The value of [`Record::Ledger`], which is part of every write.
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
 pub(crate) struct Head {
-    station: StationId,
+    pub station: StationId,
     pub fields: Vec<Field>,
     /// The clock at the last write. An earlier reading is a clock that has stepped back.
     pub saved_at: Option<Time>,
@@ -23,6 +26,13 @@ pub(crate) struct Head {
     /// The last run that it ended as the owner of its row.
     pub owned_through: Option<Run>,
     pub has_book: bool,
+    /// The run of the newest book that the station is known to have saved, on whichever store.
+    pub newest_book: Option<Run>,
+    pub writes: Writes,
+    /// While the rover recovers: what it had entered before.
+    pub entered: Option<Entered>,
+    /// Whether that comes from an own entry which showed that the store was put back or lost.
+    pub was_put_back: bool,
 }
 
 impl Head {
@@ -32,7 +42,11 @@ impl Head {
         station: StationId,
         store: &dyn Store,
     ) -> Result<(Self, Index), StoreError> {
-        let (mut head, index) = match load::<Head>(store, Record::Ledger)? {
+        let saved = match load_bytes(store, Record::Ledger)? {
+            Some((5, bytes)) => Some(decode::<OlderHead>(Record::Ledger, &bytes)?.upgraded(store)?),
+            _ => load::<Head>(store, Record::Ledger)?,
+        };
+        let (mut head, index) = match saved {
             Some(head) if head.station != station => {
                 return Err(StoreError::Foreign(format!("station {}", head.station)));
             }
@@ -51,9 +65,75 @@ impl Head {
             let whose = format!("an algorithm with other fields, such as `{name}`");
             return Err(StoreError::Foreign(whose));
         }
-        self.ledger.rearrange(&places(&self.fields, fields));
+        let entered = self.entered.iter_mut().map(|it| &mut it.ledger);
+        for ledger in entered.chain([&mut self.ledger]) {
+            ledger.rearrange(&places(&self.fields, fields), fields);
+        }
         self.fields = fields.to_vec();
         Ok(())
+    }
+
+    /// Takes what the own entry in `store` says, if it is later than the rest, whose book is of
+    /// `season`. Returns whether it is. One that is missing or damaged says nothing.
+    pub fn catch_up(&mut self, fleet: &Fleet, season: Season, store: &dyn Store) -> bool {
+        let entered = match load_bytes(store, Record::OwnEntry) {
+            Ok(Some((FORMAT_VERSION, bytes))) => {
+                (decode(Record::OwnEntry, &bytes).ok()).and_then(|own| self.news_in(own))
+            }
+            Ok(Some((format @ (4 | 5), bytes))) => {
+                older::news_in((format, &bytes), self, fleet, season)
+            }
+            _ => None,
+        };
+        let is_later = entered.is_some();
+        if is_later {
+            (self.entered, self.was_put_back) = (entered, true);
+        }
+        is_later
+    }
+
+    fn news_in(&mut self, mut own: OwnEntry) -> Option<Entered> {
+        if own.station != self.station || (own.saved_at, own.writes) <= (self.saved_at, self.writes)
+        {
+            return None;
+        }
+        self.writes = self.writes.max(own.writes);
+        self.newest_book = self.newest_book.max(own.book);
+        let places = places(&own.fields, &self.fields);
+        own.entered.ledger.rearrange(&places, &self.fields);
+        Some(own.entered)
+    }
+
+    pub fn own_entry(&self) -> OwnEntry {
+        OwnEntry {
+            station: self.station,
+            fields: self.fields.clone(),
+            saved_at: self.saved_at,
+            writes: self.writes,
+            book: self.newest_book,
+            entered: (self.entered.clone()).unwrap_or_else(|| self.entered_as_owner()),
+        }
+    }
+
+    /// A rover enters a run only once the end of the one before is on its disk.
+    pub fn open_run(&self) -> Run {
+        count(self.owned_through)
+    }
+
+    fn entered_as_owner(&self) -> Entered {
+        let mut entered = Entered {
+            ledger: self.ledger.clone(),
+            open_run: self.saved_at.map(|_| self.open_run()),
+        };
+        entered.end_with(entered.open_run);
+        entered
+    }
+
+    /// Notes that the rover enters no input in any run after `last`, until it has recovered.
+    pub fn stop_entering(&mut self, last: Option<Run>) {
+        let mut entered = (self.entered.take()).unwrap_or_else(|| self.entered_as_owner());
+        entered.end_with(last);
+        self.entered = Some(entered);
     }
 
     /// Whether the ledger shows that a copy of the station made `stamped`.
@@ -62,8 +142,11 @@ impl Head {
     }
 
     pub fn apply(&mut self, staged: &Staged) {
-        for &(field, change) in &staged.changes {
-            self.ledger.push(staged.first_run, field, change);
+        for &(field, change, given) in &staged.changes {
+            self.ledger.push(staged.first_run, field, change, given);
+        }
+        if let Some(number) = staged.last_number() {
+            self.ledger.holdings.note(staged.first_run, number);
         }
     }
 }

@@ -105,27 +105,27 @@ impl Outbox {
         order: Order,
         first_run: Option<Run>,
     ) -> Result<bool, OrderRefusal> {
-        let (len, most) = (order.text.len(), fleet.needs().order_bytes);
-        let mut parties = [from].into_iter().chain(order.to);
-        if most == 0 {
-            return Err(OrderRefusal::NoRoom);
-        } else if let Some(id) = parties.find(|&id| !fleet.is_rover(id)) {
-            return Err(OrderRefusal::NotARover(id));
-        } else if len > most {
-            return Err(OrderRefusal::TooLong { len, most });
-        }
         let letter = Letter {
             id: order.id,
-            given: first_run.ok_or(OrderRefusal::NoTimeLock)?,
+            given: first_run.unwrap_or(0),
             last_run: order.last_run.map(|run| run.min(u32::MAX.into())),
             to: order.to,
             text: order.text,
         };
         let open = self.open.iter().find(|(it, _)| it.id == letter.id);
         let ended = self.ended.iter().find(|it| it.id == letter.id);
+        let (len, most) = (letter.text.len(), fleet.needs().order_bytes);
+        let stranger = [from]
+            .into_iter()
+            .chain(letter.to)
+            .find(|&id| !fleet.is_rover(id));
         match (open.map(|(it, _)| it.content())).or(ended.map(|it| it.content)) {
             Some(content) if content == letter.content() => Ok(false),
             Some(_) => Err(OrderRefusal::KeyReused),
+            None if most == 0 => Err(OrderRefusal::NoRoom),
+            None if let Some(id) = stranger => Err(OrderRefusal::NotARover(id)),
+            None if len > most => Err(OrderRefusal::TooLong { len, most }),
+            None if first_run.is_none() => Err(OrderRefusal::NoTimeLock),
             None if is_past(&letter, letter.given) => Err(OrderRefusal::TooLate(letter.given)),
             None if self.open.len() >= MAX_WAITING => Err(OrderRefusal::Busy),
             None => {

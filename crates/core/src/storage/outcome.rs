@@ -1,10 +1,11 @@
+use alloc::boxed::Box;
 use alloc::string::String;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use crate::storage::store::load;
-use crate::{Decision, Record, Run, Slot, Store, StoreError};
+use crate::{Decision, Holdings, Record, Run, Slot, Store, StoreError};
 
 /// How one run ended at one station. It is written once and never changes.
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -26,7 +27,17 @@ pub struct Outcome {
     /// Whether the run showed that another station runs, or has run, under this station's id.
     pub clone_heard: bool,
     /// Set on the run that ended the station's recovery.
-    pub recovery: Option<Recovery>,
+    pub recovery: Option<Box<Recovery>>,
+    /// If the station entered a new season in this run: the last run of an earlier one to count it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed_through: Option<Run>,
+    /// The first runs of the corrections that no run will count, since the tally that they correct
+    /// is closed or gone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub void_corrections: Vec<Run>,
+    /// The first runs of inputs that an older format had netted with such a correction.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubtful_runs: Vec<Run>,
 }
 
 /// What a restarted station came back with. An [`Inquiry`](crate::Inquiry) says what that means
@@ -39,7 +50,7 @@ pub struct Recovery {
     pub restored_through: Option<Run>,
     /// The latest one on its disk, or else the last run that the disk saw it end as sound.
     pub disk_through: Option<Run>,
-    /// Whether the mesh held inputs that the disk did not.
+    /// Whether the disk is not the last one on which the station ran, or not as that left it.
     pub disk_was_old: bool,
     /// If the book's row was the later: its term, from which on the station went through no other
     /// recovery before it wrote that row.
@@ -47,8 +58,20 @@ pub struct Recovery {
     /// Whether that reaches back to the term of the disk's own entry.
     #[serde(default)]
     pub follows_disk: bool,
+    /// Set if the station came back with what its own entry said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vouched: Option<Vouched>,
     /// The station's input after recovery.
     pub input: Vec<u32>,
+}
+
+/// What an own entry that outlived its store has brought back.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vouched {
+    /// The inputs whose first run is at most [`Recovery::restored_through`].
+    pub holdings: Holdings,
+    /// The last run that the mesh knows to have counted the station.
+    pub row_run: Option<Run>,
 }
 
 impl Recovery {

@@ -4,9 +4,9 @@ use core::mem::take;
 
 use crate::storage::head::Head;
 use crate::storage::inputs::intake::{Intake, MAX_REQUESTS, Request, Staged};
-use crate::storage::inputs::ledger::Totals;
+use crate::storage::inputs::ledger::{Totals, changed};
 use crate::storage::store::encode;
-use crate::{Ack, Change, Decision, Fleet, Outcome, Record, Refusal, Run, StoreError, Time, Write};
+use crate::{Ack, Decision, Fleet, Outcome, Record, Refusal, Run, StoreError, Time, Write};
 
 /// The most outcomes that wait for the disk. Of any earlier run the station has no record.
 pub(crate) const MAX_UNSAVED_OUTCOMES: usize = 256;
@@ -77,6 +77,16 @@ impl Saver {
         Ok(())
     }
 
+    /// Only a repeat can be acknowledged with no clock.
+    pub fn answer_with_no_clock(&self, request: &Request) -> Result<Ack, Refusal> {
+        let is_saving = self.in_flight.iter().any(|it| !it.0.changes.is_empty());
+        match self.intake.first_answer(request) {
+            Some(answer) => answer,
+            None if is_saving || !self.requests.is_empty() => Err(Refusal::Busy),
+            None => Err(Refusal::NoTimeLock),
+        }
+    }
+
     /// Asks for a write, since every write holds the ledger.
     pub fn save_ledger(&mut self) {
         self.waiting.ledger = true;
@@ -120,25 +130,27 @@ impl Saver {
         self.failed
     }
 
-    /// Whether the disk is known to hold every input that `run` counts and no other, and the record
-    /// of any recovery that the entry would rest on.
+    /// Whether the disk is known to hold every input that `run` counts and no other, and the end of
+    /// every earlier run. A row can then be at most one run ahead of a sound disk.
     pub fn is_settled_through(&self, run: Run) -> bool {
         let open =
             |(staged, _): &(Staged, Cargo)| staged.first_run <= run && !staged.changes.is_empty();
         !self.failed
             && !self.in_flight.as_ref().is_some_and(open)
-            && self.unsaved().all(|outcome| outcome.recovery.is_none())
+            && self.unsaved().next().is_none()
     }
 
-    /// What the write in flight adds to each field.
-    pub fn staged_additions(&self) -> Totals {
-        let mut additions = Totals::default();
-        for &(field, change) in self.in_flight.iter().flat_map(|it| &it.0.changes) {
-            if let Change::Add(amount) = change {
-                additions[field] += u64::from(amount);
-            }
-        }
-        additions
+    /// Whether `totals` fit their fields, and still will with the inputs on their way to the disk,
+    /// which were checked against others.
+    pub fn has_room_for_staged(&self, mut totals: Totals) -> bool {
+        let fields = &self.head.fields;
+        let fits = |field: usize, total| (0..=fields[field].stored_max().into()).contains(&total);
+        let mut staged = self.in_flight.iter().flat_map(|it| &it.0.changes);
+        (0..fields.len()).all(|field| fits(field, totals[field]))
+            && staged.all(|&(field, change, _)| {
+                totals[field] = changed(totals[field], Some(change));
+                fits(field, totals[field])
+            })
     }
 
     pub fn unsaved(&self) -> impl Iterator<Item = &Outcome> {
@@ -166,11 +178,13 @@ impl Saver {
             return None;
         }
         (self.retry, self.head.saved_at) = (false, Some(now));
+        self.head.writes.0 += 1;
         let (mut head, requests) = (self.head.clone(), self.requests.drain(..));
         let (staged, mut write) =
             (self.intake).stage(requests, now.next_run(), (&head.ledger, &head.fields));
         head.apply(&staged);
         write.push(encode(Record::Ledger, &head));
+        write.push(encode(Record::OwnEntry, &head.own_entry()));
         write.extend((waiting.outcomes.iter()).map(|it| encode(Record::Outcome(it.run), it)));
         write.extend((waiting.learned.iter()).map(|(run, it)| encode(Record::Learned(*run), it)));
         write.extend(waiting.records.clone());

@@ -4,12 +4,10 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::algorithms::{places, rearranged};
-use crate::book::entry::clear;
-use crate::book::rows::Stamped;
 use crate::book::{Book, Motion};
+use crate::storage::inputs::ledger::Season;
 use crate::storage::store::{encode, load, require};
-use crate::{Field, FieldKind, Fleet, Record, StationId, Store, StoreError, Write};
+use crate::{Field, Fleet, Record, Run, Store, StoreError, Write};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Kept {
@@ -18,12 +16,17 @@ pub(crate) enum Kept {
     Motion(Motion),
 }
 
-pub(crate) fn records(fleet: &Fleet, id: StationId, kept: &Kept) -> [(Record, Vec<u8>); 3] {
-    let (Kept::Book(book) | Kept::Motion(Motion { book, .. })) = kept;
+impl Kept {
+    pub fn book(&self) -> &Book {
+        let (Kept::Book(book) | Kept::Motion(Motion { book, .. })) = self;
+        book
+    }
+}
+
+pub(crate) fn records(fleet: &Fleet, kept: &Kept) -> [(Record, Vec<u8>); 2] {
     [
         encode(Record::Book, &(fleet.fields(), kept)),
-        encode(Record::Adopted, &book.adopted_runs),
-        encode(Record::OwnEntry, &(fleet.fields(), book.row(id).stamped)),
+        encode(Record::Adopted, &kept.book().adopted_runs),
     ]
 }
 
@@ -60,11 +63,21 @@ pub(crate) fn load_book(
     Ok(book)
 }
 
-/// It is only a hint, so one that is missing or damaged counts as never entered.
-pub(crate) fn load_own_entry(fleet: &Fleet, store: &dyn Store) -> Stamped {
-    let saved = load::<(Vec<Field>, Stamped)>(store, Record::OwnEntry);
-    let (fields, mut own) = saved.ok().flatten().unwrap_or_default();
-    own.values = rearranged(&own.values, &places(&fields, fleet.fields()));
-    clear(&mut own.values, fleet.fields(), FieldKind::Memo);
-    own
+pub(crate) fn season(book: &Book) -> Season {
+    Season {
+        number: book.season(),
+        from: book.season_from(),
+    }
+}
+
+/// The run and the season of the saved book.
+pub(crate) fn saved_season(
+    is_saved: bool,
+    store: &dyn Store,
+) -> Result<(Option<Run>, Season), StoreError> {
+    if !is_saved {
+        return Ok(Default::default());
+    }
+    let (_, kept): (Vec<Field>, Kept) = require(store, Record::Book)?;
+    Ok((kept.book().run(), season(kept.book())))
 }

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::Run;
 
 /// The version that records are written with. An older store must be upgraded.
-pub const FORMAT_VERSION: u8 = 5;
+pub const FORMAT_VERSION: u8 = 6;
 
 /// Keys are in the newest two generations. The third is being erased.
 pub(crate) const KEY_GENERATIONS: u8 = 3;
@@ -24,8 +24,9 @@ pub enum Record {
     Ledger,
     /// The newest book that the station holds.
     Book,
-    /// The station's own row of that. A driver keeps it apart from the rest, so that it outlives
-    /// a store that is put back from a backup. It is a hint, and may be old or damaged.
+    /// What the rover has entered, or may yet. A driver keeps it apart from the rest, so that it
+    /// outlives a store that is put back from a backup, and saves it only once they are synced. It
+    /// may be old or damaged.
     OwnEntry,
     /// How a run ended here.
     Outcome(Run),
@@ -37,6 +38,10 @@ pub enum Record {
     Session(u64),
     /// An idempotency key, by its generation and its hash.
     Key(u8, u64),
+    /// A key that another store of this station took, by its hash.
+    LostKey(u64),
+    /// Marks the input whose number has this hash as a correction.
+    Correction(u64),
     /// The orders that wait for a run.
     Outbox,
     /// The runs that the book builds on, though they were not known to have committed.
@@ -56,7 +61,9 @@ impl Record {
             Record::OwnEntry => (12, 0),
             Record::Index => (7, 0),
             Record::Session(id) => (8, id),
-            Record::Key(generation, hash) => (9 + generation, hash),
+            Record::Key(generation, hash) => (9 + generation % KEY_GENERATIONS, hash),
+            Record::Correction(hash) => (13, hash),
+            Record::LostKey(hash) => (14, hash),
             Record::Outbox => (17, 0),
             Record::Adopted => (18, 0),
             Record::Unproven => (19, 0),
@@ -76,14 +83,15 @@ impl Record {
     /// The first format that laid the record out as it is now, so that an upgrade can leave it.
     fn oldest_format(self) -> u8 {
         match self {
-            Record::Ledger | Record::Book | Record::OwnEntry | Record::Outbox => 5,
+            Record::Ledger | Record::OwnEntry => 6,
+            Record::Book | Record::Outbox => 5,
             _ => 4,
         }
     }
 
-    /// `value` as this record holds it. It is for a driver that upgrades an older store.
-    pub fn encode(self, value: &impl Serialize) -> Vec<u8> {
-        encode(self, value).1
+    /// `value` as this record held it in `format`. It is for a driver that upgrades an older store.
+    pub fn encode(self, format: u8, value: &impl Serialize) -> Vec<u8> {
+        encode_in(format, self, value)
     }
 }
 
@@ -142,36 +150,53 @@ impl Store for MemoryStore {
 /// A record is its format version, its value and a checksum. Results are JSON values, which only
 /// JSON can read back; the rest is postcard.
 pub(crate) fn encode(record: Record, value: &impl Serialize) -> (Record, Vec<u8>) {
-    let mut bytes = vec![FORMAT_VERSION];
+    (record, encode_in(FORMAT_VERSION, record, value))
+}
+
+fn encode_in(format: u8, record: Record, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = vec![format];
     if is_json(record) {
         bytes.extend(serde_json::to_vec(value).expect("plain data"));
     } else {
         bytes = postcard::to_extend(value, bytes).expect("plain data");
     }
     bytes.extend(checksum(record, &bytes));
-    (record, bytes)
+    bytes
 }
 
 pub(crate) fn load<T: DeserializeOwned>(
     store: &dyn Store,
     record: Record,
 ) -> Result<Option<T>, StoreError> {
-    let Some(bytes) = store.get(record)? else {
-        return Ok(None);
-    };
-    let value = match bytes.split_last_chunk() {
-        Some((content @ [version, value @ ..], &sum)) if checksum(record, content) == sum => {
-            if !(record.oldest_format()..=FORMAT_VERSION).contains(version) {
-                return Err(StoreError::Format(*version));
-            } else if is_json(record) {
-                serde_json::from_slice(value).ok()
-            } else {
-                postcard::from_bytes(value).ok()
-            }
+    let decoded = |(format, bytes): (u8, Vec<u8>)| {
+        if !(record.oldest_format()..=FORMAT_VERSION).contains(&format) {
+            return Err(StoreError::Format(format));
         }
-        _ => None,
+        decode(record, &bytes)
     };
-    value.map(Some).ok_or(StoreError::Damaged(record))
+    load_bytes(store, record)?.map(decoded).transpose()
+}
+
+/// A record's format, and the bytes of its value.
+pub(crate) fn load_bytes(
+    store: &dyn Store,
+    record: Record,
+) -> Result<Option<(u8, Vec<u8>)>, StoreError> {
+    let checked = |bytes: Vec<u8>| match bytes.split_last_chunk() {
+        Some((content @ [format, value @ ..], &sum)) if checksum(record, content) == sum => {
+            Ok((*format, value.to_vec()))
+        }
+        _ => Err(StoreError::Damaged(record)),
+    };
+    store.get(record)?.map(checked).transpose()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(record: Record, bytes: &[u8]) -> Result<T, StoreError> {
+    let value = match is_json(record) {
+        true => serde_json::from_slice(bytes).ok(),
+        false => postcard::from_bytes(bytes).ok(),
+    };
+    value.ok_or(StoreError::Damaged(record))
 }
 
 /// Loads a record that another one says is there.

@@ -1,7 +1,7 @@
 //! Carries out each [`Action`].
 
 use quiet_mesh_check::RecordedFault;
-use quiet_mesh_core::{Change, Input, Order, OrderId, StationId, Time};
+use quiet_mesh_core::{Change, Input, Order, OrderId, Record, StationId, StoreError, Time};
 use quiet_mesh_sim::air::Medium;
 use quiet_mesh_sim::{Disk, Power};
 use rand::Rng;
@@ -14,6 +14,11 @@ use crate::Drive;
 const FLOOD_KEYS: usize = 4097;
 
 impl<D: Drive> World<D> {
+    /// From now on, a rover's own entry outlives this `share` of its wipes and rollbacks.
+    pub fn keep_own_entries(&mut self, share: f64) {
+        self.own_entries_kept = Some(share);
+    }
+
     /// Does `action` now, between two blocks.
     pub fn act(&mut self, action: Action) {
         if action != Action::AskFates {
@@ -205,7 +210,18 @@ impl<D: Drive> World<D> {
         if is_lost {
             self.dossiers[usize::from(station)].lost_disk_in = Some(self.witness.clock().run);
         }
-        match D::open(image) {
+        let is_kept = is_lost && (self.own_entries_kept).is_some_and(|it| self.rng.random_bool(it));
+        let own_entry = self.sim[station].store.get(Record::OwnEntry).ok().flatten();
+        let own_entry = own_entry
+            .filter(|_| is_kept)
+            .map(|it| vec![(Record::OwnEntry, it)]);
+        (self.witness).count("own entries that outlived a store", own_entry.is_some());
+        let open = || {
+            let mut store = D::open(image)?;
+            own_entry.iter().try_for_each(|write| store.put(write))?;
+            Ok::<_, StoreError>(store)
+        };
+        match open() {
             Ok(store) => self.sim[station].store = store,
             Err(error) => (self.witness).flaw(station, format!("lost its store: {error}")),
         }

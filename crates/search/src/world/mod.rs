@@ -93,6 +93,8 @@ pub struct World<D: Drive = MemoryStore> {
     ether: Ether,
     witness: Witness,
     rng: SmallRng,
+    /// The share of lost stores that leave the own entry behind, unless none do.
+    own_entries_kept: Option<f64>,
 }
 
 impl<D: Drive> World<D> {
@@ -106,6 +108,7 @@ impl<D: Drive> World<D> {
         World {
             sim: Sim::with_stores(setup, empty).expect("a station boots on an empty store"),
             first_mesh: setup.mesh.clone(),
+            own_entries_kept: None,
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
             relays: relays.collect(),

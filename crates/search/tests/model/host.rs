@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use dashmap::DashMap;
 use quiet_mesh_core::{
-    Event, Fleet, Input, Keys, MemoryStore, Order, OrderFate, OrderId, Outcome, Record, Run, Slot,
-    StationId, Time, insecure_secret,
+    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Order, OrderFate, OrderId, Outcome, Record,
+    Run, Slot, StationId, Time, insecure_secret,
 };
 use quiet_mesh_search::next_epoch;
 use quiet_mesh_sim::{Disk, WriteFault};
@@ -237,11 +237,14 @@ impl Host {
         self.time.run().unwrap_or(0)
     }
 
-    /// Outcomes of earlier runs never act on a station again, so they do not tell two stores apart.
+    /// Outcomes of earlier runs never act on a station again, and nor do the numbers of its writes
+    /// and inputs, so they do not tell two stores apart.
     fn store_hash(&self) -> u64 {
-        let outcome = Record::Outcome(self.run());
-        let records = [Record::Ledger, Record::Book, Record::Outbox, outcome];
-        hash_of(records.map(|record| self.station.store.0.get(&record)))
+        let (id, store) = (self.station.id, &self.station.store);
+        let (keys, boot) = (self.station.keys.clone(), Boot::Restart { salt: 0 });
+        let node = Node::boot(self.fleet.clone(), id, keys, boot, store).unwrap();
+        let records = [Record::Book, Record::Outcome(self.run())];
+        hash_of((node, records.map(|record| store.0.get(&record))))
     }
 
     fn block(&self) -> Option<quiet_mesh_core::Block> {

@@ -25,6 +25,7 @@ pub(super) enum Cause {
     Overflow,
     Underflow,
     NotLost,
+    Superseded,
     TooLong,
     TooLate,
     StoreDamaged,
@@ -53,7 +54,7 @@ impl Cause {
             NotARover | ShutOut | Unsettled | NoRoom | BadEpoch => 409,
             TooLarge => 413,
             KeyReused | UnknownField | WrongChange | Overflow | Underflow | NotLost | TooLong
-            | TooLate => 422,
+            | TooLate | Superseded => 422,
             StoreDamaged => 500,
             NoTimeLock | Busy | NotSaved | StoreUnreadable => 503,
         }
@@ -85,6 +86,8 @@ impl From<Refusal> for Failure {
             Refusal::NotSaved => Cause::NotSaved,
             Refusal::NotARover => Cause::NotARover,
             Refusal::Unsettled => Cause::Unsettled,
+            Refusal::ShutOut => Cause::ShutOut,
+            Refusal::Superseded | Refusal::SeasonClosed => Cause::Superseded,
             Refusal::KeyReused => Cause::KeyReused,
             Refusal::UnknownField { .. } => Cause::UnknownField,
             Refusal::WrongChange { .. } => Cause::WrongChange,

@@ -23,6 +23,8 @@ pub(super) struct Journal {
     clone_heard: Option<Run>,
     /// The first run that showed a lost disk.
     loss: Option<Run>,
+    /// The latest run that made a correction void.
+    voided: Option<Run>,
     overflowed: Option<Run>,
     algorithm_failed: Option<Run>,
     logged: Option<Status>,
@@ -33,10 +35,15 @@ impl Journal {
         if let Event::Outcome(outcome) = event
             && outcome
                 .recovery
-                .as_ref()
+                .as_deref()
                 .is_some_and(Recovery::shows_lost_disk)
         {
             self.note_loss(outcome.run);
+        }
+        if let Event::Outcome(outcome) = event
+            && !(outcome.void_corrections.is_empty() && outcome.doubtful_runs.is_empty())
+        {
+            self.voided = Some(outcome.run);
         }
         match *event {
             Event::Answer { answer: Ok(_), .. } => self.acknowledged += 1,
@@ -77,6 +84,9 @@ impl Journal {
         let loss = self.loss.map(|run| {
             format!("the disk was wiped or rolled back before run {run}: any input that no run had counted is lost until its client sends it again")
         });
+        let void = self.voided.map(|run| {
+            format!("a correction was dropped in run {run}: the tally that it corrects was closed before a run counted it")
+        });
         let aborts = self.aborts.filter(|&(count, _)| count >= ALARMING_ABORTS);
         let aborts = aborts.map(|(_, first)| {
             format!(
@@ -86,7 +96,7 @@ impl Journal {
         let panic = self.has_panicked.then(|| {
             "a request made the station panic, and got no answer: the log says where".to_owned()
         });
-        [aborts, clone, loss, overflow, failure, panic]
+        [aborts, clone, loss, void, overflow, failure, panic]
             .into_iter()
             .flatten()
     }

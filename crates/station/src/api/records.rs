@@ -85,11 +85,20 @@ impl<'a> Records<'a> {
         match receipt.or(issued.filter(|it| it.number.is_some() && it.first_run == first_run)) {
             Some(receipt) => Ok(self.track(receipt, key)?.fate),
             None => {
-                // Older formats issued keys that no disk kept.
-                let key = key.filter(|key| !key.starts_with("issued-"));
-                self.inquiry().fate(first_run, key, self.store)
+                // Older formats issued such keys, and no disk kept them.
+                let inquiry = self.inquiry();
+                let key = match key.filter(|key| key.starts_with("issued-")) {
+                    Some(key) if !inquiry.knows(key, self.store)? => None,
+                    _ => key,
+                };
+                inquiry.fate(first_run, key, self.store)
             }
         }
+    }
+
+    /// Whether `run` made a correction void.
+    pub fn has_voided(&self, run: Run) -> Result<bool, StoreError> {
+        Ok(Outcome::load(run, self.store)?.is_some_and(|it| !it.void_corrections.is_empty()))
     }
 
     fn inquiry(&self) -> Inquiry {

@@ -78,7 +78,7 @@ impl Daemon {
         let boot = take_first_start(folder, &identity)?;
         let store = RedbStore::open(volume, identity.fleet_id());
         let store = store.map_err(|error| folder.unusable_store(error))?;
-        let store = store.with_own_entry(folder.own_entry());
+        let store = store.with_own_files(folder)?;
         let (node, keys) = boot_node(folder, &identity, boot, &store)?;
         let is_restart = matches!(boot, Boot::Restart { .. });
         let is_rover = identity.fleet.is_rover(identity.id());
@@ -88,6 +88,9 @@ impl Daemon {
             // If this fails, the next start errs on the safe side, and takes the store for a lost one.
             drop(first_write(&identity.fleet, &store).and_then(|it| store.save(&it)));
         }
+        store
+            .restore_keys()
+            .context("cannot give the store the keys that a later one had")?;
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let mut state = State::new(node, identity.clone(), seen_through);
         state.report(Duty::Save, save_error.map(|it| it.to_string()));

@@ -2,15 +2,13 @@
 
 mod fault;
 mod file;
+mod key_log;
+mod own_files;
 mod page_sums;
 mod upgrade;
 mod volume;
 
-use std::fs;
-use std::io;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock, RwLock};
 
 use anyhow::{Context, Result};
@@ -22,7 +20,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use fault::Fault;
 use file::StoreFile;
+use own_files::OwnFiles;
 pub use volume::{FileVolume, Volume};
+
+use crate::Folder;
 
 type Key = (u8, u64);
 type Snapshot = ReadOnlyTable<Key, &'static [u8]>;
@@ -53,7 +54,7 @@ pub struct RedbStore {
     writer: Mutex<Writer>,
     /// A fault that no later write can mend.
     condemned: OnceLock<Fault>,
-    own_entry: Option<PathBuf>,
+    own_files: Option<OwnFiles>,
 }
 
 /// What the station knows of a run besides its outcome.
@@ -101,14 +102,24 @@ impl RedbStore {
             snapshot: RwLock::new(Some(writer.snapshot()?)),
             writer: Mutex::new(writer),
             condemned: OnceLock::new(),
-            own_entry: None,
+            own_files: None,
         })
     }
 
-    /// Keeps [`Record::OwnEntry`] in the file at `path`, which no backup of the store replaces.
-    pub(crate) fn with_own_entry(mut self, path: PathBuf) -> Self {
-        self.own_entry = Some(path);
-        self
+    /// Keeps [`Record::OwnEntry`], and a copy of each key, beside the identity in `folder`.
+    pub(crate) fn with_own_files(mut self, folder: &Folder) -> Result<Self> {
+        self.own_files = Some(OwnFiles::open(folder)?);
+        Ok(self)
+    }
+
+    /// Takes back the keys that a later store had.
+    pub(crate) fn restore_keys(&self) -> Result<()> {
+        (self.own_files.iter()).try_for_each(|files| files.keys.restore(self))
+    }
+
+    /// Why the files beside the identity are not up to date.
+    pub(crate) fn own_files_error(&self) -> Option<String> {
+        self.own_files.as_ref()?.error()
     }
 
     /// [`Store::put`] for a store that other threads read meanwhile. One thread writes at a time.
@@ -122,7 +133,8 @@ impl RedbStore {
         notes: &[(Run, RunNote)],
     ) -> Result<(), StoreError> {
         self.change(|table| {
-            for (record, bytes) in write {
+            let is_apart = |record| record == Record::OwnEntry && self.own_files.is_some();
+            for (record, bytes) in write.iter().filter(|it| !is_apart(it.0)) {
                 table.insert(record.key(), &**bytes)?;
             }
             for (run, note) in notes {
@@ -138,11 +150,7 @@ impl RedbStore {
             }
             Ok(())
         })?;
-        let own_entry = write.iter().find(|(record, _)| *record == Record::OwnEntry);
-        if let Some((path, (_, bytes))) = self.own_entry.as_ref().zip(own_entry) {
-            // Only the loss of every disk's store would miss it.
-            let _ = overwrite(path, bytes);
-        }
+        self.own_files.iter().for_each(|files| files.note(write));
         Ok(())
     }
 
@@ -271,8 +279,8 @@ fn unreadable() -> Fault {
 
 impl Store for RedbStore {
     fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
-        if let (Record::OwnEntry, Some(path)) = (record, &self.own_entry) {
-            return Ok(fs::read(path).ok());
+        if let (Record::OwnEntry, Some(files)) = (record, &self.own_files) {
+            return Ok(files.entry());
         }
         self.read(|table| Ok(table.get(record.key())?.map(|it| it.value().to_vec())))
     }
@@ -286,12 +294,4 @@ impl Store for RedbStore {
         let learned = self.first_run(Record::Learned, from)?;
         Ok(own.into_iter().chain(learned).min())
     }
-}
-
-/// Replaces a small file's bytes in place, with no sync.
-fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut options = fs::OpenOptions::new();
-    let file = options.write(true).create(true).mode(0o600).open(path)?;
-    file.write_all_at(bytes, 0)?;
-    file.set_len(bytes.len() as u64)
 }

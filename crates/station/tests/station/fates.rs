@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::time::Duration;
 
 use quiet_mesh_client::{Delivery, Fate, Submission};
+use quiet_mesh_core::Receipt;
 
 use crate::fixture::*;
 
@@ -195,4 +196,69 @@ fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe() {
     site.play_through(4);
     let tracked = site.client(0).track(&ack.receipt, None, 0, LONG).unwrap();
     assert_eq!(tracked.fate, Fate::Counted { run: 4 });
+}
+
+/// Loses station 0's store, and nothing beside its identity.
+fn lose_store(site: &mut Site) {
+    site.stop(0);
+    fs::remove_file(site.folder(0).store()).unwrap();
+    site.start_stations([0]);
+}
+
+#[test]
+fn a_key_that_a_lost_store_took_counts_once() {
+    let mut site = Site::start(&rovers(4));
+    let counted = site.offer(0, 5, Some("counted")).unwrap();
+    site.play_through(0);
+    site.add(0, 10, "lost, and sent again at once");
+    site.add(0, 20, "lost, and sent again later");
+    lose_store(&mut site);
+    let repeats = |site: &Site, amount, key| site.offer(0, amount, Some(key)).unwrap().repeat;
+    assert!(!repeats(&site, 10, "lost, and sent again at once"));
+    site.play_through(2);
+    assert!(!repeats(&site, 20, "lost, and sent again later"));
+    site.play_through(3);
+
+    lose_store(&mut site);
+    site.play_through(5);
+    let again = site.offer(0, 5, Some("counted")).unwrap();
+    assert_eq!(again.receipt.number, counted.receipt.number);
+    assert!(repeats(&site, 10, "lost, and sent again at once"));
+    assert!(repeats(&site, 20, "lost, and sent again later"));
+    assert_eq!(problem(site.offer(0, 6, Some("counted"))), "key-reused");
+    site.play_through(6);
+    assert_eq!(site.census(1, 6), (4, 35));
+}
+
+#[test]
+fn an_unanswered_input_that_a_lost_store_took_is_found_by_its_key() {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 5, "k");
+    site.play_through(0);
+    lose_store(&mut site);
+    site.play_through(2);
+    let mut delivery = Delivery::resume(Submission::add(5).key("k"), Receipt::unanswered(0));
+    attend(&site, &mut delivery);
+    assert_eq!(delivery.fate(), Some(&Fate::Counted { run: 2 }));
+}
+
+#[test]
+fn a_key_may_begin_as_those_that_older_formats_issued() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    site.add(0, 5, "issued-17");
+    site.start_stations([0]);
+    site.play_through(2);
+    assert_eq!(site.fate(1, Some("issued-17")), Fate::Counted { run: 2 });
+}
+
+#[test]
+fn a_repeat_needs_no_clock() {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 5, "k");
+    site.stop(0);
+    site.air = None;
+    site.start_stations([0]);
+    assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
+    assert_eq!(problem(site.offer(0, 5, Some("new"))), "no-time-lock");
 }

@@ -20,7 +20,23 @@ fn a_folder_of_each_format_still_runs() {
     (1..=FORMAT_VERSION).for_each(run_a_folder);
 }
 
-fn run_a_folder(format: u8) {
+/// Format 4 was the first to keep one.
+#[test]
+fn the_own_entry_of_each_format_outlives_every_store() {
+    for format in 4..=FORMAT_VERSION {
+        let mut site = site_with(format);
+        std::fs::remove_file(site.folder(0).store()).unwrap();
+        site.start_air_after(4);
+        site.start_stations(0..4);
+        site.play_through(7);
+        // Only the latest format has the input that run 4 may have counted.
+        let tally = if format < 6 { 5 } else { 12 };
+        assert_eq!(site.census(1, 7), (4, tally), "format {format}");
+    }
+}
+
+/// A new fleet, whose station 0 has the folder of `format`.
+fn site_with(format: u8) -> Site {
     let card = std::fs::read(golden(format).join("identity/epoch-0/station.json")).unwrap();
     let card: serde_json::Value = serde_json::from_slice(&card).unwrap();
     let mut roster = rovers(4);
@@ -28,9 +44,14 @@ fn run_a_folder(format: u8) {
     roster.class = serde_json::from_value::<Roster>(card["roster"].clone())
         .unwrap()
         .class;
-    let mut site = Site::provision(&roster);
+    let site = Site::provision(&roster);
     std::fs::remove_dir_all(site.folder(0).path()).unwrap();
     copy_folder(&golden(format), site.folder(0).path());
+    site
+}
+
+fn run_a_folder(format: u8) {
+    let mut site = site_with(format);
     let daemon = site.open(&site.folder(0)).expect(ADVICE);
     site.stations.insert(0, Running::start(daemon));
     let runs = site.client(0).runs(0).expect(ADVICE);

@@ -1,6 +1,6 @@
-//! Six rovers' stores as 0.1.3 left them in mid-season.
+//! Six rovers' stores as earlier releases left them.
 //!
-//! Rover N has a tally of 10^N. Rover 5 holds site 4 and stopped after run 1, rover 2 wants that site,
+//! In `format-4-fleet`, rover N has a tally of 10^N. Rover 5 holds site 4 and stopped after run 1, rover 2 wants that site,
 //! and rover 4 stopped after run 2. Since run 3, rover 0 has taken an input of 2 and a second order.
 
 use std::path::Path;
@@ -11,18 +11,32 @@ use quiet_mesh_core::{
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::{Setup, Sim};
 use quiet_mesh_station::{FileVolume, RedbStore};
-use serde_json::json;
+use serde_json::{Value, json};
 
-const FLEET_ID: &str = "617c810815e9d2c8";
+use crate::fixture::copy_folder;
 
 /// The fleet at the end of run 3, with empty stores for the `wiped`.
 fn upgraded(dir: &Path, wiped: &[StationId]) -> Sim<RedbStore> {
-    let names = ["census", "sites", "orders"].map(str::to_owned);
+    let stores = ("format-4-fleet", "617c810815e9d2c8");
+    load(dir, stores, &["census", "sites", "orders"], (0, 4), wiped)
+}
+
+/// A fleet that is down before `next_run`, with the stores of one folder and fleet id. Each `season`
+/// has had one epoch.
+fn load(
+    dir: &Path,
+    (folder, fleet_id): (&str, &str),
+    algorithms: &[&str],
+    (season, next_run): (u32, u64),
+    wiped: &[StationId],
+) -> Sim<RedbStore> {
+    let names = Vec::from_iter(algorithms.iter().map(|&it| it.to_owned()));
     let algorithm = Catalog::default().resolve(&names).unwrap();
     let mut class = Class::new(6, 1, 5, 5);
     class.fit(&*algorithm);
+    let fleet = Fleet::new(class, season, vec![Role::Rover; 6], algorithm).unwrap();
     let setup = Setup {
-        fleet: Fleet::new(class, 0, vec![Role::Rover; 6], algorithm).unwrap(),
+        fleet: fleet.following(Vec::new(), season),
         mesh: Mesh {
             range_m: 100.0,
             stations: vec![Place::default(); 6],
@@ -31,18 +45,80 @@ fn upgraded(dir: &Path, wiped: &[StationId]) -> Sim<RedbStore> {
         site: None,
         seed: 1,
     };
+    copy_folder(
+        &Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("tests")
+            .join(folder),
+        dir,
+    );
     let store = |id| {
-        let name = format!("store-{id}.redb");
-        let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-4-fleet");
-        if !wiped.contains(&id) {
-            std::fs::copy(golden.join(&name), dir.join(&name)).unwrap();
+        let file = dir.join(format!("store-{id}.redb"));
+        if wiped.contains(&id) {
+            std::fs::remove_file(&file).unwrap();
         }
-        RedbStore::open(FileVolume(dir.join(name)), FLEET_ID).unwrap()
+        RedbStore::open(FileVolume(file), fleet_id).unwrap()
     };
     let mut sim = Sim::with_stores(&setup, store).unwrap();
     (0..6).for_each(|id| sim.crash(id));
-    (0..4).for_each(|_| _ = sim.play_run(&mut ()));
+    (0..next_run).for_each(|_| _ = sim.play_run(&mut ()));
     sim
+}
+
+/// Starts every rover, and returns the `sum` of the third run from then.
+fn sum_after_start(sim: &mut Sim<RedbStore>) -> Value {
+    (0..6).for_each(|id| sim.restart(id).unwrap());
+    let run = (0..3).map(|_| sim.play_run(&mut ())).last().unwrap();
+    let decision = sim.outcome(0, run).unwrap().unwrap().decision.unwrap();
+    assert_eq!(decision.excluded, [0; 0]);
+    decision.result["sum"].clone()
+}
+
+/// Under 0.1.3, rover 0 restarted while it was the coordinator, and was out of reach in the last
+/// run. Run 5 counted rover 5's 100 and 7 while rover 1 was out of reach. Rover 5's store is a
+/// backup from just before that run.
+fn with_gaps(dir: &Path, wiped: &[StationId]) -> Sim<RedbStore> {
+    load(
+        dir,
+        ("format-4-gaps", "da609e7d21db989b"),
+        &["census"],
+        (0, 9),
+        wiped,
+    )
+}
+
+#[test]
+fn a_row_that_the_upgrade_raises_is_not_given_its_last_input_again() {
+    let dir = tempfile::tempdir().unwrap();
+    assert_eq!(
+        sum_after_start(&mut with_gaps(dir.path(), &[0, 2, 3, 4])),
+        107
+    );
+}
+
+#[test]
+fn a_former_coordinator_sees_no_clone_and_no_old_disk_after_the_upgrade() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut sim = with_gaps(dir.path(), &[]);
+    assert_eq!(sum_after_start(&mut sim), 107);
+    for run in 9..12 {
+        let outcome = sim.outcome(0, run).unwrap().unwrap();
+        assert!(!outcome.clone_heard && !outcome.recovery.is_some_and(|it| it.disk_was_old));
+    }
+}
+
+/// Under 0.3.0 each rover had 100 in the old season. In the new one, from run 3, rover 1 has 5 and
+/// has taken 2 more. Rover 5 has been out of reach since before it entered -40 and 30 in run 2.
+#[test]
+fn stores_of_format_5_keep_their_seasons_apart() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = ("format-5-season", "aa96ac7570857080");
+    let mut sim = load(dir.path(), stores, &["census"], (1, 6), &[]);
+    let sum = sum_after_start(&mut sim);
+    let fate = |id, run, key| sim[id].node.fate(run, Some(key), &sim[id].store).unwrap();
+    assert_eq!(fate(1, 5, "waiting"), Fate::Counted { run: 7 });
+    assert_eq!(fate(5, 2, "fix"), Fate::Unknown { run: 7 });
+    assert_eq!(fate(5, 2, "sample"), Fate::Unknown { run: 7 });
+    assert_eq!(sum, 7);
 }
 
 #[test]

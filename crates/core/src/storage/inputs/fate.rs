@@ -6,12 +6,14 @@
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::inputs::index::{Index, Keyed, hash_name};
+use crate::storage::inputs::index::{Index, Keyed, correction, find_lost, hash_name};
 use crate::{
-    Decision, Input, Outcome, Receipt, Recovery, Run, Screened, StationId, Store, StoreError,
+    Change, Decision, Input, InputNumber, Outcome, Receipt, Recovery, Run, Screened, StationId,
+    Store, StoreError, Vouched,
 };
 
 /// What has become of an acknowledged input.
@@ -33,7 +35,8 @@ pub enum Fate {
         /// The first such run that the station has a record of.
         run: Run,
     },
-    /// It went with a disk before the mesh held it. No run will count it, so offer it again.
+    /// It went with a disk before the mesh held it, or it corrects a season that closed first. No
+    /// run will count it, so offer it again.
     Lost {
         /// The run that settled the station's input without it.
         run: Run,
@@ -70,6 +73,9 @@ pub struct Inquiry {
 /// One input, and what this disk has of it.
 struct Subject {
     first_run: Run,
+    number: Option<InputNumber>,
+    /// None if neither its key nor its number is on the disk.
+    is_correction: Option<bool>,
     is_acknowledged: bool,
     is_firsthand: bool,
     on_disk: Option<bool>,
@@ -81,9 +87,31 @@ struct Subject {
 impl Inquiry {
     /// Looks up the key of `input`, for [`Node::submit_screened`](crate::Node::submit_screened).
     pub fn screen(&self, input: Input, store: &dyn Store) -> Result<Screened, StoreError> {
+        let key = input.key.as_deref();
+        let (mut earlier, mut is_undecided) = (None, false);
+        for keyed in self.takings(key, store)? {
+            let is_replaced = Some(keyed.first_run) <= input.replaces;
+            let is_here = self.index.holds(keyed.number, store)?;
+            // No run had started that could count it when its store was lost.
+            if !is_here && keyed.first_run + 1 >= self.sole_from {
+                continue;
+            } else if is_replaced || !is_here {
+                match self.track(keyed.receipt(is_here), None, store)?.fate {
+                    Fate::Counted { .. } => {}
+                    Fate::Waiting { .. } => is_undecided = true,
+                    Fate::Unknown { .. } if !is_replaced => {}
+                    // The client's receipt may tell what the key alone does not.
+                    Fate::Lost { .. } | Fate::Unknown { .. } => continue,
+                }
+            }
+            earlier = Some(keyed);
+            break;
+        }
         Ok(Screened {
-            earlier: self.find(input.key.as_deref(), store)?,
+            earlier,
             keys_seen: self.index.keys,
+            is_undecided,
+            shut_out_from: None,
             input,
         })
     }
@@ -96,18 +124,28 @@ impl Inquiry {
         store: &dyn Store,
     ) -> Result<Tracked, StoreError> {
         let keyed = self.find(key, store)?;
-        if let Some(keyed) = keyed.filter(|it| it.first_run >= receipt.first_run)
+        let latest = self.takings(key, store)?.into_iter().next();
+        if let Some(latest) = latest.filter(|it| it.first_run >= receipt.first_run)
             && receipt.number.is_none()
         {
-            (receipt.first_run, receipt.number) = (keyed.first_run, Some(keyed.number));
+            (receipt.first_run, receipt.number) = (latest.first_run, Some(latest.number));
+            receipt.is_firsthand = !self.index.holds(latest.number, store)?;
         }
-        let holds = (receipt.number).map(|number| self.index.holds(number, store));
+        let on_disk = match receipt.number {
+            Some(number) => Some(self.index.holds(number, store)?),
+            None => (receipt.first_run >= self.index.keys_from).then_some(false),
+        };
         let mut subject = Subject {
+            number: receipt.number,
             is_acknowledged: receipt.number.is_some(),
             is_firsthand: receipt.is_firsthand,
             sightings: receipt.sightings,
-            ..Subject::new(receipt.first_run, holds.transpose()?.or(Some(false)), keyed)
+            ..Subject::new(receipt.first_run, on_disk, keyed)
         };
+        if let Some(number) = receipt.number.filter(|_| on_disk == Some(true)) {
+            let is_marked = store.get(correction(number))?.is_some();
+            subject.is_correction = subject.is_correction.or(Some(is_marked));
+        }
         let fate = self.trace(&mut subject, store)?;
         receipt.sightings = subject.sightings;
         Ok(Tracked { fate, receipt })
@@ -121,12 +159,31 @@ impl Inquiry {
         key: Option<&str>,
         store: &dyn Store,
     ) -> Result<Fate, StoreError> {
+        let mut takings = self.takings(key, store)?.into_iter();
+        if let Some(keyed) = takings.find(|it| it.first_run == first_run)
+            && !self.index.holds(keyed.number, store)?
+        {
+            return Ok(self.track(keyed.receipt(false), key, store)?.fate);
+        }
         let on_disk = match key.is_some() && first_run >= self.index.keys_from {
             true => Some(false),
             false => self.index.holds_all(first_run, store)?.then_some(true),
         };
         let keyed = self.find(key, store)?;
         self.trace(&mut Subject::new(first_run, on_disk, keyed), store)
+    }
+
+    /// Whether any store is known to have taken `key`.
+    pub fn knows(&self, key: &str, store: &dyn Store) -> Result<bool, StoreError> {
+        Ok(!self.takings(Some(key), store)?.is_empty())
+    }
+
+    /// The last input with `key` on this store, and on any that it has replaced. The later is first.
+    fn takings(&self, key: Option<&str>, store: &dyn Store) -> Result<Vec<Keyed>, StoreError> {
+        let lost = key.map_or(Ok(None), |key| find_lost(hash_name(key), store))?;
+        let mut takings = Vec::from_iter(self.find(key, store)?.into_iter().chain(lost));
+        takings.sort_by_key(|it| Reverse(it.first_run));
+        Ok(takings)
     }
 
     fn find(&self, key: Option<&str>, store: &dyn Store) -> Result<Option<Keyed>, StoreError> {
@@ -138,7 +195,7 @@ impl Inquiry {
         // An input with no answer may have gone to any earlier start, so only this one can tell.
         let (mut held, told_from) = match subject.is_acknowledged {
             true => ((subject.on_disk != Some(false)).then_some(true), first_run),
-            false => (Some(false), first_run.max(self.sole_from)),
+            false => (subject.on_disk, first_run.max(self.sole_from)),
         };
         let (mut has_copy, mut excluded_from) = (false, Vec::new());
         let mut from = first_run.saturating_sub(1);
@@ -160,6 +217,21 @@ impl Inquiry {
                 if let Some(held) = held.filter(|_| !has_copy && run + 1 >= told_from) {
                     subject.sightings.insert(run + 1, held);
                 }
+            }
+            held = held.filter(|_| !outcome.doubtful_runs.contains(&first_run));
+            if outcome.void_corrections.contains(&first_run) && held == Some(true) {
+                held = subject.is_correction.map(|is_correction| !is_correction);
+                if held == Some(false) && !has_copy {
+                    subject.sightings.insert(run + 1, false);
+                    return Ok(Fate::Lost { run });
+                }
+            }
+            // No result of the new season has it, so the old season's last one must be named.
+            if let Some(run) = outcome.closed_through.filter(|&run| run >= first_run)
+                && held == Some(true)
+                && !has_copy
+            {
+                return Ok(Fate::Counted { run });
             }
             // This commit begins the term in which the input is entered, so no copy can have.
             let is_sound = outcome.counted.is_some() && !outcome.recovering;
@@ -186,8 +258,11 @@ impl Inquiry {
 impl Subject {
     fn new(first_run: Run, on_disk: Option<bool>, keyed: Option<Keyed>) -> Self {
         let keyed_run = keyed.map(|keyed| keyed.first_run);
+        let own = keyed.filter(|it| it.first_run == first_run);
         Subject {
             first_run,
+            number: own.map(|it| it.number),
+            is_correction: own.map(|it| matches!(it.change, Change::Subtract(_))),
             is_acknowledged: true,
             is_firsthand: keyed.is_none(),
             on_disk: (keyed_run == Some(first_run)).then_some(true).or(on_disk),
@@ -206,6 +281,21 @@ impl Subject {
             let has_attempt = self.is_acknowledged && self.attempt > recovery.restored_through;
             return has_attempt.then_some(true).or(self.on_disk);
         }
+        if let Some(Vouched { holdings, row_run }) = &recovery.vouched {
+            let last = recovery.restored_through.unwrap_or(0);
+            let latest = if self.is_acknowledged {
+                self.first_run
+            } else {
+                last
+            };
+            match self.number.map(|it| holdings.holds(self.first_run, it)) {
+                Some(Some(is_held)) => return Some(is_held),
+                None if holdings.has_none(self.first_run, latest) => return Some(false),
+                // An own entry may be old too, and no row shows that it has all of its last run.
+                None if self.first_run == last && Some(last) > *row_run => return None,
+                _ => {}
+            }
+        }
         let Some(unbroken_from) = recovery.unbroken_from else {
             return before;
         };
@@ -213,11 +303,45 @@ impl Subject {
         let sighting = self.sightings.range(..=unbroken_from).next_back();
         let was_taken_in_term = self.is_firsthand && unbroken_from <= self.first_run;
         match sighting {
-            Some((&run, &held)) if run == unbroken_from => Some(held),
+            // Once the term has had a run, a client may have been told so, and sent the key again.
+            Some((&run, &held))
+                if run == unbroken_from
+                    && (self.is_acknowledged || recovery.restored_through <= Some(run)) =>
+            {
+                Some(held)
+            }
             _ if was_taken_in_term && self.on_disk == Some(false) => Some(true),
             // An entry that neither follows on from the disk's nor equals it may be a copy's.
             Some(_) if was_taken_in_term && recovery.follows_disk => before,
             _ => before.filter(|_| !recovery.disk_was_old),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::store::encode;
+    use crate::{MemoryStore, Record};
+
+    #[test]
+    fn an_unanswered_input_whose_key_may_have_expired_is_not_called_lost() {
+        let outcome: Outcome = serde_json::from_value(serde_json::json!({
+            "run": 5, "end_slot": 0, "counted": [5], "recovering": false, "clone_heard": false
+        }))
+        .unwrap();
+        let store = MemoryStore([encode(Record::Outcome(5), &outcome)].into());
+        for (keys_from, fate) in [(5, Fate::Lost { run: 5 }), (6, Fate::Unknown { run: 5 })] {
+            let mut inquiry = Inquiry {
+                station: 0,
+                index: Index::default(),
+                sole_from: 0,
+                is_recovering: false,
+                open_run: 9,
+            };
+            inquiry.index.keys_from = keys_from;
+            let tracked = inquiry.track(Receipt::unanswered(5), Some("k"), &store);
+            assert_eq!(tracked.unwrap().fate, fate);
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Which inputs a disk has taken: by number for good, and by key for at least a day.
 
+use alloc::vec::Vec;
 use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::store::{KEY_GENERATIONS, load, require};
-use crate::{Change, InputNumber, Record, Run, Store, StoreError};
+use crate::storage::store::{KEY_GENERATIONS, encode, load, require};
+use crate::wire::mix::mix;
+use crate::{Change, InputNumber, MemoryStore, Receipt, Record, Run, Store, StoreError};
 
 /// A station remembers at least so many keys, however old they are.
 pub const KEYS_KEPT: u64 = 1 << 20;
@@ -52,6 +54,17 @@ pub(crate) struct Keyed {
     pub change: Change,
     pub first_run: Run,
     pub number: InputNumber,
+}
+
+impl Keyed {
+    /// A key that `is_here` may be left by a write that failed. Only one that was synced is kept for
+    /// another store.
+    pub fn receipt(self, is_here: bool) -> Receipt {
+        Receipt {
+            is_firsthand: !is_here,
+            ..Receipt::new(self.first_run, self.number, None)
+        }
+    }
 }
 
 impl Index {
@@ -111,6 +124,40 @@ impl Index {
     }
 }
 
+/// A [`Record::Key`] as a store holds it that has taken the place of the one that took it. None if
+/// it is damaged.
+pub fn key_of_lost_store((record, bytes): &(Record, Vec<u8>)) -> Option<(Record, Vec<u8>)> {
+    let store = MemoryStore([(*record, bytes.clone())].into());
+    let keyed: Keyed = load(&store, *record).ok()??;
+    Some(encode(lost_key(keyed.key), &keyed))
+}
+
+/// Whether `store` knows nothing of the input of a [`key_of_lost_store`].
+pub fn lacks_key(store: &dyn Store, key: &(Record, Vec<u8>)) -> Result<bool, StoreError> {
+    let (_, hash) = key.0.key();
+    for generation in 0..KEY_GENERATIONS {
+        let own = load::<Keyed>(store, Record::Key(generation, hash))?;
+        if own.is_some_and(|own| encode(key.0, &own) == *key) {
+            return Ok(false);
+        }
+    }
+    Ok(store.get(key.0)?.as_ref() != Some(&key.1))
+}
+
+/// The latest input with `key` that another store took.
+pub(crate) fn find_lost(key: NameHash, store: &dyn Store) -> Result<Option<Keyed>, StoreError> {
+    Ok(load::<Keyed>(store, lost_key(key))?.filter(|it| it.key == key))
+}
+
+fn lost_key(key: NameHash) -> Record {
+    Record::LostKey(u64::from_le_bytes(key.as_chunks().0[0]))
+}
+
+/// The record that marks the input with `number` as a correction.
+pub(crate) fn correction(number: InputNumber) -> Record {
+    Record::Correction(mix(number.session, number.serial))
+}
+
 pub(crate) fn hash_name(name: &str) -> NameHash {
     blake3::hash(name.as_bytes()).as_bytes().as_chunks().0[0]
 }
@@ -118,8 +165,6 @@ pub(crate) fn hash_name(name: &str) -> NameHash {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MemoryStore;
-    use crate::storage::store::encode;
 
     const RUNS_PER_DAY: Run = 144;
 

@@ -115,9 +115,12 @@ pub enum Refusal {
     /// The station cannot name the first run.
     #[error("the station has no time lock yet")]
     NoTimeLock,
-    /// The disk is behind, or the input must wait for a recovery: a correction does, and any input
-    /// after too many restarts.
-    #[error("the station must first catch up with its disk, or recover from a restart")]
+    /// The disk is behind, or the input must wait for a recovery: a correction does, and it waits
+    /// for a new season's first commit too.
+    #[error(
+        "the station must first catch up with its disk, recover from a restart, or commit a run of \
+         the new season"
+    )]
     Busy,
     /// The write failed. It may yet have reached the disk, so offer the input again with its key.
     #[error("the station could not save the input")]
@@ -163,6 +166,17 @@ pub enum Refusal {
         /// Its value.
         total: u64,
     },
+    /// A new epoch has no place for the station.
+    #[error("no run can count the input: a new epoch shuts this station out")]
+    ShutOut,
+    /// A lost reading came again, after a later one.
+    #[error(
+        "the field has been set since the lost input was given, so that one is not taken again"
+    )]
+    Superseded,
+    /// A lost correction came again, after its season.
+    #[error("the season whose tally the lost input corrects is over, so it is not taken again")]
+    SeasonClosed,
     /// The key came before with another input.
     #[error("`key` was already used for a different input")]
     KeyReused,

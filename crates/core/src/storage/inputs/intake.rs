@@ -5,8 +5,8 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use crate::storage::inputs::index::{Index, Keyed, Session, hash_name};
-use crate::storage::inputs::ledger::{Ledger, changed};
+use crate::storage::inputs::index::{Index, Keyed, Session, correction, hash_name};
+use crate::storage::inputs::ledger::{Given, Ledger, changed};
 use crate::storage::store::encode;
 use crate::wire::mix::mix;
 use crate::{
@@ -28,6 +28,20 @@ pub struct Screened {
     pub(crate) earlier: Option<Keyed>,
     /// How many keys the disk had taken by then.
     pub(crate) keys_seen: u64,
+    /// Whether that one may be lost, and its fate must be known first.
+    pub(crate) is_undecided: bool,
+    /// The first run that the station is shut out of.
+    pub(crate) shut_out_from: Option<Run>,
+}
+
+impl Screened {
+    /// Has it refused unless it is a repeat, or a run before `run` can count it.
+    pub fn shut_out_from(self, run: Option<Run>) -> Self {
+        Screened {
+            shut_out_from: run,
+            ..self
+        }
+    }
 }
 
 /// An input that names a field of the right kind.
@@ -44,8 +58,9 @@ pub(crate) struct Request {
 pub(crate) struct Staged {
     pub first_run: Run,
     pub answers: Vec<(u64, Result<Ack, Refusal>)>,
-    pub changes: Vec<(usize, Change)>,
+    pub changes: Vec<(usize, Change, Given)>,
     keyed: Vec<Keyed>,
+    corrections: Vec<InputNumber>,
     /// As it will be after the write.
     index: Index,
 }
@@ -61,6 +76,7 @@ pub(crate) struct Intake {
     /// The run after the last recovery, unless the station is recovering.
     pub sound_from: Option<Run>,
     runs_per_day: Run,
+    season: u32,
     recent: VecDeque<Keyed>,
 }
 
@@ -122,13 +138,14 @@ impl Intake {
             sole_from: Run::MAX,
             sound_from: None,
             runs_per_day: runs_per_day(fleet),
+            season: fleet.season(),
             recent: VecDeque::new(),
         }
     }
 
-    /// Takes up the next epoch's period.
+    /// Takes up the next epoch's period and season.
     pub fn adopt(&mut self, next: &Fleet) {
-        self.runs_per_day = runs_per_day(next);
+        (self.runs_per_day, self.season) = (runs_per_day(next), next.season());
     }
 
     /// Another disk may have taken inputs for runs up to `next_run`, so numbers begin afresh.
@@ -160,20 +177,17 @@ impl Intake {
         let mut totals = ledger.totals();
         for request in requests {
             let (field, total) = (&fields[request.field], &mut totals[request.field]);
-            let after = changed(*total, Some(request.screened.input.change));
             let answer = self.repeat(&request.screened, &staged).unwrap_or_else(|| {
-                let amount = request.screened.input.change.amount().unwrap_or(0);
-                // The total on a disk that may be old cannot tell whether a correction fits.
-                if !ledger.has_room(first_run) || amount < 0 && self.sound_from.is_none() {
-                    return Err(Refusal::Busy);
-                } else if total.checked_add_signed(amount).is_none() {
-                    let (field, total) = (field.name.clone(), *total);
+                self.check_use(&request, &staged, ledger)?;
+                let after = changed(*total, Some(request.screened.input.change));
+                if after < 0 && after < *total {
+                    let (field, total) = (field.name.clone(), total.unsigned_abs());
                     return Err(Refusal::Underflow { field, total });
                 } else if after > field.stored_max().into() {
                     return Err(overflow(field));
                 }
                 *total = after;
-                let number = staged.take(&request);
+                let number = staged.take(&request, self.sound_from.is_none());
                 Ok(Ack::new(
                     Receipt::new(first_run, number, self.sound_from),
                     false,
@@ -184,7 +198,38 @@ impl Intake {
         write.push(encode(Record::Index, &staged.index));
         let file = |keyed: &Keyed| encode(staged.index.record(keyed.key, 0), keyed);
         write.extend(staged.keyed.iter().map(file));
+        write.extend((staged.corrections.iter()).map(|it| encode(correction(*it), &())));
         (staged, write)
+    }
+
+    /// Refuses a new input that no run should count.
+    fn check_use(
+        &self,
+        request: &Request,
+        staged: &Staged,
+        ledger: &Ledger,
+    ) -> Result<(), Refusal> {
+        let (input, shut_out_from) = (&request.screened.input, request.screened.shut_out_from);
+        let (season, lost) = (ledger.season(), input.replaces);
+        let staged_too = staged.changes.iter().filter(|it| it.0 == request.field);
+        let last_given =
+            (staged_too.map(|it| it.2)).fold(ledger.last_given(request.field), Ord::max);
+        match input.change {
+            _ if shut_out_from.is_some_and(|run| run <= staged.first_run) => Err(Refusal::ShutOut),
+            // Neither a disk that may be old nor a season that is over can tell whether it fits.
+            Change::Subtract(_) if self.sound_from.is_none() || season.number < self.season => {
+                Err(Refusal::Busy)
+            }
+            Change::Subtract(_) if lost.is_some() && lost <= season.from => {
+                Err(Refusal::SeasonClosed)
+            }
+            Change::Set(_) | Change::Clear => match lost.map(Given::in_run) {
+                Some(_) if self.sound_from.is_none() => Err(Refusal::Busy),
+                Some(lost) if lost < last_given => Err(Refusal::Superseded),
+                _ => Ok(()),
+            },
+            Change::Add(_) | Change::Subtract(_) => Ok(()),
+        }
     }
 
     /// Takes in `staged`, now that it is on the disk.
@@ -210,6 +255,12 @@ impl Intake {
         ended.map(|ended| encode(Record::Session(ended.id), &ended))
     }
 
+    /// The answer to an input whose key is on the disk.
+    pub fn first_answer(&self, request: &Request) -> Option<Result<Ack, Refusal>> {
+        let answer = self.repeat(&request.screened, &Staged::default());
+        answer.filter(|it| *it != Err(Refusal::Unsettled))
+    }
+
     /// The answer to an input that was taken before, or may have been.
     fn repeat(&self, screened: &Screened, staged: &Staged) -> Option<Result<Ack, Refusal>> {
         let input = &screened.input;
@@ -218,12 +269,21 @@ impl Intake {
         let Some(seen) = self.recent.len().checked_sub(unseen) else {
             return Some(Err(Refusal::Busy));
         };
-        let known = screened.earlier.iter().chain(self.recent.range(seen..));
-        let mut known = known.chain(&staged.keyed);
-        match known.find(|it| it.key == key && Some(it.first_run) > input.replaces) {
+        let mut newer = self.recent.range(seen..).chain(&staged.keyed);
+        let newer = newer.find(|it| it.key == key);
+        match newer.or(screened.earlier.as_ref()) {
             Some(first)
-                if (first.field, first.change) == (hash_name(&input.field), input.change) =>
+                if (first.field, first.change) != (hash_name(&input.field), input.change) =>
             {
+                Some(Err(Refusal::KeyReused))
+            }
+            Some(_) if screened.is_undecided && newer.is_none() => {
+                Some(Err(match input.unanswered {
+                    Some(_) if input.replaces.is_none() => Refusal::Unsettled,
+                    _ => Refusal::Busy,
+                }))
+            }
+            Some(first) => {
                 let is_firsthand = first.number.session == self.session;
                 let sound_from = self
                     .sound_from
@@ -234,24 +294,46 @@ impl Intake {
                 };
                 Some(Ok(Ack::new(receipt, true)))
             }
-            Some(_) => Some(Err(Refusal::KeyReused)),
-            // A lost disk may have taken it, and entered it in a run that has started since.
+            // A lost disk may have taken it, and entered it in a run that has started since. Or its
+            // key may have expired.
             None => (input.unanswered)
-                .filter(|&run| run < self.sole_from.min(staged.first_run))
+                .filter(|&run| {
+                    run < self
+                        .sole_from
+                        .min(staged.first_run)
+                        .max(self.index.keys_from)
+                })
                 .map(|_| Err(Refusal::Unsettled)),
         }
     }
 }
 
 impl Staged {
-    fn take(&mut self, request: &Request) -> InputNumber {
+    /// The number of the last input that it takes.
+    pub fn last_number(&self) -> Option<InputNumber> {
+        let Session { id, taken, .. } = self.index.session;
+        (!self.changes.is_empty()).then(|| InputNumber {
+            session: id,
+            serial: taken - 1,
+        })
+    }
+
+    fn take(&mut self, request: &Request, after_restart: bool) -> InputNumber {
         let (input, session) = (&request.screened.input, &mut self.index.session);
         let number = InputNumber {
             session: session.id,
             serial: session.taken,
         };
         session.taken += 1;
-        self.changes.push((request.field, input.change));
+        let now = Given {
+            first_run: self.first_run,
+            after_restart,
+        };
+        let given = input.replaces.map_or(now, Given::in_run);
+        self.changes.push((request.field, input.change, given));
+        if let Change::Subtract(_) = input.change {
+            self.corrections.push(number);
+        }
         if let Some(key) = input.key.as_deref().map(hash_name) {
             self.index.keys += 1;
             self.keyed.push(Keyed {

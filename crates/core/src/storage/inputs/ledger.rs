@@ -1,15 +1,14 @@
 use alloc::vec::Vec;
+use core::array::from_fn;
 
 use serde::{Deserialize, Serialize};
 
-use crate::algorithms::{Values, rearranged};
+use crate::algorithms::{Values, by_field, rearranged};
 use crate::book::count;
+use crate::book::entry::clear;
 use crate::book::rows::Stamped;
+use crate::storage::inputs::holdings::Holdings;
 use crate::{Change, Field, FieldKind, MAX_FIELDS, Run};
-
-/// A station that is down at the start of a run, and has not recovered, needs one more batch: a
-/// lost disk may have entered that run. Past this many it takes no input until it has recovered.
-const MAX_BATCHES: usize = 256;
 
 /// A station's own input: an anchor, and the changes that came after it.
 ///
@@ -18,39 +17,140 @@ const MAX_BATCHES: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     anchor: Stamped,
-    /// The first run of the anchor's season, unless that is the fleet's first.
-    season_from: Option<Run>,
     /// In ascending order of first run.
     batches: Vec<Batch>,
+    season: Season,
+    /// The last entry that is known to have counted, with no tallies once their season is closed.
+    counted: Stamped,
+    /// Those that no run is known to have counted, in ascending order of first run.
+    corrections: Vec<Corrections>,
+    /// When each reading was last given, or a time after that.
+    #[serde(with = "by_field")]
+    readings: [Given; MAX_FIELDS],
+    /// The run after the last recovery.
+    unbroken_from: Run,
+    pub holdings: Holdings,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Season {
+    pub number: u32,
+    /// The run that began it. A ledger has the one in which its rover entered it.
+    pub from: Option<Run>,
 }
 
 /// The net effect of the inputs that share a first run, or that came in one stretch of recovery.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Batch {
+pub(crate) struct Batch {
     first_run: Run,
     /// The station was a member of no run from `first_run` to this one.
     claimed_through: Option<Run>,
-    #[serde(with = "crate::algorithms::by_field")]
+    #[serde(with = "by_field")]
     changes: [Option<Change>; MAX_FIELDS],
 }
 
+/// The corrections that share a first run. They are void if the tally that they correct is gone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Corrections {
+    first_run: Run,
+    /// The first run of the batch that has them.
+    batch: Run,
+    #[serde(with = "by_field")]
+    dents: [Option<Dent>; MAX_FIELDS],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Dent {
+    taken: i64,
+    /// The least that the tally held after one of them.
+    floor: i64,
+}
+
+/// When an input was first given. One that is sent again keeps its place among the others.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(crate) struct Given {
+    pub first_run: Run,
+    /// It may then have come after a lost input with the same first run.
+    pub after_restart: bool,
+}
+
 /// Values that may not fit their fields.
-pub(crate) type Totals = [u64; MAX_FIELDS];
+pub(crate) type Totals = [i64; MAX_FIELDS];
+
+impl Season {
+    /// The season in which `row` was counted. Of an earlier one it only matters that it is over.
+    pub fn of(self, row: Stamped) -> Season {
+        match row.run < self.from {
+            true => Season {
+                number: self.number - 1,
+                from: None,
+            },
+            false => self,
+        }
+    }
+}
+
+impl Given {
+    pub fn in_run(first_run: Run) -> Self {
+        Given {
+            first_run,
+            after_restart: false,
+        }
+    }
+}
 
 impl Ledger {
+    /// The ledger of an older format, which knew no numbers of the inputs before `next_run`.
+    pub fn upgraded(anchor: Stamped, batches: Vec<Batch>, season: Season, next_run: Run) -> Self {
+        let mut ledger = Ledger {
+            anchor,
+            season,
+            unbroken_from: anchor.term,
+            ..Ledger::default()
+        };
+        ledger.counted.run = season.from.and_then(|run| run.checked_sub(1));
+        ledger.holdings.forget_before(next_run);
+        for batch in batches {
+            for (field, change) in batch.changes.into_iter().enumerate() {
+                if let Some(change) = change {
+                    let given = Given::in_run(batch.first_run);
+                    ledger.push(batch.first_run, field, change, given);
+                }
+            }
+            if let Some(pushed) = ledger.batches.last_mut() {
+                pushed.claimed_through = batch.claimed_through;
+            }
+        }
+        ledger
+    }
+
     pub fn anchor(&self) -> Stamped {
         self.anchor
     }
 
+    pub fn season(&self) -> Season {
+        self.season
+    }
+
+    pub fn unbroken_from(&self) -> Run {
+        self.unbroken_from
+    }
+
+    pub fn last_given(&self, field: usize) -> Given {
+        self.readings[field]
+    }
+
     /// The input with every change made.
     pub fn totals(&self) -> Totals {
-        self.totals_through(Run::MAX)
+        self.totals_through(Some(Run::MAX))
     }
 
     /// The input as `run` counts it.
-    pub fn totals_through(&self, run: Run) -> Totals {
-        let mut totals = self.anchor.values.map(u64::from);
-        for batch in self.batches.iter().filter(|batch| batch.first_run <= run) {
+    pub fn totals_through(&self, run: Option<Run>) -> Totals {
+        let mut totals = self.anchor.values.map(i64::from);
+        for batch in self.batches.iter().filter(|it| Some(it.first_run) <= run) {
             for (total, change) in totals.iter_mut().zip(batch.changes) {
                 *total = changed(*total, change);
             }
@@ -62,17 +162,31 @@ impl Ledger {
         !self.batches.is_empty()
     }
 
-    pub fn has_room(&self, first_run: Run) -> bool {
-        self.batches.len() < MAX_BATCHES || self.ends_with(first_run)
-    }
-
-    fn ends_with(&self, first_run: Run) -> bool {
-        self.batches.last().map(|batch| batch.first_run) == Some(first_run)
-    }
-
     /// Adds a change that the caller has checked against [`Self::totals`].
-    pub fn push(&mut self, first_run: Run, field: usize, change: Change) {
-        if !self.ends_with(first_run) {
+    pub fn push(&mut self, first_run: Run, field: usize, change: Change, given: Given) {
+        self.net(first_run, field, change);
+        match change {
+            Change::Add(_) => {}
+            Change::Set(_) | Change::Clear => self.readings[field] = given,
+            Change::Subtract(amount) => {
+                let floor = self.totals()[field];
+                if self.corrections.last().map(|it| it.first_run) != Some(first_run) {
+                    self.corrections.push(Corrections {
+                        first_run,
+                        batch: first_run,
+                        dents: Default::default(),
+                    });
+                }
+                let dents = &mut self.corrections.last_mut().expect("just pushed").dents;
+                let dent = dents[field].get_or_insert(Dent { taken: 0, floor });
+                dent.taken += i64::from(amount);
+                dent.floor = dent.floor.min(floor);
+            }
+        }
+    }
+
+    fn net(&mut self, first_run: Run, field: usize, change: Change) {
+        if self.batches.last().map(|batch| batch.first_run) != Some(first_run) {
             self.batches.push(Batch {
                 first_run,
                 claimed_through: None,
@@ -80,25 +194,25 @@ impl Ledger {
             });
         }
         let net = &mut self.batches.last_mut().expect("just pushed").changes[field];
-        let amounts = net.and_then(Change::amount).zip(change.amount());
-        let sum = amounts.and_then(|(earlier, amount)| Change::by(earlier + amount));
-        *net = sum.or(Some(change));
+        *net = Some(match net.and_then(Change::amount).zip(change.amount()) {
+            Some((earlier, amount)) => Change::by(earlier + amount).expect("both totals fit"),
+            None => change,
+        });
     }
 
-    fn push_all(&mut self, first_run: Run, changes: [Option<Change>; MAX_FIELDS]) {
-        for (field, change) in changes.into_iter().enumerate() {
-            if let Some(change) = change {
-                self.push(first_run, field, change);
-            }
+    /// Moves each of the new `fields` to its place. A memo is no input, so it is dropped.
+    pub fn rearrange(&mut self, places: &[Option<usize>], fields: &[Field]) {
+        for stamped in [&mut self.anchor, &mut self.counted] {
+            stamped.values = rearranged(&stamped.values, places);
+            clear(&mut stamped.values, fields, FieldKind::Memo);
         }
-    }
-
-    /// Moves each field to its place in a new epoch.
-    pub fn rearrange(&mut self, places: &[Option<usize>]) {
-        self.anchor.values = rearranged(&self.anchor.values, places);
         for batch in &mut self.batches {
             batch.changes = rearranged(&batch.changes, places);
         }
+        for corrections in &mut self.corrections {
+            corrections.dents = rearranged(&corrections.dents, places);
+        }
+        self.readings = rearranged(&self.readings, places);
     }
 
     /// Notes that the rover has committed `run` as the owner of its row, which a motion that is short
@@ -107,41 +221,179 @@ impl Ledger {
         self.anchor.term = run + 1;
     }
 
-    /// Takes off the tallies that an earlier season has `counted`, once. Any inputs since then go on
-    /// into the season that began with the run `from`.
-    pub fn enter_season(&mut self, from: Option<Run>, counted: Stamped, fields: &[Field]) {
-        if counted.run < from && self.season_from <= counted.run {
-            let pairs = self.anchor.values.iter_mut().zip(counted.values);
-            for ((own, old), field) in pairs.zip(fields) {
-                if field.kind == FieldKind::Tally {
-                    *own = own.saturating_sub(old);
-                }
-            }
-        }
-        self.season_from = from;
+    /// Notes that the rover has recovered in the run before `run`.
+    pub fn owns_from(&mut self, run: Run) {
+        self.unbroken_from = run;
+    }
+
+    /// The latest term that a row can have which this ledger's owner wrote.
+    fn term(&self) -> Run {
+        self.anchor.term.max(self.unbroken_from)
     }
 
     /// Anchors the ledger at the start of `run`, and returns the input that the run counts.
     pub fn fold(&mut self, term: Run, run: Run) -> Values {
-        let values = self.totals_through(run).map(|total| total as u32);
         let run = Some(run);
-        self.set_anchor(Stamped { term, run, values });
+        let values = values_of(self.totals_through(run)).expect("each input was checked");
+        self.anchor = Stamped { term, run, values };
+        self.batches.retain(|batch| Some(batch.first_run) > run);
         values
     }
 
-    /// Takes the book's `anchor`, unless the ledger's own goes on from it.
-    pub fn rebase(&mut self, anchor: Stamped, season_from: Option<Run>) {
-        if !self.anchor.extends(&anchor) {
-            self.season_from = season_from.filter(|_| anchor.run >= season_from);
-            self.set_anchor(anchor);
+    /// Drops the inputs that only a run after `last` could have counted.
+    pub fn cut_after(&mut self, last: Option<Run>) {
+        let last = last.max(self.anchor.run);
+        self.batches.retain(|it| Some(it.first_run) <= last);
+        self.corrections.retain(|it| Some(it.batch) <= last);
+        self.holdings = self.holdings.joined(count(last), &Holdings::default());
+        for given in &mut self.readings {
+            if Some(given.first_run) > last {
+                *given = Given::in_run(last.unwrap_or(0));
+            }
         }
     }
 
-    /// Drops the changes that `anchor` holds, or that it may hold if a copy made it.
-    fn set_anchor(&mut self, anchor: Stamped) {
-        self.anchor = anchor;
-        self.batches
-            .retain(|batch| Some(batch.first_run) > anchor.run);
+    /// Whether the anchor is `row`, of `season`, or goes on from it.
+    pub fn has_entered(&self, row: Stamped, season: Season) -> bool {
+        let is_equal = self.season.number == season.number && self.anchor.values == row.values;
+        // A season that has ended since has taken the row's tallies off the anchor.
+        let is_same = self.anchor.run == row.run && (is_equal || self.counted.run >= row.run);
+        is_same || self.anchor.extends(&row)
+    }
+
+    /// Whether `row` is what the ledger's owner would have entered in that run.
+    pub fn would_enter(&self, row: Stamped) -> bool {
+        row.term <= self.term() && values_of(self.totals_through(row.run)) == Some(row.values)
+    }
+
+    /// The same with its anchor after its last change, and no earlier than `run`.
+    pub fn folded(mut self, run: Option<Run>) -> Option<Ledger> {
+        values_of(self.totals())?;
+        let ends = (self.batches.iter()).map(|it| it.claimed_through.max(Some(it.first_run)));
+        if let Some(run) = ends
+            .fold(run, Option::max)
+            .filter(|&it| Some(it) > self.anchor.run)
+        {
+            self.fold(self.term(), run);
+        }
+        Some(self)
+    }
+
+    /// A ledger that knows nothing but `row`, of `season`, which has taken the place of this one's
+    /// inputs up to its run.
+    pub fn of_row(&self, row: Stamped, season: Season) -> Ledger {
+        let (own, at_latest) = (self.totals_through(row.run), row.run.unwrap_or(0));
+        let mut ledger = Ledger {
+            anchor: row,
+            season,
+            unbroken_from: row.term,
+            readings: from_fn(|field| match own[field] == i64::from(row.values[field]) {
+                true => self.readings[field].min(Given::in_run(at_latest)),
+                false => Given::in_run(at_latest),
+            }),
+            ..Ledger::default()
+        };
+        ledger.holdings.forget_before(count(row.run));
+        ledger
+    }
+
+    /// Takes `base`, which has no batches, in the place of every input up to its anchor's run. The
+    /// later ones are laid on it, and must then be [settled](Self::settle).
+    pub fn rebase(&mut self, mut base: Ledger) {
+        let (run, own) = (base.anchor.run, self.totals_through(base.anchor.run));
+        self.shift_floors(from_fn(|at| i64::from(base.anchor.values[at]) - own[at]));
+        // The inputs of an anchor that is displaced go with it.
+        let dropped = run.max(self.anchor.run);
+        let is_kept = |first_run| Some(first_run) > dropped;
+        (base.batches).extend(self.batches.drain(..).filter(|it| is_kept(it.first_run)));
+        (base.corrections).extend(self.corrections.drain(..).filter(|it| is_kept(it.batch)));
+        for (given, own) in base.readings.iter_mut().zip(self.readings) {
+            if is_kept(own.first_run) {
+                *given = own;
+            }
+        }
+        let kept = Holdings::default().joined(count(dropped), &self.holdings);
+        base.holdings = base.holdings.joined(count(run), &kept);
+        *self = base;
+    }
+
+    /// Takes what `run`, which has committed in `season`, shows: that `row` was the last entry to
+    /// count. None if a tally no longer fits, which leaves the ledger unfit for use.
+    pub fn settle(
+        &mut self,
+        (run, season): (Run, Season),
+        row: Stamped,
+        fields: &[Field],
+    ) -> Option<Settled> {
+        if row.run > self.counted.run && season.of(row).number >= self.season.number {
+            self.counted = Stamped { term: 0, ..row };
+            self.corrections.retain(|it| Some(it.batch) > row.run);
+        }
+        let (mut anchor, mut settled) = (self.anchor.values.map(i64::from), Settled::default());
+        if self.season.number < season.number {
+            let is_tally = |at: usize| fields.get(at).is_some_and(|it| it.kind == FieldKind::Tally);
+            let closed: Totals = from_fn(|at| match is_tally(at) {
+                true => core::mem::take(&mut self.counted.values[at]).into(),
+                false => 0,
+            });
+            anchor = from_fn(|at| anchor[at] - closed[at]);
+            self.shift_floors(closed.map(|it| -it));
+            (self.season.number, self.season.from) = (season.number, Some(run));
+            settled.closed_through = self.counted.run;
+        }
+        settled.void = self.void_corrections(&mut anchor)?;
+        // Older formats kept no note of a correction once it had been entered.
+        if anchor.iter().any(|&total| total < 0) {
+            settled.doubtful = (count(self.counted.run)..count(self.anchor.run)).collect();
+            anchor = anchor.map(|total| total.max(0));
+        }
+        if !settled.void.is_empty() || !settled.doubtful.is_empty() {
+            self.unbroken_from = run + 1;
+            self.holdings.forget_before(run + 1);
+        }
+        self.anchor.values = values_of(anchor)?;
+        let mut totals = anchor;
+        for batch in &self.batches {
+            totals = from_fn(|at| changed(totals[at], batch.changes[at]));
+            values_of(totals)?;
+        }
+        Some(settled)
+    }
+
+    fn shift_floors(&mut self, by: Totals) {
+        for corrections in &mut self.corrections {
+            for (dent, by) in corrections.dents.iter_mut().zip(by) {
+                dent.iter_mut().for_each(|dent| dent.floor += by);
+            }
+        }
+    }
+
+    /// Gives back the corrections that take more than their tally now has, as they would have been
+    /// refused. Returns their first runs.
+    fn void_corrections(&mut self, anchor: &mut Totals) -> Option<Vec<Run>> {
+        let (mut void, mut given_back) = (Vec::new(), Totals::default());
+        for mut corrections in core::mem::take(&mut self.corrections) {
+            for (dent, by) in corrections.dents.iter_mut().zip(given_back) {
+                dent.iter_mut().for_each(|dent| dent.floor += by);
+            }
+            if corrections.dents.iter().flatten().all(|it| it.floor >= 0) {
+                self.corrections.push(corrections);
+                continue;
+            }
+            void.push(corrections.first_run);
+            let mut batch = (self.batches.iter_mut()).find(|it| it.first_run == corrections.batch);
+            for (field, dent) in corrections.dents.into_iter().enumerate() {
+                let Some(Dent { taken, .. }) = dent else {
+                    continue;
+                };
+                given_back[field] += taken;
+                match batch.as_mut().map(|it| &mut it.changes[field]) {
+                    Some(net) => *net = Some(Change::by(changed(taken, *net))?),
+                    None => anchor[field] += taken,
+                }
+            }
+        }
+        Some(void)
     }
 
     pub fn is_foreign(&self, stamped: Stamped, owned_through: Option<Run>) -> bool {
@@ -157,7 +409,7 @@ impl Ledger {
     /// recovering. No anchor of its own can fall between them, and a long recovery must not grow
     /// the ledger. They keep the earliest first run, so that a copy's anchor never doubles one.
     pub fn merge(&mut self, since: Option<Run>, run: Run) {
-        let next = since.map_or(0, |since| since + 1);
+        let next = count(since);
         // A restart within a run that the station claimed in does not end the stretch.
         let goes_on = |batch: &&Batch| batch.claimed_through.is_some_and(|last| last + 1 >= next);
         let begun = self.batches.iter().find(goes_on);
@@ -168,19 +420,48 @@ impl Ledger {
                 true => (first, Some(run)),
                 false => (batch.first_run, batch.claimed_through),
             };
-            self.push_all(first_run, batch.changes);
+            for (field, change) in batch.changes.into_iter().enumerate() {
+                change.inspect(|&change| self.net(first_run, field, change));
+            }
             let pushed = self.batches.last_mut().expect("no batch is empty");
             pushed.claimed_through = claimed_through;
+        }
+        for corrections in &mut self.corrections {
+            if (first..=run).contains(&corrections.batch)
+                && Some(corrections.batch) > self.anchor.run
+            {
+                corrections.batch = first;
+            }
         }
     }
 }
 
-pub(crate) fn changed(total: u64, change: Option<Change>) -> u64 {
+/// What a commit has done to inputs that it did not count.
+#[derive(Default)]
+pub(crate) struct Settled {
+    /// If it closed a season: the last run of that season to count the rover.
+    pub closed_through: Option<Run>,
+    /// The first runs of the corrections that it made void.
+    pub void: Vec<Run>,
+    /// Those of the inputs that went with a correction which could not be told from them.
+    pub doubtful: Vec<Run>,
+}
+
+pub(crate) fn changed(total: i64, change: Option<Change>) -> i64 {
     match change {
-        Some(Change::Add(amount)) => total + u64::from(amount),
-        Some(Change::Subtract(amount)) => total.saturating_sub(amount.into()),
+        Some(Change::Add(amount)) => total + i64::from(amount),
+        Some(Change::Subtract(amount)) => total - i64::from(amount),
         Some(Change::Set(value)) => value.into(),
         Some(Change::Clear) => 0,
         None => total,
     }
+}
+
+/// None unless a row can hold each of `totals`.
+pub(crate) fn values_of(totals: Totals) -> Option<Values> {
+    let mut values = Values::default();
+    for (value, total) in values.iter_mut().zip(totals) {
+        *value = total.try_into().ok()?;
+    }
+    Some(values)
 }

@@ -3,6 +3,7 @@
 //! an input's [`fate`].
 
 pub(crate) mod fate;
+pub(crate) mod holdings;
 pub(crate) mod index;
 pub(crate) mod input;
 pub(crate) mod intake;

@@ -4,17 +4,18 @@ use quiet_mesh_core::{Fate, Input, Refusal, Tracked};
 
 use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
-use crate::api::cause::{Cause, bad_request};
+use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
 
 impl Handlers {
     pub(super) async fn submit(&self, input: Input) -> Answer {
         let (ticket, has_key) = (self.new_ticket()?, input.key.is_some());
-        self.check_use()?;
+        self.check_store()?;
         // Otherwise each repeat would replace the one before it, and all would count.
         let last_run = self.shared.lock().last_run;
         if let Some(run) = input.replaces.filter(|&run| Some(run) > last_run) {
-            return Err(match self.shared.lock().in_step {
+            let in_step = self.shared.lock().in_step;
+            return Err(match in_step {
                 true => Cause::NotLost.because(format!(
                     "`replaces` is {run}, but no input is lost before its first run has ended"
                 )),
@@ -22,12 +23,26 @@ impl Handlers {
             });
         }
         let input = self.read(|records| records.screen(input))?;
-        (self.shared).update(|state| state.node.submit_screened(ticket, input));
+        self.shared.update(|state| {
+            let first_run = state.shut_out.as_ref().map(|it| it.first_run);
+            (state.node).submit_screened(ticket, input.shut_out_from(first_run));
+        });
         let response = self.saved(ticket).await?;
         Ok(match has_key {
             true => response.with_header(FATE_KEY, None),
             false => response,
         })
+    }
+
+    /// A station that is shut out says why, and may never have the time again.
+    pub(super) fn refused(&self, refusal: Refusal) -> Failure {
+        let state = self.shared.lock();
+        let shut_out = match refusal {
+            Refusal::ShutOut => state.shut_out.as_ref(),
+            Refusal::NoTimeLock => state.shut_out_of_next_run(),
+            _ => None,
+        };
+        shut_out.map_or(refusal.into(), |it| Cause::ShutOut.because(it))
     }
 
     pub(super) async fn fate(&self, query: FateQuery) -> Answer {
@@ -60,7 +75,9 @@ impl Handlers {
 
     /// A rollback that took only uncounted inputs shows in nothing but a client's question.
     fn note_fate(&self, fate: &Fate) {
-        if let Fate::Lost { run } = *fate {
+        if let Fate::Lost { run } = *fate
+            && self.read(|records| records.has_voided(run)) == Ok(false)
+        {
             self.journal.borrow_mut().note_loss(run);
             self.publish();
         }

@@ -132,19 +132,20 @@ impl Handlers {
         let _: Option<Option<()>> = self.streams.wait(write).await;
     }
 
-    /// Refuses what no run would ever count or carry.
-    fn check_use(&self) -> Result<(), Failure> {
-        if let Some(fault) = self.shared.store.condemned() {
-            return Err(Cause::NotSaved.because(fault));
-        }
-        let state = self.shared.lock();
-        (state.shut_out_of_next_run()).map_or(Ok(()), |it| Err(Cause::ShutOut.because(it)))
+    fn check_store(&self) -> Result<(), Failure> {
+        (self.shared.store.condemned()).map_or(Ok(()), |it| Err(Cause::NotSaved.because(it)))
     }
 
     async fn order(&self, order: NewOrder) -> Answer {
-        self.check_use()?;
+        self.check_store()?;
         let order = orders::order(order);
         let id = order.id;
+        {
+            let state = self.shared.lock();
+            if let Some(it) = (state.shut_out_of_next_run()).filter(|_| !state.node.has_order(id)) {
+                return Err(Cause::ShutOut.because(it));
+            }
+        }
         self.shared.update(|state| state.node.order(order))?;
         self.saved_order(id, |it| it == OrderStatus::NoRecord).await
     }
@@ -270,7 +271,7 @@ impl Handlers {
                 let issued = |ack: &Ack| Some(ack.receipt.to_string());
                 let answer =
                     answer.map(|ack| Response::json(&ack).with_header(FATE_KEY, issued(&ack)));
-                self.reply(ticket, answer.map_err(Failure::from));
+                self.reply(ticket, answer.map_err(|it| self.refused(it)));
             }
             Notice::Reloaded(ticket, found) => {
                 let answer = found.map(|()| Response::json(&self.status()));

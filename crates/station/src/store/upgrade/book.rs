@@ -6,7 +6,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use quiet_mesh_core::{Change, Field, OrderFate, Outcome, Record, Run, StationId, Time};
+use quiet_mesh_core::{
+    Change, Decision, Field, MemoryStore, OrderFate, Outcome, Record, Run, StationId, Time,
+};
+use redb::ReadableTable;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -104,11 +107,15 @@ impl Upgrade<'_, '_> {
         }
         let tally = fields.iter().position(|field| field.name == "tally");
         let mut numbers = Vec::new();
-        for (id, ((_, run, mut values), term, ..)) in (0..).zip(rows) {
+        for (id, ((_, mut run, mut values), term, ..)) in (0..).zip(rows) {
             values.resize(fields.len(), 0);
-            // The archive of a rover that missed some runs may be behind.
-            if let Some((field, &counted)) = tally.zip(season.tallies.get(&id)) {
-                values[field] = values[field].max(counted);
+            // The archive of a rover that missed some runs may be behind. Its row must then name
+            // the run that counted the tally, or a recovery would add that run's inputs again.
+            if let Some((field, &counted)) = tally.zip(season.tallies.get(&id))
+                && values[field] < counted
+            {
+                values[field] = counted;
+                run = run.max(self.last_run_with(id, season.run)?);
             }
             numbers.extend([term as u32, run.map_or(0, |run| run as u32 + 1), 0]);
             numbers.extend(values);
@@ -146,6 +153,27 @@ impl Upgrade<'_, '_> {
             let outcome: Outcome = serde_json::from_slice(&self.require((old::OUTCOME, run))?.1)?;
             self.put(Record::Outcome(run), &outcome)?;
             if outcome.decision.is_some() {
+                return Ok(Some(run));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The last run up to `latest` that is known to have had rover `id` as a member.
+    fn last_run_with(&self, id: StationId, latest: Option<Run>) -> Result<Option<Run>> {
+        let mut runs = [self.indices(old::OUTCOME)?, self.indices(old::LEARNED)?].concat();
+        runs.sort_unstable();
+        for run in runs.into_iter().rev().filter(|&run| Some(run) <= latest) {
+            let mut records = MemoryStore::default();
+            for record in [Record::Outcome(run), Record::Learned(run)] {
+                let bytes = self.table.get(record.key())?;
+                records
+                    .0
+                    .extend(bytes.map(|it| (record, it.value().to_vec())));
+            }
+            let committed = Outcome::load(run, &records)?.and_then(|it| it.decision);
+            let decision = committed.or(Decision::learned(run, &records)?);
+            if decision.is_some_and(|it| !it.excluded.contains(&id)) {
                 return Ok(Some(run));
             }
         }

@@ -15,6 +15,9 @@ use serde_json::{Value, json};
 
 use super::{Key, Records};
 
+/// What is written here. The core reads it, and its next write is in the latest format.
+const FORMAT: u8 = 5;
+
 /// Older formats knew some inputs only by an id, from which no key can be had. Each such id is a
 /// record of this kind, and the runs whose inputs were all listed are one more.
 const LISTED_INPUT: u8 = 253;
@@ -215,7 +218,8 @@ impl Upgrade<'_, '_> {
     }
 
     fn put(&mut self, record: Record, value: &impl Serialize) -> Result<()> {
-        self.table.insert(record.key(), &*record.encode(value))?;
+        self.table
+            .insert(record.key(), &*record.encode(FORMAT, value))?;
         Ok(())
     }
 }

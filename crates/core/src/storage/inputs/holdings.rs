@@ -1,0 +1,93 @@
+//! Which inputs a ledger holds, by number. Totals cannot tell: two inputs may be equal, or cancel.
+
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{InputNumber, Run};
+
+/// The list is part of every write, so it forgets all but so many sessions.
+const MAX_SPANS: usize = 64;
+
+/// The numbers of the inputs in a rover's tally.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// It lists every input with this first run or a later one.
+    from: Run,
+    spans: Vec<Span>,
+}
+
+/// The inputs of one session that have a serial below `taken`, and a first run in `first..end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Span {
+    #[serde(with = "postcard::fixint::le")]
+    session: u64,
+    taken: u64,
+    first: Run,
+    end: Run,
+}
+
+/// Numbers bear on no entry, vote or result.
+impl Hash for Holdings {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
+
+impl Holdings {
+    /// Whether the input is held, if the list reaches back to it.
+    pub(crate) fn holds(&self, first_run: Run, number: InputNumber) -> Option<bool> {
+        let is_in = |span: &Span| {
+            (span.first..span.end).contains(&first_run)
+                && span.session == number.session
+                && number.serial < span.taken
+        };
+        (first_run >= self.from).then(|| self.spans.iter().any(is_in))
+    }
+
+    /// Whether it is sure that no input with a first run in `first..=last` is held.
+    pub(crate) fn has_none(&self, first: Run, last: Run) -> bool {
+        first >= self.from && (self.spans.iter()).all(|it| it.end <= first || it.first > last)
+    }
+
+    /// Notes the latest input that its session has taken.
+    pub(crate) fn note(&mut self, first_run: Run, InputNumber { session, serial }: InputNumber) {
+        let (taken, end) = (serial + 1, first_run + 1);
+        match self.spans.last_mut().filter(|it| it.session == session) {
+            Some(span) => (span.taken, span.end) = (taken, end),
+            None => self.spans.push(Span {
+                session,
+                taken,
+                first: first_run,
+                end,
+            }),
+        }
+        while self.spans.len() > MAX_SPANS {
+            self.from = self.from.max(self.spans.remove(0).end);
+        }
+    }
+
+    /// Says nothing more of the inputs whose first run is before `run`.
+    pub(crate) fn forget_before(&mut self, run: Run) {
+        self.from = self.from.max(run);
+        self.spans.retain(|it| it.end > run);
+    }
+
+    /// The inputs of `self` whose first run is before `run`, and those of `later` from it on.
+    pub(crate) fn joined(&self, run: Run, later: &Holdings) -> Holdings {
+        let before = self.spans.iter().map(|&it| Span {
+            end: it.end.min(run),
+            ..it
+        });
+        let after = later.spans.iter().map(|&it| Span {
+            first: it.first.max(run),
+            ..it
+        });
+        Holdings {
+            from: match later.from <= run {
+                true => self.from.min(run),
+                false => later.from,
+            },
+            spans: before.chain(after).filter(|it| it.first < it.end).collect(),
+        }
+    }
+}

@@ -1,0 +1,463 @@
+//! One rover's inputs through new seasons, and through stores that are lost or put back.
+
+use std::collections::BTreeMap;
+
+use quiet_mesh_core::{
+    Ack, Change, Event, Fate, Input, MemoryStore, Order, OrderFate, OrderId, Receipt, Record,
+    Recovery, Refusal, Run, StationId,
+};
+use quiet_mesh_search::{clique, next_epoch, refit};
+use quiet_mesh_sim::{Disk, Sim};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const ROVERS: std::ops::Range<StationId> = 0..6;
+
+/// The only rover that has inputs.
+const X: StationId = 2;
+
+/// It never fails alone.
+const WITNESS: StationId = 0;
+
+/// What is left of `identity/own-entry` when a store is lost.
+#[derive(Clone, Copy, PartialEq)]
+enum OwnEntry {
+    Kept,
+    Lost,
+}
+use OwnEntry::{Kept, Lost};
+
+struct Fleet(Sim);
+
+impl Fleet {
+    /// With X counted at 100.
+    fn new() -> Self {
+        let mut setup = clique(ROVERS.len());
+        setup.fleet = refit(&setup.fleet, 0, setup.fleet.roles().to_vec(), true).unwrap();
+        let mut fleet = Fleet(Sim::new(&setup));
+        fleet.add(100);
+        assert_eq!(fleet.play(1), 100);
+        fleet
+    }
+
+    /// The last run's `season_sum`.
+    fn play(&mut self, runs: usize) -> u64 {
+        let run = (0..runs).map(|_| self.0.play_run(&mut ())).last().unwrap();
+        let decision = self.0.outcome(WITNESS, run).unwrap().unwrap().decision;
+        decision.unwrap().result["season_sum"].as_u64().unwrap()
+    }
+
+    fn offer(&mut self, input: Input) -> Result<Ack, Refusal> {
+        assert!(self.0.submit(X, 0, &input));
+        let answer = self.0.take_events().into_iter().find_map(|it| match it {
+            (X, Event::Answer { answer, .. }) => Some(answer),
+            _ => None,
+        });
+        answer.unwrap()
+    }
+
+    fn add(&mut self, amount: i64) -> Receipt {
+        self.offer(by(amount)).unwrap().receipt
+    }
+
+    fn fate(&self, receipt: &Receipt) -> Fate {
+        let inquiry = self.0[X].node.inquiry(None);
+        let tracked = inquiry.track(receipt.clone(), None, &self.0[X].store);
+        tracked.unwrap().fate
+    }
+
+    fn is_counted(&self, receipt: &Receipt) -> bool {
+        matches!(self.fate(receipt), Fate::Counted { .. })
+    }
+
+    fn is_lost(&self, receipt: &Receipt) -> bool {
+        matches!(self.fate(receipt), Fate::Lost { .. })
+    }
+
+    fn cut_off(&mut self, is_cut: bool) {
+        let cuts = Vec::from_iter(is_cut.then(|| vec![X]));
+        self.0.medium().set_cuts(&cuts);
+    }
+
+    fn new_season(&mut self) {
+        let old = self.0.fleet().clone();
+        let new = next_epoch(&[&old], old.roles().to_vec()).unwrap();
+        let rosters = new.old_rosters().to_vec();
+        self.0.begin_epoch(new.following(rosters, old.season() + 1));
+        ROVERS.for_each(|id| self.0.succeed(id).unwrap());
+    }
+
+    fn restart(&mut self, id: StationId) {
+        self.0.crash(id);
+        self.0.restart(id).unwrap();
+    }
+
+    fn put_back(&mut self, id: StationId, backup: &MemoryStore, own_entry: OwnEntry) {
+        self.0.crash(id);
+        let old = std::mem::replace(&mut self.0[id].store, backup.clone());
+        let kept = old.0.into_iter().filter(|it| it.0 == Record::OwnEntry);
+        (self.0[id].store.0).extend(kept.filter(|_| own_entry == Kept));
+        self.0.restart(id).unwrap();
+    }
+
+    fn wipe(&mut self, own_entry: OwnEntry) {
+        self.put_back(X, &MemoryStore::default(), own_entry);
+    }
+
+    fn back_up_all(&self) -> Vec<MemoryStore> {
+        ROVERS.map(|id| self.0[id].store.clone()).collect()
+    }
+
+    fn put_back_all(&mut self, backups: &[MemoryStore]) {
+        ROVERS.for_each(|id| self.0.crash(id));
+        (ROVERS.zip(backups)).for_each(|(id, backup)| self.put_back(id, backup, Kept));
+    }
+
+    /// Plays the run in which X recovers.
+    fn recover(&mut self) -> Recovery {
+        let run = self.0.play_run(&mut ());
+        *self.0.outcome(X, run).unwrap().unwrap().recovery.unwrap()
+    }
+
+    fn next_run(&self) -> Run {
+        self.0.time().next_run()
+    }
+
+    fn order(&mut self) -> OrderId {
+        let id = OrderId::of_key("go");
+        let order = Order {
+            id,
+            to: Some(5),
+            text: "go".into(),
+            last_run: None,
+        };
+        self.0.order(X, order).unwrap();
+        id
+    }
+}
+
+fn by(amount: i64) -> Input {
+    Input::new("tally", Change::by(amount).unwrap())
+}
+
+fn priority(value: u32) -> Input {
+    Input::new("priority", Change::Set(value))
+}
+
+fn again(input: Input, lost: &Receipt) -> Input {
+    Input {
+        replaces: Some(lost.first_run),
+        ..input
+    }
+}
+
+#[test]
+fn a_correction_waits_for_the_new_season_and_is_checked_against_that() {
+    let mut fleet = Fleet::new();
+    fleet.new_season();
+    assert_eq!(fleet.offer(by(-40)), Err(Refusal::Busy));
+    fleet.add(30);
+    assert_eq!(fleet.play(2), 30);
+    let (field, total) = ("tally".into(), 30);
+    assert_eq!(
+        fleet.offer(by(-40)),
+        Err(Refusal::Underflow { field, total })
+    );
+}
+
+#[test]
+fn a_correction_that_its_season_never_counted_takes_nothing_from_the_next() {
+    for runs_between in [0, 1] {
+        let mut fleet = Fleet::new();
+        fleet.cut_off(true);
+        let (correction, sample) = (fleet.add(-40), fleet.add(50));
+        (0..runs_between).for_each(|_| _ = fleet.play(1));
+        fleet.new_season();
+        fleet.cut_off(false);
+        assert_eq!(fleet.play(3), 50);
+        assert!(fleet.is_lost(&correction) && fleet.is_counted(&sample));
+        let resent = fleet.offer(again(by(-40), &correction));
+        assert_eq!(resent, Err(Refusal::SeasonClosed));
+    }
+}
+
+#[test]
+fn a_correction_goes_into_the_next_season_with_the_input_that_it_corrects() {
+    let mut fleet = Fleet::new();
+    fleet.cut_off(true);
+    fleet.add(4005);
+    fleet.play(1);
+    let correction = fleet.add(-4000);
+    fleet.new_season();
+    fleet.cut_off(false);
+    assert_eq!(fleet.play(3), 5);
+    assert!(fleet.is_counted(&correction));
+}
+
+#[test]
+fn an_input_is_called_counted_in_a_run_of_the_season_that_has_it() {
+    let mut fleet = Fleet::new();
+    let sample = fleet.add(7);
+    fleet.0.step(&mut ());
+    fleet.0.crash(X);
+    assert_eq!(fleet.play(1), 107);
+    fleet.0.restart(X).unwrap();
+    fleet.new_season();
+    assert_eq!(fleet.play(3), 0);
+    assert_eq!(fleet.fate(&sample), Fate::Counted { run: 1 });
+}
+
+#[test]
+fn restarts_around_a_new_season_do_not_make_a_sound_disk_old() {
+    let mut fleet = Fleet::new();
+    fleet.0.step(&mut ());
+    fleet.0.crash(X);
+    fleet.play(1);
+    fleet.0.restart(X).unwrap();
+    fleet.new_season();
+    for _ in 0..2 {
+        assert!(!fleet.recover().disk_was_old);
+        fleet.restart(X);
+    }
+}
+
+#[test]
+fn stores_from_before_a_season_take_nothing_from_it() {
+    let mut fleet = Fleet::new();
+    let backups = fleet.back_up_all();
+    fleet.new_season();
+    let sample = fleet.add(30);
+    assert_eq!(fleet.play(2), 30);
+    fleet.put_back_all(&backups);
+    assert_eq!(fleet.play(3), 30);
+    assert!(fleet.is_counted(&sample));
+}
+
+#[test]
+fn stores_from_early_in_a_season_bring_none_of_it_into_the_next() {
+    let mut fleet = Fleet::new();
+    let backups = fleet.back_up_all();
+    fleet.add(50);
+    assert_eq!(fleet.play(1), 150);
+    fleet.new_season();
+    fleet.put_back_all(&backups);
+    assert_eq!(fleet.play(3), 0);
+}
+
+#[test]
+fn inputs_that_cancel_do_not_make_an_old_disk_look_sound() {
+    for (own_entry, runs_between) in [(Kept, 0), (Kept, 1), (Lost, 1)] {
+        let mut fleet = Fleet::new();
+        let backup = fleet.0[X].store.clone();
+        fleet.add(40);
+        (0..runs_between).for_each(|_| _ = fleet.play(1));
+        let unanswered = Receipt::unanswered(fleet.add(-40).first_run);
+        fleet.play(1);
+        fleet.put_back(X, &backup, own_entry);
+        assert!(fleet.recover().disk_was_old);
+        assert_eq!(fleet.play(1), 100);
+        assert!(matches!(fleet.fate(&unanswered), Fate::Unknown { .. }));
+    }
+}
+
+#[test]
+fn an_equal_input_does_not_stand_in_for_a_lost_one() {
+    for own_entry in [Kept, Lost] {
+        let mut fleet = Fleet::new();
+        let lost = fleet.add(1);
+        let card = fleet.0[X].store.clone();
+        fleet.wipe(own_entry);
+        fleet.play(2);
+        fleet.add(1);
+        fleet.play(1);
+        fleet.put_back(X, &card, own_entry);
+        assert!(fleet.recover().disk_was_old);
+        assert_eq!(fleet.play(1), 101);
+        assert!(!fleet.is_counted(&lost));
+        assert_eq!(fleet.is_lost(&lost), own_entry == Kept);
+    }
+}
+
+#[test]
+fn a_client_that_was_away_for_several_lost_stores_hears_what_became_of_its_inputs() {
+    let mut fleet = Fleet::new();
+    let counted = fleet.add(3);
+    fleet.play(1);
+    let lost = fleet.add(5);
+    for _ in 0..3 {
+        fleet.wipe(Kept);
+        assert_eq!(fleet.play(2), 103);
+    }
+    assert!(fleet.is_counted(&counted) && fleet.is_lost(&lost));
+}
+
+#[test]
+fn an_unanswered_input_is_not_called_lost_once_its_key_may_have_come_again() {
+    let mut fleet = Fleet::new();
+    let unanswered = Receipt::unanswered(fleet.next_run());
+    fleet.restart(X);
+    fleet.play(2);
+    let inquiry = fleet.0[X].node.inquiry(None);
+    let told = inquiry.track(unanswered, None, &fleet.0[X].store).unwrap();
+    assert!(matches!(told.fate, Fate::Lost { .. }));
+    fleet.add(5);
+    fleet.play(1);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    assert!(matches!(fleet.fate(&told.receipt), Fate::Unknown { .. }));
+}
+
+#[test]
+fn putting_back_every_store_keeps_an_entry_whose_rover_died_as_it_sent_it() {
+    let mut fleet = Fleet::new();
+    let backups = fleet.back_up_all();
+    let sample = fleet.add(1000);
+    fleet.0.step(&mut ());
+    fleet.0.crash(X);
+    assert_eq!(fleet.play(1), 1100);
+    fleet.put_back_all(&backups);
+    assert_eq!(fleet.play(3), 1100);
+    assert!(fleet.is_counted(&sample));
+}
+
+#[test]
+fn a_restart_after_every_store_is_put_back_loses_no_tally() {
+    let mut fleet = Fleet::new();
+    let backups = fleet.back_up_all();
+    fleet.add(1000);
+    fleet.play(1);
+    fleet.put_back_all(&backups);
+    let timing = *fleet.0.fleet().timing();
+    fleet
+        .0
+        .play_to(timing.vote_slot + 3 * timing.block_slots, &mut ());
+    assert!(fleet.0[X].node.status().voted);
+    fleet.restart(X);
+    assert_eq!(fleet.play(4), 1100);
+}
+
+#[test]
+fn a_lost_reading_is_taken_again_unless_a_later_one_has_been() {
+    for has_later in [false, true] {
+        let mut fleet = Fleet::new();
+        fleet.offer(priority(5)).unwrap();
+        let backup = fleet.0[X].store.clone();
+        let lost = fleet.offer(priority(10)).unwrap().receipt;
+        fleet.put_back(X, &backup, Kept);
+        if has_later {
+            fleet.offer(priority(90)).unwrap();
+        }
+        fleet.play(2);
+        assert!(fleet.is_lost(&lost));
+        let refusal = fleet.offer(again(priority(10), &lost)).err();
+        assert_eq!(refusal, has_later.then_some(Refusal::Superseded));
+    }
+}
+
+#[test]
+fn an_input_that_is_not_lost_is_not_replaced() {
+    let mut fleet = Fleet::new();
+    let first = fleet.offer(by(5).key("k")).unwrap().receipt;
+    fleet.cut_off(true);
+    fleet.play(1);
+    let resent = again(by(5).key("k"), &first);
+    assert_eq!(fleet.offer(resent.clone()), Err(Refusal::Busy));
+    fleet.cut_off(false);
+    fleet.play(2);
+    assert!(fleet.offer(resent).unwrap().repeat);
+    assert_eq!(fleet.play(1), 105);
+}
+
+#[test]
+fn an_input_that_waits_for_the_disk_until_its_station_is_shut_out_is_refused() {
+    let mut fleet = Fleet::new();
+    let shut_out_from = Some(fleet.next_run() + 1);
+    fleet.0[X].disk = Disk::new(2, None);
+    for (ticket, key) in [(1, "first"), (2, "behind it"), (3, "first")] {
+        fleet.0[X].call(|node, store| {
+            let input = node.inquiry(None).screen(by(1).key(key), store).unwrap();
+            node.submit_screened(ticket, input.shut_out_from(shut_out_from));
+        });
+    }
+    fleet.play(1);
+    let answers = fleet.0.take_events().into_iter().filter_map(|it| match it {
+        (X, Event::Answer { answer, .. }) => Some(answer.map(|it| it.repeat)),
+        _ => None,
+    });
+    assert!(answers.eq([Ok(false), Err(Refusal::ShutOut), Ok(true)]));
+}
+
+#[test]
+fn a_withdrawn_order_does_not_come_back_with_a_backup() {
+    let mut fleet = Fleet::new();
+    fleet.cut_off(true);
+    let order = fleet.order();
+    fleet.play(1);
+    let backup = fleet.0[X].store.clone();
+    fleet.0[X].call(|node, _| node.withdraw(order));
+    fleet.put_back(X, &backup, Kept);
+    fleet.cut_off(false);
+    fleet.play(4);
+    assert_eq!(fleet.0[X].node.order_fate(order), Some(OrderFate::Unknown));
+}
+
+#[test]
+fn a_disk_that_stalled_is_not_taken_for_an_old_one() {
+    let mut fleet = Fleet::new();
+    fleet.0.crash(5);
+    let order = fleet.order();
+    fleet.play(1);
+    fleet.0[X].disk = Disk::new(u32::MAX, None);
+    fleet.play(3);
+    fleet.0[X].disk = Disk::default();
+    fleet.restart(X);
+    assert!(!fleet.recover().disk_was_old);
+    let fate = fleet.0[X].node.order_fate(order);
+    assert!(matches!(fate, Some(OrderFate::Carried(_))), "{fate:?}");
+}
+
+/// Whatever befalls X, its inputs that are called counted are what the seasons end with.
+#[test]
+fn the_seasons_add_up_to_the_inputs_that_are_called_counted() {
+    let mut void = 0;
+    for seed in 0..60 {
+        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
+        let (mut inputs, mut backups) = (Vec::new(), vec![MemoryStore::default()]);
+        let mut sums = BTreeMap::from([(0, 100)]);
+        // Only the store has the note of a correction that a season made void.
+        let loses_stores = seed % 2 == 0;
+        for _ in 0..40 {
+            let amount = rng.random_range(-2..=2) * if loses_stores { 1 } else { 30 };
+            match rng.random_range(0..12) {
+                0..4 if loses_stores && amount < 0 && seed % 4 == 0 => {}
+                0..4 => inputs.extend(fleet.offer(by(amount)).map(|it| (amount, it.receipt))),
+                4 => fleet.cut_off(rng.random()),
+                5 => fleet.restart(X),
+                6 if !loses_stores || seed % 4 == 0 => fleet.new_season(),
+                7 => backups.push(fleet.0[X].store.clone()),
+                8 if loses_stores => {
+                    fleet.put_back(X, &backups[rng.random_range(0..backups.len())], Kept);
+                }
+                9 => {
+                    fleet.0.step(&mut ());
+                    fleet.restart(X);
+                    sums.insert(fleet.0.fleet().season(), fleet.play(1));
+                }
+                _ => _ = sums.insert(fleet.0.fleet().season(), fleet.play(1)),
+            }
+        }
+        fleet.cut_off(false);
+        sums.insert(fleet.0.fleet().season(), fleet.play(4));
+        let mut counted = 100;
+        for (amount, receipt) in &inputs {
+            match fleet.fate(receipt) {
+                Fate::Counted { .. } => counted += amount,
+                Fate::Lost { .. } if loses_stores => {}
+                Fate::Lost { .. } if *amount < 0 => void += 1,
+                fate => panic!("seed {seed}: {amount} with {receipt} is {fate:?}"),
+            }
+        }
+        assert_eq!(sums.values().sum::<u64>(), counted as u64, "seed {seed}");
+    }
+    assert!(void > 0);
+}
