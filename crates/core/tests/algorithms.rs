@@ -187,3 +187,11 @@ fn a_bad_choice_says_what_is_wrong() {
         assert!(refusal.contains(expected), "{list}: {refusal}");
     }
 }
+
+#[test]
+fn a_run_has_room_for_every_memo_but_those_that_few_rovers_fill() {
+    let catalog = Catalog::default().with(Named("mine", Field::new("last", FieldKind::Memo, 32)));
+    let bits = |list| catalog.resolve(&names(list)).unwrap().input_bits();
+    assert_eq!([bits("census"), bits("census orders")], [39, 39]);
+    assert_eq!([bits("mine"), bits("census mine")], [32, 71]);
+}

@@ -5,7 +5,7 @@ use core::cmp::Reverse;
 
 use serde_json::{Value, json};
 
-use super::{Needs, RunContext};
+use super::{Needs, RunContext, filled_bits};
 use crate::{Algorithm, Field, FieldKind, Member, Run, StationId};
 
 pub(super) const CENSUS: &str = "census";
@@ -59,6 +59,11 @@ impl Algorithm for Census {
 
     fn evaluate(&self, members: &[Member<'_>]) -> Value {
         json!({ "coordinator": elect(members), "count": members.len(), "sum": sum(members) })
+    }
+
+    /// Only a coordinator has a term.
+    fn input_bits(&self) -> usize {
+        filled_bits(&self.fields())
     }
 
     fn needs(&self) -> Needs {

@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 
 use super::census::{CENSUS, FOLLOWS};
 use super::orders::ORDERS;
-use super::{CatalogError, Needs, RunContext};
+use super::{CatalogError, Needs, RunContext, filled_bits};
 use crate::{Algorithm, Field, FieldKind, MAX_FIELDS, Member, Run, StationId};
 
 /// Runs each of its parts on the fields that it asks for. Fields of one name are one field.
@@ -133,6 +133,13 @@ impl Algorithm for Combined {
 
     fn evaluate(&self, members: &[Member<'_>]) -> Value {
         self.evaluate_in(members, &mut RunContext::default())
+    }
+
+    fn input_bits(&self) -> usize {
+        let memo_bits = |Part { algorithm, .. }: &Part| {
+            (algorithm.input_bits()).saturating_sub(filled_bits(&algorithm.fields()))
+        };
+        filled_bits(&self.fields) + self.parts.iter().map(memo_bits).sum::<usize>()
     }
 
     fn needs(&self) -> Needs {

@@ -69,13 +69,10 @@ pub trait Algorithm: Send + Sync {
         0
     }
 
-    /// The width of the fields that clients fill, which sizes a run. Memos are mostly 0, and so
-    /// cost little: only those past the fourth count.
+    /// The width of the fields, which sizes a run. An algorithm may leave out a memo that is 0 at
+    /// all but a few stations.
     fn input_bits(&self) -> usize {
-        let fields = self.fields().into_iter();
-        let (memos, filled): (Vec<_>, Vec<_>) = fields.partition(|it| it.kind == FieldKind::Memo);
-        let counted = filled.iter().chain(memos.iter().skip(4));
-        counted.map(|field| field.bits as usize).sum()
+        self.fields().iter().map(|field| field.bits as usize).sum()
     }
 
     #[doc(hidden)]
@@ -96,6 +93,12 @@ pub trait Algorithm: Send + Sync {
         let _ = context;
         self.evaluate(members)
     }
+}
+
+/// The width of those of `fields` that clients fill.
+fn filled_bits(fields: &[Field]) -> usize {
+    let filled = fields.iter().filter(|it| it.kind != FieldKind::Memo);
+    filled.map(|it| it.bits as usize).sum()
 }
 
 /// The number in a `name` of the form `head[:NUMBER]`. None if the name has another head.

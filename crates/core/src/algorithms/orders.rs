@@ -52,6 +52,11 @@ impl Algorithm for Orders {
         json!([])
     }
 
+    /// A motion holds no bid.
+    fn input_bits(&self) -> usize {
+        0
+    }
+
     fn needs(&self) -> Needs {
         Needs {
             order_bytes: self.bytes.into(),

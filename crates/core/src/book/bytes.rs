@@ -115,11 +115,11 @@ impl Motion {
 
     /// The motion with its members' values and its salts XORed with those of `entries`. With its own
     /// entries that leaves only what a holder of them may lack, and a second call gives it back.
-    pub fn xor(mut self, entries: &[(StationId, Entry)]) -> Self {
+    pub fn xor(mut self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> Self {
         for (id, entry) in entries {
             let mut row = self.book.row(*id);
             if row.stamped.run == self.book.run() {
-                let pairs = row.stamped.values.iter_mut().zip(entry.values);
+                let pairs = row.stamped.values.iter_mut().zip(entry.laid_values(fleet));
                 pairs.for_each(|(own, other)| *own ^= other);
                 self.book.rows.set(*id, row);
             } else if let Ok(place) = self.claims.binary_search_by_key(id, |it| it.0) {

@@ -21,9 +21,10 @@ pub struct Decision {
 }
 
 impl Decision {
-    /// Whether it can be read back from inside an [`Outcome`]. JSON's parser limits nesting.
+    /// Whether it can be read back from the deepest place that holds one, which is among the
+    /// learned results in a page of reports. JSON's parser limits nesting.
     pub(crate) fn is_storable(&self) -> bool {
-        let nested = serde_json::to_vec(&[self]).expect("plain data");
+        let nested = serde_json::to_vec(&[[[self]]]).expect("plain data");
         serde_json::from_slice::<Value>(&nested).is_ok()
     }
 }
@@ -98,6 +99,18 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_decision_that_can_be_stored_reads_back_from_a_page_of_reports() {
+        let nested = |depth| (0..depth).fold(Value::Null, |inner, _| json!([inner]));
+        let decisions = (100..130).map(|depth| Decision {
+            excluded: Vec::new(),
+            result: nested(depth),
+        });
+        let deepest = decisions.rev().find(Decision::is_storable).unwrap();
+        let page = json!({ "runs": [{ "learned": deepest }] }).to_string();
+        assert!(serde_json::from_str::<Value>(&page).is_ok());
+    }
 
     #[test]
     fn a_decision_reads_back_and_an_excluded_station_takes_a_byte_or_a_bit() {

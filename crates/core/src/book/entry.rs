@@ -1,11 +1,12 @@
 //! What a rover brings to a run.
 
+use super::orders::bid_field;
 use super::{Edition, count};
 use crate::algorithms::Values;
 pub(crate) use crate::fleet::lengths::room::Salt;
 use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
 use crate::wire::bits::{BitReader, BitWriter, number_len};
-use crate::{Field, FieldKind, Run};
+use crate::{Field, FieldKind, Fleet, Run};
 
 /// The top bit of the commit's lag says that the book is not [current](Edition::is_current).
 const OUTDATED: u32 = 1 << (COMMIT_LAG_BITS - 1);
@@ -59,6 +60,13 @@ impl Entry {
             is_behind: commit_lag == BEHIND,
             values,
         })
+    }
+
+    /// What a row takes of its values. A bid has done its work by then, and would only lengthen a motion.
+    pub fn laid_values(&self, fleet: &Fleet) -> Values {
+        let mut values = self.values;
+        bid_field(fleet).inspect(|&field| values[field] = 0);
+        values
     }
 
     /// The bits that [`write`](Self::write) takes.

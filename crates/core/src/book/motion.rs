@@ -160,7 +160,7 @@ impl Motion {
                     let stamped = Stamped {
                         term: if is_brief { commits } else { row.term() },
                         run: head.run,
-                        values: entry.values,
+                        values: entry.laid_values(fleet),
                     };
                     let claimed = None;
                     rows.set(id, Row { stamped, claimed });

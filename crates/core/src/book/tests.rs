@@ -64,7 +64,10 @@ fn season(tally_bits: u32, room: usize) -> (usize, usize) {
         let motion = Motion::draft(&fleet, run, papers(&book, &entries), room).unwrap();
         let bytes = motion.to_bytes(&fleet);
         assert_eq!(Motion::from_bytes(&fleet, &bytes).as_ref(), Some(&motion));
-        assert_eq!(motion.clone().xor(&entries).xor(&entries), motion);
+        assert_eq!(
+            motion.clone().xor(&fleet, &entries).xor(&fleet, &entries),
+            motion
+        );
         for (id, must) in (0..).zip(&mut must_claim) {
             *must = !is_up(&id) || *must && motion.claim(id).is_none();
         }

@@ -75,6 +75,7 @@ impl Node {
             motion_saved: _,
             worked: _,
             unproven: _,
+            ended_before_boot: _,
             unpublished: _,
             events: _,
         } = self;

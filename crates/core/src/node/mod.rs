@@ -16,7 +16,7 @@ use crate::algorithms::shown;
 use crate::carrier::{Carrier, carrier_of};
 use crate::crypto::seal::fill;
 use crate::storage::unproven::Unproven;
-use crate::{Fleet, Keys, Outcome, Run, Slot, StationId, Store, StoreError, Time, Write};
+use crate::{Fleet, Keys, Outcome, Record, Run, Slot, StationId, Store, StoreError, Time, Write};
 
 /// How a station came to be running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +59,8 @@ pub struct Node {
     /// What the driver has worked out ahead of the close of that run.
     worked: Option<Worked>,
     unproven: Unproven,
+    /// The run of the last write before this start, if that had saved its outcome.
+    ended_before_boot: Option<Run>,
     /// Saved, and waiting for their deadline.
     unpublished: VecDeque<Outcome>,
     events: VecDeque<Event>,
@@ -101,9 +103,13 @@ impl Node {
             motion_saved: None,
             worked: None,
             unproven: Unproven::load(store)?,
+            ended_before_boot: None,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
         };
+        if let Some(run) = node.saved_at().and_then(Time::run) {
+            node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);
+        }
         if let Some((run, decision)) = Unproven::interrupted(&node.fleet, store)? {
             node.hold_unproven(run, &decision);
         }

@@ -25,7 +25,9 @@ impl Node {
         }
         // An earlier start may have entered this run, voted in it, or saved its outcome.
         let under_way_at_boot = before.is_none();
-        let may_have_outcome = under_way_at_boot && slot >= self.fleet.timing().guard_slot;
+        // The slot alone cannot tell, since an upgrade may change the length of a run.
+        let may_have_outcome = self.ended_before_boot == Some(run)
+            || under_way_at_boot && slot >= self.fleet.timing().guard_slot;
         if let Some(carrier) = self.carrier.as_mut().filter(|_| !may_have_outcome) {
             carrier.start_run(&self.keys, under_way_at_boot);
             self.playing = Some(run);

@@ -1,6 +1,8 @@
 //! A clock that steps, with and without the disk that remembers where it was.
 
-use quiet_mesh_core::{MAX_RUN_JUMP, MemoryStore, Time};
+use std::sync::Arc;
+
+use quiet_mesh_core::{Census, Fleet, MAX_RUN_JUMP, MemoryStore, Time};
 use quiet_mesh_search::clique;
 use quiet_mesh_sim::{Host, Setup};
 
@@ -48,4 +50,23 @@ fn an_old_disk_under_an_old_clock_repeats_no_frame() {
         frame(&setup, &station, 0)
     };
     assert_ne!(sent(2), sent(3));
+}
+
+#[test]
+fn a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer() {
+    let mut setup = clique(5);
+    let mut stations = Vec::from_iter((0..5).map(|id| start(&setup, id, 1, 10)));
+    play_run(&setup, &mut stations, 0);
+    let (committed, old) = (stations[0].outcome(0).unwrap(), setup.fleet.clone());
+    assert!(committed.as_ref().unwrap().decision.is_some());
+    let mut class = old.class().clone();
+    class.laps = Some(1_000);
+    setup.fleet = Fleet::new(class, 0, old.roles().to_vec(), Arc::new(Census)).unwrap();
+    let [old, new] = [old.timing(), setup.fleet.timing()];
+    assert!(old.slots_per_run < new.guard_slot);
+    let mut station = restarted(&setup, &stations[0], 2);
+    for slot in [old.slots_per_run, new.guard_slot, new.slots_per_run] {
+        assert!(station.advance(at(0, slot)));
+    }
+    assert_eq!(station.outcome(0).unwrap(), committed);
 }

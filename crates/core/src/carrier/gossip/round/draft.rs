@@ -135,7 +135,7 @@ impl Round {
     fn fetched(&self, entries: &[(StationId, Entry)], catch_up: &CatchUp) -> Option<Draft> {
         let (table, bytes): (Digest, Vec<u8>) = catch_up.get(Topic::motion(self.table.digest()))?;
         let rest = Motion::from_bytes(&self.fleet, &bytes).filter(|_| table == self.table.digest());
-        rest.map(|rest| self.named(rest.xor(entries)))
+        rest.map(|rest| self.named(rest.xor(&self.fleet, entries)))
     }
 
     fn named(&self, motion: Motion) -> Draft {
@@ -147,7 +147,7 @@ impl Round {
 
     /// Holds `draft`, and offers what it has beyond the table.
     fn offer(&mut self, draft: Draft, entries: &[(StationId, Entry)], catch_up: &mut CatchUp) {
-        let rest = Motion::clone(&draft.motion).xor(entries);
+        let rest = Motion::clone(&draft.motion).xor(&self.fleet, entries);
         let table = self.table.digest();
         catch_up.hold(Topic::motion(table), &(table, rest.to_bytes(&self.fleet)));
         self.draft = Some(draft);
