@@ -7,9 +7,7 @@ use serde_json::Value;
 
 use crate::StationId;
 use crate::basics::set::StationSet;
-
-/// The longest result that is passed on. With the number of runs held, it bounds a station's memory.
-const MAX_RESULT_LEN: usize = 16 * 1024;
+use crate::fleet::lengths::room::MAX_RESULT_LEN;
 
 /// What a quorum decided. It is the same at every station.
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

@@ -117,16 +117,6 @@ impl FenceMap {
         }
     }
 
-    /// The ids of the relays that are `down`, and of those that lie behind them as seen from `own`.
-    pub(crate) fn unreached(&self, own: usize, down: &[usize]) -> Vec<StationId> {
-        let mut ids = BTreeSet::from_iter(self.fence().relays.iter().map(|it| it.id));
-        let down = BTreeSet::from_iter(down);
-        for relay in self.reach(own, |it| !down.contains(&it)) {
-            ids.remove(&self.id(relay));
-        }
-        ids.into_iter().collect()
-    }
-
     fn id(&self, relay: usize) -> StationId {
         self.fence().relays[relay].id
     }

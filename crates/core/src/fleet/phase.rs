@@ -24,6 +24,12 @@ pub enum PhaseKind {
     Gather,
     /// The root's motion travels to everyone.
     Spread,
+    /// Seated rovers endorse the motion that they hold.
+    Endorsements,
+    /// The endorsements travel to the centre.
+    Canvass,
+    /// Word that a quorum has endorsed the motion travels to everyone.
+    Certificate,
     /// Seated rovers vote.
     Votes,
     /// The votes travel to the centre.
@@ -37,7 +43,10 @@ pub enum PhaseKind {
 impl PhaseKind {
     /// Whether cells open in it. In the other phases of a fence, relays take turns.
     pub fn opens_cells(self) -> bool {
-        matches!(self, Self::Entries | Self::Parcels | Self::Votes)
+        matches!(
+            self,
+            Self::Entries | Self::Parcels | Self::Endorsements | Self::Votes
+        )
     }
 }
 

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::lengths::frames::echo_room;
 use crate::{Block, Direction, FenceShape, Phase, PhaseKind, TAG_LEN};
 
+const PHASES: usize = 21;
+
 pub(crate) const ROLL_CALL_PERIODS: usize = 4;
 
 /// The rounds of contention between two echoes. A crowd gets two frames through in so many, and an
@@ -27,7 +29,7 @@ pub(crate) fn ceiling(crowd: usize, passed: f64) -> f64 {
 /// The phases of a run on the fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timetable {
-    pub(crate) phases: [Phase; 14],
+    pub(crate) phases: [Phase; PHASES],
     pub(crate) period: usize,
     colours: usize,
     crowd: usize,
@@ -55,7 +57,12 @@ pub enum CellSlot {
 }
 
 impl Timetable {
-    pub(crate) fn new(phases: [Phase; 14], fence: &FenceShape, crowd: usize, seats: usize) -> Self {
+    pub(crate) fn new(
+        phases: [Phase; PHASES],
+        fence: &FenceShape,
+        crowd: usize,
+        seats: usize,
+    ) -> Self {
         Timetable {
             phases,
             period: fence.period,
@@ -93,13 +100,24 @@ impl Timetable {
         through.iter().map(|it| it.blocks).sum::<u64>() - 1
     }
 
+    /// Whether the block with this index comes after the first attempt at a motion.
+    pub(crate) fn is_second_attempt(&self, block: u64) -> bool {
+        block > self.last_block(PhaseKind::Spread)
+    }
+
+    /// The turns that a relay has in the first phase of this kind.
+    pub(crate) fn turns_in(&self, kind: PhaseKind) -> usize {
+        let phase = self.phases.iter().find(|it| it.kind == kind);
+        phase.map_or(0, |it| it.slots() as usize / self.period)
+    }
+
     /// The order in which relays take turns at `offset` in `block`, and whose turn it is there.
     pub(crate) fn turn_at(&self, block: &Block, offset: usize) -> Option<(Direction, usize)> {
         let period = offset / self.period;
         let direction = match block.kind {
             PhaseKind::RollCall if period >= ROLL_CALL_PERIODS => return None,
             PhaseKind::RollCall if period.is_multiple_of(2) => Direction::Inward,
-            PhaseKind::Gather | PhaseKind::Count => Direction::Inward,
+            PhaseKind::Gather | PhaseKind::Canvass | PhaseKind::Count => Direction::Inward,
             kind if kind == PhaseKind::Silence || kind.opens_cells() => return None,
             _ => Direction::Outward,
         };

@@ -12,7 +12,7 @@ use crate::host::Hosts;
 
 pub const UNLIMITED: u8 = u8::MAX;
 
-/// The relays at the centre of a fence that are up: a root and two deputies.
+/// The relays at the centre of a fence that are up: two roots and one more.
 const RELAYS: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]

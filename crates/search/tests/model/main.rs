@@ -46,7 +46,7 @@ const RECOVERY: Bounds = Bounds {
     ..ONE_RUN
 };
 
-/// A root and two deputies, and one change of who hears whom.
+/// Three relays, and one change of who hears whom.
 const FENCE: Bounds = Bounds {
     air: Fence { has_copy: false },
     frail: 1,

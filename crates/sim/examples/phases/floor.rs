@@ -22,18 +22,18 @@ pub fn print(class: &Class) {
         stride: fence.colours as f64,
     };
     println!(
-        "{fence:?}\nphase      slots  frame       ms  floor ms  with one relay and one cell left"
+        "{fence:?}\nphase         slots  frame       ms  floor ms  with one relay and one cell left"
     );
     let (timing, mut air) = (Timing::of(class), [0.0; 3]);
     let row = |name: String, [ms, floor, narrow]: [f64; 3]| {
-        println!("{name:<23} {ms:>8.1} {floor:>9.1} {narrow:>9.1}");
+        println!("{name:<26} {ms:>8.1} {floor:>9.1} {narrow:>9.1}");
     };
     for phase in timing.phases().filter(|it| it.kind != PhaseKind::Silence) {
         let [floor, narrow] = [&whole, &one_left].map(|it| floor_ns(class, phase.kind, it));
         let times = [phase.ns() as f64, floor, narrow].map(|ns| ns / 1e6);
         let (kind, slots) = (format!("{:?}", phase.kind), phase.slots());
         row(
-            format!("{kind:<9} {slots:>6} {:>6}", phase.frame_len),
+            format!("{kind:<12} {slots:>6} {:>6}", phase.frame_len),
             times,
         );
         (air.iter_mut().zip(times)).for_each(|(total, ms)| *total += ms);
@@ -55,13 +55,13 @@ fn floor_ns(class: &Class, phase: PhaseKind, worst: &Worst) -> f64 {
     // The lowest ceiling that leaves the listener few of a crowd's frames.
     let rounds = crowd * ContestLaw::rounds_a_frame(rovers, (3.0 / crowd).min(1.0));
     match phase {
-        PhaseKind::Naming | PhaseKind::Decision => pipeline(1),
+        PhaseKind::Naming | PhaseKind::Certificate | PhaseKind::Decision => pipeline(1),
         PhaseKind::RollCall => 2.0 * fence.period as f64 * slot_ns(fence.roll_len / 8),
         PhaseKind::Entries => worst.stride * rounds * slot_ns(class.input_bits / 8 + 2),
         // All the rovers may be on one side of the root.
         PhaseKind::Gather | PhaseKind::Spread => pipeline(rovers * class.input_bits / 8),
-        PhaseKind::Votes => 2.0 * crowd * slot_ns(0),
-        PhaseKind::Count => pipeline(rovers.div_ceil(8)),
+        PhaseKind::Endorsements | PhaseKind::Votes => 2.0 * crowd * slot_ns(0),
+        PhaseKind::Canvass | PhaseKind::Count => pipeline(rovers.div_ceil(8)),
         _ => 0.0,
     }
 }

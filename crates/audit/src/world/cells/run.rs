@@ -170,7 +170,7 @@ impl Play<'_> {
                 }
             };
             let is_first_half = |slot| matches!(slot, CellSlot::Poll { half: 0, .. });
-            let is_voting = block.kind == PhaseKind::Votes;
+            let is_voting = matches!(block.kind, PhaseKind::Endorsements | PhaseKind::Votes);
             if cells.relays[station].is_some() {
                 match control {
                     Some(Control::FixedPoll) if is_voting => say(&mut { is_first_half }),

@@ -1,15 +1,18 @@
-//! The votes, as a set that travels to the centre one window at a time.
+//! The endorsements or the votes, as a set that travels to the centre one window at a time.
 
 use alloc::vec::Vec;
 
-use crate::StationId;
 use crate::basics::set::StationSet;
+use crate::book::Motion;
 use crate::fleet::lengths::frames::COUNT_HEADER_LEN;
 use crate::wire::bits::{BitReader, BitWriter};
+use crate::{Fleet, StationId};
 
 #[derive(Clone)]
 pub(super) struct Count {
     pub votes: StationSet,
+    /// Whether the station knows that they make a quorum.
+    pub is_carried: bool,
     /// The bytes of the set that one frame holds.
     window_len: usize,
     /// Those that the relay has sent, or has heard from nearer the centre.
@@ -21,6 +24,7 @@ impl Count {
         let window_len = body_len - COUNT_HEADER_LEN;
         Count {
             votes: StationSet::new(stations),
+            is_carried: false,
             window_len,
             passed: StationSet::new(stations),
         }
@@ -30,16 +34,21 @@ impl Count {
         self.votes.insert(voter);
     }
 
-    pub fn write(&self, bits: &mut BitWriter, period: usize, is_decided: bool) {
+    pub fn look_for_quorum(&mut self, fleet: &Fleet, motion: Option<&Motion>) {
+        self.is_carried |= self.votes.len() >= fleet.quorum()
+            && motion.is_some_and(|it| it.is_quorum(fleet, &self.votes));
+    }
+
+    pub fn write(&self, bits: &mut BitWriter, period: usize) {
         let window = self.next_window(period);
-        bits.put(is_decided.into(), 1);
+        bits.put(self.is_carried.into(), 1);
         bits.put(window as u64, u16::BITS - 1);
         (self.places(window)).for_each(|place| bits.put(self.votes.byte(place).into(), 8));
     }
 
-    /// Returns whether the sender knows that the run is decided.
-    pub fn read(&mut self, bits: &mut BitReader, is_nearer: bool) -> bool {
-        let (is_decided, window) = (bits.take_flag(), bits.take(u16::BITS - 1) as usize);
+    pub fn read(&mut self, bits: &mut BitReader, is_nearer: bool) {
+        self.is_carried |= bits.take_flag();
+        let window = bits.take(u16::BITS - 1) as usize;
         for place in self.places(window) {
             let byte = bits.take(8) as u8;
             self.votes.add_byte(place, byte);
@@ -47,7 +56,6 @@ impl Count {
                 self.passed.add_byte(place, byte);
             }
         }
-        is_decided
     }
 
     /// Notes that the relay has had its turn in `period`.

@@ -1,4 +1,4 @@
-//! What a member of the committee makes of all that it has gathered.
+//! What a root makes of all that it has gathered.
 
 use alloc::vec::Vec;
 
@@ -16,10 +16,10 @@ pub(super) fn draft(
     library: &Library,
 ) -> Text {
     let map = fleet.fence().expect("cells need a fence");
-    let down = gather
-        .items()
-        .filter_map(|it| it.0.checked_sub(fleet.class().stations));
-    let relays_down = map.unreached(own, &Vec::from_iter(down));
+    let is_up = |relay| relay == own || gather.has(fleet.class().stations + relay);
+    let relays = map.fence().relays.iter().enumerate();
+    let mut relays_down = Vec::from_iter(relays.filter(|it| !is_up(it.0)).map(|it| it.1.id));
+    relays_down.sort_unstable();
     let bundles = gather.cargo().filter_map(|label| match label {
         Label::Orders { from, .. } => Some((from, library.get(label)?.unpack(&label)?)),
         _ => None,

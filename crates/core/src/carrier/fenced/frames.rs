@@ -11,7 +11,7 @@ use super::spread::Proposal;
 use crate::StationId;
 use crate::book::{Edition, Entry};
 use crate::fleet::lengths::frames::{
-    AGE_BITS, COMMITTEE, GENERATION_BITS, ID_BITS, NEARNESS_BITS, PIECE_BITS, PIECE_HEADER_LEN,
+    GENERATION_BITS, ID_BITS, LOAD_HEADER_BITS, NEARNESS_BITS, PIECE_BITS, PIECE_HEADER_LEN,
     SIGN_BITS,
 };
 use crate::wire::bits::{BitReader, BitWriter, width_of};
@@ -57,7 +57,7 @@ impl Codec<'_> {
 
     pub fn put_request(&self, bits: &mut BitWriter, request: &Request) {
         bits.put(request.want.map_or(0, |it| it as u64), 2);
-        bits.put(request.missed, AGE_BITS);
+        bits.put(request.missed.into(), Recent::BITS);
         request.entry.write(self.fields, self.run, bits);
     }
 
@@ -69,7 +69,7 @@ impl Codec<'_> {
                 Some(Want::Orders),
                 Some(Want::Urgent),
             ][bits.take(2) as usize],
-            missed: bits.take(AGE_BITS),
+            missed: bits.take(Recent::BITS) as Recent,
             entry: Entry::read(self.fields, self.run, bits)?,
         })
     }
@@ -98,13 +98,13 @@ impl Codec<'_> {
 
     /// The first of `items` that fit in a frame.
     pub fn fitting(&self, items: impl Iterator<Item = Item>) -> Vec<Item> {
-        let room =
-            8 * (PIECE_HEADER_LEN + self.piece_len) - (SIGN_BITS + NEARNESS_BITS + 1) as usize;
+        let room = 8 * (PIECE_HEADER_LEN + self.piece_len) - LOAD_HEADER_BITS as usize;
         items::fitting(self, items, room)
     }
 
-    pub fn put_load(&self, bits: &mut BitWriter, hops: u16, load: &Load) {
-        bits.put(hops.into(), NEARNESS_BITS);
+    pub fn put_load(&self, bits: &mut BitWriter, standing: Standing, load: &Load) {
+        bits.put(standing.root(), ID_BITS);
+        bits.put(standing.hops.into(), NEARNESS_BITS);
         bits.put(matches!(load, Load::Share(..)).into(), 1);
         match load {
             Load::Share(label, share) => {
@@ -122,10 +122,13 @@ impl Codec<'_> {
         }
     }
 
-    /// The load, and how much nearer to the root than `own_hops` its sender is.
-    pub fn take_load(&self, bits: &mut BitReader, own_hops: u16) -> Option<(i8, Load)> {
-        let nearer = (own_hops as u8).wrapping_sub(bits.take(NEARNESS_BITS) as u8);
+    /// The load, and how much nearer to the root than this station its sender is. One that has
+    /// another root counts as further.
+    pub fn take_load(&self, bits: &mut BitReader, own: Standing) -> Option<(i8, Load)> {
+        let has_own_root = bits.take(ID_BITS) == own.root();
+        let nearer = (own.hops as u8).wrapping_sub(bits.take(NEARNESS_BITS) as u8);
         let nearer = (nearer << (8 - NEARNESS_BITS)) as i8 >> (8 - NEARNESS_BITS);
+        let nearer = if has_own_root { nearer } else { -1 };
         if bits.take_flag() {
             let (kind, number, from) = (bits.take(2), bits.take(u32::BITS), bits.take(ID_BITS));
             let label = match kind {
@@ -147,7 +150,7 @@ impl Codec<'_> {
     pub fn put_spread(&self, bits: &mut BitWriter, of: Proposal, gap: Option<Gap>, share: &Share) {
         bits.put(of.digest, u64::BITS);
         bits.put(of.is_motion.into(), 1);
-        bits.put(of.endorsers.into(), COMMITTEE as u32);
+        bits.put(of.is_second_attempt.into(), 1);
         bits.put(gap.map_or(0, |it| it.generation as u64), GENERATION_BITS);
         bits.put(gap.map_or(0, |it| it.test.into()), GENERATION as u32);
         put_share(bits, share);
@@ -157,7 +160,7 @@ impl Codec<'_> {
         let proposal = Proposal {
             digest: bits.take(u64::BITS),
             is_motion: bits.take_flag(),
-            endorsers: bits.take(COMMITTEE as u32) as u8,
+            is_second_attempt: bits.take_flag(),
         };
         let gap = Gap {
             generation: bits.take(GENERATION_BITS) as usize,
@@ -191,17 +194,21 @@ fn put_share(bits: &mut BitWriter, share: &Share) {
 }
 
 impl Standing {
+    fn root(&self) -> u64 {
+        self.name.map_or(0, |it| it.root_rank.into())
+    }
+
     pub fn write(&self, bits: &mut BitWriter) {
         bits.put(self.name.is_some().into(), 1);
         bits.put(self.is_greeting.into(), 1);
-        bits.put(self.name.map_or(0, Name::binding), u64::BITS);
+        bits.put(self.name.map_or(0, Name::to_bits), u64::BITS);
         bits.put(self.hops.into(), ID_BITS);
     }
 
     pub fn read(bits: &mut BitReader) -> Self {
         let (is_named, is_greeting) = (bits.take_flag(), bits.take_flag());
         Standing {
-            name: Some(Name::of_binding(bits.take(u64::BITS))).filter(|_| is_named),
+            name: Some(Name::of_bits(bits.take(u64::BITS))).filter(|_| is_named),
             hops: bits.take(ID_BITS) as u16,
             is_greeting,
         }

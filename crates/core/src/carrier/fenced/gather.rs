@@ -23,7 +23,7 @@ const BY_NEARER: u32 = 4;
 /// At this score a thing is not sent again.
 const ENOUGH: u32 = 10;
 
-/// From this score on, an announcement may have the turn.
+/// From this score on, an announcement or a missed result may have the turn.
 const SAFE: u32 = 4;
 
 /// No run carries the orders of more senders.
@@ -62,6 +62,18 @@ impl Gather {
         self.items.iter().map(|(&key, &(entry, _))| (key, entry))
     }
 
+    pub fn has(&self, key: usize) -> bool {
+        self.items.contains_key(&key)
+    }
+
+    /// The same items and blobs, for another root, to which nothing has been sent.
+    pub fn anew(&self) -> Self {
+        let mut gather = Gather::new(self.first_key);
+        self.items().for_each(|it| gather.add(it));
+        self.cargo().for_each(|it| gather.carry(it));
+        gather
+    }
+
     pub fn cargo(&self) -> impl Iterator<Item = Label> {
         self.cargo.keys().copied()
     }
@@ -71,7 +83,7 @@ impl Gather {
         self.score(item, 0, true);
     }
 
-    /// A relay that may propose `keeps_all`. Any other leaves out what is already nearer the root.
+    /// The root `keeps_all`. Any other relay leaves out what is already nearer the root.
     pub fn hear(&mut self, items: &[Item], nearer: i8, keeps_all: bool) {
         for &item in items {
             self.score(item, weight(nearer), keeps_all || nearer <= 0);
@@ -90,9 +102,7 @@ impl Gather {
 
     /// Notes that a neighbour has sent this row of a blob.
     pub fn hear_row(&mut self, label: Label, row: usize, nearer: i8) {
-        // A decision is for the rovers in the sender's own range.
-        let travels = !matches!(label, Label::Decision(_));
-        if let Some(scores) = self.cargo.get_mut(&label).filter(|_| travels) {
+        if let Some(scores) = self.cargo.get_mut(&label) {
             *scores.entry(row).or_default() += weight(nearer);
         }
     }
@@ -133,25 +143,27 @@ impl Gather {
         self.queue.first().map(|it| it.0)
     }
 
-    /// Every row that it carries, after its score. A decision waits for every item's first sending.
+    /// Every row that it carries, after its score. A run has room for the best bundle, and perhaps no other.
     fn rows(&self, library: &Library) -> impl Iterator<Item = (u32, Label, usize)> {
         self.cargo.iter().flat_map(|(&label, scores)| {
-            let wait = BY_SELF * u32::from(matches!(label, Label::Decision(_)));
+            let is_better = |it: &Label| matches!(label, Label::Orders { .. }) && *it > label;
+            let wait = BY_PEER * self.cargo().filter(is_better).count() as u32;
             let rows = library.get(label).into_iter().flat_map(Blob::rows);
             rows.map(move |row| (wait + scores.get(&row).unwrap_or(&0), label, row))
         })
     }
 
+    /// Of one score, entries go first: orders can wait for another run.
     fn next_row(&self, library: &Library) -> Option<(Label, usize)> {
         let order = |&(score, label, row): &(u32, Label, usize)| {
             (score, label, mix(self.first_key as u64, row as u64))
         };
         let (score, label, row) = self.rows(library).min_by_key(order)?;
-        (score <= self.least_item().unwrap_or(ENOUGH - 1)).then_some((label, row))
+        (score < self.least_item().unwrap_or(ENOUGH)).then_some((label, row))
     }
 
     fn score(&mut self, (key, entry): Item, added: u32, may_be_new: bool) {
-        // That a relay is down is short, and goes first.
+        // That a relay is up is short, and goes first.
         let lot = (entry.is_some(), key < self.first_key);
         let score = match self.items.get_mut(&key) {
             Some((held, score)) => {

@@ -107,36 +107,111 @@ fn replay(station: &mut Fenced, tape: &Tape, block: &Block) {
     frames.for_each(|(&slot, frame)| station.hear(slot, frame));
 }
 
+/// Two tapes of one run with different motions: in the second, the last rover and the root are off.
+fn two_motions(bench: &Bench) -> [Vec<(Fenced, Tape)>; 2] {
+    let plays = [false, true].map(|is_short| {
+        bench.play(true, |id, _| {
+            is_short && [ROVERS - 1, bench.root()].contains(&id)
+        })
+    });
+    assert!(digest(&plays[0][0].0) != digest(&plays[1][0].0));
+    plays
+}
+
+fn digest(station: &Fenced) -> Option<u64> {
+    station.round.as_ref().unwrap().spread.digest()
+}
+
+/// Hands over a tape's frames of the spreads late, as a driver may, or a fence that has met again.
+fn hear_spreads(station: &mut Fenced, bench: &Bench, tape: &Tape) {
+    let kind = |slot| bench.fleet.timing().block_at(slot).unwrap().kind;
+    let frames = tape.iter().filter(|it| kind(*it.0) == PhaseKind::Spread);
+    frames.for_each(|(&slot, frame)| station.hear(slot, frame));
+}
+
 #[test]
-fn a_better_name_that_comes_after_the_first_roll_call_is_not_taken() {
+fn a_station_keeps_the_first_motion_that_it_holds_whole() {
     let bench = Bench::new();
-    let without_root = bench.play(true, |id, _| id == bench.root());
-    let whole = bench.play(true, |_, _| false);
-    let name = |it: &Fenced| it.round.as_ref().unwrap().naming.standing.name.unwrap();
-    for id in [0, bench.outermost()] {
-        let [first, late] = [&without_root, &whole].map(|it| &it[usize::from(id)]);
-        assert!(name(&late.0) < name(&first.0));
+    let [a, b] = two_motions(&bench);
+    for (first, second) in [(&a[0], &b[0]), (&b[0], &a[0])] {
+        // A parked rover is a relay too, and opens every frame of a spread.
+        let mut station = bench.start(bench.outermost(), false);
+        let last = bench
+            .blocks()
+            .filter(|it| it.kind == PhaseKind::Spread)
+            .last();
+        station.advance(last.unwrap().first_slot);
+        hear_spreads(&mut station, &bench, &first.1);
+        hear_spreads(&mut station, &bench, &second.1);
+        assert!(
+            digest(&station) == digest(&first.0),
+            "guard: a second motion"
+        );
+    }
+}
+
+#[test]
+fn a_relay_turns_to_no_other_motion_once_it_counts_for_one() {
+    let bench = Bench::new();
+    let (played, id) = (bench.play(true, |_, _| false), bench.outermost());
+    let turns = [PhaseKind::Spread, PhaseKind::Endorsements].map(|kind| {
+        let mut station = bench.start(id, false);
+        station.advance(
+            bench
+                .blocks()
+                .find(|it| it.kind == kind)
+                .unwrap()
+                .first_slot,
+        );
+        hear_spreads(&mut station, &bench, &played[usize::from(id)].1);
+        digest(&station).is_some()
+    });
+    assert_eq!(turns, [true, false], "guard: one count for two motions");
+}
+
+#[test]
+fn a_quorum_for_one_motion_is_none_for_another() {
+    let bench = Bench::new();
+    let (played, id) = (two_motions(&bench), 0);
+    let is_given = played.each_ref().map(|counted| {
         let mut station = bench.start(id, false);
         for block in bench.blocks() {
-            replay(&mut station, &first.1, &block);
-            if block.pledged_at.is_some_and(|it| it < block.index) {
-                // A driver hands over frames late, and two parts of a fence may meet again.
-                (late.1.iter()).for_each(|(&slot, frame)| station.hear(slot, frame));
-                assert!(name(&station) == name(&first.0), "guard: a second name");
-            }
+            let is_counting = station
+                .round
+                .as_ref()
+                .unwrap()
+                .count_in(block.kind)
+                .is_some();
+            let heard = if is_counting { counted } else { &played[0] };
+            replay(&mut station, &heard[usize::from(id)].1, &block);
         }
+        station.motion().is_some()
+    });
+    assert_eq!(is_given, [true, false], "guard: another motion's quorum");
+}
+
+#[test]
+fn no_motion_is_given_out_until_a_quorum_has_endorsed_it() {
+    let bench = Bench::new();
+    let quorum = bench.fleet.quorum() as StationId;
+    for endorsers in [quorum - 1, quorum] {
+        let played = bench.play(true, |id, block| {
+            (endorsers..ROVERS).contains(&id) && block.kind == PhaseKind::Endorsements
+        });
+        let is_given = played.iter().any(|it| it.0.motion().is_some());
+        assert_eq!(is_given, endorsers == quorum, "guard: too few endorsements");
     }
 }
 
 /// A clock that steps back lets a restarted station hear again what its earlier start answered.
 #[test]
-fn a_station_that_started_during_a_run_neither_enters_nor_seats_nor_proposes() {
+fn a_station_that_started_during_a_run_neither_enters_nor_seats_nor_endorses() {
     let bench = Bench::new();
     let played = bench.play(true, |_, _| false);
     let parts = [
         (0, PhaseKind::Entries, "a second entry"),
         (bench.root(), PhaseKind::Entries, "second seats"),
-        (bench.root(), PhaseKind::Spread, "a second proposal"),
+        (0, PhaseKind::Endorsements, "a second endorsement"),
     ];
     for (id, phase, harm) in parts {
         let takes_part = [false, true].map(|under_way_at_boot| {
@@ -150,10 +225,7 @@ fn a_station_that_started_during_a_run_neither_enters_nor_seats_nor_proposes() {
                 let speaks = |slot| round.speak(slot, &station.library, frame).is_some();
                 let has_spoken =
                     block.kind == phase && (block.first_slot..block.end_slot()).any(speaks);
-                // What it only passes on of the motion would do no harm.
-                if block.kind != PhaseKind::Spread {
-                    replay(&mut station, &played[usize::from(id)].1, &block);
-                }
+                replay(&mut station, &played[usize::from(id)].1, &block);
                 has_spoken
             })
         });

@@ -24,7 +24,9 @@ impl Round {
             return false;
         };
         let is_needed = match phase {
-            PhaseKind::Count | PhaseKind::Decision => !self.is_decided,
+            _ if !phase.opens_cells() && self.count_in(phase).is_some_and(|it| it.is_carried) => {
+                false
+            }
             _ if self.station.relay.is_none() => {
                 phase.opens_cells() || self.listens(phase, library)
             }
@@ -70,31 +72,29 @@ impl Round {
         match block.kind {
             PhaseKind::Entries => {
                 let request = codec.take_request(bits)?;
-                self.hear_request(sign, request, library);
+                self.hear_request(sign, request);
             }
             PhaseKind::Parcels => {
                 for _ in 0..self.station.shares_a_parcel() {
-                    if let (_, Load::Share(label, share)) = codec.take_load(bits, 0)?
+                    if let (_, Load::Share(label, share)) =
+                        codec.take_load(bits, Standing::default())?
                         && library.add(&self.station.fleet, self.run, label, share)
+                        && !matches!(label, Label::Decision(_))
                     {
                         self.gather.carry(label);
                     }
                 }
             }
-            _ => {
-                self.count.add(sign.id);
-                self.count_votes();
-            }
+            poll => self.count(poll, |it| it.add(sign.id)),
         }
         Some(())
     }
 
-    fn hear_request(&mut self, sign: Sign, request: Request, library: &Library) {
+    fn hear_request(&mut self, sign: Sign, request: Request) {
         let bid = bid_field(&self.station.fleet).map_or(0, |field| request.entry.values[field]);
         (self.seating).hear(sign, request.want.map(|want| (want, bid)));
         self.gather.add((sign.id.into(), Some(request.entry)));
-        let missed = (self.run.saturating_sub(request.missed)..self.run).map(Label::Decision);
-        (missed.filter(|&it| library.get(it).is_some())).for_each(|it| self.gather.carry(it));
+        self.lessons.asked |= request.missed;
     }
 
     fn hear_turn(
@@ -118,35 +118,35 @@ impl Round {
                     self.naming.hear(map, from, frame.standing);
                 }
             }
-            PhaseKind::Gather => match codec.take_load(bits, self.naming.standing.hops)? {
-                (nearer, Load::Items(items)) if self.station.relay.is_some() => {
-                    let keeps_all = self.place_in_committee().is_some();
-                    self.gather.hear(&items, nearer, keeps_all);
+            PhaseKind::Gather => match codec.take_load(bits, self.naming.standing)? {
+                (nearer, Load::Items(items)) if self.gathers() => {
+                    (self.gather).hear(&items, nearer, self.naming.standing.is_root());
                 }
                 (_, Load::Share(label @ Label::Decision(_), share)) => {
                     library.add(fleet, self.run, label, share);
                 }
-                (nearer, Load::Share(label, share)) if self.station.relay.is_some() => {
+                (nearer, Load::Share(label, share)) if self.gathers() => {
                     let row = share.row();
                     let is_news = library.add(fleet, self.run, label, share);
-                    if is_news && (nearer <= 0 || self.place_in_committee().is_some()) {
+                    if is_news && (nearer <= 0 || self.naming.standing.is_root()) {
                         self.gather.carry(label);
                     }
                     self.gather.hear_row(label, row, nearer);
                 }
                 _ => {}
             },
-            PhaseKind::Spread => {
+            PhaseKind::Spread if self.is_spreading() => {
                 let (proposal, gap, share) = codec.take_spread(bits)?;
                 self.spread.hear(fleet, proposal, share);
                 self.spread.note_gap(from, gap, slot);
             }
-            PhaseKind::Count => {
+            PhaseKind::Canvass | PhaseKind::Count => {
                 let is_nearer = map.depth(from) < map.depth(self.station.relay?);
-                self.is_decided |= self.count.read(bits, is_nearer);
-                self.count_votes();
+                self.count(block.kind, |it| it.read(bits, is_nearer));
             }
-            PhaseKind::Decision => self.is_decided = true,
+            PhaseKind::Certificate | PhaseKind::Decision => {
+                self.count(block.kind, |it| it.is_carried = true)
+            }
             _ => {}
         }
         Some(())

@@ -14,7 +14,7 @@ const COUNT_BITS: u32 = 8;
 const KEY_BITS: u32 = 16;
 const WIDTH_BITS: u32 = 6;
 
-/// An entry on its way to the root, or word that a relay is down. Its key is the rover's id, or the
+/// An entry on its way to the root, or word that a relay is up. Its key is the rover's id, or the
 /// roster's size plus the relay's index.
 pub(super) type Item = (usize, Option<Entry>);
 

@@ -10,6 +10,7 @@ mod gather;
 mod guards;
 mod hear;
 mod items;
+mod lessons;
 mod library;
 mod naming;
 mod phases;
@@ -17,8 +18,6 @@ mod roll;
 pub(crate) mod seats;
 mod speak;
 mod spread;
-#[cfg(test)]
-mod tests;
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -27,6 +26,7 @@ use core::hash::{Hash, Hasher};
 
 use self::count::Count;
 use self::gather::Gather;
+use self::lessons::Lessons;
 use self::library::{Label, Library};
 use self::naming::Naming;
 use self::roll::Roll;
@@ -69,7 +69,7 @@ struct Round {
     run: Run,
     seal: Seal,
     filler_key: Key,
-    /// An earlier start may have named a root, endorsed a motion or given seats in this run.
+    /// An earlier start may have entered, endorsed a motion or given seats in this run.
     is_barred: bool,
     /// The block that the station has advanced to.
     block: Block,
@@ -85,10 +85,11 @@ struct Round {
     seats: Seats,
     seating: Seating,
     gather: Gather,
+    lessons: Lessons,
     spread: Spread,
-    count: Count,
+    endorsements: Count,
+    votes: Count,
     has_voted: bool,
-    is_decided: bool,
 }
 
 /// All that the [`frames`] of one run are read and written with.
@@ -162,31 +163,49 @@ impl Round {
         (self.station.codec(self.run)).sign(self.station.id, self.station.salt)
     }
 
-    /// What a frame of this phase must be sealed for. A frame of another name or motion then does
-    /// not open, at no cost in air time.
+    /// What a frame of this phase must be sealed for. A frame about another motion then does not
+    /// open, at no cost in air time.
     fn binding(&self, phase: PhaseKind) -> Option<u64> {
         match phase {
-            PhaseKind::Naming | PhaseKind::RollCall => Some(0),
-            PhaseKind::Entries | PhaseKind::Parcels | PhaseKind::Gather | PhaseKind::Spread => {
-                Some(self.naming.standing.name?.binding())
-            }
-            PhaseKind::Votes | PhaseKind::Count | PhaseKind::Decision => self.spread.digest(),
             PhaseKind::Gossip | PhaseKind::Silence | PhaseKind::Notice => None,
+            _ if self.count_in(phase).is_some() => self.spread.digest(),
+            _ => Some(0),
         }
     }
 
+    /// The count that a phase belongs to.
+    fn count_in(&self, phase: PhaseKind) -> Option<&Count> {
+        match phase {
+            PhaseKind::Endorsements | PhaseKind::Canvass | PhaseKind::Certificate => {
+                Some(&self.endorsements)
+            }
+            PhaseKind::Votes | PhaseKind::Count | PhaseKind::Decision => Some(&self.votes),
+            _ => None,
+        }
+    }
+
+    /// Changes that count.
+    fn count(&mut self, phase: PhaseKind, change: impl FnOnce(&mut Count)) {
+        let count = match phase {
+            PhaseKind::Votes | PhaseKind::Count | PhaseKind::Decision => &mut self.votes,
+            _ => &mut self.endorsements,
+        };
+        change(count);
+        count.look_for_quorum(&self.station.fleet, self.spread.motion.as_deref());
+    }
+
+    /// Two quorums share a rover, so no other motion of the run can be endorsed by one.
     fn motion(&self) -> Option<&Arc<Motion>> {
-        let majority = self.naming.standing.name?.majority();
-        let is_unique = self.is_decided || self.spread.is_endorsed_by(majority);
+        let is_unique = self.endorsements.is_carried || self.votes.is_carried;
         self.spread.motion.as_ref().filter(|_| is_unique)
     }
 
     fn report(&self) -> RunReport {
-        let (fleet, motion) = (&self.station.fleet, self.motion());
+        let (fleet, motion) = (&self.station.fleet, self.spread.motion.as_ref());
         let heard = RunReport {
             run: self.run,
             stall: match motion {
-                Some(_) => (!self.is_decided).then_some(Stall::TooFewVotes),
+                Some(_) => (!self.votes.is_carried).then_some(Stall::TooFewVotes),
                 None if self.roll.heard.is_empty() => Some(Stall::NoRollCall),
                 None => Some(Stall::NoWordFromRoot),
             },
@@ -205,6 +224,7 @@ impl Carrier for Fenced {
         self.library.start_run(run);
         let own = station.relay.filter(|_| !under_way_at_boot);
         let count_len = station.timetable().body_len(PhaseKind::Count);
+        let count = Count::new(station.fleet.class().stations, count_len);
         self.round = Seal::new(&station.fleet, keys).map(|seal| {
             Box::new(Round {
                 run,
@@ -213,7 +233,7 @@ impl Carrier for Fenced {
                 is_barred: under_way_at_boot,
                 block: station.fleet.timing().block(0),
                 last_turn: None,
-                naming: Naming::new(station.map(), own.map(|it| (it, self.library.edition))),
+                naming: Naming::new(station.map(), own, self.library.edition, false),
                 roll: Roll::default(),
                 own: None,
                 request: None,
@@ -222,9 +242,10 @@ impl Carrier for Fenced {
                 seating: Seating::default(),
                 gather: Gather::new(mix(run, station.id.into()) as usize % station.fleet.rovers()),
                 spread: Spread::default(),
-                count: Count::new(station.fleet.class().stations, count_len),
+                lessons: Lessons::default(),
+                endorsements: count.clone(),
+                votes: count,
                 has_voted: false,
-                is_decided: false,
                 station,
             })
         });
@@ -277,13 +298,12 @@ impl Carrier for Fenced {
     fn cast_vote(&mut self) {
         if let Some(round) = &mut self.round {
             round.has_voted = true;
-            round.count.add(self.station.id);
-            round.count_votes();
+            round.count(PhaseKind::Votes, |it| it.add(self.station.id));
         }
     }
 
     fn is_decided(&self) -> bool {
-        self.motion().is_some() && self.round.as_ref().is_some_and(|it| it.is_decided)
+        self.motion().is_some() && self.round.as_ref().is_some_and(|it| it.votes.is_carried)
     }
 
     fn has_foreign_own_entry(&self) -> bool {
@@ -334,7 +354,7 @@ impl Carrier for Fenced {
                 entries: round
                     .motion()
                     .map_or(0, |it| it.entrants(&self.station.fleet)),
-                votes: round.count.votes.len(),
+                votes: round.votes.votes.len(),
                 voted: round.has_voted,
             })
     }
@@ -345,7 +365,9 @@ impl Carrier for Fenced {
             (it.is_barred, it.naming.standing, &it.own, &it.seats.seats).hash(&mut state);
             it.gather.items().for_each(|item| item.hash(&mut state));
             it.spread.fingerprint(state);
-            (&it.count.votes, it.is_decided).hash(&mut state);
+            for count in [&it.endorsements, &it.votes] {
+                (&count.votes, count.is_carried).hash(&mut state);
+            }
         }
     }
 }

@@ -1,22 +1,20 @@
-//! Who may propose in a run.
+//! Which relay drafts a motion in one attempt.
 //!
-//! The live relay nearest the centre becomes the root, and names a few neighbours as its deputies.
-//! A rover enters under one such name, so at most one name gathers a quorum of entries, however the
-//! fence is cut and however far the relays are from agreeing.
+//! The live relay nearest the centre becomes the root, if it hears well. Right answers do not rest
+//! on there being only one.
 
 use alloc::vec::Vec;
 
 use crate::FenceMap;
 use crate::book::{Edition, count};
-use crate::fleet::lengths::frames::COMMITTEE;
 
-/// A root and its deputies. The least name wins.
+/// A root. The least name wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Name {
-    root_rank: u16,
-    /// Which of the root's [`candidates`] are its deputies.
-    deputies: u16,
-    /// The newest book that any of them holds.
+    /// Set by a relay that hears few of its neighbours, or that has had its attempt.
+    is_last_resort: bool,
+    pub root_rank: u16,
+    /// The newest book that it holds.
     pub book: Option<Edition>,
 }
 
@@ -26,7 +24,7 @@ pub(super) struct Standing {
     pub name: Option<Name>,
     /// From the root, over relays that are up.
     pub hops: u16,
-    /// Set in the first period, when each relay that may serve gives its own name, with no deputy.
+    /// Set in the first period, when each relay only lets itself be heard.
     pub is_greeting: bool,
 }
 
@@ -34,73 +32,63 @@ pub(super) struct Standing {
 pub(super) struct Naming {
     /// The best that has been heard, or claimed.
     pub standing: Standing,
-    /// The station's index and its book, if it may serve on a committee.
-    own: Option<(usize, Option<Edition>)>,
-    /// The same for the neighbours that have greeted it.
-    greeted: Vec<(usize, Option<Edition>)>,
+    /// The station's index and its best name, if it may be the root.
+    own: Option<(usize, Name)>,
+    /// The neighbours that have greeted it.
+    greeted: Vec<usize>,
 }
 
 impl Name {
-    fn alone(map: &FenceMap, (relay, book): (usize, Option<Edition>)) -> Name {
-        Name {
-            root_rank: map.rank(relay) as u16,
-            deputies: 0,
-            book,
-        }
+    pub fn to_bits(self) -> u64 {
+        let is_current = self.book.is_some_and(|it| it.is_current);
+        let flags = u64::from(self.is_last_resort) << 1 | u64::from(is_current);
+        let books = count(self.book.map(|it| it.run)) as u32;
+        flags << 48 | u64::from(self.root_rank) << 32 | u64::from(books)
     }
 
-    /// The name as a number, to which the later frames of its run are bound.
-    pub fn binding(self) -> u64 {
-        let is_outdated = self.book.is_some_and(|it| !it.is_current);
-        let committee = u64::from(self.root_rank) << 48 | u64::from(self.deputies) << 32;
-        u64::from(is_outdated) << 63 | committee | count(self.book.map(|it| it.run)) as u32 as u64
-    }
-
-    pub fn of_binding(binding: u64) -> Name {
-        let (is_current, run) = (binding >> 63 == 0, (binding as u32).checked_sub(1));
-        Name {
-            root_rank: (binding << 1 >> 49) as u16,
-            deputies: (binding >> 32) as u16,
-            book: run.map(|run| Edition {
-                is_current,
-                run: run.into(),
-            }),
-        }
-    }
-
-    /// The root, then its deputies in the order in which they may propose.
-    pub fn committee(self, map: &FenceMap) -> Vec<usize> {
-        let Some(&root) = map.by_rank().get(usize::from(self.root_rank)) else {
-            return Vec::new();
+    pub fn of_bits(bits: u64) -> Name {
+        let edition = |run: u32| Edition {
+            is_current: bits >> 48 & 1 == 1,
+            run: run.into(),
         };
-        let deputies = (0..).zip(candidates(map, root));
-        let deputies = deputies.filter(|(bit, _)| self.deputies >> bit & 1 == 1);
-        let members = [root].into_iter().chain(deputies.map(|it| it.1));
-        members.take(COMMITTEE).collect()
-    }
-
-    /// The endorsements that make a motion the only one.
-    pub fn majority(self) -> u32 {
-        self.deputies.count_ones().div_ceil(2) + 1
+        Name {
+            is_last_resort: bits >> 49 != 0,
+            root_rank: (bits >> 32) as u16,
+            book: (bits as u32).checked_sub(1).map(edition),
+        }
     }
 }
 
-/// The root's neighbours, from the nearest: those hear most of what it hears.
-fn candidates(map: &FenceMap, root: usize) -> Vec<usize> {
-    let mut links = map.links(root).to_vec();
-    let apart_m = |relay| map.place(relay).distance(map.place(root));
-    links.sort_by(|&a, &b| apart_m(a).total_cmp(&apart_m(b)));
-    links.truncate(u16::BITS as usize);
-    links
+impl Standing {
+    pub const GREETING: Standing = Standing {
+        name: None,
+        hops: 0,
+        is_greeting: true,
+    };
+
+    pub fn is_root(&self) -> bool {
+        self.name.is_some() && self.hops == 0
+    }
 }
 
 impl Naming {
     /// A relay with neighbours claims nothing until one has greeted it. Otherwise one that is deaf
     /// would be the root of every run.
-    pub fn new(map: &FenceMap, own: Option<(usize, Option<Edition>)>) -> Self {
+    pub fn new(
+        map: &FenceMap,
+        relay: Option<usize>,
+        book: Option<Edition>,
+        was_root: bool,
+    ) -> Self {
+        let name = |relay| Name {
+            is_last_resort: was_root,
+            root_rank: map.rank(relay) as u16,
+            book,
+        };
+        let own = relay.map(|relay| (relay, name(relay)));
         let lone = own.filter(|it| map.links(it.0).is_empty());
         let standing = Standing {
-            name: lone.map(|own| Name::alone(map, own)),
+            name: lone.map(|it| it.1),
             ..Standing::default()
         };
         Naming {
@@ -110,44 +98,26 @@ impl Naming {
         }
     }
 
-    pub fn greeting(&self, map: &FenceMap) -> Standing {
-        Standing {
-            name: self.own.map(|own| Name::alone(map, own)),
-            hops: 0,
-            is_greeting: true,
-        }
-    }
-
     pub fn hear(&mut self, map: &FenceMap, from: usize, heard: Standing) {
-        let Some(name) = heard.name else {
-            return;
-        };
         if heard.is_greeting {
-            self.greeted.push((from, name.book));
+            self.greeted.push(from);
             return self.claim(map);
         }
         let (own, hops) = (self.standing, heard.hops.saturating_add(1));
-        if own.name.is_none_or(|it| (name, hops) < (it, own.hops)) {
+        if let Some(name) = heard.name
+            && own.name.is_none_or(|it| (name, hops) < (it, own.hops))
+        {
             (self.standing.name, self.standing.hops) = (Some(name), hops);
         }
     }
 
-    /// Names deputies, unless another root has been heard of.
+    /// Names itself, unless another root has been heard of.
     fn claim(&mut self, map: &FenceMap) {
-        let Some(own) = self.own.filter(|_| self.standing.hops == 0) else {
-            return;
-        };
-        let greeted = |relay| self.greeted.iter().find(|it| it.0 == relay);
-        let candidates = (0..).zip(candidates(map, own.0));
-        let live = candidates.filter_map(|(bit, relay)| Some((bit, greeted(relay)?.1)));
-        let mut live = Vec::from_iter(live.take(COMMITTEE - 1));
-        // An even committee needs as many endorsements as the next odd one.
-        live.truncate(live.len() / 2 * 2);
-        let mut name = Name::alone(map, own);
-        for (bit, book) in live {
-            name.deputies |= 1 << bit;
-            name.book = name.book.max(book);
+        if let Some((relay, mut name)) = self.own.filter(|_| self.standing.hops == 0) {
+            let links = map.links(relay);
+            let heard = links.iter().filter(|it| self.greeted.contains(it)).count();
+            name.is_last_resort |= 2 * heard <= links.len();
+            self.standing.name = Some(name);
         }
-        self.standing.name = Some(name);
     }
 }

@@ -2,9 +2,13 @@
 
 use super::Round;
 use super::draft::draft;
+use super::gather::Gather;
+use super::lessons::Lesson;
 use super::library::{Label, Library, Recent};
+use super::naming::Naming;
 use super::roll::Roll;
 use super::seats::{Request, Want};
+use crate::wire::blob::OVERHEAD;
 use crate::wire::mix::mix;
 use crate::{Block, Cues, PhaseKind, Run, Slot};
 
@@ -22,6 +26,16 @@ impl Round {
         if before.kind == PhaseKind::Entries {
             (self.seating).echoed(timetable);
         }
+        let is_second_attempt = timetable.is_second_attempt(block.index);
+        if is_second_attempt && !timetable.is_second_attempt(before.index) {
+            let own = self.station.relay.filter(|_| !self.is_barred);
+            let was_root = self.naming.standing.is_root();
+            self.naming = Naming::new(self.station.map(), own, library.edition, was_root);
+            self.gather = self.gather.anew();
+        }
+        if self.spread.motion.is_some() {
+            self.gather = Gather::default();
+        }
         match block.kind {
             PhaseKind::RollCall => self.roll = Roll::new(block.index, self.station.relay),
             PhaseKind::Entries => {
@@ -31,27 +45,38 @@ impl Round {
                 self.make_request(library);
             }
             PhaseKind::Gather => self.start_gathering(library),
-            PhaseKind::Spread => {
-                if before.kind == PhaseKind::Gather {
-                    self.join_committee(library);
-                }
-                (self.spread).propose(&self.station.fleet, block.in_phase as usize);
+            PhaseKind::Spread if before.kind == PhaseKind::Gather => {
+                self.propose(is_second_attempt, library);
+            }
+            PhaseKind::Endorsements if self.answers(block.kind) => {
+                let id = self.station.id;
+                self.count(block.kind, |it| it.add(id));
             }
             _ => {}
         }
     }
 
-    /// Whether the name may still change. From the entries on it must not.
+    /// The first name goes on spreading in the roll call that follows it.
     pub(super) fn is_naming(&self) -> bool {
         let first_roll_call = self.station.timetable().last_block(PhaseKind::Naming) + 1;
-        self.block.index <= first_roll_call
+        self.block.index <= first_roll_call || self.block.kind == PhaseKind::Naming
     }
 
-    /// The station's place in the committee of its name.
-    pub(super) fn place_in_committee(&self) -> Option<usize> {
-        let standing = Some(self.naming.standing).filter(|it| it.hops <= 2 && !self.is_barred)?;
-        let committee = standing.name?.committee(self.station.map());
-        (committee.iter()).position(|&it| Some(it) == self.station.relay)
+    /// Whether the station may still turn to another motion. Once it counts for one, it must not.
+    pub(super) fn is_spreading(&self) -> bool {
+        self.block.index < self.station.timetable().last_block(PhaseKind::Endorsements)
+    }
+
+    /// Whether it carries entries. A relay that has a motion leaves the second attempt to the others.
+    pub(super) fn gathers(&self) -> bool {
+        self.station.relay.is_some() && self.spread.motion.is_none()
+    }
+
+    /// The missed decision that has the relay's next turn.
+    pub(super) fn lesson<'a>(&self, library: &'a Library) -> Option<Lesson<'a>> {
+        let turns = self.station.timetable().turns_in(PhaseKind::Gather);
+        let lesson = self.lessons.next(self.run, library, turns);
+        lesson.filter(|_| self.gather.spares(library))
     }
 
     /// The decisions that the station lacks and a listener in range has.
@@ -67,7 +92,7 @@ impl Round {
             return;
         }
         let (fleet, id) = (&self.station.fleet, self.station.id);
-        let lacked = self.roll.lacked & library.recent(self.run);
+        let lacked = !self.roll.held & library.recent(self.run);
         // An announcement's first run is fixed, so orders wait until the fence has it, and then take turns.
         let is_announcing = self.station.has_notice && (!self.roll.has_notice || self.run % 2 == 1);
         let want = if library.edition > name.book {
@@ -94,25 +119,25 @@ impl Round {
         let request = Request {
             entry: *entry,
             want,
-            missed: (Recent::BITS - self.missed(library).leading_zeros()).into(),
+            missed: self.missed(library),
         };
         self.request = Some(request);
         if self.station.relay.is_some() {
             self.gather.add((id.into(), Some(request.entry)));
-            self.parcel.inspect(|&it| self.gather.carry(it));
+            let parcel = self.parcel.filter(|it| !matches!(it, Label::Decision(_)));
+            parcel.inspect(|&it| self.gather.carry(it));
         }
     }
 
     fn start_gathering(&mut self, library: &mut Library) {
-        let (Some(relay), Some(name)) = (self.station.relay, self.naming.standing.name) else {
+        self.lessons.lacked = self.roll.lacked;
+        let Some(name) = self.naming.standing.name.filter(|_| self.gathers()) else {
             return;
         };
-        let (fleet, links) = (&self.station.fleet, self.station.map().links(relay));
-        // One that slept through the roll call would take all its neighbours to be down.
-        for &link in links.iter().filter(|_| !self.roll.heard.is_empty()) {
-            if !self.roll.is_up(link) {
-                self.gather.add((fleet.class().stations + link, None));
-            }
+        let fleet = &self.station.fleet;
+        // One that slept through the roll call did not answer it either.
+        for &relay in self.roll.up.iter().filter(|_| !self.roll.heard.is_empty()) {
+            self.gather.add((fleet.class().stations + relay, None));
         }
         if library.edition > name.book {
             library.offer_book(fleet);
@@ -120,18 +145,19 @@ impl Round {
         library.partial_books().for_each(|it| self.gather.carry(it));
     }
 
-    fn join_committee(&mut self, library: &Library) {
-        if let Some((place, relay)) = self.place_in_committee().zip(self.station.relay) {
-            let text = draft(&self.station.fleet, self.run, relay, &self.gather, library);
-            self.spread.join(place, &text, self.station.piece_len());
+    fn propose(&mut self, is_second_attempt: bool, library: &Library) {
+        // A motion that takes both spreads is left to finish, since another would be as long.
+        let usual_len = self.station.fleet.class().motion_room() + OVERHEAD;
+        let is_long = self.spread.pieces() > usual_len.div_ceil(self.station.piece_len());
+        if let Some(relay) = self.station.relay
+            && self.naming.standing.is_root()
+            && self.gathers()
+            && !is_long
+        {
+            let (fleet, piece_len) = (&self.station.fleet, self.station.piece_len());
+            let text = draft(fleet, self.run, relay, &self.gather, library);
+            (self.spread).propose(fleet, &text, is_second_attempt, piece_len);
         }
-        self.gather = Default::default();
-    }
-
-    pub(super) fn count_votes(&mut self) {
-        let (fleet, votes) = (&self.station.fleet, &self.count.votes);
-        self.is_decided |= votes.len() >= fleet.quorum()
-            && (self.spread.motion.as_ref()).is_some_and(|it| it.is_quorum(fleet, votes));
     }
 
     /// Accounts for the relay's last turn, if that frame could not have followed from `heard`.
@@ -150,12 +176,26 @@ impl Round {
         let latest = heard + turnaround - 1 - since % timetable.period as Slot;
         if self.last_turn.replace(latest) < Some(latest) {
             match block.kind {
-                PhaseKind::Gather => {
-                    (self.gather).take_turn(&self.station.codec(self.run), library)
+                PhaseKind::Gather => match self.lesson(library) {
+                    Some(lesson) => self.lessons.note_sent(&lesson),
+                    None => (self.gather).take_turn(&self.station.codec(self.run), library),
+                },
+                kind @ (PhaseKind::Canvass | PhaseKind::Count) => {
+                    let period = since as usize / timetable.period;
+                    self.count(kind, |it| it.take_turn(period));
                 }
-                PhaseKind::Count => self.count.take_turn(since as usize / timetable.period),
                 _ => {}
             }
+        }
+    }
+
+    /// Whether a rover speaks when its seat is polled in this phase.
+    pub(super) fn answers(&self, phase: PhaseKind) -> bool {
+        match phase {
+            // Only the start that entered the run may endorse, and it never holds a second motion.
+            PhaseKind::Endorsements => self.own.is_some() && self.spread.motion.is_some(),
+            PhaseKind::Votes => self.has_voted,
+            _ => false,
         }
     }
 
@@ -165,8 +205,7 @@ impl Round {
         let has_seats = match self.block.kind {
             PhaseKind::Entries => true,
             PhaseKind::Parcels => wants_parcels,
-            PhaseKind::Votes => self.has_voted,
-            _ => false,
+            poll => self.answers(poll),
         };
         let mut cues = Cues {
             block: self.block.index,
@@ -197,8 +236,9 @@ impl Round {
         match phase {
             PhaseKind::RollCall => true,
             PhaseKind::Gather => awaits_notice || self.missed(library) != 0,
-            PhaseKind::Spread => awaits_notice || self.motion().is_none(),
-            PhaseKind::Decision => !self.is_decided,
+            PhaseKind::Spread => awaits_notice || self.spread.motion.is_none(),
+            PhaseKind::Certificate => !self.endorsements.is_carried,
+            PhaseKind::Decision => !self.votes.is_carried,
             // No roll call opens for a station that has missed an epoch.
             PhaseKind::Notice => self.roll.heard.is_empty(),
             _ => false,

@@ -14,7 +14,7 @@ pub(super) struct Roll {
     pub up: Vec<usize>,
     /// Those that it heard itself, with their salts. Ascending.
     pub heard: Vec<(usize, u64)>,
-    /// The decisions that some listener in range can pass on, and those that some listener cannot.
+    /// The decisions that some listener in range can pass on, and those that some relay cannot.
     pub held: Recent,
     pub lacked: Recent,
     /// Whether a relay in range has an announcement to pass on.
@@ -42,8 +42,8 @@ impl Roll {
         self.has_notice |= frame.has_notice;
         if map.colour(from).is_some() {
             self.held |= frame.holds;
-            self.lacked |= !frame.holds;
         }
+        self.lacked |= !frame.holds;
     }
 }
 

@@ -7,8 +7,9 @@
 
 use alloc::vec::Vec;
 
+use super::library::Recent;
 use crate::book::Entry;
-use crate::{Run, Seat, StationId, Timetable};
+use crate::{Seat, StationId, Timetable};
 
 /// A cell that has given out more seats is crowded, and nobody near it seeks a second until the
 /// crowd has had time for its first.
@@ -29,7 +30,7 @@ pub struct Sign {
 /// Why a rover asks for a cell's parcels, from the least pressing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Want {
-    /// For a decision that a listener lacks.
+    /// For a decision that no listener in range has.
     Idle = 1,
     /// For orders, or an answer to an announcement.
     Orders,
@@ -42,8 +43,8 @@ pub enum Want {
 pub(super) struct Request {
     pub entry: Entry,
     pub want: Option<Want>,
-    /// How many runs ago the oldest decision was that it lacks, or 0.
-    pub missed: Run,
+    /// The decisions that it asks for.
+    pub missed: Recent,
 }
 
 pub struct Echo {

@@ -3,6 +3,7 @@
 use super::Round;
 use super::frames::{Load, RollCall};
 use super::library::{Label, Library};
+use super::naming::Standing;
 use crate::fleet::timetable::CellSlot;
 use crate::wire::bits::BitWriter;
 use crate::wire::blob::GENERATION;
@@ -32,10 +33,12 @@ impl Round {
     pub(super) fn spares(&self, slot: Slot, library: &Library) -> bool {
         match self.block_of(slot).map(|block| block.kind) {
             Some(PhaseKind::Parcels) => self.station.relay.is_none() && self.parcel.is_none(),
-            Some(PhaseKind::Gather) => self.gather.spares(library),
+            Some(PhaseKind::Gather) => {
+                self.gather.spares(library) && self.lesson(library).is_none_or(|it| !it.is_awaited)
+            }
             // Rovers that are behind cannot say so, but every other relay near them has a turn too.
             Some(PhaseKind::Spread) => {
-                self.motion().is_some() && self.spread.is_done(self.fresh_since(slot))
+                self.spread.motion.is_some() && self.spread.is_done(self.fresh_since(slot))
             }
             Some(PhaseKind::Notice) => true,
             _ => false,
@@ -60,16 +63,18 @@ impl Round {
                 let blob = library.get(label)?;
                 for nth in pair * shares..(pair + 1) * shares {
                     let draw = mix(self.draw(slot), nth as u64);
-                    let generation = (draw >> 32) as usize % blob.pieces().div_ceil(GENERATION);
+                    let first = mix(self.run, self.station.id.into()) as u16;
+                    let generation =
+                        (usize::from(first) + nth) % blob.pieces().div_ceil(GENERATION);
                     // Orders have room for each piece. Many rovers send a book, so sums do better.
                     let share = match label {
                         Label::Orders { .. } => blob.row(nth % blob.pieces()),
                         _ => blob.share(generation, draw),
                     };
-                    codec.put_load(bits, 0, &Load::Share(label, share?));
+                    codec.put_load(bits, Standing::default(), &Load::Share(label, share?));
                 }
             }
-            (CellSlot::Poll { .. }, None) if self.has_voted => {}
+            (CellSlot::Poll { .. }, None) if self.answers(block.kind) => {}
             _ => return None,
         }
         Some(())
@@ -86,9 +91,7 @@ impl Round {
         let (relay, standing) = (self.station.relay?, self.naming.standing);
         let period = (slot - block.first_slot) as usize / map.shape().period;
         match block.kind {
-            PhaseKind::Naming if period == 0 => {
-                self.naming.greeting(map).write(bits);
-            }
+            PhaseKind::Naming if period == 0 => Standing::GREETING.write(bits),
             PhaseKind::Naming => standing.write(bits),
             PhaseKind::RollCall if self.roll.block == Some(block.index) => {
                 let frame = RollCall {
@@ -104,16 +107,20 @@ impl Round {
                 };
                 frame.write(bits);
             }
-            PhaseKind::Gather => {
-                let load = self.gather.load(&codec, library);
-                codec.put_load(bits, standing.hops, &load);
+            PhaseKind::Gather if standing.name.is_some() => {
+                let load = match self.lesson(library) {
+                    Some(lesson) => lesson.load(self.draw(slot))?,
+                    None => self.gather.load(&codec, library),
+                };
+                codec.put_load(bits, standing, &load);
             }
             PhaseKind::Spread => {
                 let (gap, share) = self.spread.share(self.fresh_since(slot), self.draw(slot))?;
                 codec.put_spread(bits, self.spread.followed?, gap, &share);
             }
-            PhaseKind::Count => self.count.write(bits, period, self.is_decided),
-            PhaseKind::Decision if self.is_decided => {}
+            PhaseKind::Canvass | PhaseKind::Count => self.count_in(block.kind)?.write(bits, period),
+            PhaseKind::Certificate | PhaseKind::Decision
+                if self.count_in(block.kind)?.is_carried => {}
             _ => return None,
         }
         Some(())

@@ -1,7 +1,7 @@
-//! How the committee's one motion reaches every station.
+//! How a root's motion reaches every station.
 //!
-//! Each member endorses the first motion that it meets, and no other, so only one can have a
-//! majority. Where nobody can draft one, a report of the reason travels instead.
+//! A station keeps the first motion that it holds whole, so a rover endorses one at most. Where the
+//! root can draft none, a report of the reason travels instead.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -10,17 +10,15 @@ use core::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 
 use crate::book::{Digest, Motion, hash};
-use crate::fleet::lengths::frames::COMMITTEE;
 use crate::wire::blob::{Blob, GENERATION, Gap, Share};
 use crate::{Fleet, RunReport, Slot};
 
-/// What a frame says of the blob that it has a share of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// What a frame says of the blob that it has a share of. The greatest is the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Proposal {
-    pub digest: Digest,
     pub is_motion: bool,
-    /// One bit for each member of the committee.
-    pub endorsers: u8,
+    pub is_second_attempt: bool,
+    pub digest: Digest,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,56 +35,41 @@ pub(super) struct Spread {
     /// What the blob held, once it was whole.
     pub motion: Option<Arc<Motion>>,
     pub report: Option<RunReport>,
-    member: Option<Member>,
     /// The neighbours that lack something: each one's index, its gap, and when it said so.
     gaps: Vec<(usize, Gap, Slot)>,
 }
 
-#[derive(Clone)]
-struct Member {
-    place: usize,
-    draft: Option<(Proposal, Blob)>,
-    endorsed: Option<Digest>,
-}
-
-impl Proposal {
-    fn strength(&self) -> (bool, u32) {
-        (self.is_motion, self.endorsers.count_ones())
-    }
-}
-
 impl Spread {
-    /// Takes the station's `place` in the committee, and what it would propose.
-    pub fn join(&mut self, place: usize, text: &Text, piece_len: usize) {
+    /// Offers the station's own draft.
+    pub fn propose(
+        &mut self,
+        fleet: &Fleet,
+        text: &Text,
+        is_second_attempt: bool,
+        piece_len: usize,
+    ) {
         let proposal = Proposal {
-            digest: hash(text),
             is_motion: matches!(text, Text::Motion(_)),
-            endorsers: 0,
+            is_second_attempt,
+            digest: hash(text),
         };
-        let blob = Blob::pack(&proposal.digest, text, piece_len);
-        self.member = Some(Member {
-            place,
-            draft: blob.map(|blob| (proposal, blob)),
-            endorsed: None,
-        });
-    }
-
-    /// The member's time has come once as many blocks have passed as members are before it. If by the middle
-    /// member's time there is only a report, the rest go too, or their motion could not spread.
-    pub fn propose(&mut self, fleet: &Fleet, blocks: usize) {
-        let is_late = blocks >= COMMITTEE / 2 && self.followed.is_some_and(|it| !it.is_motion);
-        let member = (self.member.as_ref()).filter(|it| it.place <= blocks || is_late);
-        if let Some(&(proposal, _)) = member.and_then(|it| it.draft.as_ref())
-            && (self.followed).is_none_or(|it| proposal.is_motion && !it.is_motion)
+        if let Some(blob) = Blob::pack(&proposal.digest, text, piece_len)
+            && self.meet(proposal)
         {
-            self.meet(fleet, proposal);
+            self.blob = blob;
+            self.open(fleet);
         }
     }
 
     pub fn hear(&mut self, fleet: &Fleet, proposal: Proposal, share: Share) {
-        if self.meet(fleet, proposal) && !self.blob.is_whole() && self.blob.add(share) {
+        if self.meet(proposal) && !self.blob.is_whole() && self.blob.add(share) {
             self.open(fleet);
         }
+    }
+
+    /// The pieces of the motion that it follows.
+    pub fn pieces(&self) -> usize {
+        self.digest().map_or(0, |_| self.blob.pieces())
     }
 
     pub fn note_gap(&mut self, from: usize, gap: Option<Gap>, slot: Slot) {
@@ -94,15 +77,8 @@ impl Spread {
         self.gaps.extend(gap.map(|gap| (from, gap, slot)));
     }
 
-    pub fn is_endorsed_by(&self, majority: u32) -> bool {
-        (self.followed).is_some_and(|it| it.strength() >= (true, majority))
-    }
-
-    /// Hashes what it follows, and what it would propose and has endorsed.
     pub fn fingerprint(&self, mut state: &mut dyn Hasher) {
-        let member = self.member.as_ref();
-        let member = member.map(|it| (it.draft.as_ref().map(|it| it.0), it.endorsed));
-        (self.followed, self.motion.is_some(), member).hash(&mut state);
+        (self.followed, self.motion.is_some()).hash(&mut state);
     }
 
     /// The digest of the motion that the station follows.
@@ -137,35 +113,14 @@ impl Spread {
     }
 
     /// Returns whether the station now follows this proposal.
-    fn meet(&mut self, fleet: &Fleet, mut proposal: Proposal) -> bool {
-        match &mut self.followed {
-            Some(own) if own.digest == proposal.digest => {
-                own.endorsers |= proposal.endorsers;
-                return true;
+    fn meet(&mut self, proposal: Proposal) -> bool {
+        if self.followed.is_none_or(|it| it.digest != proposal.digest) {
+            if self.motion.is_some() || self.followed > Some(proposal) {
+                return false;
             }
-            Some(own) if own.strength() >= proposal.strength() && own.is_motion => return false,
-            Some(_) if !proposal.is_motion => return false,
-            _ => {}
+            *self = Spread::default();
         }
-        (self.blob, self.motion, self.report) = Default::default();
-        self.gaps.clear();
-        if let Some(member) = &mut self.member {
-            if proposal.is_motion
-                && *member.endorsed.get_or_insert(proposal.digest) == proposal.digest
-            {
-                proposal.endorsers |= 1 << member.place;
-            }
-            // A deputy that would have proposed the same carries on, should the root fail.
-            if let Some((_, blob)) = member
-                .draft
-                .as_ref()
-                .filter(|it| it.0.digest == proposal.digest)
-            {
-                self.blob = blob.clone();
-            }
-        }
-        self.followed = Some(proposal);
-        self.open(fleet);
+        self.followed = self.followed.max(Some(proposal));
         true
     }
 

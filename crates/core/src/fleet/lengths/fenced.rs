@@ -1,10 +1,12 @@
 //! How long each phase of a run on the fence is. `docs/air-time.md` has the reasons and the floors.
 
-use super::frames::{self, BARE_LEN, COUNT_HEADER_LEN, NAMING_LEN, PIECE_HEADER_LEN};
-use super::room::bundle_room;
+use super::frames::{
+    self, BARE_LEN, COUNT_HEADER_LEN, LOAD_HEADER_BITS, NAMING_LEN, PIECE_HEADER_LEN,
+};
+use super::room::{MAX_RESULT_LEN, bundle_room};
 use crate::fleet::timetable::{PASSES, ROLL_CALL_PERIODS, ROUNDS, ceiling};
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
-use crate::{Class, ContestLaw, FenceShape, Phase, PhaseKind, TAG_LEN, Timetable};
+use crate::{Class, ContestLaw, FenceShape, LEARNABLE_RUNS, Phase, PhaseKind, TAG_LEN, Timetable};
 
 /// The shortest piece of a blob. An announcement's symbols need as much.
 const LEAST_PIECE_LEN: usize = 32;
@@ -13,16 +15,22 @@ const LEAST_PIECE_LEN: usize = 32;
 /// rover then takes two or three runs to hand over.
 const NOTICE_LEN: usize = 208;
 
-/// The bits that an entry takes on its way to the root, beyond its input.
-const ITEM_OVERHEAD_BITS: usize = 6;
+/// The bits that say whose an entry is on its way to the root, or which relay is up.
+const KEY_BITS: usize = 8;
+
+/// The bits that the entries of one frame share.
+const SHAPE_BITS: usize = 64;
+
+/// The runs in which a single cell can hand the book back.
+const RUNS_A_BOOK: usize = 3;
 
 /// With 5% of the relays down, one camp in forty has a single cell, and most have three or four. Many
 /// camps average out to this, and one with a single cell takes both passes. A fleet that is one
 /// camp must do with one in each.
 const CELLS_IN_REACH: f64 = 1.8;
 
-/// The periods between two members' times to propose.
-const DEPUTY_PERIODS: usize = 2;
+/// The periods in a block of the first spread. A rover sleeps from the block after it has the motion.
+const SPREAD_BLOCK_PERIODS: usize = 2;
 
 struct Sizes<'a> {
     class: &'a Class,
@@ -66,6 +74,7 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
     // A run may need every vote, so a cell has as many seats as it has time to give.
     let seats = (contests as f64 * sizes.frames_a_block(crowd)) as usize;
     let seats = seats.min(sizes.rovers);
+    let poll = |kind| sizes.phase(kind, [1, 2 * colours * seats], BARE_LEN);
     let phases = [
         // An input that was acknowledged as the run began must reach the disk first.
         silence(class.save_ms.div_ceil(2)),
@@ -80,9 +89,28 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
         parcels,
         gather,
         spread,
+        // A second attempt, under another root, is for the relays that the first has left with no motion.
+        sizes.turns(
+            PhaseKind::Naming,
+            slow_crossing + ROLL_CALL_PERIODS,
+            NAMING_LEN,
+        ),
+        gather,
+        Phase {
+            blocks: 1,
+            block_slots: spread.slots(),
+            ..spread
+        },
+        roll_call,
+        poll(PhaseKind::Endorsements),
+        Phase {
+            kind: PhaseKind::Canvass,
+            ..count
+        },
+        sizes.turns(PhaseKind::Certificate, slow_crossing, BARE_LEN),
         silence(class.save_ms),
         roll_call,
-        sizes.phase(PhaseKind::Votes, [1, 2 * colours * seats], BARE_LEN),
+        poll(PhaseKind::Votes),
         count,
         sizes.turns(PhaseKind::Decision, slow_crossing, BARE_LEN),
         sizes.turns(PhaseKind::Notice, 1, sizes.notice_len()),
@@ -134,19 +162,23 @@ impl Sizes<'_> {
     fn table(&self, piece_len: usize) -> [Phase; 3] {
         let (class, body_len) = (self.class, PIECE_HEADER_LEN + piece_len);
         let pieces = |bytes: usize| (bytes + OVERHEAD).div_ceil(piece_len);
-        let parcels = match class.order_bytes {
-            0 => 1,
-            bytes => pieces(bundle_room(bytes)),
-        };
-        let items_len = self.rovers * (class.input_bits + ITEM_OVERHEAD_BITS) / 8;
-        // Where all the rovers are at one end, the narrowest place is seldom one relay.
-        let gather = (items_len * 2 / 3).div_ceil(body_len - 6) + 2 * parcels + self.crossing;
-        let motion = pieces(class.motion_room());
         // Each generation ends with a few sums that are no news to someone.
-        let spread = motion + 2 * motion.div_ceil(GENERATION) + self.crossing + DEPUTY_PERIODS;
+        let sums = |pieces: usize| pieces + 2 * pieces.div_ceil(GENERATION);
+        let pieces_of_any = |bytes, len| if bytes == 0 { 0 } else { pieces(len) };
+        let bundle = pieces_of_any(class.order_bytes, bundle_room(class.order_bytes));
+        let state = pieces_of_any(class.state_bytes, class.state_bytes);
+        let motion = pieces(class.motion_room());
+        let parcels = bundle.max(motion.div_ceil(RUNS_A_BOOK));
+        // Every rover may be beyond that one relay, each with its longest entry.
+        let room = 8 * body_len - LOAD_HEADER_BITS as usize - SHAPE_BITS;
+        let entries = (self.rovers).div_ceil((room / (class.entry_bits + KEY_BITS)).max(1));
+        let relays = (self.fence.relays * KEY_BITS).div_ceil(room);
+        let gather = entries + relays + 2 * bundle + sums(state) + self.crossing;
+        // The longest result must reach a rover that missed it long before the relays forget it.
+        let gather = gather.max(pieces(MAX_RESULT_LEN).div_ceil(LEARNABLE_RUNS as usize / 2));
         let spread = [
-            spread.div_ceil(DEPUTY_PERIODS),
-            DEPUTY_PERIODS * self.fence.period,
+            (sums(motion) + self.crossing).div_ceil(SPREAD_BLOCK_PERIODS) + 1,
+            SPREAD_BLOCK_PERIODS * self.fence.period,
         ];
         [
             self.phase(

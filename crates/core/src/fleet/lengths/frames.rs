@@ -6,13 +6,14 @@ use crate::{LEARNABLE_RUNS, MAX_STATIONS};
 
 pub(crate) const SIGN_BITS: u32 = 24;
 pub(crate) const ID_BITS: u32 = width_of(MAX_STATIONS as u64);
-pub(crate) const AGE_BITS: u32 = width_of(LEARNABLE_RUNS);
 pub(crate) const PIECE_BITS: u32 = width_of(MAX_PIECES as u64 - 1);
 pub(crate) const GENERATION_BITS: u32 = width_of((MAX_PIECES / GENERATION - 1) as u64);
-pub(crate) const COMMITTEE: usize = 5;
 
 /// Neighbours' distances from the root differ by little, so the low bits tell who is nearer.
 pub(crate) const NEARNESS_BITS: u32 = 4;
+
+/// The bits before the items in a frame of the gather: the sender, its root, and what kind of load it is.
+pub(crate) const LOAD_HEADER_BITS: u32 = SIGN_BITS + ID_BITS + NEARNESS_BITS + 1;
 
 const GAP_BITS: u32 = GENERATION_BITS + GENERATION as u32;
 const SHARE_BITS: u32 = PIECE_BITS + GAP_BITS;
@@ -23,8 +24,7 @@ pub(crate) const BARE_LEN: usize = bytes(SIGN_BITS);
 pub(crate) const NAMING_LEN: usize = bytes(STANDING_BITS);
 
 /// The bytes before a piece of a blob, in any frame that has one.
-pub(crate) const PIECE_HEADER_LEN: usize =
-    bytes(SIGN_BITS + u64::BITS + 1 + COMMITTEE as u32 + GAP_BITS + SHARE_BITS);
+pub(crate) const PIECE_HEADER_LEN: usize = bytes(SIGN_BITS + u64::BITS + 2 + GAP_BITS + SHARE_BITS);
 
 /// The bytes before the votes in a frame of the count.
 pub(crate) const COUNT_HEADER_LEN: usize = bytes(SIGN_BITS + u16::BITS);
@@ -45,7 +45,7 @@ pub(crate) fn seat_bits(seats: usize) -> u32 {
 /// A frame of the entries' phase holds an entry, or an echo of at least three rovers.
 pub(crate) fn entry_len(entry_bits: usize, seats: usize) -> usize {
     let echo = seat_bits(seats) + 3 * (SIGN_BITS + seat_bits(seats));
-    bytes(SIGN_BITS + echo.max(2 + AGE_BITS + entry_bits as u32))
+    bytes(SIGN_BITS + echo.max(2 + LEARNABLE_RUNS as u32 + entry_bits as u32))
 }
 
 /// The rovers that one echo names.

@@ -23,6 +23,9 @@ const ROW_OVERHEAD_BITS: usize = 4;
 /// The bytes that a run allows for a motion's head, its columns' codes, and a few wide memos.
 const HEAD_LEN: usize = 96;
 
+/// The longest result that is passed on. With the number of runs held, it bounds a station's memory.
+pub(crate) const MAX_RESULT_LEN: usize = 16 * 1024;
+
 /// The most bits that an entry takes.
 pub(crate) fn entry_room(fields: &[Field]) -> usize {
     let longest = |field: &Field| number_len(field.stored_max().into(), field.bits);

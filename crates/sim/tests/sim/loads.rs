@@ -1,0 +1,151 @@
+//! A fence has time for whatever its class allows: wide entries, orders, states and missed results.
+
+use std::sync::Arc;
+
+use quiet_mesh_core::{
+    Algorithm, Catalog, Change, Field, FieldKind, Input, Member, Role, Run, Stateful, StationId,
+};
+use quiet_mesh_scenario::{FenceLayout, RadioProfile, Scenario};
+use quiet_mesh_sim::{Sim, player};
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use crate::fence::{canyon, canyon_in, decision, relays};
+use crate::fleets::{order, resolve};
+
+/// Keeps a state of the first length, and has a result of the second.
+struct Bulk(usize, usize);
+
+impl Stateful for Bulk {
+    type State = Vec<u8>;
+
+    fn name(&self) -> String {
+        "bulk".to_owned()
+    }
+
+    fn fields(&self) -> Vec<Field> {
+        vec![Field::optional("square", 8)]
+    }
+
+    fn max_state_len(&self, _: usize) -> usize {
+        self.0 + 8
+    }
+
+    fn step(&self, _: &[Member<'_>], state: &mut Vec<u8>) -> Value {
+        state.resize(self.0, 7);
+        json!("x".repeat(self.1))
+    }
+}
+
+fn bulk(state_len: usize, result_len: usize) -> Arc<dyn Algorithm> {
+    let catalog = Catalog::default().with_stateful(Bulk(state_len, result_len));
+    resolve(catalog, "census bulk")
+}
+
+fn fleet(scenario: &mut Scenario, algorithm: Arc<dyn Algorithm>) -> Sim {
+    scenario.class.fit(&*algorithm);
+    Sim::new(&player::setup(scenario, algorithm, 1).unwrap())
+}
+
+/// Plays a run, and returns how many of `rovers` commit it as members.
+fn members(sim: &mut Sim, rovers: &[StationId]) -> usize {
+    let run = sim.play_run(&mut ());
+    let is_member =
+        |&&id: &&StationId| decision(sim, id, run).is_some_and(|it| !it.excluded.contains(&id));
+    rovers.iter().filter(is_member).count()
+}
+
+fn has_learned(sim: &Sim, id: StationId, run: Run) -> bool {
+    let learned = sim.node(id).unwrap().learned(run, &sim[id].store);
+    learned.unwrap().is_some()
+}
+
+#[test]
+fn everyone_is_counted_with_every_field_order_and_camp_at_its_largest() {
+    for seed in 0..24 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let layout = *[FenceLayout::Floor, FenceLayout::Sides]
+            .choose(rng)
+            .unwrap();
+        let (rovers, camp) = (rng.random_range(10..200), *[1, 40].choose(rng).unwrap());
+        let mut scenario = canyon_in(layout, rovers, 1_500.0 + 30.0 * rovers as f64, camp);
+        let radio = ["reference", "sx1262-sf5"].choose(rng).unwrap();
+        scenario.class.radio = RadioProfile::named(radio).unwrap().radio;
+        let room = *[32, 512, 1_024].choose(rng).unwrap();
+        let more = ["", " mean top", " quantiles"].choose(rng).unwrap();
+        let list = format!("census orders:{room}{more}");
+        let mut sim = fleet(&mut scenario, resolve(Catalog::default(), &list));
+        let (rovers, fields) = (scenario.rovers(), sim.fleet().fields().to_vec());
+        let len = *[2, room].choose(rng).unwrap();
+        for &id in &rovers {
+            for field in &fields {
+                let value = rng.random_range(field.max() / 2..=field.max());
+                let change = match field.kind {
+                    FieldKind::Tally => Change::Add(value),
+                    FieldKind::Reading => Change::Set(value),
+                    FieldKind::Memo => continue,
+                };
+                sim.submit(id, 0, &Input::new(&field.name, change));
+            }
+            sim.order(id, order(&id.to_string(), Some(0), len)).unwrap();
+        }
+        for run in 0..3 {
+            assert_eq!(
+                members(&mut sim, &rovers),
+                rovers.len(),
+                "seed {seed}, run {run}"
+            );
+            let orders = &decision(&sim, 0, run).unwrap().result["orders"];
+            assert_ne!(
+                orders.as_array().unwrap().len(),
+                0,
+                "seed {seed}, run {run}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_large_state_is_handed_back_at_once_from_along_the_fence_and_soon_from_one_camp() {
+    for (camp, lost_runs) in [(1, 0), (24, 2)] {
+        let mut scenario = canyon(24, 1_000.0, camp);
+        let (mut sim, rovers) = (fleet(&mut scenario, bulk(60_000, 0)), scenario.rovers());
+        assert_eq!([(); 2].map(|()| members(&mut sim, &rovers)), [24; 2]);
+        (scenario.ids_of(Role::Relay).into_iter()).for_each(|id| sim.restart(id).unwrap());
+        assert!(
+            (0..=lost_runs).any(|_| members(&mut sim, &rovers) == 24),
+            "camps of {camp}"
+        );
+    }
+}
+
+#[test]
+fn a_rover_learns_thirty_short_results_or_one_of_the_longest() {
+    for (missed, len) in [(30, 400), (1, 400), (1, 16_000)] {
+        let mut scenario = canyon(12, 500.0, 1);
+        let mut sim = fleet(&mut scenario, bulk(0, len));
+        sim.play_run(&mut ());
+        sim.medium().set_cuts(&[vec![3]]);
+        (0..missed).for_each(|_| _ = sim.play_run(&mut ()));
+        sim.medium().set_cuts(&[]);
+        (0..32).for_each(|_| _ = sim.play_run(&mut ()));
+        let unlearned = Vec::from_iter((1..=missed).filter(|&run| !has_learned(&sim, 3, run)));
+        assert_eq!(unlearned, [0; 0], "{missed} of {len} bytes");
+    }
+}
+
+#[test]
+fn a_result_crosses_the_far_side_of_a_break_in_a_few_runs() {
+    let mut scenario = canyon(100, 15_000.0, 1);
+    let (mut sim, relays) = (fleet(&mut scenario, bulk(0, 0)), relays(&scenario));
+    let struck = &relays[relays.len() / 3..][..8];
+    struck.iter().for_each(|&id| sim.crash(id));
+    let run = sim.play_run(&mut ());
+    struck.iter().for_each(|&id| sim.restart(id).unwrap());
+    let mut far = scenario.rovers();
+    far.retain(|&id| decision(&sim, id, run).is_none());
+    assert!((20..50).contains(&far.len()), "{}", far.len());
+    (0..4).for_each(|_| _ = sim.play_run(&mut ()));
+    far.retain(|&id| !has_learned(&sim, id, run));
+    assert_eq!(far, [0; 0]);
+}

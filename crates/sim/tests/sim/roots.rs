@@ -1,0 +1,125 @@
+//! No relay, and no place on a fence, is needed for a run.
+
+use quiet_mesh_core::{PhaseKind, Role, StationId};
+use quiet_mesh_scenario::{Link, Scenario};
+use quiet_mesh_sim::Sim;
+use quiet_mesh_sim::air::Medium;
+use serde_json::json;
+
+use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
+
+/// From the first root outward.
+fn central(scenario: &Scenario) -> Vec<StationId> {
+    let map = scenario.fence_map().unwrap().unwrap();
+    Vec::from_iter(map.by_rank().iter().map(|&it| map.fence().relays[it].id))
+}
+
+fn east_m(scenario: &Scenario, id: StationId) -> f64 {
+    scenario.stations[usize::from(id)].place.x_m
+}
+
+/// Gives each link its loss, by who speaks and who hears.
+fn impair(sim: &mut Sim, scenario: &Scenario, loss: impl Fn(StationId, StationId) -> f64) {
+    let mut mesh = scenario.mesh();
+    let pairs = (0..).zip(mesh.hearers());
+    let pairs = pairs.flat_map(|(a, all)| all.into_iter().map(move |b| (a, b)));
+    let link = |(a, b)| Link {
+        a,
+        b,
+        loss: loss(a, b),
+        one_way: true,
+    };
+    mesh.links = Some(pairs.map(link).filter(|it| it.loss < 1.0).collect());
+    *sim.medium() = Medium::new(mesh, 1);
+}
+
+/// Kills `struck` before each block in turn, in a run of its own. Every rover must commit each.
+fn commits_whenever(scenario: &Scenario, struck: &[StationId]) {
+    let (mut sim, rovers) = (fleet(scenario), scenario.rovers());
+    for block in 0..sim.fleet().timing().blocks_per_run() {
+        counted(&mut sim, &rovers);
+        (0..block).for_each(|_| sim.step(&mut ()));
+        struck.iter().for_each(|&id| sim.crash(id));
+        let run = sim.play_run(&mut ());
+        let commits = rovers.iter().filter_map(|&id| decision(&sim, id, run));
+        assert_eq!(commits.count(), rovers.len(), "before block {block}");
+        struck.iter().for_each(|&id| sim.restart(id).unwrap());
+    }
+}
+
+/// The rovers stand in the last third of the fence.
+fn at_one_end(rovers: usize) -> Scenario {
+    let mut scenario = canyon(rovers, 4_000.0, 1);
+    let mut places = Vec::from_iter(scenario.stations[..rovers].iter().map(|it| it.place));
+    let east_m = east_m(&scenario, central(&scenario)[0]) + 900.0;
+    places.retain(|it| it.x_m > east_m);
+    for (station, place) in scenario.stations[..rovers]
+        .iter_mut()
+        .zip(places.iter().cycle())
+    {
+        station.place = *place;
+    }
+    scenario
+}
+
+#[test]
+fn a_run_commits_whenever_the_relays_at_the_centre_die_together() {
+    let scenario = at_one_end(60);
+    commits_whenever(&scenario, &central(&scenario)[..5]);
+}
+
+#[test]
+fn a_run_commits_whenever_the_fence_breaks_between_the_centre_and_the_rovers() {
+    let scenario = at_one_end(60);
+    let (centre_m, mut struck) = (east_m(&scenario, central(&scenario)[0]), relays(&scenario));
+    struck.retain(|&id| (150.0..420.0).contains(&(east_m(&scenario, id) - centre_m)));
+    commits_whenever(&scenario, &struck);
+}
+
+#[test]
+fn a_bad_antenna_at_the_centre_costs_no_member() {
+    let scenario = canyon(100, 3_750.0, 1);
+    let weak = central(&scenario)[0];
+    for (sending, hearing) in [(0.9, 0.9), (0.8, 0.8), (0.9, 0.0), (0.0, 0.9)] {
+        let mut sim = fleet(&scenario);
+        impair(&mut sim, &scenario, |from, to| match weak {
+            _ if from == weak => sending,
+            _ if to == weak => hearing,
+            _ => 0.0,
+        });
+        for _ in 0..10 {
+            counted(&mut sim, &scenario.rovers());
+        }
+    }
+}
+
+#[test]
+fn the_book_comes_back_although_the_only_relay_that_has_it_is_deaf() {
+    let scenario = canyon(12, 1_000.0, 1);
+    for deaf in central(&scenario).into_iter().take(6) {
+        let (mut sim, rovers) = (fleet(&scenario), scenario.rovers());
+        counted(&mut sim, &rovers);
+        impair(&mut sim, &scenario, |_, to| f64::from(to == deaf));
+        let others = scenario
+            .ids_of(Role::Relay)
+            .into_iter()
+            .filter(|&id| id != deaf);
+        others.for_each(|id| sim.restart(id).unwrap());
+        counted(&mut sim, &rovers);
+    }
+}
+
+#[test]
+fn a_dead_relay_is_named_although_its_neighbours_are_cut_off_after_the_roll_call() {
+    let scenario = at_one_end(60);
+    let (mut sim, dead) = (fleet(&scenario), relays(&scenario)[0]);
+    let mut unheard = scenario.mesh().hearers().swap_remove(dead.into());
+    sim.crash(dead);
+    play_until(&mut sim, PhaseKind::Entries);
+    sim.medium().set_cuts(&[unheard.clone()]);
+    let down = counted(&mut sim, &scenario.rovers()).result["relays_down"].clone();
+    unheard.push(dead);
+    let down = down.as_array().unwrap();
+    assert!(down.contains(&json!(dead)));
+    assert!(down.iter().all(|id| unheard.iter().any(|it| id == it)));
+}
