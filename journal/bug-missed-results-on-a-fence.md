@@ -7,12 +7,13 @@ Found by independent tests of the core, of algorithms and of the brief's size, b
 | `missed-result-never-learned-on-a-fence` | One result of 440 bytes never arrived | Each run sent the first rows of one of a few orders |
 | `missed-results-never-learned` | None of 30 arrived | Each was part sent when it was forgotten |
 | `far-side-of-a-break-never-learns` | 126 of 336 rovers never learned | Relays sent results only to rovers in their own cells |
+| `parked-rover-never-learns` | A rover in a relay's place never learned | It never contends, and only a contest could ask |
 
 **Fix.** A rover asks for exactly the results that it lacks, and a relay also sends those that a neighbour's roll call lacks. It sends random sums, and finishes one result before the next.
 The oldest goes first. Results that take more than a run go newest first, since the oldest would expire half sent. In most runs the second gather is free for this.
 A gather is long enough to pass on 16 KiB in 16 runs. The first case then learned in one run, and the second 30 of 30.
 
-**Tests.** `a_rover_learns_thirty_short_results_or_one_of_the_longest`, and `a_result_crosses_the_far_side_of_a_break_in_a_few_runs`.
+**Tests.** `a_rover_learns_thirty_short_results_or_one_of_the_longest`, `a_result_crosses_the_far_side_of_a_break_in_a_few_runs` and `a_rover_that_is_parked_as_a_guard_learns_what_it_missed`.
 
 **Cost.** 3 bytes in each frame of the entries: 8 ms for 800 rovers on 30 km.
 

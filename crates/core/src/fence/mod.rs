@@ -66,8 +66,8 @@ pub struct FenceShape {
     pub period: usize,
     /// The slots that news takes between the centre and the farthest relay, with none down.
     pub sweep: usize,
-    /// The slots that it is expected to take, where one link in seven fails. Announcements have no
-    /// room for it, so a shape that was read must be taken from the fence again.
+    /// The slots that it is expected to take, where one link in seven fails or a loop has a gap.
+    /// Announcements have no room for it, so a shape that was read must be taken from the fence again.
     #[serde(skip)]
     pub crossing: usize,
     /// The sets of cells that open together.

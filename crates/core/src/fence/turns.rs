@@ -36,6 +36,12 @@ const LATENESS: u64 = 16;
 /// How much collisions may add to the mean [`frailty`] of the relays.
 const TOLERANCE: u64 = 8;
 
+/// The most places at which a gap is tried.
+const GAPS: usize = 256;
+
+/// A detour gets this part of its length more, for the links that fail on the way.
+const DETOUR_SLACK: usize = 4;
+
 /// What the search for a fence's turns found. The search is most of a station's start, so an
 /// identity keeps this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,7 +89,28 @@ impl Turns {
         let found =
             (mean_links.min(USUAL_LINKS) as u32 + 1..).find_map(|period| attempt(period, NARROW));
         let found = found.expect("some period is long enough");
-        attempt(found.period as u32, WIDE).unwrap_or(found)
+        let mut turns = attempt(found.period as u32, WIDE).unwrap_or(found);
+        let detour = turns.longest_detour(links, turnaround as usize);
+        turns.crossing = turns.crossing.max(detour + detour / DETOUR_SLACK);
+        turns
+    }
+
+    /// The sweep with the worst single gap. Where the fence is a loop, news then goes the long way
+    /// round, and part of that against the order of the turns.
+    fn longest_detour(&self, links: &Links, turnaround: usize) -> usize {
+        let sweep = |&gap: &usize| {
+            let is_up = |relay: &usize| *relay != gap && !links.possible[gap].contains(relay);
+            let hop = |_, to: usize, heard| match is_up(&to) {
+                true => next_turn(self.outward[to], self.period, heard, turnaround),
+                false => u64::MAX,
+            };
+            let times = earliest(&self.clear, links.by_rank.iter().copied().find(is_up)?, hop);
+            times.into_iter().filter(|&it| it < u64::MAX).max()
+        };
+        let gaps = (links.by_rank.iter()).step_by(links.by_rank.len().div_ceil(GAPS));
+        gaps.filter_map(sweep)
+            .max()
+            .map_or(0, |last| last as usize + 1)
     }
 
     pub fn found(&self) -> FoundTurns {
@@ -130,13 +157,8 @@ impl Turns {
                 return None;
             }
         }
-        let next_turn = |_, at: usize, heard: u64| {
-            let ready = heard as usize + turnaround;
-            (ready + (outward[at] + period - ready % period) % period) as u64
-        };
-        let last = earliest(&clear, links.by_rank[0], next_turn)
-            .into_iter()
-            .max()?;
+        let hop = |_, at: usize, heard| next_turn(outward[at], period, heard, turnaround);
+        let last = earliest(&clear, links.by_rank[0], hop).into_iter().max()?;
         let is_sound = added <= TOLERANCE * relays.len() as u64;
         is_sound.then(|| Turns {
             period,
@@ -154,6 +176,12 @@ impl Turns {
             Direction::Inward => (self.sweep - 1 + self.period - self.outward[relay]) % self.period,
         }
     }
+}
+
+/// When a relay with this `turn` can pass on what it has `heard`.
+fn next_turn(turn: usize, period: usize, heard: u64, turnaround: usize) -> u64 {
+    let ready = heard as usize + turnaround;
+    (ready + (turn + period - ready % period) % period) as u64
 }
 
 /// How easily a relay that hears this many is cut off. Each further link halves it.

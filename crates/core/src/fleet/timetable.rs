@@ -7,7 +7,8 @@ use crate::{Block, Direction, FenceShape, Phase, PhaseKind, TAG_LEN};
 
 const PHASES: usize = 21;
 
-pub(crate) const ROLL_CALL_PERIODS: usize = 4;
+/// Word of a guard may have to go round relays that are down, against the order of half the periods.
+pub(crate) const ROLL_CALL_PERIODS: usize = 8;
 
 /// The rounds of contention between two echoes. A crowd gets two frames through in so many, and an
 /// echo names three, so it keeps up.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quiet_mesh_core::{
     Algorithm, Catalog, Change, Field, FieldKind, Input, Member, Role, Run, Stateful, StationId,
 };
-use quiet_mesh_scenario::{FenceLayout, RadioProfile, Scenario};
+use quiet_mesh_scenario::{FenceDuty, FenceLayout, RadioProfile, Scenario, Station};
 use quiet_mesh_sim::{Sim, player};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -148,4 +148,18 @@ fn a_result_crosses_the_far_side_of_a_break_in_a_few_runs() {
     (0..4).for_each(|_| _ = sim.play_run(&mut ()));
     far.retain(|&id| !has_learned(&sim, id, run));
     assert_eq!(far, [0; 0]);
+}
+
+#[test]
+fn a_rover_that_is_parked_as_a_guard_learns_what_it_missed() {
+    let mut scenario = canyon(12, 1_000.0, 1);
+    let is_guard = |it: &Station| it.duty == Some(FenceDuty::Guard);
+    let parked = scenario.stations.iter().position(is_guard).unwrap() as StationId;
+    scenario.stations[usize::from(parked)].role = Role::Rover;
+    let mut sim = fleet(&mut scenario, bulk(0, 0));
+    sim.pause(parked);
+    let missed = sim.play_run(&mut ());
+    sim.resume(parked);
+    sim.play_run(&mut ());
+    assert!(has_learned(&sim, parked, missed));
 }

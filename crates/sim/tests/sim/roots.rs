@@ -1,7 +1,10 @@
 //! No relay, and no place on a fence, is needed for a run.
 
-use quiet_mesh_core::{PhaseKind, Role, StationId};
-use quiet_mesh_scenario::{Link, Scenario};
+use std::f64::consts::PI;
+
+use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, StationId};
+use quiet_mesh_scenario::generate::CanyonRecipe;
+use quiet_mesh_scenario::{FenceLayout, Link, Scenario, generate};
 use quiet_mesh_sim::Sim;
 use quiet_mesh_sim::air::Medium;
 use serde_json::json;
@@ -122,4 +125,59 @@ fn a_dead_relay_is_named_although_its_neighbours_are_cut_off_after_the_roll_call
     let down = down.as_array().unwrap();
     assert!(down.contains(&json!(dead)));
     assert!(down.iter().all(|id| unheard.iter().any(|it| id == it)));
+}
+
+#[test]
+fn one_gap_anywhere_in_a_loop_costs_no_rover_that_is_away_from_it() {
+    let at = |half_turns: f64| {
+        let (north, east) = (PI * half_turns).sin_cos();
+        Place {
+            x_m: 2_400.0 * east,
+            y_m: 2_400.0 * north,
+        }
+    };
+    let point = |half_turns| GroundPoint {
+        place: at(half_turns),
+        width_m: 100.0,
+    };
+    let line =
+        |first: f64| Vec::from_iter((0..=150).map(|it| point(first + f64::from(it) / 150.0)));
+    let places = (0..60).map(|it| at(f64::from(it) / 30.0));
+    let mut scenario = Scenario::new(generate::class(60), 250.0, places);
+    scenario.set_ground(Some(Ground {
+        lines: vec![line(0.0), line(1.0)],
+    }));
+    scenario.lay_fence(FenceLayout::Sides).unwrap();
+    for gap in (0..10).map(|it| at(f64::from(it) / 5.0)) {
+        let apart_m = |id: StationId| scenario.stations[usize::from(id)].place.distance(gap);
+        let (mut sim, mut rovers) = (fleet(&scenario), scenario.rovers());
+        let mut struck = scenario.ids_of(Role::Relay);
+        struck.retain(|&id| apart_m(id) < 250.0);
+        struck.extend(rovers.extract_if(.., |id| apart_m(*id) < 600.0));
+        struck.iter().for_each(|&id| sim.crash(id));
+        counted(&mut sim, &rovers);
+    }
+}
+
+/// In this bend, word of one cell's guards has five hops to go round the two relays that are down.
+#[test]
+fn every_rover_is_counted_whose_cell_has_its_guards() {
+    let recipe = CanyonRecipe {
+        ground_seed: 2_051,
+        length_m: 3_000.0,
+        hairpins: true,
+        ..CanyonRecipe::new(100)
+    };
+    let mut scenario = recipe.generate(2_051).unwrap().scenario;
+    generate::scatter(&mut scenario, 1, 2_051);
+    scenario.lay_fence(FenceLayout::Floor).unwrap();
+    let (map, mut struck) = (scenario.fence_map().unwrap().unwrap(), vec![124, 125]);
+    let is_up = |relay: usize| !struck.contains(&map.fence().relays[relay].id);
+    let is_served =
+        |&id: &StationId| map.is_served(scenario.stations[usize::from(id)].place, is_up);
+    let (served, unserved): (Vec<_>, Vec<_>) = scenario.rovers().into_iter().partition(is_served);
+    let mut sim = fleet(&scenario);
+    struck.extend(unserved);
+    struck.iter().for_each(|&id| sim.crash(id));
+    counted(&mut sim, &served);
 }

@@ -98,13 +98,14 @@ impl Seating {
         }
     }
 
-    /// Gives the parcels to the most pressing claim, unless they have been given.
+    /// Gives the parcels to the most pressing claim, unless they have been given. Of equal bids it takes
+    /// the one that the root will want.
     pub fn grant_parcels(&mut self, timetable: &Timetable) {
         let claims = self.guests.iter().take(timetable.seats).enumerate();
         let best = claims
-            .filter_map(|(place, it)| Some((it.claim?, place)))
+            .filter_map(|(place, it)| Some((it.claim?, it.sign.id, place)))
             .max();
-        self.parcels = self.parcels.or(best.map(|it| it.1));
+        self.parcels = self.parcels.or(best.map(|it| it.2));
     }
 
     fn due(&self, timetable: &Timetable) -> Vec<usize> {

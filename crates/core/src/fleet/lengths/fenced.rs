@@ -92,7 +92,7 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
         // A second attempt, under another root, is for the relays that the first has left with no motion.
         sizes.turns(
             PhaseKind::Naming,
-            slow_crossing + ROLL_CALL_PERIODS,
+            slow_crossing + ROLL_CALL_PERIODS / 2,
             NAMING_LEN,
         ),
         gather,
