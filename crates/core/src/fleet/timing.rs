@@ -2,7 +2,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lengths::fenced::timetable;
 use super::lengths::gossip::{
-    APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, with_orders,
+    APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, state_laps, with_orders,
 };
 use crate::{Block, Class, FenceShape, Phase, PhaseKind, ScheduleKind, Slot, TAG_LEN, Timetable};
 
@@ -87,7 +87,7 @@ impl Timing {
         let slot_ns = class.radio.slot_ns(frame_len);
         let laps = class
             .laps
-            .unwrap_or_else(|| with_orders(class, needed_laps(class)));
+            .unwrap_or_else(|| with_orders(class, needed_laps(class)) + state_laps(class));
         let blocks = (laps * lap_slots).div_ceil(block_slots).max(8);
         let share = |percent: u64| (blocks * percent).div_ceil(100) * block_slots;
         let [rank, vote, end] = stage_percents(class, laps);

@@ -2,8 +2,12 @@
 
 use crate::{Class, ScheduleKind, Slot, TAG_LEN};
 
-/// Room for a report and the widest entry that an algorithm can have.
+/// Room for a report and a few entries of the census.
 const MIN_BODY_LEN: usize = 66;
+
+/// What a frame with one entry takes beyond the class's `entry_bits`: 134 bits for the report, the
+/// id and an empty sample, and up to 5 for each of the 18 numbers, which state their widths.
+const LONE_ENTRY_OVERHEAD_BITS: usize = 134 + 5 * 18;
 
 /// The bytes of a body that are no piece, in a frame of gossip that carries a blob.
 const PIECE_OVERHEAD: usize = 30;
@@ -36,7 +40,9 @@ const APERTURE_LEAST_LAPS: u64 = 768;
 /// As near to the best length as the radio can send. Under the least, the class is not valid.
 pub(crate) fn body_len(class: &Class) -> usize {
     let most = class.radio.max_frame_len.saturating_sub(TAG_LEN);
-    (best_body_len(class).min(most)).max(MIN_BODY_LEN + class.stations / 300)
+    let widest_entry = (class.entry_bits + LONE_ENTRY_OVERHEAD_BITS).div_ceil(8);
+    let least = widest_entry.max(MIN_BODY_LEN + class.stations / 300);
+    best_body_len(class).min(most).max(least)
 }
 
 /// Small frames make more laps of the same air time, which is what a deep mesh needs. So they are
@@ -103,16 +109,27 @@ fn bridge_byte_laps(class: &Class) -> u64 {
 /// An order must reach the proposer before the vote. It moves more slowly than an entry, and all
 /// its frames go through the narrowest place.
 pub(crate) fn with_orders(class: &Class, laps: u64) -> u64 {
-    let degree = class.max_degree.min(class.stations);
-    let (percent, frame_laps) = match class.schedule {
-        ScheduleKind::Apertures => (125, APERTURE_CUT_SLOTS / APERTURE_LAP_SLOTS),
-        _ => (140, (degree + 1).div_ceil(class.min_cut.min(4)) as u64),
+    let percent = match class.schedule {
+        _ if class.order_bytes == 0 => 100,
+        ScheduleKind::Apertures => 125,
+        _ => 140,
     };
-    let piece_len = piece_len(body_len(class) + TAG_LEN);
-    match class.order_bytes.div_ceil(piece_len) as u64 {
-        0 => laps,
-        frames => laps * percent / 100 + frames * frame_laps,
-    }
+    laps * percent / 100 + laps_through_the_cut(class, class.order_bytes)
+}
+
+/// A rover that has missed a run fetches the state with the motion, and may be beyond the narrowest
+/// place. It can start only once the motion is proposed.
+pub(crate) fn state_laps(class: &Class) -> u64 {
+    laps_through_the_cut(class, class.state_bytes)
+}
+
+fn laps_through_the_cut(class: &Class, bytes: usize) -> u64 {
+    let degree = class.max_degree.min(class.stations);
+    let frame_laps = match class.schedule {
+        ScheduleKind::Apertures => APERTURE_CUT_SLOTS / APERTURE_LAP_SLOTS,
+        _ => (degree + 1).div_ceil(class.min_cut.min(4)) as u64,
+    };
+    bytes.div_ceil(piece_len(body_len(class) + TAG_LEN)) as u64 * frame_laps
 }
 
 /// Time for news to cross the mesh, and for every entry to get through its narrowest place.

@@ -1,0 +1,112 @@
+//! Rovers alone have room for whatever their class allows: the widest entry and the largest state.
+
+use std::sync::Arc;
+
+use quiet_mesh_core::{
+    Algorithm, Catalog, Change, Field, Input, Member, ScheduleKind, Stateful, StationId,
+};
+use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::generate::CanyonRecipe;
+use quiet_mesh_sim::{Sim, player};
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+const SCHEDULES: [ScheduleKind; 3] = [
+    ScheduleKind::OneSpeaker,
+    ScheduleKind::Apertures,
+    ScheduleKind::Aloha,
+];
+
+/// Has readings of these widths, and a state of this length.
+struct Bulk(Vec<u32>, usize);
+
+impl Stateful for Bulk {
+    type State = Vec<u8>;
+
+    fn name(&self) -> String {
+        "bulk".to_owned()
+    }
+
+    fn fields(&self) -> Vec<Field> {
+        let field = |(at, &bits)| Field::optional(&format!("f{at}"), bits);
+        self.0.iter().enumerate().map(field).collect()
+    }
+
+    fn max_state_len(&self, _: usize) -> usize {
+        self.1 + 8
+    }
+
+    fn step(&self, members: &[Member<'_>], state: &mut Vec<u8>) -> Value {
+        state.resize(self.1, 7);
+        json!(members.len())
+    }
+}
+
+fn canyon(rovers: usize, schedule: ScheduleKind, seed: u64) -> Scenario {
+    let mut scenario = CanyonRecipe::new(rovers).generate(seed).unwrap().scenario;
+    scenario.class.schedule = schedule;
+    scenario
+}
+
+fn fleet(mut scenario: Scenario, bulk: Bulk, seed: u64) -> Sim {
+    let catalog = Catalog::default().with_stateful(bulk);
+    let algorithm: Arc<dyn Algorithm> = catalog.resolve(&["bulk".to_owned()]).unwrap();
+    scenario.class.fit(&*algorithm);
+    Sim::new(&player::setup(&scenario, algorithm, seed).unwrap())
+}
+
+/// Plays a run, and returns how many rovers commit it as members.
+fn members(sim: &mut Sim) -> usize {
+    let run = sim.play_run(&mut ());
+    let decision = |id| sim.outcome(id, run).unwrap()?.decision;
+    let is_member = |&id: &StationId| decision(id).is_some_and(|it| !it.excluded.contains(&id));
+    (0..sim.fleet().class().stations as StationId)
+        .filter(is_member)
+        .count()
+}
+
+#[test]
+fn everyone_is_counted_with_every_field_at_its_largest() {
+    for seed in 0..30 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (rovers, narrowest) = (rng.random_range(6..30), *[2, 24, 32].choose(rng).unwrap());
+        let widths = (0..rng.random_range(11..=16)).map(|_| rng.random_range(narrowest..=32));
+        let bulk = Bulk(widths.collect(), 0);
+        let mut sim = fleet(
+            canyon(rovers, SCHEDULES[seed as usize % 3], seed),
+            bulk,
+            seed,
+        );
+        for field in sim.fleet().fields().to_vec() {
+            for id in 0..rovers as StationId {
+                let value = rng.random_range(field.max() / 2..=field.max());
+                assert!(sim.submit(id, 0, &Input::new(&field.name, Change::Set(value))));
+            }
+        }
+        assert_eq!(members(&mut sim), rovers, "seed {seed}");
+    }
+}
+
+#[test]
+fn rovers_that_missed_a_run_fetch_the_largest_state_in_the_next() {
+    for (seed, schedule) in (0..).zip(SCHEDULES) {
+        for (rovers, state_len) in [(8, 65_000), (24, 16_000)] {
+            let scenario = canyon(rovers, schedule, seed);
+            // Those at one end, so that the state has several hops to go.
+            let mut away = scenario.rovers();
+            let east_m = |id: StationId| scenario.stations[usize::from(id)].place.x_m;
+            away.sort_by(|&a, &b| east_m(a).total_cmp(&east_m(b)));
+            away.truncate(rovers / 4);
+            let mut sim = fleet(scenario, Bulk(vec![8], state_len), seed);
+            assert_eq!(members(&mut sim), rovers, "{schedule}, {rovers}");
+            sim.medium().set_cuts(&[away.clone()]);
+            assert_eq!(
+                members(&mut sim),
+                rovers - away.len(),
+                "{schedule}, {rovers}"
+            );
+            sim.medium().set_cuts(&[]);
+            assert_eq!(members(&mut sim), rovers, "{schedule}, {rovers}");
+        }
+    }
+}
