@@ -21,3 +21,6 @@ process. The key file is opened for each erasure. Ended epochs are erased after 
 **Tests.** The last four of `crates/station/tests/station/changeover.rs`.
 
 **Cost.** A failing disk is written to once a second.
+
+An epoch that begins on a read-only folder leaves no mark there, and `old-epoch-left-blocks-start` showed a start that then refused its own store.
+A start now goes on in the next epoch if the store was written in it: `a_start_goes_on_in_the_epoch_of_its_store_though_its_folder_could_not_mark_it`.

@@ -155,6 +155,13 @@ impl Account {
         Ok(())
     }
 
+    /// Forgets that the clock has been past `time`.
+    pub fn go_back(&mut self, time: Time) {
+        self.saver.go_back(time);
+        self.outbox.offer_from(time.next_run());
+        self.save_outbox();
+    }
+
     pub fn doubt(&mut self, since: Option<Run>) {
         self.standing = Standing::Claimant { since };
         self.saver.intake.sound_from = None;

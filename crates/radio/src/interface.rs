@@ -18,7 +18,8 @@ pub trait Host {
     /// A virtual clock takes the return to mean that the station has done all that `now` calls for.
     fn advance(&mut self, now: Time);
 
-    /// The latest time that the station has believed, in this start or an earlier one.
+    /// The latest time that the station has believed, in this start or an earlier one, and would not
+    /// take back.
     fn latest(&self) -> Time;
 
     /// Says that the clock is a virtual one, which `waits` for every call to return. Until then no

@@ -95,6 +95,7 @@ impl Node {
             station: self.id,
             index: self.account.saver.intake.index.clone(),
             sole_from: self.account.saver.intake.sole_from,
+            pulled_back: self.account.saver.head.pulled_back.clone(),
             is_recovering: self.account.is_recovering(),
             open_run: unsaved.fold(under_way, Run::min),
         }

@@ -1,4 +1,4 @@
-//! How a running node goes from one epoch into the next.
+//! How a running node takes up other keys: the next epoch's, or earlier ones after a wrong clock.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -84,6 +84,24 @@ impl Node {
         (*own_now, *in_step) = (now, false);
         self.load_carrier(recent);
         Ok(())
+    }
+
+    /// The latest run whose motion the station has held. No clock can be behind that.
+    pub fn heard_run(&self) -> Option<Run> {
+        let playing = self
+            .playing
+            .filter(|_| self.active().is_some_and(|it| it.motion().is_some()));
+        self.account.book.run().max(playing)
+    }
+
+    /// Forgets that the clock has been past `time`, which is after [`heard_run`](Self::heard_run).
+    /// Inputs and orders that were to wait for a later run are due in the next. It then recovers as
+    /// after a restart, with `secrets` that serve that time.
+    pub fn go_back(&mut self, time: Time, secrets: (Keys, u64), recent: Recent) {
+        (self.succeed(self.fleet.clone(), secrets, recent)).expect("its own fleet");
+        self.account.go_back(time);
+        self.unpublished.retain(|it| it.run < time.next_run());
+        (self.now, self.motion_saved) = (None, None);
     }
 
     pub(super) fn load_carrier(&mut self, mut recent: Recent) {

@@ -33,6 +33,10 @@ pub(crate) struct Head {
     pub entered: Option<Entered>,
     /// Whether that comes from an own entry which showed that the store was put back or lost.
     pub was_put_back: bool,
+    /// Each time that the station has gone back to, after a wrong clock.
+    pub went_back: Vec<Time>,
+    /// The sessions on a wrong clock, each with the run by which its inputs became due instead.
+    pub pulled_back: Vec<(u64, Run)>,
 }
 
 impl Head {
@@ -93,9 +97,14 @@ impl Head {
     }
 
     fn news_in(&mut self, mut own: OwnEntry) -> Option<Entered> {
-        if own.station != self.station || (own.saved_at, own.writes) <= (self.saved_at, self.writes)
-        {
+        let is_later = (own.went_back.len(), own.saved_at, own.writes)
+            > (self.went_back.len(), self.saved_at, self.writes);
+        if own.station != self.station || !is_later {
             return None;
+        }
+        // Or an input from the wrong time would be due again, after it has been counted.
+        for time in own.went_back.split_off(self.went_back.len()) {
+            self.go_back(time);
         }
         self.writes = self.writes.max(own.writes);
         self.newest_book = self.newest_book.max(own.book);
@@ -104,12 +113,28 @@ impl Head {
         Some(own.entered)
     }
 
+    /// Forgets that the clock has been past `time`. Returns the run by which every input is due now.
+    pub fn go_back(&mut self, time: Time) -> Run {
+        let next_run = time.next_run();
+        // As early as can be, so that any row which a later store has entered takes their place.
+        let open_run = (self.entered.as_ref()).map_or(Some(self.open_run()), |it| it.open_run);
+        let due = self.ledger.first_free_run(open_run, next_run);
+        self.saved_at = self.saved_at.min(Some(time));
+        self.owned_through = self.owned_through.min(time.run());
+        self.went_back.push(time);
+        (self.entered.iter_mut()).for_each(|it| drop(it.ledger.go_back(next_run, due)));
+        let sessions = self.ledger.go_back(next_run, due).into_iter();
+        self.pulled_back.extend(sessions.map(|it| (it, due)));
+        due
+    }
+
     pub fn own_entry(&self) -> OwnEntry {
         OwnEntry {
             station: self.station,
             fields: self.fields.clone(),
             saved_at: self.saved_at,
             writes: self.writes,
+            went_back: self.went_back.clone(),
             book: self.newest_book,
             entered: (self.entered.clone()).unwrap_or_else(|| self.entered_as_owner()),
         }

@@ -189,6 +189,11 @@ impl Outbox {
         self.end(OrderFate::Expired, |letter| is_past(letter, run));
     }
 
+    /// Has no order wait for a run after this one.
+    pub fn offer_from(&mut self, run: Run) {
+        (self.open.iter_mut()).for_each(|(letter, _)| letter.given = letter.given.min(run));
+    }
+
     pub fn withdraw(&mut self, id: OrderId) {
         self.end(OrderFate::Withdrawn, |letter| letter.id == id);
     }

@@ -17,6 +17,7 @@ pub(crate) struct OwnEntry {
     pub fields: Vec<Field>,
     pub saved_at: Option<Time>,
     pub writes: Writes,
+    pub went_back: Vec<Time>,
     /// The run of the newest book that the rover has saved.
     pub book: Option<Run>,
     pub entered: Entered,

@@ -69,6 +69,19 @@ impl Saver {
         Ok(())
     }
 
+    /// Has nothing wait for a run after the one that follows `time`.
+    pub fn go_back(&mut self, time: Time) {
+        let (next_run, due) = (time.next_run(), self.head.go_back(time));
+        self.waiting.outcomes.retain(|it| it.run < next_run);
+        if let Some((staged, cargo)) = &mut self.in_flight {
+            let number = staged.last_number().filter(|_| staged.first_run > due);
+            (self.head.pulled_back).extend(number.map(|it| (it.session, due)));
+            staged.first_run = staged.first_run.min(due);
+            cargo.outcomes.retain(|it| it.run < next_run);
+        }
+        self.save_ledger();
+    }
+
     pub fn request(&mut self, request: Request) -> Result<(), Refusal> {
         if self.requests.len() >= MAX_REQUESTS {
             return Err(Refusal::Busy);

@@ -65,15 +65,22 @@ impl Listener {
         }
     }
 
-    /// Makes the socket if it is not there. Returns why clients cannot connect, if they cannot.
-    pub fn mend(&self) -> Option<String> {
+    /// Makes the socket if it is not there. Returns whether it has.
+    pub fn mend(&self) -> bool {
         let mut bound = self.bound.borrow_mut();
         if bound.is_err() || self.path().try_exists().is_ok_and(|exists| !exists) {
             // The folder's lock is let go first.
             *bound = Err(anyhow::anyhow!("it was removed"));
             *bound = bind(&self.folder, self.is_shared);
+            return bound.is_ok();
         }
-        (bound.as_ref().err()).map(|error| format!("clients cannot connect: {error:#}"))
+        false
+    }
+
+    /// Why clients cannot connect.
+    pub fn fault(&self) -> Option<String> {
+        (self.bound.borrow().as_ref().err())
+            .map(|error| format!("clients cannot connect: {error:#}"))
     }
 
     fn path(&self) -> PathBuf {

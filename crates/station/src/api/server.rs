@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::io::{self, ErrorKind::WouldBlock};
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
 use rustix::net::{RecvFlags, recv};
 use tokio::io::Interest;
@@ -102,7 +105,11 @@ impl Server {
     /// It shares a task with [`Self::accept`], which is thus polled again for a new socket.
     async fn mend_sockets(&self, handlers: &Handlers) {
         loop {
-            handlers.report_sockets(self.listeners.iter().filter_map(Listener::mend).collect());
+            for _ in self.listeners.iter().filter(|it| it.mend()) {
+                // A `rekey` may have found no socket meanwhile. No client has this ticket.
+                self.shared.update(|state| state.reload(0));
+            }
+            handlers.report_sockets(self.listeners.iter().filter_map(Listener::fault).collect());
             sleep(MEND_PAUSE).await;
         }
     }
@@ -161,7 +168,10 @@ impl Clients {
 /// Answers one request, and hangs up early on a client that is slow.
 async fn exchange(stream: UnixStream, handlers: &Handlers, arriving: &Lobby) {
     let (arrived, answered, feed) = (Notify::new(), Notify::new(), Cell::new(None));
-    let service = service_fn(|request| async {
+    let watched = Cell::new(stream.as_fd().try_clone_to_owned().ok());
+    let service = service_fn(|request: Request<_>| async {
+        // Only those who read can wait for long, and descriptors are few.
+        watched.set(watched.take().filter(|_| request.method() == Method::GET));
         let call = http::read(request, Call::of).await;
         arrived.notify_one();
         let answer = async { handlers.answer(call?).await }.await;
@@ -181,11 +191,17 @@ async fn exchange(stream: UnixStream, handlers: &Handlers, arriving: &Lobby) {
         .serve_connection(TokioIo::new(stream), service);
     let patience = async {
         if let Ok(Some(())) = timeout(PATIENCE, arriving.wait(arrived.notified())).await {
-            answered.notified().await;
-            if let Some(feed) = feed.take() {
-                handlers.stream(feed).await;
+            let answer = async {
+                answered.notified().await;
+                if let Some(feed) = feed.take() {
+                    handlers.stream(feed).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = answer => sleep(PATIENCE).await,
+                Some(()) = hang_up(watched.take()) => {}
             }
-            sleep(PATIENCE).await;
         }
     };
     tokio::select! {
@@ -194,4 +210,15 @@ async fn exchange(stream: UnixStream, handlers: &Handlers, arriving: &Lobby) {
         _ = connection => {}
         () = patience => {}
     }
+}
+
+/// Ends once the client has gone, so that it keeps no place from others. To hyper that looks the same
+/// as a client that has only stopped writing.
+async fn hang_up(socket: Option<OwnedFd>) -> Option<()> {
+    let socket = UnixStream::from_std(socket?.into()).ok()?;
+    while !(socket.ready(Interest::WRITABLE).await.ok()?).is_write_closed() {
+        // So that only a change wakes it again.
+        let _: io::Result<()> = socket.try_io(Interest::WRITABLE, || Err(WouldBlock.into()));
+    }
+    Some(())
 }

@@ -79,10 +79,10 @@ fn next_run(state: &State, run: Run) -> NextRun {
     let next = state.next.as_ref().filter(|next| next.first_run() <= run);
     let keeps_pace = !state.clock_waits && next.is_none_or(|it| air(it) == air(&state.identity));
     let is_in_pace = |timed| keeps_pace && timed >= state.identity.first_run();
-    let starts_at = (state.run_start).filter(|&(timed, _)| is_in_pace(timed));
-    let starts_at = starts_at.and_then(|(timed, start)| {
-        let periods = run.checked_sub(timed)?.try_into().ok()?;
-        start.checked_add(period.checked_mul(periods)?).ok()
+    let starts_at = (state.run_start).filter(|it| it.is_timed && is_in_pace(it.run));
+    let starts_at = starts_at.and_then(|start| {
+        let periods = run.checked_sub(start.run)?.try_into().ok()?;
+        start.at.checked_add(period.checked_mul(periods)?).ok()
     });
     NextRun { run, starts_at }
 }

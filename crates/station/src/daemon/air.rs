@@ -15,6 +15,7 @@ use super::errands::Errands;
 use super::gate::{Gate, Silence, planning, within_run};
 use super::hearing::Hearing;
 use super::shared::Question;
+use super::timekeeper::{BadReading, RUNS_OF_PROOF};
 use super::{Notice, Shared, State};
 use crate::fleet::Identity;
 
@@ -32,8 +33,8 @@ pub(super) struct Air<'a> {
     /// The epoch that the radio was opened for. It is the next one for a station that slept through
     /// the changeover, which only listens for the time that tells it so.
     tuned: Arc<Identity>,
-    /// The radio's last reading, and the epoch that was given it.
-    reading: Option<(Time, u32)>,
+    /// The radio's last reading, and the salt of the draws that were given it.
+    reading: Option<(Time, u64)>,
     /// Those that the radio has yet to answer.
     questions: Vec<Question>,
     /// What the status shows.
@@ -45,7 +46,7 @@ pub(super) struct Air<'a> {
 
 impl<'a> Air<'a> {
     pub fn new(shared: &'a Shared, errands: Errands<'a>, epoch_bell: SyncSender<()>) -> Self {
-        let tuned = shared.gate().identity.clone();
+        let tuned = shared.gate().identity().clone();
         Air {
             shared,
             errands,
@@ -74,7 +75,7 @@ impl<'a> Air<'a> {
     fn serve_radio(&mut self, mut radio: Box<dyn Radio>, poll: &mut Poll) -> Result<()> {
         let mut events = Events::with_capacity(4);
         while !self.shared.is_stopping() {
-            let run = |air: &Self| air.reading.map(|(now, epoch)| (now.run(), epoch));
+            let run = |air: &Self| air.reading.map(|(now, salt)| (now.run(), salt));
             let before = run(self);
             // Taken first, so that no answer which is already here passes for theirs.
             let questions = take(&mut *self.shared.questions());
@@ -85,7 +86,7 @@ impl<'a> Air<'a> {
             }
             self.catch_up_new_epoch();
             let gate = self.shared.gate();
-            let (current, next) = (gate.identity.clone(), gate.next.clone());
+            let (current, next) = (gate.identity().clone(), gate.next_epoch().cloned());
             drop(gate);
             let is_current = self.is_tuned_to(&current);
             if !is_current && !next.iter().any(|next| self.is_tuned_to(next)) {
@@ -121,11 +122,13 @@ impl<'a> Air<'a> {
         Arc::ptr_eq(epoch, &self.tuned) || epoch.radio_fleet() == self.tuned.radio_fleet()
     }
 
-    /// An epoch that begins on the same radio gets the reading that its predecessor had.
+    /// New draws on the same radio get the reading that the last ones had.
     fn catch_up_new_epoch(&mut self) {
-        let current = self.shared.gate().identity.clone();
-        if let Some((now, epoch)) = self.reading
-            && epoch != current.fleet.epoch()
+        let gate = self.shared.gate();
+        let (current, salt) = (gate.identity().clone(), gate.draws.salt);
+        drop(gate);
+        if let Some((now, given_to)) = self.reading
+            && given_to != salt
             && self.is_tuned_to(&current)
         {
             self.tuned = current;
@@ -172,26 +175,30 @@ impl<'a> Air<'a> {
 
 impl Host for Air<'_> {
     fn advance(&mut self, reading: Time) {
-        let epoch = self.shared.gate().identity.fleet.epoch();
-        if self.reading == Some((reading, epoch)) {
+        if self.reading == Some((reading, self.shared.gate().draws.salt)) {
             return;
         }
         let waits = self.errands.clock_waits;
-        let (epoch, now) = self.with_gate(|air, gate| {
-            let epoch = gate.identity.fleet.epoch();
-            let now = match air.is_tuned_to(&gate.identity) {
+        let (salt, now) = self.with_gate(|air, gate| {
+            let now = match air.is_tuned_to(gate.identity()) {
                 true => Some(reading),
                 // Of another epoch's time, this one can use only the news that it has ended.
                 false => (air.tuned.last_run_at(reading))
-                    .filter(|&over| gate.next.iter().any(|next| next.has_begun(Some(over))))
-                    .map(|over| gate.identity.deadline(over)),
+                    .filter(|&over| gate.next_epoch().is_some_and(|it| it.has_begun(Some(over))))
+                    .map(|over| gate.identity().deadline(over)),
             };
-            (epoch, now.filter(|&now| gate.advance(now, waits)))
+            let read = now.and_then(|now| match gate.advance(now, waits) {
+                Ok(()) => gate.clock.reading().map(Ok),
+                Err(BadReading::Behind(_)) => Some(Err(now)),
+                Err(_) => None,
+            });
+            (gate.draws.salt, read)
         });
-        let before = self.reading.replace((reading, epoch));
-        let follow = move |state: &mut State| match now {
-            Some(now) if state.identity.fleet.epoch() == epoch => state.advance(now),
-            _ => state.lose_time(),
+        let before = self.reading.replace((reading, salt));
+        let follow = move |state: &mut State| match now.filter(|_| state.salt == salt) {
+            Some(Ok(now)) => state.advance(now),
+            Some(Err(earlier)) => state.weigh_step_back(earlier),
+            None => state.lose_time(),
         };
         // Until a run's end only a rover calls the algorithm, and one that is cued may be silent.
         let is_free =
@@ -200,7 +207,9 @@ impl Host for Air<'_> {
             if slot < self.tuned.fleet.timing().guard_slot
                 && before.is_some_and(|it| it.0.run() == Some(run)));
         match now {
-            Some(now) if !(is_in_mid_run && is_free) => self.errands.tell_time(now, follow),
+            Some(Ok(now)) if !(is_in_mid_run && is_free) => {
+                self.errands.tell_time(now.time, follow)
+            }
             _ => self.errands.tell_briefly(follow),
         }
         if waits {
@@ -210,7 +219,13 @@ impl Host for Air<'_> {
     }
 
     fn latest(&self) -> Time {
-        within_run(&self.tuned, self.shared.gate().clock.latest())
+        let clock = &self.shared.gate().clock;
+        let proven = self.shared.proven_run().max(clock.sure_run());
+        // A time that the station would take back must not keep it from a radio that is right.
+        match clock.latest().run() > Some(proven + RUNS_OF_PROOF) {
+            true => self.tuned.deadline(proven),
+            false => within_run(&self.tuned, clock.latest()),
+        }
     }
 
     fn clock(&mut self, waits: bool) {
@@ -249,7 +264,7 @@ impl Host for Air<'_> {
         };
         self.repeats = (cues.as_ref().filter(|it| it.block == block)).map_or(0, |it| it.repeats);
         let plan = self.with_gate(|air, gate| {
-            air.is_tuned_to(&gate.identity)
+            air.is_tuned_to(gate.identity())
                 .then(|| gate.plan(run, block, fix, cues.as_ref()))?
         })?;
         if let Some(hears_little) = self.hearing.plan(run, &plan) {

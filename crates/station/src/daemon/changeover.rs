@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Fountain, Keys, Pieces, Run, erase_stack};
+use quiet_mesh_core::{Fountain, Pieces, Recent, Time, erase_stack};
 
 use super::disk::{Disk, report};
+use super::draws::Draws;
 use super::faults::Duty;
 use super::gate::Gate;
 use super::{Shared, State, random_salt};
@@ -44,9 +45,14 @@ impl Disk {
 
     pub(super) fn find_next_epoch(&self, shared: &Shared) -> Result<()> {
         let current = shared.lock().identity.clone();
-        let outlook = Outlook::read(&self.folder, &current, &self.catalog)?;
+        let mut outlook = Outlook::read(&self.folder, &current, &self.catalog)?;
+        let open = |next: Identity| {
+            let keys = next.open_keys()?.1;
+            anyhow::Ok(Draws::new(Arc::new(next), &keys, random_salt()?))
+        };
+        let next = outlook.next.take().map(open).transpose()?;
         shared.update(|state| {
-            follow(outlook, state, &mut shared.gate());
+            follow(outlook, next, state, &mut shared.gate());
             state.end_epoch_if_due();
         });
         Ok(())
@@ -56,25 +62,39 @@ impl Disk {
         let Some(turn) = epochs::hold(&self.folder, &next)? else {
             return self.find_next_epoch(shared);
         };
-        let (file, keys) = next.open_keys()?;
-        let salt = shared.salt_in(next.fleet.epoch());
-        let courier = next.open_courier(random_salt()?)?;
-        let (last_run, mut recent) = shared.update(|state| (state.last_run, state.node.recent()));
-        // Others can pass on what a failing store does not give.
-        drop(recent.read(&shared.store));
-        move_gate(shared, &next, &keys, last_run);
+        let (key_file, keys) = next.open_keys()?;
+        let (courier, recent) = (next.open_courier(random_salt()?)?, recent(shared));
+        move_gate(shared, &next);
         drop(turn);
         self.unerased_before = Some(next.fleet.epoch());
         let erased = self.erase_ended();
         shared.update(|state| {
-            state.begin_epoch((keys, salt), recent, courier, next)?;
-            let now = shared.gate().clock.now();
+            let salt = shared.gate().draws.salt;
+            state.begin_epoch((keys.clone(), salt), recent, courier, next)?;
+            let now = shared.gate().clock.reading();
             now.into_iter().for_each(|now| state.advance(now));
             anyhow::Ok(())
         })?;
-        self.keys = file;
+        (self.key_file, self.keys) = (key_file, keys);
         report(shared, Duty::EraseKeys, erased);
         self.find_next_epoch(shared)
+    }
+
+    /// Plays on from `time` as a new start would, with the keys on the disk.
+    pub(super) fn go_back(&self, shared: &Shared, time: Time) -> Result<()> {
+        let (identity, salt) = (shared.lock().identity.clone(), random_salt()?);
+        let (draws, recent) = (Draws::new(identity, &self.keys, salt), recent(shared));
+        shared.update(|state| {
+            let mut gate = shared.gate();
+            let is_behind = gate.draws.salt == state.salt && gate.clock.now().is_none();
+            if state.take_step_back(time) && is_behind {
+                gate.go_back(draws, time);
+                drop(gate);
+                state.go_back(time, (self.keys.clone(), salt), recent);
+            }
+        });
+        shared.wake_air();
+        Ok(())
     }
 
     pub(super) fn erase_ended(&mut self) -> Result<()> {
@@ -89,43 +109,45 @@ impl Disk {
 /// Takes the gate into an epoch that has begun, ahead of the node. The air must not show how long
 /// an algorithm or a disk takes over the last run of the old one.
 pub(super) fn move_gate_if_due(folder: &Folder, shared: &Shared) -> Result<()> {
-    let gate = shared.gate();
-    let last_run = gate.identity.last_run_at(gate.clock.latest());
-    let Some(next) = gate.begun_epoch().cloned() else {
+    let Some(next) = shared.gate().begun_epoch().cloned() else {
         return Ok(());
     };
-    drop(gate);
     if let Some(_turn) = epochs::hold(folder, &next)? {
-        move_gate(shared, &next, &next.open_keys()?.1, last_run);
+        move_gate(shared, &next);
         erase_stack();
     }
     Ok(())
 }
 
-fn move_gate(shared: &Shared, next: &Arc<Identity>, keys: &Keys, last_run: Option<Run>) {
-    if shared.gate().identity.fleet.epoch() < next.fleet.epoch() {
-        let latest = last_run.map_or(next.begins(), |run| next.deadline(run));
-        let gate = Gate::open(
-            next.clone(),
-            keys,
-            latest,
-            shared.salt_in(next.fleet.epoch()),
-        );
-        *shared.gate() = gate;
-        shared.wake_air();
-    }
+fn move_gate(shared: &Shared, next: &Identity) {
+    next.mark_entered();
+    shared.gate().enter(next);
+    shared.wake_air();
 }
 
-/// Has the station expect what its folder holds.
-pub(super) fn follow(outlook: Outlook, state: &mut State, gate: &mut Gate) {
+fn recent(shared: &Shared) -> Recent {
+    let mut recent = shared.lock().node.recent();
+    // Others can pass on what a failing store does not give.
+    drop(recent.read(&shared.store));
+    recent
+}
+
+/// Has the station expect what its folder holds. `next` are the draws of the next epoch in it.
+fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut Gate) {
     if let Some(courier) = &mut state.courier {
         courier.expect(outlook.latest.0, outlook.latest.1);
         if outlook.shut_out.is_none() {
             courier.answer_roll();
         }
     }
-    (state.next, state.shut_out) = (outlook.next.map(Arc::new), outlook.shut_out);
-    gate.next = (state.next.clone()).filter(|it| it.fleet.epoch() > gate.identity.fleet.epoch());
+    state.next = next.as_ref().map(|it| it.identity.clone());
+    state.shut_out = outlook.shut_out;
+    let next = next.filter(|it| it.identity.fleet.epoch() > gate.identity().fleet.epoch());
+    // The radio may hold plans from the draws that the gate has.
+    let key_id = |draws: &Option<Draws>| draws.as_ref().map(|it| it.identity.card.key_id.clone());
+    if key_id(&next) != key_id(&gate.next) {
+        gate.next = next;
+    }
     gate.shut_out_from = state.shut_out.as_ref().map(|it| it.first_run);
 }
 

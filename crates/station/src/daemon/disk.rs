@@ -1,7 +1,7 @@
 //! The thread that keeps the identity: it erases keys, and installs and begins epochs.
 
 use anyhow::Result;
-use quiet_mesh_core::{Catalog, Keys, erase_stack};
+use quiet_mesh_core::{Catalog, Keys, Run, erase_stack};
 
 use super::faults::Duty;
 use super::last_run::LastRun;
@@ -13,20 +13,27 @@ use crate::fleet::KeyFile;
 pub(super) struct Disk {
     pub folder: Folder,
     pub catalog: Catalog,
-    pub keys: KeyFile,
+    pub key_file: KeyFile,
+    /// Those in that file. The node's may be later, on a clock that is not proven yet.
+    pub keys: Keys,
     pub last_run: LastRun,
     /// The epoch in force, until all before it are erased.
     pub unerased_before: Option<u32>,
 }
 
 impl Disk {
-    pub fn serve(&mut self, shared: &Shared) {
+    pub fn serve(&mut self, shared: &Shared) -> Result<()> {
         while let Some(chore) = (shared.wait_for_chores()).and_then(|mut state| state.take_chore())
         {
             let handles_keys = !matches!(chore, Chore::NoteLastRun(_));
             match chore {
-                Chore::SaveKeys(keys) => {
-                    let erased = self.save_keys(&keys).and(self.erase_ended());
+                Chore::EraseKeysBefore(run) => {
+                    // A folder that was read-only may take the mark now.
+                    if self.unerased_before.is_some() {
+                        let identity = shared.lock().identity.clone();
+                        identity.mark_entered();
+                    }
+                    let erased = self.erase_keys_before(run).and(self.erase_ended());
                     report(shared, Duty::EraseKeys, erased);
                 }
                 // Without the note, a restarted station only waits for the clock.
@@ -41,6 +48,7 @@ impl Disk {
                         state.announcement_taken(error.map(|it| format!("{it:#}")))
                     });
                 }
+                Chore::GoBack(time) => self.go_back(shared, time)?,
                 Chore::ChangeEpoch(next) => {
                     report(shared, Duty::BeginEpoch, self.change_epoch(shared, next))
                 }
@@ -49,12 +57,14 @@ impl Disk {
                 erase_stack();
             }
         }
+        Ok(())
     }
 
-    fn save_keys(&mut self, keys: &Keys) -> Result<()> {
+    fn erase_keys_before(&mut self, run: Run) -> Result<()> {
+        self.keys.advance_to(run);
         // Nothing comes before those of run 0.
-        if keys.run() > 0 {
-            self.keys.save(keys)?;
+        if run > 0 {
+            self.key_file.save(&self.keys)?;
         }
         Ok(())
     }

@@ -158,7 +158,8 @@ impl<'a> Errands<'a> {
     }
 }
 
-/// Does `work` on a thread that a station which stops leaves behind, since it may never end.
+/// Does `work` on a thread that a station which stops leaves behind, since it may never end. Old
+/// keys are erased meanwhile.
 fn unless_stopped<T: Send + 'static>(
     shared: &Shared,
     work: impl FnOnce() -> T + Send + 'static,
@@ -168,7 +169,12 @@ fn unless_stopped<T: Send + 'static>(
     (thread.spawn(move || drop(reply.send(work())))).expect("a thread for the algorithm");
     while !shared.is_stopping() {
         match answer.recv_timeout(STOP_PAUSE) {
-            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Timeout) => shared.update(|state| {
+                let gate = shared.gate();
+                if gate.draws.salt == state.salt {
+                    state.erase_keys_before(gate.clock.sure_run().min(gate.draws.run()));
+                }
+            }),
             answer => return Some(answer.expect("the algorithm's panics are contained")),
         }
     }

@@ -1,15 +1,13 @@
 //! All that decides when a station transmits. Of the node it sees only a rover's cues, without
 //! which the rover is silent, as it may be at any moment.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use quiet_mesh_core::{
-    Cues, Gate as CellGate, Keys, PhaseKind, Place, Plan, Planner, Run, Slot, Time,
-};
+use quiet_mesh_core::{Cues, PhaseKind, Plan, Run, Slot, Time};
 use quiet_mesh_radio::{Fix, Planning};
 
-use super::timekeeper::{BadReading, Pace, Timekeeper};
+use super::draws::Draws;
+use super::timekeeper::{BadReading, Calendar, Pace, Timekeeper};
 use crate::fleet::Identity;
 
 /// Why a station whose radio has a clock is off the air.
@@ -46,52 +44,66 @@ pub(crate) enum Silence {
     LostCover(&'static str),
 }
 
-/// One epoch's schedule, and the clock that it runs on.
+/// The schedule, and the clock that it runs on.
 pub(super) struct Gate {
-    pub identity: Arc<Identity>,
-    pub next: Option<Arc<Identity>>,
+    pub draws: Draws,
+    /// Those of the next epoch, whose first plans may be due before it begins.
+    pub next: Option<Draws>,
     /// The first run of an announced epoch that the station is not part of.
     pub shut_out_from: Option<Run>,
     pub clock: Timekeeper,
-    /// The roll calls that this gate has planned, by run and block. In any other the radio may hold
-    /// the draws of another start or epoch, and a rover that counted on these would be heard.
-    roll_calls: BTreeSet<(Run, u64)>,
-    /// The schedule's keys alone, moved forward with the clock.
-    keys: Keys,
-    planner: Planner,
-    planned_run: Option<Run>,
     bad_reading: Option<BadReading>,
     bad_fix: Option<Silence>,
 }
 
 impl Gate {
-    /// `latest` is the latest time on the station's disk. `salt` is that of the epoch's node.
-    pub fn open(identity: Arc<Identity>, keys: &Keys, latest: Time, salt: u64) -> Self {
-        identity.mark_entered();
-        let latest = within_run(&identity, latest);
+    /// `latest` is the latest time on the station's disk.
+    pub fn open(draws: Draws, latest: Time) -> Self {
+        let latest = within_run(&draws.identity, latest);
         Gate {
-            clock: Timekeeper::new(*identity.fleet.timing(), latest),
-            planner: planner(&identity, salt),
-            identity,
+            clock: Timekeeper::new(calendar(&draws.identity), latest, draws.run()),
+            draws,
             next: None,
             shut_out_from: None,
-            roll_calls: BTreeSet::new(),
-            keys: keys.without_seal(),
-            planned_run: None,
             bad_reading: None,
             bad_fix: None,
         }
     }
 
-    /// Takes a reading, and returns whether it is believed.
-    pub fn advance(&mut self, now: Time, clock_waits: bool) -> bool {
-        let pace = Pace::now(clock_waits);
-        self.bad_reading = (self.clock.read(now, self.keys.run(), pace)).err();
-        if self.is_in_epoch() {
-            self.keys.advance_to(now.run().unwrap_or(0));
+    pub fn identity(&self) -> &Arc<Identity> {
+        &self.draws.identity
+    }
+
+    pub fn next_epoch(&self) -> Option<&Arc<Identity>> {
+        self.next.as_ref().map(|next| &next.identity)
+    }
+
+    /// Goes on in `epoch`, if that is the next.
+    pub fn enter(&mut self, epoch: &Identity) {
+        if let Some(next) = (self.next).take_if(|it| it.identity.card.key_id == epoch.card.key_id) {
+            let last_run = self.identity().last_run_at(self.clock.latest());
+            let latest = last_run.map_or(epoch.begins(), |run| epoch.deadline(run));
+            self.clock = self.clock.succeed(calendar(epoch), latest, next.run());
+            // One that was left out until this epoch is so no longer.
+            (self.shut_out_from).take_if(|&mut first| first <= epoch.first_run());
+            (self.draws, self.bad_reading, self.bad_fix) = (next, None, None);
         }
-        self.roll_calls.retain(|it| it.0 >= self.keys.run());
-        self.bad_reading.is_none()
+    }
+
+    /// Forgets every reading after `time`. The keys of `draws` serve that.
+    pub fn go_back(&mut self, draws: Draws, time: Time) {
+        self.clock = Timekeeper::new(calendar(&draws.identity), time, draws.run());
+        (self.draws, self.bad_reading, self.bad_fix) = (draws, None, None);
+    }
+
+    /// Takes a reading, unless it is not believed.
+    pub fn advance(&mut self, now: Time, clock_waits: bool) -> Result<(), BadReading> {
+        let read = (self.clock).read(now, self.draws.run(), Pace::now(clock_waits));
+        self.bad_reading = read.err();
+        if self.is_in_epoch() {
+            self.draws.advance_to(now.run().unwrap_or(0));
+        }
+        read
     }
 
     pub fn lose_time(&mut self) {
@@ -106,110 +118,66 @@ impl Gate {
         fix: Option<Fix>,
         cues: Option<&Cues>,
     ) -> Option<Plan> {
+        let current = self.draws.identity.clone();
         let layout =
-            (self.clock.may_plan(run, block)).then(|| self.identity.fleet.timing().block(block))?;
-        let place = self.place(fix);
-        let planning = planning(&self.identity);
+            (self.clock.may_plan(run, block)).then(|| current.fleet.timing().block(block))?;
+        let draws = match &mut self.next {
+            Some(next) if run >= next.identity.first_run() => {
+                (next.identity.radio_fleet() == current.radio_fleet()).then_some(next)?
+            }
+            _ => &mut self.draws,
+        };
+        let is_next = !Arc::ptr_eq(&draws.identity, &current);
+        let (place, planning) = (draws.place(fix), planning(&draws.identity));
         if planning != Planning::Cued || layout.kind == PhaseKind::Entries && layout.in_phase == 0 {
-            self.bad_fix = self.fault_of(place, cues);
+            self.bad_fix = draws.fault_of(place, cues);
         }
         // A relay that has missed the start of a roll call stays out of all that it binds to.
         let first = layout.pledged_at.filter(|_| planning == Planning::Pledged);
-        let first = first.unwrap_or(block);
-        let plays = self.clock.may_plan(run, first)
-            && self.identity.card.roster.lost_cover().is_none()
-            && run >= self.identity.first_run()
-            && self.shut_out_from.is_none_or(|first| run < first)
-            && self.next.as_ref().is_none_or(|next| run < next.first_run());
-        if !plays {
-            return None;
-        }
-        if self.planned_run != Some(run) {
-            self.planner.start_run(&self.keys.schedule_key(run)?);
-            self.planned_run = Some(run);
-            if let (Planning::Cued, Some(map), Ok(place)) =
-                (planning, self.identity.fleet.fence(), place)
-            {
-                // A cell's shape is worked out at its first use, which takes many turnarounds.
-                for listener in map.listeners_for(place) {
-                    map.speaking_range(listener, place, |_| true);
-                }
-            }
-        }
-        if layout.kind == PhaseKind::RollCall {
-            self.roll_calls.insert((run, block));
-        }
-        let mut plan = Plan::default();
-        self.planner.plan_cued(block, place.ok(), cues, &mut plan);
-        let is_awake = plan.transmit.iter().chain(&plan.listen).any(|&it| it != 0);
-        (is_awake || planning == Planning::Pledged).then_some(plan)
+        let plays = self.clock.may_plan(run, first.unwrap_or(block))
+            && draws.identity.card.roster.lost_cover().is_none()
+            && run >= draws.identity.first_run()
+            && (self.shut_out_from)
+                .filter(|&first| !is_next || first > draws.identity.first_run())
+                .is_none_or(|first| run < first);
+        plays.then(|| draws.plan((run, block), place.ok(), cues))?
     }
 
     /// Whether the frame for `slot` may be sealed, or must be filler.
     pub fn may_seal(&mut self, slot: Slot) -> bool {
-        let block = self.identity.fleet.timing().block_at(slot);
+        let block = self.identity().fleet.timing().block_at(slot);
         let is_own = (block.filter(|it| it.kind == PhaseKind::RollCall))
-            .is_none_or(|it| self.roll_calls.contains(&(self.keys.run(), it.index)));
+            .is_none_or(|it| self.draws.has_planned_roll_call(it.index));
         self.is_in_epoch() && is_own && self.clock.take_slot(slot)
     }
 
     pub fn silence(&self) -> Option<Silence> {
-        if let Some(cover) = self.identity.card.roster.lost_cover() {
+        if let Some(cover) = self.identity().card.roster.lost_cover() {
             return Some(Silence::LostCover(cover));
         }
         let Some(now) = self.clock.now() else {
             return self.bad_reading.map(Silence::Clock);
         };
-        let early = Silence::Early(self.identity.fleet.epoch(), self.identity.first_run());
-        let early = (now < self.identity.begins()).then_some(early);
+        let early = Silence::Early(self.identity().fleet.epoch(), self.identity().first_run());
+        let early = (now < self.identity().begins()).then_some(early);
         early.or(self.bad_fix)
     }
 
     /// The next epoch, once this one has ended.
     pub fn begun_epoch(&self) -> Option<&Arc<Identity>> {
-        let over = self.identity.last_run_at(self.clock.now()?);
-        self.next.as_ref().filter(|next| next.has_begun(over))
+        let over = self.identity().last_run_at(self.clock.now()?);
+        self.next_epoch().filter(|next| next.has_begun(over))
     }
 
     fn is_in_epoch(&self) -> bool {
-        self.clock.now() >= Some(self.identity.begins()) && self.begun_epoch().is_none()
-    }
-
-    /// Why a station at `place` may not go on the air.
-    fn fault_of(&self, place: Result<Place, Silence>, cues: Option<&Cues>) -> Option<Silence> {
-        if !self.planner.is_on_ground(place.ok()) {
-            return place.err().or(match planning(&self.identity) {
-                Planning::Pledged => Some(Silence::Moved),
-                _ => Some(Silence::OffGround),
-            });
-        }
-        match cues?.gate(self.identity.fleet.fence()?, place.ok()) {
-            CellGate::Open => None,
-            CellGate::NoFix => Some(Silence::NoFix),
-            CellGate::NoRollCall => Some(Silence::NoRollCall),
-            CellGate::Contradicted => Some(Silence::Contradicted),
-            CellGate::NotServed => Some(Silence::NotServed),
-            CellGate::Moved => Some(Silence::Moved),
-        }
-    }
-
-    fn place(&self, fix: Option<Fix>) -> Result<Place, Silence> {
-        match fix.ok_or(Silence::NoFix)? {
-            Fix::Metres(place) => Ok(place),
-            Fix::Degrees { lat, lon } => {
-                let origin = self.identity.card.roster.origin.ok_or(Silence::NoOrigin)?;
-                origin.place(lat, lon).map_err(|_| Silence::OffGround)
-            }
-        }
+        self.clock.now() >= Some(self.identity().begins()) && self.begun_epoch().is_none()
     }
 }
 
-fn planner(identity: &Identity, salt: u64) -> Planner {
-    let (class, id) = (identity.fleet.class(), identity.id());
-    match &identity.site {
-        _ if identity.fleet.fence().is_some() => Planner::cells(&identity.fleet, id, salt),
-        Some(site) => Planner::apertures(class, id, identity.role(), site),
-        None => Planner::new(class, id),
+fn calendar(epoch: &Identity) -> Calendar {
+    Calendar {
+        timing: *epoch.fleet.timing(),
+        shift_ns: epoch.card.roster.shift_ns,
     }
 }
 

@@ -6,11 +6,13 @@
 mod air;
 mod changeover;
 mod disk;
+mod draws;
 mod errands;
 mod faults;
 mod gate;
 pub(crate) mod hearing;
 mod last_run;
+mod lead;
 mod saves;
 mod shared;
 mod state;
@@ -24,7 +26,7 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use mio::{Poll, Token, Waker};
-use quiet_mesh_core::{Boot, Catalog, Node, Run, erase_stack, first_write};
+use quiet_mesh_core::{Boot, Catalog, Node, Run, StoreError, Time, erase_stack, first_write};
 use quiet_mesh_radio::Driver;
 
 use crate::api::Server;
@@ -33,12 +35,14 @@ use crate::folder::sync;
 use crate::{FileVolume, Folder, RedbStore, Volume};
 use air::Air;
 use disk::Disk;
+use draws::Draws;
 use errands::Errands;
 pub(crate) use faults::Duty;
 use gate::Gate;
 pub(crate) use last_run::LastRun;
 pub(crate) use shared::Shared;
 pub(crate) use state::{Notice, State};
+use timekeeper::RunStart;
 
 /// What one thread raises to wake another's event loop.
 const WAKE: Token = Token(0);
@@ -73,13 +77,14 @@ impl Daemon {
         folder.check()?;
         let lock = folder.lock()?;
         folder.make_private()?;
-        let identity = Arc::new(epochs::current(folder, catalog)?);
-        let outlook = Outlook::read(folder, &identity, catalog)?;
-        let boot = take_first_start(folder, &identity)?;
+        let identity = epochs::current(folder, catalog)?;
+        sync_identity(folder, &identity)?;
+        let boot = take_first_start(folder)?;
         let store = RedbStore::open(volume, identity.fleet_id());
         let store = store.map_err(|error| folder.unusable_store(error))?;
         let store = store.with_own_files(folder)?;
-        let (node, keys) = boot_node(folder, &identity, boot, &store)?;
+        let (Boot::First { salt } | Boot::Restart { salt }) = boot;
+        let (identity, node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
         let is_restart = matches!(boot, Boot::Restart { .. });
         let is_rover = identity.fleet.is_rover(identity.id());
         let has_lost_store = is_rover && is_restart && !folder.store().exists();
@@ -92,35 +97,38 @@ impl Daemon {
             .restore_keys()
             .context("cannot give the store the keys that a later one had")?;
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
-        let mut state = State::new(node, identity.clone(), seen_through);
+        let keys = node.keys().clone();
+        let mut state = State::new(node, salt, identity.clone(), seen_through);
         state.report(Duty::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
         let last_note = store.last_note(0..=Run::MAX).ok().flatten();
-        state.run_start = last_note.and_then(|(run, note)| Some((run, note.started_at?)));
+        state.run_start = last_note.and_then(|(run, note)| {
+            let (at, is_timed) = (note.started_at?, true);
+            Some(RunStart { run, at, is_timed })
+        });
         state.courier = identity.open_courier(random_salt()?)?;
         let epoch = identity.fleet.epoch();
-        let (Boot::First { salt } | Boot::Restart { salt }) = boot;
-        let mut gate = Gate::open(identity, state.node.keys(), state.latest_known(), salt);
-        changeover::follow(outlook, &mut state, &mut gate);
+        identity.mark_entered();
+        let gate = Gate::open(Draws::new(identity, &keys, salt), state.latest_known());
         state.silence = gate.silence();
 
         let air_poll = Poll::new()?;
-        let shared = Arc::new(Shared::new(
-            state,
-            gate,
-            store,
-            Waker::new(air_poll.registry(), WAKE)?,
-            random_salt()?,
-        ));
+        let air = Waker::new(air_poll.registry(), WAKE)?;
+        let shared = Arc::new(Shared::new(state, gate, store, air));
+        let disk = Disk {
+            folder: folder.clone(),
+            catalog: catalog.clone(),
+            key_file,
+            keys,
+            last_run,
+            unerased_before: Some(epoch),
+        };
+        // In this order, since a `rekey` that finds no socket leaves its epoch for the start to find.
+        let server = Server::bind(folder, shared.clone())?;
+        disk.find_next_epoch(&shared)?;
         Ok(Daemon {
-            server: Server::bind(folder, shared.clone())?,
-            disk: Disk {
-                folder: folder.clone(),
-                catalog: catalog.clone(),
-                keys,
-                last_run,
-                unerased_before: Some(epoch),
-            },
+            server,
+            disk,
             shared,
             driver: Box::new(driver),
             air_poll,
@@ -172,8 +180,7 @@ impl Daemon {
             })?;
             let disk = named("disk").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();
-                self.disk.serve(shared);
-                Ok(())
+                self.disk.serve(shared)
             })?;
             let saves = named("saves").spawn_scoped(scope, || {
                 let _stop = shared.stop_on_drop();
@@ -197,17 +204,24 @@ impl Stopper {
     }
 }
 
+/// The folder may just have been moved here, and nothing is acknowledged that a power cut would shut in.
+fn sync_identity(folder: &Folder, identity: &Identity) -> Result<()> {
+    match identity.sync().and_then(|()| sync(&folder.identity())) {
+        Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => Ok(()),
+        synced => synced.with_context(|| format!("cannot sync {}", identity.path.display())),
+    }
+}
+
 /// Only a start that has durably removed the mark is the first: a later one with an empty store
 /// must not take itself for new.
-fn take_first_start(folder: &Folder, identity: &Identity) -> Result<Boot> {
+fn take_first_start(folder: &Folder) -> Result<Boot> {
     let mark = folder.never_started();
     let salt = match fs::read(&mark) {
         Err(error) if error.kind() == ErrorKind::NotFound => return restart(),
         Ok(text) if text == SEEDED.as_bytes() => 0,
         _ => random_salt()?,
     };
-    (identity.sync())
-        .and_then(|()| fs::remove_file(&mark))
+    fs::remove_file(&mark)
         .and_then(|()| sync(&folder.identity()))
         .with_context(|| format!("cannot remove {}", mark.display()))?;
     Ok(Boot::First { salt })
@@ -221,13 +235,24 @@ fn random_salt() -> Result<u64> {
     getrandom::u64().context("the system gives no randomness")
 }
 
+/// Boots in the epoch of `identity`, unless the store was written in a later one. A folder that was
+/// read-only then does not say so.
 fn boot_node(
     folder: &Folder,
-    identity: &Identity,
+    identity: Identity,
+    catalog: &Catalog,
     boot: Boot,
     store: &RedbStore,
-) -> Result<(Node, KeyFile)> {
+) -> Result<(Arc<Identity>, Node, KeyFile)> {
     let (file, keys) = identity.open_keys()?;
     let node = Node::boot(identity.fleet.clone(), identity.id(), keys, boot, store);
-    Ok((node.map_err(|error| folder.unusable_store(error))?, file))
+    let has_written = |next: &Identity| match &node {
+        Ok(node) => node.saved_at().and_then(Time::run) >= Some(next.first_run()),
+        Err(error) => matches!(error, StoreError::Foreign(_)),
+    };
+    if let Some(next) = (Outlook::read(folder, &identity, catalog)?.next).filter(has_written) {
+        return boot_node(folder, next, catalog, boot, store);
+    }
+    let node = node.map_err(|error| folder.unusable_store(error))?;
+    Ok((Arc::new(identity), node, file))
 }

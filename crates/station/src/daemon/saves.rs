@@ -78,7 +78,7 @@ impl State {
         let node = &self.node;
         self.saves.notes.retain(|&run, _| node.is_saving(run));
         let played = replace(&mut self.saves.playing, node.playing());
-        for run in played.into_iter().chain(self.run_start.map(|it| it.0)) {
+        for run in played.into_iter().chain(self.run_start.map(|it| it.run)) {
             if node.is_saving(run) && !self.saves.notes.contains_key(&run) {
                 let note = self.note(run, has_algorithm_failed && Some(run) == played);
                 self.saves.notes.insert(run, note);
@@ -96,7 +96,7 @@ impl State {
     }
 
     fn note(&self, run: Run, has_algorithm_failed: bool) -> RunNote {
-        let started_at = self.run_start.filter(|it| it.0 == run).map(|it| it.1);
+        let started_at = self.run_start.filter(|it| it.run == run).map(|it| it.at);
         let report = self.node.status().last_run.filter(|it| it.run == run);
         let stall = report.as_ref().and_then(|it| it.stall);
         let reason = stall.or(has_algorithm_failed.then_some(Stall::AlgorithmFailed));

@@ -1,5 +1,5 @@
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -25,7 +25,8 @@ pub(crate) struct Shared {
     questions: Mutex<Vec<Question>>,
     api: Notify,
     stopping: AtomicBool,
-    later_salts: u64,
+    /// For the radio's thread, which must not wait for the state.
+    proven_run: AtomicU64,
 }
 
 pub(super) struct StopOnDrop<'a>(&'a Shared);
@@ -38,15 +39,10 @@ type Locked<'a> = MutexGuard<'a, State>;
 const NO_PANIC: &str = "no thread has panicked";
 
 impl Shared {
-    pub(super) fn new(
-        state: State,
-        gate: Gate,
-        store: RedbStore,
-        air: Waker,
-        later_salts: u64,
-    ) -> Self {
+    pub(super) fn new(state: State, gate: Gate, store: RedbStore, air: Waker) -> Self {
         Shared {
             store,
+            proven_run: state.proven_run().into(),
             state: Mutex::new(state),
             gate: Mutex::new(gate),
             disk_has_work: Condvar::new(),
@@ -56,13 +52,7 @@ impl Shared {
             questions: Mutex::default(),
             api: Notify::new(),
             stopping: AtomicBool::new(false),
-            later_salts,
         }
-    }
-
-    /// The salt of a later epoch. Its gate and its node open apart, and must have the same.
-    pub(super) fn salt_in(&self, epoch: u32) -> u64 {
-        self.later_salts.wrapping_add(epoch.into())
     }
 
     /// Do no IO while holding this.
@@ -94,6 +84,7 @@ impl Shared {
         if state.node.keys().run() != run {
             erase_stack();
         }
+        (self.proven_run).store(state.proven_run(), Ordering::Relaxed);
         let has_news = state.collect();
         // The disk's thread keeps the time of the next try.
         let has_chores = state.has_chores() || state.faults.any() && !was_failing;
@@ -162,6 +153,11 @@ impl Shared {
 
     pub(super) fn questions(&self) -> MutexGuard<'_, Vec<Question>> {
         self.questions.lock().expect(NO_PANIC)
+    }
+
+    /// See [`State::proven_run`].
+    pub(super) fn proven_run(&self) -> Run {
+        self.proven_run.load(Ordering::Relaxed)
     }
 
     pub(super) fn wake_air(&self) {

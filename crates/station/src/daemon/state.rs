@@ -5,7 +5,6 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jiff::Timestamp;
 use quiet_mesh_core::{
     Courier, Event, FenceMap, Keys, Node, Pieces, Recent, Run, RunReport, Slot, StationId,
     StoreError, Time,
@@ -15,6 +14,7 @@ use quiet_mesh_radio::LinkState;
 use super::faults::{Duty, Faults};
 use super::gate::Silence;
 use super::saves::{Save, Saves};
+use super::timekeeper::{RUNS_OF_PROOF, Reading, RunStart};
 use crate::fleet::{Identity, ShutOut};
 
 /// The most notices that wait for a blocked API thread.
@@ -22,6 +22,10 @@ const MAX_NOTICES: usize = 2048;
 
 pub(crate) struct State {
     pub node: Node,
+    /// That of the node, and of the draws that go with it.
+    pub(super) salt: u64,
+    /// The keys on the disk serve no earlier run, or soon will not.
+    keys_from: Run,
     pub courier: Option<Courier>,
     /// What was wrong with the last announcement that was heard.
     pub announcement_error: Option<String>,
@@ -39,8 +43,8 @@ pub(crate) struct State {
     pub link: LinkState,
     /// Whether the clock is a virtual one, which keeps no pace.
     pub clock_waits: bool,
-    /// The latest run that the station has seen under way, and its start by this computer's clock.
-    pub run_start: Option<(Run, Timestamp)>,
+    /// The latest run that the station has seen under way.
+    pub run_start: Option<RunStart>,
     pub fence: Option<FenceNews>,
     pub saves: Saves,
     /// Whether this start found no store, though it was not the first.
@@ -84,15 +88,18 @@ struct Chores {
     reloads: Vec<u64>,
     announcement: Option<Pieces>,
     is_taking_announcement: bool,
+    /// A reading that shows that the later ones were wrong.
+    back_to: Option<Time>,
 }
 
 /// One job for the disk's thread.
 pub(super) enum Chore {
-    SaveKeys(Keys),
+    EraseKeysBefore(Run),
     NoteLastRun(Run),
     Reload(u64),
     TakeAnnouncement(Pieces),
     ChangeEpoch(Arc<Identity>),
+    GoBack(Time),
 }
 
 /// What the API's thread is told, for its clients or for the log.
@@ -107,9 +114,16 @@ pub(crate) enum Notice {
 }
 
 impl State {
-    pub(super) fn new(node: Node, identity: Arc<Identity>, last_run: Option<Run>) -> Self {
+    pub(super) fn new(
+        node: Node,
+        salt: u64,
+        identity: Arc<Identity>,
+        last_run: Option<Run>,
+    ) -> Self {
         let mut state = State {
+            keys_from: node.keys().run(),
             node,
+            salt,
             courier: None,
             announcement_error: None,
             identity,
@@ -148,7 +162,8 @@ impl State {
     }
 
     /// Follows a reading of the clock, as far as this epoch goes.
-    pub(super) fn advance(&mut self, now: Time) {
+    pub(super) fn advance(&mut self, reading: Reading) {
+        let now = reading.time;
         let over = self.identity.last_run_at(now);
         if self.next.as_ref().is_some_and(|next| next.has_begun(over)) {
             self.pass_deadline(over);
@@ -156,14 +171,17 @@ impl State {
         if !self.end_epoch_if_due() {
             // The deadline of an epoch with longer runs is the same moment under a higher slot.
             let saved_at = self.node.saved_at().filter(|saved| saved.run() == over);
-            let reading = saved_at.map_or(now, |saved| saved.max(now));
-            self.in_step = now >= self.identity.begins() && self.node.advance(reading);
+            let time = saved_at.map_or(now, |saved| saved.max(now));
+            self.in_step = now >= self.identity.begins() && self.node.advance(time);
             // A reading that the node refuses may be wrong, and must bring no outcome forward.
             if self.in_step {
                 self.pass_deadline(over);
-                self.time_run(now);
+                self.time_run(reading);
             }
         }
+        // The fleet's own word for a run proves the clock too.
+        let sure_run = reading.sure_run.max(self.node.heard_run().unwrap_or(0));
+        self.erase_keys_before(sure_run.min(self.node.keys().run()));
         if let Some(courier) = &mut self.courier {
             let is_decided =
                 |it: RunReport| it.stall.is_none() && it.run >= self.identity.first_run();
@@ -192,19 +210,12 @@ impl State {
         })
     }
 
-    fn time_run(&mut self, now: Time) {
-        if let Time::At { run, slot } = now
-            && now < self.identity.deadline(run)
-            && self.run_start.is_none_or(|(timed, _)| timed < run)
-        {
-            let timing = self.identity.fleet.timing();
-            let played_ns = if self.clock_waits {
-                0
-            } else {
-                timing.ns_at(slot)
-            };
-            self.run_start = Some((run, Timestamp::now() - Duration::from_nanos(played_ns)));
-        }
+    fn time_run(&mut self, Reading { time, start, .. }: Reading) {
+        let is_better = |start: &RunStart| match self.run_start {
+            Some(known) if known.run == start.run => start.is_timed,
+            _ => time < self.identity.deadline(start.run),
+        };
+        self.run_start = start.filter(is_better).or(self.run_start);
     }
 
     /// The time that the fleet's class gives a save.
@@ -268,12 +279,45 @@ impl State {
         courier: Option<Courier>,
         identity: Arc<Identity>,
     ) -> Result<(), StoreError> {
+        let (keys_from, salt) = (secrets.0.run(), secrets.1);
         self.node.succeed(identity.fleet.clone(), secrets, recent)?;
+        (self.keys_from, self.salt) = (keys_from, salt);
         (self.courier, self.announcement_error) = (courier, None);
         (self.identity, self.next) = (identity, None);
         self.lose_time();
         self.tell(Notice::Changed);
         Ok(())
+    }
+
+    /// Takes a reading that is behind. If the time before it has cost no key, and the fleet has not
+    /// borne it out, that time was a wrong clock's or an old calendar's. A short step is waited out.
+    pub(super) fn weigh_step_back(&mut self, time: Time) {
+        self.lose_time();
+        self.chores.back_to = self.may_go_back(time).then_some(time);
+    }
+
+    /// The station never goes back to this run.
+    pub(super) fn proven_run(&self) -> Run {
+        self.keys_from.max(self.node.heard_run().unwrap_or(0))
+    }
+
+    fn may_go_back(&self, time: Time) -> bool {
+        time >= self.identity.deadline(self.proven_run())
+            && time.run().map(|run| run + RUNS_OF_PROOF) < self.latest_known().run()
+    }
+
+    /// Ends that chore. Returns whether the station is still to go back to `time`.
+    pub(super) fn take_step_back(&mut self, time: Time) -> bool {
+        self.chores.back_to.take().is_some() && self.may_go_back(time)
+    }
+
+    /// Forgets every time after `time`. The `secrets` are the keys on the disk, and a fresh salt.
+    pub(super) fn go_back(&mut self, time: Time, secrets: (Keys, u64), recent: Recent) {
+        self.salt = secrets.1;
+        self.node.go_back(time, secrets, recent);
+        (self.last_run, self.run_start) = (self.identity.last_run_at(time), None);
+        (self.chores.last_run, self.chores.keys_after, self.fence) = (true, None, None);
+        self.tell(Notice::Changed);
     }
 
     /// Has the disk's thread look for a new epoch. A [`Notice::Reloaded`] with `ticket` follows.
@@ -324,7 +368,7 @@ impl State {
         while let Some(event) = self.node.poll_event() {
             has_algorithm_failed |= matches!(event, Event::AlgorithmFailed(_));
             match event {
-                Event::KeysAdvanced => self.keys_advanced(),
+                Event::KeysAdvanced => {}
                 event => self.tell(Notice::Event(event)),
             }
         }
@@ -335,23 +379,30 @@ impl State {
             let write = self.node.poll_write().map(|it| self.with_notes(it));
             self.saves.begin(write.or(probes.then_some(Save::Probe)));
         }
-        let is_over = |run: &mut Run| Some(*run) <= self.last_run || !self.in_step;
+        let is_over =
+            |run: &mut Run| Some(*run) <= self.last_run || *run < self.keys_from || !self.in_step;
         self.chores.keys |= self.chores.keys_after.take_if(is_over).is_some();
         take(&mut self.has_news)
     }
 
     /// A card syncs one file at a time, and a run on the fence has time for a rover's two saves alone.
-    fn keys_advanced(&mut self) {
+    pub(super) fn erase_keys_before(&mut self, run: Run) {
+        if run <= self.keys_from {
+            return;
+        }
+        self.keys_from = run;
         let fleet = &self.identity.fleet;
         match fleet.fence().is_some() && fleet.is_rover(self.identity.id()) && !self.clock_waits {
-            true => _ = self.chores.keys_after.get_or_insert(self.node.keys().run()),
+            true => _ = self.chores.keys_after.get_or_insert(run),
             false => self.chores.keys = true,
         }
     }
 
     /// Whether the next epoch has begun or may have, and nothing but the disk's work stands in its way.
     pub(super) fn is_changing_epoch(&self) -> bool {
-        self.chores.is_taking_announcement || self.epoch_to_begin().is_some()
+        self.chores.is_taking_announcement
+            || self.chores.back_to.is_some()
+            || self.epoch_to_begin().is_some()
     }
 
     pub(super) fn has_chores(&self) -> bool {
@@ -360,6 +411,7 @@ impl State {
             || chores.last_run
             || !chores.reloads.is_empty()
             || chores.announcement.is_some()
+            || chores.back_to.is_some()
             || self.epoch_to_begin().is_some()
     }
 
@@ -367,11 +419,13 @@ impl State {
         if take(&mut self.chores.last_run) {
             self.last_run.map(Chore::NoteLastRun)
         } else if take(&mut self.chores.keys) {
-            Some(Chore::SaveKeys(self.node.keys().clone()))
+            Some(Chore::EraseKeysBefore(self.keys_from))
         } else if let Some(ticket) = self.chores.reloads.pop() {
             Some(Chore::Reload(ticket))
         } else if let Some(pieces) = self.chores.announcement.take() {
             Some(Chore::TakeAnnouncement(pieces))
+        } else if let Some(time) = self.chores.back_to {
+            Some(Chore::GoBack(time))
         } else {
             let next = self.epoch_to_begin().cloned();
             self.chores.retries_epoch = false;

@@ -2,16 +2,25 @@
 
 use std::time::Duration;
 
+use jiff::{SignedDuration, Timestamp};
 use quiet_mesh_core::{Block, MAX_RUN_JUMP, Run, Slot, Time, Timing};
 use rustix::time::{ClockId, clock_gettime};
 
-/// A step forward erases the keys of every run before, so it is doubted unless time has passed to
-/// match. Where the station cannot tell, as after a restart, it trusts this many runs. At the usual
-/// period that is just under a week, so a wrong week number from GPS is caught.
-const TRUSTED_STEP: Run = 1000;
+use super::lead::Lead;
 
-/// A doubted clock is believed once it has counted on through this many starts of a run.
-const RUNS_OF_PROOF: Run = 2;
+/// A step forward is doubted unless time has passed to match. Where the station cannot tell, as
+/// after a restart, it follows this many runs. At the usual period that is just under a week, so a
+/// wrong week number from GPS is caught.
+const FOLLOWED_STEP: Run = 1000;
+
+/// It erases keys at once only for a step of so many. A longer one may yet be taken back.
+const SURE_STEP: Run = 5;
+
+/// A clock is proven once it has counted on through this many starts of a run.
+pub(super) const RUNS_OF_PROOF: Run = 2;
+
+/// A real clock may be ahead of the computer's by a quarter of a period, or by this.
+const LEAST_TOLERANCE_NS: u64 = 2_000_000_000;
 
 /// Why a reading is not believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,31 +53,123 @@ impl Pace {
             .unwrap_or_default();
         Pace { uptime, is_virtual }
     }
+
+    fn ns(self) -> i128 {
+        self.uptime.as_nanos() as i128
+    }
+}
+
+/// When an epoch's runs are.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Calendar {
+    pub timing: Timing,
+    pub shift_ns: i64,
+}
+
+impl Calendar {
+    fn ns_at(&self, run: Run, slot: Slot) -> i128 {
+        let start = i128::from(run) * i128::from(self.timing.period_ns);
+        i128::from(self.shift_ns) + start + i128::from(self.timing.ns_at(slot))
+    }
+}
+
+/// A reading that is believed.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub time: Time,
+    /// The clock is sure to have reached this run, so the keys before it may be erased.
+    pub sure_run: Run,
+    pub start: Option<RunStart>,
+}
+
+/// When a run started, by the computer's clock.
+#[derive(Clone, Copy)]
+pub(crate) struct RunStart {
+    pub run: Run,
+    pub at: Timestamp,
+    /// Otherwise it rests on one reading, which may have been late.
+    pub is_timed: bool,
 }
 
 pub(super) struct Timekeeper {
-    timing: Timing,
+    calendar: Calendar,
     latest: Time,
     /// Whether the radio's last reading was `latest`.
     is_current: bool,
-    /// The pace at `latest`, unless any time may have passed since.
-    pace: Option<Pace>,
+    /// What a real clock is held against.
+    lead: Option<Lead>,
+    /// The uptime at a virtual clock's last reading, unless it has gone unheard since.
+    heard_at: Option<Duration>,
     /// The first and the last run of a series of doubted readings.
     doubted: Option<(Run, Run)>,
+    sure_run: Run,
+    /// The run that a long step led to, which was followed with nothing to hold it against.
+    unproven: Option<Run>,
     /// Frames before this slot of the current block are not built again.
     next_frame: Slot,
 }
 
 impl Timekeeper {
-    pub fn new(timing: Timing, latest: Time) -> Self {
+    /// `keys_run` is the run of the keys on the station's disk.
+    pub fn new(calendar: Calendar, latest: Time, keys_run: Run) -> Self {
         Timekeeper {
-            timing,
+            calendar,
             latest,
             is_current: false,
-            pace: None,
+            lead: None,
+            heard_at: None,
             doubted: None,
+            sure_run: keys_run,
+            unproven: latest.run().filter(|&run| run > keys_run + SURE_STEP),
             next_frame: 0,
         }
+    }
+
+    /// The same for the next epoch, whose readings are held against this one's.
+    pub fn succeed(&self, calendar: Calendar, latest: Time, keys_run: Run) -> Self {
+        let loosen = |lead: Lead| {
+            // A radio may begin another calendar with no wait for its first run.
+            let periods_ns = self.calendar.timing.period_ns + calendar.timing.period_ns;
+            lead.loosened(periods_ns.into())
+        };
+        Timekeeper {
+            lead: (self.lead).map(|it| {
+                if calendar == self.calendar {
+                    it
+                } else {
+                    loosen(it)
+                }
+            }),
+            ..Timekeeper::new(calendar, latest, keys_run)
+        }
+    }
+
+    pub fn sure_run(&self) -> Run {
+        self.sure_run
+    }
+
+    /// [`Self::now`], with what follows from it.
+    pub fn reading(&self) -> Option<Reading> {
+        let time = self.now()?;
+        Some(Reading {
+            time,
+            sure_run: self.sure_run,
+            start: self.run_start(time, Pace::now(false)),
+        })
+    }
+
+    fn run_start(&self, now: Time, pace: Pace) -> Option<RunStart> {
+        let Time::At { run, slot } = now else {
+            return None;
+        };
+        let timed = self.lead.and_then(|lead| lead.time(pace.ns()));
+        // A virtual clock keeps no pace.
+        let slot = if self.lead.is_some() { slot } else { 0 };
+        let played_ns =
+            timed.unwrap_or(self.calendar.ns_at(run, slot)) - self.calendar.ns_at(run, 0);
+        let played = SignedDuration::from_nanos(played_ns.try_into().ok()?);
+        let (at, is_timed) = (Timestamp::now().checked_sub(played).ok()?, timed.is_some());
+        Some(RunStart { run, at, is_timed })
     }
 
     pub fn latest(&self) -> Time {
@@ -81,8 +182,7 @@ impl Timekeeper {
     }
 
     pub fn lose_time(&mut self) {
-        self.is_current = false;
-        self.pace.take_if(|pace| pace.is_virtual);
+        (self.is_current, self.heard_at) = (false, None);
     }
 
     /// Takes a reading. `keys_run` is the run that the station's keys are at.
@@ -93,35 +193,38 @@ impl Timekeeper {
         }
         if let Time::At { run, slot } = now {
             if self
+                .calendar
                 .timing
                 .block_at(slot)
-                .map_or(self.timing.slots_per_run, |it| it.first_slot)
+                .map_or(self.calendar.timing.slots_per_run, |it| it.first_slot)
                 != slot
             {
                 return Err(BadReading::Misaligned);
             }
-            self.check_step(run, keys_run, pace)?;
+            self.check_step(run, slot, keys_run, pace)?;
         }
         if now > self.latest {
             self.next_frame = 0;
         }
-        (self.latest, self.is_current, self.pace) = (now, true, Some(pace));
+        self.note_pace(now, keys_run, pace);
+        (self.latest, self.is_current) = (now, true);
         Ok(())
     }
 
     /// Whether a block of `run` is still to come, and near enough for its keys to be derived.
     pub fn may_plan(&self, run: Run, block: u64) -> bool {
         let is_coming = |now: Time| {
-            let slot = self.timing.block(block).first_slot;
-            Time::At { run, slot } >= now && run <= now.next_run().saturating_add(TRUSTED_STEP)
+            let slot = self.calendar.timing.block(block).first_slot;
+            Time::At { run, slot } >= now && run <= now.next_run().saturating_add(FOLLOWED_STEP)
         };
-        block < self.timing.blocks_per_run() && self.now().is_some_and(is_coming)
+        block < self.calendar.timing.blocks_per_run() && self.now().is_some_and(is_coming)
     }
 
     /// Whether a frame that was received in `slot` is news.
     pub fn may_hear(&self, slot: Slot) -> bool {
-        let is_news =
-            |it: Block| (self.timing.heard_by(it.first_slot)..it.end_slot()).contains(&slot);
+        let is_news = |it: Block| {
+            (self.calendar.timing.heard_by(it.first_slot)..it.end_slot()).contains(&slot)
+        };
         self.current_block().is_some_and(is_news)
     }
 
@@ -138,30 +241,74 @@ impl Timekeeper {
 
     fn current_block(&self) -> Option<Block> {
         match self.now()? {
-            Time::At { slot, .. } => self.timing.block_at(slot),
+            Time::At { slot, .. } => self.calendar.timing.block_at(slot),
             Time::BeforeFirstRun => None,
         }
     }
 
-    fn check_step(&mut self, run: Run, keys_run: Run, pace: Pace) -> Result<(), BadReading> {
+    fn check_step(
+        &mut self,
+        run: Run,
+        slot: Slot,
+        keys_run: Run,
+        pace: Pace,
+    ) -> Result<(), BadReading> {
         // Runs have gone by while the clock was wrong.
         let (first, unseen) = match self.doubted.take() {
             Some((first, last)) if (last..=last + 1).contains(&run) => (first, 0),
             Some((first, last)) => (run, last - first + 1),
             None => (run, 0),
         };
-        let trusted = self.pace.map_or(TRUSTED_STEP, |before| {
-            let passed_ns = pace.uptime.saturating_sub(before.uptime).as_nanos() as u64;
-            passed_ns / self.timing.period_ns + unseen + 1
-        });
-        let step = run.saturating_sub(keys_run.max(self.latest.run().unwrap_or(0)));
         if run.saturating_sub(keys_run) > MAX_RUN_JUMP {
-            Err(BadReading::Absurd(run))
-        } else if step > trusted && run - first < RUNS_OF_PROOF {
-            self.doubted = Some((first, run));
-            Err(BadReading::Doubted(first))
+            return Err(BadReading::Absurd(run));
+        }
+        let step = run.saturating_sub(keys_run.max(self.latest.run().unwrap_or(0)));
+        let period_ns = self.calendar.timing.period_ns;
+        let is_in_pace = match pace.is_virtual {
+            true => self.heard_at.map(|before| {
+                let passed_ns = pace.uptime.saturating_sub(before).as_nanos() as u64;
+                step <= passed_ns / period_ns + unseen + 1
+            }),
+            false => self.lead.map(|lead| {
+                let tolerance = i128::from(LEAST_TOLERANCE_NS.max(period_ns / 4));
+                self.calendar.ns_at(run, slot) <= lead.bound(pace.ns()) + tolerance
+            }),
+        };
+        if is_in_pace.unwrap_or(step <= FOLLOWED_STEP) {
+            self.prove(run, is_in_pace.is_some());
+        } else if run - first >= RUNS_OF_PROOF {
+            (self.sure_run, self.unproven, self.lead) = (run, None, None);
         } else {
-            Ok(())
+            self.doubted = Some((first, run));
+            return Err(BadReading::Doubted(first));
+        }
+        Ok(())
+    }
+
+    /// Takes a reading of `run` that is followed.
+    fn prove(&mut self, run: Run, is_in_pace: bool) {
+        let proven = self.unproven.take_if(|first| run >= *first + RUNS_OF_PROOF);
+        self.sure_run = self.sure_run.max(proven.unwrap_or(0));
+        if self.unproven.is_none() && (is_in_pace || run <= self.sure_run + SURE_STEP) {
+            self.sure_run = self.sure_run.max(run);
+        } else {
+            self.unproven.get_or_insert(run);
+        }
+    }
+
+    fn note_pace(&mut self, now: Time, keys_run: Run, pace: Pace) {
+        let (calendar, uptime) = (&self.calendar, pace.ns());
+        self.heard_at = pace.is_virtual.then_some(pace.uptime);
+        match now {
+            _ if pace.is_virtual => self.lead = None,
+            Time::At { run, slot } if run >= keys_run => {
+                // A reading stands until the next is due.
+                let next = calendar.timing.block_at(slot).map(|it| it.end_slot());
+                let bound = next.map_or(calendar.ns_at(run + 1, 0), |it| calendar.ns_at(run, it));
+                let lead = self.lead.get_or_insert(Lead::new(bound, uptime));
+                lead.note(calendar.ns_at(run, slot), uptime);
+            }
+            _ => self.lead = Some(Lead::new(calendar.ns_at(keys_run + 1, 0), uptime)),
         }
     }
 }
@@ -173,10 +320,83 @@ mod tests {
 
     use super::*;
 
+    fn keeper_at(timing: Timing, latest: Time) -> Timekeeper {
+        Timekeeper::new(
+            Calendar {
+                timing,
+                shift_ns: 0,
+            },
+            latest,
+            0,
+        )
+    }
+
+    /// A real clock with the usual period, whose readings arrive `late_s` after their time.
+    struct Real(Timekeeper);
+
+    impl Real {
+        /// It has read all of run 0 on time.
+        fn after_run_0() -> Self {
+            let timing = Timing::of(&Class::new(3, 1, 2, 3));
+            let mut clock = Real(keeper_at(timing, Time::BeforeFirstRun));
+            let starts = (0..timing.blocks_per_run()).map(|it| timing.block(it).first_slot);
+            for slot in starts.chain([timing.slots_per_run]) {
+                assert!(clock.read(0, slot, 0));
+            }
+            clock
+        }
+
+        fn pace(&self, run: Run, slot: Slot, late_s: i64) -> Pace {
+            let ns = self.0.calendar.ns_at(run, slot) as i64 + (late_s + 5000) * 1_000_000_000;
+            Pace {
+                uptime: Duration::from_nanos(ns as u64),
+                is_virtual: false,
+            }
+        }
+
+        fn read(&mut self, run: Run, slot: Slot, late_s: i64) -> bool {
+            let pace = self.pace(run, slot, late_s);
+            self.0.read(Time::At { run, slot }, 0, pace).is_ok()
+        }
+    }
+
+    #[test]
+    fn a_step_of_one_run_or_less_is_doubted_and_small_ones_do_not_add_up() {
+        let deadline = Real::after_run_0().0.calendar.timing.slots_per_run;
+        for slot in [0, deadline] {
+            assert!(!Real::after_run_0().read(1, slot, -590));
+            assert!(Real::after_run_0().read(1, slot, -1));
+        }
+        let mut clock = Real::after_run_0();
+        let believed =
+            [1, 2].map(|run| [0, deadline].map(|it| clock.read(run, it, -100 * run as i64)));
+        assert_eq!(believed, [[true; 2], [false; 2]]);
+    }
+
+    #[test]
+    fn a_reading_that_waited_through_a_pause_spoils_neither_the_next_nor_the_start_of_its_run() {
+        let mut clock = Real::after_run_0();
+        assert!(clock.read(1, 0, 1900));
+        let start = (clock.0).run_start(Time::At { run: 1, slot: 0 }, clock.pace(1, 0, 1900));
+        let ago = Timestamp::now().duration_since(start.unwrap().at).as_secs();
+        assert!((1899..1960).contains(&ago), "{ago}");
+        assert!(clock.read(4, clock.0.calendar.timing.slots_per_run, 99));
+        assert_eq!(clock.0.sure_run(), 4);
+    }
+
+    #[test]
+    fn a_new_epoch_holds_its_first_reading_against_the_old_one() {
+        let old = Real::after_run_0().0;
+        let latest = Time::At { run: 0, slot: 0 };
+        let mut clock = Real(old.succeed(old.calendar, latest, 0));
+        assert!(!clock.read(900, 0, -899 * 600));
+        assert!(clock.read(1, 0, 0));
+    }
+
     #[test]
     fn a_step_is_followed_only_if_time_has_passed_to_match() {
         let timing = Timing::of(&Class::new(3, 1, 2, 3));
-        let mut keeper = Timekeeper::new(timing, Time::BeforeFirstRun);
+        let mut keeper = keeper_at(timing, Time::BeforeFirstRun);
         // The run that the clock reads, how many periods have really passed, and the verdict.
         #[rustfmt::skip]
         let readings = [
@@ -203,7 +423,7 @@ mod tests {
         for seed in 0..2000 {
             let mut rng = StdRng::seed_from_u64(seed);
             let (mut now, mut last_frame) = (Time::At { run: 1, slot: 0 }, None);
-            let mut keeper = Timekeeper::new(timing, now);
+            let mut keeper = keeper_at(timing, now);
             for _ in 0..60 {
                 let block = [0, 1, blocks - 1, blocks, blocks + 1][rng.random_range(0..5)];
                 let run = rng.random_range(0..4);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quiet_mesh_client::{Client, NewOrder, OrderId, OrderStatus, RunStatus, Submission};
 use quiet_mesh_core::Run;
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Folder, Roster};
+use quiet_mesh_station::{Daemon, Folder, Roster};
 
 use crate::disk::{Faults, volume};
 use crate::epochs::{await_epoch, install, provision_next};
@@ -203,4 +203,51 @@ fn keys_that_could_not_be_overwritten_are_as_soon_as_they_can_be() {
     wait_until(|| site.status(0).alarms.is_empty());
     assert_eq!(holds_keys_of(&site.folder(0), 0), [false; 2]);
     assert_eq!(holds_keys_of(&site.folder(0), 2), [true; 2]);
+}
+
+#[test]
+fn an_epoch_that_is_installed_while_the_station_starts_is_found() {
+    let (mut site, faults) = start(&rovers(4), Clock::Virtual);
+    site.stop(0);
+    let out = provision_next(&mut site, 4, 2, &[]);
+    let (volume, folder, address) = (volume(&site, &faults), site.folder(0), site.address());
+    let stall = faults.gate.write().unwrap();
+    let open = move || Daemon::open_on(volume, &folder, address, &Default::default());
+    let opening = faults.await_arrival(|| thread::spawn(open));
+    install(&site, 0, Folder::of(&out, 0)).unwrap();
+    drop(stall);
+    let _station = Running::start(opening.join().unwrap().unwrap());
+    assert_eq!(site.status(0).next_epoch.unwrap().first_run, 2);
+}
+
+#[test]
+fn a_start_goes_on_in_the_epoch_of_its_store_though_its_folder_could_not_mark_it() {
+    let mut site = Site::start(&rovers(4));
+    site.roster.algorithms.push("mean".into());
+    announce(&mut site, 1);
+    let identity = site.folder(0).path().join("identity");
+    copy_folder(&identity, &site.path("unchanged"));
+    site.play_through(0);
+    await_epoch(&mut site, 1);
+    site.add(0, 5, "a");
+    site.stop(0);
+    std::fs::remove_dir_all(&identity).unwrap();
+    copy_folder(&site.path("unchanged"), &identity);
+    site.start_stations([0]);
+    site.play_through(2);
+    assert_eq!(site.report(0, 2).result.unwrap()["sum"], 5);
+}
+
+#[test]
+fn an_epoch_that_cannot_be_marked_is_entered_once() {
+    let mut site = Site::start(&rovers(4));
+    announce(&mut site, 1);
+    let identity = site.folder(0).path().join("identity");
+    std::os::unix::fs::symlink("nowhere", identity.join("epoch-1/used-slots")).unwrap();
+    std::fs::write(identity.join("outgoing"), "in the way").unwrap();
+    site.play_through(0);
+    await_epoch(&mut site, 1);
+    site.play_through(2);
+    assert_eq!(site.status(0).next_epoch, None);
+    assert_eq!(site.census(0, 2), (4, 0));
 }

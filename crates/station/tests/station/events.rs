@@ -108,3 +108,20 @@ fn a_run_that_is_learned_after_a_long_night_is_streamed_with_its_orders() {
     let told = Stream::open(&site, &stream.last_id).through(72);
     assert_eq!(told, [json!("flood"), json!(0), json!(71), json!(72)]);
 }
+
+#[test]
+fn clients_that_have_hung_up_take_no_place_from_those_that_wait() {
+    let mut site = Site::start(&rovers(3));
+    let (mut stream, client) = (Stream::open(&site, "0"), site.client(1));
+    stream.next();
+    let waiting = client.begin_run(0, LONG).unwrap();
+    for _ in 0..150 {
+        let (mut other, abandoned) = (Stream::open(&site, "0"), client.begin_run(0, LONG));
+        other.next();
+        drop((other, abandoned));
+        client.status().unwrap();
+    }
+    site.play_through(0);
+    assert_eq!(stream.through(0), [0]);
+    assert!(waiting.finish().unwrap().outcome().is_some());
+}

@@ -19,3 +19,4 @@ mod script;
 mod slow_algorithm;
 mod store;
 mod upgrade;
+mod wrong_clock;

@@ -7,7 +7,9 @@ use std::io::Write;
 use quiet_mesh_core::{Fence, FenceRelay, PhaseKind, Place, Role, Run, StationId, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
-use quiet_mesh_station::{Folder, Roster};
+use quiet_mesh_station::{
+    Folder, OperatorFolder, Roster, RosterChanges, Secret, announce, install_announcement,
+};
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
@@ -175,5 +177,52 @@ fn a_fleet_that_is_killed_in_a_run_is_counted_again_two_runs_later() {
     for id in 0..4 {
         assert_eq!(site.report(id, 2).excluded, Some(vec![0, 1, 2, 3]));
         assert_eq!(site.census(id, 3), (4, 5));
+    }
+}
+
+/// A radio asks 2 s ahead, which on a short period is before the epoch begins.
+#[test]
+fn a_roll_call_is_planned_under_the_epoch_that_it_falls_in_or_is_not_answered() {
+    let (roster, FenceRelay { id, place, .. }) = fenced();
+    for is_in_time in [true, false] {
+        let mut site = Site::provision(&roster);
+        let (script, timing, out) = (Script::of(&site), site.timing(), site.path("next"));
+        let (mut next, changes) = (roster.clone(), RosterChanges::default());
+        next.first_run = 5;
+        let next = next.after(&site.roster, &changes).unwrap();
+        let last = OperatorFolder::open(&site.path("fleet")).unwrap();
+        announce(
+            &out,
+            &last,
+            &next,
+            None,
+            Secret::Insecure { seed: 2 },
+            &changes,
+        )
+        .unwrap();
+        site.start_stations([id]);
+        let rekey = || {
+            let bytes = fs::read(out.join("announcement")).unwrap();
+            install_announcement(&site.folder(id), &bytes, &Default::default()).unwrap();
+            site.client(id).reload().unwrap();
+        };
+        is_in_time.then(rekey);
+        let mut blocks = (0..).map(|it| timing.block(it));
+        let roll_call = blocks.find(|it| it.kind == PhaseKind::RollCall).unwrap();
+        let (run, block, slot) = (5, roll_call.index, roll_call.first_slot);
+        let mut stream = script.attach(&[
+            ToStation::Welcome(Clock::Virtual),
+            ToStation::Time(Time::At { run: 4, slot: 0 }),
+            ToStation::AskPlan { run, block, place },
+        ]);
+        assert_eq!(answers(&mut stream, 1), Some(vec![true]));
+        (!is_in_time).then(rekey);
+        let asked = [
+            ToStation::Time(Time::At { run, slot }),
+            ToStation::AskFrame(slot),
+        ];
+        stream.write_all(&encoded(&asked)).unwrap();
+        assert_eq!(answers(&mut stream, 1), Some(vec![is_in_time]));
+        assert_eq!(site.status(id).epoch, 1);
     }
 }

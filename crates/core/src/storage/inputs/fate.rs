@@ -65,6 +65,7 @@ pub struct Inquiry {
     pub(crate) station: StationId,
     pub(crate) index: Index,
     pub(crate) sole_from: Run,
+    pub(crate) pulled_back: Vec<(u64, Run)>,
     pub(crate) is_recovering: bool,
     /// The first run whose outcome cannot be shown yet.
     pub(crate) open_run: Run,
@@ -123,6 +124,9 @@ impl Inquiry {
         key: Option<&str>,
         store: &dyn Store,
     ) -> Result<Tracked, StoreError> {
+        if let Some(number) = receipt.number {
+            receipt.first_run = self.first_run(receipt.first_run, number);
+        }
         let keyed = self.find(key, store)?;
         let latest = self.takings(key, store)?.into_iter().next();
         if let Some(latest) = latest.filter(|it| it.first_run >= receipt.first_run)
@@ -159,6 +163,10 @@ impl Inquiry {
         key: Option<&str>,
         store: &dyn Store,
     ) -> Result<Fate, StoreError> {
+        let as_told = self
+            .find_as_told(key, store)?
+            .filter(|it| it.first_run == first_run);
+        let first_run = as_told.map_or(first_run, |it| self.first_run(first_run, it.number));
         let mut takings = self.takings(key, store)?.into_iter();
         if let Some(keyed) = takings.find(|it| it.first_run == first_run)
             && !self.index.holds(keyed.number, store)?
@@ -187,7 +195,24 @@ impl Inquiry {
     }
 
     fn find(&self, key: Option<&str>, store: &dyn Store) -> Result<Option<Keyed>, StoreError> {
+        Ok(self.find_as_told(key, store)?.map(|keyed| Keyed {
+            first_run: self.first_run(keyed.first_run, keyed.number),
+            ..keyed
+        }))
+    }
+
+    fn find_as_told(
+        &self,
+        key: Option<&str>,
+        store: &dyn Store,
+    ) -> Result<Option<Keyed>, StoreError> {
         key.map_or(Ok(None), |key| self.index.find(hash_name(key), store))
+    }
+
+    /// The first run of an input, which is earlier than it was `told` if the clock was wrong then.
+    fn first_run(&self, told: Run, number: InputNumber) -> Run {
+        let pulls = self.pulled_back.iter().filter(|it| it.0 == number.session);
+        pulls.map(|it| it.1).fold(told, Run::min)
     }
 
     fn trace(&self, subject: &mut Subject, store: &dyn Store) -> Result<Fate, StoreError> {
@@ -333,6 +358,7 @@ mod tests {
         let store = MemoryStore([encode(Record::Outcome(5), &outcome)].into());
         for (keys_from, fate) in [(5, Fate::Lost { run: 5 }), (6, Fate::Unknown { run: 5 })] {
             let mut inquiry = Inquiry {
+                pulled_back: Vec::new(),
                 station: 0,
                 index: Index::default(),
                 sole_from: 0,

@@ -66,6 +66,16 @@ impl Holdings {
         }
     }
 
+    /// Has no first run be after `run`. Returns the sessions that had a later one.
+    pub(crate) fn go_back(&mut self, run: Run) -> Vec<u64> {
+        let later = self.spans.iter_mut().filter(|it| it.end > run + 1);
+        let pull = |span: &mut Span| {
+            (span.first, span.end) = (span.first.min(run), run + 1);
+            span.session
+        };
+        later.map(pull).collect()
+    }
+
     /// Says nothing more of the inputs whose first run is before `run`.
     pub(crate) fn forget_before(&mut self, run: Run) {
         self.from = self.from.max(run);

@@ -200,6 +200,45 @@ impl Ledger {
         });
     }
 
+    /// The earliest first run up to `next_run` that follows every batch before that, and every run
+    /// that may have been entered.
+    pub fn first_free_run(&self, open_run: Option<Run>, next_run: Run) -> Run {
+        let earlier = (self.batches.iter().map(|it| it.first_run)).filter(|&it| it <= next_run);
+        (earlier.fold(count(self.anchor.run.max(open_run)), Run::max)).min(next_run)
+    }
+
+    /// Has every input that was to wait longer be `due` then. No run from `next_run` on has been
+    /// played. Returns the sessions of those inputs.
+    pub fn go_back(&mut self, next_run: Run, due: Run) -> Vec<u64> {
+        let last = next_run.checked_sub(1);
+        self.anchor.run = self.anchor.run.min(last);
+        for batch in core::mem::take(&mut self.batches) {
+            self.lay(Batch {
+                first_run: batch.first_run.min(due),
+                claimed_through: batch
+                    .claimed_through
+                    .min(last)
+                    .filter(|_| batch.first_run < next_run),
+                ..batch
+            });
+        }
+        for corrections in &mut self.corrections {
+            corrections.first_run = corrections.first_run.min(due);
+            corrections.batch = corrections.batch.min(due);
+        }
+        (self.readings.iter_mut()).for_each(|it| it.first_run = it.first_run.min(due));
+        self.holdings.go_back(due)
+    }
+
+    /// Adds a batch that is no earlier than the last.
+    fn lay(&mut self, batch: Batch) {
+        for (field, change) in batch.changes.into_iter().enumerate() {
+            change.inspect(|&change| self.net(batch.first_run, field, change));
+        }
+        let laid = self.batches.last_mut().expect("no batch is empty");
+        laid.claimed_through = batch.claimed_through;
+    }
+
     /// Moves each of the new `fields` to its place. A memo is no input, so it is dropped.
     pub fn rearrange(&mut self, places: &[Option<usize>], fields: &[Field]) {
         for stamped in [&mut self.anchor, &mut self.counted] {
@@ -420,11 +459,11 @@ impl Ledger {
                 true => (first, Some(run)),
                 false => (batch.first_run, batch.claimed_through),
             };
-            for (field, change) in batch.changes.into_iter().enumerate() {
-                change.inspect(|&change| self.net(first_run, field, change));
-            }
-            let pushed = self.batches.last_mut().expect("no batch is empty");
-            pushed.claimed_through = claimed_through;
+            self.lay(Batch {
+                first_run,
+                claimed_through,
+                ..batch
+            });
         }
         for corrections in &mut self.corrections {
             if (first..=run).contains(&corrections.batch)

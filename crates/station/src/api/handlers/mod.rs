@@ -31,7 +31,7 @@ pub(super) const MAX_WAITING: usize = 128;
 /// The most clients that follow the events.
 pub(super) const MAX_STREAMS: usize = 16;
 
-/// The longest silence in a stream. Only a write shows that a client has gone.
+/// The longest silence in a stream.
 const HEARTBEAT: Duration = Duration::from_secs(30);
 
 /// The most inputs that wait for the disk. More would leave no room for those who only read.
@@ -232,6 +232,7 @@ impl Handlers {
         let state = self.shared.lock();
         let why = match state.faults.of(Duty::Save) {
             Some(error) => format!("the disk is failing ({error})"),
+            None if !state.in_step => "the station has no time lock yet".to_owned(),
             None => "the disk is slow".to_owned(),
         };
         Cause::NotSaved.because(format!(

@@ -73,7 +73,8 @@ impl Outlook {
             false => standing.next.map(|place| epochs.waiting.swap_remove(place)),
         };
         Ok(Outlook {
-            next,
+            // A read-only folder does not show that the running epoch was entered.
+            next: next.filter(|it| it.fleet.epoch() > running.fleet.epoch()),
             shut_out,
             latest,
         })

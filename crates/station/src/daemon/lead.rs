@@ -1,0 +1,65 @@
+//! How far the radio's clock is ahead of the computer's. All times are in nanoseconds.
+//!
+//! A reading may be late, since it waited while the station was paused or names a block that began
+//! long ago. It is never early. So only two readings that kept pace with each other tell the lead.
+
+/// Readings that are closer than this may both have waited in one buffer.
+const LEAST_SPAN: i128 = 200_000_000;
+
+/// Readings that differ by more did not keep pace.
+const MOST_JITTER: i128 = 250_000_000;
+
+/// No sound clock gains one part in so many.
+const DRIFT: i128 = 1000;
+
+#[derive(Clone, Copy)]
+pub(super) struct Lead {
+    /// The most that it can have been at `uptime`.
+    ceiling: i128,
+    uptime: i128,
+    /// What a recent reading gave, and the uptime then.
+    candidate: Option<(i128, i128)>,
+    agreed: Option<i128>,
+}
+
+impl Lead {
+    /// For a radio's clock that reads less than `bound` at `uptime`.
+    pub fn new(bound: i128, uptime: i128) -> Self {
+        Lead {
+            ceiling: bound - uptime,
+            uptime,
+            candidate: None,
+            agreed: None,
+        }
+    }
+
+    /// For a clock that may have stepped on by `step` since.
+    pub fn loosened(self, step: i128) -> Self {
+        Lead::new(self.bound(self.uptime) + step, self.uptime)
+    }
+
+    /// The most that the radio's clock can read at `uptime`.
+    pub fn bound(&self, uptime: i128) -> i128 {
+        uptime + self.ceiling + (uptime - self.uptime) / DRIFT
+    }
+
+    /// What the radio's clock reads at `uptime`, if that is known.
+    pub fn time(&self, uptime: i128) -> Option<i128> {
+        self.agreed.map(|lead| uptime + lead)
+    }
+
+    /// Takes a `reading` that is believed.
+    pub fn note(&mut self, reading: i128, uptime: i128) {
+        (self.ceiling, self.uptime) = (self.bound(uptime) - uptime, uptime);
+        let lead = reading - uptime;
+        let (earlier, then) = *self.candidate.get_or_insert((lead, uptime));
+        let (jitter, span) = ((lead - earlier).abs(), uptime - then);
+        if span >= LEAST_SPAN && jitter < MOST_JITTER.min(span / 2) {
+            let agreed = lead.max(earlier);
+            (self.agreed, self.ceiling) = (Some(agreed), self.ceiling.min(agreed));
+        }
+        if span >= LEAST_SPAN || jitter >= MOST_JITTER {
+            self.candidate = Some((lead, uptime));
+        }
+    }
+}

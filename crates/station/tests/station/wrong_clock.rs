@@ -1,0 +1,118 @@
+//! A station that has followed a wrong clock, or an old calendar, and is then given the right one.
+
+use std::fs;
+
+use quiet_mesh_client::{Fate, RunStatus};
+use quiet_mesh_core::{Run, Time};
+use quiet_mesh_radio::Address;
+use quiet_mesh_radio::control::Clock;
+use quiet_mesh_station::{Daemon, Folder};
+
+use crate::epochs::{await_epoch, install, provision_next};
+use crate::fixture::*;
+use crate::identity::holds_keys_of;
+use crate::script::Script;
+
+/// Four rovers that have counted 5 for rover 3 in runs 0 and 1. That one is stopped.
+fn counted_site() -> Site {
+    let mut site = Site::start(&rovers(4));
+    site.add(3, 5, "a");
+    site.play_through(1);
+    site.stop(3);
+    site
+}
+
+/// Has rover 3 follow another channel from the deadline of run `first` to that of `last`, and take
+/// an input of 7 there.
+fn mislead(site: &Site, first: Run, last: Run) {
+    let (dir, slot) = (site.path("wrong"), site.timing().slots_per_run);
+    let mark = serde_json::json!({"version": 1, "resume_at": Time::At { run: first, slot }});
+    fs::create_dir(&dir).unwrap();
+    fs::write(dir.join("clock.json"), mark.to_string()).unwrap();
+    let mut air = Air::start(&dir, 4, Clock::Virtual);
+    let daemon = Daemon::open(
+        &site.folder(3),
+        Address::of_channel(&dir),
+        &Default::default(),
+    );
+    let _station = Running::start(daemon.unwrap());
+    assert!(air.control.wait_attached(&[3], LONG).unwrap());
+    air.control.hold_at(Time::At { run: last, slot }).unwrap();
+    wait_until(|| site.status(3).last_run == Some(last));
+    assert_eq!(site.add(3, 7, "b"), last + 1);
+}
+
+#[test]
+fn a_first_reading_that_is_far_ahead_erases_no_key_and_loses_no_input() {
+    let mut site = counted_site();
+    mislead(&site, 899, 900);
+    assert_eq!(holds_keys_of(&site.folder(3), 1), [true; 2]);
+
+    site.start_stations([3]);
+    assert_eq!(site.report(3, 900).status, RunStatus::Pending);
+    assert_eq!(site.add(3, 100, "c"), 2);
+    site.play_through(3);
+    assert_eq!([1, 3].map(|run| site.census(3, run)), [(4, 5), (4, 112)]);
+    let fate = site.client(3).fate(901, Some("b")).unwrap();
+    assert_eq!(fate, Fate::Counted { run: 3 });
+    wait_until(|| holds_keys_of(&site.folder(3), 1) == [false; 2]);
+    assert!(site.offer(3, 7, Some("b")).unwrap().repeat);
+}
+
+#[test]
+fn a_store_from_the_wrong_time_that_is_put_back_counts_nothing_twice() {
+    for keeps_own_entry in [true, false] {
+        let mut site = counted_site();
+        mislead(&site, 899, 900);
+        site.folder(3).back_up(&site.path("backup")).unwrap();
+        site.start_stations([3]);
+        site.play_through(2);
+        site.add(3, 100, "c");
+        site.play_through(3);
+        site.stop(3);
+        match keeps_own_entry {
+            true => _ = fs::copy(site.path("backup"), site.folder(3).store()).unwrap(),
+            false => site.folder(3).roll_back(&site.path("backup")).unwrap(),
+        }
+        site.start_stations([3]);
+        site.play_through(5);
+        assert_eq!([3, 5].map(|run| site.census(0, run)), [(4, 112); 2]);
+    }
+}
+
+#[test]
+fn a_first_reading_is_taken_back_with_no_restart_unless_the_clock_has_kept_time() {
+    let (site, script) = Script::start(&rovers(3));
+    drop(script.start_run(90).unwrap());
+    let attached = script.start_run(3).unwrap();
+    assert_eq!(site.add(0, 1, "a"), 4);
+    drop(attached);
+
+    (50..=52).for_each(|run| drop(script.start_run(run).unwrap()));
+    wait_until(|| holds_keys_of(&site.folder(0), 52) == [true; 2]);
+    assert!(script.start_run(5).is_none());
+}
+
+#[test]
+fn a_run_that_the_fleet_bears_out_erases_the_keys_at_once() {
+    let mut site = counted_site();
+    site.play_through(9);
+    site.start_stations([3]);
+    site.play_through(10);
+    wait_until(|| holds_keys_of(&site.folder(3), 10) == [true; 2]);
+}
+
+#[test]
+fn a_new_epoch_cures_a_clock_that_stayed_wrong() {
+    let mut site = counted_site();
+    mislead(&site, 499, 503);
+    assert_eq!(holds_keys_of(&site.folder(3), 1), [false; 2]);
+
+    let out = provision_next(&mut site, 4, 2, &[]);
+    (0..4).for_each(|id| _ = install(&site, id, Folder::of(&out, id)).unwrap());
+    await_epoch(&mut site, 1);
+    site.start_stations([3]);
+    assert_eq!(site.report(3, 501).status, RunStatus::Pending);
+    site.play_through(3);
+    assert_eq!(site.census(3, 3), (4, 12));
+}
