@@ -18,6 +18,9 @@ const BAUD: u32 = 3_000_000;
 /// A modem that has said nothing for this long is gone.
 const SILENCE: Duration = Duration::from_secs(10);
 
+/// Nothing shows that a modem has the timing, so it is told again and again.
+const TIMING_PERIOD: Duration = Duration::from_secs(1);
+
 /// Between tries to open the port.
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -36,12 +39,23 @@ struct Modem {
     /// When to give up on the line, or to open it again.
     deadline: Instant,
     state: LinkState,
+    question: Option<Question>,
+}
+
+/// How far the station's question for the time has come.
+#[derive(PartialEq)]
+enum Question {
+    /// The line may still hold readings of any age.
+    New,
+    /// The next reading is the answer.
+    Sent,
 }
 
 struct Line {
     port: SerialStream,
     input: Vec<u8>,
     output: Vec<u8>,
+    timing_due: Instant,
 }
 
 impl Driver for Port {
@@ -60,6 +74,7 @@ impl Driver for Port {
             line: None,
             deadline: Instant::now(),
             state: LinkState::Connecting,
+            question: None,
         }))
     }
 }
@@ -78,8 +93,18 @@ impl Radio for Modem {
         }
     }
 
+    fn ask_time(&mut self) -> bool {
+        self.question = Some(Question::New);
+        true
+    }
+
     fn timeout(&self) -> Option<Duration> {
-        Some(self.deadline.saturating_duration_since(Instant::now()))
+        let due = match &self.line {
+            Some(_) if self.question == Some(Question::New) => Instant::now(),
+            Some(line) => line.timing_due.min(self.deadline),
+            None => self.deadline,
+        };
+        Some(due.saturating_duration_since(Instant::now()))
     }
 
     fn state(&self) -> &LinkState {
@@ -90,7 +115,11 @@ impl Radio for Modem {
 impl Modem {
     /// Answers all that the modem has sent, and returns the line if it is sound.
     fn exchange(&mut self, host: &mut dyn Host) -> io::Result<Line> {
-        let mut line = self.line.take().map_or_else(|| self.open_line(host), Ok)?;
+        let mut line = self.line.take().map_or_else(|| self.open_line(), Ok)?;
+        if line.timing_due <= Instant::now() {
+            line.timing_due = Instant::now() + TIMING_PERIOD;
+            line.output.extend(line::encode(&self.timing(host)));
+        }
         let mut chunk = [0; 4096];
         while let Some(count) = unless_blocked(line.port.read(&mut chunk))? {
             line.input.extend(&chunk[..count]);
@@ -104,6 +133,10 @@ impl Modem {
                 return Err(ErrorKind::BrokenPipe.into());
             }
         }
+        if self.question == Some(Question::New) {
+            self.question = Some(Question::Sent);
+            line.output.extend(line::encode(&ToModem::WantClock));
+        }
         line.send()?;
         match Instant::now() < self.deadline {
             true => Ok(line),
@@ -111,26 +144,26 @@ impl Modem {
         }
     }
 
-    fn open_line(&mut self, host: &dyn Host) -> io::Result<Line> {
+    fn open_line(&mut self) -> io::Result<Line> {
         let mut port = SerialStream::open(&mio_serial::new(&self.path, BAUD))?;
         let both = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut port, self.token, both)?;
         self.deadline = Instant::now() + SILENCE;
-        // A modem that was on already may have an earlier epoch's.
-        let output = line::encode(&ToModem::Timing(self.fleet.into(), host.planning()));
-        let input = Vec::new();
         Ok(Line {
             port,
-            input,
-            output,
+            input: Vec::new(),
+            output: Vec::new(),
+            timing_due: Instant::now(),
         })
+    }
+
+    fn timing(&self, host: &dyn Host) -> ToModem {
+        ToModem::Timing(self.fleet.into(), host.planning())
     }
 
     fn answer(&mut self, message: FromModem, host: &mut dyn Host) -> Option<ToModem> {
         match message {
-            FromModem::WantTiming => {
-                return Some(ToModem::Timing(self.fleet.into(), host.planning()));
-            }
+            FromModem::WantTiming => return Some(self.timing(host)),
             FromModem::WantPlan(run, block, fix) => {
                 let fix = fix.map(|(lat, lon)| Fix::Degrees { lat, lon });
                 return Some(ToModem::Plan(run, block, host.plan(run, block, fix)));
@@ -141,6 +174,9 @@ impl Modem {
             FromModem::Clock(Some(now)) => {
                 self.state = LinkState::Attached;
                 host.advance(now);
+                if self.question.take_if(|it| *it == Question::Sent).is_some() {
+                    host.told_time(now);
+                }
             }
         }
         None

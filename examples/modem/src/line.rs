@@ -1,7 +1,8 @@
 //! What goes over the serial line: postcard and a CRC, framed with COBS.
 //!
 //! The modem has the GPS receiver and keeps the slots, so it asks and the station answers. An answer
-//! names its question, so a damaged message costs one block or one frame.
+//! names its question, so a damaged message costs one block or one frame. The timing is repeated, so
+//! its loss costs a second.
 
 use crc::{CRC_32_ISCSI, Crc};
 use quiet_mesh_core::{Plan, Run, Slot, Time};
@@ -17,7 +18,7 @@ pub enum FromModem {
     /// Asks for [`ToModem::Timing`], as the modem does until it has it.
     WantTiming,
     /// The block or the deadline that the clock has reached, or `None` without GPS time. It is
-    /// repeated every second.
+    /// repeated every second, and on [`ToModem::WantClock`].
     Clock(Option<Time>),
     /// Asks for the plan of a run's block, when [`Planning`] says, with the latitude and longitude if known.
     WantPlan(Run, u64, Option<(f64, f64)>),
@@ -30,12 +31,15 @@ pub enum FromModem {
 /// A message to the modem.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToModem {
-    /// The lengths of the fleet's frames, slots, blocks and runs, and when to ask for plans.
+    /// The lengths of the fleet's frames, slots, blocks and runs, and when to ask for plans. It is
+    /// repeated every second, and the modem counts by the last that it got.
     Timing(Box<PublicFleet>, Planning),
     /// The plan of a run's block, or silence.
     Plan(Run, u64, Option<Plan>),
     /// The frame of a slot, or a request for random filler.
     Frame(Slot, Option<Vec<u8>>),
+    /// Asks for [`FromModem::Clock`] at once.
+    WantClock,
 }
 
 /// A message's bytes, with a zero on each side, so that noise before it cannot spoil it.

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::path::Path;
 use std::thread;
+use std::time::Duration;
 
 use modem::Port;
 use modem::line::{self, FromModem, ToModem};
@@ -45,7 +46,7 @@ impl Modem {
             input: Vec::new(),
             fix,
         };
-        assert!(matches!(modem.receive(), ToModem::Timing(..)));
+        assert!(matches!(modem.receive_any(), ToModem::Timing(..)));
         modem
     }
 
@@ -54,6 +55,15 @@ impl Modem {
     }
 
     fn receive(&mut self) -> ToModem {
+        loop {
+            match self.receive_any() {
+                ToModem::Timing(..) => {}
+                message => return message,
+            }
+        }
+    }
+
+    fn receive_any(&mut self) -> ToModem {
         let mut chunk = [0; 4096];
         loop {
             if let Some(message) = line::decode(&mut self.input) {
@@ -219,4 +229,52 @@ fn a_fleet_on_modems_counts_a_rover_through_a_lost_fix_a_detour_and_a_pulled_plu
         stopper.stop();
         thread.join().unwrap().unwrap();
     }
+}
+
+/// Gives `test` the modem and a client of a station that has seen run 0 end, and that time.
+fn with_one_station(test: impl FnOnce(&mut Modem, Client, Time)) {
+    let dir = tempfile::tempdir().unwrap();
+    let (fleet, device) = (dir.path().join("fleet"), dir.path().join("tty"));
+    let slot = provision_fleet(&fleet).slots_per_run;
+    let (folder, port) = (Folder::of(&fleet, 0), Port(device.to_str().unwrap().into()));
+    let daemon = Daemon::open(&folder, port, &Catalog::default()).unwrap();
+    let (stopper, thread) = (daemon.stopper(), thread::spawn(|| daemon.run()));
+    let (mut modem, now) = (Modem::plug_in(&device, None), Time::At { run: 0, slot });
+    modem.send(FromModem::Clock(Some(now)));
+    folder.client().wait_for_run(0, LONG).unwrap();
+    test(&mut modem, folder.client(), now);
+    stopper.stop();
+    thread.join().unwrap().unwrap();
+}
+
+#[test]
+fn the_latest_run_is_stale_unless_the_modem_answers() {
+    with_one_station(|modem, client, now| {
+        wait_until(|| {
+            thread::scope(|scope| {
+                let latest = scope.spawn(|| client.latest_run());
+                while !latest.is_finished() {
+                    modem.send(FromModem::Clock(Some(now)));
+                    thread::sleep(Duration::from_millis(20));
+                }
+                latest.join().unwrap().is_ok_and(|it| !it.stale)
+            })
+        });
+        // The answer to this follows every reading above.
+        modem.send(FromModem::WantFrame(0));
+        while !matches!(modem.receive(), ToModem::Frame(..)) {}
+        assert!(client.latest_run().unwrap().stale);
+    });
+}
+
+#[test]
+fn a_modem_that_missed_the_timing_is_told_again_without_asking() {
+    with_one_station(|modem, _, now| {
+        // The line is never silent, so it is not opened anew.
+        wait_until(|| {
+            modem.send(FromModem::Clock(Some(now)));
+            modem.port.bytes_to_read().unwrap() > 0
+        });
+        assert!(matches!(modem.receive_any(), ToModem::Timing(..)));
+    });
 }
