@@ -2,18 +2,19 @@
 
 Usage: python3 census.py STATION_FOLDER AMOUNT
 
-It needs only the standard library.
+It needs only the standard library. If it is cut short, the last command that it printed goes on.
 """
 
 import http.client
 import json
 import os
+import shlex
 import socket
 import sys
 import time
 import uuid
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from typing import Any
 from urllib.parse import urlencode
@@ -44,6 +45,18 @@ class Refused(Exception):
         super().__init__(problem["message"])
         self.error: str = problem["error"]
         self.retry: bool = problem["retry"]
+
+
+def say(text: str) -> None:
+    """Prints a line. An output that fails must not pass for an input that has."""
+    with suppress(OSError):
+        os.write(sys.stdout.fileno(), f"{text}\n".encode())
+
+
+def advise(folder: str, body: dict[str, Any], *options: str) -> None:
+    """Prints the command that goes on with an input."""
+    command = ["quiet-mesh", "submit", folder, "--add", str(body["add"]), "--wait"]
+    say(f"if this is cut short: {shlex.join([*command, '--key', body['key'], *options])}")
 
 
 def call(folder: str, method: str, target: str, body: object = None) -> Any:
@@ -87,7 +100,8 @@ def offer(folder: str, body: dict[str, Any]) -> str | None:
         if refusal.error != "not-saved" and "unanswered" not in sent:
             del body["unanswered"]
         raise
-    print(f"saved; run {ack['first_run']} is the first that can count it", flush=True)
+    advise(folder, body, "--receipt", ack["receipt"])
+    say(f"saved; run {ack['first_run']} is the first that can count it")
     return str(ack["receipt"])
 
 
@@ -100,18 +114,19 @@ def follow(folder: str, key: str, receipt: str) -> Any:
         if fate["fate"] != "waiting":
             return fate
         for run in sorted(set(fate["excluded_from"]) - set(told)):
-            print(f"run {run} excluded the station")
+            say(f"run {run} excluded the station")
         told, receipt = fate["excluded_from"], fate["receipt"]
 
 
 def deliver(folder: str, amount: int) -> Any:
     """Has `amount` counted exactly once, and sends it again if a disk loses it."""
-    body: dict[str, Any] = {"add": amount, "key": str(uuid.uuid4())}
+    body: dict[str, Any] = {"add": amount, "key": uuid.uuid4().hex}
+    advise(folder, body)
     while True:
         fate = follow(folder, body["key"], persist(partial(offer, folder, body)))
         if fate["fate"] != "lost":
             return fate
-        print("the station does not have the input; sending it again")
+        say("the station does not have the input; sending it again")
         body.pop("unanswered")
         first_run, has_number, _ = fate["receipt"].partition("-")
         if has_number:
@@ -124,7 +139,7 @@ def main(folder: str, amount: int) -> None:
     if fate["fate"] != "counted":
         sys.exit("the station lost its disk, and cannot tell whether a run counted the input")
     report = persist(partial(call, folder, "GET", f"/v1/runs/{fate['run']}"))
-    print(f"run {report['run']} counted it: {json.dumps(report.get('result'))}")
+    say(f"run {report['run']} counted it: {json.dumps(report.get('result'))}")
 
 
 if __name__ == "__main__":

@@ -10,42 +10,14 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 
+use common::fleet::{CHANNEL, await_log, play_through, start_fleet};
 use common::process::Process;
 use common::{Scratch, json, printed, run};
 use quiet_mesh_client::{Submission, Timestamp};
 use quiet_mesh_station::{Folder, Roster};
 use quiet_mesh_testing::{eventually, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::{Value, json};
-
-const STATIONS: usize = 4;
-const CHANNEL: &str = "channel mesh --dir air --hold --clock virtual";
-
-fn await_log(dir: &Scratch, log: &str, words: &str) {
-    wait_until(|| dir.read(log).contains(words));
-}
-
-/// Provisions a fleet, and starts its stations on a held channel, which comes last.
-fn start_fleet(dir: &Scratch) -> Vec<Process> {
-    let settings = "range_m = 100\nruns = 1\nalgorithms = [\"census\", \"min\"]\n\
-                    [class]\nstations = 4\nmax_diameter = 1\nmin_degree = 3\nmax_degree = 3\n\
-                    save_ms = 1\n";
-    dir.write("mesh/scenario.toml", settings);
-    let roster = "id,x_m,y_m,name\n0,0,0,Ada\n1,1,0,Bo\n2,2,0,Cy\n3,3,0,Di\n";
-    dir.write("mesh/stations.csv", roster);
-    assert_eq!(
-        json(dir, "provision mesh --out fleet --unfenced")["rovers"],
-        STATIONS
-    );
-    let channel = Process::start(dir, CHANNEL, "air.log");
-    let stations = (0..STATIONS).map(|id| Process::station(dir, id));
-    stations.chain([channel]).collect()
-}
-
-fn play_through(dir: &Scratch, run: u64) -> Value {
-    printed(dir, &format!("steer air hold {run} --wait"));
-    json(dir, &format!("result fleet/station-1 --run {run} --wait"))
-}
+use serde_json::json;
 
 #[test]
 fn an_operator_provisions_runs_kills_exports_and_rekeys() {

@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test file uses a part")]
 
+pub mod fleet;
 pub mod process;
 
 use std::path::Path;

@@ -6,17 +6,27 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     Delivery, Error, FenceReport, MAX_WAIT_S, Pending, Problem, RosterEntry, RunHistory, RunPage,
-    RunReport, SOCKET, Status, Submission,
+    RunReport, RunStatus, SOCKET, Status, Submission,
 };
 
 /// How long a delivery waits before it tries again.
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long a station may take to answer at the client's deadline.
+const LAST_ANSWER: Duration = Duration::from_secs(2);
+
+/// How far back a history looks for outcomes that wait for the disk.
+const MAX_UNSAVED: Run = 10_000;
+
+/// The refusals of a station that can take no input, whatever it is.
+const TAKES_NONE: [&str; 4] = ["no-time-lock", "not-saved", "shut-out", "not-a-rover"];
 
 /// Talks to the station that runs in one folder. It holds no connection, so it outlives restarts.
 #[derive(Clone, Debug)]
 pub struct Client {
     socket: PathBuf,
     timeout: Duration,
+    deadline: Option<Instant>,
 }
 
 impl Client {
@@ -29,12 +39,20 @@ impl Client {
                 false => path.join(SOCKET),
             },
             timeout: Duration::from_secs(30),
+            deadline: None,
         }
     }
 
     /// How long a station may take to answer, on top of any wait asked for. The default is 30 s.
     pub fn with_timeout(mut self, timeout: Duration) -> Self {
         self.timeout = timeout.max(Duration::from_millis(1));
+        self
+    }
+
+    /// Gives up on a station that is silent at `deadline`. A request that is sent or waits until
+    /// then still has 2 s to be answered.
+    pub fn with_deadline(mut self, deadline: Option<Instant>) -> Self {
+        self.deadline = deadline;
         self
     }
 
@@ -64,22 +82,33 @@ impl Client {
             delivery.tracked(self.track(receipt, Some(delivery.key()), known, wait)?);
             return Ok(());
         }
-        let clock = self.status()?.clock.ok_or_else(|| Problem {
-            error: "no-time-lock".to_owned(),
-            message: Refusal::NoTimeLock.to_string(),
-            retry: true,
-        })?;
+        let next_run = (delivery.submission().unanswered).map_or_else(|| self.coming_run(), Ok)?;
         match self.submit(delivery.submission()) {
             Ok(ack) => delivery.acknowledged(ack),
-            Err(Error::Refused(problem)) if problem.error == "unsettled" => delivery.unsettled(),
+            Err(Error::Refused(problem))
+                if problem.error == "unsettled"
+                    || delivery.is_being_looked_up() && TAKES_NONE.contains(&&*problem.error) =>
+            {
+                delivery.unsettled()
+            }
             Err(error) => {
                 if error.may_have_acted() {
-                    delivery.unanswered(Time::from(clock).next_run());
+                    delivery.unanswered(next_run);
                 }
                 return Err(error);
             }
         }
         Ok(())
+    }
+
+    /// The first run that has not started.
+    fn coming_run(&self) -> Result<Run, Error> {
+        let clock = self.status()?.clock.ok_or_else(|| Problem {
+            error: "no-time-lock".to_owned(),
+            message: Refusal::NoTimeLock.to_string(),
+            retry: true,
+        })?;
+        Ok(Time::from(clock).next_run())
     }
 
     /// Changes the station's input, and returns once the change is synced to its disk.
@@ -133,15 +162,23 @@ impl Client {
         Ok(runs)
     }
 
-    /// [`Self::runs`], with what it takes to export them.
+    /// [`Self::runs`] and those that are over but pending, with what it takes to export them.
     pub fn history(&self, from: Run) -> Result<RunHistory, Error> {
         let status = self.status()?;
+        let mut runs = self.runs(from)?;
+        // No page has an outcome that waits for the disk, and no later outcome is saved before it.
+        let unsaved = runs.last().map_or(from, |it| it.run + 1);
+        if let Some(last) = status.last_run {
+            for run in unsaved.max(last.saturating_sub(MAX_UNSAVED))..=last {
+                runs.extend(Some(self.run(run)?).filter(|it| it.status != RunStatus::NoRecord));
+            }
+        }
         Ok(RunHistory {
             fleet: status.fleet,
             station: status.station,
             roster: self.roster()?,
             last_run: status.last_run,
-            runs: self.runs(from)?,
+            runs,
         })
     }
 
@@ -232,7 +269,7 @@ impl Client {
     }
 
     pub(crate) fn send<T>(&self, method_and_target: &str) -> Result<Pending<T>, Error> {
-        Pending::send(&self.socket, method_and_target, "", self.timeout)
+        self.request(method_and_target, "", Duration::ZERO)
     }
 
     pub(crate) fn post<T>(
@@ -241,12 +278,19 @@ impl Client {
         body: &impl serde::Serialize,
     ) -> Result<Pending<T>, Error> {
         let body = serde_json::to_string(body).expect("plain data");
-        Pending::send(&self.socket, &format!("POST {path}"), &body, self.timeout)
+        self.request(&format!("POST {path}"), &body, Duration::ZERO)
     }
 
     pub(crate) fn get_waiting<T>(&self, target: &str, wait: Duration) -> Result<Pending<T>, Error> {
         let wait = wait.min(Duration::from_secs(MAX_WAIT_S));
         let line = format!("GET {target}wait={}", wait.as_secs_f64());
-        Pending::send(&self.socket, &line, "", self.timeout.saturating_add(wait))
+        self.request(&line, "", wait)
+    }
+
+    fn request<T>(&self, line: &str, body: &str, wait: Duration) -> Result<Pending<T>, Error> {
+        let left = |end: Instant| end.saturating_duration_since(Instant::now());
+        let left = self.deadline.map_or(Duration::MAX, left);
+        let timeout = (self.timeout.saturating_add(wait)).min(left.max(wait + LAST_ANSWER));
+        Pending::send(&self.socket, line, body, timeout)
     }
 }

@@ -10,6 +10,14 @@ pub struct Delivery {
     submission: Submission,
     /// While there is one, the input is asked after and not sent.
     receipt: Option<Receipt>,
+    /// The receipt that it was resumed with, until the station has answered the submission.
+    earlier: Option<Receipt>,
+    /// The receipt of the last acknowledgement that came to nothing.
+    lost: Option<Receipt>,
+    /// Whether an earlier process may have sent it again since `receipt` was given.
+    may_be_replaced: bool,
+    /// Whether the station has acknowledged the input since it was last lost.
+    is_held: bool,
     is_repeat: bool,
     fate: Option<Fate>,
 }
@@ -22,15 +30,25 @@ impl Delivery {
         Delivery {
             submission,
             receipt: None,
+            earlier: None,
+            lost: None,
+            may_be_replaced: false,
+            is_held: false,
             is_repeat: false,
             fate: None,
         }
     }
 
     /// Goes on with an earlier delivery, from its [`Self::resume_with`].
-    pub fn resume(submission: Submission, receipt: Receipt) -> Self {
+    ///
+    /// The input is first sent as one that was unanswered. So the station says whether its disk has
+    /// this very input, and takes it only if no run can have counted it.
+    pub fn resume(mut submission: Submission, receipt: Receipt) -> Self {
+        // Only its fate may have an acknowledged input taken again, and every run is from run 0 on.
+        submission.unanswered = Some(receipt.number.map_or(receipt.first_run, |_| 0));
         Delivery {
-            receipt: Some(receipt),
+            earlier: Some(receipt),
+            may_be_replaced: true,
             is_repeat: true,
             ..Delivery::new(submission)
         }
@@ -53,13 +71,19 @@ impl Delivery {
 
     /// What to keep beside the key, to [resume](Self::resume) later. None if no station has the input.
     pub fn resume_with(&self) -> Option<Receipt> {
-        (self.receipt.clone()).or(self.submission.unanswered.map(Receipt::unanswered))
+        // Only a receipt with a number keeps a lost reading from going over a newer one.
+        let known = [&self.receipt, &self.earlier, &self.lost]
+            .into_iter()
+            .flatten();
+        let receipt = known.min_by_key(|it| it.number.is_none()).cloned();
+        receipt.or(self.submission.unanswered.map(Receipt::unanswered))
     }
 
-    /// The acknowledgement, unless the input has been lost since.
+    /// The acknowledgement, if the station has given one since the input was last lost, or has had
+    /// the last word.
     pub fn ack(&self) -> Option<Ack> {
         let receipt = self.receipt.clone().filter(|it| it.number.is_some())?;
-        Some(Ack::new(receipt, self.is_repeat))
+        (self.is_held || self.is_over()).then(|| Ack::new(receipt, self.is_repeat))
     }
 
     /// What the station last said of the input.
@@ -74,7 +98,13 @@ impl Delivery {
 
     /// The station has acknowledged the submission.
     pub fn acknowledged(&mut self, ack: Ack) {
-        (self.receipt, self.is_repeat, self.fate) = (Some(ack.receipt), ack.repeat, None);
+        // The client's own receipt has seen more, and an old disk may answer for an older attempt.
+        let is_better = |own: &Receipt| {
+            own.number == ack.receipt.number || ack.repeat && own.first_run > ack.first_run
+        };
+        let own = self.earlier.take().filter(|it| it.number.is_some());
+        self.receipt = own.filter(is_better).or(Some(ack.receipt));
+        (self.is_held, self.is_repeat, self.fate) = (true, ack.repeat, None);
     }
 
     /// The submission got no answer, or `not-saved`. Before it was sent, `next_run` had not started.
@@ -82,9 +112,15 @@ impl Delivery {
         self.submission.unanswered.get_or_insert(next_run);
     }
 
-    /// The station has said `unsettled`.
+    /// The station has said `unsettled`, or can take no input and may still tell a fate.
     pub fn unsettled(&mut self) {
-        self.receipt = self.resume_with();
+        let unanswered = self.submission.unanswered.map(Receipt::unanswered);
+        self.receipt = self.earlier.take().or(unanswered);
+    }
+
+    /// Whether it was resumed with an acknowledged input, whose fate is yet to be asked for.
+    pub(crate) fn is_being_looked_up(&self) -> bool {
+        self.earlier.as_ref().is_some_and(|it| it.number.is_some())
     }
 
     /// The station has told the fate of [`Self::receipt`].
@@ -92,7 +128,11 @@ impl Delivery {
         if let Fate::Lost { .. } = fate {
             let lost = receipt.number.map(|_| receipt.first_run);
             self.submission.replaces = self.submission.replaces.max(lost);
-            (self.submission.unanswered, self.receipt) = (None, None);
+            // No input is known to be lost before its first run has ended.
+            let may_be_replaced = std::mem::take(&mut self.may_be_replaced);
+            self.submission.unanswered = lost.filter(|_| may_be_replaced).map(|run| run + 1);
+            self.lost = lost.and(Some(receipt)).or(self.lost.take());
+            (self.receipt, self.is_held) = (None, false);
         } else {
             self.receipt = Some(receipt);
         }

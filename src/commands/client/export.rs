@@ -13,8 +13,9 @@ const FIXED: [&str; 6] = [
     "station", "run", "status", "learned", "end_slot", "excluded",
 ];
 
-/// These follow the results' columns, and the names only if the roster has any.
+/// These follow the results' columns: `stale` only if it is true, and the names if the roster has any.
 const STARTED_AT: &str = "started_at";
+const STALE: &str = "stale";
 const EXCLUDED_NAMES: &str = "excluded_names";
 
 pub(super) fn print_csv(reports: &[RunReport], names: &Names) -> Result<()> {
@@ -71,6 +72,11 @@ fn cells(report: &RunReport, names: &Names) -> Vec<(Group, String, String)> {
         STARTED_AT.into(),
         started_at.unwrap_or_default(),
     ));
+    cells.extend(
+        report
+            .stale
+            .then(|| (Group::Time, STALE.into(), "true".into())),
+    );
     let mut name = |column: String, ids: &[StationId]| {
         let each = |&id: &StationId| names.of(id).map_or(format!("#{id}"), str::to_owned);
         let text = Vec::from_iter(ids.iter().map(each)).join("; ");
@@ -92,7 +98,7 @@ fn cells(report: &RunReport, names: &Names) -> Vec<(Group, String, String)> {
     }
     for (column, value) in values {
         let is_taken =
-            FIXED.contains(&&*column) || [STARTED_AT, EXCLUDED_NAMES].contains(&&*column);
+            FIXED.contains(&&*column) || [STARTED_AT, STALE, EXCLUDED_NAMES].contains(&&*column);
         let column = if is_taken {
             format!("result.{column}")
         } else {

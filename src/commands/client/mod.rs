@@ -9,7 +9,8 @@ mod season;
 mod status;
 mod submit;
 
-use std::io::ErrorKind;
+use std::fmt::Display;
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -26,6 +27,8 @@ const OFFER_S: u64 = 30;
 
 /// How long a client command waits before it asks again.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+const STALE: &str = "the station cannot confirm the time, so later runs may have ended";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -55,7 +58,11 @@ impl Command {
 
 /// A client of the station in `folder`, which has just answered.
 fn connect(folder: &Path) -> Result<(Client, Status)> {
-    let Some(connected) = try_connect(folder)? else {
+    connect_within(folder, Limit(None))
+}
+
+fn connect_within(folder: &Path, limit: Limit) -> Result<(Client, Status)> {
+    let Some(connected) = try_connect(folder, limit)? else {
         // An empty one may be where a station shares its API.
         if !folder.read_dir().is_ok_and(|it| it.count() <= 1) {
             Folder::new(folder).check()?;
@@ -66,10 +73,10 @@ fn connect(folder: &Path) -> Result<(Client, Status)> {
 }
 
 /// None if no station is running there.
-fn try_connect(folder: &Path) -> Result<Option<(Client, Status)>> {
+fn try_connect(folder: &Path, limit: Limit) -> Result<Option<(Client, Status)>> {
     use ErrorKind::{ConnectionRefused, NotFound};
 
-    let client = Client::new(folder);
+    let client = limit.bind(&Client::new(folder));
     let status = match client.status() {
         Err(Error::Unreachable { cause, .. })
             if [NotFound, ConnectionRefused].contains(&cause.kind()) =>
@@ -96,6 +103,11 @@ impl Limit {
         Limit(seconds.and_then(|it| Instant::now().checked_add(Duration::from_secs(it))))
     }
 
+    /// A client that waits for no answer beyond the limit.
+    fn bind(self, client: &Client) -> Client {
+        client.clone().with_deadline(self.0)
+    }
+
     fn left(self) -> Duration {
         let left = |end: Instant| end.saturating_duration_since(Instant::now());
         self.0.map_or(Duration::MAX, left)
@@ -109,7 +121,7 @@ impl Limit {
                 Err(error) if error.is_temporary() && !self.left().is_zero() => {
                     if said != error.to_string() {
                         said = error.to_string();
-                        eprintln!("{said}; trying again");
+                        remark(format!("{said}; trying again"));
                     }
                     std::thread::sleep(RETRY_PAUSE);
                 }
@@ -117,6 +129,26 @@ impl Limit {
             }
         }
     }
+}
+
+/// Prints a line on stderr, if that can be written.
+fn remark(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
+/// Prints what the station has done. An error here would read as if it had not, and a script would
+/// send the same again.
+fn tell(text: impl Display) {
+    if let Err(error) = print(&text) {
+        remark(format!(
+            "warning: cannot write the output ({error}): {text}"
+        ));
+    }
+}
+
+/// The option that names `key`, as a shell reads it.
+fn key_option(key: &str) -> String {
+    format!("--key {}", shell_words::quote(key))
 }
 
 fn print_json(value: &impl serde::Serialize) -> Result<()> {

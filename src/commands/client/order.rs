@@ -6,10 +6,13 @@ use quiet_mesh_client::{CarriedOrder, Error, NewOrder, OrderId, OrderStatus};
 use quiet_mesh_core::Run;
 
 use super::names::Names;
-use super::{Limit, OFFER_S, connect, print, print_json, verdict};
+use super::{
+    Limit, OFFER_S, connect, connect_within, key_option, print, print_json, remark, tell, verdict,
+};
 
 #[derive(Debug, clap::Args)]
 #[command(
+    args_override_self = true,
     after_help = "With --wait, the exit code is 1 unless the order has arrived. With \
                         --withdraw, it is 1 if the order had arrived or is not known."
 )]
@@ -26,7 +29,7 @@ pub struct SendOrder {
     #[arg(long, value_name = "RUN")]
     last_run: Option<Run>,
     /// An idempotency key: the same command again then sends nothing more [default: random]
-    #[arg(long)]
+    #[arg(long, allow_hyphen_values = true)]
     key: Option<String>,
     /// Stop offering the order that has --key
     #[arg(long, requires = "key", conflicts_with_all = ["text", "to", "last_run", "wait"])]
@@ -56,16 +59,21 @@ pub struct Inbox {
 
 impl SendOrder {
     pub(super) fn run(self) -> Result<ExitCode> {
-        let (client, status) = connect(&self.folder)?;
-        let to = self.to.map(|to| Names(client.roster()?).find(&to));
+        let limit = Limit::after(self.timeout);
+        let offering = Limit::after(self.timeout.or(Some(OFFER_S)));
+        let (client, status) = connect_within(&self.folder, offering)?;
+        let has_key = self.key.is_some();
+        let to = (self.to).map(|to| anyhow::Ok(Names(client.roster()?).find(&to)?));
         let mut order = NewOrder::new(self.text.unwrap_or_default(), to.transpose()?);
         (order.key, order.last_run) = (self.key.or(order.key), self.last_run);
         let key = order.key.as_deref().unwrap_or_default();
-        let limit = Limit::after(self.timeout);
-        let offering = Limit::after(self.timeout.or(Some(OFFER_S)));
+        let key_option = key_option(key);
+        if !has_key {
+            remark(format!("offering the order with {key_option}"));
+        }
         let explain = |answer: Result<_, Error>| match answer {
             Err(error) if error.is_temporary() => {
-                Err(error).context(format!("it is safe to try again with --key {key:?}"))
+                Err(error).context(format!("it is safe to try again with {key_option}"))
             }
             answer => Ok(answer?),
         };
@@ -74,22 +82,23 @@ impl SendOrder {
             false => client.order(&order),
         }))?;
         if self.wait && report.status.is_open() {
-            eprintln!(
-                "station {} saved order {} with --key {key:?}",
+            remark(format!(
+                "station {} saved order {} with {key_option}",
                 status.station, report.id
-            );
+            ));
+            let client = limit.bind(&client);
             report = explain(limit.persist(|| client.deliver_order(&order, limit.left())))?;
         }
         if self.json {
             let mut fields = serde_json::to_value(report)?;
             fields["key"] = key.into();
-            print_json(&fields)?;
+            tell(fields);
         } else {
-            print(format!(
+            tell(format!(
                 "order {} {}",
                 report.id,
-                describe(report.status, key)
-            ))?;
+                describe(report.status, &key_option)
+            ));
         }
         Ok(verdict(match report.status {
             OrderStatus::Delivered { .. } => !self.withdraw,
@@ -99,8 +108,8 @@ impl SendOrder {
     }
 }
 
-fn describe(status: OrderStatus, key: &str) -> String {
-    let again = format!("to ask again, add --key {key:?}");
+fn describe(status: OrderStatus, options: &str) -> String {
+    let again = format!("to ask again, add {options}");
     match status {
         OrderStatus::Waiting => format!("is saved and waits for a run; {again}"),
         OrderStatus::Carried { run } => {
@@ -117,7 +126,7 @@ fn describe(status: OrderStatus, key: &str) -> String {
         }
         OrderStatus::Expired => "has passed its last run, and is not known to have arrived".into(),
         OrderStatus::Withdrawn => "is withdrawn, and is not known to have arrived".into(),
-        OrderStatus::NoRecord => format!("is not on the station's disk under --key {key:?}"),
+        OrderStatus::NoRecord => format!("is not on the station's disk under {options}"),
         OrderStatus::Unknown => "came back with an old disk, and may have arrived. It is not sent \
                                  again under this key"
             .into(),

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::names::Names;
 use super::season::Season;
-use super::{Limit, connect, export, fence, print, print_json, verdict};
+use super::{Limit, STALE, connect_within, export, fence, print, print_json, verdict};
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -49,18 +49,22 @@ impl Outcomes {
             return Ok(ExitCode::SUCCESS);
         }
         ensure!(self.folders.len() == 1, "several folders need --all");
-        let (client, status) = connect(&self.folders[0])?;
+        let limit = Limit::after(self.timeout);
+        let client = connect_within(&self.folders[0], limit)?.0;
         let report = match self.run {
-            _ if self.wait => self.wait(&client)?,
+            _ if self.wait => self.wait(&client, limit)?,
             Some(run) => client.run(run)?,
             None => client.latest_run()?,
         };
         if self.csv {
+            if report.stale {
+                eprintln!("warning: {STALE}");
+            }
             export::print_csv(std::slice::from_ref(&report), &Names(client.roster()?))?;
         } else if self.json {
             print_json(&report)?;
         } else {
-            print(describe(&report, status.rovers))?;
+            print(describe(&report))?;
         }
         Ok(verdict(report.outcome().is_some()))
     }
@@ -73,21 +77,22 @@ impl Outcomes {
             };
             eprintln!("warning: no record of {runs}: add the folder of a station that was up then");
         }
+        for run in season.pending() {
+            eprintln!(
+                "warning: run {run} is pending: its station is still saving it, or has not seen its deadline pass"
+            );
+        }
         if self.csv {
             return export::print_csv(&season.every_run(), &season.names);
         }
         match season.records() {
             reports if self.json => print_json(&reports),
             reports if reports.is_empty() => Ok(print("there is no record of any such run")?),
-            reports => {
-                let rovers = season.names.rovers();
-                Ok((reports.iter()).try_for_each(|it| print(describe(it, rovers)))?)
-            }
+            reports => Ok((reports.iter()).try_for_each(|it| print(describe(it)))?),
         }
     }
 
-    fn wait(&self, client: &Client) -> Result<RunReport> {
-        let limit = Limit::after(self.timeout);
+    fn wait(&self, client: &Client, limit: Limit) -> Result<RunReport> {
         let mut report = limit.persist(|| match self.run {
             Some(run) => client.run(run),
             None => client.next_run(Default::default()),
@@ -103,7 +108,7 @@ impl Outcomes {
     }
 }
 
-fn describe(report: &RunReport, rovers: usize) -> String {
+fn describe(report: &RunReport) -> String {
     let run = report.run;
     let mut text = match (report.status, &report.excluded) {
         (RunStatus::Pending, _) => format!("run {run} has not ended at this station"),
@@ -114,7 +119,7 @@ fn describe(report: &RunReport, rovers: usize) -> String {
             let reason = report.abort.as_ref().map(reason).unwrap_or_default();
             format!("run {run} aborted{reason}")
         }
-        (_, Some(excluded)) if excluded.len() >= rovers => {
+        (_, Some(_)) if report.result.as_ref().is_some_and(is_empty_census) => {
             format!(
                 "run {run} committed with no members, so it is no census: the fleet had restarted, or a season began"
             )
@@ -125,7 +130,7 @@ fn describe(report: &RunReport, rovers: usize) -> String {
         }
     };
     if report.stale {
-        text += "\n  the station cannot confirm the time, so later runs may have ended";
+        text += &format!("\n  {STALE}");
     }
     if let Some(learned) = &report.learned {
         let learned = decision(&learned.result, &learned.excluded);
@@ -138,6 +143,10 @@ fn describe(report: &RunReport, rovers: usize) -> String {
         Some(_) => text + "\n  the station recovered from a restart",
         None => text,
     }
+}
+
+fn is_empty_census(result: &Value) -> bool {
+    result.get("season_sum").is_some() && result["count"] == 0
 }
 
 fn reason(abort: &AbortReport) -> String {

@@ -10,7 +10,7 @@ use quiet_mesh_core::{Catalog, Run, StationId};
 use quiet_mesh_station::{Folder, read_history};
 
 use super::names::Names;
-use super::try_connect;
+use super::{Limit, STALE, try_connect};
 
 pub(super) struct Season {
     pub names: Names,
@@ -59,6 +59,12 @@ impl Season {
         gaps.filter(|gap| !gap.is_empty()).collect()
     }
 
+    /// The runs whose outcomes a folder has, and cannot show yet.
+    pub fn pending(&self) -> impl Iterator<Item = Run> {
+        let reports = self.reports.values();
+        (reports.filter(|it| it.status == RunStatus::Pending)).map(|it| it.run)
+    }
+
     pub fn records(&self) -> Vec<RunReport> {
         self.reports.values().cloned().collect()
     }
@@ -93,7 +99,13 @@ impl Season {
                 report.run
             );
             let started_at = known.started_at.or(report.started_at);
-            let worth = |it: &RunReport| (it.result.is_some(), it.learned.is_some());
+            let worth = |it: &RunReport| {
+                (
+                    it.result.is_some(),
+                    it.learned.is_some(),
+                    it.status != RunStatus::Pending,
+                )
+            };
             if worth(&report) > worth(known) {
                 *known = report;
             }
@@ -104,8 +116,13 @@ impl Season {
 }
 
 fn history(folder: &Path, catalog: &Catalog, from: Run) -> Result<RunHistory> {
-    match try_connect(folder)? {
-        Some((client, _)) => Ok(client.history(from)?),
+    match try_connect(folder, Limit(None))? {
+        Some((client, status)) => {
+            if status.clock.is_none() {
+                eprintln!("warning: {}: {STALE}", folder.display());
+            }
+            Ok(client.history(from)?)
+        }
         None => read_history(&Folder::new(folder), catalog, from),
     }
 }

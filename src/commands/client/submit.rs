@@ -1,15 +1,16 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quiet_mesh_client::{Ack, Client, Delivery, Error, Fate, Receipt, Submission};
+use quiet_mesh_client::{Ack, Client, Delivery, Error, Fate, Receipt, Run, StationId, Submission};
 use serde::Serialize;
 
-use super::{Limit, OFFER_S, connect, print, print_json, verdict};
+use super::{Limit, OFFER_S, connect_within, key_option, remark, tell, verdict};
 
 #[derive(Debug, clap::Args)]
 #[command(
+    args_override_self = true,
     after_help = "With --wait, the exit code is 1 unless a committed run has counted the input."
 )]
 #[command(group = clap::ArgGroup::new("change").required(true).args(["add", "set", "clear"]))]
@@ -34,7 +35,7 @@ pub struct Submit {
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
     /// An idempotency key: the same command again then changes nothing [default: random]
-    #[arg(long)]
+    #[arg(long, allow_hyphen_values = true)]
     key: Option<String>,
     /// Go on with an earlier submit: send the input again only if it is lost
     #[arg(long, requires = "key")]
@@ -61,7 +62,10 @@ struct Printed<'a> {
 
 impl Submit {
     pub(super) fn run(self) -> Result<ExitCode> {
-        let (client, status) = connect(&self.folder)?;
+        let limit = Limit::after(self.timeout);
+        let offering = Limit::after(self.timeout.or((!self.wait).then_some(OFFER_S)));
+        let (client, status) = connect_within(&self.folder, offering)?;
+        let has_key = self.key.is_some();
         let submission = Submission {
             field: self.field,
             add: self.add,
@@ -69,79 +73,115 @@ impl Submit {
             key: self.key,
             ..Submission::default()
         };
-        let mut delivery = match self.receipt {
+        let delivery = match self.receipt {
             Some(receipt) => Delivery::resume(submission, receipt),
             None => Delivery::new(submission),
         };
-        let limit = Limit::after(self.timeout);
-        let offering = Limit::after(self.timeout.or((!self.wait).then_some(OFFER_S)));
-        offer(&client, &mut delivery, offering)
-            .map_err(|error| advise(error, "not acknowledged", &delivery))?;
-        if let Some(ack) = delivery.ack().filter(|_| !self.json && !delivery.is_over()) {
-            let (station, run) = (status.station, ack.first_run);
-            let saved = if ack.repeat { "already had" } else { "saved" };
-            print(format!(
-                "station {station} {saved} the input: run {run} is the first that can count it"
-            ))?;
+        if !has_key {
+            remark(format!("offering the input with {}", options(&delivery)));
         }
-        // A repeat may have been counted long ago.
-        if delivery.ack().is_some_and(|ack| ack.repeat) && delivery.fate().is_none() {
-            offer(&client, &mut delivery, offering)
-                .map_err(|error| advise(error, "not counted", &delivery))?;
-        }
-        while self.wait && !delivery.is_over() {
-            (limit.persist(|| step(&client, &mut delivery, limit.left())))
-                .map_err(|error| advise(error.into(), "not counted", &delivery))?;
-            if limit.left().is_zero() {
-                break;
-            }
-        }
-        match self.json {
-            true => print_json(&Printed {
+        let mut errand = Errand {
+            client,
+            delivery,
+            station: status.station,
+            json: self.json,
+            wait: self.wait,
+        };
+        (errand.offer(offering)).map_err(|it| advise(it, "not acknowledged", &errand.delivery))?;
+        (errand.follow(offering, limit))
+            .map_err(|it| advise(it, "not counted", &errand.delivery))?;
+        let delivery = &errand.delivery;
+        tell(match self.json {
+            true => serde_json::to_string(&Printed {
                 key: delivery.key(),
                 ack: delivery.ack(),
                 fate: delivery.fate(),
             })?,
-            false => print(describe(&delivery))?,
-        }
+            false => describe(delivery, &self.folder),
+        });
         let is_counted = matches!(delivery.fate(), Some(Fate::Counted { .. }));
         Ok(verdict(is_counted || !self.wait && !delivery.is_over()))
     }
 }
 
-/// Goes on until the station holds the input, or has the last word on it.
-fn offer(client: &Client, delivery: &mut Delivery, limit: Limit) -> Result<()> {
-    limit.persist(|| step(client, delivery, Duration::ZERO))?;
-    while delivery.ack().is_none() && !delivery.is_over() {
-        let is_late = delivery.receipt().is_some() && limit.left().is_zero();
-        ensure!(
-            !is_late,
-            "the station has restarted, and has yet to catch up"
-        );
-        limit.persist(|| step(client, delivery, limit.left()))?;
-    }
-    Ok(())
+/// A delivery whose every step is told, so that its user can go on wherever it is cut short.
+struct Errand {
+    client: Client,
+    delivery: Delivery,
+    station: StationId,
+    json: bool,
+    wait: bool,
 }
 
-/// Advances the delivery, and tells what it has found.
-fn step(client: &Client, delivery: &mut Delivery, wait: Duration) -> Result<(), Error> {
-    let excluded_from = |delivery: &Delivery| match delivery.fate() {
-        Some(Fate::Waiting { excluded_from, .. }) => excluded_from.clone(),
-        _ => Vec::new(),
-    };
-    let (known, was_held) = (excluded_from(delivery), delivery.ack().is_some());
-    client.advance(delivery, wait)?;
-    // A run that the station learns of late goes into the middle of the list.
-    for run in excluded_from(delivery)
-        .iter()
-        .filter(|it| !known.contains(it))
-    {
-        eprintln!("run {run} excluded the station; waiting for a later run");
+impl Errand {
+    /// Goes on until the station holds the input, or has the last word on it.
+    fn offer(&mut self, limit: Limit) -> Result<()> {
+        limit.persist(|| self.step(Duration::ZERO))?;
+        while self.delivery.ack().is_none() && !self.delivery.is_over() {
+            let is_unsettled = matches!(self.delivery.fate(), Some(Fate::Waiting { .. }));
+            ensure!(
+                !(is_unsettled && limit.left().is_zero()),
+                "the station's disk does not have the input, and no run has shown yet whether it is lost"
+            );
+            limit.persist(|| self.step(limit.left()))?;
+        }
+        Ok(())
     }
-    if was_held && delivery.ack().is_none() {
-        eprintln!("the input was lost with the station's disk; sending it again");
+
+    fn follow(&mut self, offering: Limit, limit: Limit) -> Result<()> {
+        // A repeat may have been counted long ago.
+        if self.delivery.ack().is_some_and(|ack| ack.repeat) && self.delivery.fate().is_none() {
+            self.offer(offering)?;
+        }
+        while self.wait && !self.delivery.is_over() {
+            limit.persist(|| self.step(limit.left()))?;
+            if limit.left().is_zero() {
+                break;
+            }
+        }
+        Ok(())
     }
-    Ok(())
+
+    /// Advances the delivery, and tells what it has found.
+    fn step(&mut self, wait: Duration) -> Result<(), Error> {
+        let (known, was_held) = (self.excluded_from(), self.delivery.ack().is_some());
+        self.client.advance(&mut self.delivery, wait)?;
+        // A run that the station learns of late goes into the middle of the list.
+        for run in self.excluded_from().iter().filter(|it| !known.contains(it)) {
+            remark(format!(
+                "run {run} excluded the station; waiting for a later run"
+            ));
+        }
+        match self.delivery.ack() {
+            None if was_held => {
+                remark("the input was lost with the station's disk; sending it again")
+            }
+            Some(ack) if !was_held && !self.delivery.is_over() => self.tell_ack(&ack),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn tell_ack(&self, ack: &Ack) {
+        let (station, run) = (self.station, ack.first_run);
+        let saved = if ack.repeat { "already had" } else { "saved" };
+        if self.wait {
+            let options = options(&self.delivery);
+            remark(format!("if this is cut short, repeat it with {options}"));
+        }
+        if !self.json {
+            tell(format!(
+                "station {station} {saved} the input: run {run} is the first that can count it"
+            ));
+        }
+    }
+
+    fn excluded_from(&self) -> Vec<Run> {
+        match self.delivery.fate() {
+            Some(Fate::Waiting { excluded_from, .. }) => excluded_from.clone(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// Says how to go on, unless the station has refused for good.
@@ -158,15 +198,16 @@ fn advise(error: anyhow::Error, standing: &str, delivery: &Delivery) -> anyhow::
 /// What goes on with this delivery.
 fn options(delivery: &Delivery) -> String {
     let receipt = delivery.resume_with().map(|it| format!(" --receipt {it}"));
-    format!("--key {:?}{}", delivery.key(), receipt.unwrap_or_default())
+    key_option(delivery.key()) + &receipt.unwrap_or_default()
 }
 
-fn describe(delivery: &Delivery) -> String {
+fn describe(delivery: &Delivery, folder: &Path) -> String {
     match delivery.fate() {
         Some(Fate::Counted { run }) => format!("run {run} counted it"),
         Some(Fate::Unknown { run }) => format!(
             "the station's records of it went with its disk: compare your own total with what \
-             run {run} counted (`quiet-mesh result --run {run} --json`)"
+             run {run} counted (`quiet-mesh result {} --run {run} --json`)",
+            shell_words::quote(&folder.to_string_lossy())
         ),
         _ => format!(
             "no run has counted it yet. To follow it, repeat this with --wait {}",

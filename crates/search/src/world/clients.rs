@@ -148,7 +148,7 @@ impl Client {
         let fate = tracked.fate.clone();
         delivery.tracked(tracked);
         if matches!(fate, Fate::Counted { .. }) && self.first_run.is_none() {
-            let first_run = delivery.ack().expect("it has a number").first_run;
+            let first_run = delivery.receipt().expect("it is not lost").first_run;
             self.acknowledge(first_run, witness);
         }
         let is_acknowledged = self.first_run.is_some();

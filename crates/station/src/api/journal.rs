@@ -46,7 +46,10 @@ impl Journal {
             self.voided = Some(outcome.run);
         }
         match *event {
-            Event::Answer { answer: Ok(_), .. } => self.acknowledged += 1,
+            Event::Answer {
+                answer: Ok(ref ack),
+                ..
+            } => self.acknowledged += u64::from(!ack.repeat),
             Event::Answer { .. } => self.refused += 1,
             Event::Outcome(ref outcome) if outcome.decision.is_some() => {
                 self.committed += 1;

@@ -1,7 +1,7 @@
 //! What a station that is not running would answer.
 
 use anyhow::Result;
-use quiet_mesh_client::RunHistory;
+use quiet_mesh_client::{RunHistory, RunReport, RunStatus};
 use quiet_mesh_core::{Catalog, Run, Store};
 
 use super::records::saved_report;
@@ -20,15 +20,17 @@ pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<Run
     while let Some(run) = next {
         next = store.next_run(run + 1)?;
         // An outcome is saved before its deadline, and may not be shown until then.
-        if next.is_some() || Some(run) <= noted {
-            runs.push(saved_report(&store, &identity, run)?);
-        }
+        runs.push(match next.is_some() || Some(run) <= noted {
+            true => saved_report(&store, &identity, run)?,
+            false => RunReport::without_outcome(identity.id(), run, RunStatus::Pending),
+        });
     }
+    let ended = runs.iter().rfind(|it| it.status != RunStatus::Pending);
     Ok(RunHistory {
         fleet: identity.fleet_id().to_owned(),
         station: identity.id(),
         roster: roster(folder, &identity),
-        last_run: noted.max(runs.last().map(|it| it.run)),
+        last_run: noted.max(ended.map(|it| it.run)),
         runs,
     })
 }

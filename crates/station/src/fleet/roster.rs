@@ -2,10 +2,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use quiet_mesh_core::{
     Calendar, Catalog, Class, Fence, FenceMap, Fleet, FoundTurns, Leaf, OldRoster, Origin, Role,
-    Run, ScheduleKind, Serial, StationId, Timing,
+    Run, ScheduleKind, Serial, StationId, Timing, find_station,
 };
 use serde::de::{Error, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -180,22 +180,8 @@ impl Roster {
 
     /// The one station that has this name or id. `name:` or `id:` before it says which.
     pub fn find(&self, station: &str) -> Result<StationId> {
-        let (name, number) = match station.split_once(':') {
-            Some(("name", name)) => (Some(name), None),
-            Some(("id", number)) => (None, number.parse().ok()),
-            _ => (Some(station), station.parse().ok()),
-        };
-        let is_meant =
-            |&id: &StationId| number == Some(id) || (name.is_some() && self.name(id) == name);
-        match self.ids().filter(is_meant).collect::<Vec<_>>()[..] {
-            [] => bail!("epoch {} has no station {station:?}", self.epoch),
-            [id] => Ok(id),
-            [one, other, ..] => bail!(
-                "{station:?} could be {} or {}: write id:{one} or id:{other}",
-                self.describe(one),
-                self.describe(other)
-            ),
-        }
+        let stations = self.ids().map(|id| (id, self.name(id)));
+        find_station(station, stations).with_context(|| format!("in epoch {}", self.epoch))
     }
 
     /// A station's id, and its name if it has one.

@@ -209,6 +209,22 @@ fn a_run_takes_two_saves_of_two_syncs() {
 }
 
 #[test]
+fn a_history_has_the_runs_whose_outcomes_wait_for_the_disk() {
+    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    site.play_through(0);
+    site.client(0).wait_for_run(0, LONG).unwrap();
+    faults.is_full.store(true, Ordering::SeqCst);
+    site.play_through(2);
+    wait_until(|| site.status(0).last_run == Some(2));
+    let runs = site.client(0).history(0).unwrap().runs;
+    let (committed, pending) = (RunStatus::Committed, RunStatus::Pending);
+    assert_eq!(
+        Vec::from_iter(runs.iter().map(|it| it.status)),
+        [committed, pending, pending]
+    );
+}
+
+#[test]
 fn a_failed_write_is_not_shown_and_does_not_have_the_store_read_again() {
     let (dir, faults) = (tempfile::TempDir::new().unwrap(), Arc::<Faults>::default());
     let volume = || Faulty(FileVolume(dir.path().join("store.redb")), faults.clone());

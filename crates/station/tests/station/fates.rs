@@ -118,6 +118,51 @@ fn a_receipt_from_many_runs_before_a_wipe_is_still_counted() {
 }
 
 #[test]
+fn a_resumed_delivery_is_acknowledged_only_by_a_disk_that_has_that_very_input() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    let receipt = site.offer(0, 5, Some("a")).unwrap().receipt;
+    let resume = |amount| Delivery::resume(Submission::add(amount).key("a"), receipt.clone());
+    let other = site.client(0).deliver(&mut resume(500), Duration::ZERO);
+    assert_eq!(problem(other), "key-reused");
+    let mut kept = resume(5);
+    attend(&site, &mut kept);
+    assert_eq!(kept.ack().unwrap().receipt.number, receipt.number);
+
+    site.restart_wiped(0);
+    let mut lost = resume(5);
+    attend(&site, &mut lost);
+    assert_eq!(lost.ack(), None);
+    for run in 1..=3 {
+        site.play_through(run);
+        (0..2).for_each(|_| attend(&site, &mut lost));
+    }
+    assert_eq!(site.census(1, 3), (4, 5));
+
+    // The first receipt is still that of a lost input, and no file has the key of its replacement.
+    site.stop(0);
+    fs::remove_file(site.path("fleet/station-0/identity/taken-keys")).unwrap();
+    fs::remove_file(site.folder(0).store()).unwrap();
+    site.start_stations([0]);
+    let mut again = resume(5);
+    for run in 4..=7 {
+        site.play_through(run);
+        (0..2).for_each(|_| attend(&site, &mut again));
+    }
+    assert!(again.is_over());
+    assert_eq!(site.census(1, 7), (4, 5));
+}
+
+#[test]
+fn a_resumed_delivery_that_the_station_never_took_is_taken_at_once() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    let mut delivery = Delivery::resume(Submission::add(5), Receipt::unanswered(1));
+    attend(&site, &mut delivery);
+    assert_eq!(delivery.ack().map(|it| it.first_run), Some(1));
+}
+
+#[test]
 fn an_unanswered_input_is_sent_again_only_if_no_run_can_have_counted_it() {
     let mut site = Site::start(&rovers(4));
     let [mut counted, mut dropped] = [(1, 0), (4, 1)].map(|(amount, next_run)| {
