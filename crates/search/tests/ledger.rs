@@ -23,9 +23,11 @@ const WITNESS: StationId = 0;
 #[derive(Clone, Copy, PartialEq)]
 enum OwnEntry {
     Kept,
+    /// It is put back with the store.
+    Old,
     Lost,
 }
-use OwnEntry::{Kept, Lost};
+use OwnEntry::{Kept, Lost, Old};
 
 struct Fleet(Sim);
 
@@ -95,6 +97,9 @@ impl Fleet {
     fn put_back(&mut self, id: StationId, backup: &MemoryStore, own_entry: OwnEntry) {
         self.0.crash(id);
         let old = std::mem::replace(&mut self.0[id].store, backup.clone());
+        if own_entry == Lost {
+            self.0[id].store.0.remove(&Record::OwnEntry);
+        }
         let kept = old.0.into_iter().filter(|it| it.0 == Record::OwnEntry);
         (self.0[id].store.0).extend(kept.filter(|_| own_entry == Kept));
         self.0.restart(id).unwrap();
@@ -246,7 +251,7 @@ fn stores_from_early_in_a_season_bring_none_of_it_into_the_next() {
 
 #[test]
 fn inputs_that_cancel_do_not_make_an_old_disk_look_sound() {
-    for (own_entry, runs_between) in [(Kept, 0), (Kept, 1), (Lost, 1)] {
+    for (own_entry, runs_between) in [(Kept, 0), (Kept, 1), (Lost, 0), (Old, 1)] {
         let mut fleet = Fleet::new();
         let backup = fleet.0[X].store.clone();
         fleet.add(40);
@@ -424,16 +429,17 @@ fn the_seasons_add_up_to_the_inputs_that_are_called_counted() {
         let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
         let (mut inputs, mut backups) = (Vec::new(), vec![MemoryStore::default()]);
         let mut sums = BTreeMap::from([(0, 100)]);
-        // Only the store has the note of a correction that a season made void.
         let loses_stores = seed % 2 == 0;
+        let has_seasons = seed % 4 != 2;
         for _ in 0..40 {
             let amount = rng.random_range(-2..=2) * if loses_stores { 1 } else { 30 };
             match rng.random_range(0..12) {
-                0..4 if loses_stores && amount < 0 && seed % 4 == 0 => {}
+                // Only the store has the note of a correction that a season made void.
+                0..4 if loses_stores && has_seasons && amount < 0 => {}
                 0..4 => inputs.extend(fleet.offer(by(amount)).map(|it| (amount, it.receipt))),
                 4 => fleet.cut_off(rng.random()),
                 5 => fleet.restart(X),
-                6 if !loses_stores || seed % 4 == 0 => fleet.new_season(),
+                6 if has_seasons => fleet.new_season(),
                 7 => backups.push(fleet.0[X].store.clone()),
                 8 if loses_stores => {
                     fleet.put_back(X, &backups[rng.random_range(0..backups.len())], Kept);

@@ -78,7 +78,7 @@ impl Head {
     }
 
     /// Takes what the own entry in `store` says, if it is later than the rest, whose book is of
-    /// `season`. Returns whether it is. One that is missing or damaged says nothing.
+    /// `season`. Returns whether it is.
     pub fn catch_up(&mut self, fleet: &Fleet, season: Season, store: &dyn Store) -> bool {
         let entered = match load_bytes(store, Record::OwnEntry) {
             Ok(Some((FORMAT_VERSION, bytes))) => {
@@ -86,6 +86,11 @@ impl Head {
             }
             Ok(Some((format @ (4 | 5), bytes))) => {
                 older::news_in((format, &bytes), self, fleet, season)
+            }
+            // With none, nothing shows that the store has every input of the next run.
+            _ if self.writes > Writes(0) => {
+                self.stop_entering(self.owned_through);
+                None
             }
             _ => None,
         };
