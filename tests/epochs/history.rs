@@ -2,7 +2,7 @@
 //! epochs that come in any order.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, chown, symlink};
 use std::path::Path;
 
 use quiet_mesh_station::Roster;
@@ -159,9 +159,14 @@ fn names_beside_an_announcement_in_the_station_s_own_folder_are_kept() {
     for file in ["announcement", "names.json"] {
         fleet.rename(&format!("next/{file}"), &format!("fleet/station-0/{file}"));
     }
+    let station = fleet.dir().join("fleet/station-0");
+    // Only root can give the station a user of its own.
+    drop(chown(&station, Some(65534), None));
     fleet.run("rekey fleet/station-0 --from fleet/station-0/announcement");
-    let names = fs::read_to_string(fleet.dir().join("fleet/station-0/names.json"));
-    assert!(names.unwrap().contains("Ada"));
+    let names = station.join("names.json");
+    assert!(fs::read_to_string(&names).unwrap().contains("Ada"));
+    let [names, station] = [names, station].map(|it| fs::metadata(it).unwrap().uid());
+    assert_eq!(names, station);
 }
 
 /// Release 0.3.0 made `fleet`. It made an epoch after it with a new season that replaced rovers 3 and
@@ -215,4 +220,13 @@ fn hardware_that_is_replaced_does_not_get_the_new_hardware_s_folder() {
     fleet.refuses("rekey fleet/station-3 --from air", "retired or replaced");
     fleet.make("hand", "air", 60, "--replace 4");
     fleet.refuses("rekey fleet/station-4 --from hand", "for the new hardware");
+}
+
+#[test]
+fn what_a_failed_rekey_has_left_bars_no_later_one() {
+    let fleet = Fleet::provision("one-speaker");
+    // Root can erase any folder, so a file stands for one that the station's user cannot.
+    fs::write(fleet.dir().join("fleet/station-0/identity/incoming"), "").unwrap();
+    fleet.make("next", "fleet", 50, AIR);
+    fleet.give([0], "next");
 }

@@ -8,5 +8,6 @@ mod fence;
 mod fleet;
 mod history;
 mod over_the_air;
+mod seasons;
 mod taken_back;
 mod upgrade;

@@ -67,7 +67,7 @@ fn an_epoch_crosses_the_mesh(schedule: &str) {
     assert_eq!(captured["epoch"], 0);
     let alarms = captured["alarms"].to_string();
     assert!(alarms.contains("retired or replaced"));
-    let line = format!("submit fleet/station-{CAPTURED} --add 3");
+    let line = format!("submit fleet/station-{CAPTURED} --add 3 --key late");
     let submit = run(fleet.dir(), &line);
     assert!(String::from_utf8_lossy(&submit.stderr).starts_with("error: refused"));
     let identity = format!("fleet/station-{CAPTURED}/identity/epoch-1");

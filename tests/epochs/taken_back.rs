@@ -282,3 +282,21 @@ fn an_epoch_that_is_forced_on_nearly_all_reaches_the_rest_once_it_has_committed(
     }
     fleet.play_until(1..40, |_| fleet.status(4)["epoch"] == 1);
 }
+
+#[test]
+fn a_rover_that_was_silenced_by_an_epoch_that_was_taken_back_hears_of_that() {
+    for mut fleet in [Fleet::provision("one-speaker"), Fleet::fenced(&["census"])] {
+        fleet.count_each();
+        fleet.make("wrong", "fleet", 2, "--over-the-air --retire 7");
+        fleet.run("steer air cut 7");
+        let line = "rekey fleet/station-7 --from wrong/announcement --catch-up";
+        fleet.refuses(line, "retired or replaced");
+        fleet.erase("wrong");
+        fleet.make("right", "fleet", 10, AIR);
+        fleet.give([0], "right");
+        fleet.play(1..=11);
+        assert_eq!(fleet.result(0, 11)["count"], ROVERS - 1);
+        fleet.run("steer air heal");
+        fleet.play_until(12..60, |run| fleet.result(0, run)["count"] == ROVERS);
+    }
+}

@@ -55,7 +55,7 @@ impl<'a> Air<'a> {
             reading: None,
             questions: Vec::new(),
             link: LinkState::Connecting,
-            silence: None,
+            silence: shared.lock().silence,
             hearing: Hearing::default(),
             repeats: 0,
         }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{Cues, PhaseKind, Plan, Run, Slot, Time};
+use quiet_mesh_core::{Block, Cues, PhaseKind, Plan, Run, Slot, Time};
 use quiet_mesh_radio::{Fix, Planning};
 
 use super::draws::Draws;
@@ -136,11 +136,14 @@ impl Gate {
         let first = layout.pledged_at.filter(|_| planning == Planning::Pledged);
         let plays = self.clock.may_plan(run, first.unwrap_or(block))
             && draws.identity.card.roster.lost_cover().is_none()
-            && run >= draws.identity.first_run()
-            && (self.shut_out_from)
-                .filter(|&first| !is_next || first > draws.identity.first_run())
-                .is_none_or(|first| run < first);
-        plays.then(|| draws.plan((run, block), place.ok(), cues))?
+            && run >= draws.identity.first_run();
+        let is_shut_out = (self.shut_out_from)
+            .filter(|&first| !is_next || first > draws.identity.first_run())
+            .is_some_and(|first| run >= first);
+        plays.then(|| match is_shut_out {
+            true => listening(&layout),
+            false => draws.plan((run, block), place.ok(), cues),
+        })?
     }
 
     /// Whether the frame for `slot` may be sealed, or must be filler.
@@ -172,6 +175,17 @@ impl Gate {
     fn is_in_epoch(&self) -> bool {
         self.clock.now() >= Some(self.identity().begins()) && self.begun_epoch().is_none()
     }
+}
+
+/// The plan of a station that is shut out. That epoch may have been taken back, and it must hear so.
+fn listening(block: &Block) -> Option<Plan> {
+    let words = block.slots.div_ceil(64) as usize;
+    let has_news = !block.kind.opens_cells() && block.kind != PhaseKind::Silence;
+    has_news.then(|| Plan {
+        transmit: vec![0; words],
+        listen: vec![u64::MAX; words],
+        ..Plan::default()
+    })
 }
 
 fn calendar(epoch: &Identity) -> Calendar {

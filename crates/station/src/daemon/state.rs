@@ -236,7 +236,11 @@ impl State {
     }
 
     pub(super) fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        self.node.hear(slot, frame);
+        // One that is shut out only listens for announcements.
+        let run = self.node.keys().run();
+        if self.shut_out.as_ref().is_none_or(|it| run < it.first_run) {
+            self.node.hear(slot, frame);
+        }
         if let Some(courier) = self.courier.as_mut().filter(|_| self.in_step) {
             courier.hear(self.node.keys(), slot, frame);
         }
