@@ -29,12 +29,12 @@ A rover now saves an empty book as it first starts. Otherwise one that restarted
 
 Both judges owe a run wherever one of the three holds, which on a fleet with no lost disk is all that they owed before. They no longer excuse an undone run by wipes while any rover has kept its commit.
 
-Tests: `crates/search/tests/quorums.rs`, and `progress_is_not_owed_to_a_quorum_of_lost_disks` for the judge.
+Tests: `crates/search/tests/quorums.rs`, `a_store_that_was_put_back_counts_toward_no_quorum_until_it_has_caught_up`, and `progress_is_not_owed_to_a_quorum_of_lost_disks` for the judge.
 
 ## Cost
 
 One write at a rover's first start. After a blackout or an aborted run, a fleet with fewer than a quorum of sound disks waits for every rover, or for an epoch that retires
-the missing. A rover now names no commit once that is 126 runs behind its book, where it was 255.
+the missing. A rover now names no commit once that is 124 runs behind its book, where it was 255.
 
 ## What is left
 

@@ -9,7 +9,7 @@ use crate::algorithms::{Values, contain, places, rearranged, shown};
 use crate::book::entry::{Salt, clear};
 use crate::book::orders::bid_field;
 use crate::book::rows::Stamped;
-use crate::book::{Book, Bundle, Entry, Motion, count};
+use crate::book::{Book, Bundle, Caveat, Entry, Motion, count};
 use crate::storage::head::Head;
 use crate::storage::inputs::intake::Intake;
 use crate::storage::inputs::ledger::{Ledger, values_of};
@@ -32,8 +32,12 @@ pub(crate) struct Account {
     pub saver: Saver,
     /// The newest that the rover holds.
     pub book: Arc<Book>,
-    /// Whether its store is known to be gone or old, and it has held no motion since.
-    is_behind: bool,
+    /// What its entries say of its store, until it holds a motion.
+    caveat: Option<Caveat>,
+    /// Its folder's name, if the store has another or none.
+    new_home: Option<u64>,
+    /// Until it holds a book: each input that it has entered, from the first run that had it.
+    first_entries: Vec<(Run, Values)>,
     /// With every change made, and as the disk has it.
     pub outbox: Outbox,
     pub saved_outbox: Outbox,
@@ -61,7 +65,7 @@ pub(crate) struct Decided<'a> {
 
 impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.saver, &self.book, self.is_behind).hash(state);
+        (&self.saver, &self.book, self.caveat, &self.first_entries).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
     }
 }
@@ -84,7 +88,9 @@ impl Account {
         let outbox: Outbox = load(store, Record::Outbox)?.unwrap_or_default();
         let is_gone = has_run && store.get(Record::Book)?.is_none();
         let mut account = Account {
-            is_behind: is_gone || head.newest_book > book.run(),
+            caveat: (is_gone || head.newest_book > book.run()).then_some(Caveat::Behind),
+            new_home: None,
+            first_entries: Vec::new(),
             book: Arc::new(book),
             saved_outbox: outbox.clone(),
             outbox,
@@ -112,6 +118,15 @@ impl Account {
         let ledger = &self.saver.head.ledger;
         // Only an older format can have left a correction that does not fit, until the recovery.
         values_of(ledger.totals()).unwrap_or(ledger.anchor().values)
+    }
+
+    pub fn move_into(&mut self, home: u64, store: &dyn Store) -> Result<(), StoreError> {
+        let saved: Option<u64> = load(store, Record::Home)?;
+        self.new_home = Some(home).filter(|_| saved != Some(home));
+        if saved.is_some_and(|it| it != home) {
+            self.caveat = Some(Caveat::Copied);
+        }
+        Ok(())
     }
 
     pub fn saved_at(&self) -> Option<Time> {
@@ -145,12 +160,16 @@ impl Account {
             saved_outbox: _,
             saved_commit: _,
             standing: _,
-            is_behind: _,
+            caveat: _,
+            new_home: _,
+            first_entries,
         } = self;
         saver.adopt(&next)?;
         let places = places(fleet.fields(), next.fields());
         *book = Arc::new(Book::clone(book).adopted(fleet.fields(), &next));
-        *memos = rearranged(memos, &places);
+        for values in first_entries.iter_mut().map(|it| &mut it.1).chain([memos]) {
+            *values = rearranged(values, &places);
+        }
         (*fleet, *salt) = (next, fresh_salt);
         Ok(())
     }
@@ -183,9 +202,9 @@ impl Account {
         let head = &mut self.saver.head;
         let mut entry = Entry {
             claim: None,
-            committed: self.saved_commit.filter(|_| !self.is_behind),
+            committed: self.saved_commit.filter(|_| self.caveat.is_none()),
             book: self.book.edition(fleet),
-            is_behind: self.is_behind,
+            caveat: self.caveat,
             values: Values::default(),
         };
         if let Standing::Claimant { since } = self.standing {
@@ -194,6 +213,9 @@ impl Account {
             return Some((entry, None));
         }
         let input = head.ledger.fold(count(head.committed), run);
+        if entry.book.is_none() && self.first_entries.last().is_none_or(|it| it.1 != input) {
+            self.first_entries.push((run, input));
+        }
         entry.values = core::array::from_fn(|field| input[field] | self.memos[field]);
         let bundle = self.saved_outbox.bundle(fleet, self.id, run, &self.book);
         if let Some((field, bundle)) = bid_field(fleet).zip(bundle.as_ref()) {
@@ -209,12 +231,23 @@ impl Account {
     }
 
     /// Takes the book that a run's motion leaves, whether or not the run is known to be decided.
-    /// A relay keeps no inputs on its disk.
-    pub fn take_book(&mut self, book: Arc<Book>) {
+    /// A relay keeps no inputs on its disk. Returns whether it is the first book of a new rover, and
+    /// has a row that a copy wrote.
+    pub fn take_book(&mut self, book: Arc<Book>) -> bool {
         if self.fleet.is_rover(self.id) {
             self.keep(Kept::Book(Book::clone(&book)));
+            if let Some(home) = self.new_home.take() {
+                self.saver.save_record(encode(Record::Home, &home));
+            }
         }
-        (self.book, self.is_behind) = (book, false);
+        let is_first = self.book.run().is_none() && self.standing == Standing::Owner;
+        (self.book, self.caveat) = (book, None);
+        let (entries, row) = (core::mem::take(&mut self.first_entries), self.counted());
+        let entered = entries.iter().rfind(|it| Some(it.0) <= row.run);
+        let is_displaced =
+            is_first && row.run.is_some() && entered.is_none_or(|it| it.1 != row.values);
+        self.saver.head.is_displaced |= is_displaced;
+        is_displaced
     }
 
     pub fn save_outbox(&mut self) {
@@ -386,7 +419,7 @@ impl Account {
         if row.run > Some(head.open_run()) {
             self.outbox.doubt(row.run);
         }
-        (head.entered, head.was_put_back) = (None, false);
+        (head.entered, head.was_put_back, head.is_displaced) = (None, false, false);
         self.standing = Standing::Owner;
         self.saver.intake.sound_from = Some(run + 1);
         recovery.since_run = since;

@@ -2,6 +2,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Client;
@@ -134,6 +135,17 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    /// A number that a copy of the folder does not have, unless the whole disk was copied: when its
+    /// identity was made, or where the file system does not say, its inode.
+    pub(crate) fn home(&self) -> io::Result<u64> {
+        let identity = fs::metadata(self.identity())?;
+        let made = identity
+            .created()
+            .ok()
+            .and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        Ok(made.map_or(identity.ino(), |it| it.as_nanos() as u64))
     }
 
     pub(crate) fn socket(&self) -> PathBuf {

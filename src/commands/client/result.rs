@@ -154,7 +154,9 @@ fn reason(abort: &AbortReport) -> String {
         Stall::NoRollCall => ": no relay answered the roll call here",
         Stall::NoWordFromRoot => ": relays answered, but brought no word of the other rovers",
         Stall::TooFewRovers => ": too few rovers entered",
-        Stall::TooFewDisks => ": too many of the rovers that entered had lost their stores",
+        Stall::TooFewDisks => {
+            ": too many of the rovers that entered had lost their stores, or were copies"
+        }
         Stall::FetchingBook => ": the relays had restarted, and were fetching the book from rovers",
         Stall::MotionTooLong => ": its rows and orders took more room than a run has",
         Stall::TooFewVotes => ": too few votes arrived",

@@ -11,11 +11,22 @@ use crate::{Field, FieldKind, Fleet, Run};
 /// The top bit of the commit's lag says that the book is not [current](Edition::is_current).
 const OUTDATED: u32 = 1 << (COMMIT_LAG_BITS - 1);
 
-/// Stands for the commit's lag of a rover that [is behind](Entry::is_behind).
-const BEHIND: u32 = OUTDATED - 1;
+/// A rover whose last commit is so many runs behind its book names none. The lags above this one
+/// stand for the [`CAVEATS`].
+const LONG_AGO: u32 = OUTDATED - 1 - CAVEATS.len() as u32;
 
-/// A rover whose last commit is so many runs behind its book names none.
-const LONG_AGO: u32 = BEHIND - 1;
+const CAVEATS: [Caveat; 3] = [Caveat::Behind, Caveat::Copied, Caveat::Cramped];
+
+/// Why an entry counts for less than another. It then names no commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Caveat {
+    /// The rover's store is gone or old, and it has held no motion since.
+    Behind,
+    /// Its folder is a copy, and it has held no motion since. The original may be further, or voting.
+    Copied,
+    /// Its values did not fit beside the lags of a very old book, so it has none and is no member.
+    Cramped,
+}
 
 /// Where two copies of a rover both enter, a carrier keeps the greater entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,9 +37,7 @@ pub(crate) struct Entry {
     pub committed: Option<Run>,
     /// The newest book that it holds.
     pub book: Option<Edition>,
-    /// Whether it knows that its store is gone or old, and has held no motion since. It then names
-    /// no commit.
-    pub is_behind: bool,
+    pub caveat: Option<Caveat>,
     pub values: Values,
 }
 
@@ -36,9 +45,9 @@ impl Entry {
     /// How far the book is behind `run`, and the commit behind the book. Both are mostly 0.
     pub fn lags(&self, run: Run) -> [u32; 2] {
         let books = count(self.book.map(|it| it.run));
-        let commit_lag = match self.is_behind {
-            true => BEHIND,
-            false => (books.saturating_sub(count(self.committed))).min(LONG_AGO.into()) as u32,
+        let commit_lag = match self.caveat {
+            Some(caveat) => LONG_AGO + 1 + caveat as u32,
+            None => (books.saturating_sub(count(self.committed))).min(LONG_AGO.into()) as u32,
         };
         let is_outdated = self.book.is_some_and(|it| !it.is_current);
         let mark = OUTDATED * u32::from(is_outdated);
@@ -50,14 +59,15 @@ impl Entry {
         let books = run.checked_sub(lags[0].into())?;
         let (is_current, commit_lag) = (lags[1] & OUTDATED == 0, lags[1] & !OUTDATED);
         let commits = match commit_lag {
-            LONG_AGO | BEHIND => 0,
+            LONG_AGO.. => 0,
             lag => books.checked_sub(lag.into())?,
         };
         Some(Entry {
             claim,
             committed: commits.checked_sub(1),
             book: books.checked_sub(1).map(|run| Edition { is_current, run }),
-            is_behind: commit_lag == BEHIND,
+            caveat: (commit_lag.checked_sub(LONG_AGO + 1))
+                .and_then(|it| CAVEATS.get(it as usize).copied()),
             values,
         })
     }
@@ -75,13 +85,14 @@ impl Entry {
     }
 
     pub fn write(&self, fields: &[Field], run: Run, bits: &mut BitWriter<'_>) {
-        let [book_lag, commit_lag] = self.lags(run);
+        let entry = self.fitted(fields, run);
+        let [book_lag, commit_lag] = entry.lags(run);
         bits.put_number(book_lag.into(), u32::BITS);
         bits.put_number(commit_lag.into(), COMMIT_LAG_BITS);
         bits.put(self.claim.is_some().into(), 1);
         match self.claim {
             Some(salt) => bits.put(salt.into(), Salt::BITS),
-            None => (fields.iter().zip(self.fitted(fields, run).values))
+            None => (fields.iter().zip(entry.values))
                 .for_each(|(field, value)| bits.put_number(value.into(), field.bits)),
         }
     }
@@ -96,10 +107,10 @@ impl Entry {
         Entry::of_lags(run, lags, claim, values).filter(|_| !bits.is_past_end())
     }
 
-    /// Memos are hints from the last commit, so they make way for the lags of a very old one.
     fn fitted(mut self, fields: &[Field], run: Run) -> Self {
         if self.full_bits(fields, run) > entry_room(fields) {
-            clear(&mut self.values, fields, FieldKind::Memo);
+            (self.caveat, self.committed) = (Some(Caveat::Cramped), None);
+            self.values = Values::default();
         }
         self
     }

@@ -156,7 +156,9 @@ impl Motion {
                     let claimed = head.run;
                     rows.set(id, Row { claimed, ..row });
                 }
-                None if commits >= row.term().max(count(head.season_from)) => {
+                None if commits >= row.term().max(count(head.season_from))
+                    && may_write(fleet, &entry, row) =>
+                {
                     let stamped = Stamped {
                         term: if is_brief { commits } else { row.term() },
                         run: head.run,
@@ -196,6 +198,13 @@ impl Motion {
             relays_down: papers.relays_down.to_vec(),
         }
     }
+}
+
+/// Whether the owner of `row` may write it with this entry. Two copies of a folder that has never run
+/// both own it, so one that has seen no book changes no value until it has checked whose that is.
+fn may_write(fleet: &Fleet, entry: &Entry, row: Row) -> bool {
+    let is_blind = entry.book.is_none() && row.stamped.run.is_some();
+    entry.caveat.is_none() && (!is_blind || entry.laid_values(fleet) == row.stamped.values)
 }
 
 /// Those of a book that follows `base`. A run stays listed until a much later one has committed.

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use super::{Book, Entry, Head, WhyNot, count};
+use super::{Book, Caveat, Entry, Head, WhyNot, count};
 use crate::basics::set::StationSet;
 use crate::{Fleet, Run, StationId};
 
@@ -29,8 +29,12 @@ impl Book {
         // A rover that is behind may have voted for a newer book than anyone heard holds, unless
         // there can be no newer one, or nobody is left to hold it.
         let is_newest = edition.is_some_and(|it| it.is_current && it.run + 1 == run);
-        let counts =
-            |it: &&(_, Entry)| !it.1.is_behind || is_newest || laid.len() == fleet.rovers();
+        let counts = |it: &&(_, Entry)| match it.1.caveat {
+            _ if laid.len() == fleet.rovers() => true,
+            Some(Caveat::Behind) => is_newest,
+            Some(Caveat::Copied) => false,
+            Some(Caveat::Cramped) | None => true,
+        };
         let are_enough = |rovers: &StationSet| {
             head.is_quorum(fleet, rovers) && fleet.may_follow(self.head.epoch, rovers)
         };

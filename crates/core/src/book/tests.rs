@@ -40,7 +40,7 @@ fn entry(book: &Book, tally: u32, priority: u32) -> Entry {
         claim: None,
         committed: book.run(),
         book: book.run().map(current),
-        is_behind: false,
+        caveat: None,
         values,
     }
 }
@@ -170,12 +170,15 @@ fn any_entry_reads_back_within_its_bound() {
         let mut bytes = vec![0; entry_room(fields).div_ceil(8)];
         entry.write(fields, run, &mut BitWriter::new(&mut bytes));
         assert!(entry.bits(fields, run) <= entry_room(fields));
-        let mut read = Entry::read(fields, run, &mut BitReader::new(&bytes)).unwrap();
-        // Only long lags cost an entry its memo.
-        if lags[0] > 1 && read.values[2] == 0 {
-            read.values[2] = values[2];
+        let read = Entry::read(fields, run, &mut BitReader::new(&bytes)).unwrap();
+        // Only long lags cost an entry its values, and it then says so.
+        match lags[0] > 1 && read != entry {
+            true => assert_eq!(
+                (read.caveat, read.book),
+                (Some(Caveat::Cramped), entry.book)
+            ),
+            false => assert_eq!(read, entry, "seed {seed}"),
         }
-        assert_eq!(read, entry, "seed {seed}");
     }
 }
 
@@ -296,4 +299,18 @@ fn the_state_of_sites_fits_whatever_ids_the_rovers_have() {
     };
     algorithm.evaluate_in(&Vec::from_iter(members), &mut context);
     assert!(!context.has_failed);
+}
+
+#[test]
+fn an_entry_with_no_room_for_its_memo_is_no_member_and_counts_toward_the_quorum() {
+    let (fleet, run) = (fleet(&["census"]), 70);
+    let (fields, base) = (fleet.fields(), Book::new(&fleet));
+    let mut wide = entry(&base, u32::MAX, 127);
+    wide.values[2] = u32::MAX;
+    let mut bytes = vec![0; entry_room(fields).div_ceil(8)];
+    wide.write(fields, run, &mut BitWriter::new(&mut bytes));
+    let mut entries = Vec::from_iter((0..421).map(|id| (id, entry(&base, 1, 0))));
+    entries[0].1 = Entry::read(fields, run, &mut BitReader::new(&bytes)).unwrap();
+    let motion = Motion::draft(&fleet, run, papers(&base, &entries), usize::MAX).unwrap();
+    assert_eq!(motion.settle(&fleet).1.unwrap().excluded[0], 0);
 }

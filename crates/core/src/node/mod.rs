@@ -119,6 +119,12 @@ impl Node {
         Ok(node)
     }
 
+    /// Names the folder that the station runs from, by something that no copy of it has. Call it
+    /// before the first [`advance`](Self::advance). A copy counts toward no quorum until it has caught up.
+    pub fn move_into(&mut self, home: u64, store: &dyn Store) -> Result<(), StoreError> {
+        self.account.move_into(home, store)
+    }
+
     /// Follows the radio's clock. Returns whether the station is in step, and so may go on the
     /// air: a clock behind its last reading, its disk or its keys means silence.
     pub fn advance(&mut self, time: Time) -> bool {

@@ -67,13 +67,13 @@ impl Node {
             return;
         };
         let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
-        let heard_copy = carrier.has_foreign_own_entry();
+        let mut heard_copy = carrier.has_foreign_own_entry();
         carrier.end_run();
         let (book, decision) = settled.map(|it| (Arc::new(it.0), it.1)).unzip();
         let decision = decision.flatten();
         if let Some(book) = &book {
             carrier.hold_book(book.clone());
-            self.account.take_book(book.clone());
+            heard_copy |= self.account.take_book(book.clone());
         }
         let mut decided = None;
         match motion.as_deref().filter(|_| is_decided) {

@@ -37,6 +37,8 @@ pub(crate) struct Head {
     pub went_back: Vec<Time>,
     /// The sessions on a wrong clock, each with the run by which its inputs became due instead.
     pub pulled_back: Vec<(u64, Run)>,
+    /// Whether its first book showed a row that it did not write, and it has not recovered since.
+    pub is_displaced: bool,
 }
 
 impl Head {

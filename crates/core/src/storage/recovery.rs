@@ -34,10 +34,13 @@ pub(crate) fn recovered(head: &Head, row: Stamped, season: Season) -> (Ledger, R
             row_run: row.run,
         });
         ledger.rebase(base);
-    } else if !ledger.has_entered(row, season) {
+    } else if head.is_displaced || !ledger.has_entered(row, season) {
         recovery.unbroken_from = Some(row.term);
         // A sound disk may lack the note that it entered its last run, and nothing else.
-        match row.run.filter(|_| !head.was_put_back && entered.is_some()) {
+        match row
+            .run
+            .filter(|_| !head.was_put_back && !head.is_displaced && entered.is_some())
+        {
             Some(run) if ledger.would_enter(row) => _ = ledger.fold(row.term.max(disk.term), run),
             _ => {
                 recovery.disk_was_old = true;

@@ -48,6 +48,8 @@ pub enum Record {
     Adopted,
     /// The results of the runs that the station saved and did not commit, since its last commit.
     Unproven,
+    /// Names the folder in which the rover last held a motion.
+    Home,
 }
 
 impl Record {
@@ -67,6 +69,7 @@ impl Record {
             Record::Outbox => (17, 0),
             Record::Adopted => (18, 0),
             Record::Unproven => (19, 0),
+            Record::Home => (20, 0),
         }
     }
 

@@ -47,6 +47,34 @@ fn copies_of_a_new_folder_are_reported_and_counted_once() {
 }
 
 #[test]
+fn a_new_folder_that_was_out_of_reach_keeps_what_its_copy_has_had_counted() {
+    for own_tally in [0, 150] {
+        let (setup, mut stations) = fleet(100);
+        let mut original = [start(&setup, 0, 2, own_tally)];
+        for run in 0..2 {
+            play(&setup, &mut stations, run..run + 1, &[100]);
+            play_run(&setup, &mut original, run);
+        }
+        [stations[0]] = original;
+        play(&setup, &mut stations, 2..6, &[100]);
+        assert!(is_reported(&stations) && !stations[0].node.status().recovering);
+    }
+}
+
+#[test]
+fn a_new_rover_that_was_counted_and_missed_the_motion_takes_itself_for_no_copy() {
+    let (setup, mut stations) = fleet(100);
+    let mut alone = [stations[0].clone()];
+    play(&setup, &mut stations, 0..1, &[100]);
+    play_run(&setup, &mut alone, 0);
+    [stations[0]] = alone;
+    stations[0].submit(0, &Input::add(5));
+    play(&setup, &mut stations, 1..3, &[105]);
+    let decision = stations[1].outcome(2).unwrap().unwrap().decision.unwrap();
+    assert!(decision.excluded.is_empty() && !is_reported(&stations));
+}
+
+#[test]
 fn a_copy_of_a_running_station_is_reported_and_counted_once() {
     let (setup, mut stations) = fleet(10);
     play(&setup, &mut stations, 0..2, &[10]);

@@ -64,7 +64,7 @@ fn awaited_rovers(state: &State) -> Option<String> {
     let missing = (state.identity.fleet.rovers()).saturating_sub(report.rovers_heard?);
     (report.stall == Some(Stall::TooFewDisks)).then(|| {
         format!(
-            "too many rovers have lost their stores, so runs wait for the {missing} that are not \
+            "too many rovers have lost their stores or run from copies, so runs wait for the {missing} that are not \
              heard, among them {:?}: bring those back, or retire them in a new epoch and give up \
              any run that they alone hold",
             report.awaited

@@ -245,7 +245,9 @@ fn boot_node(
     store: &RedbStore,
 ) -> Result<(Arc<Identity>, Node, KeyFile)> {
     let (file, keys) = identity.open_keys()?;
-    let node = Node::boot(identity.fleet.clone(), identity.id(), keys, boot, store);
+    let home = folder.home().context("cannot read the identity's folder")?;
+    let node = Node::boot(identity.fleet.clone(), identity.id(), keys, boot, store)
+        .and_then(|mut node| node.move_into(home, store).map(|()| node));
     let has_written = |next: &Identity| match &node {
         Ok(node) => node.saved_at().and_then(Time::run) >= Some(next.first_run()),
         Err(error) => matches!(error, StoreError::Foreign(_)),

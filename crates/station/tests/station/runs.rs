@@ -183,3 +183,43 @@ fn no_frame_repeats_after_a_whole_folder_is_put_back_mid_run() {
     assert_eq!(frames.iter().collect::<HashSet<_>>().len(), frames.len());
     assert_eq!(site.census(0, 3), (3, 5));
 }
+
+/// Rovers 0 to 2 are a quorum of four. They are started again once `harm` has been done to rover 0
+/// and `idle_runs` have passed. Returns whether they commit without the fourth.
+fn three_commit_after(idle_runs: u64, harm: fn(&Site)) -> bool {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    site.back_up();
+    site.add(0, 5, "a");
+    site.play_through(2);
+    [0, 3].into_iter().for_each(|id| site.stop(id));
+    let run = 3 + idle_runs;
+    site.play_through(run - 1);
+    harm(&site);
+    site.start_stations(0..3);
+    site.play_through(run);
+    let has_committed = site.report(1, run).status == RunStatus::Committed;
+    if !has_committed {
+        await_alarm(&site.client(1), "among them [3]");
+    }
+    site.start_stations([3]);
+    site.play_through(run + 2);
+    assert_eq!(site.census(0, run + 2), (4, 5));
+    has_committed
+}
+
+#[test]
+fn a_store_that_was_put_back_counts_toward_no_quorum_until_it_has_caught_up() {
+    assert!(three_commit_after(1, |_| ()));
+    assert!(!three_commit_after(1, |site| {
+        std::fs::copy(site.path("backup"), site.folder(0).store()).unwrap();
+    }));
+}
+
+#[test]
+fn a_copy_of_a_folder_counts_toward_no_quorum_until_it_has_caught_up() {
+    assert!(!three_commit_after(0, |site| {
+        std::fs::rename(site.folder(0).path(), site.path("original")).unwrap();
+        copy_folder(&site.path("original"), site.folder(0).path());
+    }));
+}
