@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use quiet_mesh_core::{OrderId, Run, StationId};
 use serde::{Deserialize, Serialize};
 
+use crate::client::RETRY_PAUSE;
 use crate::{Client, Error, RunReport};
 
 /// The body of `POST /v1/orders`.
@@ -23,6 +24,9 @@ pub struct NewOrder {
     /// An idempotency key: the same order again is then carried once.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
+    /// If it was acknowledged before: that answer's `given`. It then keeps its age through a lost disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub given: Option<Run>,
 }
 
 /// What a station says of an order that was sent to it.
@@ -33,6 +37,9 @@ pub struct OrderReport {
     /// How it stands.
     #[serde(flatten)]
     pub status: OrderStatus,
+    /// The first run that could have carried it, if the disk has that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub given: Option<Run>,
 }
 
 /// How an order stands at its sender.
@@ -86,9 +93,18 @@ pub struct CarriedOrder {
     /// In an inbox, whether a run after its last has ended.
     #[serde(default)]
     pub expired: bool,
+    /// In an inbox, whether the station could not confirm the time. The order may then be older than
+    /// `age` says, and have expired.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stale: bool,
 }
 
 impl OrderStatus {
+    /// Whether there is nothing more to send or to wait for.
+    pub fn is_over(self) -> bool {
+        !self.is_open() && self != OrderStatus::NoRecord
+    }
+
     /// Whether the sender still works on it.
     pub fn is_open(self) -> bool {
         matches!(self, OrderStatus::Waiting | OrderStatus::Carried { .. })
@@ -101,6 +117,8 @@ impl CarriedOrder {
         CarriedOrder {
             run: 0,
             given: None,
+            last_run: None,
+            stale: false,
             ..self.clone().aged(None)
         }
     }
@@ -125,6 +143,7 @@ impl NewOrder {
             to,
             last_run: None,
             key,
+            given: None,
         }
     }
 }
@@ -163,26 +182,53 @@ impl Client {
         self.send(&format!("DELETE /v1/orders/{id}"))?.finish()
     }
 
-    /// Sends an order that has a key and waits for it to arrive, at most for `wait`. It sends
-    /// it again if the station's disk has lost it. After a temporary error, call it again.
+    /// Sends an order that has a key and waits for it to arrive, at most for `wait`. It goes on through
+    /// restarts, and sends it again if the station's disk has lost it. Before another call, set the
+    /// order's `given` to the report's.
     pub fn deliver_order(&self, order: &NewOrder, wait: Duration) -> Result<OrderReport, Error> {
-        let start = Instant::now();
+        let (began, mut order) = (Instant::now(), order.clone());
         loop {
-            let id = self.order(order)?.id;
-            let report = self.wait_for_order(id, wait.saturating_sub(start.elapsed()))?;
-            let is_open = report.status.is_open() || report.status == OrderStatus::NoRecord;
-            if !is_open || start.elapsed() >= wait {
-                return Ok(report);
+            let left = wait.saturating_sub(began.elapsed());
+            match self.advance_order(&mut order, left) {
+                Err(error) if error.is_temporary() && !left.is_zero() => {
+                    std::thread::sleep(RETRY_PAUSE)
+                }
+                Ok(report) if !report.status.is_over() && !left.is_zero() => {}
+                end => return end,
             }
         }
     }
 
-    /// The orders for this station or for all, each once, in its records from run `from` on.
+    /// One step of [`Self::deliver_order`]: sends the order, notes its `given`, and waits up to `wait`.
+    pub fn advance_order(
+        &self,
+        order: &mut NewOrder,
+        wait: Duration,
+    ) -> Result<OrderReport, Error> {
+        let report = self.order(order)?;
+        order.given = order.given.or(report.given);
+        self.wait_for_order(report.id, wait)
+    }
+
+    /// The orders for this station or for all, in its records from run `from` on. Each comes once, and
+    /// the last is the one that was given last.
     pub fn inbox(&self, from: Run) -> Result<Vec<CarriedOrder>, Error> {
-        let (reports, last_run) = (self.runs(from)?, self.status()?.last_run);
+        let mut orders = Vec::from_iter(self.runs(from)?.iter().flat_map(RunReport::inbox));
+        if orders.is_empty() {
+            return Ok(orders);
+        }
+        let (last_run, stale) = match self.latest_run() {
+            Ok(latest) => (Some(latest.run), latest.stale),
+            Err(Error::Refused(_)) => (self.status()?.last_run, true),
+            Err(error) => return Err(error),
+        };
+        orders.sort_by_key(|order| order.given.unwrap_or(order.run));
         let mut seen = HashSet::new();
-        let orders = reports.iter().flat_map(RunReport::inbox);
-        let orders = orders.filter(|order| seen.insert(order.identity()));
-        Ok(orders.map(|order| order.aged(last_run)).collect())
+        orders.retain(|order| seen.insert(order.identity()));
+        let aged = |order: CarriedOrder| CarriedOrder {
+            stale,
+            ..order.aged(last_run)
+        };
+        Ok(orders.into_iter().map(aged).collect())
     }
 }

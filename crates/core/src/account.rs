@@ -85,7 +85,7 @@ impl Account {
         let mut intake = Intake::new(&fleet, index, salt);
         let is_new = !has_run && head.saved_at.is_none() && !is_put_back;
         intake.sound_from = is_new.then_some(0);
-        let outbox: Outbox = load(store, Record::Outbox)?.unwrap_or_default();
+        let outbox = Outbox::load(store)?;
         let is_gone = has_run && store.get(Record::Book)?.is_none();
         let mut account = Account {
             caveat: (is_gone || head.newest_book > book.run()).then_some(Caveat::Behind),
@@ -217,7 +217,7 @@ impl Account {
             self.first_entries.push((run, input));
         }
         entry.values = core::array::from_fn(|field| input[field] | self.memos[field]);
-        let bundle = self.saved_outbox.bundle(fleet, self.id, run, &self.book);
+        let bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
         if let Some((field, bundle)) = bid_field(fleet).zip(bundle.as_ref()) {
             entry.values[field] = bundle.bid(fleet, run);
         }
@@ -292,6 +292,7 @@ impl Account {
         }
         self.outbox.expire(run);
         if self.outbox != outbox {
+            self.outbox.veil(run, &outbox);
             self.save_outbox();
         }
         if outcome.counted.is_some() || outcome.recovery.is_some() {

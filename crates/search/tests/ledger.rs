@@ -135,6 +135,7 @@ impl Fleet {
             to: Some(5),
             text: "go".into(),
             last_run: None,
+            given: None,
         };
         self.0.order(X, order).unwrap();
         id

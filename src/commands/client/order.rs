@@ -7,7 +7,8 @@ use quiet_mesh_core::Run;
 
 use super::names::Names;
 use super::{
-    Limit, OFFER_S, connect, connect_within, key_option, print, print_json, remark, tell, verdict,
+    Limit, OFFER_S, STALE, connect, connect_within, key_option, print, print_json, remark, tell,
+    verdict,
 };
 
 #[derive(Debug, clap::Args)]
@@ -31,6 +32,9 @@ pub struct SendOrder {
     /// An idempotency key: the same command again then sends nothing more [default: random]
     #[arg(long, allow_hyphen_values = true)]
     key: Option<String>,
+    /// Go on with an earlier order, which printed this: it keeps its age if a disk has lost it
+    #[arg(long, value_name = "RUN", requires = "key")]
+    given: Option<Run>,
     /// Stop offering the order that has --key
     #[arg(long, requires = "key", conflicts_with_all = ["text", "to", "last_run", "wait"])]
     withdraw: bool,
@@ -66,28 +70,31 @@ impl SendOrder {
         let to = (self.to).map(|to| anyhow::Ok(Names(client.roster()?).find(&to)?));
         let mut order = NewOrder::new(self.text.unwrap_or_default(), to.transpose()?);
         (order.key, order.last_run) = (self.key.or(order.key), self.last_run);
-        let key = order.key.as_deref().unwrap_or_default();
-        let key_option = key_option(key);
+        order.given = self.given;
+        let key = order.key.clone().unwrap_or_default();
         if !has_key {
-            remark(format!("offering the order with {key_option}"));
+            remark(format!("offering the order with {}", options(&order)));
         }
-        let explain = |answer: Result<_, Error>| match answer {
+        let explain = |answer: Result<_, Error>, order: &NewOrder| match answer {
             Err(error) if error.is_temporary() => {
-                Err(error).context(format!("it is safe to try again with {key_option}"))
+                Err(error).context(format!("it is safe to try again with {}", options(order)))
             }
             answer => Ok(answer?),
         };
-        let mut report = explain(offering.persist(|| match self.withdraw {
-            true => client.withdraw(OrderId::of_key(key)),
+        let answer = offering.persist(|| match self.withdraw {
+            true => client.withdraw(OrderId::of_key(&key)),
             false => client.order(&order),
-        }))?;
+        });
+        let mut report = explain(answer, &order)?;
+        order.given = order.given.or(report.given);
         if self.wait && report.status.is_open() {
-            remark(format!(
-                "station {} saved order {} with {key_option}",
-                status.station, report.id
-            ));
-            let client = limit.bind(&client);
-            report = explain(limit.persist(|| client.deliver_order(&order, limit.left())))?;
+            let (station, id, options) = (status.station, report.id, options(&order));
+            remark(format!("station {station} saved order {id} with {options}"));
+        }
+        let client = limit.bind(&client);
+        while self.wait && !report.status.is_over() && !limit.left().is_zero() {
+            let answer = limit.persist(|| client.advance_order(&mut order, limit.left()));
+            report = explain(answer, &order)?;
         }
         if self.json {
             let mut fields = serde_json::to_value(report)?;
@@ -97,7 +104,7 @@ impl SendOrder {
             tell(format!(
                 "order {} {}",
                 report.id,
-                describe(report.status, &key_option)
+                describe(report.status, &options(&order))
             ));
         }
         Ok(verdict(match report.status {
@@ -106,6 +113,12 @@ impl SendOrder {
             status => status.is_open() && !self.wait,
         }))
     }
+}
+
+/// What goes on with this order.
+fn options(order: &NewOrder) -> String {
+    let given = order.given.map(|run| format!(" --given {run}"));
+    key_option(order.key.as_deref().unwrap_or_default()) + &given.unwrap_or_default()
 }
 
 fn describe(status: OrderStatus, options: &str) -> String {
@@ -137,6 +150,11 @@ impl Inbox {
     pub(super) fn run(self) -> Result<ExitCode> {
         let client = connect(&self.folder)?.0;
         let orders = client.inbox(self.from)?;
+        if orders.iter().any(|it| it.stale) {
+            remark(format!(
+                "warning: {STALE}, and these orders may be older or have expired"
+            ));
+        }
         if self.json {
             print_json(&orders)?;
         } else if orders.is_empty() {
@@ -152,10 +170,12 @@ impl Inbox {
 fn line(order: &CarriedOrder, names: &Names) -> String {
     let (run, from, text) = (order.run, names.label(order.from), &order.text);
     let to = order.to.map_or("all".to_owned(), |to| names.label(to));
+    let or_more = if order.stale { " or more" } else { "" };
     let age = (order.given.zip(order.age))
-        .map(|(given, age)| format!(" (given before run {given}, {age} ended since)"));
+        .map(|(given, age)| format!(" (given before run {given}, {age}{or_more} ended since)"));
     let end = order.last_run.map(|last| match order.expired {
         true => format!(" EXPIRED after run {last}"),
+        false if order.stale => format!(" until run {last}, which MAY HAVE PASSED"),
         false => format!(" until run {last}"),
     });
     let (age, end) = (age.unwrap_or_default(), end.unwrap_or_default());

@@ -49,9 +49,9 @@ impl Node {
     /// Stops offering an order. Its [fate](Self::order_fate) says so once the disk has that. A run
     /// that has started may still carry it.
     pub fn withdraw(&mut self, id: OrderId) {
-        let before = self.account.outbox.clone();
-        self.account.outbox.withdraw(id);
-        if self.account.outbox != before {
+        let fate = self.account.outbox.fate(id, |run| self.is_over(run));
+        if let Some(OrderFate::Waiting | OrderFate::Carried(_)) = fate {
+            self.account.outbox.withdraw(id);
             self.account.save_outbox();
         }
     }
@@ -59,6 +59,11 @@ impl Node {
     /// What has become of an order. None unless the disk has it.
     pub fn order_fate(&self, id: OrderId) -> Option<OrderFate> {
         self.account.saved_outbox.fate(id, |run| self.is_over(run))
+    }
+
+    /// The first run that could have carried an order that the disk has.
+    pub fn order_given(&self, id: OrderId) -> Option<Run> {
+        self.account.saved_outbox.given(id)
     }
 
     /// The outcome of `run`. There is none before the deadline, or if the station has no record.

@@ -2,12 +2,14 @@
 
 use alloc::collections::VecDeque;
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use crate::book::orders::{Dispatch, Letter};
 use crate::book::{Book, Bundle};
-use crate::{Fleet, OrderId, Run, StationId};
+use crate::storage::store::{decode, load, load_bytes};
+use crate::{Fleet, OrderId, Record, Run, StationId, Store, StoreError};
 
 /// The most orders that wait at one station.
 const MAX_WAITING: usize = 64;
@@ -26,6 +28,8 @@ pub struct Order {
     pub text: String,
     /// No later run carries it.
     pub last_run: Option<Run>,
+    /// If a disk has taken it before: the first run that could then have carried it.
+    pub given: Option<Run>,
 }
 
 /// What has become of an order that is on its sender's disk.
@@ -84,19 +88,46 @@ pub enum OrderRefusal {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Outbox {
-    /// Each with the last run known to have carried it.
-    open: VecDeque<(Letter, Option<Run>)>,
-    ended: VecDeque<Ended>,
+    open: VecDeque<Open>,
+    ended: VecDeque<Summary>,
+    /// The last run to change any fate, and those fates as they are told until its deadline.
+    veil: (Run, Vec<(OrderId, OrderFate)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Ended {
+struct Open {
+    letter: Letter,
+    /// The first run that this disk could offer it to.
+    taken: Run,
+    /// The last run known to have carried it.
+    carried: Option<Run>,
+}
+
+/// An order without its text.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Summary {
     id: OrderId,
     content: [u8; 8],
     fate: OrderFate,
+    /// Its `given` and its last run. Format 5 kept neither.
+    span: Option<(Run, Option<Run>)>,
+}
+
+/// The outbox of format 5.
+#[derive(Deserialize)]
+struct OlderOutbox {
+    open: Vec<(Letter, Option<Run>)>,
+    ended: Vec<(OrderId, [u8; 8], OrderFate)>,
 }
 
 impl Outbox {
+    pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
+        match load_bytes(store, Record::Outbox)? {
+            Some((5, bytes)) => decode(Record::Outbox, &bytes).map(OlderOutbox::upgraded),
+            _ => Ok(load(store, Record::Outbox)?.unwrap_or_default()),
+        }
+    }
+
     /// Takes an order of station `from`, unless it has been taken before. Returns whether it is new.
     pub fn take(
         &mut self,
@@ -105,74 +136,85 @@ impl Outbox {
         order: Order,
         first_run: Option<Run>,
     ) -> Result<bool, OrderRefusal> {
+        let taken = first_run.unwrap_or(0);
         let letter = Letter {
             id: order.id,
-            given: first_run.unwrap_or(0),
+            given: order.given.map_or(taken, |given| given.min(taken)),
             last_run: order.last_run.map(|run| run.min(u32::MAX.into())),
             to: order.to,
             text: order.text,
         };
-        let open = self.open.iter().find(|(it, _)| it.id == letter.id);
-        let ended = self.ended.iter().find(|it| it.id == letter.id);
         let (len, most) = (letter.text.len(), fleet.needs().order_bytes);
-        let stranger = [from]
-            .into_iter()
-            .chain(letter.to)
-            .find(|&id| !fleet.is_rover(id));
-        match (open.map(|(it, _)| it.content())).or(ended.map(|it| it.content)) {
-            Some(content) if content == letter.content() => Ok(false),
-            Some(_) => Err(OrderRefusal::KeyReused),
-            None if most == 0 => Err(OrderRefusal::NoRoom),
-            None if let Some(id) = stranger => Err(OrderRefusal::NotARover(id)),
-            None if len > most => Err(OrderRefusal::TooLong { len, most }),
-            None if first_run.is_none() => Err(OrderRefusal::NoTimeLock),
-            None if is_past(&letter, letter.given) => Err(OrderRefusal::TooLate(letter.given)),
-            None if self.open.len() >= MAX_WAITING => Err(OrderRefusal::Busy),
-            None => {
-                self.open.push_back((letter, None));
-                Ok(true)
+        let mut parties = [from].into_iter().chain(letter.to);
+        let stranger = parties.find(|&id| !fleet.is_rover(id));
+        match self.find(letter.id) {
+            Some(first) if first.is_of(&letter) => return Ok(false),
+            Some(_) => return Err(OrderRefusal::KeyReused),
+            // A lost disk may have had it carried in time, and its receipt may yet come.
+            None if is_past(&letter, taken) && !is_past(&letter, letter.given) => {
+                self.remember(Summary::new(&letter, OrderFate::Expired));
             }
+            None if most == 0 => return Err(OrderRefusal::NoRoom),
+            None if let Some(id) = stranger => return Err(OrderRefusal::NotARover(id)),
+            None if len > most => return Err(OrderRefusal::TooLong { len, most }),
+            None if first_run.is_none() => return Err(OrderRefusal::NoTimeLock),
+            None if is_past(&letter, taken) => return Err(OrderRefusal::TooLate(taken)),
+            None if self.open.len() >= MAX_WAITING => return Err(OrderRefusal::Busy),
+            None => self.open.push_back(Open {
+                letter,
+                taken,
+                carried: None,
+            }),
         }
+        Ok(true)
     }
 
     /// What a run has shown is told only once it `is_over`.
     pub fn fate(&self, id: OrderId, is_over: impl Fn(Run) -> bool) -> Option<OrderFate> {
-        if let Some((_, carried)) = self.open.iter().find(|(it, _)| it.id == id) {
-            let carried = carried.filter(|&run| is_over(run));
-            return Some(carried.map_or(OrderFate::Waiting, OrderFate::Carried));
-        }
-        Some(match self.ended.iter().find(|it| it.id == id)?.fate {
-            OrderFate::Delivered { run, .. } if !is_over(run + 1) => OrderFate::Carried(run),
-            fate => fate,
-        })
+        let (run, told) = &self.veil;
+        let told = told.iter().find(|it| it.0 == id && !is_over(*run));
+        told.map(|it| it.1).or_else(|| Some(self.find(id)?.fate))
     }
 
-    /// What station `from` offers to `run`, given the newest `book` that it holds.
-    pub fn bundle(&self, fleet: &Fleet, from: StationId, run: Run, book: &Book) -> Option<Bundle> {
+    /// The first run that could have carried an order.
+    pub fn given(&self, id: OrderId) -> Option<Run> {
+        Some(self.find(id)?.span?.0)
+    }
+
+    /// What station `from` offers to `run`, given the newest `book` that it holds. It leaves out what
+    /// has ended in the `latest` outbox, which the disk may not have yet.
+    pub fn bundle(
+        &self,
+        latest: &Outbox,
+        fleet: &Fleet,
+        from: StationId,
+        run: Run,
+        book: &Book,
+    ) -> Option<Bundle> {
         let was_heard = |id| {
             let row = book.row(id);
             book.run() == row.stamped.run.max(row.claimed)
         };
-        let due = self.open.iter().filter(|(letter, carried)| {
-            let mut dispatches = book.dispatches(from);
-            letter.given <= run
+        let due = self.open.iter().filter(|open| {
+            let (letter, mut dispatches) = (&open.letter, book.dispatches(from));
+            open.taken <= run
                 && !is_past(letter, run)
+                && latest.open.iter().any(|it| it.letter.id == letter.id)
                 && dispatches.all(|it| it.content != letter.content())
-                && (carried.is_none() || letter.to.is_none_or(was_heard))
+                && (open.carried.is_none() || letter.to.is_none_or(was_heard))
         });
         // An order that a run has carried waits anew, or one to a deaf rover would block the rest.
-        let since =
-            |letter: &Letter, carried: Option<Run>| carried.map_or(letter.given, |run| run + 1);
-        Bundle::fill(fleet, due.map(|(it, carried)| (since(it, *carried), it)))
+        let since = |it: &Open| it.carried.map_or(it.taken, |run| run + 1);
+        Bundle::fill(fleet, due.map(|it| (since(it), &it.letter)))
     }
 
     /// Takes what a committed run says of this station's orders.
     pub fn settle<'a>(&mut self, dispatches: impl Iterator<Item = &'a Dispatch>) {
         for dispatch in dispatches {
-            let is_it = |letter: &Letter| letter.content() == dispatch.content;
+            let is_it = |open: &Open| open.letter.content() == dispatch.content;
             let Some(unconfirmed) = dispatch.unconfirmed else {
-                let open = self.open.iter_mut().filter(|(letter, _)| is_it(letter));
-                open.for_each(|(_, carried)| *carried = Some(dispatch.run));
+                let open = self.open.iter_mut().filter(|open| is_it(open));
+                open.for_each(|open| open.carried = Some(dispatch.run));
                 continue;
             };
             self.end(OrderFate::Unknown, is_it);
@@ -186,33 +228,141 @@ impl Outbox {
 
     /// Gives up the orders whose receipts `run` was the last to bring.
     pub fn expire(&mut self, run: Run) {
-        self.end(OrderFate::Expired, |letter| is_past(letter, run));
+        self.end(OrderFate::Expired, |it| is_past(&it.letter, run));
     }
 
-    /// Has no order wait for a run after this one.
+    /// Has no order and no fate wait for a run after this one.
     pub fn offer_from(&mut self, run: Run) {
-        (self.open.iter_mut()).for_each(|(letter, _)| letter.given = letter.given.min(run));
+        for Open { letter, taken, .. } in &mut self.open {
+            (letter.given, *taken) = (letter.given.min(run), run.min(*taken));
+        }
+        if self.veil.0 >= run {
+            self.veil.1.clear();
+        }
     }
 
+    /// Until `run` is over, has every fate told as it was `before` that run's outcome was known.
+    pub fn veil(&mut self, run: Run, before: &Outbox) {
+        let open = before.open.iter().map(|it| (it.letter.id, it.fate()));
+        let ended = before.ended.iter().map(|it| (it.id, it.fate));
+        let (last_run, last_told) = &before.veil;
+        let still_told = last_told.iter().copied().filter(|_| *last_run == run);
+        let changed = (open.chain(ended))
+            .filter(|&(id, fate)| self.find(id).is_none_or(|it| it.fate != fate));
+        self.veil = (run, still_told.chain(changed).collect());
+    }
+
+    /// Withdraws an order that is told as open, though the run under way may have ended it.
     pub fn withdraw(&mut self, id: OrderId) {
-        self.end(OrderFate::Withdrawn, |letter| letter.id == id);
+        self.end(OrderFate::Withdrawn, |it| it.letter.id == id);
+        let ended = self.ended.iter_mut().map(|it| (it.id, &mut it.fate));
+        let told = self.veil.1.iter_mut().map(|it| (it.0, &mut it.1));
+        for (_, fate) in ended.chain(told).filter(|it| it.0 == id) {
+            if !matches!(fate, OrderFate::Delivered { .. }) {
+                *fate = OrderFate::Withdrawn;
+            }
+        }
     }
 
     /// Gives up the orders that a later disk has offered to the runs `through` this one.
     pub fn doubt(&mut self, through: Option<Run>) {
-        self.end(OrderFate::Unknown, |letter| Some(letter.given) <= through);
+        self.end(OrderFate::Unknown, |it| Some(it.taken) <= through);
     }
 
-    fn end(&mut self, fate: OrderFate, ends: impl Fn(&Letter) -> bool) {
-        for (letter, _) in self.open.iter().filter(|(letter, _)| ends(letter)) {
-            let (id, content) = (letter.id, letter.content());
-            self.ended.push_back(Ended { id, content, fate });
+    fn find(&self, id: OrderId) -> Option<Summary> {
+        let open = self.open.iter().find(|it| it.letter.id == id);
+        let ended = || self.ended.iter().find(|it| it.id == id).cloned();
+        open.map(|it| Summary::new(&it.letter, it.fate()))
+            .or_else(ended)
+    }
+
+    fn end(&mut self, fate: OrderFate, ends: impl Fn(&Open) -> bool) {
+        for open in core::mem::take(&mut self.open) {
+            match ends(&open) {
+                true => self.remember(Summary::new(&open.letter, fate)),
+                false => self.open.push_back(open),
+            }
         }
-        self.open.retain(|(letter, _)| !ends(letter));
+    }
+
+    fn remember(&mut self, ended: Summary) {
+        self.ended.push_back(ended);
         (self.ended).drain(..self.ended.len().saturating_sub(MAX_ENDED));
+    }
+}
+
+impl Open {
+    fn fate(&self) -> OrderFate {
+        self.carried.map_or(OrderFate::Waiting, OrderFate::Carried)
+    }
+}
+
+impl Summary {
+    fn new(letter: &Letter, fate: OrderFate) -> Self {
+        Summary {
+            id: letter.id,
+            content: letter.content(),
+            fate,
+            span: Some((letter.given, letter.last_run)),
+        }
+    }
+
+    fn is_of(&self, letter: &Letter) -> bool {
+        self.content == letter.content() && self.span.is_none_or(|it| it.1 == letter.last_run)
+    }
+}
+
+impl OlderOutbox {
+    fn upgraded(self) -> Outbox {
+        let open = self.open.into_iter().map(|(letter, carried)| Open {
+            taken: letter.given,
+            letter,
+            carried,
+        });
+        let ended = self.ended.into_iter().map(|(id, content, fate)| Summary {
+            id,
+            content,
+            fate,
+            span: None,
+        });
+        Outbox {
+            open: open.collect(),
+            ended: ended.collect(),
+            ..Outbox::default()
+        }
     }
 }
 
 fn is_past(letter: &Letter, run: Run) -> bool {
     letter.last_run.is_some_and(|last| last < run)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    /// From the store of a station of 0.3.0, after run 1.
+    const RECORD: &str = "0502a460c0af38328232000132010304617761790100c4aac5a21cc00455020000055a5a6e657700\
+                          01480c994a9dbf46176b2ddcb0b4ce2d6303000048c9e831ab946615";
+
+    #[test]
+    fn the_outbox_of_format_5_opens_whole() {
+        let record = (Record::Outbox, const_hex::decode(RECORD).unwrap());
+        let outbox = Outbox::load(&MemoryStore([record].into())).unwrap();
+        let ids = ["a", "b", "c"].map(OrderId::of_key);
+        let (run, unconfirmed) = (0, 0);
+        let fates = [
+            OrderFate::Delivered { run, unconfirmed },
+            OrderFate::Carried(0),
+            OrderFate::Waiting,
+        ];
+        assert_eq!(ids.map(|id| outbox.fate(id, |_| true)), fates.map(Some));
+        assert_eq!(ids.map(|id| outbox.given(id)), [None, Some(0), Some(2)]);
+        let Open { letter, taken, .. } = &outbox.open[0];
+        assert_eq!(
+            (&*letter.text, letter.to, letter.last_run, *taken),
+            ("away", Some(3), Some(50), 0)
+        );
+    }
 }

@@ -86,8 +86,8 @@ impl Record {
     /// The first format that laid the record out as it is now, so that an upgrade can leave it.
     fn oldest_format(self) -> u8 {
         match self {
-            Record::Ledger | Record::OwnEntry => 6,
-            Record::Book | Record::Outbox => 5,
+            Record::Ledger | Record::OwnEntry | Record::Outbox => 6,
+            Record::Book => 5,
             _ => 4,
         }
     }

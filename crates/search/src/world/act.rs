@@ -39,6 +39,7 @@ impl<D: Drive> World<D> {
                     to,
                     text,
                     last_run,
+                    given: None,
                 };
                 (self.senders).push(Sender::new(station, order, &self.witness));
             }

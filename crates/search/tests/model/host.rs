@@ -280,6 +280,7 @@ impl Host {
                     to: Some(to),
                     text: ORDER.to_owned(),
                     last_run: None,
+                    given: None,
                 };
                 self.station.node.order(order).unwrap();
             }

@@ -349,3 +349,82 @@ fn under_random_faults_no_run_is_undone_and_every_order_arrives_or_is_said_not_t
     }
     assert!(arrived > 500 && missing > 10, "{arrived}, {missing}");
 }
+
+#[test]
+fn a_key_that_comes_again_with_another_last_run_is_refused() {
+    let mut sim = fleet(12, ALL);
+    let until = |last_run| Order {
+        last_run,
+        ..order("a", Some(3), 1)
+    };
+    for _ in 0..3 {
+        assert_eq!(sim.order(0, until(Some(50))), Ok(()));
+        for other in [Some(20), None] {
+            assert_eq!(sim.order(0, until(other)), Err(OrderRefusal::KeyReused));
+        }
+        play(&mut sim);
+    }
+    assert_eq!(fate(&sim, 0, "a"), delivered(0, 0));
+}
+
+#[test]
+fn no_fate_changes_before_a_deadline_and_a_withdrawn_order_does_not_reopen() {
+    let mut sim = fleet(12, ALL);
+    let keys = ["kept", "withdrawn", "withdrawn late", "expired"];
+    for key in &keys[..3] {
+        sim.order(0, order(key, Some(3), 1)).unwrap();
+    }
+    let expiring = Order {
+        last_run: Some(1),
+        ..order("expired", Some(4), 1)
+    };
+    sim.order(0, expiring).unwrap();
+    sim.crash(4);
+    play(&mut sim);
+    let withdraw = |sim: &mut Sim, key| sim[0].call(|node, _| node.withdraw(OrderId::of_key(key)));
+    withdraw(&mut sim, "withdrawn");
+    sim.medium().set_cuts(&[(0..4).collect(), (4..8).collect()]);
+    sim.play_run(&mut ());
+    sim.medium().set_cuts(&[]);
+
+    let guard_slot = sim.fleet().timing().guard_slot;
+    let (carried, withdrawn) = (Some(OrderFate::Carried(0)), Some(OrderFate::Withdrawn));
+    let fates = |sim: &Sim| keys.map(|key| fate(sim, 0, key));
+    sim.play_to(guard_slot, &mut ());
+    let guard = sim.time();
+    sim[0].call(|node, _| _ = node.advance(guard));
+    assert_eq!(fates(&sim), [carried, withdrawn, carried, carried]);
+    withdraw(&mut sim, "withdrawn late");
+    assert_eq!(fates(&sim), [carried, withdrawn, withdrawn, carried]);
+    play(&mut sim);
+    let (arrived, expired) = (delivered(0, 0), Some(OrderFate::Expired));
+    assert_eq!(fates(&sim), [arrived, arrived, arrived, expired]);
+}
+
+#[test]
+fn an_order_that_is_sent_again_after_a_wipe_keeps_its_age_and_may_have_expired() {
+    let mut sim = fleet(12, ALL);
+    (0..4).for_each(|_| _ = play(&mut sim));
+    restart_with(&mut sim, 0, MemoryStore::default());
+    for (key, last_run) in [("open", None), ("late", Some(2))] {
+        let again = Order {
+            given: Some(1),
+            last_run,
+            ..order(key, Some(3), 1)
+        };
+        sim.order(0, again).unwrap();
+    }
+    play(&mut sim);
+    assert_eq!(play(&mut sim)["orders"][0]["given"], 1);
+    assert_eq!(fate(&sim, 0, "late"), Some(OrderFate::Expired));
+}
+
+#[test]
+fn an_order_is_not_offered_while_its_withdrawal_waits_for_the_disk() {
+    let mut sim = fleet(12, ALL);
+    sim.order(0, order("a", None, 1)).unwrap();
+    sim[0].disk = Disk::new(0, Some(WriteFault::Lost));
+    sim[0].call(|node, _| node.withdraw(OrderId::of_key("a")));
+    let run = sim.play_run(&mut ());
+    assert_eq!(committed(&sim, 1, run).unwrap().result["orders"], json!([]));
+}

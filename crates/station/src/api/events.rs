@@ -134,8 +134,12 @@ impl Events {
             let orders = report
                 .inbox()
                 .filter(|it| self.orders.insert(it.identity()));
-            let orders =
-                orders.map(|order| event("order", &order.aged(records.last_run()), before));
+            let (last_run, stale) = (records.last_run(), !records.has_clock());
+            let orders = orders.map(|it| CarriedOrder {
+                stale,
+                ..it.aged(last_run)
+            });
+            let orders = orders.map(|order| event("order", &order, before));
             orders.chain([event("run", &report, self.cursor)]).collect()
         }))
     }

@@ -13,6 +13,7 @@ pub(super) fn order(order: NewOrder) -> Order {
         to: order.to,
         text: order.text,
         last_run: order.last_run,
+        given: order.given,
     }
 }
 
@@ -28,7 +29,8 @@ pub(super) fn report(node: &Node, id: OrderId) -> OrderReport {
         Some(OrderFate::Unknown) => OrderStatus::Unknown,
         None => OrderStatus::NoRecord,
     };
-    OrderReport { id, status }
+    let given = node.order_given(id);
+    OrderReport { id, status, given }
 }
 
 impl From<OrderRefusal> for Failure {

@@ -47,6 +47,10 @@ impl<'a> Records<'a> {
         self.shared.lock().last_run
     }
 
+    pub fn has_clock(&self) -> bool {
+        self.shared.lock().in_step
+    }
+
     pub fn page(&self, mut from: Run) -> Result<RunPage, StoreError> {
         let (mut runs, mut bytes) = (Vec::new(), 0);
         let next = loop {

@@ -1,10 +1,12 @@
 //! Orders through the client, across a restart and a lost disk.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use quiet_mesh_client::{NewOrder, OrderId, OrderStatus, StationId};
 use quiet_mesh_station::Roster;
 
+use crate::disk::{Faults, volume};
 use crate::fixture::*;
 
 pub fn with_orders(mut roster: Roster) -> Roster {
@@ -80,4 +82,53 @@ fn an_order_that_is_withdrawn_or_past_its_last_run_never_arrives() {
     let inbox = site.client(1).inbox(0).unwrap();
     let inbox = Vec::from_iter(inbox.iter().map(|it| (&*it.text, it.expired)));
     assert_eq!(inbox, [("kept", true)]);
+}
+
+#[test]
+fn an_inbox_is_in_the_order_of_giving_through_a_wipe_and_admits_that_it_has_no_clock() {
+    let mut site = Site::start(&with_orders(rovers(7)));
+    let mut older = NewOrder::new("go north", Some(1));
+    site.client(0)
+        .advance_order(&mut older, Duration::ZERO)
+        .unwrap();
+    site.stop(0);
+    site.play_through(0);
+    site.client(2)
+        .order(&NewOrder::new("come back", Some(1)))
+        .unwrap();
+    site.play_through(1);
+    std::fs::remove_file(site.folder(0).store()).unwrap();
+    site.start_stations([0]);
+    site.client(0)
+        .advance_order(&mut older, Duration::ZERO)
+        .unwrap();
+    site.play_through(4);
+    let inbox = |site: &Site| site.client(1).inbox(0).unwrap();
+    let orders = Vec::from_iter(inbox(&site).into_iter().map(|it| (it.text, it.age)));
+    assert_eq!(
+        orders,
+        [(older.text, Some(5)), ("come back".into(), Some(4))]
+    );
+
+    wait_until(|| !inbox(&site)[0].stale);
+    site.air = None;
+    site.start_stations([1]);
+    assert!(inbox(&site)[0].stale);
+}
+
+#[test]
+fn an_order_with_no_key_that_was_not_saved_in_time_is_never_carried() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    let faults = Arc::<Faults>::default();
+    site.start_on(0, volume(&site, &faults));
+    let order = NewOrder {
+        key: None,
+        ..NewOrder::new("go", Some(1))
+    };
+    let stall = faults.gate.write();
+    assert_eq!(problem(site.client(0).order(&order)), "not-saved");
+    drop(stall);
+    site.client(0).order(&order).unwrap();
+    site.play_through(3);
+    assert_eq!(site.client(1).inbox(0).unwrap().len(), 1);
 }

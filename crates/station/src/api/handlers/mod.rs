@@ -138,6 +138,7 @@ impl Handlers {
 
     async fn order(&self, order: NewOrder) -> Answer {
         self.check_store()?;
+        let has_key = order.key.is_some();
         let order = orders::order(order);
         let id = order.id;
         {
@@ -147,7 +148,12 @@ impl Handlers {
             }
         }
         self.shared.update(|state| state.node.order(order))?;
-        self.saved_order(id, |it| it == OrderStatus::NoRecord).await
+        let answer = self.saved_order(id, |it| it == OrderStatus::NoRecord).await;
+        // Nothing would tell its client's next attempt from a second order.
+        if answer.is_err() && !has_key {
+            self.shared.update(|state| state.node.withdraw(id));
+        }
+        answer
     }
 
     async fn saved_order(&self, id: OrderId, is_unsaved: fn(OrderStatus) -> bool) -> Answer {
