@@ -288,3 +288,14 @@ fn a_store_that_cannot_be_read_is_not_called_damaged() {
         "{refusal}"
     );
 }
+
+/// Known issue: an outcome is not told before it is saved, since a crash could then change it.
+#[test]
+#[should_panic(expected = "late")]
+fn a_disk_that_stalls_still_lets_a_run_end_at_its_deadline() {
+    let (mut site, faults) = site_with_faulty_disk(Clock::Real);
+    let _stall = faults.gate.write().unwrap();
+    site.play_through(0);
+    wait_until(|| site.status(0).last_run == Some(0));
+    assert!(site.report(0, 0).status != RunStatus::Pending, "late");
+}
