@@ -24,3 +24,5 @@ process. The key file is opened for each erasure. Ended epochs are erased after 
 
 An epoch that begins on a read-only folder leaves no mark there, and `old-epoch-left-blocks-start` showed a start that then refused its own store.
 A start now goes on in the next epoch if the store was written in it: `a_start_goes_on_in_the_epoch_of_its_store_though_its_folder_could_not_mark_it`.
+
+Every start wrote the keys again. `rekey` takes that file's time for when a stopped station last had the clock, so a start now writes only if the two copies differ.

@@ -3,8 +3,8 @@
 **Found** by independent tests of the operator's tools, by models, on 0.3.0.
 
 In `new-hardware-power-cut-bricks`, a folder was moved onto the card and the station took inputs. A power cut then left its identity
-empty. Only a start that removed `never-started` synced the identity, and only epoch 0 has that mark. Now every start syncs it, and
-fails if it cannot, unless the disk is read-only. That costs about six syncs of clean files. Only the case tests it, since it needs a real
+empty. Only a start that removed `never-started` synced the identity, and only epoch 0 has that mark. Now every start syncs it, with any
+epoch that waits. A station's first start fails if it cannot. That costs about six syncs of clean files. Only the case tests it, since it needs a real
 file system whose power can be cut.
 
 In `rekey-while-starting-is-ignored`, `rekey` found no socket, and so left the epoch for the start to find, which had looked already.

@@ -62,11 +62,7 @@ impl Disk {
 
     fn erase_keys_before(&mut self, run: Run) -> Result<()> {
         self.keys.advance_to(run);
-        // Nothing comes before those of run 0.
-        if run > 0 {
-            self.key_file.save(&self.keys)?;
-        }
-        Ok(())
+        Ok(self.key_file.save(&self.keys)?)
     }
 }
 

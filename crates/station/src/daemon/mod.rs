@@ -126,6 +126,8 @@ impl Daemon {
         // In this order, since a `rekey` that finds no socket leaves its epoch for the start to find.
         let server = Server::bind(folder, shared.clone())?;
         disk.find_next_epoch(&shared)?;
+        let next = shared.lock().next.clone();
+        next.iter().for_each(|next| drop(next.sync()));
         Ok(Daemon {
             server,
             disk,
@@ -204,10 +206,13 @@ impl Stopper {
     }
 }
 
-/// The folder may just have been moved here, and nothing is acknowledged that a power cut would shut in.
+/// The folder may just have been moved here, and nothing is acknowledged that a power cut would shut
+/// in. A station that has run from it before starts on a failing disk too.
 fn sync_identity(folder: &Folder, identity: &Identity) -> Result<()> {
     match identity.sync().and_then(|()| sync(&folder.identity())) {
-        Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => Ok(()),
+        Err(error) if identity.is_entered() || error.kind() == ErrorKind::ReadOnlyFilesystem => {
+            Ok(())
+        }
         synced => synced.with_context(|| format!("cannot sync {}", identity.path.display())),
     }
 }

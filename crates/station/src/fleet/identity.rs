@@ -159,6 +159,10 @@ impl Identity {
         drop(create_private_file(&self.path.join(ENTERED), &[]));
     }
 
+    pub fn is_entered(&self) -> bool {
+        self.path.join(ENTERED).exists()
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         (self.files()).try_for_each(|name| sync(&self.path.join(name)))?;
         sync(&self.path)

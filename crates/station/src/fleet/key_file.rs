@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::Keys;
+use quiet_mesh_core::{Keys, Run};
 use serde::Serialize;
 use zeroize::Zeroizing;
 
@@ -22,6 +22,8 @@ pub(crate) struct KeyFile {
     binding: [u8; 32],
     /// The copy to overwrite next. The other one is known to be whole.
     spare: usize,
+    /// The run that both copies are at. The file's time says when the station reached it.
+    both_at: Option<Run>,
 }
 
 impl KeyFile {
@@ -46,19 +48,25 @@ impl KeyFile {
             let keys: Keys = postcard::from_bytes(content).ok()?;
             (blake3::keyed_hash(&binding, content) == *sum).then_some((copy, keys))
         };
-        let latest = (0..2).filter_map(read).max_by_key(|(_, keys)| keys.run());
+        let copies = [0, 1].map(read);
+        let [first, second] = [0, 1].map(|at| copies[at].as_ref().map(|it| it.1.run()));
+        let latest = copies.into_iter().flatten().max_by_key(|it| it.1.run());
         let (copy, keys) = latest.context("it is damaged, or a file beside it has changed")?;
         let spare = 1 - copy;
         let file = KeyFile {
             path: path.into(),
             binding,
             spare,
+            both_at: first.filter(|_| first == second),
         };
         Ok((file, keys))
     }
 
     /// Puts `keys` in the place of the earlier ones.
     pub fn save(&mut self, keys: &Keys) -> io::Result<()> {
+        if self.both_at == Some(keys.run()) {
+            return Ok(());
+        }
         // Opened each time, since a disk that was read-only may have been mended.
         let file = OpenOptions::new().write(true).open(&self.path)?;
         let image = Self::image(keys, &self.binding);
@@ -68,6 +76,7 @@ impl KeyFile {
             file.sync_data()?;
             self.spare = 1 - self.spare;
         }
+        self.both_at = Some(keys.run());
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use quiet_mesh_core::{Catalog, RUNS_TO_CROSS_A_FENCE, Run, runs_to_spread};
 
 use super::courier::FORCED;
 use super::epochs::Epochs;
-use super::identity::{ENTERED, KEYS};
+use super::identity::KEYS;
 use super::{Installed, install_announcement};
 use crate::Folder;
 use crate::folder::replace_file;
@@ -38,7 +38,7 @@ pub fn check_time_to_spread(
     if announced.serial() <= epochs.last().serial() {
         return Ok(());
     }
-    let has_started = in_force.path.join(ENTERED).exists();
+    let has_started = in_force.is_entered();
     let before_start = (!has_started).then(|| in_force.first_run());
     let Some(next_run) = next_run.or(before_start) else {
         bail!(
@@ -103,7 +103,7 @@ pub fn catch_up(
 pub fn enter_begun_epochs(folder: &Folder, catalog: &Catalog) -> Result<()> {
     let epochs = Epochs::lock(folder, catalog)?;
     let (in_force, next) = (&epochs.in_force, epochs.standing().next);
-    let Some(next) = next.filter(|_| in_force.path.join(ENTERED).exists()) else {
+    let Some(next) = next.filter(|_| in_force.is_entered()) else {
         return Ok(());
     };
     let written = fs::metadata(in_force.path.join(KEYS))?.modified()?;

@@ -39,6 +39,22 @@ fn keys_move_forward_and_leave_nothing_behind() {
     assert_eq!(holds_keys_of(&folder, 2), [true; 2]);
     assert_eq!(holds_keys_of(&folder, 1), [false; 2]);
     assert_eq!(holds_keys_of(&folder, 0), [false; 2]);
+
+    // `rekey` tells by the file's time how long the station has been without a clock.
+    site.stop(0);
+    let written = || {
+        folder
+            .path()
+            .join("identity/epoch-0/keys")
+            .metadata()
+            .unwrap()
+            .modified()
+            .unwrap()
+    };
+    let before = written();
+    site.start_stations([0]);
+    site.client(0).reload().unwrap();
+    assert_eq!(written(), before);
 }
 
 #[test]
