@@ -242,3 +242,149 @@ fn fixes_beyond_the_fences_bound_get_a_warning_whose_advice_works() {
     assert!(!warnings("simulate NEW --runs 1 --out second").contains("--fix-error"));
     assert!(folder.read("second/history.jsonl").contains("\"count\":20"));
 }
+
+/// The crew's sheet with one cell of its tenth relay moved on by `by`, and that relay's id.
+fn sheet_with(folder: &Scratch, heading: &str, by: f64) -> usize {
+    let sheet = folder.read("planned/relays.csv");
+    let cells = |line: &str| Vec::from_iter(line.split(',').map(str::to_owned));
+    let mut rows = Vec::from_iter(sheet.lines().map(cells));
+    let at = rows[0].iter().position(|it| it == heading).unwrap();
+    rows[10][at] = (rows[10][at].parse::<f64>().unwrap() + by).to_string();
+    folder.write(
+        "built.csv",
+        &Vec::from_iter(rows.iter().map(|it| it.join(","))).join("\n"),
+    );
+    rows[10][1].parse().unwrap()
+}
+
+#[test]
+fn a_survey_s_correction_is_never_dropped_for_a_stale_column() {
+    let folder = &Scratch::new();
+    plan_survey(folder, "--fence sides");
+    let built = "plan planned --runs 0 --built built.csv";
+    sheet_with(folder, "x_m", 2.0);
+    folder.refuses(
+        built,
+        "line 11, `lat`: this position and that in `x_m`, `y_m` disagree by 2.0 m",
+    );
+
+    let id = sheet_with(folder, "lat", 0.00003);
+    printed(folder, &format!("{built} --out built"));
+    let [meant, stands] = ["planned", "built"].map(|it| load(folder, it).stations[id].place);
+    assert_eq!((10.0 * (stands.y_m - meant.y_m)).round(), 33.0);
+
+    for property in ["x_m", "lat"] {
+        let mut layer: Value =
+            serde_json::from_str(&folder.read("planned/relays.geojson")).unwrap();
+        let cell = &mut layer["features"][3]["properties"][property];
+        *cell = json!(cell.as_f64().unwrap() + if property == "lat" { 0.001 } else { 9.0 });
+        folder.write("built.geojson", &layer.to_string());
+        folder.refuses("plan planned --runs 0 --built built.geojson", "disagree");
+    }
+    for (text, expected) in [
+        ("id,name,x_m,y_m\n40,41,0,0", "are different relays"),
+        ("id,x_m,y_m\n40,544000,4150000", "from the whole fleet"),
+    ] {
+        folder.write("built.csv", text);
+        folder.refuses(built, expected);
+    }
+}
+
+#[test]
+fn a_fence_that_is_built_in_pieces_still_gets_its_errands() {
+    let folder = &Scratch::new();
+    plan_survey(folder, "--fence sides");
+    let id = sheet_with(folder, "lon", 0.02);
+    let built = "plan planned --runs 0 --built built.csv";
+    let report = json(folder, built);
+    assert_eq!(report["crew"]["moves"][0]["id"], id);
+    assert_eq!(report["fence"]["served_share"], 0.0);
+    folder.refuses(&format!("{built} --out fleet"), "nothing is written");
+    assert!(!folder.join("fleet").exists());
+}
+
+#[test]
+fn only_what_is_called_new_joins_the_fence_and_only_once() {
+    let folder = &Scratch::new();
+    let next_id = plan_survey(folder, "--fence sides")["class"]["stations"].clone();
+    for landmark in ["Newt Spring", "New Camp"] {
+        folder.write("built.csv", &format!("name,x_m,y_m\n{landmark},0,9"));
+        folder.refuses("plan planned --built built.csv", "is not in the fence");
+    }
+    folder.write("built.csv", "name,x_m,y_m\nNEW 01,0,9");
+    let report = json(
+        folder,
+        "plan planned --runs 0 --built built.csv --out built",
+    );
+    assert_eq!(report["crew"]["enrolled"][0]["id"], next_id);
+    folder.refuses(
+        "plan built --built built.csv",
+        &format!("relay {next_id} stands here already"),
+    );
+}
+
+#[test]
+fn a_number_that_is_one_rover_s_id_and_another_s_name_parks_neither() {
+    let folder = &Scratch::new();
+    folder.write("fleet.csv", "name,x_m,y_m\n2,0,0\n7,150,0\n1,300,0");
+    folder.write("ground.csv", "x_m,y_m,width_m\n0,0,100\n400,0,100");
+    let plan = "plan fleet.csv --range 250 --ground ground.csv --runs 0";
+    folder.refuses(
+        &format!("{plan} --park 2"),
+        "could be station 0 or station 2",
+    );
+    folder.refuses(
+        &format!("{plan} --park 7 --fence none"),
+        "--fence none has none",
+    );
+    printed(folder, &format!("{plan} --park name:2 --out planned"));
+    assert!(load(folder, "planned").stations[0].is_in_fence());
+    folder.write("built.csv", "id,x_m,y_m,lat,lon\n3,0,0,46,7");
+    folder.refuses("plan planned --built built.csv", "degrees cannot be placed");
+}
+
+#[test]
+fn planning_a_folder_again_keeps_its_polygons_and_its_antennas() {
+    let folder = &Scratch::new();
+    let square = |name: &str, [x, y]: [i32; 2]| {
+        let (east, north) = (x + 90, y + 90);
+        folder.write(
+            name,
+            &format!("x_m,y_m\n{x},{y}\n{east},{y}\n{east},{north}\n{x},{north}"),
+        );
+    };
+    plan_survey(folder, "--fence sides --radio lr2021 --antenna 0.75");
+    square("camp.csv", [20, 0]);
+    square("cliff.csv", [-200, 0]);
+    let polygons = "--runs 0 --area camp.csv --keep-out cliff.csv";
+    printed(folder, &format!("plan planned {polygons} --out first"));
+    square("camp.csv", [20, 300]);
+    printed(folder, &format!("plan first {polygons} --out second"));
+    printed(
+        folder,
+        "plan second --runs 0 --built second/relays.gpx --out built",
+    );
+    let built = load(folder, "built");
+    assert_eq!((built.areas.len(), built.keep_out.len()), (2, 1));
+    assert_eq!(
+        (built.antenna_m, built.relays.power_span_db),
+        (Some(0.75), Some(21.0))
+    );
+
+    let span_db = |options: &str, out: &str| {
+        printed(
+            folder,
+            &format!("plan built --runs 0 {options} --out {out}"),
+        );
+        load(folder, out).relays.power_span_db
+    };
+    // So high an antenna leaves too little, and attenuators restore the whole span.
+    assert_eq!(span_db("--antenna 2", "high"), None);
+    // As 0.3.0 wrote it.
+    let settings = folder
+        .read("built/scenario.toml")
+        .replace("antenna_m = 0.75\n", "");
+    folder.write("built/scenario.toml", &settings);
+    assert_eq!(span_db("--period 900", "old"), Some(21.0));
+    assert_eq!(load(folder, "old").antenna_m, Some(0.75));
+}

@@ -272,3 +272,42 @@ fn no_command_takes_a_class_whose_frames_its_radio_cannot_send() {
         }
     }
 }
+
+#[test]
+fn a_radio_that_falls_short_of_the_range_does_not_fit() {
+    let folder = &Scratch::new();
+    printed(folder, "generate canyon --stations 20 --out canyon");
+    let fits = |antenna_m| {
+        let line = format!(
+            "plan canyon --runs 0 --radio nrf54l15 --antenna {antenna_m} --out at-{antenna_m}"
+        );
+        json(folder, &line)["fits_radio"].clone()
+    };
+    assert_eq!([0.5, 2.0].map(fits), [false, true]);
+    let is_warned = |antenna_m| {
+        let output = common::run(
+            folder,
+            &format!("provision at-{antenna_m} --out fleet-{antenna_m}"),
+        );
+        assert!(output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("reaches 133 m")
+    };
+    assert_eq!([0.5, 2.0].map(is_warned), [true, false]);
+}
+
+#[test]
+fn plan_writes_no_folder_that_it_would_refuse() {
+    let folder = &Scratch::new();
+    printed(
+        folder,
+        "generate canyon --stations 20 --relay-range 300 --out canyon",
+    );
+    folder.refuses(
+        "plan canyon --runs 0 --fence none --range 400 --out wide",
+        "`relay_range_m` must be from 400",
+    );
+    folder.refuses(
+        "plan canyon --runs 0 --survey-error 30 --out rough",
+        "`survey_error_m` must be from 0 to 25",
+    );
+}

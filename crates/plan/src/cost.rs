@@ -70,8 +70,7 @@ impl RunCost {
         let (profile, timing) = (RadioProfile::of(class.radio), Timing::of(class));
         let shortest = duties.iter().filter_map(|it| it.shortest);
         let shortest = shortest.fold(1.0, f64::min);
-        let reach = |it| RadioReach::of(it, scenario.range_m, asked.antenna_m, shortest);
-        let reach = profile.and_then(reach);
+        let reach = RadioReach::of_fleet(scenario, shortest);
         let group = |in_fence| {
             let all = scenario.stations.iter().zip(duties);
             let members = all.filter(|(it, _)| it.role != Role::Retired);

@@ -64,19 +64,21 @@ impl FenceSummary {
 }
 
 /// What the crew has to do.
-#[derive(Default, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct CrewWork {
     /// Stations that the fleet owns, and where they go.
     pub moves: Vec<Errand>,
     pub additions: Vec<Errand>,
     /// Relays that are no longer needed.
     pub retired: Vec<StationId>,
+    /// The relays that a survey calls `new`, with the ids that they get.
+    pub enrolled: Vec<Errand>,
     /// Whether the scenario as planned has the work done already. A fence as built does not.
     pub is_planned: bool,
 }
 
 /// A place at which a relay is to be put.
-#[derive(Serialize)]
+#[derive(Debug, Serialize)]
 pub struct Errand {
     /// A relay that is not on the roster yet has none.
     pub id: Option<StationId>,
@@ -142,6 +144,12 @@ impl CrewWork {
                 });
             }
         }
+        let enrolled = (0..).zip(&built.stations).skip(planned.len());
+        work.enrolled.extend(enrolled.map(|(id, it)| Errand {
+            id: Some(id),
+            duty: it.duty,
+            to: built.locate(it.place),
+        }));
         let missing = mended.missing_relays()?.into_iter();
         work.additions.extend(missing.map(|it| Errand {
             id: None,

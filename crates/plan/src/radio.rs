@@ -25,8 +25,19 @@ pub struct RadioReach {
 }
 
 impl RadioReach {
-    /// `shortest_share` is the range of the shortest transmission, as a share of the full range.
-    pub(crate) fn of(
+    /// The reach of a fleet's radio, if that is known. `shortest_share` is the range of the
+    /// shortest transmission, as a share of the full range.
+    pub fn of_fleet(scenario: &Scenario, shortest_share: f64) -> Option<Self> {
+        let profile = RadioProfile::of(scenario.class.radio)?;
+        Self::of(
+            profile,
+            scenario.range_m,
+            antenna_m(scenario),
+            shortest_share,
+        )
+    }
+
+    fn of(
         profile: &RadioProfile,
         range_m: f64,
         antenna_m: f64,
@@ -54,11 +65,18 @@ impl RadioReach {
     }
 }
 
+/// How high antennas are taken to be, unless a scenario says.
+pub const USUAL_ANTENNA_M: f64 = 0.5;
+
+pub(crate) fn antenna_m(scenario: &Scenario) -> f64 {
+    scenario.antenna_m.unwrap_or(USUAL_ANTENNA_M)
+}
+
 /// The span of power that a fence may count on, if the radio has range to spare and so reaches the
 /// range below its greatest output. With too little left, attenuators must restore all of it.
-pub fn power_span_db(scenario: &Scenario, antenna_m: f64) -> Option<f64> {
+pub fn power_span_db(scenario: &Scenario) -> Option<f64> {
     let profile = RadioProfile::of(scenario.class.radio)?;
-    let needed_dbm = RadioReach::of(profile, scenario.range_m, antenna_m, 1.0)?.needed_dbm;
+    let needed_dbm = RadioReach::of_fleet(scenario, 1.0)?.needed_dbm;
     let span_db = (needed_dbm - profile.lowest_dbm).floor();
     (needed_dbm < profile.output_dbm && span_db >= LEAST_SPAN_DB).then_some(span_db)
 }

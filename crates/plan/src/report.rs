@@ -22,8 +22,6 @@ pub struct PlanQuestions<'a> {
     /// How many to play.
     pub runs: u64,
     pub seed: u64,
-    /// How high the antennas are.
-    pub antenna_m: f64,
     /// The fleet as it would be planned with one thing changed.
     pub instead: &'a (dyn Fn(Instead) -> Result<Scenario> + Sync),
     pub progress: ProgressBar,
@@ -49,6 +47,7 @@ pub struct PlanReport {
     pub covering_air_seconds: f64,
     pub slots_per_run: u64,
     pub air_seconds: f64,
+    /// Whether a run fits the period, and the radio is not known to fall short of the range.
     pub fits_radio: bool,
     pub run: RunCost,
     pub ground: Option<GroundSummary>,
@@ -117,7 +116,7 @@ impl PlanReport {
             covering_class,
             slots_per_run: run.slots_per_run,
             air_seconds: run.air_seconds,
-            fits_radio: run.fits_period,
+            fits_radio: run.fits_period && run.reach.is_none_or(|it| it.is_enough),
             run,
             ground: scenario.ground.as_ref().map(|ground| GroundSummary {
                 proposed: false,
@@ -146,7 +145,7 @@ impl PlanReport {
             exposure: ExposedPosts::of(scenario),
             range_m: scenario.range_m,
             shadowing,
-            antenna_m: asked.antenna_m,
+            antenna_m: crate::radio::antenna_m(scenario),
             origin: scenario.origin,
             mesh,
         })

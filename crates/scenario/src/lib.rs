@@ -22,7 +22,7 @@ mod scenario;
 mod suitability;
 
 pub use fence::{FenceDuty, FenceLayout, RelaySettings, Resilience, Stop, Unserved};
-pub use files::{Located, Survey, create_private, degrees};
+pub use files::{Located, PolygonUse, Survey, create_private, degrees};
 pub use floor::Floor;
 pub use impairments::Impairments;
 pub use map::Map;

@@ -48,6 +48,8 @@ pub struct Scenario {
     pub cover_backoff: f64,
     /// The longest link that apertures must carry, as a share of the range.
     pub longest_link: f64,
+    /// How high the antennas are, if that was said.
+    pub antenna_m: Option<f64>,
     /// How the stand-in's radios fall short of the ideal. Their seed is [`Self::ground_seed`].
     pub impairments: Impairments,
     /// Where on Earth x = 0, y = 0 is, if that is known.
@@ -173,6 +175,7 @@ impl Scenario {
             ground_seed: 0,
             cover_backoff: 1.0,
             longest_link: *LINK_BOUNDS.end(),
+            antenna_m: None,
             impairments: Impairments::default(),
             origin: None,
         }
@@ -264,6 +267,12 @@ impl Scenario {
             .filter(|(_, station)| station.role == role)
             .map(|(id, _)| id)
             .collect()
+    }
+
+    /// The id and name of each station that is `wanted`, for [`quiet_mesh_core::find_station`].
+    pub fn names(&self, wanted: impl Fn(&Station) -> bool) -> Vec<(StationId, Option<&str>)> {
+        let stations = (0..).zip(&self.stations).filter(|it| wanted(it.1));
+        stations.map(|(id, it)| (id, it.name.as_deref())).collect()
     }
 
     /// What `apertures` is provisioned with, if there is a ground. The secret follows from

@@ -2,6 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
+use quiet_mesh_plan::RadioReach;
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{
     OperatorFolder, Roster, RosterChanges, Secret, announce, provision, provision_after,
@@ -128,6 +129,19 @@ impl Provision {
     fn read_scenario(&self, catalog: &Catalog) -> Result<Scenario> {
         let mut survey = Survey::of_folder(&self.scenario, Some(catalog))?;
         survey.scenario.algorithm(catalog)?;
+        let (range_m, reach) = (
+            survey.scenario.range_m,
+            RadioReach::of_fleet(&survey.scenario, 1.0),
+        );
+        survey
+            .warnings
+            .extend(reach.filter(|it| !it.is_enough).map(|it| {
+                format!(
+                    "over open ground this radio reaches {:.0} m, and the range is {range_m} m; \
+             `quiet-mesh plan` names one that does, and takes the antennas' height as --antenna",
+                    it.reach_m
+                )
+            }));
         for warning in survey.warnings {
             eprintln!("warning: {warning}");
         }

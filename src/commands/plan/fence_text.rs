@@ -88,6 +88,14 @@ pub(super) fn crew_lines(work: &CrewWork) -> Vec<String> {
             }
         });
     }
+    if !work.enrolled.is_empty() {
+        let all = work.enrolled.iter();
+        let all = Vec::from_iter(all.filter_map(|it| Some(format!("{} at {}", it.id?, it.to))));
+        lines.push(format!(
+            "The survey's new relays get these ids: {}.",
+            all.join(", ")
+        ));
+    }
     lines
 }
 

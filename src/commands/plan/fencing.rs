@@ -1,12 +1,13 @@
 //! The options of `plan` that lay, keep or take away a fence.
 
+use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use quiet_mesh_core::{Role, ScheduleKind};
+use quiet_mesh_core::{ClassError, Role, ScheduleKind, find_station};
 use quiet_mesh_plan::CrewWork;
-use quiet_mesh_scenario::{FenceLayout, Scenario, Station, Survey};
+use quiet_mesh_scenario::{FenceLayout, PolygonUse, Scenario, Station, Survey};
 
 use super::fence_text;
 use crate::commands::arguments::{FenceChoice, metres};
@@ -26,10 +27,10 @@ pub(super) struct Fencing {
     /// The most that a relay's surveyed place can be out [default: the scenario's, or 0]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     survey_error: Option<f64>,
-    /// Polygons of floor that the rovers work, such as camps: GeoJSON, or their corners as CSV
+    /// Polygons of floor that the rovers work, such as camps, beside the folder's: GeoJSON, GPX, or corners as CSV
     #[arg(long, value_name = "FILE")]
     area: Option<PathBuf>,
-    /// Polygons in which no relay can be put
+    /// Polygons in which no relay can be put, beside the folder's
     #[arg(long, value_name = "FILE")]
     keep_out: Option<PathBuf>,
     /// Rovers, by id or name, that each stay in the nearest relay's place and are still counted
@@ -49,6 +50,22 @@ pub(super) struct Wishes {
     pub(super) is_open: bool,
 }
 
+/// A fence as built on which no run can be played, and what mends it.
+#[derive(Debug)]
+pub(super) struct BrokenFence {
+    pub(super) why: anyhow::Error,
+    pub(super) work: CrewWork,
+}
+
+impl fmt::Display for BrokenFence {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let errands = fence_text::crew_lines(&self.work).join(" ");
+        write!(f, "As built, {:#}. {errands}", self.why)
+    }
+}
+
+impl std::error::Error for BrokenFence {}
+
 impl Fencing {
     /// The same with another `--fence`.
     pub(super) fn with(&self, layout: Option<FenceLayout>) -> Self {
@@ -56,16 +73,17 @@ impl Fencing {
         Fencing {
             fence: choices.find(|it| it.layout() == layout),
             built: None,
+            park: layout.map_or(Vec::new(), |_| self.park.clone()),
             ..self.clone()
         }
     }
 
     pub(super) fn read_files(&self, survey: &mut Survey) -> Result<()> {
         if let Some(path) = &self.area {
-            survey.scenario.areas = survey.polygons(path)?;
+            survey.add_polygons(path, PolygonUse::Area)?;
         }
         if let Some(path) = &self.keep_out {
-            survey.scenario.keep_out = survey.polygons(path)?;
+            survey.add_polygons(path, PolygonUse::KeepOut)?;
         }
         if let Some(path) = &self.built {
             let has_fence = survey.scenario.has_fence() && !survey.had_decoys;
@@ -89,6 +107,7 @@ impl Fencing {
         relays.relay_range_m = self.relay_range.or(relays.relay_range_m);
         relays.fix_error_m = self.fix_error.or(relays.fix_error_m);
         relays.survey_error_m = self.survey_error.or(relays.survey_error_m);
+        scenario.check_settings()?;
         let stands = scenario.has_fence();
         let alone = wishes.schedule.filter(|&it| it != ScheduleKind::Cells);
         let on_cells = wishes.schedule.unwrap_or(scenario.class.schedule) == ScheduleKind::Cells;
@@ -104,6 +123,10 @@ impl Fencing {
             is_needed || wishes.schedule != Some(ScheduleKind::Cells),
             "the schedule `cells` needs a fence"
         );
+        ensure!(
+            is_needed || self.park.is_empty(),
+            "--park puts rovers in a fence, and --fence none has none"
+        );
         let is_kept = stands && !wishes.had_decoys && self.fence.is_none();
         let wants_ground = match alone {
             Some(schedule) => schedule == ScheduleKind::Apertures,
@@ -117,9 +140,11 @@ impl Fencing {
             go_alone(scenario, alone)?;
         } else if self.built.is_some() {
             let work = CrewWork::to_mend(before, scenario)?;
-            let advice = || fence_text::crew_lines(&work).join(" ");
-            scenario.fit_fence().with_context(advice)?;
-            return Ok(work);
+            return match scenario.fit_fence() {
+                Ok(()) => Ok(work),
+                Err(why) if why.is::<ClassError>() => Err(why),
+                Err(why) => Err(BrokenFence { why, work }.into()),
+            };
         } else if is_kept && !scenario.has_floor() {
             scenario.fit_fence()?;
         } else {
@@ -135,12 +160,10 @@ impl Fencing {
              draw one in ground.csv or with --area, or do without by --fence none"
         );
         for name in &self.park {
-            let is_called = |&id: &u16| {
-                id.to_string() == *name
-                    || scenario.stations[usize::from(id)].name.as_ref() == Some(name)
-            };
-            let rover = scenario.ids_of(Role::Rover).into_iter().find(is_called);
-            scenario.park(rover.with_context(|| format!("--park: no rover is called {name:?}"))?);
+            let rovers = scenario.names(|it| it.role == Role::Rover);
+            let rover = find_station(name.trim(), rovers)
+                .context("--park takes a rover's id or name, and name:7 is always a name")?;
+            scenario.park(rover);
         }
         if is_kept && self.park.is_empty() {
             return scenario.extend_fence();

@@ -20,8 +20,9 @@ use quiet_mesh_plan::{
     Commits, Instead, PlanQuestions, PlanReport, cover_backoff, covering_class, power_span_db,
 };
 use quiet_mesh_scenario::{RadioProfile, Scenario, Survey};
+use serde_json::json;
 
-use self::fencing::{Fencing, Wishes};
+use self::fencing::{BrokenFence, Fencing, Wishes};
 use crate::commands::arguments::{metres, schedule_parser, share};
 use crate::commands::terminal::{print, warned};
 
@@ -45,9 +46,9 @@ pub struct PlanOptions {
     /// How much the terrain varies a link's range, such as 0.15; sets the covers' back-off
     #[arg(long, value_name = "SHARE", value_parser = share)]
     shadowing: Option<f64>,
-    /// How high the antennas are, for the radios' reach
-    #[arg(long, value_name = "METRES", default_value_t = 0.5, value_parser = metres)]
-    antenna: f64,
+    /// How high the antennas are, for the radios' reach [default: the scenario's, or 0.5]
+    #[arg(long, value_name = "METRES", value_parser = metres)]
+    antenna: Option<f64>,
     /// Use the class and the covers' back-off that suit this mesh in place of the scenario's
     #[arg(long)]
     refit: bool,
@@ -103,6 +104,10 @@ impl PlanOptions {
         let before = survey.scenario.stations.clone();
         self.fencing.read_files(&mut survey)?;
         let mut given = warned(survey);
+        given.antenna_m = (given.antenna_m).or_else(|| output::antenna_m(&self.scenario));
+        // A span that `plan` did not work out is the user's own.
+        let own_span_db =
+            (given.relays.power_span_db).filter(|&it| Some(it) != power_span_db(&given));
         self.adjust(&mut given)?;
         let algorithm = given.algorithm(catalog)?;
         let is_open = !self.scenario.is_dir();
@@ -116,8 +121,9 @@ impl PlanOptions {
             };
             let mut scenario = given.clone();
             scenario.class.radio = radio;
-            let stated = (given.relays.power_span_db).filter(|_| radio == given.class.radio);
-            scenario.relays.power_span_db = power_span_db(&scenario, self.antenna).or(stated);
+            let stated = own_span_db.filter(|_| radio == given.class.radio);
+            let spans_db = stated.into_iter().chain(power_span_db(&scenario));
+            scenario.relays.power_span_db = spans_db.reduce(f64::min);
             let wishes = Wishes {
                 schedule,
                 had_decoys,
@@ -135,13 +141,20 @@ impl PlanOptions {
         let progress = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
         progress.set_style(style);
         progress.enable_steady_tick(Duration::from_millis(200));
-        let (scenario, crew) = planned(Instead::Radio(radio))?;
+        let (scenario, crew) = match planned(Instead::Radio(radio)) {
+            Ok(found) => found,
+            Err(why) => {
+                drop(progress);
+                return self.report_broken(why.downcast()?);
+            }
+        };
+        let own_span_db = own_span_db.filter(|_| radio == given.class.radio);
+        progress.suspend(|| warn_of(&scenario, own_span_db));
         let questions = PlanQuestions {
             algorithm: algorithm.clone(),
             down_share: self.down,
             runs: self.runs.unwrap_or_else(|| Commits::usual_runs(&scenario)),
             seed: self.seed,
-            antenna_m: self.antenna,
             instead: &|it| Ok(planned(it)?.0),
             progress,
         };
@@ -163,6 +176,21 @@ impl PlanOptions {
             true => serde_json::to_string_pretty(&report)?,
             false => format!("{}\n\n{}", text::of(&report), self.map_note()),
         })?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// Such a fence has no figures, and makes no folder that could be provisioned.
+    fn report_broken(&self, broken: BrokenFence) -> Result<ExitCode> {
+        let fence = json!({"served_share": 0.0, "broken": format!("{:#}", broken.why)});
+        print(match self.json {
+            true => format!("{:#}", json!({"fence": fence, "crew": broken.work})),
+            false => textwrap::fill(&broken.to_string(), text::WIDTH),
+        })?;
+        ensure!(
+            self.out.is_none() && self.map.is_none(),
+            "nothing is written until the fence is mended: {:#}",
+            broken.why
+        );
         Ok(ExitCode::SUCCESS)
     }
 
@@ -199,7 +227,8 @@ impl PlanOptions {
     fn adjust(&self, scenario: &mut Scenario) -> Result<()> {
         scenario.range_m = self.range.unwrap_or(scenario.range_m);
         ensure!(scenario.range_m > 0.0, "--range must be over 0");
-        ensure!(self.antenna > 0.0, "--antenna must be over 0");
+        ensure!(self.antenna != Some(0.0), "--antenna must be over 0");
+        scenario.antenna_m = self.antenna.or(scenario.antenna_m);
         let shadowing = self.shadowing.unwrap_or(scenario.impairments.shadowing);
         ensure!(shadowing <= 0.5, "--shadowing is 0.5 at most");
         let was_default = scenario.class.schedule == scenario.default_schedule();
@@ -224,5 +253,23 @@ impl PlanOptions {
             None => "--map FILE.svg draws the map, and --out DIR writes the scenario as planned."
                 .to_owned(),
         }
+    }
+}
+
+/// Says where the scenario as planned departs from what was asked.
+fn warn_of(scenario: &Scenario, own_span_db: Option<f64>) {
+    if let Some((own, left)) = own_span_db.zip(scenario.relays.power_span_db)
+        && left < own
+    {
+        eprintln!(
+            "warning: power_span_db was {own}, but at this range and antenna height the radio has only {left}"
+        );
+    }
+    let trespassers = scenario.trespassers();
+    if !trespassers.is_empty() {
+        eprintln!(
+            "warning: these relays stand in a polygon to keep out of: {}",
+            figures::list(trespassers.iter())
+        );
     }
 }

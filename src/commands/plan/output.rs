@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_plan::PlanReport;
+use quiet_mesh_plan::{PlanReport, USUAL_ANTENNA_M};
 use quiet_mesh_scenario::{Map, Scenario, create_private};
 
 /// Starts every map, so that an earlier one can be told from a file of the user's.
@@ -59,4 +59,12 @@ pub(crate) fn write_folder(
         scenario.save_for_crew(folder)?;
     }
     write_map(&folder.join("map.svg"), map)
+}
+
+/// The antennas' height in a folder's report, which is the only place where 0.3.0 kept it.
+pub(crate) fn antenna_m(folder: &Path) -> Option<f64> {
+    let report = std::fs::read(folder.join("plan.json")).ok()?;
+    let report: serde_json::Value = serde_json::from_slice(&report).ok()?;
+    let antenna_m = report["antenna_m"].as_f64();
+    antenna_m.filter(|&it| it != USUAL_ANTENNA_M)
 }

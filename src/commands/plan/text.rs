@@ -8,7 +8,7 @@ use super::figures::{duration, figure, list, name, percent};
 use super::{fence_text, radio_text};
 use crate::commands::terminal::counted;
 
-const WIDTH: usize = 100;
+pub(super) const WIDTH: usize = 100;
 /// The most often that posts may tell two meshes apart.
 const PROMISED: f64 = 0.55;
 

@@ -11,13 +11,15 @@ mod walk;
 use std::sync::Arc;
 
 use anyhow::Result;
+use geo::{Distance, Euclidean, MultiPoint, Polygon};
 use quiet_mesh_core::{
     Fence, FenceCells, FenceMap, FenceRelay, Place, Role, ScheduleKind, StationId,
 };
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub use self::failures::Resilience;
-use self::outline::{Outline, polygons};
+use self::outline::{Outline, coord, polygons};
 pub use self::service::Unserved;
 use crate::{RadioProfile, Scenario};
 
@@ -185,6 +187,28 @@ impl Scenario {
 
     fn cells_of(&self, stops: &[Stop]) -> Result<FenceCells> {
         Ok(FenceCells::new(self.fence_at(stops))?)
+    }
+
+    /// The stations of the fence that stand in a polygon to keep out of.
+    pub fn trespassers(&self) -> Vec<StationId> {
+        let keep_out = Outline::new(polygons(None, &self.keep_out, 0.0));
+        let stops = self.stops().into_iter();
+        (stops
+            .filter(|it| keep_out.contains(it.1.place))
+            .map(|it| it.0))
+        .collect()
+    }
+
+    /// How far each outline is from the floor or a station, whichever is nearer.
+    pub(crate) fn distances_m(&self, outlines: &[Vec<Place>]) -> Vec<f64> {
+        let floor = polygons(self.ground.as_ref(), &self.areas, 0.0);
+        let stations = MultiPoint::from_iter(self.positions().into_iter().map(coord));
+        let distance_m = |corners: &Vec<Place>| {
+            let outline = Polygon::new(corners.iter().copied().map(coord).collect(), Vec::new());
+            let pieces = floor.iter().map(|it| Euclidean.distance(&outline, it));
+            pieces.fold(Euclidean.distance(&outline, &stations), f64::min)
+        };
+        outlines.par_iter().map(distance_m).collect()
     }
 
     /// The ground's floor and the areas together.

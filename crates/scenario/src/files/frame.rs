@@ -6,6 +6,7 @@ use anyhow::Result;
 use quiet_mesh_core::{Origin, Place};
 use serde::Serialize;
 
+use super::sources;
 use super::table::{Column, Row, Table};
 use super::text::quote;
 
@@ -35,7 +36,9 @@ const MAX_COORDINATE_M: f64 = 1e8;
 /// Positions are in some other unit if most have another within this share of a range.
 const HEAP_SPACING: f64 = 0.01;
 const HEAP_SAMPLES: usize = 101;
-const MISSING_FIX_M: f64 = 500_000.0;
+pub(super) const MISSING_FIX_M: f64 = 500_000.0;
+/// What lies this far from all else is in another frame, or has a slip in a leading digit.
+pub(super) const FAR_M: f64 = 20_000.0;
 
 /// How a scenario's files may give positions.
 #[derive(Clone, Copy, Debug)]
@@ -73,22 +76,26 @@ impl Frame {
         Ok(frame)
     }
 
-    /// Each row's place. Degrees win over metres, which may be those of a map that stretches them.
+    /// Each row's place. Metres beside degrees must agree with them, but may be those of a map
+    /// that stretches them.
     pub(super) fn places(self, table: &Table) -> Result<Vec<Place>> {
+        self.places_after(table, &[])
+    }
+
+    /// As [`Self::places`], where degrees may correct the place that each row `had`.
+    pub(super) fn places_after(self, table: &Table, had: &[Option<Place>]) -> Result<Vec<Place>> {
         let has_metres = table.has(X) || table.has(Y);
         match self.origin {
             Some(origin) if has_degrees(table) || !(has_metres || self.takes_metres) => {
-                table.require(&[LAT, LON])?;
-                check_hemispheres(table)?;
-                let place = |row: Row| {
-                    let [lat, lon] = lat_lon(row)?;
-                    origin.place(lat, lon).map_err(|why| row.error(LAT, why))
-                };
-                table.rows().map(place).collect()
+                by_degrees(table, (origin, self.takes_metres), had)
             }
             None if has_degrees(table) && !has_metres => Err(table.error(
                 "the stations are in metres, so these must be too, unless scenario.toml has an `origin`",
             )),
+            None if has_degrees(table) => {
+                by_degrees(table, (middle_in_degrees(table)?, false), had)?;
+                self.metres(table)
+            }
             _ if !self.takes_metres && table.len() > 0 => {
                 Err(table.error("the stations have latitude and longitude, so these must too"))
             }
@@ -147,6 +154,22 @@ impl Frame {
     pub(super) fn locate(self, place: Place) -> Located {
         Located::new(place, self.origin)
     }
+}
+
+fn by_degrees(
+    table: &Table,
+    (origin, is_stated): (Origin, bool),
+    had: &[Option<Place>],
+) -> Result<Vec<Place>> {
+    table.require(&[LAT, LON])?;
+    check_hemispheres(table)?;
+    let place = |row: Row| {
+        let [lat, lon] = lat_lon(row)?;
+        origin.place(lat, lon).map_err(|why| row.error(LAT, why))
+    };
+    let places: Vec<Place> = table.rows().map(place).collect::<Result<_>>()?;
+    sources::check(table, &places, (origin, is_stated), had)?;
+    Ok(places)
 }
 
 /// The median is not drawn away by a bad fix, nor by the antimeridian.
@@ -251,7 +274,7 @@ fn lat_lon(row: Row) -> Result<[f64; 2]> {
     ])
 }
 
-fn median(mut values: Vec<f64>) -> f64 {
+pub(super) fn median(mut values: Vec<f64>) -> f64 {
     values.sort_by(f64::total_cmp);
     values.get(values.len() / 2).copied().unwrap_or_default()
 }

@@ -1,18 +1,18 @@
 //! The table of a ground's centre lines.
 
-use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
+use geo::{BoundingRect, Distance, Euclidean, MultiPoint, Point};
 use quiet_mesh_core::{Ground, GroundPoint, Origin, Role};
 
-use super::Reader;
-use super::frame::{LINE, has_degrees, middle_in_degrees};
-use super::roster::{self, Roster};
+use super::frame::{LINE, MISSING_FIX_M, has_degrees, middle_in_degrees};
+use super::roster::Roster;
 use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
-use super::text::quote;
-use crate::floor::joined;
+use super::{Reader, runs};
+use crate::Station;
+use crate::floor::{coord, joined};
 
 const WIDTH: Column = Column::decimal(&["width_m", "floor_width_m", "floor_width", "width"]);
 const SCHEMA: Schema = Schema::of_places(&[LINE, WIDTH], 100_000, "points");
@@ -116,36 +116,64 @@ fn lines(
     roster: &Roster,
     width_m: &dyn Fn(Row) -> Result<f64>,
 ) -> Result<Vec<Vec<GroundPoint>>> {
-    let rows: Vec<_> = table.rows().zip(roster.frame.places(table)?).collect();
-    let (mut lines, mut seen) = (Vec::new(), HashSet::new());
-    for rows in rows.chunk_by(|a, b| roster::label(a.0.text(LINE)) == roster::label(b.0.text(LINE)))
-    {
+    let (mut lines, frame) = (Vec::new(), roster.frame);
+    let stations = MultiPoint::from_iter(roster.stations.iter().map(|it| coord(it.place)));
+    let stations = stations.bounding_rect().expect("a roster has a station");
+    for mut rows in runs::of(table, frame.places(table)?, LINE, 2)? {
         let (first, start) = rows[0];
-        let name = first.text(LINE);
-        if !seen.insert(roster::label(name)) {
-            let message = format!(
-                "{} came before; keep each line's points together",
-                quote(name)
-            );
-            return Err(first.error(LINE, message));
-        }
         if rows.iter().all(|&(_, place)| place == start) {
             return Err(first.error(
                 LINE,
                 "a line needs two points or more, with its name on each",
             ));
         }
+        rows.dedup_by_key(|it| it.1);
+        runs::check_spikes(&rows, &roster.stations, frame)?;
         let mut line = Vec::new();
-        for &(row, place) in rows {
+        for &(row, place) in &rows {
+            let away_m = Euclidean.distance(&Point(coord(place)), &stations);
+            if away_m > MISSING_FIX_M {
+                return Err(row.fault(format!(
+                    "this is {:.0} km from the stations; are its units and axes theirs?",
+                    away_m / 1e3
+                )));
+            }
             line.push(GroundPoint {
                 place,
                 width_m: width_m(row)?,
             });
         }
-        line.dedup_by_key(|point| point.place);
+        if let Some(at) = bulge(&line, roster) {
+            return Err(rows[at].0.error(
+                WIDTH,
+                format!(
+                    "the floor is over {LONG_STEP} times as wide here as at the points beside it; \
+                 correct the width, or give a basin as an area"
+                ),
+            ));
+        }
         lines.push(line);
     }
     Ok(lines)
+}
+
+/// A point whose width is out of keeping with its neighbours', with no station out there.
+fn bulge(line: &[GroundPoint], roster: &Roster) -> Option<usize> {
+    (0..line.len()).find(|&at| {
+        let beside = [at.wrapping_sub(1), at + 1].into_iter();
+        let beside_m = beside.filter_map(|it| Some(line.get(it)?.width_m));
+        let usual_m = LONG_STEP * beside_m.fold(0.0, f64::max);
+        let width_m = line[at].width_m;
+        width_m > usual_m.max(runs::LEAST_SPIKE * roster.frame.range_m) && {
+            let mut narrowed = line.to_vec();
+            narrowed[at].width_m = width_m / 2.0;
+            let [wide, narrow] = [line.to_vec(), narrowed].map(|it| Ground { lines: vec![it] });
+            let is_out_there = |it: &Station| {
+                wide.distance_m(it.place) == 0.0 && narrow.distance_m(it.place) > 0.0
+            };
+            !roster.stations.iter().any(is_out_there)
+        }
+    })
 }
 
 /// Drops the points that add little to a line, and keeps its ends.

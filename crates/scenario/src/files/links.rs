@@ -25,7 +25,16 @@ const LOSS: Column = Column::decimal(&["loss"]).with_signs(&[
     "dead",
     "alive",
 ]);
-const ONE_WAY: Column = Column::plain(&["one_way", "directed"]);
+const ONE_WAY: Column = Column::plain(&["one_way", "directed"]).with_signs(&[
+    "direction",
+    "bidirectional",
+    "unidirectional",
+    "symmetric",
+    "asymmetric",
+    "duplex",
+    "mutual",
+    "twoway",
+]);
 const SCHEMA: Schema = Schema::unlimited(&[A, B, LOSS, ONE_WAY]);
 
 const TRUTHS: &[(&str, bool)] = &[

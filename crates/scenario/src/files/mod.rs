@@ -3,22 +3,28 @@
 //! Every format is first read into a [`table::Table`], so one set of rules and messages serves
 //! CSV, GeoJSON, GPX, NetJSON and edge lists.
 
+mod built;
 mod crew;
+mod crs;
 mod delimited;
 mod events;
 mod feet;
 mod folder;
 mod frame;
 mod geojson;
+mod gpx;
 mod ground;
 mod json;
 mod links;
 mod netjson;
 mod numbers;
+mod polygons;
 mod roster;
+mod runs;
 mod save;
 mod settings;
 mod shapes;
+mod sources;
 mod summaries;
 mod table;
 mod text;
@@ -27,12 +33,13 @@ use std::cell::RefCell;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::{Catalog, Class, ClassError, Place, ScheduleKind};
+use quiet_mesh_core::{Catalog, Class, ClassError, ScheduleKind};
 
 use self::folder::Folder;
 use self::frame::Frame;
 pub use self::frame::{Located, degrees};
 use self::ground::Width;
+pub use self::polygons::PolygonUse;
 use self::roster::{Ids, Roster};
 pub use self::save::create_private;
 use self::settings::Settings;
@@ -110,11 +117,14 @@ impl Survey {
         let roster = settings.roster(&reader, &stations, ground.as_deref())?;
         let ground = ground.map(|path| ground::read(&reader, &path, &roster, Width::Stated));
         let mut scenario = settings.scenario(&roster, &stations, ground.transpose()?)?;
-        let polygons = |stem| match folder.find(stem, PLACE_FORMATS)? {
-            Some(path) => roster::polygons(&reader, &path, roster.frame),
-            None => Ok(Vec::new()),
-        };
-        (scenario.areas, scenario.keep_out) = (polygons("areas")?, polygons("keep-out")?);
+        for (stem, purpose) in [
+            ("areas", PolygonUse::Area),
+            ("keep-out", PolygonUse::KeepOut),
+        ] {
+            if let Some(path) = folder.find(stem, PLACE_FORMATS)? {
+                polygons::add(&reader, &path, roster.frame, &mut scenario, purpose)?;
+            }
+        }
         let algorithm = catalog.map(|it| scenario.algorithm(it)).transpose();
         let algorithm = algorithm.map_err(|it| settings.error("algorithms", it.root_cause()))?;
         let fields = algorithm.map(|it| it.fields());
@@ -200,12 +210,12 @@ impl Survey {
         Ok(reader.finish(scenario, &roster))
     }
 
-    /// Reads the corners of polygons, in order, from a file in this survey's frame.
-    pub fn polygons(&mut self, path: &Path) -> Result<Vec<Vec<Place>>> {
+    /// Adds the polygons of a file in this survey's frame to the scenario's.
+    pub fn add_polygons(&mut self, path: &Path, purpose: PolygonUse) -> Result<()> {
         let reader = Reader::default();
-        let corners = roster::polygons(&reader, path, self.frame)?;
+        polygons::add(&reader, path, self.frame, &mut self.scenario, purpose)?;
         self.warnings.extend(reader.warnings.take());
-        Ok(corners)
+        Ok(())
     }
 }
 
@@ -233,16 +243,19 @@ impl Reader {
         wanted: Shapes,
         in_metres: bool,
     ) -> Result<Table> {
-        let text = text::read(path, schema.max_rows)?;
+        let text = || text::read(path, schema.max_rows);
         let rows =
             |in_metres, features| shapes::rows(self, path, schema, (wanted, in_metres), features);
         let cells = match text::extension(path).as_str() {
             "geojson" | "json" | "netjson" => rows(
                 in_metres,
-                geojson::features(path, &text, schema, in_metres)?,
+                geojson::features(path, &text()?, schema, in_metres)?,
             )?,
-            "gpx" => rows(false, shapes::of_gpx(path, &text, wanted)?)?,
-            _ => delimited::csv(path, &text, schema)?,
+            "gpx" => {
+                let bytes = text::bytes(path, schema.max_rows)?;
+                rows(false, gpx::features(path, &bytes, wanted)?)?
+            }
+            _ => delimited::csv(path, &text()?, schema)?,
         };
         Table::new(self, path, schema, cells)
     }

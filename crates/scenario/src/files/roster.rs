@@ -1,13 +1,12 @@
-//! The tables of positions: stations, posts and an area's corners.
+//! The tables of positions: stations and posts.
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::Result;
-use quiet_mesh_core::{MAX_STATIONS, Origin, Place, Role, StationId};
+use quiet_mesh_core::{MAX_STATIONS, Origin, Role, StationId, find_station};
 
-use super::frame::{Frame, LINE, X, largest_pile};
-use super::shapes::Shapes;
+use super::frame::{Frame, X, largest_pile};
 use super::table::{Column, Row, Schema, Table};
 use super::text::{fold, quote};
 use super::{Reader, feet, ground, numbers, summaries};
@@ -19,7 +18,7 @@ pub(super) const NAME: Column =
 const ROLE: Column = Column::plain(&["role"])
     .with_signs(&["relay", "relays", "isrelay", "decoy", "isdecoy", "retired"]);
 pub(super) const DUTY: Column =
-    Column::plain(&["fence", "fence_duty"]).with_signs(&["listens", "listener"]);
+    Column::plain(&["fence", "fence_duty"]).with_signs(&["listens", "listener", "guard"]);
 const POST_ID: Column = Column::plain(&["id", "post_id", "post"]);
 
 pub(super) const ROLES: &[(&str, Role)] = &[
@@ -38,7 +37,6 @@ pub(super) const FORMULA_SIGNS: [char; 5] = ['=', '+', '-', '@', '\''];
 
 const STATIONS: Schema = Schema::of_places(&[ID, NAME, ROLE, DUTY], MAX_STATIONS, "stations");
 const POSTS: Schema = Schema::of_places(&[POST_ID, NAME], 10_000, "posts");
-const CORNERS: Schema = Schema::of_places(&[ID, NAME, LINE], 10_000, "corners");
 
 /// No rovers are so small that they park closer.
 const LEAST_SPACING_M: f64 = 0.3;
@@ -59,6 +57,7 @@ pub(super) struct Roster {
     /// Whether any had the role `decoy` of earlier releases. Those are read as relays.
     pub(super) has_decoys: bool,
     by_label: HashMap<String, StationId>,
+    by_name: HashMap<String, StationId>,
 }
 
 impl Roster {
@@ -133,10 +132,11 @@ impl Roster {
             frame,
             has_decoys: table.rows().any(is_decoy),
             by_label: labels(reader, path, &table, &numbers)?,
+            by_name: (table.rows().map(|row| label(row.text(NAME))).zip(numbers)).collect(),
         })
     }
 
-    /// The station with this id or name.
+    /// The station with this id or name. A file's numbers are its ids first, as they are saved.
     pub(super) fn find(&self, text: &str) -> Result<StationId, String> {
         let unknown = || {
             format!(
@@ -144,11 +144,25 @@ impl Roster {
                 self.stations.len()
             )
         };
-        self.by_label.get(&label(text)).copied().ok_or_else(unknown)
+        let names = (0..).zip(self.stations.iter().map(|it| it.name.as_deref()));
+        let marked = || {
+            find_station(text, names)
+                .ok()
+                .filter(|_| text.contains([':', '#']))
+        };
+        let found = self.by_label.get(&label(text)).copied();
+        found.or_else(marked).ok_or_else(unknown)
     }
 
     pub(super) fn station(&self, row: Row, column: Column) -> Result<StationId> {
-        row.parse(column, |text| self.find(text))
+        let named = |text| {
+            self.by_name
+                .get(&label(text))
+                .filter(|_| row.heading(column) == "name")
+        };
+        row.parse(column, |text| {
+            named(text).map_or_else(|| self.find(text), |&id| Ok(id))
+        })
     }
 }
 
@@ -157,7 +171,7 @@ pub(super) fn label(text: &str) -> String {
     numbers::id(text).map_or_else(|| unescaped(text).to_owned(), |number| number.to_string())
 }
 
-fn unescaped(text: &str) -> &str {
+pub(super) fn unescaped(text: &str) -> &str {
     let escaped = text.strip_prefix('\'');
     escaped
         .filter(|rest| rest.starts_with(FORMULA_SIGNS))
@@ -321,21 +335,4 @@ pub(super) fn posts(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Po
         .collect();
     posts.sort_by_key(|post| post.id);
     Ok(posts)
-}
-
-/// The corners of each polygon, in order. With no `line` column they are all one.
-pub(super) fn polygons(reader: &Reader, path: &Path, frame: Frame) -> Result<Vec<Vec<Place>>> {
-    let table = reader.shapes(path, CORNERS, Shapes::Outlines, frame.origin.is_none())?;
-    let rows: Vec<_> = table.rows().zip(frame.places(&table)?).collect();
-    let polygon = |rows: &[(Row, Place)]| match rows.len() {
-        count @ ..3 => Err(rows[0]
-            .0
-            .error(LINE, format!("an area has 3 corners or more, not {count}"))),
-        _ => Ok(rows.iter().map(|it| it.1).collect()),
-    };
-    if rows.is_empty() {
-        return Err(table.error("no corner follows"));
-    }
-    let same_line = |a: &(Row, Place), b: &(Row, Place)| a.0.text(LINE) == b.0.text(LINE);
-    rows.chunk_by(same_line).map(polygon).collect()
 }

@@ -35,6 +35,7 @@ struct Keys {
     fence: Option<String>,
     cover_backoff: Option<f64>,
     longest_link: Option<f64>,
+    antenna_m: Option<f64>,
     class: ClassKeys,
     relays: Option<RelaySettings>,
     impairments: Option<Impairments>,
@@ -71,6 +72,46 @@ enum RadioKeys {
     Timing(RadioRate),
 }
 
+impl Keys {
+    /// The first key whose value is beyond its limits, and what those are.
+    fn beyond_limits(&self) -> Option<(&'static str, String)> {
+        let (relays, range) = (self.relays.unwrap_or_default(), self.range_m);
+        let poor = self.impairments.unwrap_or_default();
+        let limits = [
+            ("range_m", Some(range), RANGE_M),
+            ("runs", Some(self.runs as f64), 1.0..=1e6),
+            ("cover_backoff", self.cover_backoff, 0.1..=1.0),
+            ("longest_link", self.longest_link, LINK_BOUNDS),
+            ("antenna_m", self.antenna_m, 0.001..=1e6),
+            ("power_step_db", Some(poor.power_step_db), 0.0..=10.0),
+            ("position_error_m", Some(poor.position_error_m), 0.0..=1e3),
+            ("shadowing", Some(poor.shadowing), 0.0..=0.5),
+            ("relay_range_m", relays.relay_range_m, range..=10.0 * range),
+            ("fix_error_m", relays.fix_error_m, 0.0..=range / 2.0),
+            ("survey_error_m", relays.survey_error_m, 0.0..=range / 10.0),
+            ("power_span_db", relays.power_span_db, 0.0..=200.0),
+            ("lat", self.origin.map(|it| it.lat), -90.0..=90.0),
+            ("lon", self.origin.map(|it| it.lon), -180.0..=180.0),
+        ];
+        let mut limits = limits.into_iter();
+        let (key, _, limit) = limits.find(|it| it.1.is_some_and(|value| !it.2.contains(&value)))?;
+        Some((
+            key,
+            format!("must be from {} to {}", limit.start(), limit.end()),
+        ))
+    }
+}
+
+impl Scenario {
+    /// Refuses settings with which a saved folder would not load.
+    pub fn check_settings(&self) -> Result<()> {
+        match keys_of(self).beyond_limits() {
+            Some((key, rule)) => Err(anyhow!("the setting `{key}` {rule}")),
+            None => Ok(()),
+        }
+    }
+}
+
 /// A `scenario.toml` that parses.
 pub(super) struct Settings {
     path: PathBuf,
@@ -101,30 +142,10 @@ impl Settings {
         if keys.version.is_some_and(|version| version != VERSION) {
             return Err(self.error("version", format!("this program reads version {VERSION}")));
         }
-        let (relays, range) = (keys.relays.unwrap_or_default(), keys.range_m);
-        let poor = keys.impairments.unwrap_or_default();
-        let limits = [
-            ("range_m", Some(range), RANGE_M),
-            ("runs", Some(keys.runs as f64), 1.0..=1e6),
-            ("cover_backoff", keys.cover_backoff, 0.1..=1.0),
-            ("longest_link", keys.longest_link, LINK_BOUNDS),
-            ("power_step_db", Some(poor.power_step_db), 0.0..=10.0),
-            ("position_error_m", Some(poor.position_error_m), 0.0..=1e3),
-            ("shadowing", Some(poor.shadowing), 0.0..=0.5),
-            ("relay_range_m", relays.relay_range_m, range..=10.0 * range),
-            ("fix_error_m", relays.fix_error_m, 0.0..=range / 2.0),
-            ("survey_error_m", relays.survey_error_m, 0.0..=range / 10.0),
-            ("power_span_db", relays.power_span_db, 0.0..=200.0),
-            ("lat", keys.origin.map(|it| it.lat), -90.0..=90.0),
-            ("lon", keys.origin.map(|it| it.lon), -180.0..=180.0),
-        ];
-        for (key, value, limit) in limits {
-            if value.is_some_and(|it| !limit.contains(&it)) {
-                let (least, most) = limit.into_inner();
-                return Err(self.error(key, format!("must be from {least} to {most}")));
-            }
+        match keys.beyond_limits() {
+            Some((key, rule)) => Err(self.error(key, rule)),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     pub(super) fn roster(
@@ -157,6 +178,7 @@ impl Settings {
         scenario.origin = roster.frame.origin;
         scenario.relays = keys.relays.unwrap_or_default();
         scenario.runs = keys.runs;
+        scenario.antenna_m = keys.antenna_m;
         scenario.algorithms = keys.algorithms.clone().unwrap_or(scenario.algorithms);
         scenario.ground_seed = keys.ground_seed.unwrap_or_default();
         scenario.cover_backoff = keys.cover_backoff.unwrap_or(scenario.cover_backoff);
@@ -254,12 +276,16 @@ fn offset_of(wanted: &str, table: &DeTable) -> Option<usize> {
 
 /// The text of a scenario's `scenario.toml`.
 pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
+    Ok(toml::to_string(&keys_of(scenario))?)
+}
+
+fn keys_of(scenario: &Scenario) -> Keys {
     let class = &scenario.class;
     let radio = match RadioProfile::of(class.radio) {
         Some(profile) => RadioKeys::Profile(profile.name.to_owned()),
         None => RadioKeys::Timing(class.radio),
     };
-    Ok(toml::to_string(&Keys {
+    Keys {
         version: Some(VERSION),
         range_m: scenario.range_m,
         runs: scenario.runs,
@@ -270,6 +296,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
         cover_backoff: Some(scenario.cover_backoff).filter(|&it| it != 1.0),
         longest_link: Some(scenario.longest_link).filter(|it| it != LINK_BOUNDS.end()),
         impairments: Some(scenario.impairments).filter(|&it| it != Impairments::default()),
+        antenna_m: scenario.antenna_m,
         origin: scenario.origin,
         relays: Some(scenario.relays).filter(|&it| it != RelaySettings::default()),
         class: ClassKeys {
@@ -287,5 +314,5 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
             save_ms: Some(class.save_ms),
             radio: Some(radio),
         },
-    })?)
+    }
 }

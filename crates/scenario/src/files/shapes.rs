@@ -1,16 +1,19 @@
 //! The features of a map's layer or a GPX file, as rows.
 
-use std::iter::repeat_n;
 use std::path::Path;
 
-use anyhow::{Context, Result};
-use geo::{Coord, Geometry};
+use anyhow::Result;
+use geo::{Coord, Distance, Euclidean, Geometry, Length, LineString};
 
-use super::frame::{EAST_WEST, LINE, NORTH_SOUTH, PLACING};
+use super::Reader;
+use super::frame::{EAST_WEST, LAT, LINE, LON, NORTH_SOUTH, PLACING, X, Y};
 use super::json::{Properties, cells};
-use super::table::{Cells, Schema};
+use super::sources::{NOTED_LAT, NOTED_LON};
+use super::table::{Cells, Column, Schema};
 use super::text::error_at;
-use super::{Reader, roster};
+
+/// A line is an outline if its ends are no further apart than this share of its length.
+const OPEN_SHARE: f64 = 0.1;
 
 pub(super) struct Feature {
     pub(super) line: usize,
@@ -22,40 +25,68 @@ pub(super) struct Feature {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Shapes {
     Points,
-    /// Polygons, or the corners of one as points.
+    /// Polygons, or with none closed lines, or with neither their corners as points.
     Outlines,
     Lines,
 }
 
 impl Shapes {
-    /// The runs of points that make such shapes of a geometry.
-    fn parts(self, geometry: Geometry) -> Vec<Vec<Coord>> {
-        let each = |all: Vec<Geometry>| all.into_iter().flat_map(|it| self.parts(it)).collect();
-        match (self, geometry) {
-            (_, Geometry::GeometryCollection(all)) => each(all.0),
-            (_, Geometry::MultiPoint(all)) => each(all.into_iter().map(Into::into).collect()),
-            (_, Geometry::MultiLineString(all)) => each(all.into_iter().map(Into::into).collect()),
-            (_, Geometry::MultiPolygon(all)) => each(all.into_iter().map(Into::into).collect()),
-            (Self::Points | Self::Outlines, Geometry::Point(point)) => vec![vec![point.0]],
-            (Self::Outlines, Geometry::Polygon(polygon)) => vec![polygon.into_inner().0.0],
-            (Self::Lines, Geometry::LineString(line))
-                if line.lines().any(|it| it.start != it.end) =>
-            {
-                vec![line.0]
-            }
-            _ => Vec::new(),
-        }
-    }
-
     fn rule(self) -> &'static str {
         match self {
             Self::Points => "each feature must be one Point",
-            Self::Outlines => "an area is a Polygon, or its corners as Points",
+            Self::Outlines => {
+                "an area is a Polygon, a line or track that ends where it began, or its corners as Points"
+            }
             Self::Lines => {
                 "a ground is made of lines or tracks, and polygons go in --area or areas.geojson"
             }
         }
     }
+}
+
+/// A point, a line or a polygon.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Point,
+    Line,
+    Polygon,
+}
+
+struct Part {
+    kind: Kind,
+    points: Vec<Coord>,
+    has_holes: bool,
+}
+
+fn parts(geometry: Geometry) -> Vec<Part> {
+    let each = |all: Vec<Geometry>| all.into_iter().flat_map(parts).collect();
+    let one = |kind, points, has_holes| {
+        vec![Part {
+            kind,
+            points,
+            has_holes,
+        }]
+    };
+    match geometry {
+        Geometry::GeometryCollection(all) => each(all.0),
+        Geometry::MultiPoint(all) => each(all.into_iter().map(Into::into).collect()),
+        Geometry::MultiLineString(all) => each(all.into_iter().map(Into::into).collect()),
+        Geometry::MultiPolygon(all) => each(all.into_iter().map(Into::into).collect()),
+        Geometry::Point(point) => one(Kind::Point, vec![point.0], false),
+        Geometry::LineString(line) if line.lines().any(|it| it.start != it.end) => {
+            one(Kind::Line, line.0, false)
+        }
+        Geometry::Polygon(polygon) if !polygon.exterior().0.is_empty() => {
+            let (outline, holes) = polygon.into_inner();
+            one(Kind::Polygon, outline.0, !holes.is_empty())
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn closes(points: &[Coord]) -> bool {
+    let gap = Euclidean.distance(points[0], points[points.len() - 1]);
+    gap <= OPEN_SHARE * Euclidean.length(&LineString(points.to_vec()))
 }
 
 /// A row for each point of the `wanted` shapes. Others are skipped, since exports mix them.
@@ -71,43 +102,41 @@ pub(super) fn rows(
     } else {
         ["lon", "lat"]
     };
-    let has_polygons = features.iter().any(|it| {
-        matches!(
-            it.geometry,
-            Some(Geometry::Polygon(_) | Geometry::MultiPolygon(_))
+    let split = |it: Feature| {
+        (
+            it.line,
+            it.properties,
+            it.geometry.map_or(Vec::new(), parts),
         )
-    });
-    let (mut rows, mut lines, mut skipped) = (Vec::new(), 0, Vec::new());
-    for Feature {
-        line,
-        geometry,
-        mut properties,
-    } in features
-    {
-        let mut parts = geometry.map_or_else(Vec::new, |it| wanted.parts(it));
-        match wanted {
-            Shapes::Points if parts.len() > 1 => return Err(error_at(path, line, wanted.rule())),
-            Shapes::Outlines if has_polygons => parts.retain(|it| it.len() > 1),
-            _ => {}
+    };
+    let features = Vec::from_iter(features.into_iter().map(split));
+    let kinds = features.iter().flat_map(|it| &it.2).map(|it| it.kind);
+    let kind = match wanted {
+        Shapes::Points => Kind::Point,
+        Shapes::Lines => Kind::Line,
+        Shapes::Outlines => kinds.max().unwrap_or(Kind::Polygon),
+    };
+    let (mut rows, mut lines, mut skipped, mut holed) = (Vec::new(), 0, Vec::new(), None);
+    for (line, properties, mut parts) in features {
+        let others = parts.extract_if(.., |it| it.kind != kind).count();
+        skipped.extend((others > 0 || parts.is_empty()).then_some(line));
+        let is_open = |it: &Part| it.kind == Kind::Line && !closes(&it.points);
+        if match wanted {
+            Shapes::Points => parts.len() > 1,
+            Shapes::Outlines => parts.iter().any(is_open),
+            Shapes::Lines => false,
+        } {
+            return Err(error_at(path, line, wanted.rule()));
         }
-        skipped.extend(parts.is_empty().then_some(line));
-        // Exports often repeat the geometry among the properties, and tag a river with hundreds.
-        properties.retain(|key, _| {
-            PLACING
-                .iter()
-                .chain([&LINE])
-                .all(|it| it.rank(key).is_none())
-                && (wanted == Shapes::Points || schema.columns().any(|it| it.rank(key).is_some()))
-        });
-        // Coordinates have their signs, whatever another property may say of sides.
-        properties.extend([NORTH_SOUTH, EAST_WEST].map(|it| (it.name().to_owned(), "".into())));
+        let mut properties = kept(properties, schema, wanted, kind);
         for part in parts {
-            if part.len() > 1 {
+            holed = holed.or(part.has_holes.then_some(line));
+            if kind != Kind::Point {
                 properties.insert(LINE.name().to_owned(), lines.into());
                 lines += 1;
             }
-            schema.admit(path, rows.len() + part.len())?;
-            for Coord { x, y } in part {
+            schema.admit(path, rows.len() + part.points.len())?;
+            for Coord { x, y } in part.points {
                 let mut row = properties.clone();
                 row.extend(
                     axes.map(str::to_owned)
@@ -129,31 +158,30 @@ pub(super) fn rows(
             reader.warn(path, &message);
         }
     }
+    if let Some(line) = holed {
+        let message = format!("holes are filled, the first in the polygon on line {line}");
+        reader.warn(path, &message);
+    }
     cells(path, rows)
 }
 
-/// The waypoints of a GPX file, or its tracks and routes if lines are wanted.
-pub(super) fn of_gpx(path: &Path, text: &str, wanted: Shapes) -> Result<Vec<Feature>> {
-    let file = gpx::read(text.as_bytes()).with_context(|| path.display().to_string())?;
-    let feature = |line, geometry, name: Option<String>| Feature {
-        line,
-        geometry: Some(geometry),
-        properties: Properties::from_iter([(roster::NAME.name().to_owned(), name.into())]),
+/// The properties that become columns. A river is tagged with hundreds, and only a point's own
+/// can repeat its position.
+fn kept(properties: Properties, schema: Schema, wanted: Shapes, kind: Kind) -> Properties {
+    let heading = |key: String| {
+        let is = |columns: &[Column]| columns.iter().any(|it| it.rank(&key).is_some());
+        match wanted {
+            Shapes::Points if is(&[LAT]) => Some(NOTED_LAT.name().to_owned()),
+            Shapes::Points if is(&[LON]) => Some(NOTED_LON.name().to_owned()),
+            Shapes::Points if is(&[X, Y]) => Some(key),
+            _ if is(&PLACING) => None,
+            _ if kind == Kind::Point => Some(key),
+            _ if is(&[LINE]) => None,
+            _ => is(&Vec::from_iter(schema.columns())).then_some(key),
+        }
     };
-    let lines = (1..)
-        .zip(text.lines())
-        .flat_map(|(line, it)| repeat_n(line, it.matches("<wpt").count()));
-    let points = file.waypoints.into_iter().zip(lines);
-    let points = points.map(|(it, line)| feature(line, it.point().into(), it.name));
-    let tracks = file.tracks.iter().map(|it| it.multilinestring().into());
-    let routes = file.routes.iter().map(|it| it.linestring().into());
-    let tracks = tracks.chain(routes).map(|it| feature(1, it, None));
-    let (points, tracks): (Vec<_>, Vec<_>) = (points.collect(), tracks.collect());
-    anyhow::ensure!(
-        wanted != Shapes::Points || !points.is_empty(),
-        "{}: it has no waypoints; a track or a route is not read",
-        path.display()
-    );
-    let takes_tracks = points.is_empty() || (wanted == Shapes::Lines && !tracks.is_empty());
-    Ok(if takes_tracks { tracks } else { points })
+    let renamed = (properties.into_iter()).filter_map(|(key, value)| Some((heading(key)?, value)));
+    // Coordinates have their signs, whatever another property may say of sides.
+    let sides = [NORTH_SOUTH, EAST_WEST].map(|it| (it.name().to_owned(), "".into()));
+    renamed.chain(sides).collect()
 }

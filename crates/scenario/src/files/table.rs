@@ -5,6 +5,7 @@ use anyhow::{Error, Result, anyhow, ensure};
 
 use super::frame::PLACING;
 use super::numbers::{self, Mark};
+use super::sources::{NOTED_LAT, NOTED_LON};
 use super::text::{error_at, fold, quote, resembles};
 use super::{Reader, feet};
 
@@ -147,7 +148,7 @@ impl Table {
             cells,
             indices: Vec::new(),
         };
-        for column in schema.columns() {
+        for column in schema.columns().chain([NOTED_LAT, NOTED_LON]) {
             table.locate(column)?;
         }
         table.check_unread_columns(reader, schema)?;
@@ -337,6 +338,11 @@ impl<'a> Row<'a> {
         cell.map_or("", String::as_str)
     }
 
+    /// What the file calls a column, folded.
+    pub(super) fn heading(self, column: Column) -> String {
+        self.table.heading(column)
+    }
+
     /// Parses a cell that must be filled. The parser's message follows the cell's text.
     pub(super) fn parse<T, E: Display>(
         self,
@@ -392,6 +398,11 @@ impl<'a> Row<'a> {
                 format!("is not one of {}", words.join(", "))
             })
         })
+    }
+
+    /// An error in the row as a whole.
+    pub(super) fn fault(self, message: impl Display) -> Error {
+        error_at(&self.table.path, self.line, message)
     }
 
     pub(super) fn error(self, column: Column, message: impl Display) -> Error {

@@ -17,8 +17,8 @@ const OTHER_FORMATS: &[(&[u8], &str)] = &[
     (b"\0\0\x27\x0a", "a shapefile"),
 ];
 
-/// The text of a file of `max_rows` at most, with every line ended by `\n`.
-pub(super) fn read(path: &Path, max_rows: usize) -> Result<String> {
+/// The content of a file of `max_rows` at most.
+pub(super) fn bytes(path: &Path, max_rows: usize) -> Result<Vec<u8>> {
     let limit = max_rows.saturating_mul(MAX_ROW_BYTES).min(MAX_FILE_BYTES);
     let mut bytes = Vec::new();
     File::open(path)
@@ -37,9 +37,15 @@ pub(super) fn read(path: &Path, max_rows: usize) -> Result<String> {
             rows.unwrap_or_default()
         );
     }
+    Ok(bytes)
+}
+
+/// The text of such a file, with every line ended by `\n`.
+pub(super) fn read(path: &Path, max_rows: usize) -> Result<String> {
+    let bytes = bytes(path, max_rows)?;
     let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    if text.trim_start().starts_with('<') && extension(path) != "gpx" {
+    if text.trim_start().starts_with('<') {
         let format = [("<gpx", "GPX under another ending"), ("<kml", "KML")]
             .into_iter()
             .find(|it| text.contains(it.0));

@@ -96,8 +96,41 @@ fn a_position_that_is_cut_short_is_refused() {
 fn a_stray_point_is_named() {
     let mut line = river(0..20);
     line["coordinates"][10][1] = 36.3.into();
+    let refusal = ground("river.geojson", &line.to_string(), Some(100.0))
+        .unwrap_err()
+        .to_string();
+    assert!(
+        refusal.contains("22.2 km out to (lat 36.30000"),
+        "{refusal}"
+    );
+
+    // At a line's end it may as well be a long straight reach.
+    let mut line = river(0..20);
+    line["coordinates"][19][1] = 36.3.into();
     let (_, warnings) = ground_of(&[(Value::Null, line)], Some(100.0));
     assert!(warnings.contains("22.2 km in one step") && warnings.contains("lat 36.30000"));
+}
+
+#[test]
+fn a_ground_with_a_slip_or_unnamed_lines_is_refused() {
+    for (text, expected) in [
+        (
+            "x_m,y_m,width_m\n0,0,100\n200,0,10000\n400,0,100",
+            "line 3, `width_m`: the floor is over 15 times",
+        ),
+        (
+            "line,x_m,y_m,width_m\n0,0,0,90\n0,400,0,90\n1,4e5,4e6,90\n1,4.1e5,4e6,90",
+            "line 4: this is 4020 km from",
+        ),
+        (
+            "river,x_m,y_m,width_m\na,0,0,90\na,400,0,90\nb,200,0,90\nb,200,300,90",
+            "\"river\" seems to tell shapes apart",
+        ),
+    ] {
+        assert_refused("ground.csv", text, expected);
+    }
+    let spur = "x_m,y_m,width_m\n-2000,0,90\n-2000,90,90\n0,0,90\n-2000,180,90";
+    assert_eq!(read("ground.csv", spur).ground.unwrap().lines[0].len(), 4);
 }
 
 #[test]
@@ -126,6 +159,84 @@ fn other_reference_systems_are_converted_or_refused() {
     // NAD27's shift needs a grid.
     let refusal = start_in(4267, start, 0.01).unwrap_err().to_string();
     assert!(refusal.contains("export it in WGS 84"), "{refusal}");
+    // Axes that point south and west, grads, and the centre of the Earth.
+    for code in [5513, 4807, 4978] {
+        let refusal = start_in(code, start, 0.01).unwrap_err().to_string();
+        assert!(refusal.contains("cannot be converted rightly"), "{refusal}");
+    }
+
+    let mut line = river(0..20);
+    line["crs"] = json!({"properties": {"name": "EPSG:4267"}});
+    let in_geometry = layer(&[(Value::Null, line)]).to_string();
+    let refusal = ground("river.geojson", &in_geometry, None).unwrap_err();
+    assert!(refusal.to_string().contains("EPSG:4267"), "{refusal}");
+    let stretched =
+        json!({"type": "LineString", "coordinates": [[0, 0], [400, 0]], "crs": "EPSG:3857"});
+    assert_refused(
+        "ground.geojson",
+        stretched.to_string(),
+        "stretches distances",
+    );
+}
+
+#[test]
+fn any_valid_gpx_is_read_and_a_broken_one_is_named_by_line() {
+    let plain = r#"<gpx version="1.1" creator="a receiver">
+        <wpt lat="36.1" lon="-112.099"><name>r0</name></wpt>
+        <wpt lat="36.1004" lon="-112.098"><name>r1</name></wpt>
+        <wpt lat="36.0999" lon="-112.097"><name>r2</name></wpt></gpx>"#;
+    let declared = |encoding| format!("<?xml version=\"1.0\" encoding=\"{encoding}\"?>{plain}");
+    let prefixed = plain.replace('<', "<g:").replace("<g:/", "</g:");
+    let others = "</name><magvar>9</magvar><sym/><url>a.jpg</url><time>noon</time><link><name>x</name></link>";
+    let utf16 = |encoding| {
+        Vec::from_iter(
+            format!("\u{feff}{}", declared(encoding))
+                .encode_utf16()
+                .flat_map(u16::to_le_bytes),
+        )
+    };
+    let latin = declared("ISO-8859-1").replace("a receiver", "é");
+    for bytes in [
+        prefixed
+            .replace(
+                "version",
+                "xmlns:g=\"http://www.topografix.com/GPX/1/1\" version",
+            )
+            .into_bytes(),
+        plain.replace("</name>", others).into_bytes(),
+        plain
+            .replace("r1", " <![CDATA[r]]>&#49;\n")
+            .replace("<wpt", "<!-- <wpt> --><wpt")
+            .into_bytes(),
+        format!("\u{feff}{}", declared("windows-1252")).into_bytes(),
+        latin.chars().map(|it| it as u8).collect(),
+        utf16("UTF-16"),
+        utf16("UTF-8"),
+    ] {
+        assert_eq!(read("stations.gpx", bytes), read("stations.csv", ROVERS));
+    }
+    for (text, expected) in [
+        (
+            format!("{0}\n{0}", declared("UTF-8")),
+            "line 5: this is not one XML document",
+        ),
+        (
+            plain.replace("</gpx>", ""),
+            "line 4: this is not one XML document",
+        ),
+        (
+            plain.replace("36.1004", "36,1004"),
+            "line 3: `lat`: \"36,1004\"",
+        ),
+        (
+            plain
+                .replace("r0</name></wpt>", "r0</name>")
+                .replace("</gpx>", "</wpt></gpx>"),
+            "line 3: GPX has no `wpt`",
+        ),
+    ] {
+        assert_refused("stations.gpx", text, expected);
+    }
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! Files as people save them read like clean ones, or get a message that names the cause.
 
 mod exports;
+mod outlines;
 mod reading;
 mod refusals;
+mod sources;
 
 use std::fs;
 

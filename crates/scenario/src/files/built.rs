@@ -1,0 +1,141 @@
+//! The positions of a fence's stations as built.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::Result;
+use quiet_mesh_core::{MAX_STATIONS, NotOneStation, Role, StationId, find_station};
+
+use super::Reader;
+use super::frame::{FAR_M, has_degrees};
+use super::roster::{DUTIES, DUTY, ID, NAME, label, unescaped};
+use super::table::{Column, Row, Schema};
+use super::text::{fold, quote};
+use crate::{Station, Survey};
+
+/// Written for the crew, and of no use on the way back.
+const NOTES: [Column; 2] = [Column::plain(&["order"]), Column::plain(&["tolerance_m"])];
+const SCHEMA: Schema = Schema::of_places(
+    &[ID, NAME, DUTY, NOTES[0], NOTES[1]],
+    MAX_STATIONS,
+    "relays",
+);
+
+type Names<'a> = [(StationId, Option<&'a str>)];
+
+impl Survey {
+    /// Moves the fence's stations to the positions in a CSV, GeoJSON or GPX file. Each goes by its
+    /// id or name there, and one that is called `new`, with or without a number, joins the roster.
+    pub fn take_built(&mut self, path: &Path) -> Result<()> {
+        let reader = Reader::default();
+        let table = reader.table(path, SCHEMA)?;
+        table.require(&[if table.has(NAME) { NAME } else { ID }])?;
+        if self.frame.origin.is_none() && has_degrees(&table) {
+            return Err(table.error(
+                "the fence was planned in metres with no `origin`, so degrees cannot be placed; give metres alone",
+            ));
+        }
+        let planned = self.scenario.clone();
+        let fence = planned.names(Station::is_in_fence);
+        let mut lines = HashMap::new();
+        let mut ids = Vec::new();
+        for row in table.rows() {
+            let id = station(row, &fence)?;
+            if let Some(first) = id.and_then(|it| lines.insert(it, row.line)) {
+                return Err(row.fault(format!("this relay is listed twice, first on line {first}")));
+            }
+            ids.push(id.map(usize::from));
+        }
+        let had = Vec::from_iter(ids.iter().map(|&id| Some(planned.stations[id?].place)));
+        let places = self.frame.places_after(&table, &had)?;
+
+        let stations = &mut self.scenario.stations;
+        let mut added = Vec::new();
+        for ((row, place), id) in table.rows().zip(places).zip(ids) {
+            let duty = row.optional(DUTY, |it| row.keyword(it, DUTIES))?;
+            if planned
+                .stations
+                .iter()
+                .all(|it| it.place.distance(place) > FAR_M)
+            {
+                return Err(row.fault(format!(
+                    "this is over {} km from the whole fleet; are its units and axes those of the plan?",
+                    FAR_M / 1e3
+                )));
+            }
+            match id.map(|id| &mut stations[id]) {
+                Some(station) => (station.place, station.duty) = (place, duty.or(station.duty)),
+                None => added.push((row, place, duty)),
+            }
+        }
+        for (row, place, duty) in added {
+            let is_there =
+                |it: &Station| it.is_in_fence() && it.place.distance(place) < planned.tolerance_m();
+            if let Some(id) = stations.iter().position(is_there) {
+                return Err(row.fault(format!(
+                    "relay {id} stands here already; a relay is `new` in one survey, and goes by its id from then on"
+                )));
+            }
+            stations.push(Station {
+                duty,
+                ..Station::new(place, Role::Relay)
+            });
+        }
+        let unseen = Vec::from_iter(fence.iter().filter(|it| !lines.contains_key(&it.0)));
+        if let Some((first, _)) = unseen.first() {
+            let count = unseen.len();
+            reader.warn(
+                path,
+                &format!(
+                    "{count} of the relays, such as {first}, are not listed and keep their places; \
+                 the fence hides rovers only if every place is as surveyed"
+                ),
+            );
+        }
+        self.warnings.extend(reader.warnings.take());
+        Ok(())
+    }
+}
+
+/// The station of the fence that a row is of, or none if it is new.
+fn station(row: Row, fence: &Names) -> Result<Option<StationId>> {
+    let called = if row.text(ID).is_empty() { NAME } else { ID };
+    let meant = |column| {
+        let text = unescaped(row.text(column));
+        let find = |text: &str| find_station(text, fence.iter().copied());
+        let by_id = (column == ID).then(|| find(&format!("id:{}", label(text))).ok());
+        let found = match by_id.flatten().map_or_else(|| find(text), Ok) {
+            // A spreadsheet may have written 7 as 7.0.
+            Err(NotOneStation::Unknown(_)) => find(&label(text)),
+            found => found,
+        };
+        match found {
+            Err(NotOneStation::Unknown(_)) if is_new(text) => Ok(None),
+            found => found.map(Some),
+        }
+    };
+    match (meant(called), meant(NAME)) {
+        (Ok(by_id), Ok(by_name)) if by_id != by_name => Err(row.error(
+            NAME,
+            format!(
+                "{} and the id {} are different relays; remove the column that does not name them",
+                quote(row.text(NAME)),
+                quote(row.text(ID))
+            ),
+        )),
+        (Ok(id), _) => Ok(id),
+        (Err(NotOneStation::Unknown(text)), _) => Err(row.error(
+            called,
+            format!(
+                "{} is not in the fence; remove it, or call a relay that was added `new`",
+                quote(&text)
+            ),
+        )),
+        (Err(why), _) => Err(row.error(called, why)),
+    }
+}
+
+/// A receiver numbers waypoints that have one name.
+fn is_new(name: &str) -> bool {
+    fold(name).trim_end_matches(|it: char| it.is_ascii_digit()) == "new"
+}

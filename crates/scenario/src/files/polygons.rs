@@ -1,0 +1,170 @@
+//! The outlines of areas, and of what is to be kept out of.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use anyhow::Result;
+use geo::line_intersection::LineIntersection;
+use geo::sweep::Intersections;
+use geo::{Area, BooleanOps, BoundingRect, MultiPolygon, Polygon, Validation};
+use quiet_mesh_core::Place;
+
+use super::Reader;
+use super::frame::{FAR_M, Frame, LINE};
+use super::roster::{ID, NAME, label};
+use super::runs::{self, Run};
+use super::shapes::Shapes;
+use super::table::{Column, Schema, Table};
+use crate::Scenario;
+use crate::floor::{coord, place};
+
+const SCHEMA: Schema = Schema::of_places(&[ID, NAME, LINE], 10_000, "corners");
+/// An outline that is walked or clicked shut may have loops up to this many square ranges, and up
+/// to this share of its area.
+const LOOP: (f64, f64) = (0.01, 0.02);
+/// An outline that spans less than this many ranges is in degrees or kilometres.
+const LEAST_SPAN: f64 = 0.01;
+/// No relay stands further from the floor than this many ranges, unless it joins two pieces.
+const FENCE_REACH: f64 = 2.0;
+
+/// What a file's polygons are for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PolygonUse {
+    /// They are floor.
+    Area,
+    /// No relay can be put in them.
+    KeepOut,
+}
+
+/// Adds the polygons of a file to those that the scenario has.
+pub(super) fn add(
+    reader: &Reader,
+    path: &Path,
+    frame: Frame,
+    scenario: &mut Scenario,
+    purpose: PolygonUse,
+) -> Result<()> {
+    let table = reader.shapes(path, SCHEMA, Shapes::Outlines, frame.origin.is_none())?;
+    if table.len() == 0 {
+        return Err(table.error("no corner follows"));
+    }
+    let runs = runs::of(&table, frame.places(&table)?, naming_column(&table), 3)?;
+    let outlines = (runs.iter())
+        .map(|run| outline(reader, path, run, frame, scenario))
+        .collect::<Result<Vec<_>>>()?;
+
+    let away_m = scenario.distances_m(&outlines);
+    let (nearest, farthest) = (
+        (0..runs.len()).min_by(|&a, &b| away_m[a].total_cmp(&away_m[b])),
+        (0..runs.len()).max_by(|&a, &b| away_m[a].total_cmp(&away_m[b])),
+    );
+    let how_far = |at: usize| format!("{:.1} km from the floor and the stations", away_m[at] / 1e3);
+    // A whole region's layer of cliffs is sound if any of them is near, while every area is fenced.
+    let judged = match purpose {
+        PolygonUse::Area => farthest,
+        PolygonUse::KeepOut => nearest,
+    };
+    let question = "are its units and axes those of the stations?";
+    if let Some(at) = judged.filter(|&at| away_m[at] > FAR_M.max(FENCE_REACH * frame.range_m)) {
+        let message = format!("this polygon is {}; {question}", how_far(at));
+        return Err(runs[at][0].0.fault(message));
+    }
+    if let Some(at) = farthest.filter(|&at| away_m[at] > FENCE_REACH * scenario.relay_range_m()) {
+        let (line, how_far) = (runs[at][0].0.line, how_far(at));
+        let message = format!("the polygon on line {line} is {how_far}; {question}");
+        reader.warn(path, &message);
+    }
+
+    let all = match purpose {
+        PolygonUse::Area => &mut scenario.areas,
+        PolygonUse::KeepOut => &mut scenario.keep_out,
+    };
+    let known = all.clone();
+    all.extend(outlines.into_iter().filter(|it| !known.contains(it)));
+    Ok(())
+}
+
+/// The column that tells polygons apart. A name or an id does, unless each corner has its own.
+fn naming_column(table: &Table) -> Column {
+    let is_shared = |&column: &Column| {
+        let mut labels = Vec::from_iter(table.rows().map(|row| label(row.text(column))));
+        if labels.first() == labels.last() {
+            labels.pop();
+        }
+        let distinct = HashSet::<&String>::from_iter(&labels).len();
+        1 < distinct && distinct < labels.len()
+    };
+    let mut others = [NAME, ID].into_iter().filter(|_| !table.has(LINE));
+    others.find(is_shared).unwrap_or(LINE)
+}
+
+/// The corners of a valid polygon.
+fn outline(
+    reader: &Reader,
+    path: &Path,
+    run: &Run,
+    frame: Frame,
+    scenario: &Scenario,
+) -> Result<Vec<Place>> {
+    let (first, corners) = (run[0].0, Vec::from_iter(run.iter().map(|it| it.1)));
+    let mut ring = run.clone();
+    ring.dedup_by_key(|it| it.1);
+    ring.pop_if(|last| last.1 == corners[0] && corners.len() > 1);
+    if ring.len() < 3 {
+        let count = ring.len();
+        return Err(first.fault(format!(
+            "an area has 3 corners or more, not {count}; give each corner its polygon's name under `line`"
+        )));
+    }
+    // A thin triangle is all spike.
+    if ring.len() > 3 {
+        ring.extend_from_within(..2);
+        runs::check_spikes(&ring, &scenario.stations, frame)?;
+    }
+    let drawn = Polygon::new(corners.iter().copied().map(coord).collect(), Vec::new());
+    let bounds = drawn.bounding_rect().expect("it has corners");
+    if bounds.width().max(bounds.height()) < LEAST_SPAN * frame.range_m {
+        return Err(first.fault(
+            "as metres this polygon is a speck, so it looks like degrees or kilometres; \
+             call the columns `lon` and `lat`, or give metres",
+        ));
+    }
+    if drawn.is_valid() {
+        return Ok(corners);
+    }
+    let there = crossing(&drawn).map_or(String::new(), |it| format!(" at {}", frame.locate(it)));
+    let Some(mended) = without_loops(&drawn, frame.range_m) else {
+        return Err(first.fault(format!(
+            "this outline crosses or retraces itself{there}; list its corners in order round it, \
+             and tell polygons apart by a column `line`"
+        )));
+    };
+    let line = first.line;
+    reader.warn(path, &format!(
+        "the outline on line {line} crosses or retraces itself{there}, and is read without its small loops"
+    ));
+    Ok(mended.exterior().coords().copied().map(place).collect())
+}
+
+/// A place where two sides meet that are no neighbours.
+fn crossing(drawn: &Polygon) -> Option<Place> {
+    let sides = drawn.exterior().lines().filter(|it| it.start != it.end);
+    Intersections::from_iter(sides).find_map(|(a, b, met)| match met {
+        LineIntersection::Collinear { intersection } => Some(place(intersection.start)),
+        LineIntersection::SinglePoint { intersection, .. } => {
+            (a.end != b.start && b.end != a.start).then_some(place(intersection))
+        }
+    })
+}
+
+/// The one large piece that an outline encloses, if all else that it does is small loops.
+fn without_loops(drawn: &Polygon, range_m: f64) -> Option<Polygon> {
+    let pieces = drawn.union(&MultiPolygon::empty()).into_iter();
+    let rings = pieces.map(Polygon::into_inner);
+    let rings = rings.flat_map(|(outer, holes)| holes.into_iter().chain([outer]));
+    let mut loops = Vec::from_iter(rings.map(|it| Polygon::new(it, Vec::new())));
+    loops.sort_by(|a, b| a.unsigned_area().total_cmp(&b.unsigned_area()));
+    let main = loops.pop()?;
+    let most_m2 = (LOOP.0 * range_m * range_m).min(LOOP.1 * main.unsigned_area());
+    (main.is_valid() && loops.iter().all(|it| it.unsigned_area() <= most_m2)).then_some(main)
+}

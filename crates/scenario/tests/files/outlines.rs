@@ -1,0 +1,115 @@
+//! An outline is the shape that was drawn, or is refused.
+
+use crate::{assert_refused, read, survey};
+
+const CAMP: &str = "x_m,y_m\n0,-300\n1600,-300\n1600,300\n0,300\n";
+
+#[test]
+fn an_outline_that_is_walked_shut_keeps_its_inside() {
+    for end in [
+        "0,-303\n-3,-303\n-3,-300",
+        "-2,-303",
+        "3,-302\n-1,-302",
+        "0,-305\n0,-300",
+    ] {
+        let found = survey(&[
+            ("areas.csv", format!("{CAMP}{end}").as_bytes()),
+            ("ground.csv", b"x_m,y_m,width_m\n0,0,100\n400,0,100"),
+        ])
+        .unwrap();
+        let share = found.scenario.floor_m2() / (1600.0 * 600.0);
+        assert!((1.0..1.01).contains(&share), "{end}: {share}");
+    }
+}
+
+#[test]
+fn an_outline_that_is_no_shape_or_is_elsewhere_is_refused() {
+    for name in ["areas.csv", "keep-out.csv"] {
+        for (rows, expected) in [
+            (
+                "0,300\n0,0\n400,300\n400,0",
+                "crosses or retraces itself at (200, 150)",
+            ),
+            ("0,0\n200,0\n400,0", "retraces itself"),
+            (
+                "0,0\n90,0\n0,90\n0,0\n300,9\n390,9\n300,90\n300,9",
+                "tell polygons apart",
+            ),
+            (
+                "0,0\n300,0\n300,30000\n0,300",
+                "line 4: the shape goes 29.7 km out",
+            ),
+            ("0,0\n0.3,0\n0.3,0.6", "degrees or kilometres"),
+            (
+                "544000,4150000\n544600,4150000\n544600,4150300",
+                "km from the floor",
+            ),
+        ] {
+            assert_refused(name, format!("x_m,y_m\n{rows}"), expected);
+        }
+    }
+    let beside = survey(&[("keep-out.csv", b"x_m,y_m\n0,3000\n90,3000\n0,3090")]);
+    assert!(beside.unwrap().warnings[0].contains("is 3.0 km from the floor"));
+}
+
+#[test]
+fn polygons_are_told_apart_by_whatever_names_them() {
+    let rows = "a,0,0\na,90,0\na,0,90\nb,300,0\nb,390,0\nb,300,90";
+    let table = |heading: &str, rows: &str| format!("{heading},x_m,y_m\n{rows}");
+    let clean = read("areas.csv", table("line", rows)).areas;
+    assert_eq!(clean.len(), 2);
+    for heading in ["name", "id"] {
+        assert_eq!(read("areas.csv", table(heading, rows)).areas, clean);
+    }
+    let point = |row: &str| {
+        let (line, at) = row.split_once(',').unwrap();
+        format!(
+            r#"{{"properties": {{"line": "{line}"}}, "geometry": {{"type": "Point", "coordinates": [{at}]}}}}"#
+        )
+    };
+    let layer = format!(
+        r#"{{"features": [{}]}}"#,
+        Vec::from_iter(rows.lines().map(point)).join(",")
+    );
+    assert_eq!(read("areas.geojson", layer).areas, clean);
+    assert_refused("areas.csv", table("camp", rows), "rename it `line`");
+    assert_refused(
+        "areas.csv",
+        table("line", &format!("{rows}\na,9,9")),
+        "came before",
+    );
+    let corners = read(
+        "areas.csv",
+        table("name", "sw,0,0\nse,90,0\nnw,0,90\nsw,0,0"),
+    );
+    assert_eq!(corners.areas.len(), 1);
+}
+
+#[test]
+fn a_walked_track_is_the_outline_and_its_landmarks_are_not() {
+    let points = |tag: &str, all: &[[u8; 2]]| {
+        String::from_iter(
+            all.iter()
+                .map(|[n, e]| format!(r#"<{tag} lat="46.00{n}" lon="7.00{e}"/>"#)),
+        )
+    };
+    let areas = |track: &[[u8; 2]]| {
+        let (marks, track) = (
+            points("wpt", &[[1, 1], [1, 2], [2, 1]]),
+            points("trkpt", track),
+        );
+        let text = format!("<gpx>{marks}<trk><trkseg>{track}</trkseg></trk></gpx>");
+        let stations = b"id,lat,lon\n0,46,7\n1,46.001,7\n2,46.002,7";
+        survey(&[("stations.csv", stations), ("areas.gpx", text.as_bytes())])
+    };
+    let walk = [[0, 0], [0, 4], [4, 4], [4, 0], [0, 0]];
+    let found = areas(&walk).unwrap();
+    assert_eq!((found.scenario.floor_m2() / 1e3).round(), 138.0);
+    assert!(found.warnings[0].contains("skipped for another geometry or none: 3"));
+    assert!(
+        areas(&walk[..3])
+            .unwrap_err()
+            .to_string()
+            .contains("ends where it began")
+    );
+}

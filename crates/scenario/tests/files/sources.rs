@@ -1,0 +1,106 @@
+//! Two sources for one value must agree.
+
+use crate::{SETTINGS, assert_refused, read, survey};
+
+/// Six stations 111.4 m apart, with what `other` makes of each one's metres north beside its degrees.
+fn both(other: impl Fn(u8, f64) -> String) -> String {
+    let row = |at: u8| {
+        format!(
+            "{at},60.00{at}000,8.000000,{}\n",
+            other(at, 111.412 * f64::from(at))
+        )
+    };
+    "id,lat,lon,x,y\n".to_owned() + &String::from_iter((0..6).map(row))
+}
+
+#[test]
+fn metres_on_the_scenario_s_own_plane_must_match_the_degrees() {
+    let settings = format!("{SETTINGS}[origin]\nlat = 60\nlon = 8");
+    let posts = |east_m: f64| {
+        let text = both(|_, north_m| format!("{east_m:.1},{north_m:.1}"));
+        survey(&[
+            ("scenario.toml", settings.as_bytes()),
+            ("posts.csv", text.as_bytes()),
+        ])
+    };
+    assert_eq!(posts(0.0).unwrap().scenario.posts.len(), 6);
+    let refusal = posts(0.8).unwrap_err().to_string();
+    assert!(
+        refusal.contains("line 2") && refusal.contains("disagree by 0.8 m"),
+        "{refusal}"
+    );
+}
+
+#[test]
+fn a_map_s_metres_must_have_the_shape_of_the_degrees() {
+    let settings = SETTINGS.replace("stations = 3", "stations = 6");
+    let grids: [fn(f64) -> String; 3] = [
+        |north_m| format!("890556,{:.0}", 8_399_738.0 + 2.0 * north_m),
+        |north_m| format!("{:.1},{:.1}", -0.6 * north_m, 0.8 * north_m),
+        |north_m| format!("8,{:.6}", 60.0 + north_m / 111_412.0),
+    ];
+    for grid in grids {
+        let stations = |moved_m: f64| {
+            let text = both(|at, north_m| grid(north_m + if at == 3 { moved_m } else { 0.0 }));
+            survey(&[
+                ("scenario.toml", settings.as_bytes()),
+                ("stations.csv", text.as_bytes()),
+            ])
+        };
+        stations(0.0).unwrap();
+        let refusal = stations(20.0).unwrap_err().to_string();
+        assert!(
+            refusal.contains("line 5") && refusal.contains("disagree"),
+            "{refusal}"
+        );
+    }
+}
+
+#[test]
+fn a_point_s_properties_must_match_its_geometry() {
+    let point = |at: u8| {
+        format!(
+            r#"{{"properties": {{"id": {at}, "Latitude": 60.00{at}001, "lon": 8}}, "geometry": {{"type": "Point", "coordinates": [8, 60.00{at}001]}}}}"#
+        )
+    };
+    let layer = format!(r#"{{"features": [{}]}}"#, [0, 1, 2].map(point).join(","));
+    assert_eq!(read("stations.geojson", &layer).stations.len(), 3);
+    assert_refused(
+        "stations.geojson",
+        layer.replace(": 60.002", ": 60.003"),
+        "disagree",
+    );
+}
+
+#[test]
+fn a_number_under_name_is_a_name() {
+    let station = |inputs: &str| {
+        let files = [
+            (
+                "stations.csv",
+                "id,x_m,y_m,name\n0,0,0,2\n1,90,0,0\n2,200,0,1",
+            ),
+            ("inputs.csv", inputs),
+        ];
+        survey(&files.map(|it| (it.0, it.1.as_bytes())))
+            .unwrap()
+            .scenario
+            .inputs[0]
+            .station
+    };
+    let inputs = [
+        "run,station,add\n0,2,1",
+        "run,name,add\n0,2,1",
+        "run,station,add\n0,name:2,1",
+    ];
+    assert_eq!(inputs.map(station), [2, 0, 0]);
+}
+
+#[test]
+fn a_link_s_direction_under_another_heading_is_refused() {
+    assert_refused(
+        "links.csv",
+        "a,b,bidirectional\n0,1,no",
+        "what `one_way` should",
+    );
+}
