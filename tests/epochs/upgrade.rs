@@ -77,3 +77,18 @@ fn a_fleet_with_decoys_is_silent_until_it_has_relays() {
     printed(dir, "rekey fleet/station-0 --from next");
     assert!(status().contains("then 1 from run 5"), "{}", status());
 }
+
+/// As release 0.3.0 provisioned them, on a radio whose run has grown past the shorter period.
+#[test]
+fn a_fenced_station_starts_unless_its_runs_would_change_their_numbers() {
+    let dir = &Scratch::new();
+    let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/fenced-rovers-of-0.3.0");
+    copy_folder(&old, &dir.join("old"));
+    dir.refuses(
+        "station old/every-15-s --channel air",
+        "change their numbers",
+    );
+    assert!(dir.join("old/every-15-s/identity/never-started").exists());
+    let _station = Process::start(dir, "station old/every-60-s --channel air", "60.log");
+    wait_until(|| !run(dir, "status old/every-60-s").stdout.is_empty());
+}

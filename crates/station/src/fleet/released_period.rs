@@ -1,11 +1,12 @@
-//! Keeps the run numbers of a fleet that a release before 0.2.0 provisioned.
+//! Keeps the run numbers of a fleet that an earlier release provisioned.
 //!
 //! A run's number follows from the clock and the time between runs, which is as many of the class's
 //! periods as one run needs. Runs have grown, so that time must be worked out as it was then.
 
+use anyhow::{Result, ensure};
 use quiet_mesh_core::{Class, ScheduleKind, Timing};
 
-/// Has runs start as often as they did, and shortens them if they no longer fit.
+/// For a release before 0.2.0. Has runs start as often as they did, and shortens them if they no longer fit.
 pub(super) fn keep(class: &mut Class) {
     if class.validate().is_err() {
         return;
@@ -24,6 +25,22 @@ pub(super) fn keep(class: &mut Class) {
             laps => class.laps = Some((laps * 49 / 50).max(64)),
         }
     }
+}
+
+/// For a fence of 0.3.0, whose run cannot be shortened. It was longer than its silences, so it took
+/// as many periods as now if they alone do.
+pub(super) fn ensure_kept(class: &Class) -> Result<()> {
+    let timing = Timing::of(class);
+    let periods = |seconds: f64| (seconds / class.period_s as f64) as u64;
+    let run_s = timing.deadline_seconds();
+    ensure!(
+        periods(run_s) == periods(run_s - timing.air_seconds()),
+        "a run now takes {run_s:.1} s, so with a period of {} s the runs would change their numbers. \
+         Nothing was changed: go on with release 0.3.0, begin an epoch whose `period_s` is over \
+         {run_s:.1}, and upgrade then",
+        class.period_s
+    );
+    Ok(())
 }
 
 /// The length of a run in 0.1.3. This never changes.

@@ -228,6 +228,7 @@ impl Roster {
         if self.format < FORMAT {
             class.fit(&*algorithm);
         }
+        let had_short_runs = turns.as_ref().is_some_and(FoundTurns::are_of_short_runs);
         let fleet = match self.map_fence(turns)? {
             Some(map) => Fleet::fenced(class, self.epoch, self.roles(), algorithm, map.into()),
             None => Fleet::new(class, self.epoch, self.roles(), algorithm),
@@ -245,6 +246,9 @@ impl Roster {
         };
         let taken_back = self.taken_back.iter().map(taken_back).collect();
         let fleet = fleet?.following(old_rosters, self.season);
+        if had_short_runs {
+            super::released_period::ensure_kept(fleet.class())?;
+        }
         Ok(match self.has_taken_back {
             true => fleet.taking_back(taken_back),
             false => fleet,
