@@ -181,3 +181,14 @@ fn every_rover_is_counted_whose_cell_has_its_guards() {
     struck.iter().for_each(|&id| sim.crash(id));
     counted(&mut sim, &served);
 }
+
+/// The class has too little room for these tallies, as it may after many restarts.
+#[test]
+fn a_motion_that_is_longer_than_usual_survives_its_root_or_takes_both_spreads() {
+    let mut scenario = canyon(200, 2_000.0, 1);
+    scenario.class.input_bits = 22;
+    commits_whenever(&scenario, &central(&scenario)[..1]);
+    let mut scenario = canyon(600, 5_000.0, 1);
+    scenario.class.input_bits = 14;
+    counted(&mut fleet(&scenario), &scenario.rovers());
+}

@@ -8,7 +8,6 @@ use super::library::{Label, Library, Recent};
 use super::naming::Naming;
 use super::roll::Roll;
 use super::seats::{Request, Want};
-use crate::wire::blob::OVERHEAD;
 use crate::wire::mix::mix;
 use crate::{Block, Cues, PhaseKind, Run, Slot};
 
@@ -146,9 +145,10 @@ impl Round {
     }
 
     fn propose(&mut self, is_second_attempt: bool, library: &Library) {
-        // A motion that takes both spreads is left to finish, since another would be as long.
-        let usual_len = self.station.fleet.class().motion_room() + OVERHEAD;
-        let is_long = self.spread.pieces() > usual_len.div_ceil(self.station.piece_len());
+        // A motion that one spread cannot carry is left to finish, since another would be as long.
+        let shape = self.station.map().shape();
+        let turns = self.station.timetable().turns_in(PhaseKind::Spread);
+        let is_long = self.spread.pieces() + shape.sweep / shape.period > turns;
         if let Some(relay) = self.station.relay
             && self.naming.standing.is_root()
             && self.gathers()
