@@ -10,6 +10,6 @@ A cell's parcels hold a third of a motion. Both cases with orders then counted e
 
 **Tests.** `everyone_is_counted_with_every_field_order_and_camp_at_its_largest` plays 24 seeded fleets, and `a_large_state_is_handed_back_at_once_from_along_the_fence_and_soon_from_one_camp` has the state.
 
-The first found one more fault. Of equal bids a listener gave its parcels to the last that it had heard, and the root wanted the greatest id, so a run could carry no order. Both now go by id.
+The first of them found one more fault. Of equal bids a listener gave its parcels to the last that it had heard, and the root wanted the greatest id, so a run could carry no order. Both now go by id.
 
 **Cost.** For 800 rovers on 30 km a gather takes 229 ms where it took 96, and the parcels 24 ms where they took 3.

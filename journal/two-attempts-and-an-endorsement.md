@@ -15,6 +15,12 @@ The figures for what was not built are sums of the phases that each would repeat
 
 The second attempt is idle in most runs. A relay that holds a whole motion leaves it to the others, and goes on spreading what it has.
 Of two motions that are still in pieces the later wins, or a first root that is seldom heard would keep everyone waiting for its own.
-A motion that is longer than usual takes both spreads, and the second root leaves it to finish.
+A motion that one spread cannot carry takes both, and the second root leaves it to finish. At first it left any that was longer than usual, also when its root had died.
+`a_motion_that_is_longer_than_usual_survives_its_root_or_takes_both_spreads` shows that.
+It was found as a wrong guess at why the bench `phases` lost 1 run of 48 with `--mid-run --root`.
 
-With this and the longer [entries](bug-camps-that-run-out-of-contests.md), [polls](bug-seats-that-are-not-polled.md) and [gather](bug-orders-crowd-out-entries.md), a run has 1.20 s of air where it had 0.41.
+With this and the longer [entries](bug-camps-that-run-out-of-contests.md), [polls](bug-seats-that-are-not-polled.md) and [gather](bug-orders-crowd-out-entries.md), a run has 1.20 s of air where it had 0.41, and 1.23 s with [time for a detour](bug-news-had-no-time-to-go-round-a-gap.md).
+On `sx1262-fsk` the relays now break Europe's limit on duty. On `lora` 800 rovers no longer fit in 10 minutes.
+
+A fleet of 0.3.0 whose run now needs more periods would have its runs renumbered, and a fenced run cannot be cut to fit. Such a station refuses to start before it changes anything, and says to begin an epoch
+with a longer period first. `a_fenced_station_starts_unless_its_runs_would_change_their_numbers` has that, on folders that 0.3.0 made.
