@@ -11,7 +11,7 @@ Found by independent tests of the core, of algorithms and of the brief's size, b
 
 **Fix.** A rover asks for exactly the results that it lacks, and a relay also sends those that a neighbour's roll call lacks. It sends random sums, and finishes one result before the next.
 The oldest goes first. Results that take more than a run go newest first, since the oldest would expire half sent. In most runs the second gather is free for this.
-A gather is long enough to pass on 16 KiB in 16 runs. The first case then learned in one run, and the second 30 of 30.
+A gather is long enough to pass on 16 KiB in 16 runs. The first case then learned in one run, and the second 30 of 30. The third was played with 300 rovers, and all 126 beyond the break had learned within four runs.
 
 **Tests.** `a_rover_learns_thirty_short_results_or_one_of_the_longest`, `a_result_crosses_the_far_side_of_a_break_in_a_few_runs` and `a_rover_that_is_parked_as_a_guard_learns_what_it_missed`.
 

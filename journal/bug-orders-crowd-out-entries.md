@@ -6,7 +6,7 @@ and a short order at every rover excluded a third of them (`many-orders-exclude-
 **Cause.** The gather was sized for two thirds of the inputs, with no memo, bid, lag or state. Four bundles of any size went before entries. A cell had one parcel, whatever the book's length.
 
 **Fix.** The gather has time for every rover's longest entry through one relay, for the orders and for the state. Entries go first, and then bundles from the best bid down.
-A cell's parcels hold a third of a motion. Both cases with orders then counted every rover in every run.
+A cell's parcels hold a third of a motion. Both cases with orders then counted every rover in every run, and the large state cost no run.
 
 **Tests.** `everyone_is_counted_with_every_field_order_and_camp_at_its_largest` plays 24 seeded fleets, and `a_large_state_is_handed_back_at_once_from_along_the_fence_and_soon_from_one_camp` has the state.
 

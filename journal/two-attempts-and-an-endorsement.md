@@ -17,10 +17,18 @@ The second attempt is idle in most runs. A relay that holds a whole motion leave
 Of two motions that are still in pieces the later wins, or a first root that is seldom heard would keep everyone waiting for its own.
 A motion that one spread cannot carry takes both, and the second root leaves it to finish. At first it left any that was longer than usual, also when its root had died.
 `a_motion_that_is_longer_than_usual_survives_its_root_or_takes_both_spreads` shows that.
-It was found as a wrong guess at why the bench `phases` lost 1 run of 48 with `--mid-run --root`.
+It was found as a wrong guess at why the bench `phases` lost 1 run of 48 with `--mid-run --root`. In that run the first root died in the first gather, and the second in the second.
+The committee would have survived that, and this does not. A neighbour could draft for a second root that stays silent, since any relay may draft. That was not built.
 
 With this and the longer [entries](bug-camps-that-run-out-of-contests.md), [polls](bug-seats-that-are-not-polled.md) and [gather](bug-orders-crowd-out-entries.md), a run has 1.20 s of air where it had 0.41, and 1.23 s with [time for a detour](bug-news-had-no-time-to-go-round-a-gap.md).
 On `sx1262-fsk` the relays now break Europe's limit on duty. On `lora` 800 rovers no longer fit in 10 minutes.
 
 A fleet of 0.3.0 whose run now needs more periods would have its runs renumbered, and a fenced run cannot be cut to fit. Such a station refuses to start before it changes anything, and says to begin an epoch
 with a longer period first. `a_fenced_station_starts_unless_its_runs_would_change_their_numbers` has that, on folders that 0.3.0 made.
+
+| Members, with 5% of the stations down | 0.3.0, 400 to 1,000 runs | Now, 48 runs |
+|---|---|---|
+| Rovers anywhere | 99.2% | 99.4% |
+| Camps of 40 | 98.8% | 99.5% |
+| Camps packed at one end, and 10% lost | 95.9% | 99.3% |
+| Failures in mid-run, and the root in every run | 99.8% | 97.9%, which is that one run |
