@@ -388,3 +388,20 @@ fn planning_a_folder_again_keeps_its_polygons_and_its_antennas() {
     assert_eq!(span_db("--period 900", "old"), Some(21.0));
     assert_eq!(load(folder, "old").antenna_m, Some(0.75));
 }
+
+#[test]
+fn what_a_plan_cannot_keep_is_named() {
+    let folder = &Scratch::new();
+    plan_survey(folder, "--fence sides");
+    let warnings = |options: &str| {
+        let output = common::run(folder, &format!("plan planned --runs 0 {options}"));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    folder.write("planned/moves.csv", "run,station,x_m,y_m\n1,7,0,0");
+    assert!(warnings("--park R7").contains("loses 1 move"));
+    folder.write("cliff.csv", "x_m,y_m\n90,-200\n400,-200\n400,200\n90,200");
+    assert!(
+        warnings("--keep-out cliff.csv --built planned/relays.csv").contains("stand in a polygon")
+    );
+    assert_eq!(warnings("--keep-out cliff.csv"), "");
+}

@@ -24,7 +24,7 @@ use serde_json::json;
 
 use self::fencing::{BrokenFence, Fencing, Wishes};
 use crate::commands::arguments::{metres, schedule_parser, share};
-use crate::commands::terminal::{print, warned};
+use crate::commands::terminal::{counted, print, warned};
 
 /// The options of `plan`.
 #[derive(Debug, clap::Args)]
@@ -149,7 +149,7 @@ impl PlanOptions {
             }
         };
         let own_span_db = own_span_db.filter(|_| radio == given.class.radio);
-        progress.suspend(|| warn_of(&scenario, own_span_db));
+        progress.suspend(|| warn_of(&scenario, &given, own_span_db));
         let questions = PlanQuestions {
             algorithm: algorithm.clone(),
             down_share: self.down,
@@ -257,12 +257,18 @@ impl PlanOptions {
 }
 
 /// Says where the scenario as planned departs from what was asked.
-fn warn_of(scenario: &Scenario, own_span_db: Option<f64>) {
+fn warn_of(scenario: &Scenario, given: &Scenario, own_span_db: Option<f64>) {
     if let Some((own, left)) = own_span_db.zip(scenario.relays.power_span_db)
         && left < own
     {
         eprintln!(
             "warning: power_span_db was {own}, but at this range and antenna height the radio has only {left}"
+        );
+    }
+    if let dropped @ 1.. = given.moves.len() - scenario.moves.len() {
+        eprintln!(
+            "warning: a station of the fence stays in its place, so the scenario loses {}",
+            counted(dropped, "move")
         );
     }
     let trespassers = scenario.trespassers();

@@ -99,7 +99,8 @@ impl Survey {
 
 /// The station of the fence that a row is of, or none if it is new.
 fn station(row: Row, fence: &Names) -> Result<Option<StationId>> {
-    let called = if row.text(ID).is_empty() { NAME } else { ID };
+    let called = [ID, NAME].into_iter().find(|&it| !row.text(it).is_empty());
+    let called = called.ok_or_else(|| row.fault("the row has neither an id nor a name"))?;
     let meant = |column| {
         let text = unescaped(row.text(column));
         let find = |text: &str| find_station(text, fence.iter().copied());

@@ -55,11 +55,12 @@ pub(super) fn cell(value: &Value) -> String {
     }
 }
 
-/// A column for each key, whatever its letter case in each row.
+/// A column for each key, whatever its letter case in each row. Two spellings that differ in one
+/// row are two columns, which a table refuses if it reads them.
 pub(super) fn cells(path: &Path, objects: Vec<(usize, Properties)>) -> Result<Cells> {
     let mut headings = Vec::new();
     let mut indices = HashMap::new();
-    let mut rows = Vec::new();
+    let (mut rows, mut clashes) = (Vec::new(), Vec::new());
     for (line, object) in objects {
         let mut row = Vec::new();
         for (key, value) in object {
@@ -75,10 +76,20 @@ pub(super) fn cells(path: &Path, objects: Vec<(usize, Properties)>) -> Result<Ce
                 ));
             }
             row.resize(row.len().max(index + 1), String::new());
-            row[index] = cell(&value);
+            let text = cell(&value);
+            if row[index].is_empty() {
+                row[index] = text;
+            } else if !text.is_empty() && text != row[index] {
+                clashes.push(index);
+            }
         }
         rows.push((line, row));
     }
+    clashes.sort_unstable();
+    clashes.dedup();
+    headings.extend(Vec::from_iter(
+        clashes.iter().map(|&it| headings[it].clone()),
+    ));
     Ok(Cells {
         header_line: rows.first().map_or(1, |&(line, _)| line),
         headings,

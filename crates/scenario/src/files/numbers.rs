@@ -11,8 +11,13 @@ pub(super) enum Mark {
 }
 
 impl Mark {
-    /// The mark that `numbers` use. One that is not `usual` for the file must prove itself.
-    pub(super) fn of<'a>(numbers: impl Iterator<Item = &'a str> + Clone, usual: Mark) -> Mark {
+    /// The mark that `numbers` use. One that is not `usual` for the file must prove itself, as
+    /// it does in any of the `degrees`, which have no thousands.
+    pub(super) fn of<'a>(
+        numbers: impl Iterator<Item = &'a str> + Clone,
+        mut degrees: impl Iterator<Item = &'a str>,
+        usual: Mark,
+    ) -> Mark {
         let (unusual, usual_sign, sign) = match usual {
             Mark::Comma => (Mark::Point, ',', '.'),
             _ => (Mark::Comma, '.', ','),
@@ -20,7 +25,7 @@ impl Mark {
         let mut marked = numbers.clone().filter(|it| it.contains(sign)).peekable();
         if marked.peek().is_none() || numbers.clone().any(|it| it.contains(usual_sign)) {
             usual
-        } else if marked.all(could_group_thousands) {
+        } else if marked.all(could_group_thousands) && !degrees.any(|it| it.contains(sign)) {
             Mark::Unclear
         } else {
             unusual

@@ -46,10 +46,10 @@ pub(super) fn of<'a>(
     let run = |rows: &[(Row<'a>, Place)]| {
         let (first, name) = (rows[0].0, rows[0].0.text(column));
         let again = format!(
-            "{} came before; keep each line's points together",
+            "{} came before; keep each line's points together, under one spelling",
             quote(name)
         );
-        match seen.insert(label(name)) {
+        match seen.insert(label(name).to_lowercase()) {
             true => Ok(rows.to_vec()),
             false => Err(first.error(column, again)),
         }

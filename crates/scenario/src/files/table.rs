@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result, anyhow, ensure};
 
-use super::frame::PLACING;
+use super::frame::{LAT, LON, PLACING};
 use super::numbers::{self, Mark};
 use super::sources::{NOTED_LAT, NOTED_LON};
 use super::text::{error_at, fold, quote, resembles};
@@ -155,7 +155,10 @@ impl Table {
         table.check_shifted_rows()?;
         let decimals = table.indices.iter().filter(|(it, _)| it.has_decimals);
         let numbers = decimals.flat_map(|&(it, _)| table.rows().map(move |row| row.text(it)));
-        table.mark = Mark::of(numbers, table.cells.usual_mark);
+        let degrees = table
+            .rows()
+            .flat_map(|row| [LAT, LON].map(|it| row.text(it)));
+        table.mark = Mark::of(numbers, degrees, table.cells.usual_mark);
         Ok(table)
     }
 

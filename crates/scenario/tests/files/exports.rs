@@ -123,6 +123,10 @@ fn a_ground_with_a_slip_or_unnamed_lines_is_refused() {
             "line 4: this is 4020 km from",
         ),
         (
+            "line,x_m,y_m,width_m\nMain,0,0,90\nMain,90,0,90\nmain,300,0,90\nmain,400,0,90",
+            "under one spelling",
+        ),
+        (
             "river,x_m,y_m,width_m\na,0,0,90\na,400,0,90\nb,200,0,90\nb,200,300,90",
             "\"river\" seems to tell shapes apart",
         ),
@@ -402,4 +406,13 @@ fn a_ground_in_degrees_is_the_same_in_metres_wherever_the_rovers_stand() {
         assert_eq!(a.ground.unwrap(), b.ground.unwrap());
         assert_ne!(a.stations, b.stations);
     }
+}
+
+#[test]
+fn degrees_have_no_thousands() {
+    let rows = "id,lat,lon\n0,37.501,-110.498\n1,37.502,-110.498\n2,37.503,-110.498";
+    assert_eq!(
+        read("stations.csv", rows.replace(',', ";")),
+        read("stations.csv", rows)
+    );
 }

@@ -104,3 +104,21 @@ fn a_link_s_direction_under_another_heading_is_refused() {
         "what `one_way` should",
     );
 }
+
+#[test]
+fn two_spellings_of_a_property_must_agree() {
+    let layer = |other: &str| {
+        let point = |at: u8| {
+            format!(
+                r#"{{"properties": {{"id": {at}, "Role": "rover", "role": {other}}}, "geometry": {{"type": "Point", "coordinates": [8, 60.00{at}]}}}}"#
+            )
+        };
+        format!(r#"{{"features": [{}]}}"#, [0, 1, 2].map(point).join(","))
+    };
+    assert_eq!(read("stations.geojson", layer("null")).rovers().len(), 3);
+    assert_refused(
+        "stations.geojson",
+        layer("\"retired\""),
+        "two columns `role`",
+    );
+}
