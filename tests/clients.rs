@@ -60,6 +60,7 @@ fn a_client_that_is_killed_or_cannot_print_has_its_input_counted_once() {
     for (amount, log) in [10, 100].into_iter().zip(logs) {
         let said = dir.read(log);
         assert!(said.lines().next().unwrap().contains("--key "), "{said}");
+        assert!(advice(&said).contains("--receipt "), "{said}");
         printed(
             dir,
             &format!("submit fleet/station-0 --add {amount} {}", advice(&said)),

@@ -423,7 +423,7 @@ fn an_order_that_is_sent_again_after_a_wipe_keeps_its_age_and_may_have_expired()
 fn an_order_is_not_offered_while_its_withdrawal_waits_for_the_disk() {
     let mut sim = fleet(12, ALL);
     sim.order(0, order("a", None, 1)).unwrap();
-    sim[0].disk = Disk::new(0, Some(WriteFault::Lost));
+    sim[0].disk = Disk::new(u32::MAX, None);
     sim[0].call(|node, _| node.withdraw(OrderId::of_key("a")));
     let run = sim.play_run(&mut ());
     assert_eq!(committed(&sim, 1, run).unwrap().result["orders"], json!([]));
