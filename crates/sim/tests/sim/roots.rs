@@ -192,3 +192,17 @@ fn a_motion_that_is_longer_than_usual_survives_its_root_or_takes_both_spreads() 
     scenario.class.input_bits = 14;
     counted(&mut fleet(&scenario), &scenario.rovers());
 }
+
+/// A known issue: there is no third attempt.
+#[test]
+#[should_panic(expected = "it commits")]
+fn a_run_commits_although_each_attempt_loses_its_root() {
+    let scenario = canyon(40, 2_000.0, 1);
+    let mut sim = fleet(&scenario);
+    for &root in &central(&scenario)[..2] {
+        play_until(&mut sim, PhaseKind::Gather);
+        sim.crash(root);
+        sim.step(&mut ());
+    }
+    counted(&mut sim, &scenario.rovers());
+}
