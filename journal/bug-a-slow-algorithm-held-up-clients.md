@@ -9,7 +9,8 @@ nothing and did not stop.
 it on a thread of its own, with no lock, and leaves that thread behind when it stops. A driver that does neither gets the same result
 from `advance`, as the simulator does.
 
-`Algorithm::memo`, the settling of a saved motion at a start, and the close of a run by an epoch that arrives late still run where they did.
+That work includes `Algorithm::memo`, and old keys are erased meanwhile. The settling of a saved motion at a start, and the close of a run by an epoch that
+arrives late, still run where they did.
 
 **Test.** `an_algorithm_that_never_ends_holds_up_neither_clients_nor_a_stop`, on both clocks.
 

@@ -8,3 +8,5 @@ waited for the disk past the next run had none.
 **Fix.** There is a reason `algorithm-failed`, and a run's note is made when the run closes.
 
 **Test.** `a_run_that_the_algorithm_aborts_says_so`. **Cost.** A client that lists the reasons must learn one more.
+
+The case passed with the fix, and no longer sets up now that `sites` does not fail.

@@ -5,7 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use crate::algorithms::{Values, contain, places, rearranged, shown};
+use crate::algorithms::{Values, places, rearranged, shown};
 use crate::book::entry::{Salt, clear};
 use crate::book::orders::bid_field;
 use crate::book::rows::Stamped;
@@ -61,6 +61,8 @@ pub(crate) struct Decided<'a> {
     pub motion: &'a Motion,
     /// None if the algorithm failed.
     pub decision: Option<Decision>,
+    /// What the rover is to enter in the memo fields after that decision.
+    pub memos: Values,
 }
 
 impl Hash for Account {
@@ -347,21 +349,20 @@ impl Account {
     }
 
     /// Takes what a decided run says of this rover. Returns false if its recovery does not fit.
-    fn commit(&mut self, Decided { motion, decision }: Decided, outcome: &mut Outcome) -> bool {
+    fn commit(&mut self, decided: Decided, outcome: &mut Outcome) -> bool {
+        let Decided {
+            motion,
+            decision,
+            memos,
+        } = decided;
         let (run, fleet) = (motion.run(), self.fleet.clone());
         // The rows stand even if the algorithm fails, so a recovery still ends. Otherwise one that
         // fails on a run with no members would keep a restarted fleet excluded for good.
         self.saver.head.committed = Some(run);
         self.saver.save_commit(run);
         self.outbox.settle(self.book.dispatches(self.id));
-        if let Some(decision) = &decision {
-            for (memo, field) in self.memos.iter_mut().zip(fleet.fields()) {
-                if field.kind == FieldKind::Memo {
-                    let value =
-                        || (fleet.algorithm()).memo(&field.name, self.id, run, &decision.result);
-                    *memo = contain(value).unwrap_or(0) & field.max();
-                }
-            }
+        if decision.is_some() {
+            self.memos = memos;
             let own = self.book.row(self.id).stamped;
             // Where there is a copy, it is not known whose inputs the run counted.
             if own.run == Some(run) && !outcome.clone_heard {

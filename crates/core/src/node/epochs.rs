@@ -104,6 +104,11 @@ impl Node {
         (self.now, self.motion_saved) = (None, None);
     }
 
+    /// The time that the station last [went back](Self::go_back) to.
+    pub fn went_back_to(&self) -> Option<Time> {
+        self.account.saver.head.went_back.last().copied()
+    }
+
     pub(super) fn load_carrier(&mut self, mut recent: Recent) {
         if let Some(carrier) = &mut self.carrier {
             carrier.hold_book(self.account.book.clone());

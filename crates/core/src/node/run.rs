@@ -69,7 +69,8 @@ impl Node {
         let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
         let mut heard_copy = carrier.has_foreign_own_entry();
         carrier.end_run();
-        let (book, decision) = settled.map(|it| (Arc::new(it.0), it.1)).unzip();
+        let memos = settled.as_ref().map(|it| it.memos).unwrap_or_default();
+        let (book, decision) = settled.map(|it| (Arc::new(it.book), it.decision)).unzip();
         let decision = decision.flatten();
         if let Some(book) = &book {
             carrier.hold_book(book.clone());
@@ -82,7 +83,11 @@ impl Node {
                     .iter()
                     .for_each(|it| carrier.hold_decision(run, it));
                 self.prove(motion);
-                decided = Some(Decided { motion, decision });
+                decided = Some(Decided {
+                    motion,
+                    decision,
+                    memos,
+                });
             }
             None => decision.iter().for_each(|it| self.hold_unproven(run, it)),
         }

@@ -56,6 +56,10 @@ impl Cursor {
 
     /// The next report that is news, in one step of the cursor.
     fn step(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
+        // A client that asked for a later run has been told of none.
+        if let Some(run) = records.taken_back(self.next).filter(|_| self.open != 0) {
+            *self = Cursor::at(run);
+        }
         for age in (0..self.next.min(WINDOW)).rev() {
             if self.open >> age & 1 == 1 {
                 let report = records.report(self.next - 1 - age)?;

@@ -43,6 +43,14 @@ impl<'a> Records<'a> {
         (self.store.next_run(from)?.map(|run| self.report(run))).transpose()
     }
 
+    /// If the runs before `next` were told on a wrong clock, the first that is to be played again.
+    pub fn taken_back(&self, next: Run) -> Option<Run> {
+        let state = self.shared.lock();
+        let is_ahead = state.in_step && next > state.last_run.map_or(0, |run| run + 1);
+        (state.node.went_back_to().filter(|_| is_ahead))
+            .map(|time| self.identity.last_run_at(time).map_or(0, |run| run + 1))
+    }
+
     pub fn last_run(&self) -> Option<Run> {
         self.shared.lock().last_run
     }

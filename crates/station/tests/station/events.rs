@@ -9,14 +9,18 @@ use serde_json::{Value, json};
 use crate::fixture::*;
 use crate::orders::with_orders;
 
-struct Stream {
+pub struct Stream {
     lines: Lines<BufReader<UnixStream>>,
     last_id: String,
 }
 
 impl Stream {
     fn open(site: &Site, from: &str) -> Self {
-        let mut socket = site.connect(1);
+        Stream::of(site, 1, from)
+    }
+
+    pub fn of(site: &Site, id: u16, from: &str) -> Self {
+        let mut socket = site.connect(id);
         write!(
             socket,
             "GET /v1/events?from=0 HTTP/1.0\r\nLast-Event-ID: {from}\r\n\r\n"
@@ -41,7 +45,7 @@ impl Stream {
     }
 
     /// Each run's number and each order's text, up to the report of run `last`.
-    fn through(&mut self, last: u64) -> Vec<Value> {
+    pub fn through(&mut self, last: u64) -> Vec<Value> {
         let mut told = Vec::new();
         while told.last() != Some(&json!(last)) {
             match self.next() {

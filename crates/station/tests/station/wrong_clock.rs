@@ -9,6 +9,7 @@ use quiet_mesh_radio::control::Clock;
 use quiet_mesh_station::{Daemon, Folder};
 
 use crate::epochs::{await_epoch, install, provision_next};
+use crate::events::Stream;
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
 use crate::script::Script;
@@ -55,6 +56,8 @@ fn a_first_reading_that_is_far_ahead_erases_no_key_and_loses_no_input() {
     assert_eq!([1, 3].map(|run| site.census(3, run)), [(4, 5), (4, 112)]);
     let fate = site.client(3).fate(901, Some("b")).unwrap();
     assert_eq!(fate, Fate::Counted { run: 3 });
+    // A stream that was told of run 900 goes back too.
+    assert_eq!(Stream::of(&site, 3, "901-1").through(3), [2, 3]);
     wait_until(|| holds_keys_of(&site.folder(3), 1) == [false; 2]);
     assert!(site.offer(3, 7, Some("b")).unwrap().repeat);
 }
