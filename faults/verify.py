@@ -63,6 +63,10 @@ def verify(record: Record) -> Verdict:
         members, result = rovers.keys() - decision.excluded, decision.result
         is_led = result["coordinator"] in members if members else result["coordinator"] is None
         verdict.require(is_led, "exact", None, run, "the coordinator is no member")
+        # No client here sets a priority, so the sitting one stays, or else the lowest id wins.
+        if members and (followed := decisions.get(result["follows"])):
+            is_due = result["coordinator"] in (followed.result["coordinator"], min(members))
+            verdict.require(is_due, "exact", None, run, "the wrong coordinator")
         verdict.require(result["count"] == len(members), "exact", None, run, "wrong count")
         wrong_sum = f"the sum is {result['sum']}, and the inputs give {totals[run]}"
         verdict.require(totals[run].can_be(result["sum"]), "exact", None, run, wrong_sum)

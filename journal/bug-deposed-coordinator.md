@@ -6,7 +6,8 @@ came back as rover 5 failed. It was named again with priority 50 against 80, and
 **Cause.** The seat was a memo in each rover's own entry, which only that rover's commits cleared, and the latest claim among the members won, however old. The judge had copied that rule from the code.
 
 **Fix.** The census keeps the seat in the book, as its state: the coordinator, and when it was elected. The memo now only shows that the holder has committed a run since. The judge goes
-back through the runs that follow each other, by the manual's words.
+back through the runs that follow each other, by the manual's words. The second judge, which asked only for a member, now also
+requires the sitting one or the lowest id, as its clients set no priority.
 
 We first thought to accept only a memo of the run that is followed, which needs no state. But a run that is followed though nobody committed it would then unseat a fit coordinator.
 
