@@ -35,4 +35,5 @@ The tests are `a_new_folder_that_was_out_of_reach_keeps_what_its_copy_has_had_co
 
 It costs a sound rover one run, if it was counted before it had ever heard a motion and its input has changed since. A rover that has been deaf from its first start is excluded once its input changes.
 
-It does not cover an original that restarts before it has seen a book, or two that both saw run 0 count the same values. Those would need a salt in every row.
+It does not cover an original that restarts before it has seen a book, or two that both saw run 0 count the same values. Those would need a salt in every row, which we did not try.
+The first, and the images above, have tests in `crates/search/tests/hand/clones.rs` that are expected to fail.

@@ -62,6 +62,45 @@ fn a_new_folder_that_was_out_of_reach_keeps_what_its_copy_has_had_counted() {
 }
 
 #[test]
+#[should_panic(expected = "the copy's tally is displaced")]
+fn known_issue_a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
+    let (setup, mut stations) = fleet(100);
+    let mut original = [start(&setup, 0, 2, 0)];
+    play(&setup, &mut stations, 0..1, &[100]);
+    play_run(&setup, &mut stations[1..], 1);
+    (0..2).for_each(|run| play_run(&setup, &mut original, run));
+    stations[0] = restarted(&setup, &original[0], 3);
+    stations[0].advance(at(1, setup.fleet.timing().slots_per_run));
+    (2..5).for_each(|run| play_run(&setup, &mut stations, run));
+    let decision = stations[1].outcome(4).unwrap().unwrap().decision.unwrap();
+    assert_eq!(
+        decision.result["season_sum"], 100,
+        "the copy's tally is displaced"
+    );
+}
+
+#[test]
+#[should_panic(expected = "two results")]
+fn known_issue_images_of_whole_disks_on_both_sides_of_a_cut_give_one_result() {
+    let setup = clique(8);
+    let mut near = Vec::from_iter((0..8).map(|id| start(&setup, id, 1, id.into())));
+    play_run(&setup, &mut near, 0);
+    let mut far = Vec::from_iter(near.drain(3..6));
+    far.extend(near[3..].iter().map(|it| restarted(&setup, it, 2)));
+    let results = [near, far].map(|mut side| {
+        for station in &mut side {
+            station.advance(at(0, setup.fleet.timing().slots_per_run));
+        }
+        play_run(&setup, &mut side, 1);
+        side[0].outcome(1).unwrap().unwrap().decision
+    });
+    assert!(
+        results.contains(&None) || results[0] == results[1],
+        "two results"
+    );
+}
+
+#[test]
 fn a_new_rover_that_was_counted_and_missed_the_motion_takes_itself_for_no_copy() {
     let (setup, mut stations) = fleet(100);
     let mut alone = [stations[0].clone()];
