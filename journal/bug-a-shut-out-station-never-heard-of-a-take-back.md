@@ -12,5 +12,5 @@ A rover heard an epoch that retired it, and was cut off until after its first ru
 
 **Cost.** A retired station that is left on keeps its receiver on.
 
-The seasons retire, replace, reinstate, supersede, take back, start seasons and restore stores, with kills and cuts, on eight rovers with no fence. They play no epoch by hand, change of
+The seasons retire, replace, reinstate, supersede, take back, start seasons and restore stores, with kills and cuts, on eight rovers with no fence. After the fix they passed 14 seeds that had not been played before. They play no epoch by hand, change of
 period, upgrade, failing disk or order.

@@ -217,3 +217,66 @@ fn an_order_that_never_arrives_keeps_no_announcement_at_base_camp() {
         fleet.lacking() == json!([])
     });
 }
+
+#[test]
+fn the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_waiting() {
+    let mut fleet = Fleet::provision("one-speaker");
+    for folder in ["fleet", "mesh"] {
+        fleet.erase(folder);
+    }
+    fleet.run("generate canyon --stations 100 --faults 0 --out mesh");
+    fleet.change_scenario(|it| it.algorithms.push("orders".into()));
+    fleet.run("provision mesh --out fleet");
+    let places = Vec::from_iter(fleet.scenario().stations.iter().map(|it| it.place));
+    let nearest = |ids: std::ops::Range<usize>, x_m: f64| {
+        ids.min_by_key(|&id| places[id].distance(Place { x_m, y_m: 50.0 }).to_bits())
+            .unwrap()
+    };
+    // The fence hangs on one relay in two places.
+    let necks = [1125.0, 2625.0].map(|x_m| nearest(100..places.len(), x_m));
+    let is_down = |id: usize| {
+        let is_by = |&neck: &usize| neck != id && places[neck].distance(places[id]) < 230.0;
+        id >= 100 && necks.iter().any(is_by)
+    };
+    fleet.start_channel("virtual");
+    (0..places.len())
+        .filter(|&id| !is_down(id))
+        .for_each(|id| fleet.start_station(id));
+    for id in 0..100 {
+        fleet.run(&format!(
+            "submit fleet/station-{id} --add {}",
+            u32::MAX - 1_000_003 * id
+        ));
+    }
+    fleet.play(0..=1);
+
+    let (west, east) = (nearest(0..100, -1e4), nearest(0..100, 1e4));
+    let options = format!("--over-the-air --retire {east}");
+    fleet.make("soon", "fleet", 3, &options);
+    let refusal = crate::common::run(
+        fleet.dir(),
+        &format!("rekey fleet/station-{west} --from soon"),
+    );
+    let refusal = String::from_utf8(refusal.stderr).unwrap();
+    let named = refusal
+        .split("first-run of ")
+        .nth(1)
+        .and_then(|it| it.split(' ').next());
+    let first_run: u64 = named.expect(&refusal).parse().unwrap();
+    fleet.erase("soon");
+    fleet.make("next", "fleet", first_run, &options);
+    fleet.give([west], "next");
+    for (id, text) in (0..100).flat_map(|id| ["a", "b"].map(|it| (id, it.repeat(200)))) {
+        let (to, last_run) = ((id + 12) % 100, first_run - 1);
+        fleet.run(&format!(
+            "order fleet/station-{id} {text} --to {to} --last-run {last_run}"
+        ));
+    }
+    fleet.play(2..=first_run);
+    // Those that the thinned fence does not serve are no members, but they commit too.
+    let result = fleet.result(west, first_run);
+    assert!(!result.is_null());
+    for id in (0..100).filter(|&id| id != east) {
+        assert_eq!(fleet.result(id, first_run), result, "rover {id}");
+    }
+}

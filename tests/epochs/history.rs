@@ -111,6 +111,12 @@ fn no_epoch_is_made_that_cannot_be_recorded() {
     symlink("gone/history", &history).unwrap();
     fleet.refuses(&line("next", "fleet", 50, AIR), "must be writable");
     assert!(!fleet.dir().join("next/announcement").exists());
+    copy_folder(
+        &fleet.dir().join("fleet"),
+        &fleet.dir().join("unwritable-copy"),
+    );
+    fs::remove_file(&history).unwrap();
+    fleet.make("next", "fleet", 50, AIR);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use crate::fleet::{Fleet, ROVERS};
 
 /// These take inputs, and stay. They are a quorum, so the others can come and go.
 const STAYING: usize = 5;
+const MOST_NOTICE: u64 = 10;
 const ROUNDS: usize = 3;
 const STEPS_A_ROUND: usize = 30;
 
@@ -178,7 +179,7 @@ impl Season {
                 _ => next.retired.remove(&id),
             };
         }
-        let notice = self.rng.random_range(2..10);
+        let notice = self.rng.random_range(2..MOST_NOTICE);
         self.make(next, notice, &options);
         let (id, folder) = (self.rng.random_range(0..ROVERS), &self.last().folder);
         // It may be shut out, or have begun a later epoch of its own.
@@ -226,9 +227,10 @@ impl Season {
             self.elsewhere.push(old);
         }
         self.start_all();
+        // `rekey` takes none that another would begin too soon before.
+        (0..MOST_NOTICE).for_each(|_| self.play());
         self.make(self.last().clone(), 10, "--over-the-air");
-        let folder = &self.last().folder;
-        (self.fleet).run(&format!("rekey fleet/station-0 --from {folder} --catch-up"));
+        self.fleet.give([0], &self.last().folder);
         self.await_all(self.run + 10);
     }
 

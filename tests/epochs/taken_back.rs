@@ -300,3 +300,46 @@ fn a_rover_that_was_silenced_by_an_epoch_that_was_taken_back_hears_of_that() {
         fleet.play_until(12..60, |run| fleet.result(0, run)["count"] == ROVERS);
     }
 }
+
+#[test]
+fn a_stopped_relay_that_is_forced_into_an_epoch_draws_no_neighbour_after_it() {
+    let mut fleet = Fleet::fenced(&["census"]);
+    fleet.count_each();
+    force_on_a_stopped_relay(&mut fleet, ROVERS, 1, 7);
+}
+
+#[test]
+#[should_panic(expected = "the fleet is split")]
+fn known_issue_an_epoch_that_is_forced_on_a_stopped_relay_spreads_part_of_the_way() {
+    // How far it gets depends on the keys, which the system draws.
+    (0..5).for_each(|_| force_on_a_long_fence());
+}
+
+fn force_on_a_long_fence() {
+    let mut fleet = Fleet::provision("one-speaker");
+    for folder in ["fleet", "mesh"] {
+        fleet.erase(folder);
+    }
+    fleet.run("generate canyon --length 4000 --stations 80 --faults 0 --out mesh");
+    fleet.run("provision mesh --out fleet");
+    fleet.start("virtual");
+    fleet.play(0..=0);
+    force_on_a_stopped_relay(&mut fleet, 80, 2, 76);
+}
+
+fn force_on_a_stopped_relay(fleet: &mut Fleet, relay: usize, first_run: u64, members: u64) {
+    fleet.make("soon", "fleet", first_run, AIR);
+    fleet.stations.remove(&relay);
+    fleet.run(&format!(
+        "rekey fleet/station-{relay} --from soon --catch-up"
+    ));
+    fleet.start_station(relay);
+    for run in 1..=20 {
+        fleet.play_through(run);
+        let count = fleet.result(4, run)["count"].as_u64();
+        assert!(
+            count >= Some(members),
+            "the fleet is split in run {run}: {count:?}"
+        );
+    }
+}

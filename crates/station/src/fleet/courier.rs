@@ -6,6 +6,9 @@ use quiet_mesh_core::{Courier, Fountain};
 use super::Identity;
 use super::identity::ANNOUNCEMENT;
 
+/// Marks an epoch that the station was only told the others have.
+pub(super) const CAUGHT_UP: &str = "caught-up";
+
 /// Marks an epoch that [is forced](Identity::is_forced).
 pub(super) const FORCED: &str = "forced";
 
@@ -15,7 +18,7 @@ impl Identity {
         let (timing, current) = (*self.fleet.timing(), self.fountain()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
-        if self.is_forced() {
+        if self.path.join(CAUGHT_UP).exists() {
             courier.iter_mut().for_each(Courier::withhold);
         }
         Ok(courier)

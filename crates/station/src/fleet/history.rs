@@ -208,18 +208,25 @@ impl History {
         );
         let record = Record::of(next, &fs::canonicalize(out)?);
         history.records.insert(next.made(), record);
-        for (place, made) in &history.folders {
+        let cannot = |place: &Path| {
+            format!(
+                "cannot record the new epoch in {}, which must be writable",
+                place.display()
+            )
+        };
+        history
+            .write_to(&last.path())
+            .with_context(|| cannot(&last.path()))?;
+        let folders = history.folders.iter();
+        let (written, failed): (Vec<_>, Vec<_>) =
+            folders.partition(|it| history.write_to(it.0).is_ok());
+        // A copy may be read-only, and so may an epoch before one that has committed.
+        for (place, made) in failed {
             let still_counts = next.old_quorums.iter().any(|it| it.0 == made.epoch);
-            let written = history.write_to(place);
-            // Nobody goes back past an epoch that has committed, so an archive may be read-only.
-            if still_counts || *made == last.roster.made() {
-                written.with_context(|| {
-                    format!(
-                        "cannot record the new epoch in {}, which must be writable",
-                        place.display()
-                    )
-                })?;
-            }
+            ensure!(
+                !still_counts || written.iter().any(|it| it.1 == made),
+                cannot(place)
+            );
         }
         // One file under two names stays one wherever on the disk either folder is moved.
         let (from, to) = (last.path().join(HISTORY), out.join(HISTORY));

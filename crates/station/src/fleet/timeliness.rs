@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::{Catalog, RUNS_TO_CROSS_A_FENCE, Run, runs_to_spread};
 
-use super::courier::FORCED;
+use super::courier::{CAUGHT_UP, FORCED};
 use super::epochs::Epochs;
 use super::identity::KEYS;
 use super::{Installed, install_announcement};
@@ -73,7 +73,8 @@ pub fn catch_up(
 ) -> Result<(Installed, Spreading)> {
     let epochs = Epochs::lock(folder, catalog)?;
     let announced = epochs.verify(bytes)?.1;
-    let next_run = in_fleet_until.filter(|_| announced.serial() > epochs.last().serial());
+    let is_new = announced.serial() > epochs.last().serial();
+    let next_run = in_fleet_until.filter(|_| is_new);
     let runs_left = next_run.map(|run| announced.first_run.saturating_sub(run));
     ensure!(
         runs_left != Some(0),
@@ -85,8 +86,9 @@ pub fn catch_up(
     let is_forced = is_fenced && runs_left.is_some_and(|it| it < RUNS_TO_CROSS_A_FENCE);
     drop(epochs);
     let installed = install_announcement(folder, bytes, catalog)?;
-    if is_forced {
-        replace_file(&folder.epoch(installed.epoch).join(FORCED), &[])?;
+    let marks = [(is_new, CAUGHT_UP), (is_forced, FORCED)];
+    for (_, mark) in marks.into_iter().filter(|it| it.0) {
+        replace_file(&folder.epoch(installed.epoch).join(mark), &[])?;
     }
     Ok((
         installed,
