@@ -112,6 +112,34 @@ fn signals_cost_time_and_nothing_else() {
     assert!(frames.len() > 100);
 }
 
+#[test]
+fn a_restored_majority_does_not_play_again_what_one_sound_station_has_committed() {
+    let dir = tempfile::tempdir().unwrap();
+    let shell = Shell(dir.path());
+    shell.run(&format!("generate basin --stations {STATIONS} --out mesh"));
+    shell.run("provision mesh --out fleet --unfenced");
+    let copy = std::process::Command::new("cp")
+        .args(["-a", "fleet", "image"])
+        .current_dir(&dir)
+        .status();
+    assert!(copy.unwrap().success());
+    let start = |folders: &dyn Fn(usize) -> &'static str| {
+        let station = |id| format!("station {}/station-{id} --channel air", folders(id));
+        let lines = (0..STATIONS)
+            .map(station)
+            .chain(["channel mesh --dir air --clock virtual --hold".into()]);
+        let processes = Vec::from_iter(lines.map(|line| shell.spawn(&line)));
+        (processes, shell.await_everyone())
+    };
+    let first = start(&|_| "fleet");
+    shell.run("steer air hold 3 --wait");
+    shell.run("result fleet/station-0 --run 3");
+    drop(first);
+    std::fs::remove_dir_all(dir.path().join("air")).unwrap();
+    let (_processes, status) = start(&|id| if id == 0 { "fleet" } else { "image" });
+    assert_eq!(status["time"]["At"]["run"], 3);
+}
+
 /// A fence in the two shards `air` and `far`, after a run that counted an input of each rover.
 struct Sharded<'a> {
     shell: Shell<'a>,

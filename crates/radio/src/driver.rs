@@ -64,6 +64,7 @@ impl Driver for Address {
                     boot: rand::random(),
                     returning: false,
                     latest: Time::BeforeFirstRun,
+                    decided: None,
                 },
                 state: LinkState::Connecting,
                 heard: VecDeque::new(),
@@ -85,6 +86,7 @@ impl ChannelRadio {
                 let mut connection = Connection::to(&self.address, &self.registry, self.token)
                     .map_err(|error| down(&error))?;
                 self.session.hello.latest = host.latest();
+                self.session.hello.decided = host.decided();
                 self.session.hello.planning = host.planning();
                 self.session.heard.clear();
                 let hello = FromStation::Hello(wire::VERSION, self.session.hello.into());

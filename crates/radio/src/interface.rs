@@ -22,6 +22,12 @@ pub trait Host {
     /// take back.
     fn latest(&self) -> Time;
 
+    /// The last run that the station knows a quorum to have decided. Unlike [`Self::latest`], it
+    /// cannot come of one wrong clock.
+    fn decided(&self) -> Option<Run> {
+        None
+    }
+
     /// Says that the clock is a virtual one, which `waits` for every call to return. Until then no
     /// call waits for the disk, and none for long for the protocol.
     fn clock(&mut self, _waits: bool) {}

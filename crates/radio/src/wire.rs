@@ -25,8 +25,10 @@ pub struct PublicFleet {
     pub timing: Timing,
     /// Run `r` starts `r` periods and this long after the moment that the fleet counts from.
     pub shift_ns: i64,
-    /// A hash of the class, the algorithm and the roster's epoch.
+    /// Names the last epoch that was carried by hand. Those announced since share it.
     pub fingerprint: [u8; 32],
+    /// Names the fleet through all its epochs, which count runs and time from the same moment.
+    pub id: [u8; 32],
 }
 
 impl PublicFleet {
@@ -51,6 +53,8 @@ pub struct Hello {
     pub returning: bool,
     /// The latest time that the station knows of. A channel skips to what most stations know.
     pub latest: Time,
+    /// The last run that it knows to be decided. A channel skips past that on one station's word.
+    pub decided: Option<Run>,
 }
 
 /// A message from the channel to a station.

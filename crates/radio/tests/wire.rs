@@ -20,6 +20,7 @@ fn toy_fleet() -> PublicFleet {
             ..Timing::of(&Class::new(4, 2, 1, 3))
         },
         shift_ns: 0,
+        id: [1; 32],
         fingerprint: [9; 32],
     }
 }
@@ -92,6 +93,7 @@ fn mutated_messages_parse_or_fail_cleanly() {
         boot: u64::MAX,
         returning: true,
         latest: Time::At { run: 9, slot: 64 },
+        decided: Some(8),
     };
     let samples = [
         bytes(&FromStation::Hello(wire::VERSION, hello.into())),

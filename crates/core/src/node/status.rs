@@ -4,6 +4,7 @@ use alloc::vec::Vec;
 
 use serde::Serialize;
 
+use super::Node;
 use crate::{Ack, Outcome, Refusal, Run, RunReport, Time};
 
 /// What a [`Node`](crate::Node) tells its driver.
@@ -56,4 +57,11 @@ pub struct NodeStatus {
     pub decided: bool,
     /// How far the last run got.
     pub last_run: Option<RunReport>,
+}
+
+impl Node {
+    /// The last run that the station knows a quorum to have decided.
+    pub fn last_decided(&self) -> Option<Run> {
+        self.account.saver.head.committed
+    }
 }

@@ -228,6 +228,10 @@ impl Host for Air<'_> {
         }
     }
 
+    fn decided(&self) -> Option<Run> {
+        *self.shared.last_decided()
+    }
+
     fn clock(&mut self, waits: bool) {
         self.errands.flush();
         self.errands.clock_waits = waits;

@@ -27,6 +27,7 @@ pub(crate) struct Shared {
     stopping: AtomicBool,
     /// For the radio's thread, which must not wait for the state.
     proven_run: AtomicU64,
+    last_decided: Mutex<Option<Run>>,
 }
 
 pub(super) struct StopOnDrop<'a>(&'a Shared);
@@ -43,6 +44,7 @@ impl Shared {
         Shared {
             store,
             proven_run: state.proven_run().into(),
+            last_decided: state.node.last_decided().into(),
             state: Mutex::new(state),
             gate: Mutex::new(gate),
             disk_has_work: Condvar::new(),
@@ -85,6 +87,7 @@ impl Shared {
             erase_stack();
         }
         (self.proven_run).store(state.proven_run(), Ordering::Relaxed);
+        *self.last_decided() = state.node.last_decided();
         let has_news = state.collect();
         // The disk's thread keeps the time of the next try.
         let has_chores = state.has_chores() || state.faults.any() && !was_failing;
@@ -158,6 +161,11 @@ impl Shared {
     /// See [`State::proven_run`].
     pub(super) fn proven_run(&self) -> Run {
         self.proven_run.load(Ordering::Relaxed)
+    }
+
+    /// The node's, for the radio's thread.
+    pub(super) fn last_decided(&self) -> MutexGuard<'_, Option<Run>> {
+        self.last_decided.lock().expect(NO_PANIC)
     }
 
     pub(super) fn wake_air(&self) {

@@ -219,6 +219,7 @@ impl Identity {
             timing: *self.fleet.timing(),
             shift_ns: self.card.roster.shift_ns,
             fingerprint: blake3::hash(lineage.as_bytes()).into(),
+            id: blake3::hash(self.fleet_id().as_bytes()).into(),
         }
     }
 

@@ -5,7 +5,7 @@ use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::RefusedAttach;
 use quiet_mesh_radio::wire::Hello;
 
-use crate::channel::folder::is_playable;
+use crate::channel::folder::{MAX_RUN, is_playable};
 use crate::channel::seats::{Seat, Seats};
 
 /// A refused station tries again well within this.
@@ -22,24 +22,25 @@ pub(crate) enum Admission {
     Now,
     /// Once enough others have changed to its epoch.
     Later,
+    /// Once the channel is sure of the time.
+    WhenTimed,
 }
 
 /// What a channel plays, and how far it has got.
+#[derive(Clone, Copy)]
 pub(crate) struct Playing {
     pub fleet: Option<PublicFleet>,
     pub time: Time,
     /// Whether `time` is only what the folder said, perhaps in an earlier epoch's slots.
     pub is_resuming: bool,
+    /// Whether the stations that it served before a restart have yet to have time to come back.
+    pub expects_return: bool,
+    /// Whether it has seated nobody, and has waited long enough for those that have not asked.
+    pub is_deserted: bool,
 }
 
-/// Says why a station may not attach.
-pub(crate) fn check(
-    hello: &Hello,
-    playing: Playing,
-    seats: &mut Seats,
-    may_wait: bool,
-) -> Result<Admission, String> {
-    let Playing { fleet, time, .. } = playing;
+/// Says why this channel could never seat a station.
+pub(crate) fn check_fit(hello: &Hello, seats: &Seats) -> Result<(), String> {
     let (id, roster, stations) = (
         hello.station,
         hello.fleet.timing.stations,
@@ -55,15 +56,27 @@ pub(crate) fn check(
             "station {id} belongs to another shard of this channel"
         ));
     }
-    if !is_sane(&hello.fleet.timing) || !is_playable(hello.latest) {
+    if !is_sane(&hello.fleet.timing) || !is_playable(hello.latest) || hello.decided > Some(MAX_RUN)
+    {
         return Err("this station's timing or clock is outside what a channel can play".into());
     }
+    Ok(())
+}
+
+/// Says why a station that fits may not attach now.
+pub(crate) fn check(
+    hello: &Hello,
+    playing: Playing,
+    seats: &mut Seats,
+    may_wait: bool,
+) -> Result<Admission, String> {
+    let (id, Playing { fleet, time, .. }) = (hello.station, playing);
     let (now, is_other) = (seats.now, fleet != Some(hello.fleet));
     if is_other {
         seats[id].wish = Some((hello.fleet, now));
     }
-    if is_other && !outnumbers(hello.fleet, fleet, seats) {
-        if may_wait && seats[id].boot.is_some() {
+    if is_other && !outnumbers(hello.fleet, playing, seats) {
+        if may_wait && (seats[id].boot.is_some() || playing.expects_return) {
             return Ok(Admission::Later);
         }
         return Err(
@@ -78,7 +91,7 @@ pub(crate) fn check(
     if let Some(run) = hello.latest.run()
         && hello.latest > time
         && !is_same_moment
-        && known_to_most(seats).run() < Some(run)
+        && known_to_most(seats, playing.is_deserted).run() < Some(run)
     {
         return Err(format!(
             "this station has seen run {run}, but neither the channel nor most of the roster has: \
@@ -100,21 +113,31 @@ pub(crate) fn check(
     }
 }
 
-/// The latest time that over half of the roster has claimed to know. A channel skips no further, so
-/// a few stations with wrong clocks cannot drag the rest along.
-fn known_to_most(seats: &Seats) -> Time {
-    let mut claims = Vec::from_iter(seats.iter().map(|seat| seat.latest));
+/// The latest time that over half of the roster has claimed to know. A channel skips no further on
+/// such claims, so a few stations with wrong clocks cannot drag the rest along. One that is deserted
+/// goes by those that have asked, if there are two.
+fn known_to_most(seats: &Seats, is_deserted: bool) -> Time {
+    let is_awaited = |seat: &Seat| !seat.is_retired && !is_deserted;
+    let counted = seats
+        .iter()
+        .filter(|seat| seat.latest.is_some() || is_awaited(seat));
+    let mut claims = Vec::from_iter(counted.map(|seat| seat.latest));
+    if is_deserted && claims.len() == 1 && seats.iter().filter(|it| it.is_missing()).count() > 1 {
+        return Time::BeforeFirstRun;
+    }
     let middle = (claims.len() - 1) / 2;
     (claims.select_nth_unstable(middle).1).unwrap_or(Time::BeforeFirstRun)
 }
 
 /// Whether more stations want `rival` than the fleet that is `playing`. So neither one stray station
 /// nor the retired rovers of an earlier epoch can keep a fleet off the channel.
-fn outnumbers(rival: PublicFleet, playing: Option<PublicFleet>, seats: &Seats) -> bool {
+fn outnumbers(rival: PublicFleet, playing: Playing, seats: &Seats) -> bool {
     let wants = |seat: &Seat| match seat.wish {
-        _ if seat.is_on_air() => playing,
+        _ if seat.is_on_air() => playing.fleet,
         Some((fleet, at)) if seats.now - at < WISH_LASTS => Some(fleet),
-        _ => None,
+        _ => playing
+            .fleet
+            .filter(|_| playing.expects_return && seat.is_missing()),
     };
     let support = |fleet| {
         seats
@@ -123,22 +146,24 @@ fn outnumbers(rival: PublicFleet, playing: Option<PublicFleet>, seats: &Seats) -
             .filter(|&it| Some(it) == fleet)
             .count()
     };
-    support(Some(rival)) > support(playing)
+    support(Some(rival)) > support(playing.fleet)
 }
 
 /// Whether the channel's arithmetic and memory hold for this timing.
-fn is_sane(timing: &Timing) -> bool {
+pub(crate) fn is_sane(timing: &Timing) -> bool {
     let fits = |phase: Phase| {
         phase.frame_len <= timing.frame_len
             && (1..=timing.block_slots).contains(&phase.block_slots)
             && phase.blocks <= 1 << 30
-            && phase.slot_ns > 0
+            && (1..=1 << 40).contains(&phase.slot_ns)
     };
     let ns = |phase: Phase| u128::from(phase.slots()) * u128::from(phase.slot_ns);
     (1..=1 << 16).contains(&timing.frame_len)
         && (1..=1 << 22).contains(&timing.block_slots)
         && (1..=64).contains(&timing.turnaround_slots)
+        && timing.slot_ns <= 1 << 40
         && timing.phases().all(fits)
+        && timing.blocks_per_run() <= 1 << 30
         && timing.phases().map(|phase| phase.slots()).sum::<u64>() == timing.slots_per_run
         && (1..=timing.period_ns.into()).contains(&timing.phases().map(ns).sum::<u128>())
         && timing.period_ns <= 1 << 60

@@ -20,6 +20,8 @@ pub(crate) struct Block {
     pub receptions: Receptions,
     /// For each station, the other shards that get its frames.
     pub reaches: Vec<Shards>,
+    /// Whether the posts hear it. They must not hear a rover without its covers.
+    pub is_recorded: bool,
     /// The frames of this shard's own stations.
     pub spoken: usize,
     /// The deliveries before this one may be asked for.
@@ -80,6 +82,7 @@ impl Block {
         Block {
             run,
             layout,
+            is_recorded: true,
             due: 0,
             audible: 0,
             unfinished: 0,

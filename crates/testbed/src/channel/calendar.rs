@@ -1,15 +1,23 @@
 use std::time::Duration;
 
 use quiet_mesh_core::{Block, Run, Slot, Time, Timing};
+use quiet_mesh_radio::PublicFleet;
 
 /// A block's number, counted through all runs.
 pub(crate) type Serial = u64;
 
-/// The readings of one fleet's clock: each block's start, and each deadline.
+/// The readings of one fleet's clock: each block's start, and each deadline. It has the timing,
+/// and the air time at which run 0 starts.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Calendar(pub Timing);
+pub(crate) struct Calendar(pub Timing, Duration);
 
 impl Calendar {
+    /// Air time counts from the earliest shift that there is, so all of a fleet's epochs share it.
+    pub fn of(fleet: &PublicFleet) -> Self {
+        let first_start = Duration::from_nanos(fleet.shift_ns.abs_diff(i64::MIN));
+        Calendar(fleet.timing, first_start)
+    }
+
     /// The first reading at or after `time`, within its run.
     pub fn round_up(&self, time: Time) -> Time {
         let Time::At { run, slot } = time else {
@@ -27,6 +35,16 @@ impl Calendar {
     pub fn deadline(&self, time: Time) -> Time {
         let slot = self.0.slots_per_run;
         time.run().map_or(time, |run| Time::At { run, slot })
+    }
+
+    /// The latest deadline that has passed at `time`.
+    pub fn last_deadline(&self, time: Time) -> Time {
+        let over = time
+            .run()
+            .and_then(|run| run.checked_sub((!self.is_idle(time)).into()));
+        over.map_or(Time::BeforeFirstRun, |run| {
+            self.deadline(Time::At { run, slot: 0 })
+        })
     }
 
     /// The reading `blocks` after `time`, or its run's deadline if that is sooner.
@@ -94,13 +112,26 @@ impl Calendar {
         Duration::from_nanos(timing.ns_at(timing.slots_per_run) - timing.ns_at(timing.guard_slot))
     }
 
-    /// The air time from the first run's start to `time`.
+    /// The air time at which `time` comes.
     pub fn air_time(&self, time: Time) -> Duration {
         let (run, slot): (Run, Slot) = match time {
             Time::BeforeFirstRun => (0, 0),
             Time::At { run, slot } => (run, slot),
         };
         let run_start = u128::from(run) * u128::from(self.0.period_ns);
-        Duration::from_nanos_u128(run_start + u128::from(self.0.ns_at(slot)))
+        self.1 + Duration::from_nanos_u128(run_start + u128::from(self.0.ns_at(slot)))
+    }
+
+    /// The latest reading that has come at `air`.
+    pub fn reading_at(&self, air: Duration) -> Time {
+        let Some(ns) = air.checked_sub(self.1).map(|it| it.as_nanos()) else {
+            return Time::BeforeFirstRun;
+        };
+        let period = u128::from(self.0.period_ns);
+        let slot = self.0.slot_at((ns % period) as u64);
+        Time::At {
+            run: (ns / period).try_into().unwrap_or(Run::MAX),
+            slot: self.0.block_at(slot).map_or(slot, |it| it.first_slot),
+        }
     }
 }

@@ -2,16 +2,21 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use mio::net::UnixListener;
 use quiet_mesh_core::Time;
-use quiet_mesh_radio::with_short_path;
+use quiet_mesh_radio::{PublicFleet, with_short_path};
 use serde::{Deserialize, Serialize};
 
 const MARK: &str = "clock.json";
-const MARK_BYTES: usize = 128;
+const FLEET: &str = "fleet.json";
+const MARK_BYTES: usize = 256;
 const MARK_VERSION: u32 = 1;
+
+/// An anchor is saved anew once the clock has parted from it by this much.
+const DRIFT: Duration = Duration::from_millis(50);
 
 /// The last run that a channel plays, which keeps block numbers far from overflow.
 pub(crate) const MAX_RUN: u64 = u32::MAX as u64;
@@ -20,6 +25,20 @@ pub(crate) const MAX_RUN: u64 = u32::MAX as u64;
 struct Mark {
     version: u32,
     resume_at: Time,
+    anchor: Option<Anchor>,
+}
+
+/// A real clock's air time at one moment of the system's clock.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Anchor {
+    air: Duration,
+    at: SystemTime,
+}
+
+impl Anchor {
+    fn air_now(self) -> Duration {
+        (self.air).saturating_add(self.at.elapsed().unwrap_or_default())
+    }
 }
 
 /// A channel's folder, locked, with the clock's high-water mark. No time after the mark has been
@@ -28,6 +47,7 @@ pub(crate) struct Folder {
     path: PathBuf,
     handle: File,
     mark: Time,
+    anchor: Option<Anchor>,
     mark_file: Option<File>,
 }
 
@@ -43,7 +63,7 @@ impl Folder {
             locked => locked.with_context(|| format!("cannot lock {}", path.display()))?,
         }
         let file = path.join(MARK);
-        let mark = read_mark(&file).with_context(|| {
+        let (mark, anchor) = read_mark(&file).with_context(|| {
             format!(
                 "{} is damaged or of another version; move it away, and the channel will take the \
                  time from the stations",
@@ -55,6 +75,7 @@ impl Folder {
             path,
             handle,
             mark,
+            anchor,
             mark_file: None,
         })
     }
@@ -63,33 +84,74 @@ impl Folder {
         self.mark
     }
 
+    /// What the real clock would read if it had never stopped, unless it was standing.
+    pub fn air(&self) -> Option<Duration> {
+        self.anchor.map(Anchor::air_now)
+    }
+
+    /// The fleet that was played last. Without it the channel waits for a station to name one.
+    pub fn fleet(&self) -> Option<PublicFleet> {
+        serde_json::from_slice(&fs::read(self.path.join(FLEET)).ok()?).ok()
+    }
+
+    pub fn set_fleet(&self, fleet: &PublicFleet) -> Result<()> {
+        let saved = self.replace(FLEET, &serde_json::to_vec(fleet)?).map(drop);
+        saved.with_context(|| format!("cannot save {}", self.path.join(FLEET).display()))
+    }
+
     /// Returns once the new mark would survive a power cut.
     pub fn set_mark(&mut self, resume_at: Time) -> Result<()> {
-        if resume_at != self.mark {
-            let version = MARK_VERSION;
-            let text = serde_json::to_string(&Mark { version, resume_at })?;
-            self.save(format!("{text:MARK_BYTES$}").as_bytes())
-                .with_context(|| format!("cannot save {}", self.path.join(MARK).display()))?;
-            self.mark = resume_at;
+        match resume_at == self.mark {
+            true => Ok(()),
+            false => self.save(resume_at, self.anchor),
         }
+    }
+
+    /// Raises the mark to `time`, and notes the real clock's `air` time, if that runs.
+    pub fn note(&mut self, time: Time, air: Option<Duration>) -> Result<()> {
+        let is_in_step = match (air, self.air()) {
+            (Some(air), Some(saved)) => air.abs_diff(saved) < DRIFT,
+            (air, saved) => air == saved,
+        };
+        let at = SystemTime::now();
+        match is_in_step && time <= self.mark {
+            true => Ok(()),
+            false => self.save(time.max(self.mark), air.map(|air| Anchor { air, at })),
+        }
+    }
+
+    fn save(&mut self, resume_at: Time, anchor: Option<Anchor>) -> Result<()> {
+        let version = MARK_VERSION;
+        let text = serde_json::to_string(&Mark {
+            version,
+            resume_at,
+            anchor,
+        })?;
+        self.write_mark(format!("{text:MARK_BYTES$}").as_bytes())
+            .with_context(|| format!("cannot save {}", self.path.join(MARK).display()))?;
+        (self.mark, self.anchor) = (resume_at, anchor);
         Ok(())
     }
 
     /// The file is replaced once, and then overwritten within one sector, which a disk writes whole.
     /// A rename each time would wait for the file system's journal, and so for every station's disk.
-    fn save(&mut self, text: &[u8]) -> io::Result<()> {
+    fn write_mark(&mut self, text: &[u8]) -> io::Result<()> {
         if let Some(file) = &self.mark_file {
             file.write_all_at(text, 0)?;
             return file.sync_data();
         }
-        let draft = self.path.join("clock.json.new");
+        self.mark_file = Some(self.replace(MARK, text)?);
+        Ok(())
+    }
+
+    fn replace(&self, name: &str, text: &[u8]) -> io::Result<File> {
+        let draft = self.path.join(format!("{name}.new"));
         let file = File::create(&draft)?;
         file.write_all_at(text, 0)?;
         file.sync_data()?;
-        fs::rename(&draft, self.path.join(MARK))?;
+        fs::rename(&draft, self.path.join(name))?;
         self.handle.sync_all()?;
-        self.mark_file = Some(file);
-        Ok(())
+        Ok(file)
     }
 
     /// Listens on a socket in the folder. The lock shows that any socket of that name is stale.
@@ -103,9 +165,11 @@ impl Folder {
     }
 }
 
-fn read_mark(file: &Path) -> Result<Time> {
+fn read_mark(file: &Path) -> Result<(Time, Option<Anchor>)> {
     let mark: Mark = match fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Time::BeforeFirstRun),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            return Ok((Time::BeforeFirstRun, None));
+        }
         text => serde_json::from_slice(&text?)?,
     };
     ensure!(
@@ -114,7 +178,7 @@ fn read_mark(file: &Path) -> Result<Time> {
         mark.version
     );
     ensure!(is_playable(mark.resume_at), "its run is out of range");
-    Ok(mark.resume_at)
+    Ok((mark.resume_at, mark.anchor))
 }
 
 pub(crate) fn is_playable(time: Time) -> bool {

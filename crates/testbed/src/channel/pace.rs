@@ -12,7 +12,7 @@ pub(crate) const BLOCK_LEAD: Duration = Duration::from_millis(50);
 pub(crate) const FRAME_LEAD: Duration = Duration::from_millis(10);
 
 /// A gap this long between two looks at the clock means that the channel itself was held up.
-const STALL: Duration = Duration::from_secs(1);
+pub(crate) const STALL: Duration = Duration::from_secs(1);
 
 /// Ties air time to this machine's monotonic clock, which no clock step moves.
 #[derive(Clone, Copy, Debug)]
@@ -37,10 +37,11 @@ impl Pace {
         gap >= STALL
     }
 
-    /// Moves a running clock forward to another shard's.
-    pub fn keep_up_with(&mut self, other: Option<Duration>, now: Instant) {
-        if let Some(air) = other.filter(|&it| self.air_at(now).is_some_and(|own| own < it)) {
-            *self = Pace::Going { air, seen: now };
+    /// Air time at `now`, had it gone on through any stall.
+    pub fn unbroken_at(self, now: Instant) -> Option<Duration> {
+        match self {
+            Pace::Standing(_) => None,
+            Pace::Going { air, seen } => Some(air + (now - seen)),
         }
     }
 

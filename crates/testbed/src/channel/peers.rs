@@ -7,9 +7,12 @@ use std::time::{Duration, Instant};
 use mio::{Registry, Token};
 use quiet_mesh_core::{MAX_STATIONS, StationId, Time};
 use quiet_mesh_radio::wire::{self, FromStation, PackedPlan};
-use quiet_mesh_radio::{Address, Connection, Received};
+use quiet_mesh_radio::{Address, Connection, PublicFleet, Received};
 use serde::{Deserialize, Serialize};
 
+use crate::channel::admission::is_sane;
+use crate::channel::block::Shards;
+use crate::channel::calendar::Calendar;
 use crate::channel::folder::is_playable;
 
 /// The most shards of one channel.
@@ -32,11 +35,15 @@ pub(crate) struct Offer {
     pub plans: Vec<(StationId, PackedPlan)>,
     /// With a roll call, the later plans that it binds relays to. They outlive their shard.
     pub pledges: Vec<(StationId, Vec<PackedPlan>)>,
+    /// The shards whose latest roll call the sender missed. Its rovers count on the rest.
+    pub missed: Shards,
 }
 
 /// Sent all the while that a shard has a fleet. It is waited for as long as these come.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Beat {
+    pub fleet: PublicFleet,
+    pub time: Time,
     /// The sender's real clock, if that is running.
     pub air: Option<Duration>,
     /// Whether any of its stations is on the air.
@@ -45,9 +52,23 @@ pub(crate) struct Beat {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
-    Beat(Beat),
+    Beat(Box<Beat>),
     Offer(Offer),
     Frame(Time, StationId, #[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+impl Message {
+    fn is_playable(&self) -> bool {
+        match self {
+            Message::Beat(beat) => {
+                let reading = |air| Calendar::of(&beat.fleet).reading_at(air);
+                is_sane(&beat.fleet.timing) && beat.air.map(reading).is_none_or(is_playable)
+            }
+            Message::Offer(Offer { start: time, .. }) | Message::Frame(time, ..) => {
+                is_playable(*time)
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -80,8 +101,9 @@ impl Peers {
         }
     }
 
-    pub fn ready(&self) -> impl Iterator<Item = &Peer> {
-        self.all.iter().filter(|peer| peer.beat.is_some())
+    /// The latest beat of each shard that is in touch.
+    pub fn beats(&self) -> impl Iterator<Item = &Beat> {
+        self.all.iter().flat_map(|peer| &peer.beat)
     }
 
     pub fn absent(&self) -> impl Iterator<Item = usize> {
@@ -89,7 +111,7 @@ impl Peers {
     }
 
     pub fn are_manned(&self) -> bool {
-        (self.all.iter().flat_map(|peer| peer.beat)).any(|beat| beat.is_manned)
+        self.beats().any(|beat| beat.is_manned)
     }
 
     /// A shard that has sent nothing since `since`: it is stopped, cut off or without power.
@@ -109,7 +131,7 @@ impl Peers {
 
     pub fn send(&mut self, shard: usize, message: &Message) {
         let peer = &mut self.all[shard];
-        if let (Some((connection, _)), Some(_)) = (&mut peer.connection, peer.beat) {
+        if let (Some((connection, _)), Some(_)) = (&mut peer.connection, &peer.beat) {
             wire::encode(message, &mut connection.output);
         }
     }
@@ -119,7 +141,7 @@ impl Peers {
         if now - self.last_beat > BEAT {
             self.last_beat = now;
             for (connection, _) in self.all.iter_mut().flat_map(|peer| &mut peer.connection) {
-                wire::encode(&Message::Beat(beat()), &mut connection.output);
+                wire::encode(&Message::Beat(beat().into()), &mut connection.output);
             }
         }
     }
@@ -154,7 +176,7 @@ impl Peers {
             while let Some((message, length)) =
                 wire::decode(&input[used..], MAX_MESSAGE).map_err(io::Error::other)?
             {
-                if matches!(&message, Message::Offer(offer) if !is_playable(offer.start)) {
+                if !Message::is_playable(&message) {
                     return Err(io::Error::other("its clock is out of range"));
                 }
                 *heard = Instant::now();

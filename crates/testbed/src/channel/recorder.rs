@@ -56,7 +56,12 @@ impl Recorder {
         };
         self.heard.slots = block.layout.end_slot();
         self.heard.recent.clear();
-        for (index, delivery) in block.receptions.iter().enumerate() {
+        for (index, delivery) in block
+            .receptions
+            .iter()
+            .enumerate()
+            .filter(|_| block.is_recorded)
+        {
             let frame = block.frame(index).expect("the block is finished");
             for &post in delivery
                 .posts

@@ -52,7 +52,7 @@ pub(crate) struct Seat {
     pub presence: Presence,
     pub planning: Planning,
     /// Whether the scenario has no station under this id, though a later epoch may.
-    is_retired: bool,
+    pub is_retired: bool,
     /// The process that attached last.
     pub boot: Option<u64>,
     /// Its id, if it runs on this machine.

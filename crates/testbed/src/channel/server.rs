@@ -13,7 +13,7 @@ use quiet_mesh_radio::wire::{self, FromStation, ToStation, WireError};
 use quiet_mesh_radio::{Address, Connection, PublicFleet, Received};
 use quiet_mesh_sim::air::TapFormat;
 
-use crate::channel::admission::{self, Admission, CHANGEOVER, Playing};
+use crate::channel::admission::{Admission, CHANGEOVER};
 use crate::channel::conductor::Conductor;
 use crate::channel::folder::Folder;
 use crate::channel::peers::{FIRST_PEER, MAX_SHARDS};
@@ -38,8 +38,8 @@ struct Newcomer {
     connection: Connection,
     pid: Option<i32>,
     since: Instant,
-    /// The fleet that was playing when it was left to wait.
-    waits_behind: Option<PublicFleet>,
+    /// What it was left to wait for, and the fleet that was playing then.
+    waits: Option<(Admission, Option<PublicFleet>)>,
 }
 
 /// A channel that is listening.
@@ -96,6 +96,8 @@ impl Channel {
         registry.register(&mut unix, LISTENERS, Interest::READABLE)?;
         registry.register(&mut control, LISTENERS, Interest::READABLE)?;
         let waker = Waker::new(registry, RESOLVED)?;
+        let mut conductor = Conductor::new(config, folder, waker);
+        conductor.resume()?;
         Ok(Channel {
             senders: Senders::new(registry, config.clock)?,
             poll,
@@ -107,7 +109,7 @@ impl Channel {
             newcomers: BTreeMap::new(),
             controllers: BTreeMap::new(),
             last_token: Token(FIRST_PEER.0 + MAX_SHARDS),
-            conductor: Conductor::new(config, folder, waker),
+            conductor,
         })
     }
 
@@ -180,7 +182,7 @@ impl Channel {
             connection,
             pid,
             since: Instant::now(),
-            waits_behind: None,
+            waits: None,
         };
         while let Some((stream, _)) = unless_blocked(self.control.accept())? {
             let token = next_token();
@@ -201,10 +203,12 @@ impl Channel {
     }
 
     fn greet_waiting(&mut self) -> Result<()> {
-        let is_due = |newcomer: &Newcomer| {
-            newcomer.waits_behind.is_some()
-                && (newcomer.waits_behind != self.conductor.fleet
-                    || newcomer.since.elapsed() >= CHANGEOVER)
+        let is_due = |newcomer: &Newcomer| match &newcomer.waits {
+            None => false,
+            Some((Admission::WhenTimed, _)) => self.conductor.is_sure_of_time(),
+            Some((_, behind)) => {
+                *behind != self.conductor.fleet || newcomer.since.elapsed() >= CHANGEOVER
+            }
         };
         let due = self.newcomers.iter().filter(|(_, it)| is_due(it));
         let due: Vec<Token> = due.map(|(&token, _)| token).collect();
@@ -236,14 +240,9 @@ impl Channel {
                 ),
             )),
             (Ok(Some((FromStation::Hello(_, hello), length))), _) => {
-                // Nothing is read from one that waits, so it may not go on sending.
-                let may_wait = newcomer.since.elapsed() < CHANGEOVER && input.len() == length;
-                let playing = Playing {
-                    fleet: conductor.fleet,
-                    time: conductor.time,
-                    is_resuming: conductor.flow.counts.planned_slots == 0,
-                };
-                admission::check(&hello, playing, &mut conductor.seats, may_wait)
+                let may_wait = newcomer.since.elapsed() < CHANGEOVER;
+                conductor
+                    .admit(&hello, may_wait)?
                     .map(|admission| (admission, *hello, length))
                     .map_err(|reason| (Some(hello.station), reason))
             }
@@ -266,16 +265,19 @@ impl Channel {
             (Err(error), _) => Err(stranger(error)),
         };
         match verdict {
-            Ok((Admission::Later, ..)) => {
-                newcomer.waits_behind = conductor.fleet;
-                self.newcomers.insert(token, newcomer);
-            }
             Ok((Admission::Now, hello, length)) => {
                 let mut connection = newcomer.connection;
                 connection.consume(length);
                 connection.rename(registry, Token(hello.station.into()))?;
-                conductor.attach(&hello, connection, newcomer.pid)?;
+                conductor.attach(&hello, connection, newcomer.pid);
                 conductor.read_answers(hello.station);
+            }
+            // Nothing is read from one that waits, so it may not go on sending.
+            Ok((.., length))
+                if newcomer.connection.buffers().0.len() > length + wire::MAX_SMALL_MESSAGE => {}
+            Ok((wait, ..)) => {
+                newcomer.waits = Some((wait, conductor.fleet));
+                self.newcomers.insert(token, newcomer);
             }
             Err((station, reason)) => {
                 let mut connection = newcomer.connection;

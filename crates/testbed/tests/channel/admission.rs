@@ -30,6 +30,7 @@ fn hello(station: u16, boot: u64, returning: bool) -> Vec<u8> {
         boot,
         returning,
         latest: Time::BeforeFirstRun,
+        decided: None,
     };
     let mut bytes = Vec::new();
     wire::encode(&FromStation::Hello(wire::VERSION, hello.into()), &mut bytes);

@@ -34,6 +34,7 @@ fn fleet_saving_in(save_ms: u64, radio: RadioRate) -> PublicFleet {
     PublicFleet {
         timing: Timing::of(&class),
         shift_ns: 0,
+        id: [1; 32],
         fingerprint: [1; 32],
     }
 }

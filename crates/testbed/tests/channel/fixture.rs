@@ -29,6 +29,7 @@ pub fn toy_fleet() -> PublicFleet {
             ..Timing::of(&Class::new(4, 2, 1, 3))
         },
         shift_ns: 0,
+        id: [1; 32],
         fingerprint: [1; 32],
     }
 }

@@ -6,4 +6,5 @@ mod fence;
 mod fixture;
 mod playing;
 mod shards;
+mod timekeeping;
 mod toy;

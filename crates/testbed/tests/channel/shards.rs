@@ -13,7 +13,7 @@ use crate::toy::Station;
 const SHARDS: usize = 3;
 
 /// Each shard has four stations of the line.
-fn start(
+pub fn start(
     dir: &Path,
     fleet: PublicFleet,
     adjust: impl Fn(&mut Config),
@@ -32,11 +32,13 @@ fn start(
     for (shard, ids) in shards.iter_mut().zip(everyone().chunks(4)) {
         shard.await_stations(ids);
     }
-    await_peers(&mut shards);
+    if configs.iter().all(|it| it.shards == configs[0].shards) {
+        await_peers(&mut shards);
+    }
     (configs, shards, stations)
 }
 
-fn await_peers(shards: &mut [Running]) {
+pub fn await_peers(shards: &mut [Running]) {
     for shard in shards {
         eventually(|| {
             shard
@@ -161,4 +163,36 @@ fn a_dead_shards_relay_plays_out_the_cells_of_its_roll_call() {
     let faultless = heard(expected.path(), cells.end);
     assert!(faultless.len() > 10);
     assert_eq!(heard(&configs[0].tap_dir, Slot::MAX), faultless);
+}
+
+#[test]
+fn posts_hear_no_cells_while_their_shard_lacks_covers_that_another_counts_on() {
+    let fleet = crate::fence::fleet(RadioRate::REFERENCE);
+    for is_cut in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        // The last shard reaches the first and not the second. Post 2 is its own.
+        let (configs, mut shards, _stations) = start(dir.path(), fleet, |config| {
+            if is_cut && config.shard == 2 {
+                config.shards[1] = Address::Unix(dir.path().join("nowhere"));
+            }
+        });
+        for (shard, absent) in shards.iter_mut().zip([0, 1, 1]) {
+            let absent = absent * usize::from(is_cut);
+            quiet_mesh_testing::wait_until(|| {
+                shard.control.status().unwrap().absent_shards.len() == absent
+            });
+        }
+        play_to(
+            &mut shards,
+            Time::At {
+                run: 0,
+                slot: fleet.timing.slots_per_run,
+            },
+        );
+        shards.into_iter().for_each(Running::stop);
+        let rows = tap_rows(&configs[2].tap_dir, 0);
+        let is_in_cells = |row: &Row| fleet.timing.block_at(row.slot).unwrap().kind.opens_cells();
+        assert_eq!(rows.iter().any(is_in_cells), !is_cut);
+        assert!(!rows.iter().all(is_in_cells));
+    }
 }

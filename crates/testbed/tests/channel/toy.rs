@@ -118,11 +118,13 @@ pub struct Station {
 struct Shared {
     toy: Mutex<Toy>,
     latest_at_start: Time,
+    decided: Option<Run>,
     state: Mutex<Option<LinkState>>,
     /// Locked by a test to stall the station at its next frame.
     frame_gate: Mutex<()>,
     serving: Mutex<()>,
     heard_at: Mutex<Vec<(Slot, Instant)>>,
+    told_at: Mutex<Vec<(Time, Instant)>>,
     /// From this slot on, each frame takes so long.
     delay: Mutex<(Slot, Duration)>,
     /// The times that the channel sent at once and had confirmed, and did not leave to ride along.
@@ -132,10 +134,22 @@ struct Shared {
 }
 
 impl Station {
-    pub fn start(mut address: Address, id: StationId, fleet: PublicFleet, latest: Time) -> Self {
+    pub fn start(address: Address, id: StationId, fleet: PublicFleet, latest: Time) -> Self {
+        Station::knowing(address, id, fleet, latest, None)
+    }
+
+    pub fn knowing(
+        mut address: Address,
+        id: StationId,
+        fleet: PublicFleet,
+        latest: Time,
+        decided: Option<Run>,
+    ) -> Self {
         let shared = Arc::new(Shared {
             toy: Mutex::new(Toy::new(id, fleet.timing)),
             latest_at_start: latest,
+            decided,
+            told_at: Mutex::default(),
             state: Mutex::default(),
             frame_gate: Mutex::default(),
             serving: Mutex::default(),
@@ -185,6 +199,20 @@ impl Station {
         self.shared.heard_at.lock().unwrap().clone()
     }
 
+    /// The first reading that the station is given from `time` on, and when. It waits for that.
+    pub fn first_told(&self, time: Time) -> (Time, Instant) {
+        let told = || {
+            self.shared
+                .told_at
+                .lock()
+                .unwrap()
+                .iter()
+                .find(|it| it.0 >= time)
+                .copied()
+        };
+        quiet_mesh_testing::eventually(told)
+    }
+
     pub fn announced(&self) -> Vec<Time> {
         self.shared.announced.lock().unwrap().clone()
     }
@@ -212,6 +240,7 @@ impl Drop for Station {
 impl Host for &Shared {
     fn advance(&mut self, now: Time) {
         let mut toy = self.toy.lock().unwrap();
+        self.told_at.lock().unwrap().push((now, Instant::now()));
         let regained = self.lost_time.swap(false, Ordering::Relaxed);
         if !regained || toy.times.last() != Some(&now) {
             toy.advance(now);
@@ -221,6 +250,10 @@ impl Host for &Shared {
     fn latest(&self) -> Time {
         let toy = self.toy.lock().unwrap();
         toy.times.last().copied().unwrap_or(self.latest_at_start)
+    }
+
+    fn decided(&self) -> Option<Run> {
+        self.decided
     }
 
     fn settle(&mut self) {

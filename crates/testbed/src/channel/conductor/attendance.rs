@@ -3,37 +3,54 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use quiet_mesh_core::{StationId, Time};
+use quiet_mesh_core::StationId;
+use quiet_mesh_radio::Connection;
 use quiet_mesh_radio::wire::{self, FromStation, Hello, ToStation, WireError};
-use quiet_mesh_radio::{Connection, PublicFleet};
 
-use super::{Awaited, Conductor, Phase};
+use super::{Conductor, Phase};
+use crate::channel::admission::{self, Admission, CHANGEOVER, Playing};
 use crate::channel::calendar::Calendar;
-use crate::channel::pace::Pace;
 use crate::channel::seats::{Owed, Presence};
 
 /// The most unsent bytes at which a station's question is still answered.
 const MAX_BACKLOG: usize = 1 << 20;
 
 impl Conductor {
-    /// Seats a station that passed admission.
-    pub fn attach(
-        &mut self,
-        hello: &Hello,
-        connection: Connection,
-        pid: Option<i32>,
-    ) -> Result<()> {
-        let (id, calendar) = (hello.station, Calendar(hello.fleet.timing));
-        self.detach(id);
+    /// Says when a station may attach, or why not, and takes up what it knows of the time.
+    pub fn admit(&mut self, hello: &Hello, may_wait: bool) -> Result<Result<Admission, String>> {
+        if let Err(reason) = admission::check_fit(hello, &self.seats) {
+            return Ok(Err(reason));
+        }
+        self.skip_decided_runs(hello)?;
+        let (now, is_new) = (self.seats.now, self.seats[hello.station].latest.is_none());
+        let playing = Playing {
+            fleet: self.fleet,
+            time: self.time,
+            is_resuming: self.flow.counts.planned_slots == 0,
+            expects_return: self.restarted.is_some_and(|at| now - at < CHANGEOVER),
+            is_deserted: !self.has_seated_any() && now - self.last_newcomer >= self.patience,
+        };
+        let verdict = admission::check(hello, playing, &mut self.seats, may_wait);
+        if is_new && self.seats[hello.station].latest.is_some() {
+            self.last_newcomer = now;
+        }
+        if !matches!(verdict, Ok(Admission::Now)) {
+            return Ok(verdict);
+        }
         if self.fleet != Some(hello.fleet) {
             self.adopt(hello.fleet)?;
         }
-        if hello.latest > self.time {
-            // Most stations know that run, so this channel's folder is old or empty. Any slot of the
-            // run may have been played.
-            self.finish_blocks()?;
-            self.skip_to(calendar.deadline(hello.latest))?;
-        }
+        self.catch_up_with(hello.latest, &Calendar::of(&hello.fleet))?;
+        Ok(Ok(match self.is_sure_of_time() {
+            true => Admission::Now,
+            false => Admission::WhenTimed,
+        }))
+    }
+
+    /// Seats a station that was admitted.
+    pub fn attach(&mut self, hello: &Hello, connection: Connection, pid: Option<i32>) {
+        let id = hello.station;
+        self.detach(id);
         if self.seats[id].boot.is_none() {
             // A station that keeps restarting must not keep the fleet waiting.
             self.last_newcomer = self.seats.now;
@@ -43,40 +60,10 @@ impl Conductor {
         (seat.wish, seat.planning) = (None, hello.planning);
         self.seats.send(id, &ToStation::Welcome(self.clock));
         self.join(id);
-        Ok(())
     }
 
-    /// Starts to play `fleet`, in place of any other.
-    fn adopt(&mut self, fleet: PublicFleet) -> Result<()> {
-        for id in self.seats.ids() {
-            self.detach(id);
-            self.seats[id].boot = None;
-        }
-        self.finish_blocks()?;
-        let (calendar, pace) = (Calendar(fleet.timing), self.pace);
-        let Some(previous) = self.fleet.replace(fleet) else {
-            self.mustering |= self.hold.is_none();
-            return self.skip_to(calendar.round_up(self.time));
-        };
-        self.skip_to(calendar.deadline(self.time))?;
-        if pace.air().is_some() && previous.timing.period_ns == fleet.timing.period_ns {
-            // An early run would show the changeover to the posts.
-            self.pace = pace;
-        } else {
-            self.mustering = true;
-        }
-        Ok(())
-    }
-
-    pub(super) fn skip_to(&mut self, time: Time) -> Result<()> {
-        self.set_time(time)?;
-        (self.pace, self.horizon) = (Pace::Standing(None), 0);
-        self.awaited = Awaited::default();
-        for id in self.seats.ids() {
-            self.seats[id].pledge.clear();
-            self.ask_again(id);
-        }
-        Ok(())
+    pub(super) fn has_seated_any(&self) -> bool {
+        self.seats.iter().any(|seat| seat.boot.is_some())
     }
 
     /// Tells the stations on the air that the clock has skipped.
@@ -95,6 +82,9 @@ impl Conductor {
         self.seats[id].presence = Presence::Present;
         if self.seats[id].told.is_some_and(|told| told < self.time) {
             self.seats.send(id, &ToStation::Missed);
+        }
+        if let Some(seen) = self.seats[id].told.or(self.seats[id].latest) {
+            self.count_out_absence(id, seen, &calendar);
         }
         self.seats.announce(id, self.time);
         if self.phase == Phase::Settled {
@@ -142,7 +132,7 @@ impl Conductor {
             return Ok(());
         };
         let (input, mut used) = (connection.buffers().0, 0);
-        let (calendar, mut questions) = (Calendar(fleet.timing), 0);
+        let (calendar, mut questions) = (Calendar::of(&fleet), 0);
         while let Some((answer, length)) = wire::decode(&input[used..], fleet.max_message())? {
             match answer {
                 FromStation::AskTime => questions += 1,

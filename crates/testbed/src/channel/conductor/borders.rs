@@ -13,10 +13,10 @@ use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::PackedPlan;
 
 use super::Conductor;
+use super::clock::begins;
 use super::patience::grace;
 use crate::channel::block::Shards;
 use crate::channel::calendar::{Calendar, Serial};
-use crate::channel::pace::Pace;
 use crate::channel::peers::{Beat, Message, Offer};
 use crate::channel::resolver::{Part, Resolved};
 
@@ -38,6 +38,8 @@ pub(super) struct Offered {
     offers: Vec<Offer>,
     /// The shards whose frames will not come.
     gone: Shards,
+    /// Whether another shard's rovers may count on covers that are not played here.
+    lacks_covers: bool,
     resolved: Option<Receiver<Result<Resolved>>>,
 }
 
@@ -47,6 +49,8 @@ pub(super) struct Offered {
 pub(super) struct Pledges {
     first: Serial,
     plans: Vec<(StationId, Vec<PackedPlan>)>,
+    /// The shards that made no offer for it.
+    missed: Shards,
 }
 
 impl Pledges {
@@ -69,6 +73,7 @@ impl Conductor {
             fingerprint: self.fleet.expect("a fleet plays").fingerprint,
             plans: Vec::new(),
             pledges: Vec::new(),
+            missed: self.pledges.missed,
         };
         let (_, layout) = calendar.locate(serial);
         let calls_roll = layout.pledged_at == Some(layout.index);
@@ -106,6 +111,7 @@ impl Conductor {
             reaches,
             offers,
             gone: 0,
+            lacks_covers: false,
             resolved: None,
         });
     }
@@ -126,13 +132,28 @@ impl Conductor {
         for peer in &mut self.peers.all {
             while peer.offers.pop_front_if(|it| it.start < start).is_some() {}
         }
-        let firsts = || {
+        let (own, is_running) = (
+            self.fleet.expect("a fleet plays"),
+            self.running_air().is_some(),
+        );
+        // A running clock goes by air time, so it neither waits for a shard that is ahead of that or
+        // on another calendar, nor skips to it.
+        let is_in_step = |beat: Beat| !is_running || beat.fleet == own && beat.time <= start;
+        let peers = || {
             self.peers
-                .ready()
-                .map(|peer| Some(peer.offers.front()?.start))
+                .all
+                .iter()
+                .filter(|it| it.beat.is_some_and(|it| it.fleet.id == own.id))
         };
-        if let Some(later) = firsts().max().flatten().filter(|&it| it > start) {
+        let firsts = peers().filter_map(|it| it.offers.front().zip(it.beat));
+        let has_come = |(offer, beat): &(&Offer, Beat)| {
+            !is_running || beat.fleet == own && self.pace.has_come(begins(calendar, offer.start))
+        };
+        let later = firsts.filter(has_come).map(|it| it.0.start).max();
+        let is_any_due = peers().any(|it| it.offers.is_empty() && it.beat.is_some_and(is_in_step));
+        if let Some(later) = later.filter(|&it| it > start) {
             self.finish_blocks()?;
+            self.set_pace(self.running_air());
             self.skip_to(calendar.after_pledge(calendar.round_up(later)))?;
             self.rejoin_everyone();
             return Ok(true);
@@ -141,12 +162,11 @@ impl Conductor {
         let is_given_up = self.clock == Clock::Real
             && !self.is_starting
             && (self.seats.now - since > grace(calendar) || self.is_time_to_save(calendar));
-        if firsts().any(|it| it.is_none()) && !is_given_up {
+        if is_any_due && !is_given_up {
             return Ok(false);
         }
-        if take(&mut self.is_starting) {
-            let (air, seen) = (calendar.air_time(start), self.seats.now);
-            self.pace = Pace::Going { air, seen };
+        if self.is_starting {
+            self.set_pace(Some(calendar.air_time(start)));
         }
         self.resolve_block(calendar);
         Ok(false)
@@ -163,15 +183,17 @@ impl Conductor {
         if layout.pledged_at == Some(layout.index) {
             self.pledges = Pledges {
                 first: serial + 1,
-                plans: Vec::new(),
+                ..Pledges::default()
             };
         }
         offered.gone = 0;
+        let mut counted_on: Shards = 0;
         for (shard, peer) in self.peers.all.iter_mut().enumerate() {
             let offer = peer.offers.pop_front_if(|it| it.start == start);
             let plans = match offer.filter(|it| Some(it.fingerprint) == fingerprint) {
                 Some(offer) => {
                     self.pledges.plans.extend(offer.pledges);
+                    counted_on |= !offer.missed;
                     offer.plans
                 }
                 None => {
@@ -189,6 +211,11 @@ impl Conductor {
                 }
             }
         }
+        if layout.pledged_at == Some(layout.index) {
+            self.pledges.missed = offered.gone;
+        }
+        offered.lacks_covers =
+            layout.kind.opens_cells() && counted_on & self.pledges.missed & offered.gone != 0;
         let (parts, reaches) = (take(&mut offered.parts), take(&mut offered.reaches));
         offered.resolved = Some(self.resolver.start(*calendar, serial, parts, reaches));
     }
@@ -198,18 +225,20 @@ impl Conductor {
         let Some(Offered {
             serial,
             gone,
+            lacks_covers,
             resolved: Some(ref resolved),
             ..
         }) = self.offered
         else {
             return Ok(false);
         };
-        let (block, radios) = match resolved.try_recv() {
+        let (mut block, radios) = match resolved.try_recv() {
             Err(TryRecvError::Empty) if waits => resolved.recv()??,
             Err(TryRecvError::Empty) => return Ok(false),
             resolved => resolved??,
         };
         self.offered = None;
+        block.is_recorded = !lacks_covers;
         self.flow.counts.radios.rovers += radios.rovers;
         self.flow.counts.radios.relays += radios.relays;
         self.flow.open(serial, block, &mut self.seats);
@@ -222,9 +251,11 @@ impl Conductor {
 
     /// Tells the other shards that this one is alive, and gives up on those that do not.
     pub(super) fn keep_in_touch(&mut self) {
+        let air = self.running_air();
         self.peers.beat(self.seats.now, || Beat {
-            // A restarted shard must not bring the others' next run forward.
-            air: self.pace.air().filter(|_| !self.is_starting),
+            fleet: self.fleet.expect("a fleet plays"),
+            time: self.time,
+            air,
             is_manned: self.seats.iter().any(|seat| seat.is_on_air()),
         });
         let limit = match self.clock {
@@ -252,8 +283,7 @@ impl Conductor {
         for message in messages {
             match message {
                 Message::Beat(beat) => {
-                    self.pace.keep_up_with(beat.air, self.seats.now);
-                    if self.peers.all[shard].beat.replace(beat).is_none()
+                    if self.peers.all[shard].beat.replace(*beat).is_none()
                         && let Some(offered) = &self.offered
                     {
                         let offer = Message::Offer(offered.offers[shard].clone());

@@ -1,6 +1,6 @@
 //! When the clock moves.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use quiet_mesh_core::{PhaseKind, Time};
@@ -36,7 +36,7 @@ impl Conductor {
         self.time >= time && (self.is_held() || !untold && !self.is_at_hold())
     }
 
-    fn is_at_hold(&self) -> bool {
+    pub(super) fn is_at_hold(&self) -> bool {
         self.hold
             .is_some_and(|hold| self.time >= self.round_up(hold))
     }
@@ -78,7 +78,7 @@ impl Conductor {
             Phase::Announced if standing || self.clock == Clock::Virtual => {
                 let is_unconfirmed = |seat: &Seat| seat.is_on_air() && seat.unconfirmed > 0;
                 if !self.flow.is_empty() || self.seats.iter().any(is_unconfirmed) {
-                    self.stand(calendar, standing);
+                    self.stand(calendar, standing)?;
                     return Ok(false);
                 }
                 self.phase = Phase::Settled;
@@ -89,7 +89,7 @@ impl Conductor {
                 }
             }
             _ if standing => {
-                self.stand(calendar, standing);
+                self.stand(calendar, standing)?;
                 return Ok(false);
             }
             _ if !self.is_time_for_block(calendar) => return Ok(false),
@@ -120,22 +120,25 @@ impl Conductor {
     fn waits_for_stations(&mut self) -> bool {
         if self.mustering {
             let lacks_any = self.seats.iter().any(Seat::is_missing);
-            self.mustering = (lacks_any || self.peers.absent().next().is_some())
-                && self.seats.now - self.last_newcomer < self.patience;
+            let is_filling = self.seats.now - self.last_newcomer < self.patience
+                || !self.has_seated_any() && !self.peers.are_manned();
+            self.mustering = is_filling && (lacks_any || self.peers.absent().next().is_some());
         }
         self.mustering
             || self.clock == Clock::Virtual
                 && self.hold.is_none()
-                && !self.seats.iter().any(|seat| seat.is_on_air())
+                && !self.is_manned()
                 && !self.peers.are_manned()
     }
 
     /// A real clock keeps its beat through a hold that ends before the next block is due.
-    fn stand(&mut self, calendar: &Calendar, standing: bool) {
+    fn stand(&mut self, calendar: &Calendar, standing: bool) -> Result<()> {
         let due = calendar.air_time(calendar.start(self.next_serial(calendar)));
         if standing && self.pace.has_come(due) {
-            self.pace = Pace::Standing(None);
+            self.set_pace(None);
+            self.resolver.stage().folder.note(self.time, None)?;
         }
+        Ok(())
     }
 
     fn is_ready_for_block(&mut self, calendar: &Calendar) -> bool {
@@ -166,7 +169,7 @@ impl Conductor {
 
     pub(super) fn set_time(&mut self, time: Time) -> Result<()> {
         let folder = &mut self.resolver.stage().folder;
-        folder.set_mark(time.max(folder.mark()))?;
+        folder.note(time, self.pace.air_at(Instant::now()))?;
         (self.time, self.phase) = (time, Phase::Reached);
         self.time_set = SystemTime::now();
         Ok(())
@@ -205,7 +208,7 @@ impl Conductor {
 }
 
 /// The air time at which the real clock gives a reading. Those at which stations save are not early.
-fn begins(calendar: &Calendar, time: Time) -> Duration {
+pub(super) fn begins(calendar: &Calendar, time: Time) -> Duration {
     let is_early = matches!(time, Time::At { slot, .. }
         if (1..calendar.0.guard_slot).contains(&slot)
             && calendar.0.block_at(slot).is_some_and(|it| it.kind != PhaseKind::Silence));

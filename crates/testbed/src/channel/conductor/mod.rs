@@ -1,11 +1,13 @@
 //! The channel apart from its listening sockets: the clock, the stations' attendance, and the air.
 
 mod attendance;
+mod bearings;
 mod borders;
 mod clock;
 mod patience;
 mod plans;
 
+use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
 use crate::channel::resolver::{Resolver, Stage};
@@ -25,8 +27,9 @@ use crate::channel::folder::Folder;
 use crate::channel::pace::Pace;
 use crate::channel::peers::Peers;
 use crate::channel::recorder::Recorder;
-use crate::channel::seats::Seats;
+use crate::channel::seats::{Seat, Seats};
 use crate::channel::territory::Territory;
+use bearings::PEERS_ANSWER;
 use borders::{Offered, Pledges};
 use plans::Awaited;
 
@@ -68,6 +71,14 @@ pub(crate) struct Conductor {
     pace: Pace,
     /// Until the clock first moves, it waits for the roster to fill.
     mustering: bool,
+    /// When it took up the fleet of its folder, if it plays that still.
+    restarted: Option<Instant>,
+    /// Until then, it waits for the other shards to tell it the time.
+    listens_until: Option<Instant>,
+    /// The air time before which no station is seated.
+    silent_until: Duration,
+    /// The whole runs that went by when the real clock last leapt.
+    absence: Range<Run>,
     /// The first block whose plans are not wanted yet.
     horizon: Serial,
     awaited: Awaited,
@@ -116,6 +127,11 @@ impl Conductor {
             phase: Phase::Reached,
             pace: Pace::Standing(None),
             mustering: true,
+            restarted: None,
+            listens_until: (config.clock == Clock::Real && config.shards.len() > 1)
+                .then(|| now + PEERS_ANSWER),
+            silent_until: Duration::ZERO,
+            absence: 0..0,
             horizon: 0,
             awaited: Awaited::default(),
             lateness_logged: (0, None),
@@ -130,11 +146,13 @@ impl Conductor {
 
     /// Does what can be done, and returns how long nothing more will come due by itself.
     pub fn step(&mut self) -> Result<Duration> {
+        self.seats.now = Instant::now();
+        self.keep_pace()?;
+        self.follow_peers_fleet()?;
         let Some(calendar) = self.calendar() else {
             return Ok(Duration::MAX);
         };
-        self.seats.now = Instant::now();
-        self.flow.counts.clock_slips += u64::from(self.pace.catch_up(self.seats.now));
+        self.follow_peers_clock(&calendar)?;
         self.audit_debts(&calendar);
         self.keep_in_touch();
         self.carry_frames(&calendar)?;
@@ -199,7 +217,11 @@ impl Conductor {
     }
 
     fn calendar(&self) -> Option<Calendar> {
-        self.fleet.map(|fleet| Calendar(fleet.timing))
+        self.fleet.as_ref().map(Calendar::of)
+    }
+
+    fn is_manned(&self) -> bool {
+        self.seats.iter().any(Seat::is_on_air)
     }
 
     /// The next block to be played.

@@ -1,0 +1,244 @@
+//! How the channel finds its fleet and its time: in its folder, from stations, and from other shards.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use quiet_mesh_core::{Run, StationId, Time};
+use quiet_mesh_radio::PublicFleet;
+use quiet_mesh_radio::control::Clock;
+use quiet_mesh_radio::wire::Hello;
+
+use super::{Awaited, Conductor};
+use crate::channel::admission::is_sane;
+use crate::channel::calendar::Calendar;
+use crate::channel::folder::is_playable;
+use crate::channel::pace::{Pace, STALL};
+
+/// The most runs that are skipped on the word of one computer's clock.
+const BELIEVED_STEP: Run = 1000;
+
+/// The most runs of its own absence that a shard counts out to a station.
+const COUNTED_OUT: Run = 32;
+
+/// How long a real clock that has just started listens for other shards before it tells the time.
+pub(super) const PEERS_ANSWER: Duration = Duration::from_secs(1);
+
+impl Conductor {
+    /// Plays on for the folder's fleet, so that the clock needs no station to move.
+    pub fn resume(&mut self) -> Result<()> {
+        let saved = self.resolver.stage().folder.fleet();
+        if let Some(fleet) = saved.filter(|it| self.can_play(it)) {
+            self.adopt(fleet)?;
+            self.restarted = Some(self.seats.now);
+        }
+        Ok(())
+    }
+
+    fn can_play(&self, fleet: &PublicFleet) -> bool {
+        is_sane(&fleet.timing) && fleet.timing.stations == usize::from(self.seats.roster())
+    }
+
+    /// Starts to play `fleet`, in place of any other.
+    pub(super) fn adopt(&mut self, fleet: PublicFleet) -> Result<()> {
+        for id in self.seats.ids() {
+            self.detach(id);
+            self.seats[id].boot = None;
+        }
+        self.finish_blocks()?;
+        let (calendar, saved) = (Calendar::of(&fleet), self.resolver.stage().folder.fleet());
+        let previous = self.fleet.replace(fleet);
+        let (time, air) = match previous {
+            Some(_) => (calendar.deadline(self.time), self.running_air()),
+            None => (calendar.round_up(self.time), self.saved_air(&calendar)),
+        };
+        // An early run would show the changeover to the posts.
+        let air = air.filter(|_| previous.or(saved).is_none_or(|it| it.id == fleet.id));
+        self.set_pace(air);
+        self.skip_to(time)?;
+        if saved != Some(fleet) {
+            self.resolver.stage().folder.set_fleet(&fleet)?;
+        }
+        self.restarted = None;
+        if air.is_none() {
+            self.mustering |= previous.is_some() || self.hold.is_none();
+        } else if previous.is_none() {
+            self.mustering = false;
+            self.keep_deadline_back(&calendar);
+        }
+        self.skip_what_is_past(&calendar)
+    }
+
+    /// A real clock goes on while its process is dead. If a run was due meanwhile, a lone channel
+    /// plays it late, and a shard does not, since the others have played it.
+    fn saved_air(&self, calendar: &Calendar) -> Option<Duration> {
+        let air = self.resolver.stage().folder.air()?;
+        let missed = BELIEVED_STEP * u64::from(self.peers.all.len() > 1);
+        let (now, last) = (calendar.reading_at(air), self.time.run()? + missed);
+        (self.clock == Clock::Real && now.run() <= Some(last) && is_playable(now)).then_some(air)
+    }
+
+    /// A decision takes a quorum, so one station that knows of it shows that the folder is old.
+    pub(super) fn skip_decided_runs(&mut self, hello: &Hello) -> Result<()> {
+        let fleet = self.fleet.filter(|it| it.id == hello.fleet.id);
+        let (Some(fleet), Some(run)) = (
+            fleet,
+            hello.decided.filter(|&it| Some(it) > self.time.run()),
+        ) else {
+            return Ok(());
+        };
+        // The runs that it has seen since may have been decided without it.
+        let is_believed = (Some(run)..=Some(run + BELIEVED_STEP)).contains(&hello.latest.run());
+        let calendar = Calendar::of(&fleet);
+        let decided = calendar.deadline(Time::At { run, slot: 0 });
+        self.catch_up_with(if is_believed { hello.latest } else { decided }, &calendar)
+    }
+
+    /// If stations have seen a later time, ends its run, since any slot of that may have been played.
+    pub(super) fn catch_up_with(&mut self, seen: Time, calendar: &Calendar) -> Result<()> {
+        if calendar.round_up(seen) <= self.time {
+            return Ok(());
+        }
+        self.finish_blocks()?;
+        // For all that the channel knows, they saw it a moment ago.
+        let least = (self.clock == Clock::Real).then(|| calendar.air_time(seen));
+        self.set_pace(self.running_air().max(least));
+        self.skip_to(calendar.deadline(seen))?;
+        self.keep_deadline_back(calendar);
+        self.rejoin_everyone();
+        Ok(())
+    }
+
+    /// Takes the fleet that the other shards' stations play, unless this one's say otherwise.
+    pub(super) fn follow_peers_fleet(&mut self) -> Result<()> {
+        let manned = || {
+            self.peers
+                .beats()
+                .filter(|it| it.is_manned)
+                .map(|it| it.fleet)
+        };
+        let other = match self.fleet {
+            None => manned().chain(self.peers.beats().map(|it| it.fleet)).next(),
+            // On the virtual clock shards count runs together, whatever their periods.
+            Some(_) if self.clock == Clock::Virtual => None,
+            Some(own) if manned().any(|it| it == own) => None,
+            Some(_) => manned().next().filter(|_| !self.is_manned()),
+        };
+        match other.filter(|it| self.can_play(it)) {
+            Some(fleet) => self.adopt(fleet),
+            None => Ok(()),
+        }
+    }
+
+    /// Moves the real clock on to the latest of the shards that serve the same fleet.
+    pub(super) fn follow_peers_clock(&mut self, calendar: &Calendar) -> Result<()> {
+        let (now, is_anyone_absent) = (self.seats.now, self.peers.absent().next().is_some());
+        self.listens_until
+            .take_if(|until| now >= *until || !is_anyone_absent);
+        let kin =
+            (self.peers.beats()).filter(|it| self.fleet.is_some_and(|own| own.id == it.fleet.id));
+        let theirs = kin
+            .filter_map(|it| it.air)
+            .max()
+            .filter(|&it| is_playable(calendar.reading_at(it)));
+        let own = self.running_air();
+        let Some(air) =
+            theirs.filter(|_| theirs > own && self.clock == Clock::Real && !self.is_at_hold())
+        else {
+            return Ok(());
+        };
+        // A clock that stood may have seen runs end that the others have yet to skip.
+        let over = own
+            .is_none()
+            .then(|| calendar.air_time(calendar.last_deadline(self.time)));
+        self.set_pace(over.max(Some(air)));
+        self.mustering = false;
+        match own.is_none_or(|own| air > own + STALL) {
+            true => self.skip_what_is_past(calendar),
+            false => Ok(()),
+        }
+    }
+
+    /// Brings air time up to date. A lone channel's stands still over a stall, but a shard's cannot.
+    pub(super) fn keep_pace(&mut self) -> Result<()> {
+        let (now, is_shard) = (self.seats.now, self.peers.all.len() > 1);
+        let unbroken = self.running_air().and(self.pace.unbroken_at(now));
+        let has_stalled = self.pace.catch_up(now);
+        self.flow.counts.clock_slips += u64::from(has_stalled);
+        match self.calendar() {
+            Some(calendar) if has_stalled && is_shard && unbroken.is_some() => {
+                self.set_pace(unbroken);
+                self.skip_what_is_past(&calendar)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Tells a station that had `seen` the shard stop the deadline of each run since, as a radio's
+    /// clock would have. Otherwise it would sit a run out, for fear that a copy had played them.
+    pub(super) fn count_out_absence(&mut self, id: StationId, seen: Time, calendar: &Calendar) {
+        let absence = self.absence.clone();
+        if seen.next_run() >= absence.start && absence.end - absence.start <= COUNTED_OUT {
+            for run in seen.next_run()..absence.end {
+                self.seats
+                    .tell(id, calendar.deadline(Time::At { run, slot: 0 }));
+            }
+        }
+    }
+
+    /// Whether stations may be told the time. They would take a correction for a leap.
+    pub fn is_sure_of_time(&self) -> bool {
+        self.listens_until.is_none() && self.pace.has_come(self.silent_until)
+    }
+
+    /// A clock that has skipped to a deadline tells it no sooner than it is due.
+    fn keep_deadline_back(&mut self, calendar: &Calendar) {
+        let now = self.pace.air().map(|air| calendar.reading_at(air));
+        if now.is_some_and(|now| calendar.deadline(now) == self.time) {
+            self.silent_until = calendar.air_time(self.time);
+        }
+    }
+
+    /// After air time has leapt, brings the clock's reading up to it.
+    fn skip_what_is_past(&mut self, calendar: &Calendar) -> Result<()> {
+        let due = calendar.air_time(calendar.next(self.time));
+        let Some(air) = self.pace.air().filter(|&air| air > due + STALL) else {
+            return Ok(());
+        };
+        let now = calendar.reading_at(air);
+        let now = self
+            .hold
+            .map_or(now, |hold| now.min(calendar.round_up(hold)));
+        if now > self.time && is_playable(now) {
+            self.finish_blocks()?;
+            let absence = self.time.next_run()..calendar.last_deadline(now).next_run();
+            if !absence.is_empty() {
+                self.absence = absence;
+            }
+            self.skip_to(calendar.after_pledge(now))?;
+            self.rejoin_everyone();
+        }
+        Ok(())
+    }
+
+    /// Air time, unless the real clock stands or waits for the other shards to start with it.
+    pub(super) fn running_air(&self) -> Option<Duration> {
+        self.pace.air().filter(|_| !self.is_starting)
+    }
+
+    pub(super) fn set_pace(&mut self, air: Option<Duration>) {
+        let seen = self.seats.now;
+        self.pace = air.map_or(Pace::Standing(None), |air| Pace::Going { air, seen });
+        self.is_starting = false;
+    }
+
+    pub(super) fn skip_to(&mut self, time: Time) -> Result<()> {
+        self.set_time(time)?;
+        (self.horizon, self.awaited) = (0, Awaited::default());
+        self.silent_until = Duration::ZERO;
+        for id in self.seats.ids() {
+            self.seats[id].pledge.clear();
+            self.ask_again(id);
+        }
+        Ok(())
+    }
+}

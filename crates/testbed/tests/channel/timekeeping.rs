@@ -1,0 +1,326 @@
+//! The channel finds its time again, and keeps the real clock's beat.
+//!
+//! A loaded machine makes anything late, so these hold the clock to lower bounds and to readings.
+
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use quiet_mesh_core::{Run, StationId, Time};
+use quiet_mesh_radio::control::Clock;
+use quiet_mesh_radio::wire::{self, FromStation};
+use quiet_mesh_radio::{Address, PublicFleet};
+use quiet_mesh_testbed::channel::Config;
+
+use crate::fixture::*;
+use crate::shards;
+use crate::toy::Station;
+
+const SECOND_NS: u64 = 1_000_000_000;
+
+/// The toy fleet, whose runs take a second, with another period from `first_run` on.
+fn with_period(before: PublicFleet, period_s: u64, first_run: Run) -> PublicFleet {
+    let mut fleet = before;
+    fleet.timing.period_ns = period_s * SECOND_NS;
+    let change = before.timing.period_ns as i64 - fleet.timing.period_ns as i64;
+    fleet.shift_ns += first_run as i64 * change;
+    fleet
+}
+
+fn every(period_s: u64) -> PublicFleet {
+    with_period(toy_fleet(), period_s, 0)
+}
+
+fn real(config: &mut Config) {
+    (config.clock, config.hold) = (Clock::Real, false);
+}
+
+fn real_config(dir: &Path) -> Config {
+    let mut config = config(dir);
+    real(&mut config);
+    config
+}
+
+fn knowing(config: &Config, id: StationId, latest: Time, decided: Option<Run>) -> Station {
+    Station::knowing(
+        Address::of_channel(&config.dir),
+        id,
+        toy_fleet(),
+        latest,
+        decided,
+    )
+}
+
+fn time_of(channel: &mut Running) -> Time {
+    channel.control.status().unwrap().time
+}
+
+#[test]
+fn one_station_that_knows_a_decision_keeps_a_restored_majority_from_playing_it_again() {
+    // A decision of another fleet, or of a run that the channel has played, shows nothing.
+    let other = PublicFleet {
+        id: [2; 32],
+        ..toy_fleet()
+    };
+    for (fleet, decided, seen, expected) in [
+        (toy_fleet(), 4, 5, 5),
+        (toy_fleet(), 4, 830_000, 4),
+        (toy_fleet(), 1, 5, 1),
+        (other, 4, 5, 1),
+    ] {
+        let dir = tempfile::tempdir().unwrap();
+        let config = config(dir.path());
+        let mut channel = Running::start(&config);
+        let _restored =
+            Vec::from_iter((1..STATIONS).map(|id| knowing(&config, id, deadline(1), Some(1))));
+        channel.await_stations(&everyone()[1..]);
+        let address = Address::of_channel(dir.path());
+        let sound = Station::knowing(address, 0, fleet, deadline(seen), Some(decided));
+        match seen == expected {
+            true => channel.await_stations(&[0]),
+            false => drop(eventually(|| sound.refusal())),
+        }
+        assert_eq!(time_of(&mut channel), deadline(expected));
+        channel.stop();
+    }
+}
+
+#[test]
+fn an_empty_folder_takes_the_time_with_half_of_the_roster_retired_or_down() {
+    for (retired, patience) in [(6, LONG), (0, Duration::from_secs(1))] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut config = config(dir.path());
+        (config.retired, config.patience) = ((STATIONS - retired..STATIONS).collect(), patience);
+        let mut channel = Running::start(&config);
+        let _up = Vec::from_iter((0..6).map(|id| knowing(&config, id, deadline(3), None)));
+        channel.await_stations(&everyone()[..6]);
+        assert_eq!(time_of(&mut channel), deadline(3));
+        channel.stop();
+    }
+}
+
+#[test]
+fn one_wrong_clock_does_not_move_even_a_deserted_channel() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = config(dir.path());
+    config.patience = Duration::from_millis(1);
+    let mut channel = Running::start(&config);
+    let _wrong = knowing(&config, 0, deadline(20), None);
+    eventually(|| {
+        channel
+            .control
+            .status()
+            .unwrap()
+            .refusals
+            .pop()
+            .filter(|it| it.times > 3)
+    });
+    assert_eq!(time_of(&mut channel), Time::BeforeFirstRun);
+    channel.stop();
+}
+
+#[test]
+fn a_restarted_channel_needs_no_station_to_move_its_clock() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = config(dir.path());
+    let (mut channel, stations) = Running::with_stations(&config);
+    channel.play_to(at(0, 7));
+    drop(stations);
+    channel.stop();
+    let mut channel = Running::start(&config);
+    channel.play_to(at(1, 3));
+    channel.stop();
+}
+
+#[test]
+fn a_stranger_that_reaches_a_restarted_channel_first_does_not_end_the_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = config(dir.path());
+    let (mut channel, stations) = Running::with_stations(&config);
+    channel.play_to(at(0, 7));
+    channel.stop();
+    let frozen = Vec::from_iter(stations.iter().map(Station::freeze));
+    let stranger = PublicFleet {
+        id: [2; 32],
+        fingerprint: [2; 32],
+        ..toy_fleet()
+    };
+    let (started, mut channel) = (Instant::now(), Running::start(&config));
+    let _stranger = station_of(stranger, &config, 0);
+    std::thread::sleep(Duration::from_millis(300));
+    // After 2 s it is all the fleet that there is.
+    assert!(time_of(&mut channel) == at(0, 7) || started.elapsed() > Duration::from_secs(2));
+    drop(frozen);
+    channel.stop();
+}
+
+#[test]
+fn a_restart_starts_no_run_early_whether_or_not_the_folder_is_kept() {
+    for is_kept in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let (started, mut config) = (Instant::now(), real_config(dir.path()));
+        let (channel, stations) = Running::with_fleet(&config, every(4));
+        stations[0].first_told(deadline(0));
+        channel.stop();
+        if !is_kept {
+            std::fs::remove_file(dir.path().join("clock.json")).unwrap();
+            config.tap_dir = dir.path().join("second-tap");
+        }
+        let channel = Running::start(&config);
+        assert!(stations[0].first_told(at(1, 0)).1 - started >= Duration::from_secs(4));
+        channel.stop();
+    }
+}
+
+#[test]
+fn a_run_whose_deadline_passed_during_a_restart_ends_at_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = real_config(dir.path());
+    let (channel, stations) = Running::with_fleet(&config, every(600));
+    stations[0].first_told(at(0, 1));
+    channel.stop();
+    std::thread::sleep(Duration::from_millis(2500));
+    let mut channel = Running::start(&config);
+    assert_eq!(time_of(&mut channel), deadline(0));
+    stations[0].first_told(deadline(0));
+    channel.stop();
+}
+
+#[test]
+fn an_epochs_first_run_starts_by_its_period_and_its_shift() {
+    let (old, dir) = (every(3), tempfile::tempdir().unwrap());
+    let mut new = with_period(old, 2, 1);
+    new.shift_ns += SECOND_NS as i64;
+    let (started, config) = (Instant::now(), real_config(dir.path()));
+    let (mut channel, stations) = Running::with_fleet(&config, old);
+    channel.control.hold_at(deadline(0)).unwrap();
+    stations[0].first_told(deadline(0));
+    drop(stations);
+    let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(new, &config, id)));
+    channel.await_stations(&everyone());
+    channel.control.release().unwrap();
+    assert!(stations[0].first_told(at(1, 0)).1 - started >= Duration::from_secs(4));
+    channel.stop();
+}
+
+#[test]
+fn a_restarted_shard_reads_what_the_others_do_between_runs() {
+    for (stopped_at, is_kept) in [(at(0, 1), true), (at(0, 1), false), (deadline(0), true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut configs, mut shards, stations) = shards::start(dir.path(), every(600), real);
+        stations[4].first_told(stopped_at);
+        shards.remove(1).stop();
+        stations[0].first_told(deadline(0));
+        if !is_kept {
+            std::fs::remove_dir_all(&configs[1].dir).unwrap();
+            configs[1].tap_dir = dir.path().join("second-tap");
+        }
+        shards.insert(1, Running::start(&configs[1]));
+        shards[1].await_stations(&[4, 5, 6, 7]);
+        shards::await_peers(&mut shards);
+        assert_eq!(stations[4].first_told(deadline(0)).0, deadline(0));
+        std::thread::sleep(Duration::from_millis(300));
+        assert!(shards.iter_mut().all(|it| time_of(it) == deadline(0)));
+        shards.into_iter().for_each(Running::stop);
+    }
+}
+
+#[test]
+fn a_shard_that_was_dead_for_runs_counts_them_out_and_plays_none_of_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let (configs, mut shards, stations) = shards::start(dir.path(), toy_fleet(), real);
+    stations[4].first_told(at(0, 1));
+    let last = time_of(&mut shards[1]).run().unwrap() + 4;
+    shards.remove(1).stop();
+    stations[0].first_told(deadline(last));
+    let mut shard = Running::start(&configs[1]);
+    assert!(time_of(&mut shard).run() >= Some(last - 1));
+    for run in last - 2..last {
+        assert_eq!(stations[4].first_told(at(run, 0)).0, deadline(run));
+    }
+    shards.into_iter().chain([shard]).for_each(Running::stop);
+}
+
+#[test]
+fn a_shard_with_an_empty_folder_and_one_station_learns_the_time_from_the_others() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut configs, mut shards, mut stations) =
+        shards::start(dir.path(), toy_fleet(), |it| it.hold = false);
+    stations[4].first_told(deadline(2));
+    shards.remove(1).stop();
+    stations.drain(5..8);
+    std::fs::remove_dir_all(&configs[1].dir).unwrap();
+    configs[1].patience = Duration::from_secs(1);
+    let mut shard = Running::start(&configs[1]);
+    shard.await_stations(&[4]);
+    shards.into_iter().chain([shard]).for_each(Running::stop);
+}
+
+#[test]
+fn a_shard_that_keeps_an_old_period_does_not_run_the_clock_away() {
+    for is_manned in [false, true] {
+        let (old, dir) = (every(4), tempfile::tempdir().unwrap());
+        let (new, started) = (with_period(old, 2, 1), Instant::now());
+        let (configs, shards, mut stations) = shards::start(dir.path(), old, real);
+        stations[0].first_told(deadline(0));
+        stations.drain(..if is_manned { 8 } else { 12 });
+        let start = |id| station_of(new, &configs[usize::from(id / 4)], id);
+        let changed = Vec::from_iter((0..8).map(start));
+        let (time, when) = changed[0].first_told(at(4, 0));
+        assert!((when - started).as_secs() >= 2 + 2 * time.run().unwrap());
+        shards.into_iter().for_each(Running::stop);
+    }
+}
+
+#[test]
+fn a_shards_message_that_is_out_of_range_closes_only_its_connection() {
+    let dir = tempfile::tempdir().unwrap();
+    let (configs, mut shards, stations) = shards::start(dir.path(), toy_fleet(), real);
+    stations[0].first_told(at(0, 1));
+    shards.remove(2).stop();
+    let mut no_period = toy_fleet();
+    no_period.timing.period_ns = 0;
+    for (fleet, air) in [(toy_fleet(), Duration::MAX), (no_period, Duration::MAX / 4)] {
+        let mut peer = UnixStream::connect(configs[0].dir.join(Address::SOCKET)).unwrap();
+        let mut bytes = Vec::new();
+        wire::encode(&FromStation::Shard(wire::VERSION, 2, 3), &mut bytes);
+        // A beat: its fleet, its reading, its air time, and whether it has stations.
+        wire::encode(&(0u8, fleet, at(0, 1), Some(air), true), &mut bytes);
+        peer.write_all(&bytes).unwrap();
+        peer.set_read_timeout(Some(LONG)).unwrap();
+        let _ = peer.read_to_end(&mut bytes);
+    }
+    assert!(stations[0].first_told(deadline(1)).0 < at(1000, 0));
+    shards.into_iter().for_each(Running::stop);
+}
+
+#[test]
+fn no_request_of_a_controller_ends_the_channel() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut channel, _stations) = Running::with_stations(&config(dir.path()));
+    for (block, x_m) in (1..).zip([f64::MAX, f64::MIN, 1e18, f64::MIN_POSITIVE]) {
+        let place = quiet_mesh_core::Place { x_m, y_m: -x_m };
+        channel
+            .control
+            .move_stations(&[(block as StationId, place)])
+            .unwrap();
+        channel
+            .control
+            .set_cuts(&[vec![], vec![3, 3], everyone()])
+            .unwrap();
+        channel.play_to(at(0, block));
+    }
+    let never = Time::At {
+        run: Run::MAX,
+        slot: u64::MAX,
+    };
+    channel.control.hold_at(never).unwrap();
+    assert!(
+        !channel
+            .control
+            .wait_until(never, Duration::from_millis(50))
+            .unwrap()
+    );
+    channel.stop();
+}
