@@ -111,6 +111,58 @@ fn a_station_that_someone_else_stops_is_passed_over() {
 }
 
 #[test]
+fn a_station_that_someone_else_stops_holds_up_neither_a_new_channel_nor_the_end() {
+    let bench = Workbench::new(1);
+    let launcher = Running::start(&bench, KEPT);
+    pass_deadlines(&bench, 1);
+    signal(&bench, "station-7", Signal::STOP);
+    printed(&bench, "fault out channel");
+    pass_deadlines(&bench, 2);
+    assert!(launcher.end(Signal::INT).success());
+    let summary: Value = bench.read("out/summary.json").parse().unwrap();
+    assert!(summary["runs"].as_u64() >= Some(3));
+}
+
+#[test]
+fn a_new_channel_plays_on_while_the_whole_fleet_is_down() {
+    let bench = Workbench::generate("basin --stations 6 --runs 6");
+    bench.set_faults("1,2.5,crash,0 1 2 3 4 5");
+    let summary = json(&bench, "cluster mesh --seed 1 --out out --kill-channel 2");
+    assert_eq!(summary["runs"], 6);
+}
+
+#[test]
+fn ctrl_c_in_a_runs_last_block_leaves_that_run_in_the_record() {
+    let bench = Workbench::generate("canyon --stations 8 --length 400 --runs 3");
+    bench.change("save_ms = 500", "save_ms = 3000");
+    bench.set_inputs("0,1,5");
+    let launcher = Running::start(&bench, "cluster mesh --out out --clock real");
+    wait_until(|| {
+        let status = json(&bench, "steer out/channel status");
+        status["time"]["At"]["slot"].as_u64() >= status["timing"]["guard_slot"].as_u64()
+    });
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert_eq!(launcher.end(Signal::INT).code(), Some(2));
+    let summary: Value = bench.read("out/summary.json").parse().unwrap();
+    assert_eq!(summary["runs"], 1);
+}
+
+#[test]
+fn a_run_is_not_called_aborted_for_want_of_an_answer() {
+    let bench = Workbench::generate("canyon --stations 8 --length 400 --runs 5");
+    bench.set_faults("1.999,2.5,pause,0 1 2 3 4 5 6 7");
+    let said = printed(&bench, "simulate mesh --seed 1 --out out");
+    let (_, later) = said.split_once("run 1: no answer").expect(&said);
+    assert!(later.contains("run 1: coordinator"), "{said}");
+    let summary: Value = bench.read("out/summary.json").parse().unwrap();
+    assert_eq!(summary["per_run"][1]["committed"], 8);
+
+    bench.set_faults("0.999,1,crash,0 1 2 3 4 5 6 7");
+    let said = printed(&bench, "simulate mesh --seed 1 --out restarted");
+    assert!(said.contains("run 1: committed with no members"), "{said}");
+}
+
+#[test]
 fn a_dead_channel_ends_the_cluster() {
     let bench = Workbench::new(1);
     let _launcher = Running::start(&bench, KEPT);

@@ -43,7 +43,19 @@ impl Scoreboard {
 
 impl Scores {
     pub fn post(&mut self, report: &RunSummary, answers: &[(StationId, RunAnswer)]) {
-        self.runs.push_front(report.clone());
+        if self
+            .runs
+            .front()
+            .is_some_and(|latest| report.run <= latest.run)
+        {
+            let shown = self.runs.iter_mut().filter(|it| it.run == report.run);
+            shown.for_each(|it| it.clone_from(report));
+        } else {
+            self.runs.push_front(report.clone());
+        }
+        if self.runs[0].run != report.run {
+            return;
+        }
         self.runs.truncate(RUNS_SHOWN);
         self.committed.fill(None);
         for (station, told) in answers {

@@ -71,6 +71,8 @@ pub struct Player<'a, S: Backend> {
     air_lost: bool,
     run_started: Instant,
     runs: Vec<RunSummary>,
+    /// The runs that nobody has called committed, with the rovers that were down at the deadline.
+    unasked: Vec<(Run, Vec<StationId>)>,
     /// Whether a rover had no outcome at the last deadline, and so is to be asked again.
     was_any_pending: bool,
 }
@@ -99,6 +101,7 @@ impl<'a, S: Backend> Player<'a, S> {
             moments: Vec::new(),
             run_started: Instant::now(),
             runs: Vec::new(),
+            unasked: Vec::new(),
             was_any_pending: false,
             experiment,
             backend,
@@ -125,6 +128,7 @@ impl<'a, S: Backend> Player<'a, S> {
         }
         self.requests = None;
         self.backend.halt()?;
+        self.collect_last_run()?;
         self.offer_inputs()?;
         self.ask_again()?;
         let totals = self.backend.finish()?;
@@ -151,6 +155,17 @@ impl<'a, S: Backend> Player<'a, S> {
         }
         self.offer_inputs()?;
         Ok(true)
+    }
+
+    /// A clock that is halted in a run's last block gets to its deadline.
+    fn collect_last_run(&mut self) -> Result<()> {
+        let now = self.read_clock()?;
+        while let Some(cue) = self.script.take(now) {
+            if let Cue::Collect(run) = cue {
+                self.collect(run)?;
+            }
+        }
+        Ok(())
     }
 
     fn prepare(&mut self, run: Run) -> Result<()> {

@@ -10,7 +10,8 @@ pub trait Observer {
     /// The clock has been read.
     fn tick(&self, _time: Time) {}
 
-    /// A run's deadline has passed, and the rovers have been asked.
+    /// A run's deadline has passed, and the rovers have been asked. It is told again if later
+    /// answers change how the run ended.
     fn run_ended(&self, _summary: &RunSummary) -> Result<()> {
         Ok(())
     }

@@ -13,6 +13,7 @@ impl<S: Backend> Player<'_, S> {
         if std::mem::take(&mut self.was_any_pending) {
             self.ask(run - 1)?;
         }
+        self.ask_those_who_are_back()?;
         let answers = self.ask(run)?;
         self.was_any_pending = answers.iter().any(|it| matches!(it.1, RunAnswer::Pending));
         self.record_joined(run);
@@ -24,7 +25,39 @@ impl<S: Backend> Player<'_, S> {
         };
         self.board.lock().post(&report, &answers);
         self.observer.run_ended(&report)?;
+        if report.committed == 0 {
+            let mut down = self.experiment.scenario.rovers();
+            down.retain(|&id| !self.conditions[usize::from(id)].is_up());
+            self.unasked.push((run, down));
+        }
         self.runs.push(report);
+        Ok(())
+    }
+
+    /// A rover that was down at a deadline may be the only one to have committed.
+    fn ask_those_who_are_back(&mut self) -> Result<()> {
+        for (run, mut down) in std::mem::take(&mut self.unasked) {
+            let before = down.len();
+            down.retain(|&id| !self.conditions[usize::from(id)].is_up());
+            if down.len() < before {
+                self.ask(run)?;
+            }
+            if !down.is_empty() && self.runs[run as usize].committed == 0 {
+                self.unasked.push((run, down));
+            }
+        }
+        Ok(())
+    }
+
+    /// Corrects the summary of a run that has ended, if later answers tell what its first did not.
+    fn revise(&mut self, run: Run, answers: &[(StationId, RunAnswer)]) -> Result<()> {
+        let Some(summary) = self.runs.get_mut(run as usize) else {
+            return Ok(());
+        };
+        if summary.revise(answers) {
+            self.board.lock().post(summary, answers);
+            self.observer.run_ended(summary)?;
+        }
         Ok(())
     }
 
@@ -63,6 +96,7 @@ impl<S: Backend> Player<'_, S> {
             }
             self.history.told(*station, run, asked, told);
         }
+        self.revise(run, &answers)?;
         Ok(answers)
     }
 }

@@ -12,7 +12,8 @@ use serde_json::{Map, Value, json};
 use super::backend::{PlayTotals, RunAnswer};
 use super::experiment::Experiment;
 
-/// How one run ended, as the rovers told it at its deadline.
+/// How one run ended, as the rovers told it at its deadline. If none told of a commit then, as
+/// they told it once they were back.
 #[derive(Clone, Serialize)]
 pub struct RunSummary {
     pub run: Run,
@@ -49,18 +50,41 @@ impl RunSummary {
             costs: Map::new(),
         }
     }
+
+    /// Takes later answers, if they have the first commit or the first outcome. Returns whether so.
+    pub(super) fn revise(&mut self, answers: &[(StationId, RunAnswer)]) -> bool {
+        let later = RunSummary::new(self.run, self.rovers(), answers, Duration::ZERO);
+        let is_news =
+            self.committed == 0 && (later.committed > 0 || self.aborted == 0 && later.aborted > 0);
+        if is_news {
+            *self = RunSummary {
+                wall_seconds: self.wall_seconds,
+                costs: std::mem::take(&mut self.costs),
+                ..later
+            };
+        }
+        is_news
+    }
+
+    fn rovers(&self) -> usize {
+        self.committed + self.aborted + self.silent
+    }
 }
 
 impl fmt::Display for RunSummary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "run {}: ", self.run)?;
         match &self.result {
+            Some(_) if self.excluded.as_ref().map(Vec::len) == Some(self.rovers()) => {
+                write!(f, "committed with no members")?;
+            }
             Some(Value::Object(fields)) => {
                 let field =
                     |(name, value): (&String, _)| format!("{} {value}", name.escape_debug());
                 write!(f, "{}", Vec::from_iter(fields.iter().map(field)).join(", "))?;
             }
             Some(result) => write!(f, "{result}")?,
+            None if self.aborted == 0 => write!(f, "no answer")?,
             None => write!(f, "aborted")?,
         }
         write!(

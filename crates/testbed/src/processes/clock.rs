@@ -1,6 +1,7 @@
 //! Lets the channel's clock go from one cue to the next.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -14,7 +15,13 @@ use super::{PATIENCE, Processes, TICK};
 /// How long before a deadline on the real clock the clients start to wait for it.
 const WAITERS_LEAD: Duration = Duration::from_secs(3);
 
-impl Processes {
+/// How long stations get to reach the channel once the play is to end.
+const LAST_CALL: Duration = Duration::from_secs(20);
+
+/// How long they get before their processes are looked at, which is slow for a whole fleet.
+const FIRST_LOOK: Duration = Duration::from_secs(1);
+
+impl Processes<'_> {
     /// As [`Backend::play`](quiet_mesh_sim::player::Backend::play). Returns the time, and whether it is `until`.
     pub(super) fn let_clock_go(&mut self, until: Time, hold: Time) -> Result<(Time, bool)> {
         if self.standing {
@@ -37,17 +44,19 @@ impl Processes {
                 reached = left <= TICK;
             }
         }
-        self.frozen = status.unresponsive;
-        self.frozen
-            .retain(|&id| self.stations.is_up(id) && self.stations.is_still(id));
+        self.note_frozen(&[status.absent, status.unresponsive].concat());
         self.standing = reached && until == hold;
         Ok((status.time, reached))
     }
 
-    /// Waits until the stations that have just been started or woken are on the air.
+    /// Waits until the stations that have just been started or woken are on the air, or stopped.
     pub(super) fn settle(&mut self) -> Result<()> {
         let started = Instant::now();
-        while !self.try_settle(started)? {}
+        while !self.try_settle(started)? {
+            if self.stop.load(Ordering::Relaxed) && started.elapsed() > LAST_CALL {
+                self.starting.clear();
+            }
+        }
         Ok(())
     }
 
@@ -59,10 +68,15 @@ impl Processes {
             return Ok(true);
         }
         self.note_exits(&starting);
+        if started.elapsed() < FIRST_LOOK {
+            return Ok(false);
+        }
+        let status = self.air.ask(Control::status)?;
+        let mut missing = [status.absent, status.unresponsive].concat();
+        self.note_frozen(&missing);
+        self.starting.retain(|id| !self.frozen.contains(id));
         if started.elapsed() > PATIENCE {
-            let status = self.air.ask(Control::status)?;
-            let missing = status.absent.iter().chain(&status.unresponsive);
-            let missing = Vec::from_iter(missing.filter(|id| self.starting.contains(id)));
+            missing.retain(|id| self.starting.contains(id));
             let reason = status
                 .refusals
                 .last()

@@ -45,10 +45,12 @@ const PATIENCE: Duration = Duration::from_secs(300);
 /// How many stations are started between two looks at the signals.
 const START_BATCH: usize = 256;
 
-pub(crate) struct Processes {
+pub(crate) struct Processes<'a> {
     // Dropped first, so that no station sees the channel go.
     stations: Stations,
     air: Air,
+    /// Set by Ctrl-C.
+    stop: &'a AtomicBool,
     timing: Timing,
     clock: Clock,
     /// The seconds that a run must last, and when the latest began.
@@ -73,7 +75,7 @@ pub(crate) struct Processes {
     usage: [ProcessUsage; 3],
 }
 
-impl Processes {
+impl<'a> Processes<'a> {
     /// Provisions the fleet in `out`, and starts it with its clock standing before the first run.
     pub fn start(
         experiment: &Experiment,
@@ -81,7 +83,7 @@ impl Processes {
         out: &Path,
         tap: TapOptions,
         settings: &ClusterSettings,
-        stop: &AtomicBool,
+        stop: &'a AtomicBool,
     ) -> Result<Self> {
         let program = Program::new(settings)?;
         let (setup, out) = (&experiment.setup, &path::absolute(out)?);
@@ -100,6 +102,7 @@ impl Processes {
                 tap,
                 Medium::loss_key(setup.seed),
             )?,
+            stop,
             timing: *experiment.timing(),
             clock: settings.clock,
             pace: settings.pace,
@@ -147,6 +150,11 @@ impl Processes {
         }
     }
 
+    fn note_frozen(&mut self, suspects: &[StationId]) {
+        let is_frozen = |&id: &StationId| self.stations.is_up(id) && self.stations.is_still(id);
+        self.frozen = suspects.iter().copied().filter(is_frozen).collect();
+    }
+
     fn note_exits(&mut self, suspects: &[StationId]) {
         for &id in suspects {
             if let Some(exit) = self.stations.exit(id) {
@@ -157,7 +165,7 @@ impl Processes {
     }
 }
 
-impl Backend for Processes {
+impl Backend for Processes<'_> {
     type Backup = Backup;
 
     fn play(&mut self, until: Time, hold: Time) -> Result<Tick> {
@@ -281,6 +289,7 @@ impl Backend for Processes {
     fn halt(&mut self) -> Result<()> {
         self.stand()?;
         self.settle()?;
+        self.note_frozen(&self.stations.up());
         self.load.take().map_or(Ok(()), Load::stop)
     }
 
