@@ -1,4 +1,4 @@
-// Drives the live page in Chromium. `.ci/steps/live-page` runs it beside the scenarios `fenced` and `alone`.
+// Drives the live page in Chromium. `.ci/steps/live-page` runs it beside the scenarios that it names.
 // Usage: node live-page.mjs SCREENSHOT
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -11,8 +11,8 @@ const run = (...words) => execFileSync(process.env.QUIET_MESH, words, { encoding
 const fault = (...words) => run("fault", "fenced-out", ...words);
 const writeRows = (path, rows) => writeFileSync(path, rows.join("\n"));
 
-function launch(name, ...options) {
-  const words = ["cluster", name, "--out", `${name}-out`, "--seed", "1", "--keep-running", "--pace", "3", ...options];
+function launch(name, live, { pace = 3, out = `${name}-out` } = {}) {
+  const words = ["cluster", name, "--out", out, "--seed", "1", "--keep-running", "--pace", `${pace}`, live];
   const child = spawn(process.env.QUIET_MESH, words, { stdio: ["ignore", "pipe", "inherit"] });
   process.on("exit", () => child.kill("SIGINT"));
   let said = "";
@@ -21,7 +21,7 @@ function launch(name, ...options) {
     while (!pattern.test(said)) await once(child.stdout, "data", { signal: AbortSignal.timeout(300_000) });
     return said.match(pattern)[0];
   };
-  return { says, stop: () => child.kill("SIGINT") && once(child, "exit") };
+  return { says, signal: (name) => child.kill(name), stop: () => child.kill("SIGINT") && once(child, "exit") };
 }
 
 // Before run N, rover 0 drives to rover 100 + N, so the map tells which run it is of.
@@ -29,7 +29,7 @@ const [header, ...rows] = readFileSync("fenced/stations.csv", "utf8").trim().spl
 const column = (name) => rows.map((row) => row.split(",")[header.split(",").indexOf(name)]);
 const [xs, ys, roles] = ["x_m", "y_m", "role"].map(column);
 const rovers = roles.filter((it) => it === "rover").length;
-writeRows("fenced/stations.csv", [`${header},name`, ...rows.map((row, id) => `${row},${id ? "" : "<img src=x>"}`)]);
+writeRows("fenced/stations.csv", [`${header},name`, ...rows.map((row, id) => `${row},${["<img src=x>", "7", "Ame\u0301lie"][id] ?? ""}`)]);
 writeRows("fenced/moves.csv", ["run,station,x_m,y_m", ...xs.slice(100, 200).map((x, at) => `${at},0,${x},${ys[100 + at]}`)]);
 
 const cluster = launch("fenced", "--live");
@@ -95,9 +95,9 @@ await page.waitForFunction(() => {
 await page.screenshot({ path: process.argv[2] });
 assert.equal(await page.locator("#counts div").count(), await page.locator("path.post").count());
 fault("crash", weak);
-await page.getByText(/and [1-9]\d+ cut off/).waitFor();
+await page.getByText(/and [1-9]\d+ more down or cut off/).waitFor();
 fault("heal");
-await page.getByText(/, 0 of \d+ relays were down/).waitFor();
+await page.getByText(/heard of (\d+) of \1 relays: 0 down\./).waitFor();
 
 // One station can be found, and is then large enough to point at.
 await page.getByLabel("Find a station").fill("<img src=x>");
@@ -106,11 +106,37 @@ await page.getByText("Station 0: <img src=x>,").waitFor();
 assert.ok((await station(0).boundingBox()).width > 8);
 assert.equal(await page.locator("img").count(), 0);
 await page.screenshot({ path: process.argv[2].replace(".png", "-zoomed.png") });
+const find = async (text) => {
+  await page.getByLabel("Find a station").fill(text);
+  await page.keyboard.press("Enter");
+  return page.getByLabel("Find a station").evaluate((it) => it.validationMessage);
+};
+assert.match(await find("7"), /station 1 or station 7/);
+for (const [text, id] of [["name:7", 1], ["#7", 7], ["Am\u00e9lie", 2]]) {
+  assert.equal(await find(text), "");
+  await page.getByText(`Station ${id}:`, { exact: false }).and(page.locator("#chosen")).waitFor();
+}
 await page.getByRole("button", { name: "Whole map" }).click();
 assert.match(await page.locator("#map > svg").getAttribute("viewBox"), /^0 0 1024 /);
 
 const foreign = await new Promise((done) => get(url, { headers: { Host: "example.com" } }, done));
 assert.equal(foreign.resume().statusCode, 403);
+
+// The last run's outcomes are drawn where the rovers were in it, and a rover's vote stands to the deadline.
+await page.getByLabel("who committed").check();
+await page.waitForFunction(() => {
+  const [last, x] = [Number(document.querySelector("#runs td").textContent), (id) => document.querySelector(`[data-station="${id}"]`).getAttribute("cx")];
+  return document.getElementById("title").textContent.includes(`run ${last + 1},`) && x(0) === x(100 + last);
+});
+await page.getByLabel("this run's progress").check();
+await page.waitForFunction(
+  () => document.querySelector("#phases .current:last-child") && !document.querySelector('[data-state="gathering"]') && !document.querySelector('[data-state="no answer"]'),
+);
+
+// The page greys out while the launcher is stopped.
+cluster.signal("SIGSTOP");
+await page.getByText("does not answer").waitFor().finally(() => cluster.signal("SIGCONT"));
+await page.getByText("does not answer").waitFor({ state: "hidden" });
 
 // A tab that is hidden through two runs and the end comes back to the last run, and its map.
 const hide = (value) =>
@@ -129,7 +155,8 @@ assert.equal(await page.locator("#runs td").first().textContent(), `${last}`);
 assert.equal(await station(0).getAttribute("cx"), await station(100 + last).getAttribute("cx"));
 
 // Another cluster takes the port, and the page follows it.
-const next = launch("alone", `--live=${new URL(url).port}`);
+const samePort = `--live=${new URL(url).port}`;
+const next = launch("alone", samePort);
 await page.getByText("on the apertures schedule").waitFor();
 await page.locator("polygon.aperture").first().waitFor();
 assert.equal(await page.locator("circle.station").count(), 60);
@@ -142,6 +169,56 @@ await page.getByText("does not answer").waitFor();
 await page.unroute("**/events");
 await page.getByText("does not answer").waitFor({ state: "hidden" });
 await next.stop();
+
+// In hairpins, the floor between two ends of a stretch is no straight line.
+const bent = launch("hairpins", samePort);
+const strike = (...words) => run("fault", "hairpins-out", ...words);
+await page.goto(await bent.says(/http:\S+\/(?=\n)/));
+await page.getByText(/relays: 0 down/).waitFor();
+await page.getByLabel("who committed").check();
+const fence = await page.locator('[data-state="relay up"]').evaluateAll((all) => [...new Set(all.map((it) => it.dataset.station))]);
+strike("crash", "113,116,117,121,122,123,125,126,127");
+await page.waitForFunction(() => {
+  const middle = (it) => (({ x, y, width, height }) => [x + width / 2, y + height / 2])(it.getBoundingClientRect());
+  const [tiles, excluded, rovers] = ["polygon.unserved", "circle.excluded", '[data-state="committed"], [data-state="aborted"]'].map((it) =>
+    [...document.querySelectorAll(it)].map(middle),
+  );
+  const share = (these, those, reach) => these.filter((a) => those.some((b) => Math.hypot(a[0] - b[0], a[1] - b[1]) < reach)).length / these.length;
+  return excluded.length > 10 && share(excluded, tiles, 25) > 0.9 && share(tiles, rovers, 60) > 0.9;
+});
+await page.screenshot({ path: process.argv[2].replace(".png", "-hairpins.png") });
+
+// Relays that lie behind dead ones may be dead too, and no list of them is cut off in silence.
+strike("heal");
+strike("crash", "120-131");
+await page.getByText(/ down, and \d+ more down or cut off/).waitFor();
+await page.getByRole("cell", { name: /relays_down \d+ in all/ }).first().waitFor();
+
+// With the whole fence dead, nothing that an earlier run told is shown.
+strike("crash", `${fence}`);
+await page.getByText(/Run \d+ brought no news of the fence/).waitFor();
+assert.equal(await page.locator("#upkeep li, circle.mend, polygon.unserved").count(), 1);
+strike("heal");
+await page.getByText(/relays: 0 down/).waitFor();
+await bent.stop();
+
+// Every rover is paused from the last silence of run 1 until run 2 has ended, and restarts before run 5.
+writeRows("small/faults.csv", ["at,until,kind,stations", "1.999,3,pause,0 1 2 3 4 5 6 7", "4.999,5,crash,0 1 2 3 4 5 6 7"]);
+const small = launch("small", samePort);
+await page.goto(await small.says(/http:\S+\/(?=\n)/));
+const outcome = (number, text) => page.locator("#runs tr").filter({ has: page.locator(`td:first-child:text-is("${number}")`), hasText: text });
+await outcome(1, "no answer").waitFor();
+await outcome(1, "count 8").waitFor();
+await outcome(5, "committed with no members").waitFor();
+await small.stop();
+
+// A cluster that ends in its first run has no outcome to show.
+const brief = launch("small", samePort, { pace: 1000, out: "brief-out" });
+await page.goto(await brief.says(/http:\S+\/(?=\n)/));
+await page.getByText("No run has brought news").waitFor();
+await brief.stop();
+await page.getByText("It played no whole run").waitFor();
+await legend("8 with no run yet").waitFor();
 
 // The labels of a map with many marks do not overprint.
 run("plan", "alone", "--fence", "none", "--range", "110", "--runs", "0", "--map", "marked.svg");

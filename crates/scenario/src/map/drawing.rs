@@ -84,7 +84,13 @@ impl Map {
             .set("font-family", "sans-serif")
             .set("font-size", 11)
             .add(paper(width, height.ceil(), "white"));
-        document.add(page).to_string()
+        // XML cannot hold these even as references, and a name may have them.
+        let is_barred =
+            |it: char| it < ' ' && !"\t\n\r".contains(it) || matches!(it, '\u{fffe}' | '\u{ffff}');
+        document
+            .add(page)
+            .to_string()
+            .replace(is_barred, "\u{fffd}")
     }
 
     fn points(&self, places: impl IntoIterator<Item = Place>) -> Vec<Point> {

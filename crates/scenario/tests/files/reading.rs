@@ -252,6 +252,12 @@ fn a_name_stays_text_on_the_map() {
 }
 
 #[test]
+fn a_name_puts_nothing_on_the_map_that_xml_cannot_hold() {
+    let svg = Map::of(&read("stations.csv", STATIONS.replace("Cy", "C\u{ffff}y"))).svg();
+    assert!(svg.contains("C\u{fffd}y") && !svg.contains('\u{ffff}'));
+}
+
+#[test]
 fn hex_and_ip_ids_are_names() {
     for ids in [
         ["!a1b2c3d4", "!20481024", "77000001"],

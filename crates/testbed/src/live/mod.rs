@@ -2,6 +2,7 @@
 
 mod apertures;
 mod state;
+mod unserved;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;

@@ -1,9 +1,12 @@
 import { draw, overlay, zoomBy, zoomTo } from "./map.js";
 
 const RETRY_MS = 500;
+const STALE_MS = 5000;
+const LISTED = 24;
 const COLOURS = {
   gathering: "#3d9be0",
   voted: "#004c78",
+  "awaiting the deadline": "#7fb3a8",
   recovering: "#cc79a7",
   "no answer": "#9aa3ad",
   paused: "#e69f00",
@@ -11,13 +14,14 @@ const COLOURS = {
   committed: "#009e73",
   aborted: "#d55e00",
   silent: "#9aa3ad",
+  "with no run yet": "#9aa3ad",
   "relay up": "#6b7480",
   "relay paused": "#ffcf66",
   "relay down": "#ff1f4b",
-  "relay cut off": "#ffb3c1",
+  "relay down or cut off": "#ffb3c1",
   retired: "none",
 };
-let fleet, state, markup, chosen;
+let fleet, state, svgs, drawn, chosen, watchdog;
 
 const byId = (id) => document.getElementById(id);
 const number = (value) => value.toLocaleString("en");
@@ -32,6 +36,14 @@ function link(id) {
   return element("button", { className: "link", onclick: () => choose(id) }, fleet.names[id] ?? `${id}`);
 }
 
+// The rule of the commands' `find_station`, kept here since the page outlives its cluster.
+function meant(text) {
+  const marked = text.match(/^(?:#|id:)(\d+)$/)?.[1];
+  const id = marked ?? text.match(/^\d+$/)?.[0];
+  const name = marked ? undefined : text.replace(/^name:/, "");
+  return [...fleet.roles.keys()].filter((it) => it === Number(id) || (name && fleet.names[it]?.normalize() === name));
+}
+
 function choose(id) {
   chosen = id;
   zoomTo(id);
@@ -39,23 +51,25 @@ function choose(id) {
 }
 
 function duringRun(id) {
-  const { power, progress, recovering } = state.stations[id];
+  const { power, progress, recovering, has_voted, has_closed } = state.stations[id];
   if (fleet.roles[id] === "relay") return `relay ${power ?? "up"}`;
   if (!progress) return power ?? "no answer";
   if (recovering) return "recovering";
-  return progress.voted ? "voted" : "gathering";
+  if (has_voted) return "voted";
+  return has_closed ? "awaiting the deadline" : "gathering";
 }
 
 function afterRun(id) {
   if (fleet.roles[id] === "relay") {
-    if (state.fence?.run < state.runs[0]?.run || !state.fence) return duringRun(id);
-    if (state.fence.cut_off.includes(id)) return "relay cut off";
+    if (!state.fence) return duringRun(id);
+    if (state.fence.cut_off.includes(id)) return "relay down or cut off";
     return state.fence.down.some((it) => it.station === id) ? "relay down" : "relay up";
   }
+  if (!state.runs.length) return "with no run yet";
   return { true: "committed", false: "aborted", null: "silent" }[state.committed[id]];
 }
 
-function showClock({ run, slot, ns, phases, air_seconds, ended }) {
+function showClock({ run, slot, ns, phases, air_seconds, ended, runs }) {
   let [slots, current] = [0, "over"];
   const parts = phases.map(({ kind, blocks, block_slots, slot_ns }) => {
     const part = element("div", { title: kind.replace("-", " ") });
@@ -69,14 +83,18 @@ function showClock({ run, slot, ns, phases, air_seconds, ended }) {
     return part;
   });
   byId("phases").replaceChildren(...parts);
-  byId("title").textContent = `Quiet Mesh: run ${run}, ${ended ? "the last" : current}`;
+  byId("title").textContent = `Quiet Mesh: run ${run}, ${ended ? (runs.length ? "the last" : "cut short") : current}`;
+  byId("ended").textContent = `The cluster has ended. ${runs.length ? "This is its last whole run." : "It played no whole run."}`;
   byId("clock").textContent =
     `Slot ${number(slot)} of ${number(slots)}, at ${(ns / 1e9).toFixed(2)} s. A run has ${air_seconds.toFixed(2)} s of air ` +
     `on the ${fleet.schedule} schedule. A quorum is ${fleet.quorum} of the ${fleet.rovers} rovers.`;
 }
 
-function showMesh({ stations, cuts, runs, apertures, unserved, fence }) {
+function showMesh({ stations, cuts, runs, areas, fence }) {
   const isNow = byId("view-now").checked;
+  // The last run's outcomes belong where the rovers were then.
+  const [svg, shapes] = isNow ? [svgs[0], areas[0]] : [svgs[1] ?? svgs[0], areas[1]];
+  if (svg !== drawn) draw((drawn = svg));
   const labels = fleet.roles.map((role, id) => (role === "retired" ? role : isNow ? duringRun(id) : afterRun(id)));
   for (const { dataset, style } of document.querySelectorAll("circle.station")) {
     dataset.state = labels[dataset.station];
@@ -97,44 +115,56 @@ function showMesh({ stations, cuts, runs, apertures, unserved, fence }) {
   byId("legend").replaceChildren(
     ...entries,
     ...Object.entries(rings).flatMap(([className, [ids, label]]) => entry(ids.length, label, { className })),
-    ...entry(apertures.length, "apertures open", { className: "aperture" }),
-    ...entry(unserved.length, "stretches unserved", { className: "unserved" }),
+    ...entry(shapes.aperture.length, "apertures open", { className: "aperture" }),
+    ...entry(fence?.unserved.length, "stretches unserved", { className: "unserved" }),
   );
   const ringed = Object.fromEntries(Object.entries(rings).map(([kind, [ids]]) => [kind, ids]));
-  overlay({ aperture: apertures, unserved }, { ...ringed, chosen: [chosen] });
+  overlay(shapes, { ...ringed, chosen: [chosen] });
   const facts = [fleet.names[chosen], labels[chosen], stations[chosen]?.progress?.entries && `knows ${stations[chosen].progress.entries} entries`];
   byId("chosen").textContent = labels[chosen] ? `Station ${chosen}: ${facts.filter(Boolean).join(", ")}.` : "";
 }
 
-function showFence({ fence }) {
-  byId("fence").hidden = !fence;
-  if (!fence) return;
-  const { run, relays, down, cut_off, unserved, weak } = fence;
+function showFence({ fence, runs }) {
+  byId("fence").hidden = !fleet.has_fence;
   const item = (...parts) => element("li", {}, ...parts);
+  const none = runs.length ? `Run ${runs[0].run} brought no news of the fence.` : "No run has brought news of the fence yet.";
+  if (!fence) return byId("upkeep").replaceChildren(item(none));
+  const { run, relays, down, cut_off, unserved, weak } = fence;
+  const more = cut_off.length ? `, and ${cut_off.length} more down or cut off` : "";
+  const doubt = cut_off.length ? ", unless it is served behind a break." : ".";
+  const stretch = ([from, to]) => (from === to ? ["near relay ", link(from)] : ["from relay ", link(from), " to ", link(to)]);
   const gain = ({ rejoins, serves_floor }) =>
     rejoins ? `: up to ${rejoins} relays lie behind it.` : serves_floor ? ": it serves floor again." : ".";
   byId("upkeep").replaceChildren(
-    item(`In run ${run}, ${down.length} of ${relays} relays were down, and ${cut_off.length} cut off.`),
+    item(`Run ${run} heard of ${relays - down.length - cut_off.length} of ${relays} relays: ${down.length} down${more}.`),
     ...down.slice(0, 1).map((it) => item("Mend relay ", link(it.station), " first", gain(it))),
-    ...unserved.map(({ near }) => item("Floor is not served from relay ", link(near[0]), " to ", link(near[1]), ".")),
+    ...unserved.map(({ near }) => item("Floor is not served ", ...stretch(near), doubt)),
     ...weak.map((it) => item("If relay ", link(it.station), ` fails too, it cuts off ${it.cuts_off}.`)),
   );
 }
 
 function showRuns({ runs }) {
-  const brief = (value) => (value?.length > 24 ? `${value.slice(0, 24).join(" ")} …` : value.join(" ") || "none");
+  const brief = (value) => (value.length > LISTED ? `${value.length} in all` : value.join(" ") || "none");
   const text = (value) => (Array.isArray(value) ? brief(value.map((it) => JSON.stringify(it))) : JSON.stringify(value));
   const result = (value) =>
     value?.constructor === Object ? Object.entries(value).map(([key, it]) => `${key} ${text(it)}`).join(", ") : text(value);
+  const outcome = (run) => {
+    if (!run.committed) return run.aborted ? "aborted" : "no answer";
+    return run.excluded.length === fleet.rovers ? "committed with no members" : result(run.result);
+  };
   const row = (run) => [
     run.run,
-    run.committed ? result(run.result) : "aborted",
+    outcome(run),
     run.committed,
     run.aborted,
     run.silent,
     run.committed ? brief(run.excluded) : "",
   ];
-  byId("runs").replaceChildren(...runs.map((run) => element("tr", {}, ...row(run).map((cell) => element("td", {}, cell)))));
+  const line = (run) => {
+    const title = run.committed ? JSON.stringify({ result: run.result, excluded: run.excluded }, null, 1).replace(/\s+/g, " ") : "";
+    return element("tr", { title }, ...row(run).map((cell) => element("td", {}, cell)));
+  };
+  byId("runs").replaceChildren(...runs.map(line));
 }
 
 function showPosts({ heard, heard_block, stations }) {
@@ -148,6 +178,7 @@ function showPosts({ heard, heard_block, stations }) {
     pen.fillRect(Math.floor(x), post * rowHeight, 2, Math.max(1, rowHeight - 1));
   }
   const counts = heard?.frames ?? [];
+  byId("tally").textContent = `Frames ${heard ? `recorded in run ${heard.run}` : "recorded"}, by post`;
   const [least, most] = [Math.min(...counts), Math.max(...counts)];
   const bar = (frames, index) =>
     element("div", {
@@ -166,8 +197,6 @@ function showPosts({ heard, heard_block, stations }) {
 
 function show() {
   if (!state || document.hidden) return;
-  if (markup) draw(markup);
-  markup = undefined;
   byId("view-now").disabled = state.ended;
   byId("view-last").checked ||= state.ended;
   for (const part of [showClock, showMesh, showFence, showRuns, showPosts]) part(state);
@@ -178,12 +207,15 @@ function show() {
 function follow() {
   const events = new EventSource("events");
   events.addEventListener("map", ({ data }) => {
-    ({ fleet, svg: markup } = JSON.parse(data));
+    ({ fleet, svgs } = JSON.parse(data));
     state = undefined;
   });
   events.addEventListener("state", ({ data }) => {
     state = JSON.parse(data);
     document.body.dataset.link = state.ended ? "ended" : "live";
+    // A launcher that is stopped leaves the stream open.
+    clearTimeout(watchdog);
+    if (!state.ended) watchdog = setTimeout(() => (document.body.dataset.link = "lost"), STALE_MS);
     show();
   });
   events.addEventListener("error", () => {
@@ -199,8 +231,9 @@ for (const button of document.querySelectorAll("[data-zoom]")) button.onclick = 
 byId("map").onclick = ({ target }) => target.matches(".station") && choose(Number(target.dataset.station));
 byId("find").onchange = ({ target }) => {
   const text = target.value.trim();
-  const id = /^\d+$/.test(text) && text in fleet.roles ? Number(text) : fleet.names.indexOf(text);
-  target.setCustomValidity(id < 0 && text ? "No station has this id or name." : "");
+  const [id, other] = meant(text.normalize());
+  const problem = id === undefined ? "No station has this id or name." : `This could be station ${id} or station ${other}: write id:${id} or id:${other}.`;
+  target.setCustomValidity(text && (id === undefined || other !== undefined) ? problem : "");
   if (target.reportValidity() && text) choose(id);
 };
 follow();

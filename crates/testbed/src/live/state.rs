@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::body::Bytes;
-use quiet_mesh_client::{Client, FenceReport};
+use quiet_mesh_client::{Client, FenceReport, Status};
 use quiet_mesh_core::{FenceMap, Place, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::Control;
 use quiet_mesh_scenario::{Map, Scenario};
@@ -15,6 +15,7 @@ use quiet_mesh_station::Folder;
 use serde_json::{Value, json};
 
 use super::apertures::OpenApertures;
+use super::unserved;
 use crate::layout::{CHANNEL, FLEET};
 use crate::processes::ask_all;
 
@@ -36,9 +37,12 @@ pub(super) struct Watcher {
     scenario: Scenario,
     apertures: Option<OpenApertures>,
     fence: Option<Arc<FenceMap>>,
-    report: Option<FenceReport>,
-    /// The map after so many moves, and its event.
-    drawn: Option<(usize, Map, Bytes)>,
+    /// What the last run told of the fence, and the corners of the floor that is not served.
+    report: Option<(FenceReport, Vec<Place>)>,
+    /// The run in which each station was last seen to have voted.
+    voted: Vec<Option<Run>>,
+    /// The maps of this run and of the last, each after so many moves, and their event.
+    drawn: Option<([usize; 2], [Map; 2], Bytes)>,
     fixed: Value,
 }
 
@@ -53,11 +57,13 @@ impl Watcher {
             apertures: OpenApertures::of(&experiment.setup),
             fence: fleet.fence().cloned(),
             report: None,
+            voted: vec![None; scenario.stations.len()],
             drawn: None,
             fixed: json!({
                 "rovers": fleet.rovers(),
                 "quorum": fleet.quorum(),
                 "schedule": scenario.class.schedule,
+                "has_fence": fleet.fence().is_some(),
                 "roles": scenario.roles(),
                 "names": Vec::from_iter(scenario.stations.iter().map(|it| &it.name)),
                 "post_ids": Vec::from_iter(scenario.posts.iter().map(|post| post.id)),
@@ -89,28 +95,41 @@ impl Watcher {
             .zip(ask_all(&up, |&id| self.client(id).begin_status()))
         {
             if let Ok(status) = status {
-                stations[usize::from(id)] =
-                    json!({ "progress": status.progress, "recovering": status.recovering });
+                stations[usize::from(id)] = self.progress(id, &status);
             }
         }
         self.follow_fence(&scores, &up);
         let open = self.apertures.as_mut().zip(timing.block_at(slot));
         let corners = open.map_or_else(Vec::new, |(it, block)| it.corners(run, block.index));
-        let stretches = self.report.iter().flat_map(|it| &it.upkeep.unserved);
-        let unserved: Vec<Place> = stretches.flat_map(|it| it.ends).collect();
         let heard = control.and_then(|mut control| control.posts().ok());
         let block = heard
             .as_ref()
             .and_then(|it| timing.block_at(it.recent.first()?.0));
 
-        let moves = self.scenario.moves.partition_point(|step| step.run <= run);
+        let runs = [run, scores.runs.front().map_or(run, |last| last.run)];
+        let moves = runs.map(|run| self.scenario.moves.partition_point(|step| step.run <= run));
         let drawn = self.drawn.take().filter(|it| it.0 == moves);
         let drawn = drawn.unwrap_or_else(|| {
-            let map = self.map(run);
-            let event = event("map", &json!({ "svg": map.svg(), "fleet": self.fixed }));
-            (moves, map, event)
+            let maps = runs.map(|run| self.map(run));
+            let svgs = [
+                Some(maps[0].svg()),
+                (moves[0] != moves[1]).then(|| maps[1].svg()),
+            ];
+            (
+                moves,
+                maps,
+                event("map", &json!({ "svgs": svgs, "fleet": self.fixed })),
+            )
         });
-        let (_, map, map_event) = self.drawn.insert(drawn);
+        let (_, maps, map_event) = self.drawn.insert(drawn);
+        let (report, unserved) = self
+            .report
+            .as_ref()
+            .map_or((None, &[][..]), |it| (Some(&it.0), &it.1));
+        let areas = maps.each_ref().map(|map| {
+            let tiles = |corners| json!(Vec::from_iter(map.project(corners).chunks(4)));
+            json!({ "aperture": tiles(&corners), "unserved": tiles(unserved) })
+        });
         let state = json!({
             "ended": is_last,
             "run": run,
@@ -118,9 +137,8 @@ impl Watcher {
             "ns": timing.ns_at(slot),
             "phases": Vec::from_iter(timing.phases()),
             "air_seconds": timing.air_seconds(),
-            "apertures": Vec::from_iter(map.project(&corners).chunks(4)),
-            "fence": self.report,
-            "unserved": Vec::from_iter(map.project(&unserved).chunks(2)),
+            "areas": areas,
+            "fence": report,
             "stations": stations,
             "cuts": scores.cuts,
             "committed": scores.committed,
@@ -141,12 +159,30 @@ impl Watcher {
             .with_timeout(ANSWER_WITHIN)
     }
 
-    /// Takes the relays that are down from the last result, or after an abort from a rover.
+    /// A station forgets how far it got once it has closed the run, some time before the deadline.
+    fn progress(&mut self, id: StationId, status: &Status) -> Value {
+        let (voted, run) = (
+            &mut self.voted[usize::from(id)],
+            status.clock.and_then(|it| it.run),
+        );
+        if status.progress.voted {
+            *voted = run;
+        }
+        json!({
+            "progress": status.progress,
+            "recovering": status.recovering,
+            "has_voted": run.is_some() && *voted == run,
+            "has_closed": status.clock.is_some_and(|it| it.slot >= self.timing.guard_slot),
+        })
+    }
+
+    /// Takes the relays that are down from the last result, or after an abort from a rover. What an
+    /// earlier run told is dropped.
     fn follow_fence(&mut self, scores: &Scores, up: &[StationId]) {
         let Some((fence, last)) = self.fence.as_ref().zip(scores.runs.front()) else {
             return;
         };
-        if self.report.as_ref().is_some_and(|it| it.run >= last.run) {
+        if self.report.as_ref().is_some_and(|it| it.0.run >= last.run) {
             return;
         }
         let down = last.result.as_ref().and_then(|it| it.get("relays_down"));
@@ -159,7 +195,10 @@ impl Watcher {
                 .filter_map(|&id| self.client(id).fence().ok()?)
                 .max_by_key(|it| (it.run, std::cmp::Reverse(it.upkeep.cut_off.len()))),
         };
-        self.report = report.or(self.report.take());
+        self.report = report.filter(|it| it.run >= last.run).map(|report| {
+            let corners = unserved::corners(&self.scenario, fence, &report.upkeep);
+            (report, corners)
+        });
     }
 
     fn map(&self, run: Run) -> Map {
