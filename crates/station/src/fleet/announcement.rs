@@ -147,7 +147,12 @@ impl Recipient {
         )?;
         Ok(match signed {
             [LAYOUT, content @ ..] => postcard::from_bytes(content)?,
-            [RELEASED_LAYOUT, content @ ..] => postcard::from_bytes(&[content, &[0, 0]].concat())?,
+            [RELEASED_LAYOUT, content @ ..] => {
+                let mut released: Announcement =
+                    postcard::from_bytes(&[content, &[0, 0]].concat())?;
+                super::released_period::keep_alone(&mut released.class);
+                released
+            }
             _ => bail!("another release of this program made it"),
         })
     }

@@ -13,6 +13,28 @@ pub(super) fn keep(class: &mut Class) {
     }
     class.period_s =
         (released_run_ns(class).div_ceil(1_000_000_000)).next_multiple_of(class.period_s);
+    shorten(class);
+}
+
+/// The same for rovers alone in 0.2.0 and 0.3.0, whose runs had no room for a state or a wide entry.
+pub(super) fn keep_alone(class: &mut Class) {
+    if class.schedule == ScheduleKind::Cells || class.validate().is_err() {
+        return;
+    }
+    let (state_bytes, entry_bits) = (0, 0);
+    let released = Timing::of(&Class {
+        state_bytes,
+        entry_bits,
+        ..class.clone()
+    });
+    if released.period_ns != Timing::of(class).period_ns {
+        class.period_s = released.period_ns / 1_000_000_000;
+        shorten(class);
+    }
+}
+
+/// Cuts the run of rovers alone down to one period.
+pub(super) fn shorten(class: &mut Class) {
     let fits = |class: &Class| Timing::of(class).deadline_seconds() <= class.period_s as f64;
     while !fits(class) {
         let timing = Timing::of(class);
@@ -104,7 +126,32 @@ fn released_run_ns(class: &Class) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use quiet_mesh_core::Role;
+    use serde::Deserialize;
+    use serde_json::Value;
+
     use super::*;
+    use crate::Roster;
+
+    #[test]
+    fn room_for_a_state_renumbers_no_runs_of_0_3_0() {
+        let class = Class {
+            period_s: 1,
+            ..Class::new(100, 20, 5, 40)
+        };
+        let every_ns = Timing::of(&class).period_ns;
+        let class = Class {
+            state_bytes: 30_000,
+            ..class
+        };
+        let roster = Roster::new(class, &[Role::Rover; 100], vec!["census".into()]);
+        let read = |stored: &Value| Roster::deserialize(stored).unwrap().class;
+        let mut stored = serde_json::json!(roster);
+        assert_eq!(read(&stored), roster.class);
+        assert!(Timing::of(&roster.class).period_ns > every_ns);
+        stored["class"].as_object_mut().unwrap().remove("full_room");
+        assert_eq!(Timing::of(&read(&stored)).period_ns, every_ns);
+    }
 
     /// The lengths are those that 0.1.3 printed.
     #[test]

@@ -8,12 +8,12 @@ use quiet_mesh_core::{
     Run, ScheduleKind, Serial, StationId, Timing, find_station,
 };
 use serde::de::{Error, IgnoredAny};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Map, Value};
 
-use super::OperatorFolder;
 use super::identity::FORMAT;
 use super::taken_back::TakenBack;
+use super::{OperatorFolder, released_period};
 
 /// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
 const ISSUED_BITS: u32 = 44;
@@ -50,7 +50,10 @@ pub struct Roster {
     #[serde(default)]
     pub shift_ns: i64,
     /// The public class.
-    #[serde(deserialize_with = "class_of_any_release")]
+    #[serde(
+        serialize_with = "marked_class",
+        deserialize_with = "class_of_any_release"
+    )]
     pub class: Class,
     /// The names of the algorithms that every run computes.
     pub algorithms: Vec<String>,
@@ -227,6 +230,9 @@ impl Roster {
         let mut class = self.class.clone();
         if self.format < FORMAT {
             class.fit(&*algorithm);
+            if class.validate().is_ok() {
+                released_period::shorten(&mut class);
+            }
         }
         let had_short_runs = turns.as_ref().is_some_and(FoundTurns::are_of_short_runs);
         let fleet = match self.map_fence(turns)? {
@@ -247,7 +253,7 @@ impl Roster {
         let taken_back = self.taken_back.iter().map(taken_back).collect();
         let fleet = fleet?.following(old_rosters, self.season);
         if had_short_runs {
-            super::released_period::ensure_kept(fleet.class())?;
+            released_period::ensure_kept(fleet.class())?;
         }
         Ok(match self.has_taken_back {
             true => fleet.taking_back(taken_back),
@@ -340,17 +346,29 @@ fn is_zero(leaf: &Leaf) -> bool {
     *leaf == 0
 }
 
+/// Marks a class whose runs have had room for a state and the widest entry from the start.
+const FULL_ROOM: &str = "full_room";
+
+fn marked_class<S: Serializer>(class: &Class, to: S) -> Result<S::Ok, S::Error> {
+    let mut class = serde_json::json!(class);
+    class[FULL_ROOM] = true.into();
+    class.serialize(to)
+}
+
 /// An identity outlives releases, so a key that its class lacks takes the default.
 fn class_of_any_release<'de, D: Deserializer<'de>>(from: D) -> Result<Class, D::Error> {
     let mut class = serde_json::to_value(Class::new(1, 1, 1, 1)).map_err(Error::custom)?;
     let stored = Map::deserialize(from)?;
     let is_released = !stored.contains_key("save_ms");
+    let had_full_room = stored.contains_key(FULL_ROOM);
     for (key, value) in stored {
         class[key] = value;
     }
     let mut class = Class::deserialize::<Value>(class).map_err(Error::custom)?;
     if is_released {
-        super::released_period::keep(&mut class);
+        released_period::keep(&mut class);
+    } else if !had_full_room {
+        released_period::keep_alone(&mut class);
     }
     Ok(class)
 }
