@@ -72,6 +72,8 @@ pub(crate) struct DiskLoss {
 #[derive(Default)]
 pub(crate) struct StationFacts {
     pub outcomes: BTreeMap<Run, ToldStatus>,
+    /// The runs of which it had no record, though it had kept its disk.
+    pub unrecorded: BTreeSet<Run>,
     pub disk_losses: Vec<DiskLoss>,
     /// The runs in or after which the station was killed, started again, or woke from a pause
     /// of whole runs. Each starts a recovery.
@@ -95,6 +97,17 @@ pub(crate) struct StationFacts {
 impl StationFacts {
     pub fn committed(&self, run: Run) -> bool {
         self.outcomes.get(&run) == Some(&ToldStatus::Committed)
+    }
+
+    /// Whether it is known not to have committed `run`: it says so, or was down for all of it.
+    pub fn missed(&self, run: Run) -> bool {
+        let at = run as i64;
+        let was_down =
+            !self.was_sound(at..=at) && !self.troubles.contains(&at) && !self.had_bad_disk;
+        match self.outcomes.get(&run) {
+            Some(&told) => told == ToldStatus::Aborted,
+            None => was_down || self.unrecorded.contains(&run),
+        }
     }
 
     /// Whether it had no fault in or after any of these runs.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 
 use crate::facts::{Facts, SentOrder};
-use crate::{ClockReading, Report, Rule, Run, StationId, ToldOrder, ToldStatus};
+use crate::{ClockReading, Report, Rule, Run, StationId, ToldOrder};
 
 /// An order as a result shows it.
 #[derive(Deserialize)]
@@ -59,22 +59,19 @@ fn untruth(
     let sender = &facts.stations[&from];
     let kept_disk = sender.disk_losses.is_empty();
     let lacks = |run| facts.decisions.contains_key(&run) && !carriers.contains(&run);
-    let aborted = |id: &StationId, run| {
-        (facts.stations.get(id))
-            .is_some_and(|it| it.outcomes.get(&run) == Some(&ToldStatus::Aborted))
-    };
+    let missed = |id: &StationId, run| facts.stations.get(id).is_some_and(|it| it.missed(run));
     match told {
         ToldOrder::Carried { run } | ToldOrder::Delivered { run, .. } if lacks(run) => {
             Some("that run's result lacks it")
         }
-        ToldOrder::Delivered { run, .. } if sent.to.is_some_and(|to| aborted(&to, run)) => {
-            Some("its addressee aborted that run")
+        ToldOrder::Delivered { run, .. } if sent.to.is_some_and(|to| missed(&to, run)) => {
+            Some("its addressee did not commit that run")
         }
         ToldOrder::Delivered { run, unconfirmed } if sent.to.is_none() => {
             let (_, next) = facts.decisions.range(run + 1..).next()?;
             let rovers = facts.stations.keys().filter(|&&id| next.counts(id));
             let unconfirmed = usize::from(unconfirmed);
-            (rovers.filter(|id| aborted(id, run)).count() > unconfirmed
+            (rovers.filter(|id| missed(id, run)).count() > unconfirmed
                 || 2 * unconfirmed >= facts.stations.len())
             .then_some("too many rovers lack it")
         }

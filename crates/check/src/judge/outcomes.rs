@@ -77,6 +77,9 @@ impl Judge {
 
     pub(super) fn no_record(&mut self, station: StationId, run: Run) {
         let facts = self.facts.station(station);
+        facts
+            .unrecorded
+            .extend(facts.kept_disk_since(run).then_some(run));
         if facts.committed(run) && facts.kept_disk_since(run) {
             let detail = "committed, kept its disk, and later had no record";
             self.breach(Rule::Kept, run, station, detail);

@@ -259,6 +259,19 @@ fn a_sender_is_told_the_truth_about_its_order() {
         let story = tell(carry(sent(to, None), to).run(&[], 0), told);
         story.breaks(if is_true { &[] } else { &[Orders] });
     }
+    // Rover 2 is down through the run that carries it, and tells nothing.
+    for (to, is_back, is_true) in [(1, false, true), (2, false, false), (2, true, false)] {
+        let mut story = sent(Some(to), None).strike(Crash, 2);
+        let mut result = census(0, 2, 0);
+        result["orders"] = json!([{ "from": station, "to": to, "text": text() }]);
+        story.clock = ClockReading::at(0, DEADLINE);
+        let told = |story: Story, id| story.outcome(commit(id, 0, &[2], result.clone()));
+        story = [0, 1].into_iter().fold(story, told).joined(0, &[0, 1]);
+        if is_back {
+            story = (story.heal(Crash, 2)).event(RecordedEvent::NoRecord { station: 2, run: 0 });
+        }
+        tell(story, delivered(0, 0)).breaks(if is_true { &[] } else { &[Orders] });
+    }
     carry(sent(Some(1), None), None).breaks(&[Orders]);
     carry(sent(None, Some(0)).run(&[], 0), None).breaks(&[Orders]);
     carry(tell(sent(None, None), Withdrawn), None).breaks(&[Orders]);
