@@ -16,7 +16,7 @@ Found by independent tests of the operator's tools and of epochs, by models, on 
 the direct parent only, one of them only over the air, and any error was dropped.
 
 **Fix.** Each operator's folder has a `history` of every epoch. A new one is appended and synced before it is made, in every folder of the fleet that
-can be found: beside `--after`, or at a place on record. The file is a hard link where it can be, so a folder that was moved elsewhere on the disk gets the line too.
+can be found: beside `--after`, or at a place on record. [A second file](bug-shredding-a-folder-wiped-the-history.md) is a hard link where it can be, so a folder that was moved elsewhere on the disk gets the line too.
 Number, season, leaves, air and moved relays all follow from the whole history. [The quorum](the-quorum-of-an-epoch-taken-back.md) has its own entry.
 A fleet that has taken an epoch back may drop fields from a store, and `provision` checks the fields of the line itself.
 

@@ -236,3 +236,40 @@ fn what_a_failed_rekey_has_left_bars_no_later_one() {
     fleet.make("next", "fleet", 50, AIR);
     fleet.give([0], "next");
 }
+
+#[test]
+fn an_epoch_whose_files_are_overwritten_as_it_is_erased_is_remembered() {
+    let fleet = Fleet::provision("one-speaker");
+    for taken_back in 1..=2 {
+        fleet.make("wrong", "fleet", 50, "--over-the-air --retire 3");
+        for file in fs::read_dir(fleet.dir().join("wrong")).unwrap() {
+            fs::write(file.unwrap().path(), [0xA5; 4096]).unwrap();
+        }
+        fleet.erase("wrong");
+        assert_eq!(
+            fleet.make("right", "fleet", 50, AIR)["epoch"],
+            2 * taken_back
+        );
+        fleet.erase("right");
+    }
+}
+
+#[test]
+fn provision_says_when_an_epoch_that_was_taken_back_could_keep_the_next_from_committing() {
+    let fleet = Fleet::provision("one-speaker");
+    let scenario = fleet.scenario();
+    let take_back = |times: usize| {
+        fleet.change_scenario(|it| {
+            it.stations = vec![&it.stations[..]; times].concat();
+            it.class.stations *= times;
+        });
+        fleet.make("wrong", "fleet", 50, AIR);
+        fleet.erase("wrong");
+        fleet.change_scenario(|it| *it = scenario.clone());
+        let said = fleet.run(&line("right", "fleet", 50, AIR));
+        fleet.erase("right");
+        said
+    };
+    assert!(!take_back(1).contains("--without-old-quorum"));
+    assert!(take_back(2).contains("needs 9 of epoch 3's rovers, and has only 8"));
+}

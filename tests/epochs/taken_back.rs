@@ -343,3 +343,32 @@ fn force_on_a_stopped_relay(fleet: &mut Fleet, relay: usize, first_run: u64, mem
         );
     }
 }
+
+#[test]
+fn retiring_rovers_that_are_gone_ends_the_wait_for_a_roster_that_0_3_0_may_have_forgotten() {
+    let mut fleet = Fleet::provision("one-speaker");
+    for folder in ["fleet", "mesh"] {
+        fleet.erase(folder);
+    }
+    fleet.run("generate basin --stations 10 --faults 0 --out mesh");
+    fleet.run("provision mesh --out fleet --unfenced");
+    fleet.make("old", "fleet", 1, "");
+    fleet.give(0..10, "old");
+    fleet.start("virtual");
+    fleet.play(0..=0);
+    let run = fleet.play_until(1..12, |run| fleet.result(0, run)["count"] == 10);
+    // That release left no history, and its operator has kept the latest folder alone.
+    for file in ["fleet/roster.json", "old/history", "old/history-link"] {
+        std::fs::remove_file(fleet.dir().join(file)).unwrap();
+    }
+    fleet.stations.retain(|&id, _| id < 6);
+    let line = "provision mesh --out first --after old --has-committed --first-run";
+    let said = fleet.run(&format!("{line} {}", run + 1));
+    assert!(said.contains("may need 7 of"), "{said}");
+    fleet.give(0..6, "first");
+    fleet.play(run + 1..=run + 2);
+    assert_eq!(fleet.result(0, run + 2), Value::Null);
+    fleet.make("second", "first", run + 3, "--retire 6 7 8 9");
+    fleet.give(0..6, "second");
+    fleet.play_until(run + 3..run + 15, |run| fleet.result(0, run)["count"] == 6);
+}

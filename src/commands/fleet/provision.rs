@@ -243,6 +243,7 @@ impl Provision {
                 last.epoch, last.first_run
             ));
         }
+        steps.extend(roster.costs_of_taking_back());
         if self.without_old_quorum {
             steps.push(format!(
                 "Epoch {0} needs no quorum of epoch {1}. It goes on from the latest run that its own rovers have saved, so any later one that the others have committed is undone: its inputs, state and orders. Stop those others first, or both commit runs of the same numbers.",

@@ -21,6 +21,10 @@ use crate::folder::{ROSTER_FILE, create_private_file, sync};
 /// One [`Record`] a line.
 const HISTORY: &str = "history";
 
+/// The same, as one file under a name in each folder, so it gets a line wherever on the disk a folder
+/// has been moved. It cannot be the only one, since whatever overwrites one folder overwrites it in all.
+const HISTORY_LINK: &str = "history-link";
+
 /// Release 0.3.0 noted no more than the calendar of each epoch that it made directly after this one.
 const SUCCESSORS_AIR: &str = "successors-air";
 
@@ -99,11 +103,9 @@ impl History {
 
     /// Takes in one folder, and returns the places that it names.
     fn read(&mut self, place: &Path) -> Result<Vec<PathBuf>> {
-        // A line is torn only if its epoch was never made.
-        let lines = text_of(&place.join(HISTORY))?;
-        let records = lines.lines().flat_map(serde_json::from_str::<Record>);
+        let [own, linked] = [HISTORY, HISTORY_LINK].map(|it| records_in(&place.join(it)));
         let mut places = Vec::new();
-        for record in records {
+        for record in own?.into_iter().chain(linked?) {
             places.push(PathBuf::from(&record.place));
             let known = self.records.get(&record.roster.made());
             if known.is_none() || record.unrecorded_successors.is_none() {
@@ -228,23 +230,33 @@ impl History {
                 cannot(place)
             );
         }
-        // One file under two names stays one wherever on the disk either folder is moved.
-        let (from, to) = (last.path().join(HISTORY), out.join(HISTORY));
-        let linked = fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop));
-        linked.with_context(|| format!("cannot write to {}", out.display()))
+        // Another file system takes no link, and is found by its place alone.
+        let link = last.path().join(HISTORY_LINK);
+        drop((history.append_to(&link)).and_then(|()| fs::hard_link(link, out.join(HISTORY_LINK))));
+        (history.write_to(out)).with_context(|| format!("cannot write to {}", out.display()))
     }
 
     fn write_to(&self, place: &Path) -> io::Result<()> {
-        let path = place.join(HISTORY);
-        let held = text_of(&path)?;
-        let held = held.lines().flat_map(serde_json::from_str::<Record>);
-        let held = BTreeSet::from_iter(held.map(|it| it.roster.made()));
-        let mut file = (File::options().create(true).append(true).mode(0o600)).open(&path)?;
+        self.append_to(&place.join(HISTORY))?;
+        sync(place)
+    }
+
+    /// Adds the records that the file at `path` lacks.
+    fn append_to(&self, path: &Path) -> io::Result<()> {
+        let held = BTreeSet::from_iter(records_in(path)?.iter().map(|it| it.roster.made()));
+        let mut file = (File::options().create(true).append(true).mode(0o600)).open(path)?;
         for (_, record) in self.records.iter().filter(|it| !held.contains(it.0)) {
             file.write_all(format!("\n{}", record.line()).as_bytes())?;
         }
-        file.sync_all().and_then(|()| sync(place))
+        file.sync_all()
     }
+}
+
+/// A line is torn only if its epoch was never made.
+fn records_in(file: &Path) -> io::Result<Vec<Record>> {
+    Ok(Vec::from_iter(
+        text_of(file)?.lines().flat_map(serde_json::from_str),
+    ))
 }
 
 fn beside(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

@@ -245,10 +245,10 @@ impl Roster {
             voters: self.rovers_since(epoch).collect(),
         };
         let old_rosters = self.old_quorums.iter().copied().map(old_roster).collect();
-        let taken_back = |it: &TakenBack| {
-            let mut roster = old_roster((it.epoch, it.quorum));
-            roster.voters.retain(|id| !it.voteless.contains(id));
-            roster
+        let taken_back = |it: &TakenBack| OldRoster {
+            epoch: it.epoch,
+            quorum: it.quorum,
+            voters: self.voters_of(it).collect(),
         };
         let taken_back = self.taken_back.iter().map(taken_back).collect();
         let fleet = fleet?.following(old_rosters, self.season);

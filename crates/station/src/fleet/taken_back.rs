@@ -18,6 +18,8 @@ pub(crate) struct TakenBack {
     pub quorum: usize,
     /// The later roster's rovers that had no vote in it, though their hardware is older.
     pub voteless: Vec<StationId>,
+    /// Whether it stands for any roster that a [`Gap`] may hide.
+    pub is_guess: bool,
 }
 
 /// The highest of each number that any epoch may have been given.
@@ -63,18 +65,47 @@ impl Roster {
                 epoch: other.epoch,
                 quorum: quorum_of(other.rovers_since(other.epoch).count()),
                 voteless: voteless.collect(),
+                is_guess: false,
             });
         }
         if let Some(gap) = history.gap(last) {
             // Whichever roster it was, it kept a quorum of the rovers. So many meet all its quorums.
             let rovers = last.rovers_since(last.epoch).count();
-            let enough = rovers + 1 - quorum_of(quorum_of(rovers));
             self.taken_back.push(TakenBack {
                 epoch: last.epoch + u32::from(gap == Gap::After),
-                quorum: enough.min(self.rovers_since(last.epoch).count()),
+                quorum: rovers + 1 - quorum_of(quorum_of(rovers)),
                 voteless: Vec::new(),
+                is_guess: true,
             });
         }
+        // A guess never waits for rovers that have been retired, in this epoch or a later one.
+        let mut all = std::mem::take(&mut self.taken_back);
+        for guess in all.iter_mut().filter(|it| it.is_guess) {
+            guess.quorum = guess.quorum.min(self.voters_of(guess).count());
+        }
+        self.taken_back = all;
+    }
+
+    /// This roster's rovers whose hardware had a vote in `other`.
+    pub(super) fn voters_of(&self, other: &TakenBack) -> impl Iterator<Item = StationId> {
+        (self.rovers_since(other.epoch)).filter(|id| !other.voteless.contains(id))
+    }
+
+    /// What the rosters that were taken back may cost the first run, in sentences for the operator.
+    pub fn costs_of_taking_back(&self) -> Vec<String> {
+        let own_quorum = quorum_of(self.rovers_since(self.epoch).count());
+        let cost = |it: &TakenBack| {
+            let (epoch, quorum, left) = (it.epoch, it.quorum, self.voters_of(it).count());
+            match it.is_guess {
+                true => (quorum > own_quorum).then(|| format!(
+                    "The folders do not show which epochs an earlier release took back, so the first run may need {quorum} of the {left} rovers that were there before. Retire any that are gone."
+                )),
+                false => (quorum > left).then(|| format!(
+                    "If epoch {epoch} has begun, this one never commits: it then needs {quorum} of epoch {epoch}'s rovers, and has only {left}. In that case carry one by hand with --without-old-quorum."
+                )),
+            }
+        };
+        self.taken_back.iter().filter_map(cost).collect()
     }
 
     /// The stations of this roster whose leaves may also be held by hardware that was taken back.
