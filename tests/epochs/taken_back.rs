@@ -92,6 +92,37 @@ fn taking_back_an_epoch_with_many_new_rovers_costs_no_run() {
 }
 
 #[test]
+#[should_panic(expected = "the replacement never commits")]
+fn known_issue_an_epoch_with_many_new_rovers_commits_and_is_taken_back() {
+    let mut fleet = Fleet::huddled();
+    let scenario = fleet.scenario();
+    fleet.change_scenario(|it| {
+        it.stations = [&it.stations[..]; 2].concat();
+        (it.class.stations, it.class.max_degree) = (2 * ROVERS, 2 * ROVERS);
+    });
+    fleet.make("wrong", "fleet", 1, "");
+    fleet.give(0..ROVERS, "wrong");
+    for id in ROVERS..2 * ROVERS {
+        fleet.rename(
+            &format!("wrong/station-{id}"),
+            &format!("fleet/station-{id}"),
+        );
+    }
+    fleet.stations.clear();
+    fleet.start("virtual");
+    let run = fleet.play_until(1..20, |run| fleet.result(0, run)["count"] == 2 * ROVERS);
+    fleet.erase("wrong");
+    fleet.change_scenario(|it| *it = scenario);
+    fleet.make("right", "fleet", run + 1, "");
+    fleet.give(0..ROVERS, "right");
+    fleet.stations.clear();
+    fleet.start("virtual");
+    fleet.play(run + 1..=run + 6);
+    let result = fleet.result(0, run + 6);
+    assert_eq!(result["sum"], 255, "the replacement never commits");
+}
+
+#[test]
 fn a_rover_that_was_away_leaves_an_epoch_that_was_taken_back_and_its_field() {
     let mut fleet = Fleet::huddled();
     fleet.change_scenario(|it| it.algorithms.push("max".into()));
