@@ -7,7 +7,7 @@ use geo::{Coord, Geometry, LineString, MultiLineString, Point};
 use xml::ParserConfig;
 use xml::attribute::OwnedAttribute;
 use xml::common::Position;
-use xml::reader::XmlEvent;
+use xml::reader::{ErrorKind, XmlEvent};
 
 use super::delimited::tidy;
 use super::json::Properties;
@@ -61,13 +61,15 @@ fn items(path: &Path, bytes: &[u8]) -> Result<(Vec<Item>, Vec<Item>)> {
     let (mut waypoints, mut ways, mut open) = (Vec::<Item>::new(), Vec::new(), Vec::new());
     loop {
         let event = events.next().map_err(|why| {
-            let message = why.msg().replace(char::is_control, " ");
+            let message = match why.kind() {
+                ErrorKind::Utf8(_) | ErrorKind::Io(_) => {
+                    "this is not UTF-8 text, nor in an encoding that it declares; save it as UTF-8"
+                        .into()
+                }
+                _ => format!("this is not one XML document: {}", why.msg()),
+            };
             let line = why.position().row as usize + 1;
-            error_at(
-                path,
-                line,
-                format!("this is not one XML document: {message}"),
-            )
+            error_at(path, line, message.replace(char::is_control, " "))
         })?;
         let line = events.position().row as usize + 1;
         let item = |segments| Item {

@@ -241,6 +241,9 @@ fn any_valid_gpx_is_read_and_a_broken_one_is_named_by_line() {
     ] {
         assert_refused("stations.gpx", text, expected);
     }
+    let undeclared = plain.replace("r1", "ré");
+    let bytes = Vec::from_iter(undeclared.chars().map(|it| it as u8));
+    assert_refused("stations.gpx", bytes, "this is not UTF-8 text");
 }
 
 #[test]
