@@ -85,6 +85,43 @@ fn advice_can_be_added_to_the_command_in_a_shell() {
 }
 
 #[test]
+fn only_what_advice_adds_may_be_given_twice() {
+    let dir = &Scratch::new();
+    for line in [
+        "submit rover --add 5 --add 7",
+        "submit rover --field site --set 1 --field priority --set 2",
+        "order rover stop --to 2 --to 3",
+        "order rover stop --last-run 2 --last-run 3",
+    ] {
+        dir.refuses(line, "cannot be used multiple times");
+    }
+    for (command, advice) in [
+        ("submit rover --add 5", "--key k --receipt 1"),
+        ("order rover stop", "--key k --given 1"),
+    ] {
+        let twice = format!(" {advice} --wait --timeout 1 --json").repeat(2);
+        dir.refuses(&format!("{command}{twice}"), "cannot open the folder");
+    }
+}
+
+#[test]
+fn an_option_is_not_taken_for_a_missing_key() {
+    let dir = &Scratch::new();
+    for line in [
+        "submit rover --add 5 --key --wait",
+        "submit rover --add 5 --key --field=site",
+        "order rover stop --key --json",
+        "order rover stop --key --to=3",
+    ] {
+        dir.refuses(line, "the key is missing");
+    }
+    dir.refuses(
+        "submit rover --add 5 --key --waits",
+        "cannot open the folder",
+    );
+}
+
+#[test]
 fn a_timeout_is_kept_against_a_station_that_is_paused() {
     let dir = &Scratch::new();
     let processes = start_fleet(dir);

@@ -15,7 +15,8 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use clap::{Arg, Args};
 use quiet_mesh_client::{Client, Error, Status, VERSION};
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::Folder;
@@ -144,6 +145,28 @@ fn tell(text: impl Display) {
             "warning: cannot write the output ({error}): {text}"
         ));
     }
+}
+
+/// Lets advice be added to a command that has those options already. Any other is refused if it
+/// comes twice, since one of its values would be dropped.
+fn last_one_counts(arg: Arg) -> Arg {
+    let id = arg.get_id().clone();
+    match id.as_str() {
+        "key" | "receipt" | "given" | "wait" | "timeout" | "json" => arg.overrides_with(id),
+        _ => arg,
+    }
+}
+
+/// A key may begin with a hyphen. One of the command's own options would make repeats of new inputs.
+fn parse_key<Options: Args>(text: &str) -> Result<String> {
+    let options = Options::augment_args(clap::Command::default());
+    let name = text.split('=').next().and_then(|it| it.strip_prefix("--"));
+    let mut names = options.get_arguments().filter_map(Arg::get_long);
+    ensure!(
+        names.all(|it| Some(it) != name),
+        "this is an option, so the key is missing"
+    );
+    Ok(text.to_owned())
 }
 
 /// The option that names `key`, as a shell reads it.

@@ -7,16 +7,16 @@ use quiet_mesh_core::Run;
 
 use super::names::Names;
 use super::{
-    Limit, OFFER_S, STALE, connect, connect_within, key_option, print, print_json, remark, tell,
-    verdict,
+    Limit, OFFER_S, STALE, connect, connect_within, key_option, last_one_counts, parse_key, print,
+    print_json, remark, tell, verdict,
 };
 
 #[derive(Debug, clap::Args)]
 #[command(
-    args_override_self = true,
     after_help = "With --wait, the exit code is 1 unless the order has arrived. With \
                         --withdraw, it is 1 if the order had arrived or is not known."
 )]
+#[command(mut_args = last_one_counts)]
 pub struct SendOrder {
     /// The sending station's folder
     folder: PathBuf,
@@ -30,7 +30,7 @@ pub struct SendOrder {
     #[arg(long, value_name = "RUN")]
     last_run: Option<Run>,
     /// An idempotency key: the same command again then sends nothing more [default: random]
-    #[arg(long, allow_hyphen_values = true)]
+    #[arg(long, allow_hyphen_values = true, value_parser = parse_key::<SendOrder>)]
     key: Option<String>,
     /// Go on with an earlier order, which printed this: it keeps its age if a disk has lost it
     #[arg(long, value_name = "RUN", requires = "key")]

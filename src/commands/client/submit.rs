@@ -6,13 +6,15 @@ use anyhow::{Result, ensure};
 use quiet_mesh_client::{Ack, Client, Delivery, Error, Fate, Receipt, Run, StationId, Submission};
 use serde::Serialize;
 
-use super::{Limit, OFFER_S, connect_within, key_option, remark, tell, verdict};
+use super::{
+    Limit, OFFER_S, connect_within, key_option, last_one_counts, parse_key, remark, tell, verdict,
+};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    args_override_self = true,
     after_help = "With --wait, the exit code is 1 unless a committed run has counted the input."
 )]
+#[command(mut_args = last_one_counts)]
 #[command(group = clap::ArgGroup::new("change").required(true).args(["add", "set", "clear"]))]
 pub struct Submit {
     /// The station's folder
@@ -35,7 +37,7 @@ pub struct Submit {
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
     /// An idempotency key: the same command again then changes nothing [default: random]
-    #[arg(long, allow_hyphen_values = true)]
+    #[arg(long, allow_hyphen_values = true, value_parser = parse_key::<Submit>)]
     key: Option<String>,
     /// Go on with an earlier submit: send the input again only if it is lost
     #[arg(long, requires = "key")]
