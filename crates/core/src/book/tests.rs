@@ -172,13 +172,15 @@ fn any_entry_reads_back_within_its_bound() {
         assert!(entry.bits(fields, run) <= entry_room(fields));
         let read = Entry::read(fields, run, &mut BitReader::new(&bytes)).unwrap();
         // Only long lags cost an entry its values, and it then says so.
-        match lags[0] > 1 && read != entry {
-            true => assert_eq!(
-                (read.caveat, read.book),
-                (Some(Caveat::Cramped), entry.book)
-            ),
-            false => assert_eq!(read, entry, "seed {seed}"),
-        }
+        let cramped = Entry {
+            committed: None,
+            caveat: Some(Caveat::Cramped),
+            values: Values::default(),
+            ..entry
+        };
+        // One that fits without its memo must still do so.
+        let is_excused = lags[0] > 1 && values[2] != 0 && read == cramped;
+        assert!(read == entry || is_excused, "seed {seed}");
     }
 }
 

@@ -91,7 +91,7 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     for (radio, air_s) in [
         ("reference", 1.25),
         ("802.15.4", 30.0),
-        ("sx1262-sf5", 120.0),
+        ("sx1262-sf5", 105.0),
     ] {
         scenario.class.radio = RadioProfile::named(radio).unwrap().radio;
         scenario.class.validate().unwrap();
