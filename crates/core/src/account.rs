@@ -69,6 +69,7 @@ impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.saver, &self.book, self.caveat, &self.first_entries).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
+        self.saved_outbox.hash(state);
     }
 }
 

@@ -66,13 +66,14 @@ pub struct Node {
     events: VecDeque<Event>,
 }
 
-/// Hashes all that bears on entries, votes and outcomes, and nothing that only steers the gossip,
+/// Hashes what bears on entries, votes and outcomes, and not what only picks the next thing to say,
 /// so that a model checker can tell when two histories have met.
 impl Hash for Node {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (self.id, self.now, self.in_step).hash(state);
         (&self.account, self.playing, &self.unpublished).hash(state);
         (self.motion_saved == self.playing).hash(state);
+        (self.ended_before_boot.filter(|_| self.now.is_none())).hash(state);
         if let Some(carrier) = self.active() {
             carrier.fingerprint(state);
         }

@@ -89,23 +89,16 @@ impl Bounds {
         }
     }
 
+    /// One thread, since the first node that is met with a fingerprint stands for all that have it.
     pub fn check(self) {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
-        let checker = self.checker().threads(threads);
-        let checker = checker
-            .finish_when(HasDiscoveries::AnyFailures)
-            .spawn_dfs()
-            .join();
+        let checker = Search(self, self.start()).checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyFailures);
+        let checker = checker.spawn_dfs().join();
         println!("{} states: {self:?}", checker.unique_state_count());
         checker.assert_properties();
     }
-}
 
-impl Model for Bounds {
-    type State = Point;
-    type Action = Move;
-
-    fn init_states(&self) -> Vec<Point> {
+    fn start(&self) -> Point {
         let rovers = self.rovers as StationId;
         let (fleet, ids) = match self.air {
             Talks::Fence { has_copy } => {
@@ -123,22 +116,37 @@ impl Model for Bounds {
         if self.disk_losses > 0 {
             state.play(Move::Backup);
         }
-        vec![Point {
+        Point {
             state,
             left: *self,
             lost_disk: None,
             has_new_air: false,
-        }]
+        }
+    }
+}
+
+/// It keeps its first point, so that a counterexample is replayed with the nodes that showed it.
+struct Search(Bounds, Point);
+
+impl Model for Search {
+    type State = Point;
+    type Action = Move;
+
+    fn init_states(&self) -> Vec<Point> {
+        vec![self.1.clone()]
     }
 
     fn actions(&self, point: &Point, moves: &mut Vec<Move>) {
-        let Point { state, left, .. } = point;
+        let (Point { state, left, .. }, bounds) = (point, &self.0);
         let mut allow = |step, allowed: bool| moves.extend(allowed.then_some(step));
         let may_lose = |id| left.disk_losses > 0 && point.lost_disk.is_none_or(|lost| lost == id);
-        allow(Move::Tick, state.run < self.runs || !state.is_at_deadline());
+        allow(
+            Move::Tick,
+            state.run < bounds.runs || !state.is_at_deadline(),
+        );
         // Who hears whom matters only while something is said.
         let is_idle = matches!(state.phase(), Some(PhaseKind::Silence | PhaseKind::Notice));
-        for talk in self.talks(state.everyone()) {
+        for talk in bounds.talks(state.everyone()) {
             let is_new = talk != Move::Air(state.air) && !point.has_new_air;
             allow(
                 talk,
@@ -147,18 +155,18 @@ impl Model for Bounds {
         }
         allow(Move::Order, left.orders > 0 && state.is_at_deadline());
         allow(Move::Swap, left.swaps > 0 && state.is_at_deadline());
-        if let Talks::Fence { .. } = self.air {
-            for relay in self.rovers..self.rovers + RELAYS {
+        if let Talks::Fence { .. } = bounds.air {
+            for relay in bounds.rovers..bounds.rovers + RELAYS {
                 allow(Move::Restart(relay as StationId), left.restarts > 0);
             }
         }
         allow(Move::Add, left.adds > 0 && !state.is_stalled(X));
         allow(
             Move::Backup,
-            may_lose(X) && self.runs > 1 && state.is_at_deadline(),
+            may_lose(X) && bounds.runs > 1 && state.is_at_deadline(),
         );
         allow(Move::Rollback, may_lose(X) && state.has_backup());
-        for id in 0..self.frail {
+        for id in 0..bounds.frail {
             allow(Move::Restart(id), left.restarts > 0);
             allow(Move::Wipe(id), may_lose(id));
             allow(Move::Stall(id), left.stalls > 0 && !state.is_stalled(id));
@@ -181,7 +189,7 @@ impl Model for Bounds {
             Move::Tick if point.state.is_fenced() => point.has_new_air = false,
             Move::Order => left.orders -= 1,
             Move::Swap => left.swaps -= 1,
-            Move::Tick if point.state.is_closed() => left.talks = self.talks,
+            Move::Tick if point.state.is_closed() => left.talks = self.0.talks,
             Move::Add => left.adds -= 1,
             Move::Restart(_) => left.restarts -= 1,
             Move::Stall(_) => left.stalls -= 1,
@@ -211,7 +219,7 @@ impl Model for Bounds {
             it.state.history.broken.is_none()
         });
         // A breach ends the search early, so it must be the first thing reported.
-        let sights = self.sights.iter().map(reachable);
+        let sights = self.0.sights.iter().map(reachable);
         [promises].into_iter().chain(sights).collect()
     }
 }

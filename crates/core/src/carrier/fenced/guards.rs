@@ -253,3 +253,33 @@ fn a_relay_that_misses_the_roll_call_is_down_and_blames_no_other() {
     let down = played[0].0.motion().unwrap().relays_down();
     assert_eq!(down, [sleeper], "guard: the wrong relays are down");
 }
+
+/// A rover that has missed the later echoes still takes the parcels for its own.
+#[test]
+fn parcels_stay_with_the_seat_that_they_were_given_to() {
+    let bench = Bench::new();
+    let timetable = bench.fleet.timing().timetable.as_ref().unwrap();
+    let mut seating = Seating::default();
+    for (id, want) in [(0, seats::Want::Idle), (1, seats::Want::Urgent)] {
+        seating.hear(Sign { id, salt: 0 }, Some((want, 0)));
+        seating.grant_parcels(timetable);
+        let given = seating.echo(timetable).parcels;
+        assert_eq!(given, Some(0), "guard: parcels for a second seat");
+    }
+}
+
+/// The second attempt would hide it, and the run would have none to spare.
+#[test]
+fn a_relay_that_hears_nothing_names_no_root() {
+    let bench = Bench::new();
+    let played = bench.play(true, |_, _| false);
+    let has_name = [&played[usize::from(bench.root())].1, &Tape::new()].map(|tape| {
+        let mut station = bench.start(bench.root(), false);
+        let blocks = bench
+            .blocks()
+            .take_while(|it| it.kind != PhaseKind::Entries);
+        blocks.for_each(|block| replay(&mut station, tape, &block));
+        station.round.unwrap().naming.standing.name.is_some()
+    });
+    assert_eq!(has_name, [true, false], "guard: a deaf root");
+}

@@ -365,6 +365,7 @@ impl Carrier for Fenced {
             (it.is_barred, it.naming.standing, &it.own, &it.seats.seats).hash(&mut state);
             it.gather.items().for_each(|item| item.hash(&mut state));
             it.spread.fingerprint(state);
+            (it.has_voted, &it.roll.up).hash(&mut state);
             for count in [&it.endorsements, &it.votes] {
                 (&count.votes, count.is_carried).hash(&mut state);
             }

@@ -141,9 +141,10 @@ impl Ballots {
 impl core::hash::Hash for Ballots {
     fn hash<H: core::hash::Hasher>(&self, state: &mut H) {
         for ballot in &self.ballots {
-            // Nothing turns on who backed a decided motion, or on an endorsed one's support.
+            // Nothing turns on who backed a decided motion, or on an endorsed one's support and rank.
             let voters = (ballot.stage != Stage::Decided).then_some(&ballot.voters.set);
-            let support = (ballot.stage == Stage::Proposed).then_some(ballot.support);
+            let support =
+                (ballot.stage == Stage::Proposed).then_some((ballot.support, ballot.rank));
             (ballot.name, ballot.stage, voters, support).hash(state);
         }
     }

@@ -142,6 +142,6 @@ impl Carrier for Gossiper {
     }
 
     fn fingerprint(&self, mut state: &mut dyn Hasher) {
-        self.round.hash(&mut state);
+        (&self.round, &self.catch_up).hash(&mut state);
     }
 }

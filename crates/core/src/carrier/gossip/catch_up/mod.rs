@@ -7,6 +7,7 @@ mod message;
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -52,6 +53,15 @@ pub(crate) struct CatchUp {
     learned: Vec<(Run, Decision)>,
     /// The recent runs whose decision the station has committed or learned.
     known: Vec<Run>,
+}
+
+/// What the run under way needs, and how much of each such blob has arrived.
+impl Hash for CatchUp {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.needed.hash(state);
+        let blobs = (self.blobs.iter()).filter(|it| !matches!(it.0, Topic::Decision(_)));
+        blobs.for_each(|(topic, blob)| (topic, blob.rows().count()).hash(state));
+    }
 }
 
 impl CatchUp {

@@ -58,6 +58,16 @@ impl Hash for Round {
         (self.table.digest(), self.target(), &self.ballots, draft).hash(state);
         (self.is_barred, self.endorsed).hash(state);
         (self.entered, self.foreign_own_entry).hash(state);
+        // The election bears on nothing once the station has a motion to keep to.
+        let is_chosen = (self.ballots.leader()).is_some_and(|it| it.stage >= Stage::Endorsed);
+        if self.endorsed.is_none() && !is_chosen {
+            let is_my_turn = self.election.is_my_turn(self.slot.unwrap_or(0));
+            (self.election.best(), is_my_turn).hash(state);
+        }
+        let sought = self.target().filter(|_| !self.is_settled());
+        let absent = sought.and_then(|it| Some(&self.ballots.get(it)?.absent.set));
+        let occasion = (self.occasion).map(|it| (it.0 == self.table.digest(), it.2));
+        (absent, occasion).hash(state);
     }
 }
 
