@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Catalog, Change, Field, FieldKind, Input, Member, Role, Run, Stateful, StationId,
+    Algorithm, Catalog, Change, Field, FieldKind, Input, Member, PhaseKind, Role, Run, Stateful,
+    StationId,
 };
+use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceDuty, FenceLayout, RadioProfile, Scenario, Station};
 use quiet_mesh_sim::{Sim, player};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::fence::{canyon, canyon_in, decision, relays};
+use crate::fence::{canyon, canyon_in, decision, play_until, relays};
 use crate::fleets::{order, resolve};
 
 /// Keeps a state of the first length, and has a result of the second.
@@ -102,6 +104,32 @@ fn everyone_is_counted_with_every_field_order_and_camp_at_its_largest() {
                 "seed {seed}, run {run}"
             );
         }
+    }
+}
+
+/// On a straight `floor`, the relay behind a listener has no other neighbour nearer the root.
+#[test]
+fn entries_and_orders_go_round_any_relay_that_dies_after_the_naming() {
+    let recipe = CanyonRecipe {
+        length_m: 2_500.0,
+        ..CanyonRecipe::new(60)
+    };
+    let mut scenario = recipe.generate(1).unwrap().scenario;
+    scenario.lay_fence(FenceLayout::Floor).unwrap();
+    let map = scenario.fence_map().unwrap().unwrap();
+    let algorithm = resolve(Catalog::default(), "census orders:512");
+    for (index, dead) in map.fence().relays.iter().enumerate() {
+        let (mut sim, mut served) = (fleet(&mut scenario, algorithm.clone()), Vec::new());
+        for id in scenario.west_to_east(Role::Rover) {
+            let place = scenario.stations[usize::from(id)].place;
+            served.extend(map.is_served(place, |it| it != index).then_some(id));
+        }
+        sim.order(served[0], order("far", None, 400)).unwrap();
+        play_until(&mut sim, PhaseKind::Entries);
+        sim.crash(dead.id);
+        assert_eq!(members(&mut sim, &served), served.len(), "{}", dead.id);
+        let orders = &decision(&sim, served[0], 0).unwrap().result["orders"];
+        assert_eq!(orders.as_array().unwrap().len(), 1, "{}", dead.id);
     }
 }
 

@@ -97,6 +97,24 @@ impl Round {
         self.lessons.asked |= request.missed;
     }
 
+    fn hear_load(&mut self, nearer: i8, load: Load, library: &mut Library) {
+        let (fleet, is_root) = (&self.station.fleet, self.naming.standing.is_root());
+        match load {
+            Load::Items(items) if self.gathers() => self.gather.hear(&items, nearer, is_root),
+            Load::Share(label @ Label::Decision(_), share) => {
+                library.add(fleet, self.run, label, share);
+            }
+            Load::Share(label, share) if self.gathers() => {
+                let row = share.row();
+                if library.add(fleet, self.run, label, share) && (nearer <= 0 || is_root) {
+                    self.gather.carry(label);
+                }
+                self.gather.hear_row(label, row, nearer);
+            }
+            _ => {}
+        }
+    }
+
     fn hear_turn(
         &mut self,
         block: &Block,
@@ -118,23 +136,13 @@ impl Round {
                     self.naming.hear(map, from, frame.standing);
                 }
             }
-            PhaseKind::Gather => match codec.take_load(bits, self.naming.standing)? {
-                (nearer, Load::Items(items)) if self.gathers() => {
-                    (self.gather).hear(&items, nearer, self.naming.standing.is_root());
+            PhaseKind::Gather => {
+                let (nearer, load) = codec.take_load(bits, self.naming.standing)?;
+                if nearer > 0 {
+                    self.naming.nearer_heard = slot;
                 }
-                (_, Load::Share(label @ Label::Decision(_), share)) => {
-                    library.add(fleet, self.run, label, share);
-                }
-                (nearer, Load::Share(label, share)) if self.gathers() => {
-                    let row = share.row();
-                    let is_news = library.add(fleet, self.run, label, share);
-                    if is_news && (nearer <= 0 || self.naming.standing.is_root()) {
-                        self.gather.carry(label);
-                    }
-                    self.gather.hear_row(label, row, nearer);
-                }
-                _ => {}
-            },
+                self.hear_load(nearer, load, library);
+            }
             PhaseKind::Spread if self.is_spreading() => {
                 let (proposal, gap, share) = codec.take_spread(bits)?;
                 self.spread.hear(fleet, proposal, share);

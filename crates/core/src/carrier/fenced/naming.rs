@@ -5,8 +5,8 @@
 
 use alloc::vec::Vec;
 
-use crate::FenceMap;
 use crate::book::{Edition, count};
+use crate::{FenceMap, MAX_STATIONS, Slot};
 
 /// A root. The least name wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +36,8 @@ pub(super) struct Naming {
     own: Option<(usize, Name)>,
     /// The neighbours that have greeted it.
     greeted: Vec<usize>,
+    /// When a relay nearer the root was last heard to gather.
+    pub nearer_heard: Slot,
 }
 
 impl Name {
@@ -64,6 +66,17 @@ impl Standing {
         name: None,
         hops: 0,
         is_greeting: true,
+    };
+
+    /// That of a relay whose way to its root is lost. No root has this rank.
+    pub const STRANDED: Standing = Standing {
+        name: Some(Name {
+            is_last_resort: true,
+            root_rank: MAX_STATIONS as u16,
+            book: None,
+        }),
+        hops: 0,
+        is_greeting: false,
     };
 
     pub fn is_root(&self) -> bool {
@@ -95,6 +108,7 @@ impl Naming {
             standing,
             own,
             greeted: Vec::new(),
+            nearer_heard: 0,
         }
     }
 
