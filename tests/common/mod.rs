@@ -4,6 +4,7 @@
 
 pub mod fleet;
 pub mod process;
+pub mod taps;
 
 use std::path::Path;
 use std::process::{Command, Output};

@@ -36,21 +36,29 @@ impl Fleet {
 
     /// The same with keys that follow from a seed, and so with the same schedule every time.
     pub fn seeded(schedule: &str) -> Self {
-        let fleet = Fleet::unprovisioned(schedule);
-        let (scenario, out) = (fleet.scenario(), fleet.dir().join("fleet"));
-        let (roster, secret) = (roster_of(&scenario).unwrap(), Secret::Insecure { seed: 1 });
-        provision(&out, &roster, scenario.site().as_ref(), secret).unwrap();
-        fleet
+        Fleet::unprovisioned(schedule).with_seeded_keys()
     }
 
     /// The row inside a fence.
     pub fn fenced(algorithms: &[&str]) -> Self {
+        let fleet = Fleet::unprovisioned_fence(algorithms);
+        fleet.run("provision mesh --out fleet");
+        fleet
+    }
+
+    pub fn with_seeded_keys(self) -> Self {
+        let (scenario, out) = (self.scenario(), self.dir().join("fleet"));
+        let (roster, secret) = (roster_of(&scenario).unwrap(), Secret::Insecure { seed: 1 });
+        provision(&out, &roster, scenario.site().as_ref(), secret).unwrap();
+        self
+    }
+
+    pub fn unprovisioned_fence(algorithms: &[&str]) -> Self {
         let fleet = Fleet::unprovisioned("one-speaker");
         fleet.change_scenario(|it| {
             it.algorithms = algorithms.iter().map(ToString::to_string).collect();
             it.lay_fence(FenceLayout::Sides).unwrap();
         });
-        fleet.run("provision mesh --out fleet");
         fleet
     }
 
@@ -132,6 +140,11 @@ impl Fleet {
 
     /// [`Self::announce`] for a fleet that is [`Self::seeded`].
     pub fn announce_seeded(&self, first_run: u64, retired: usize) {
+        self.sign_seeded(first_run, retired);
+        self.run("rekey fleet/station-0 --from next/announcement");
+    }
+
+    pub fn sign_seeded(&self, first_run: u64, retired: usize) {
         let last = OperatorFolder::open(&self.dir().join("fleet")).unwrap();
         let changes = RosterChanges {
             retire: vec![retired as u16],
@@ -143,7 +156,6 @@ impl Fleet {
         let (site, secret) = (last.site().unwrap(), Secret::Insecure { seed: 2 });
         let out = self.dir().join("next");
         announce(&out, &last, &roster, site.as_ref(), secret, &changes).unwrap();
-        self.run("rekey fleet/station-0 --from next/announcement");
     }
 
     /// Plays until `is_done` after one of `runs`, and returns that run.

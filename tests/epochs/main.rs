@@ -6,6 +6,7 @@ mod common;
 mod erasure;
 mod fence;
 mod fleet;
+mod hiding;
 mod history;
 mod over_the_air;
 mod seasons;

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod faults;
+mod hiding;
 mod launcher;
 mod options;
 mod parity;

@@ -1,0 +1,114 @@
+//! Compares two taps of one fence slot by slot, with no classifier.
+//!
+//! The rovers may change only which half of a poll has its frame, and which contests have one. They
+//! must not change who hears a frame, nor how often the contests give one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::f64::consts::TAU;
+use std::path::Path;
+
+use quiet_mesh_core::{CellSlot, PhaseKind, Place, Slot, Timing};
+use quiet_mesh_scenario::{Post, Scenario};
+
+/// Posts in every hole, round its edge, and on the ground that a guard's failure bares.
+pub fn dense_posts(scenario: &Scenario) -> Vec<Post> {
+    let map = scenario.fence_map().unwrap().unwrap();
+    let listeners = (0..map.shape().relays).filter(|&it| map.colour(it).is_some());
+    let spiral = |listener| {
+        let Place { x_m, y_m } = map.place(listener);
+        (0..24).map(move |step| {
+            let (metres, angle) = (0.5 * 1.27_f64.powi(step), 0.382 * TAU * f64::from(step));
+            Place {
+                x_m: x_m + metres * angle.cos(),
+                y_m: y_m + metres * angle.sin(),
+            }
+        })
+    };
+    Post::numbered(listeners.flat_map(spiral))
+}
+
+/// The posts that heard one frame, in the tap's order.
+type Audience = Vec<u32>;
+
+/// One run's tap, without what the rovers may change.
+pub struct Recording {
+    /// Each frame outside the contests: its slot, its length and who heard it. A poll's has the
+    /// first slot of its pair.
+    frames: Vec<(Slot, usize, Audience)>,
+    /// The frames that the contests of each colour gave each audience.
+    pub contests: BTreeMap<(usize, Audience), usize>,
+    /// The colours and audiences of the parcels, whose cells are those of the contests.
+    holes: BTreeSet<(usize, Audience)>,
+}
+
+impl Recording {
+    /// The tap must keep enough of each frame to tell it from the others of its slot.
+    pub fn read(csv: &Path, timing: &Timing) -> Self {
+        let mut heard = BTreeMap::<(Slot, usize, &str), Audience>::new();
+        let (text, mut last) = (std::fs::read_to_string(csv).unwrap(), None);
+        for row in text.lines().skip(1) {
+            let [slot, post, len, frame] = Vec::from_iter(row.split(',')).try_into().unwrap();
+            let (slot, post) = (slot.parse().unwrap(), post.parse().unwrap());
+            assert!(last.replace((slot, post)) < Some((slot, post)), "{row}");
+            let frame = (slot, len.parse().unwrap(), frame);
+            heard.entry(frame).or_default().push(post);
+        }
+        let (mut frames, mut contests, mut holes) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+        for ((slot, len, _), audience) in heard {
+            let block = timing.block_at(slot).unwrap();
+            let timetable = timing.timetable.as_ref().unwrap();
+            let cell = (block.kind.opens_cells()).then(|| {
+                timetable
+                    .cell_slots(&block)
+                    .nth((slot - block.first_slot) as usize)
+            });
+            match cell.flatten() {
+                Some((_, colour, CellSlot::Contest { .. })) => {
+                    *contests.entry((colour, audience)).or_default() += 1;
+                }
+                Some((_, colour, CellSlot::Poll { half, .. })) => {
+                    if block.kind == PhaseKind::Parcels {
+                        holes.insert((colour, audience.clone()));
+                    }
+                    frames.push((slot - Slot::from(half), len, audience));
+                }
+                _ => frames.push((slot, len, audience)),
+            }
+        }
+        frames.sort_unstable();
+        Recording {
+            frames,
+            contests,
+            holes,
+        }
+    }
+}
+
+/// The first sign that `with` had rovers and `without` had none. Each is the same runs.
+pub fn difference(with: &[Recording], without: &[Recording]) -> Option<String> {
+    assert_eq!(with.len(), without.len());
+    let mut counts = BTreeMap::<_, [usize; 2]>::new();
+    for (run, (with, without)) in with.iter().zip(without).enumerate() {
+        let frames = 0..with.frames.len().max(without.frames.len());
+        let mut pairs = frames.map(|at| [with, without].map(|it| it.frames.get(at)));
+        if let Some([with, without]) = pairs.find(|[a, b]| a != b) {
+            return Some(format!("run {run} has {with:?} in place of {without:?}"));
+        }
+        for (side, recording) in [with, without].into_iter().enumerate() {
+            for (hole, count) in &recording.contests {
+                if !without.holes.contains(hole) {
+                    return Some(format!(
+                        "run {run} has a contest in {hole:?}, which is no hole"
+                    ));
+                }
+                counts.entry(Some(hole)).or_default()[side] += count;
+                counts.entry(None).or_default()[side] += count;
+            }
+        }
+    }
+    // Six deviations, since a start that is not the first has a random salt.
+    let differ = |[a, b]: [usize; 2]| a.abs_diff(b).pow(2) > 36 * (a + b);
+    let (hole, counts) = counts.into_iter().find(|it| differ(it.1))?;
+    let place = hole.map_or("all holes".to_owned(), |it| format!("{it:?}"));
+    Some(format!("the contests in {place} have {counts:?} frames"))
+}

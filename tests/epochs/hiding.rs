@@ -1,0 +1,55 @@
+//! Orders, an announcement and a new epoch change nothing that a post hears.
+
+use quiet_mesh_core::Timing;
+
+use crate::common::taps::{Recording, dense_posts, difference};
+use crate::fleet::{Fleet, ROVERS};
+
+const FIRST_RUN: u64 = 8;
+const LAST_RUN: u64 = FIRST_RUN + 1;
+
+/// Plays run 0 with the stations from `first` on, and signs an epoch that retires rover 3.
+fn fleet_from(first: usize) -> Fleet {
+    let fleet = Fleet::unprovisioned_fence(&["census", "orders"]);
+    fleet.change_scenario(|it| it.posts = dense_posts(it));
+    let mut fleet = fleet.with_seeded_keys();
+    fleet.start_channel("virtual --snaplen 6");
+    (first..fleet.scenario().stations.len()).for_each(|id| fleet.start_station(id));
+    fleet.play_through(0);
+    fleet.sign_seeded(FIRST_RUN, 3);
+    fleet
+}
+
+fn recordings(fleet: &Fleet) -> Vec<Recording> {
+    fleet.play_through(LAST_RUN);
+    let (scenario, tap) = (fleet.scenario(), fleet.dir().join("air/tap"));
+    (ROVERS..scenario.stations.len()).for_each(|id| fleet.await_epoch(id, 1));
+    let timing = Timing::of(&scenario.class);
+    let read = |run| Recording::read(&tap.join(format!("run-{run}.csv")), &timing);
+    (0..=LAST_RUN).map(read).collect()
+}
+
+#[test]
+fn a_fence_that_carries_orders_and_an_epoch_sounds_like_one_with_no_rovers() {
+    let fleet = fleet_from(0);
+    fleet.run("rekey fleet/station-0 --from next/announcement");
+    for run in 1..=LAST_RUN {
+        fleet.run(&format!("order fleet/station-5 go-{run}"));
+        fleet.play_through(run);
+    }
+    let result = fleet.result(0, LAST_RUN);
+    assert_eq!(result["count"], ROVERS - 1);
+    assert!(result["orders"][0].is_object(), "{result}");
+
+    // These relays have nothing to carry, since each is handed the epoch.
+    let deserted = fleet_from(ROVERS);
+    for id in deserted.stations.keys() {
+        deserted.run(&format!(
+            "rekey fleet/station-{id} --from next/announcement"
+        ));
+    }
+    assert_eq!(
+        difference(&recordings(&fleet), &recordings(&deserted)),
+        None
+    );
+}
