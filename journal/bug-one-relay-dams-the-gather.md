@@ -18,10 +18,13 @@ It no longer counts as nearer for those behind it, so they follow suit if it was
 | Winding `floor`, 200 rovers, 100 runs | 3 of 19,508 | 3 |
 | Straight `sides`, and winding `sides` with 10% lost, the same | 0 | 0 |
 
+The example `phases`, with `--seed 1000 --fleets 4 --runs 12 --floor-fence --ground straight --mid-run --root`, went from 92.0% members to 99.7%. Its 97.2% of commits stayed.
+`--mid-run --root --loss 0.1` gave the same shares before and after, and packed camps on a `floor` with 20% lost did to within 0.01.
+
 **Test.** `entries_and_orders_go_round_any_relay_that_dies_after_the_naming`. Without the fix it counts 56 of 59.
 
 **Cost.** No air time, and no frame's layout changes. Relays beside a failure carry some entries twice.
 
 **Left.** The three on the winding floor were not diagnosed. By reading, an order of which the neighbours overheard every piece in those two periods still waits for another run.
 
-**Not taken.** To count the hops again during the gather turns earlier frames of a nearer relay into false receipts. A third naming costs air, and leaves the gather itself open.
+**Not taken.** Neither was built. To count the hops again during the gather would turn earlier frames of a nearer relay into false receipts. A third naming costs air, and leaves the gather itself open.
