@@ -1,6 +1,6 @@
 //! Real stations on apertures, each with a modem at the far end of a pseudo-terminal.
 
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
@@ -9,9 +9,11 @@ use modem::Port;
 use modem::line::{self, FromModem, ToModem};
 use quiet_mesh_client::{Client, RunStatus, Submission};
 use quiet_mesh_core::{
-    Catalog, Class, Ground, GroundPoint, Origin, Place, Plan, Role, Run, ScheduleKind, Site, Time,
-    Timing,
+    Catalog, Class, Ground, GroundPoint, Origin, Place, Plan, Role, Run, ScheduleKind, Site,
+    StationId, Time, Timing,
 };
+use quiet_mesh_radio::mio::{Registry, Token};
+use quiet_mesh_radio::{Driver, Host, LinkState, PublicFleet, Radio};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::Medium;
 use quiet_mesh_station::{Daemon, Folder, Roster, Secret, provision};
@@ -83,6 +85,43 @@ impl Modem {
     }
 }
 
+/// The driver or its radio, under a clock that plays runs as fast as it can. A station must be
+/// told so, since it doubts a real clock that leaps from one run to the next.
+struct Hurried<T>(T);
+
+impl Driver for Hurried<Port> {
+    fn open(
+        &mut self,
+        station: StationId,
+        fleet: PublicFleet,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Box<dyn Radio>> {
+        Ok(Box::new(Hurried(
+            self.0.open(station, fleet, registry, token)?,
+        )))
+    }
+}
+
+impl Radio for Hurried<Box<dyn Radio>> {
+    fn serve(&mut self, host: &mut dyn Host) {
+        host.clock(true);
+        self.0.serve(host);
+    }
+
+    fn ask_time(&mut self) -> bool {
+        self.0.ask_time()
+    }
+
+    fn timeout(&self) -> Option<Duration> {
+        self.0.timeout()
+    }
+
+    fn state(&self) -> &LinkState {
+        self.0.state()
+    }
+}
+
 /// The modems, the air between them, and their stations' clients.
 struct Field {
     modems: Vec<Modem>,
@@ -125,7 +164,6 @@ impl Field {
     }
 
     /// Plays on from `run` until one counts `count` rovers, and returns its sum and who is excluded.
-    /// This clock waits for no disk, so on a busy machine a run may end before a vote is saved.
     fn census(&mut self, run: &mut Run, count: usize) -> (u64, Vec<u16>) {
         eventually(|| {
             self.play(*run);
@@ -182,7 +220,7 @@ fn a_fleet_on_modems_counts_a_rover_through_a_lost_fix_a_detour_and_a_pulled_plu
     let timing = provision_fleet(&fleet);
     let folders: [_; STATIONS] = std::array::from_fn(|id| Folder::of(&fleet, id as u16));
     let stations: [_; STATIONS] = std::array::from_fn(|id| {
-        let port = Port(device(id).to_str().unwrap().into());
+        let port = Hurried(Port(device(id).to_str().unwrap().into()));
         let daemon = Daemon::open(&folders[id], port, &Catalog::default()).unwrap();
         (daemon.stopper(), thread::spawn(|| daemon.run()))
     });
