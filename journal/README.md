@@ -24,7 +24,7 @@ For the reasons behind today's design, read [a fence that relays](a-fence-that-r
 | [Opening cells closer](opening-cells-closer.md) | A guard stops short of the nearest open listener, so fewer colours do | Stands |
 | [Ordering the turns](ordering-the-turns.md) | A beam search orders the relays, and allows a few collisions | In part: the next entry replaced its score |
 | [Turns for links that fail](turns-for-links-that-fail.md) | The order is chosen for the expected crossing, which also sizes the phases | Stands |
-| [One motion on the fence](one-motion-on-the-fence.md) | The entries name a committee, and its majority endorses | Stands |
+| [One motion on the fence](one-motion-on-the-fence.md) | The entries name a committee, and its majority endorses | Replaced by [two attempts and an endorsement](two-attempts-and-an-endorsement.md) |
 | [Sizing the phases](sizing-the-phases.md) | Contests and polls, sums chosen by gaps, and 0.47 s of air | In part: the next two entries replaced its law of levels and its leads |
 | [A leader in each contest](a-leader-in-each-contest.md) | An exact law that needs six rounds a frame, not nine | Stands |
 | [Borrowing turns](borrowing-turns.md) | Relays keep to their own turns, and the spreading is at its floor for those | Stands |
@@ -101,7 +101,7 @@ These apply to a fleet with no fence.
 | [One station must not drag the fleet](one-station-must-not-drag-the-fleet.md) | Doubt a long step of the clock; the channel follows a majority | Stands. [Asking the clock](asking-the-clock.md) doubts shorter steps too |
 | [Asking the clock](asking-the-clock.md) | The radio confirms the time before a station names the latest run | Stands |
 | [A store that says when it is damaged](a-store-that-says-when-it-is-damaged.md) | Two syncs a write, and a guard on redb's flags | Replaced by [one sync a save](one-sync-a-save.md) |
-| [One sync a save](one-sync-a-save.md) | A count of commits in the store's first page | Stands |
+| [One sync a save](one-sync-a-save.md) | A count of commits in the store's first page | In part: [a save has two syncs again](bug-a-damaged-last-commit.md) |
 | [HTTP from a library](http-from-a-library.md) | `hyper` on one thread, where the oldest connection makes way | Stands |
 | [What a station tells its crew](what-a-station-tells-its-crew.md) | Corrections, a stream that resumes, and which relay to mend | Stands. [A trial](a-trial-from-the-docs.md#what-did-not) found a way to correct a retired rover's tally |
 | [A way onto hardware](a-way-onto-hardware.md) | A second driver, and a core without `std` | Stands |
@@ -158,3 +158,122 @@ These apply to a fleet with no fence.
 | [Checking 0.3.0 from outside](checking-0.3.0-from-outside.md) | A deputy that stalled the fleet and its four cures, announcements across an upgrade, and a model check that depends on order | Record |
 | [The first census](first-census.md) | The plainest design that did the whole job | Record |
 | [The first census on apertures](first-census-on-apertures.md) | The same, with rovers that drive | Record |
+
+## Bugs
+
+These were found in 0.3.0, or in the fixes to it. Each entry says whether its bug is still open.
+
+- [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bug-a-bad-disk-was-not-tried-again.md)
+- [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
+- [A `rekey` by root that failed barred every later epoch](bug-a-failed-rekey-as-root-barred-epochs.md)
+- [One failed sync and a restart destroyed the store](bug-a-failed-sync-and-a-restart.md)
+- [`provision` took a first run just before the book's numbers end](bug-a-first-run-near-the-last.md)
+- [An epoch that was forced with `--catch-up` split the fleet](bug-a-forced-epoch-split-the-fleet.md)
+- [After an upgrade, a fleet waited for ever for rovers that it had retired](bug-a-guessed-quorum-outlived-its-rovers.md)
+- [`check` passed breaches, and failed a sound record](bug-a-judge-that-passed-breaches.md)
+- [With no fence, a rover that missed a run never caught up a large state](bug-a-large-state-was-never-fetched.md)
+- [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
+- [A lost reading was sent again over a newer one](bug-a-lost-reading-overwrote-a-newer.md)
+- [A lost store took its keys and its inputs' fates with it](bug-a-lost-store-took-its-keys-and-fates.md)
+- [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
+- [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
+- [A page that went bad under a running station made redb panic, and nobody was told](bug-a-page-that-goes-bad-while-running.md)
+- [A request was judged before its key was looked up, or long before its run was chosen](bug-a-repeat-did-not-get-its-first-answer.md)
+- [`submit` and `order` took the last of a repeated option, and dropped the rest](bug-a-repeated-option-dropped-an-input.md)
+- [A run that was played twice showed where the rovers had been](bug-a-replayed-run-maps-the-rovers.md)
+- [A retired rover's id came back as a relay, and lost its tally](bug-a-retired-rover-came-back-as-a-relay.md)
+- [A right clock was doubted after a pause, and a step of one run was followed](bug-a-right-clock-was-doubted-and-a-wrong-one-followed.md)
+- [A run rested on five relays that were named at its start](bug-a-run-rested-on-its-committee.md)
+- [A station that was shut out never heard that the epoch was taken back](bug-a-shut-out-station-never-heard-of-a-take-back.md)
+- [A slow algorithm held up every client, and SIGTERM](bug-a-slow-algorithm-held-up-clients.md)
+- [A slow disk makes an outcome late, and no fix keeps every answer right](bug-a-slow-disk-makes-an-outcome-late.md)
+- [A start did not sync a later epoch's identity, and missed an epoch that came while it started](bug-a-start-missed-its-own-folder.md)
+- [A station chose its next epoch by several rules, which disagreed](bug-a-station-chose-its-next-epoch-by-several-rules.md)
+- [A station did not start on a read-only folder, and never made a removed socket again](bug-a-station-could-lose-its-socket.md)
+- [`rekey` took a stopped station's last run for the present](bug-a-stopped-station-took-a-past-run.md)
+- [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
+- [Taking an epoch back forgot it, though stations could still begin it](bug-a-take-back-forgot-the-epoch.md)
+- [With no fence, wide readings fitted no frame and every run aborted](bug-a-wide-entry-fitted-no-frame.md)
+- [The alarm about decoys outlived the epoch that cured it](bug-an-alarm-outlived-its-epoch.md)
+- [A run that the algorithm aborted had no reason in its report](bug-an-algorithms-abort-had-no-reason.md)
+- [The first run that `rekey` named was too early on a thinned fence](bug-an-announcement-came-too-late.md)
+- [The audit gave passes that it had not earned](bug-an-audit-that-passed-unearned.md)
+- [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
+- [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
+- [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
+- [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
+- [A fence that was built in pieces got no report](bug-broken-fence-no-report.md)
+- [A camp with one cell, or whose listener died, lost members](bug-camps-that-run-out-of-contests.md)
+- [A change of epoch swapped nodes during a write, and lost what clients had been told](bug-change-of-epoch-swapped-nodes-during-a-write.md)
+- [The real clock lost its beat at every restart and every new period](bug-channel-lost-the-beat.md)
+- [`check` passed an order that was called delivered to a rover that was down](bug-check-passed-a-delivery-to-a-dead-rover.md)
+- [A motion that just fitted with no claim granted none, run after run](bug-claim-put-off-for-good.md)
+- [Clients that had hung up kept their places, and pushed live ones out](bug-clients-that-had-gone-kept-their-places.md)
+- [`cluster` hung on a stopped station, and Ctrl-C could leave out a run that had ended](bug-cluster-did-not-end-with-a-whole-record.md)
+- [Copies of a folder could give a run two results, or displace a counted tally unreported](bug-copies-of-a-folder.md)
+- [An outline that crossed itself was turned inside out](bug-crossed-outlines.md)
+- [A coordinator that had been deposed got its seat back](bug-deposed-coordinator.md)
+- [A table left out what the station could not show yet, or could not vouch for](bug-export-hid-pending-and-stale.md)
+- [A shape in another frame, or with a stray point, was taken as it stood](bug-far-and-stray-shapes.md)
+- [Runs with too few rovers said `fetching-book` for ever](bug-fetching-book-with-no-quorum.md)
+- [Sound degrees were refused, and three small things were dropped in silence](bug-files-saved-otherwise.md)
+- [A run that was followed could count though nobody ever told its result](bug-followed-run-never-learned.md)
+- [The error for a GPX file in an undeclared encoding named no cause](bug-gpx-error-named-no-cause.md)
+- [`inbox` listed an older order last, and an expired one as live](bug-inbox-order-and-age.md)
+- [Any waypoint whose name began with "new" became a relay](bug-landmark-becomes-relay.md)
+- [The live page and the run reports said what was false](bug-live-page-said-what-was-false.md)
+- [Rovers that had lost their stores counted toward a quorum, and so undid committed runs](bug-lost-disks-count-toward-a-quorum.md)
+- [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
+- [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
+- [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bug-modem-line-taken-on-trust.md)
+- [News had no time to go round a gap in a fence that was still whole](bug-news-had-no-time-to-go-round-a-gap.md)
+- [`/v1/runs/next` blamed the clock for a full disk](bug-next-run-blamed-the-clock-for-the-disk.md)
+- [A run had no room for memos that every rover fills](bug-no-room-for-memos.md)
+- [`result` said of an old census that it had no members, once rovers were retired](bug-old-result-judged-by-todays-roster.md)
+- [One relay that failed after the naming kept every entry beyond it from the root](bug-one-relay-dams-the-gather.md)
+- [One wrong reading of the clock kept a station out for days, and a new epoch did not cure it](bug-one-wrong-reading-kept-a-station-out-for-days.md)
+- [An order's key was taken again with another last run, which was ignored](bug-order-key-took-another-last-run.md)
+- [An order that was sent again could pass for a new one](bug-order-sent-again-was-another.md)
+- [An order's status showed a commit before the deadline, and a withdrawn order opened again](bug-order-told-a-commit-early.md)
+- [Orders kept entries from the root, and a large state took hours to hand back](bug-orders-crowd-out-entries.md)
+- [Orders were not served longest waiting first, and those to a deaf rover blocked the rest](bug-orders-not-in-turn.md)
+- [`own-entry` went backward, or lacked the entry that a run had counted](bug-own-entry-went-backward.md)
+- [`--park 7` parked whichever of id 7 and the name 7 came first](bug-park-takes-wrong-rover.md)
+- [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
+- [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
+- [`provision` signed a statistic of `priority` that every station refused](bug-provision-signed-what-stations-refuse.md)
+- [`provision` was silent on a fence that would not serve or hide](bug-provision-was-silent-on-a-fence-that-fails.md)
+- [Some reference systems were converted to a place far away](bug-reference-systems.md)
+- [`rekey` emptied `names.json`, or left it to root](bug-rekey-spoiled-the-names.md)
+- [`relays_down` left out a dead relay whose neighbours were cut off](bug-relays-down-misses-a-dead-relay.md)
+- [`rekey` gave replaced hardware the folder of its replacement](bug-replaced-hardware-got-the-new-keys.md)
+- [A rover that was out of reach took no input after 256 restarts](bug-restarts-out-of-reach-stopped-input.md)
+- [A restored majority had the channel play committed runs again, and a channel with no folder could stay behind for ever](bug-restored-majority-played-runs-again.md)
+- [A result nested 124 deep committed, and then no page of reports could be read](bug-result-too-deep-for-a-page.md)
+- [A resumed delivery took its own receipt for the station's word](bug-resumed-delivery-trusted-its-receipt.md)
+- [The rate of frames in a hole told how many rovers were retired](bug-retired-rovers-change-the-rate.md)
+- [Run 4,294,967,295 committed with no members](bug-run-number-wraps-in-a-row.md)
+- [A cell's seats and its polls were counted apart, which showed a depot and lost votes](bug-seats-that-are-not-polled.md)
+- [One message from a shard made the channel panic](bug-shard-message-killed-the-channel.md)
+- [With three shards and a partial cut, posts could record rovers without their covers](bug-shard-taped-rovers-without-covers.md)
+- [`fits_radio` was true for a radio that reaches half of the range](bug-short-radio-fits.md)
+- [Shredding the folder of one epoch wiped the history in every folder](bug-shredding-a-folder-wiped-the-history.md)
+- [`sites` outgrew the room for its state, in a fleet and in `check`](bug-sites-state-and-its-room.md)
+- [A survey's corrected metres were dropped for its stale degrees](bug-stale-degrees-win.md)
+- [`submit` could end with its input saved and no way to go on with it](bug-submit-could-not-be-followed.md)
+- [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
+- [The upgrade from 0.1.3 forgot `own-entry`, misdated rows and saw false clones](bug-the-upgrade-from-0.1.3-miscounted.md)
+- [`--timeout 2` took 30 s against a paused station](bug-timeout-not-kept.md)
+- [With a surveyed ground, the turns and the run's length followed the median rover](bug-turns-that-followed-the-median-rover.md)
+- [A rover that slept through two runs did not recover if it woke between runs](bug-two-run-sleep.md)
+- [After an upgrade a rover could save an abort over its own commit](bug-upgrade-turns-a-commit-into-an-abort.md)
+- [Valid GPX was refused, and half of a joined file dropped](bug-valid-gpx-refused.md)
+- [`next_run.starts_at` ignored the next epoch's timing](bug-wake-time-ignored-the-next-epoch.md)
+
+The decisions and records that came with those fixes:
+
+- [A relay hears and drafts on its radio's thread, and no post can see that](a-relay-on-its-radios-thread.md)
+- [Comparing taps slot by slot](comparing-taps-slot-by-slot.md)
+- [The tests and judges that changed in 0.4.0](tests-that-changed-in-0.4.0.md)
+- [The quorum of an epoch that was taken back counts only if someone holds its book](the-quorum-of-an-epoch-taken-back.md)
+- [Two attempts and an endorsement](two-attempts-and-an-endorsement.md)

@@ -153,6 +153,18 @@ mod tests {
         assert_eq!(Timing::of(&read(&stored)).period_ns, every_ns);
     }
 
+    #[test]
+    #[should_panic(expected = "the run is cut")]
+    fn known_issue_a_released_fleet_s_run_is_as_long_as_its_class_needs() {
+        let mut class = Class {
+            schedule: ScheduleKind::OneSpeaker,
+            ..Class::new(800, 400, 5, 40)
+        };
+        let needed = Timing::of(&class).slots_per_run;
+        keep(&mut class);
+        assert!(Timing::of(&class).slots_per_run >= needed, "the run is cut");
+    }
+
     /// The lengths are those that 0.1.3 printed.
     #[test]
     fn a_released_fleet_s_runs_start_as_often_as_they_did() {
