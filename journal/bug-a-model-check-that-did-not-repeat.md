@@ -16,7 +16,7 @@ while it can still matter, the proposals' ranks, what a sought table lacks, the 
 | The old fingerprint | 12.3 million | 1,670 | 366 s |
 | The new one | 16.4 million | 1,930 | 386 s |
 
-Most of the growth is the election's: without it and the ranks, four cases grew by at most 5%, and with them by 11 to 44%.
+Most of the growth is the election's: without it, the ranks and the occasion of a draft, four cases grew by at most 5%, and with them by 11 to 44%.
 
 **Test.** Seven cases were played by two builds, and each gave the same count of states both times. With the bug planted, `deep_a_change_of_roster_and_a_lost_disk`
 says "a committed run was undone", and the replay ends there.
@@ -32,11 +32,12 @@ says "a committed run was undone", and the replay ends there.
 
 Nine of the worst bugs of 0.3.0 are now planted too. Each names the test that its fix added. The search and the model check were not tried on them.
 
-Two older ones were no longer found, and each has a guard of its own now:
+Three older ones were not found. The first two have guards now, and the third a quick case of the model check, `three_rovers_with_a_disk_put_back`:
 
 | Bug | Missed by |
 |---|---|
 | A deaf relay as the root | The fence's tests. We take it that the second attempt now saves the run |
 | Parcels that are given twice | 400 seeds of `search --cells --orders`. The script's default is 2,000, which was not tried |
+| A quorum that spares no disk | 400 seeds of `search`, likewise |
 
 When the committee went, no planted bug named the fence's model check any more. `a_fence_with_one_cut` now has to find a motion that no quorum endorses, and does.

@@ -1,7 +1,7 @@
 # The tests and judges that changed in 0.4.0
 
 A model that wrote none of the changes read every line that was altered or removed since 89fbf0b in a test, a unit test, `crates/check`, the search and `faults/`, up to
-950f313. It went by the diff, and then by each author's reasons. Unless a row says otherwise, the verdict comes from reading.
+b4529e5. It went by the diff, and then by each author's reasons. Unless a row says otherwise, the verdict comes from reading.
 
 ## Eased without cause, and restored
 
@@ -19,6 +19,7 @@ A model that wrote none of the changes read every line that was altered or remov
 | `a_run_takes_two_syncs` | 200 became 400 | Still exact. The saves are as many, and [each has two phases](bug-a-damaged-last-commit.md) |
 | Both judges, on progress | A quorum that needs rovers with lost disks is owed no run, unless all are there or one has the run before | The old rule demanded the commits that [undid a run](bug-lost-disks-count-toward-a-quorum.md). With no lost disk nothing changes, and a missing outcome is still a breach. They excuse a little more than the product needs: any rollback, noticed or not, and until a commit, where holding a motion is enough. A record shows neither |
 | `a_relay_that_restarts_plays_no_more_of_its_run…` | Replaced by `a_listeners_draws_never_sound_twice` and the test of a planned roll call | A slot may now be played twice. What leaked was the draws, and those are tested on both clocks, with older disks too, and with a control |
+| `over_1000_runs_memory_stays_flat…` | The limits stand, but the dev build that it measures was made smaller: the station is optimised for size, and libraries lose their debug and overflow checks | A mild easing. The code had grown to the edge of 16 MiB. Growth over the runs is held as before, and users run the release build. But no test has the libraries' own checks now |
 
 ## The old test was wrong
 
@@ -28,6 +29,7 @@ A model that wrote none of the changes read every line that was altered or remov
 | `nothing_is_said_to_hold_without_evidence` | Its story had rovers that were up and told nothing, which is now a breach. All of them abort now, and the verdicts are the same |
 | `restarts_across_the_starts_of_runs_fill_the_ledger…` | It asserted that inputs are refused. It now demands all 600, and bounds their bytes |
 | `a_later_epoch_supersedes_one_that_has_not_begun` | It made two epochs with one number. It now expects the refusal, and still that no station goes back |
+| `a_fleet_on_modems_counts_a_rover…` | Its clock leapt a period at a time and passed for a real one, which a station must doubt. It now says that it is virtual, and no assertion changed. So this test no longer has the driver on a real clock |
 | `check`, on the coordinator | It let a deposed one keep its claim. It follows the manual now |
 | `a_shared_socket_lies_apart_from_the_keys…` | It expected an alarm for a removed socket. It now expects the socket back, and the alarm while that fails |
 

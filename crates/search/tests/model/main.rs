@@ -74,6 +74,7 @@ cases! {
         air: Few, talks: 4, sights: &[Commit, Abort, TwoProposals]
     }
     a_recovery_within_one_run: RECOVERY { runs: 1, sights: &[Commit, Abort, RecoveryFromTheMesh] }
+    three_rovers_with_a_disk_put_back: RECOVERY { rovers: 3, adds: 0, sights: &[Commit, Abort] }
 }
 
 cases! {
