@@ -34,7 +34,7 @@ pub(crate) struct Account {
     pub book: Arc<Book>,
     /// What its entries say of its store, until it holds a motion.
     caveat: Option<Caveat>,
-    /// Its folder's name, if the store has another or none.
+    /// Its folder's name, until it holds a motion there.
     new_home: Option<u64>,
     /// Until it holds a book: each input that it has entered, from the first run that had it.
     first_entries: Vec<(Run, Values)>,
@@ -123,13 +123,11 @@ impl Account {
         values_of(ledger.totals()).unwrap_or(ledger.anchor().values)
     }
 
-    pub fn move_into(&mut self, home: u64, store: &dyn Store) -> Result<(), StoreError> {
-        let saved: Option<u64> = load(store, Record::Home)?;
-        self.new_home = Some(home).filter(|_| saved != Some(home));
-        if saved.is_some_and(|it| it != home) {
+    pub fn move_into(&mut self, home: u64) {
+        self.new_home = Some(home);
+        if self.saver.head.home.is_some_and(|it| it != home) {
             self.caveat = Some(Caveat::Copied);
         }
-        Ok(())
     }
 
     pub fn saved_at(&self) -> Option<Time> {
@@ -211,7 +209,7 @@ impl Account {
             values: Values::default(),
         };
         if let Standing::Claimant { since } = self.standing {
-            head.ledger.merge(since, run);
+            head.claim_through(since, run);
             entry.claim = Some(self.claim(run));
             return Some((entry, None));
         }
@@ -239,9 +237,7 @@ impl Account {
     pub fn take_book(&mut self, book: Arc<Book>) -> bool {
         if self.fleet.is_rover(self.id) {
             self.keep(Kept::Book(Book::clone(&book)));
-            if let Some(home) = self.new_home.take() {
-                self.saver.save_record(encode(Record::Home, &home));
-            }
+            self.saver.head.home = self.new_home.take().or(self.saver.head.home);
         }
         let is_first = self.book.run().is_none() && self.standing == Standing::Owner;
         (self.book, self.caveat) = (book, None);

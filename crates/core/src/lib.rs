@@ -75,12 +75,14 @@ pub use schedule::radio_use::{FleetUse, RadioUse};
 pub use schedule::{FleetPlanner, Planner, aloha_share};
 pub use storage::inputs::fate::{Fate, Inquiry, Tracked};
 pub use storage::inputs::holdings::Holdings;
-pub use storage::inputs::index::{KEYS_KEPT, key_of_lost_store, lacks_key};
+pub use storage::inputs::index::{KEYS_KEPT, key_of_lost_store, lacks_key, place_of_key};
 pub use storage::inputs::input::{Ack, Change, Input, Refusal};
 pub use storage::inputs::intake::Screened;
 pub use storage::inputs::receipt::{BadReceipt, InputNumber, Receipt};
 pub use storage::outbox::{Order, OrderFate, OrderRefusal};
 pub use storage::outcome::{Outcome, Recovery, Vouched};
 pub use storage::shelf::first_write;
-pub use storage::store::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};
+pub use storage::store::{
+    FORMAT_VERSION, KEY_GENERATIONS, MemoryStore, Record, Store, StoreError, Write,
+};
 pub use wire::TAG_LEN;

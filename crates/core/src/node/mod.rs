@@ -122,8 +122,8 @@ impl Node {
 
     /// Names the folder that the station runs from, by something that no copy of it has. Call it
     /// before the first [`advance`](Self::advance). A copy counts toward no quorum until it has caught up.
-    pub fn move_into(&mut self, home: u64, store: &dyn Store) -> Result<(), StoreError> {
-        self.account.move_into(home, store)
+    pub fn move_into(&mut self, home: u64) {
+        self.account.move_into(home);
     }
 
     /// Follows the radio's clock. Returns whether the station is in step, and so may go on the

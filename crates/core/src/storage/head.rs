@@ -39,6 +39,8 @@ pub(crate) struct Head {
     pub pulled_back: Vec<(u64, Run)>,
     /// Whether its first book showed a row that it did not write, and it has not recovered since.
     pub is_displaced: bool,
+    /// Names the folder in which the rover last held a motion, on whichever store.
+    pub home: Option<u64>,
 }
 
 impl Head {
@@ -113,7 +115,7 @@ impl Head {
         for time in own.went_back.split_off(self.went_back.len()) {
             self.go_back(time);
         }
-        self.writes = self.writes.max(own.writes);
+        (self.writes, self.home) = (self.writes.max(own.writes), own.home);
         self.newest_book = self.newest_book.max(own.book);
         let places = places(&own.fields, &self.fields);
         own.entered.ledger.rearrange(&places, &self.fields);
@@ -143,6 +145,7 @@ impl Head {
             writes: self.writes,
             went_back: self.went_back.clone(),
             book: self.newest_book,
+            home: self.home,
             entered: (self.entered.clone()).unwrap_or_else(|| self.entered_as_owner()),
         }
     }
@@ -166,6 +169,12 @@ impl Head {
         let mut entered = (self.entered.take()).unwrap_or_else(|| self.entered_as_owner());
         entered.end_with(last);
         self.entered = Some(entered);
+    }
+
+    /// Notes that the rover has claimed its row in each run after `since`, up to `run`.
+    pub fn claim_through(&mut self, since: Option<Run>, run: Run) {
+        let later = self.entered.as_ref().filter(|_| self.was_put_back);
+        (self.ledger).merge(since, run, later.and_then(|it| it.ledger.last_run()));
     }
 
     /// Whether the ledger shows that a copy of the station made `stamped`.

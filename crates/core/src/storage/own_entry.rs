@@ -20,6 +20,7 @@ pub(crate) struct OwnEntry {
     pub went_back: Vec<Time>,
     /// The run of the newest book that the rover has saved.
     pub book: Option<Run>,
+    pub home: Option<u64>,
     pub entered: Entered,
 }
 

@@ -13,7 +13,7 @@ use crate::Run;
 pub const FORMAT_VERSION: u8 = 6;
 
 /// Keys are in the newest two generations. The third is being erased.
-pub(crate) const KEY_GENERATIONS: u8 = 3;
+pub const KEY_GENERATIONS: u8 = 3;
 
 const CHECKSUM_LEN: usize = 8;
 
@@ -48,8 +48,6 @@ pub enum Record {
     Adopted,
     /// The results of the runs that the station saved and did not commit, since its last commit.
     Unproven,
-    /// Names the folder in which the rover last held a motion.
-    Home,
 }
 
 impl Record {
@@ -69,7 +67,6 @@ impl Record {
             Record::Outbox => (17, 0),
             Record::Adopted => (18, 0),
             Record::Unproven => (19, 0),
-            Record::Home => (20, 0),
         }
     }
 

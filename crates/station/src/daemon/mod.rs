@@ -251,8 +251,7 @@ fn boot_node(
 ) -> Result<(Arc<Identity>, Node, KeyFile)> {
     let (file, keys) = identity.open_keys()?;
     let home = folder.home().context("cannot read the identity's folder")?;
-    let node = Node::boot(identity.fleet.clone(), identity.id(), keys, boot, store)
-        .and_then(|mut node| node.move_into(home, store).map(|()| node));
+    let node = Node::boot(identity.fleet.clone(), identity.id(), keys, boot, store);
     let has_written = |next: &Identity| match &node {
         Ok(node) => node.saved_at().and_then(Time::run) >= Some(next.first_run()),
         Err(error) => matches!(error, StoreError::Foreign(_)),
@@ -260,6 +259,7 @@ fn boot_node(
     if let Some(next) = (Outlook::read(folder, &identity, catalog)?.next).filter(has_written) {
         return boot_node(folder, next, catalog, boot, store);
     }
-    let node = node.map_err(|error| folder.unusable_store(error))?;
+    let mut node = node.map_err(|error| folder.unusable_store(error))?;
+    node.move_into(home);
     Ok((Arc::new(identity), node, file))
 }

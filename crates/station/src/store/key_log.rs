@@ -1,13 +1,16 @@
 //! The keys that a rover has taken, on whichever store, in the order that it took them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use quiet_mesh_core::{KEYS_KEPT, Record, Write, key_of_lost_store, lacks_key};
+use quiet_mesh_core::{
+    KEYS_KEPT, Record, Store, Write, key_of_lost_store, lacks_key, place_of_key,
+};
 
 use super::RedbStore;
 use super::own_files::open_private;
@@ -44,23 +47,59 @@ impl KeyLog {
         {
             return Ok(());
         }
-        let (mut keys, mut line) = (BTreeMap::new(), [0; LINE_LEN]);
+        let mut keys = BTreeMap::new();
+        self.for_each_line(|line| {
+            if let Some(key) = key_in(line)
+                && (keys.contains_key(&key.0) || lacks_key(store, &key)?)
+            {
+                keys.extend([key]);
+            }
+            if keys.len() == KEYS_PER_WRITE {
+                store.save(&Write::from_iter(std::mem::take(&mut keys)))?;
+            }
+            Ok(())
+        })?;
+        if !keys.is_empty() {
+            store.save(&Write::from_iter(keys))?;
+        }
+        Ok(())
+    }
+
+    /// Adds the keys that only `store` has: a crash came between the two, or an older release took them.
+    pub fn complete(&self, store: &RedbStore) -> Result<()> {
+        let (hasher, mut logged, mut missing) = (RandomState::new(), HashSet::new(), Vec::new());
+        self.for_each_line(|line| {
+            logged.insert(hasher.hash_one(line));
+            Ok(())
+        })?;
+        store.for_each_key(|key| {
+            if line_of(&key).is_some_and(|line| !logged.contains(&hasher.hash_one(line))) {
+                missing.push(key.0);
+            }
+        })?;
+        let mut placed = Vec::new();
+        for record in missing {
+            placed.extend(place_of_key(store, record)?.map(|place| (place, record)));
+        }
+        placed.sort_unstable();
+        for records in placed.chunks(KEYS_PER_WRITE) {
+            let mut write = Write::new();
+            for &(_, record) in records {
+                write.extend(store.get(record)?.map(|bytes| (record, bytes)));
+            }
+            self.append(&write)?;
+        }
+        Ok(())
+    }
+
+    fn for_each_line(&self, mut visit: impl FnMut(&[u8; LINE_LEN]) -> Result<()>) -> Result<()> {
+        let mut line = [0; LINE_LEN];
         for path in self.0.iter().filter(|path| path.exists()) {
             let mut file = BufReader::new(File::open(path)?);
             for _ in 0..path.metadata()?.len() / LINE_LEN as u64 {
                 file.read_exact(&mut line)?;
-                if let Some(key) = key_in(&line)
-                    && (keys.contains_key(&key.0) || lacks_key(store, &key)?)
-                {
-                    keys.extend([key]);
-                }
-                if keys.len() == KEYS_PER_WRITE {
-                    store.save(&Write::from_iter(std::mem::take(&mut keys)))?;
-                }
+                visit(&line)?;
             }
-        }
-        if !keys.is_empty() {
-            store.save(&Write::from_iter(keys))?;
         }
         Ok(())
     }

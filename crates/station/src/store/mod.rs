@@ -14,7 +14,7 @@ use std::sync::{Mutex, OnceLock, RwLock};
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use quiet_mesh_client::AbortReport;
-use quiet_mesh_core::{Receipt, Record, Run, Store, StoreError, Write};
+use quiet_mesh_core::{KEY_GENERATIONS, Receipt, Record, Run, Store, StoreError, Write};
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
 
@@ -112,9 +112,24 @@ impl RedbStore {
         Ok(self)
     }
 
-    /// Takes back the keys that a later store had.
+    /// Takes back the keys that a later store had, and copies any of its own that have no copy.
     pub(crate) fn restore_keys(&self) -> Result<()> {
-        (self.own_files.iter()).try_for_each(|files| files.keys.restore(self))
+        (self.own_files.iter()).try_for_each(|files| files.exchange_keys(self))
+    }
+
+    /// Visits each [`Record::Key`].
+    fn for_each_key(&self, mut visit: impl FnMut((Record, Vec<u8>))) -> Result<(), StoreError> {
+        let visited = self.read(|table| {
+            for generation in 0..KEY_GENERATIONS {
+                let key = |hash| Record::Key(generation, hash);
+                for found in table.range(key(0).key()..=key(u64::MAX).key())? {
+                    let (place, bytes) = found?;
+                    visit((key(place.value().1), bytes.value().to_vec()));
+                }
+            }
+            Ok(Some(()))
+        });
+        visited.map(drop)
     }
 
     /// Why the files beside the identity are not up to date.

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use quiet_mesh_core::{Record, Write};
 
-use super::NO_PANIC;
 use super::key_log::KeyLog;
+use super::{NO_PANIC, RedbStore};
 use crate::Folder;
 use crate::folder::sync;
 
@@ -25,7 +25,7 @@ const HAS_LENGTH: u8 = 0;
 
 pub(super) struct OwnFiles {
     entry: PathBuf,
-    pub keys: KeyLog,
+    keys: KeyLog,
     /// Wakes the thread that syncs them, which ends with this.
     changed: SyncSender<()>,
     /// Of the last write, and of the last sync.
@@ -64,7 +64,18 @@ impl OwnFiles {
             return;
         };
         // The keys go first: an input that is brought back with no key could be taken twice.
-        let written = (self.keys.append(write)).and(self.write_entry(entry));
+        self.wrote((self.keys.append(write)).and(self.write_entry(entry)));
+    }
+
+    /// Gives `store` and the log each the keys that only the other has. A log that cannot be written
+    /// raises an alarm, and stops no station.
+    pub fn exchange_keys(&self, store: &RedbStore) -> anyhow::Result<()> {
+        self.keys.restore(store)?;
+        self.wrote(self.keys.complete(store));
+        Ok(())
+    }
+
+    fn wrote(&self, written: Result<(), impl ToString>) {
         self.errors.lock().expect(NO_PANIC)[0] = written.err().map(|it| it.to_string());
         // If there is no room, a sync is due already.
         let _ = self.changed.try_send(());

@@ -307,3 +307,39 @@ fn a_repeat_needs_no_clock() {
     assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
     assert_eq!(problem(site.offer(0, 5, Some("new"))), "no-time-lock");
 }
+
+#[test]
+fn a_store_from_the_end_of_a_recovery_that_is_put_back_at_once_keeps_its_next_input() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    site.stop(0);
+    site.start_stations([0]);
+    site.add(0, 7, "while it recovers");
+    site.play_through(1);
+    assert_eq!(site.census(0, 1), (3, 0));
+    site.back_up();
+    site.add(0, 20, "lost");
+    site.restart_from_backup();
+    site.add(0, 500, "after");
+    site.play_through(3);
+    assert_eq!(site.census(1, 3), (4, 507));
+    assert_eq!(site.fate(2, Some("after")), Fate::Counted { run: 3 });
+}
+
+#[test]
+fn a_key_whose_copy_a_crash_prevented_outlives_its_store() {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 5, "copied");
+    let log = site.folder(0).path().join("identity/taken-keys");
+    let before = fs::read(&log).unwrap();
+    site.add(0, 10, "not copied");
+    site.stop(0);
+    fs::write(&log, before).unwrap();
+    site.start_stations([0]);
+    site.play_through(1);
+    lose_store(&mut site);
+    site.play_through(3);
+    assert!(site.offer(0, 10, Some("not copied")).unwrap().repeat);
+    site.play_through(4);
+    assert_eq!(site.census(1, 4), (4, 15));
+}

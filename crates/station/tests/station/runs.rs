@@ -223,3 +223,12 @@ fn a_copy_of_a_folder_counts_toward_no_quorum_until_it_has_caught_up() {
         copy_folder(&site.path("original"), site.folder(0).path());
     }));
 }
+
+#[test]
+fn a_copy_of_an_identity_with_no_store_is_known_for_a_copy_too() {
+    assert!(!three_commit_after(0, |site| {
+        std::fs::rename(site.folder(0).path(), site.path("original")).unwrap();
+        copy_folder(&site.path("original"), site.folder(0).path());
+        std::fs::remove_file(site.folder(0).store()).unwrap();
+    }));
+}

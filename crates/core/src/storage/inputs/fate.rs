@@ -252,7 +252,10 @@ impl Inquiry {
                 }
             }
             // No result of the new season has it, so the old season's last one must be named.
-            if let Some(run) = outcome.closed_through.filter(|&run| run >= first_run)
+            let vouched = outcome.recovery.as_ref().and_then(|it| it.vouched.as_ref());
+            let closed_earlier = vouched.and_then(|it| it.holdings.closed_through(first_run));
+            if let Some(run) =
+                (closed_earlier.or(outcome.closed_through)).filter(|&run| run >= first_run)
                 && held == Some(true)
                 && !has_copy
             {
@@ -348,6 +351,36 @@ mod tests {
     use super::*;
     use crate::storage::store::encode;
     use crate::{MemoryStore, Record};
+
+    #[test]
+    fn a_lost_store_leaves_an_input_of_a_closed_season_counted_in_that_season() {
+        let (mut holdings, session) = (crate::Holdings::default(), 9);
+        let number = InputNumber { session, serial: 0 };
+        holdings.note(1, number);
+        holdings.close_through(Some(2));
+        let outcomes = serde_json::json!([{
+            "run": 6, "end_slot": 0, "recovering": true, "clone_heard": false,
+            "recovery": {
+                "since_run": 5, "restored_through": 5, "disk_was_old": true, "input": [0],
+                "vouched": { "holdings": holdings, "row_run": 5 }
+            }
+        }, {
+            "run": 7, "end_slot": 0, "counted": [0], "recovering": false, "clone_heard": false
+        }]);
+        let outcomes: Vec<Outcome> = serde_json::from_value(outcomes).unwrap();
+        let records = (outcomes.iter()).map(|it| encode(Record::Outcome(it.run), it));
+        let inquiry = Inquiry {
+            station: 0,
+            index: Index::default(),
+            sole_from: 7,
+            pulled_back: Vec::new(),
+            is_recovering: false,
+            open_run: 8,
+        };
+        let store = MemoryStore(records.collect());
+        let tracked = inquiry.track(Receipt::new(1, number, None), None, &store);
+        assert_eq!(tracked.unwrap().fate, Fate::Counted { run: 2 });
+    }
 
     #[test]
     fn an_unanswered_input_whose_key_may_have_expired_is_not_called_lost() {

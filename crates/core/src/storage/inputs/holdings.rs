@@ -16,6 +16,8 @@ pub struct Holdings {
     /// It lists every input with this first run or a later one.
     from: Run,
     spans: Vec<Span>,
+    /// The last run to count the rover in each season that has closed, in ascending order.
+    closed: Vec<Run>,
 }
 
 /// The inputs of one session that have a serial below `taken`, and a first run in `first..end`.
@@ -47,6 +49,16 @@ impl Holdings {
     /// Whether it is sure that no input with a first run in `first..=last` is held.
     pub(crate) fn has_none(&self, first: Run, last: Run) -> bool {
         first >= self.from && (self.spans.iter()).all(|it| it.end <= first || it.first > last)
+    }
+
+    /// Notes that a season has closed, in which `run` was the last to count the rover.
+    pub(crate) fn close_through(&mut self, run: Option<Run>) {
+        (self.closed).extend(run.filter(|run| self.closed.last() < Some(run)));
+    }
+
+    /// The last run to count the held inputs of `first_run`, if their season has closed.
+    pub(crate) fn closed_through(&self, first_run: Run) -> Option<Run> {
+        self.closed.iter().copied().find(|&run| run >= first_run)
     }
 
     /// Notes the latest input that its session has taken.
@@ -98,6 +110,7 @@ impl Holdings {
                 false => later.from,
             },
             spans: before.chain(after).filter(|it| it.first < it.end).collect(),
+            closed: self.closed.clone(),
         }
     }
 }

@@ -144,6 +144,16 @@ pub fn lacks_key(store: &dyn Store, key: &(Record, Vec<u8>)) -> Result<bool, Sto
     Ok(store.get(key.0)?.as_ref() != Some(&key.1))
 }
 
+/// The first run and the serial of the input of a [`Record::Key`] in `store`, if that is the last
+/// which any store is known to have taken with its key.
+pub fn place_of_key(store: &dyn Store, record: Record) -> Result<Option<(Run, u64)>, StoreError> {
+    let keyed: Keyed = require(store, record)?;
+    let own = require::<Index>(store, Record::Index)?.find(keyed.key, store)?;
+    let is_last = own.is_some_and(|it| it.number == keyed.number)
+        && find_lost(keyed.key, store)?.is_none_or(|it| it.first_run <= keyed.first_run);
+    Ok(is_last.then_some((keyed.first_run, keyed.number.serial)))
+}
+
 /// The latest input with `key` that another store took.
 pub(crate) fn find_lost(key: NameHash, store: &dyn Store) -> Result<Option<Keyed>, StoreError> {
     Ok(load::<Keyed>(store, lost_key(key))?.filter(|it| it.key == key))

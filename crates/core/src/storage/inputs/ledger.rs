@@ -308,14 +308,16 @@ impl Ledger {
     /// The same with its anchor after its last change, and no earlier than `run`.
     pub fn folded(mut self, run: Option<Run>) -> Option<Ledger> {
         values_of(self.totals())?;
-        let ends = (self.batches.iter()).map(|it| it.claimed_through.max(Some(it.first_run)));
-        if let Some(run) = ends
-            .fold(run, Option::max)
-            .filter(|&it| Some(it) > self.anchor.run)
-        {
+        if let Some(run) = (self.last_run().max(run)).filter(|&it| Some(it) > self.anchor.run) {
             self.fold(self.term(), run);
         }
         Some(self)
+    }
+
+    /// None of its inputs has a later first run.
+    pub fn last_run(&self) -> Option<Run> {
+        let ends = (self.batches.iter()).map(|it| it.claimed_through.max(Some(it.first_run)));
+        ends.fold(self.anchor.run, Option::max)
     }
 
     /// A ledger that knows nothing but `row`, of `season`, which has taken the place of this one's
@@ -379,6 +381,7 @@ impl Ledger {
             self.shift_floors(closed.map(|it| -it));
             (self.season.number, self.season.from) = (season.number, Some(run));
             settled.closed_through = self.counted.run;
+            self.holdings.close_through(self.counted.run);
         }
         settled.void = self.void_corrections(&mut anchor)?;
         // Older formats kept no note of a correction once it had been entered.
@@ -447,11 +450,13 @@ impl Ledger {
     /// Merges the batches of the runs after `since` and up to `run`, in which the station was
     /// recovering. No anchor of its own can fall between them, and a long recovery must not grow
     /// the ledger. They keep the earliest first run, so that a copy's anchor never doubles one.
-    pub fn merge(&mut self, since: Option<Run>, run: Run) {
+    /// Nothing joins a batch up to `replaced`, since a later store's inputs will take its place.
+    pub fn merge(&mut self, since: Option<Run>, run: Run, replaced: Option<Run>) {
         let next = count(since);
         // A restart within a run that the station claimed in does not end the stretch.
         let goes_on = |batch: &&Batch| batch.claimed_through.is_some_and(|last| last + 1 >= next);
-        let begun = self.batches.iter().find(goes_on);
+        let mut kept = (self.batches.iter()).filter(|it| Some(it.first_run) > replaced);
+        let begun = kept.find(goes_on);
         let first = begun.map_or(next, |batch| batch.first_run.min(next));
         for batch in core::mem::take(&mut self.batches) {
             let is_merged = (first..=run).contains(&batch.first_run);

@@ -1,0 +1,7 @@
+# After a lost store, an input of a closed season was called counted by a run of the new one
+
+An independent test of the ledger, by a model, found it by reading the code, and showed it on real processes.
+Run 1 counted 7, a season began, and the store was lost. The fate then named run 7, whose sum was 0 (`old-season-input-counted-in-new`).
+
+Only an outcome said where the old season had ended, and that went with the store. The own entry now lists the rover's last counted run of each closed season, at a few bytes a season.
+The test is `a_lost_store_leaves_an_input_of_a_closed_season_counted_in_that_season`. A rover that has lost its own entry too can still name a run of the new season.
