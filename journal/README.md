@@ -164,6 +164,9 @@ These apply to a fleet with no fence.
 These were found in 0.3.0, or in the fixes to it. Each entry says whether its bug is still open.
 
 - [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bug-a-bad-disk-was-not-tried-again.md)
+- [After a lost store, an input of a closed season was called counted by a run of the new one](bug-a-closed-seasons-input-named-a-new-run.md)
+- [A copy of a folder with no store counted toward a quorum beside its original](bug-a-copied-identity-was-not-noticed.md)
+- [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bug-a-crash-left-a-key-with-no-copy.md)
 - [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
 - [A `rekey` by root that failed barred every later epoch](bug-a-failed-rekey-as-root-barred-epochs.md)
 - [One failed sync and a restart destroyed the store](bug-a-failed-sync-and-a-restart.md)
@@ -199,6 +202,7 @@ These were found in 0.3.0, or in the fixes to it. Each entry says whether its bu
 - [The first run that `rekey` named was too early on a thinned fence](bug-an-announcement-came-too-late.md)
 - [The audit gave passes that it had not earned](bug-an-audit-that-passed-unearned.md)
 - [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
+- [An input that a restored store took could be dropped, and called counted](bug-an-input-after-a-restore-was-dropped.md)
 - [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
 - [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
 - [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
