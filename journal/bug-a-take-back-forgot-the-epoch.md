@@ -21,11 +21,11 @@ Number, season, leaves, air and moved relays all follow from the whole history. 
 A fleet that has taken an epoch back may drop fields from a store, and `provision` checks the fields of the line itself.
 
 Release 0.3.0 left only a count of each folder's direct successors. If those show a take-back, or a folder is missing, the next epoch skips ten numbers and seasons and
-half of the unused leaves, and refuses to go over the air to hardware whose leaf may have a twin. A take-back under 0.2.0 left no trace, and is not seen.
+half of the unused leaves, and refuses to go over the air to hardware whose leaf may have a twin.
 
 **Tests.** `tests/epochs/history.rs`, with real folders of 0.3.0, and `tests/epochs/taken_back.rs`.
 Three cases require in their set-up that the replacement has the erased epoch's number: away-during-take-back, taken-back-field-bars-rover and new-season-does-nothing.
 They can no longer be set up as written. With that number raised by one they pass.
 
 **Cost.** The folder of `--after` must be writable. Numbers have gaps. The announcement has layout 3, which is 2 bytes longer, and more for each epoch taken back.
-An input to a field that only a taken-back algorithm had goes with that algorithm, and so does the tally of a row that only that epoch added.
+[Fields and rows](bug-a-take-back-dropped-inputs.md) were dropped with their epoch until 0.5.0.

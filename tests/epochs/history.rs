@@ -220,6 +220,19 @@ fn an_epoch_that_0_3_0_made_and_that_is_taken_back_now_gives_up_its_number() {
 }
 
 #[test]
+fn an_epoch_that_0_2_0_made_and_took_back_gives_up_its_number_and_its_keys() {
+    let fleet = fleet_of_0_3_0();
+    // That release wrote the same folders, and noted only where it had made the latest.
+    fleet.erase("right");
+    fs::remove_file(fleet.dir().join("fleet/successors-air")).unwrap();
+    let gone = fleet.dir().join("right");
+    fs::write(fleet.dir().join("fleet/successor"), gone.to_str().unwrap()).unwrap();
+    assert!(fleet.make("next", "fleet", 60, AIR)["epoch"].as_u64() > Some(2));
+    let line = "rekey twin-of-3 --from next/announcement";
+    fleet.refuses(line, "retired or replaced");
+}
+
+#[test]
 fn hardware_that_is_replaced_does_not_get_the_new_hardware_s_folder() {
     let fleet = Fleet::provision("one-speaker");
     fleet.make("air", "fleet", 50, "--over-the-air --replace 3");

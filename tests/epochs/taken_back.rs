@@ -143,6 +143,70 @@ fn a_rover_that_was_away_leaves_an_epoch_that_was_taken_back_and_its_field() {
 }
 
 #[test]
+fn an_input_to_a_field_that_only_a_taken_back_epoch_had_is_kept() {
+    let mut fleet = Fleet::huddled();
+    let with = |fleet: &Fleet, algorithms: &[&str]| {
+        let algorithms = algorithms.iter().map(ToString::to_string).collect();
+        fleet.change_scenario(|it| it.algorithms = algorithms);
+    };
+    with(&fleet, &["census", "max:ore_tally"]);
+    fleet.make("wrong", "fleet", 10, AIR);
+    fleet.give([0], "wrong");
+    fleet.play(1..=10);
+    fleet.run("submit fleet/station-2 --field ore_tally --add 70");
+    fleet.erase("wrong");
+    with(&fleet, &["census"]);
+    fleet.make("right", "fleet", 20, AIR);
+    fleet.give([0], "right");
+    fleet.play(11..=19);
+    fleet.restart(2);
+    fleet.play(20..=22);
+    let result = fleet.result(0, 22);
+    assert_eq!(
+        json!([result["sum"], result["max:ore_tally"]]),
+        json!([255, null])
+    );
+
+    with(&fleet, &["census", "max:ore_tally"]);
+    fleet.make("again", "right", 32, AIR);
+    fleet.give([0], "again");
+    fleet.play(23..=32);
+    assert_eq!(fleet.result(0, 32)["max:ore_tally"]["value"], 70);
+}
+
+#[test]
+fn the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept() {
+    for mut fleet in [Fleet::provision("one-speaker"), Fleet::fenced(&["census"])] {
+        fleet.count_each();
+        let (scenario, new) = (fleet.scenario(), fleet.scenario().stations.len());
+        fleet.change_scenario(|it| {
+            it.stations.push(it.stations[7].clone());
+            it.class.stations += 1;
+        });
+        fleet.make("wrong", "fleet", 1, "--share-air");
+        fleet.give(0..new, "wrong");
+        fleet.rename(
+            &format!("wrong/station-{new}"),
+            &format!("fleet/station-{new}"),
+        );
+        fleet.stations.clear();
+        fleet.start("virtual");
+        fleet.play(1..=1);
+        fleet.run(&format!("submit fleet/station-{new} --add 1000"));
+        let run = fleet.play_until(2..20, |run| fleet.result(0, run)["sum"] == 1255);
+
+        fleet.erase("wrong");
+        fleet.change_scenario(|it| *it = scenario);
+        fleet.make("right", "fleet", run + 1, "--share-air");
+        fleet.give(0..new, "right");
+        fleet.stations.clear();
+        fleet.start("virtual");
+        let run = fleet.play_until(run + 1..run + 20, |run| fleet.result(0, run)["sum"] == 255);
+        assert_eq!(fleet.result(0, run)["season_sum"], 1255);
+    }
+}
+
+#[test]
 fn a_new_season_begins_though_an_earlier_one_that_was_taken_back_did() {
     let fleet = Fleet::huddled();
     fleet.make("wrong", "fleet", 10, "--over-the-air --new-season");

@@ -43,6 +43,13 @@ impl EpochDifference {
         }
         let added = (next.algorithms.iter()).filter(|name| !last.algorithms.contains(name));
         (difference.settings).extend(added.map(|name| format!("algorithm {name:?} is new")));
+        let kept = (next.kept_fields.iter()).filter(|it| !last.kept_fields.contains(it));
+        (difference.settings).extend(kept.map(|it| {
+            format!(
+                "field {:?} stays with any inputs, though no algorithm reads it",
+                it.name
+            )
+        }));
         if next.season != last.season {
             let season = next.season;
             (difference.settings).push(format!(

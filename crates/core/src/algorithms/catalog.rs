@@ -10,7 +10,7 @@ use super::orders::{self, Orders};
 use super::sites::{self, Sites};
 use super::stateful::WithState;
 use super::statistic::{self, Statistic};
-use crate::{Algorithm, Census, Stateful};
+use crate::{Algorithm, Census, Field, Stateful};
 
 /// The algorithms that a program can run, by name. The default has the shipped ones.
 #[derive(Clone, Default)]
@@ -35,15 +35,16 @@ impl Catalog {
     /// The algorithm that runs all of `names`, in whatever order, in one run. Its result is an
     /// object that has the census's keys, and every other algorithm's result under its name.
     pub fn resolve(&self, names: &[String]) -> Result<Arc<dyn Algorithm>, CatalogError> {
-        self.resolve_keeping(names, &[])
+        self.resolve_keeping(names, &[], &[])
     }
 
     /// The same for a fleet in which the fields named `plain` have always had a value, and so do not
-    /// become optional.
+    /// become optional. The `kept` fields are carried too, though no algorithm reads them.
     pub fn resolve_keeping(
         &self,
         names: &[String],
         plain: &[String],
+        kept: &[Field],
     ) -> Result<Arc<dyn Algorithm>, CatalogError> {
         let mut names: Vec<&str> = names.iter().map(String::as_str).collect();
         names.sort_by_key(|&name| (name != CENSUS, name));
@@ -54,8 +55,8 @@ impl Catalog {
         let mut parts = parts.collect::<Result<Vec<_>, _>>()?;
         match names[..] {
             [] => Err(CatalogError(format!("no algorithm: {}", self.choices()))),
-            [CENSUS] => Ok(parts.remove(0)),
-            _ => Ok(Arc::new(Combined::new(parts, plain)?)),
+            [CENSUS] if kept.is_empty() => Ok(parts.remove(0)),
+            _ => Ok(Arc::new(Combined::new(parts, plain, kept)?)),
         }
     }
 

@@ -31,6 +31,7 @@ impl Combined {
     pub fn new(
         algorithms: Vec<Arc<dyn Algorithm>>,
         plain: &[String],
+        kept: &[Field],
     ) -> Result<Self, CatalogError> {
         let mut shared = Vec::new();
         let mut parts = Vec::new();
@@ -58,6 +59,7 @@ impl Combined {
         for field in &mut shared {
             field.optional &= !plain.contains(&field.name);
         }
+        shared.extend_from_slice(kept);
         if !(1..=MAX_FIELDS).contains(&shared.len()) {
             let names: Vec<&str> = shared.iter().map(|field| &*field.name).collect();
             return Err(CatalogError(format!(

@@ -23,18 +23,23 @@ impl Book {
         Book::unpack(fleet, bytes).map(|(book, (), _)| book)
     }
 
-    /// Postcard has the head, the states, the dispatches, the adopted runs and `more`. The rows' columns and the
-    /// `extra` ones follow as bits, with each run as its age.
+    /// Postcard has the head, the states, the dispatches, the adopted runs, `more` and any strays. The rows'
+    /// columns and the `extra` ones follow as bits, with each run as its age.
     fn pack(&self, fleet: &Fleet, more: &impl Serialize, extra: &[Vec<u32>]) -> Vec<u8> {
         let state = |name| self.states.get(name).map_or(&[][..], Vec::as_slice);
         let states = Vec::from_iter(fleet.needs().states.iter().map(state));
         let ages = Vec::from_iter(self.adopted_runs.iter().map(|run| count(self.run()) - run));
         let parts = (self.head, states, &self.dispatches, ages, more);
         let mut bytes = postcard::to_allocvec(&parts).expect("plain data");
+        let strays = self.rows.strays(fleet);
+        if fleet.has_taken_back() {
+            bytes = postcard::to_extend(&strays, bytes).expect("plain data");
+        }
+        let ids = Vec::from_iter(rovers(fleet).chain(strays));
         let (Rows { width, numbers }, start) = (&self.rows, bytes.len());
         let columns = (0..*width).map(|column| {
             let number = |id| numbers[usize::from(id) * width + column];
-            Vec::from_iter(rovers(fleet).map(|id| self.head.aged(column, number(id))))
+            Vec::from_iter(ids.iter().map(|&id| self.head.aged(column, number(id))))
         });
         let columns = Vec::from_iter(columns.chain(extra.iter().cloned()));
         let most: usize = columns.iter().map(|it| column::max_len(it.len())).sum();
@@ -53,11 +58,17 @@ impl Book {
         let (parts, rest) = postcard::take_from_bytes(bytes).ok()?;
         let (head, states, dispatches, ages, more): (Head, Vec<Vec<u8>>, _, Vec<Run>, T) = parts;
         let adopted_runs = ages.into_iter().map(|age| count(head.run).checked_sub(age));
-        let (mut rows, mut bits) = (Rows::new(fleet), BitReader::new(rest));
+        let (strays, rest) = match fleet.has_taken_back() {
+            true => postcard::take_from_bytes::<Vec<StationId>>(rest).ok()?,
+            false => (Vec::new(), rest),
+        };
+        let mut rows = strays.is_sorted().then(|| Rows::new(fleet, &strays))?;
+        let ids = Vec::from_iter(rovers(fleet).chain(strays));
+        let mut bits = BitReader::new(rest);
         let all = Arc::make_mut(&mut rows.numbers);
         for column in 0..rows.width {
-            let numbers = column::read(&mut bits, rovers(fleet).count())?;
-            for (id, number) in rovers(fleet).zip(numbers) {
+            let numbers = column::read(&mut bits, ids.len())?;
+            for (&id, number) in ids.iter().zip(numbers) {
                 all[usize::from(id) * rows.width + column] = head.aged(column, number);
             }
         }

@@ -1,12 +1,15 @@
 //! What the book holds of each rover.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::count;
+use super::settle::rovers;
 use crate::algorithms::{Values, by_field, places, rearranged};
-use crate::{Field, Fleet, Run, StationId};
+use crate::{Field, Fleet, Role, Run, StationId};
 
 /// The numbers of a row that come before its values: the term, and the [`count`]s of the stamp's
 /// run and of the claim's.
@@ -54,16 +57,35 @@ pub(super) struct Rows {
 }
 
 impl Rows {
-    pub fn new(fleet: &Fleet) -> Self {
+    /// With room for the rows of the `strays` too, which are in ascending order.
+    pub fn new(fleet: &Fleet, strays: &[StationId]) -> Self {
         let width = RUN_COLUMNS + fleet.fields().len();
-        let numbers = vec![0; width * fleet.class().stations].into();
+        let needed = strays.last().map_or(0, |&id| usize::from(id) + 1);
+        let numbers = vec![0; width * needed.max(fleet.class().stations)].into();
         Rows { width, numbers }
     }
 
+    /// The ids that were counted as rovers, and are none or a relay's in `fleet`: their epoch was
+    /// taken back. They keep their rows, as the retired do.
+    pub fn strays(&self, fleet: &Fleet) -> Vec<StationId> {
+        let is_stray = |&id: &StationId| {
+            let role = fleet.roles().get(usize::from(id));
+            role.is_none_or(|&it| it == Role::Relay) && self.get(id).stamped.run.is_some()
+        };
+        self.ids().filter(is_stray).collect()
+    }
+
+    fn ids(&self) -> Range<StationId> {
+        0..(self.numbers.len() / self.width.max(1)) as StationId
+    }
+
     pub fn adopted(&self, fields: &[Field], fleet: &Fleet) -> Self {
-        let (mut rows, places) = (Rows::new(fleet), places(fields, fleet.fields()));
-        let stations = self.numbers.len() / self.width.max(1);
-        for id in 0..stations.min(fleet.class().stations) as StationId {
+        let (strays, places) = (self.strays(fleet), places(fields, fleet.fields()));
+        let mut rows = Rows::new(fleet, &strays);
+        for id in rovers(fleet)
+            .take_while(|it| self.ids().contains(it))
+            .chain(strays)
+        {
             let mut row = self.get(id);
             row.stamped.values = rearranged(&row.stamped.values, &places);
             rows.set(id, row);

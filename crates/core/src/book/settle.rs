@@ -58,7 +58,7 @@ impl Book {
         let fields = fleet.fields();
         let tally = fields.iter().position(|field| field.name == TALLY_FIELD);
         let (mut members, mut inputs, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
-        for id in rovers(fleet) {
+        for id in rovers(fleet).chain(self.rows.strays(fleet)) {
             let stamped = self.row(id).stamped;
             context.rovers += 1;
             if stamped.run == self.run() {

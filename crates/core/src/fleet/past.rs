@@ -44,10 +44,14 @@ impl Fleet {
         })
     }
 
-    /// One of a store's `fields` whose inputs this fleet would lose. Only an algorithm that was taken
-    /// back may go.
+    pub(crate) fn has_taken_back(&self) -> bool {
+        self.taken_back.is_some()
+    }
+
+    /// One of a store's `fields` whose inputs this fleet would lose. Only one that was taken back
+    /// under an earlier release may go.
     pub fn dropped_field<'a>(&self, fields: &'a [Field]) -> Option<&'a Field> {
-        dropped_field(fields, &self.fields).filter(|_| self.taken_back.is_none())
+        dropped_field(fields, &self.fields).filter(|_| !self.has_taken_back())
     }
 
     /// Whether these `entrants` can build on a book of `epoch`, which is the newest that they hold.

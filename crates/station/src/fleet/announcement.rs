@@ -4,7 +4,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use quiet_mesh_core::{
-    Broadcast, Class, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN, PathKeys, Role, Run, Serial,
+    Broadcast, Class, Field, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN, PathKeys, Role, Run, Serial,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -15,10 +15,13 @@ use super::taken_back::TakenBack;
 use super::terrain::{Terrain, TerrainPatch};
 
 /// The version of an announcement's layout, which includes those of [`Class`] and [`Terrain`].
-const LAYOUT: u8 = 3;
+const LAYOUT: u8 = 4;
 
 /// That of 0.2.0 and 0.3.0, which ends before [`Announcement::taken_back`].
-const RELEASED_LAYOUT: u8 = 2;
+const LAYOUT_OF_0_3: u8 = 2;
+
+/// That of 0.4.0, which ends before [`Announcement::kept_fields`].
+const LAYOUT_OF_0_4: u8 = 3;
 
 /// The secret from which the operator's signature and every station's [`Recipient`] follow.
 pub(super) struct OperatorKey(pub Zeroizing<[u8; 32]>);
@@ -50,6 +53,7 @@ pub(super) struct Announcement {
     /// None if no epoch ever was.
     taken_back: Option<Vec<TakenBack>>,
     plain_fields: Vec<String>,
+    kept_fields: Vec<Field>,
 }
 
 /// The encrypted part of an announcement.
@@ -110,6 +114,7 @@ impl OperatorKey {
             ),
             taken_back: roster.has_taken_back.then(|| roster.taken_back.clone()),
             plain_fields: roster.plain_fields.clone(),
+            kept_fields: roster.kept_fields.clone(),
         };
         let mut bytes = postcard::to_extend(&announcement, vec![LAYOUT])?;
         bytes.extend(self.signing_key().sign(&bytes).to_bytes());
@@ -147,9 +152,10 @@ impl Recipient {
         )?;
         Ok(match signed {
             [LAYOUT, content @ ..] => postcard::from_bytes(content)?,
-            [RELEASED_LAYOUT, content @ ..] => {
+            [LAYOUT_OF_0_4, content @ ..] => postcard::from_bytes(&[content, &[0]].concat())?,
+            [LAYOUT_OF_0_3, content @ ..] => {
                 let mut released: Announcement =
-                    postcard::from_bytes(&[content, &[0, 0]].concat())?;
+                    postcard::from_bytes(&[content, &[0; 3]].concat())?;
                 super::released_period::keep_alone(&mut released.class);
                 released
             }
@@ -189,6 +195,7 @@ impl Announcement {
         (roster.first_run, roster.shift_ns) = (self.first_run, self.shift_ns);
         (roster.season, roster.old_quorums) = (self.season, self.old_quorums.clone());
         roster.plain_fields.clone_from(&self.plain_fields);
+        roster.kept_fields.clone_from(&self.kept_fields);
         roster.has_taken_back = self.taken_back.is_some();
         roster.taken_back = self.taken_back.clone().unwrap_or_default();
         roster.joined = joined.filter(|&(_, epoch)| epoch > 0).collect();
@@ -223,7 +230,7 @@ mod tests {
             &secrets,
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (3, "0b33c2a7aaf145f9"));
+        assert_eq!((LAYOUT, &digest[..16]), (4, "049cf5148e8e08e5"));
 
         let [relays, parked, period, sweep, colours, roll_len, crossing] = [1, 2, 3, 4, 5, 6, 7];
         let shape = quiet_mesh_core::FenceShape {

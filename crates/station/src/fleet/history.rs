@@ -28,6 +28,9 @@ const HISTORY_LINK: &str = "history-link";
 /// Release 0.3.0 noted no more than the calendar of each epoch that it made directly after this one.
 const SUCCESSORS_AIR: &str = "successors-air";
 
+/// Release 0.2.0 noted only where it had made the latest of those.
+const SUCCESSOR: &str = "successor";
+
 /// What is kept of an epoch. It holds no key.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -119,11 +122,16 @@ impl History {
         });
         if let Some(successors) = &mut record.unrecorded_successors {
             let noted = text_of(&place.join(SUCCESSORS_AIR))?;
-            let noted = Vec::from_iter(noted.lines().flat_map(serde_json::from_str));
+            let mut noted = Vec::from_iter(noted.lines().flat_map(serde_json::from_str));
+            let latest = text_of(&place.join(SUCCESSOR))?;
+            if noted.is_empty() && !latest.is_empty() {
+                // There may have been more than that one.
+                noted = vec![record.calendar; 2];
+            }
             if noted.len() > successors.len() {
                 *successors = noted;
             }
-            places.push(text_of(&place.join("successor"))?.into());
+            places.push(latest.into());
         }
         self.folders.insert(place.into(), roster.made());
         Ok(places)

@@ -76,14 +76,14 @@ impl OperatorFolder {
     /// Makes `next` the epoch after this one, in the place of any that were taken back.
     pub fn followed_by(
         &self,
-        next: Roster,
+        mut next: Roster,
         changes: &RosterChanges,
         catalog: &Catalog,
     ) -> Result<Roster> {
         let history = History::around(self)?;
         history.check_is_latest(&self.roster)?;
-        let mut next = next.after_all(&history, &self.roster, changes)?;
-        next.keep_fields(&self.roster, catalog).map(|()| next)
+        next.keep_fields(&history, &self.roster, catalog)?;
+        next.after_all(&history, &self.roster, changes)
     }
 
     /// The epochs that were made after this one, less their names and fences.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::{
-    Calendar, Catalog, Class, Fence, FenceMap, Fleet, FoundTurns, Leaf, OldRoster, Origin, Role,
-    Run, ScheduleKind, Serial, StationId, Timing, find_station,
+    Algorithm, Calendar, Catalog, Class, Fence, FenceMap, Field, Fleet, FoundTurns, Leaf,
+    OldRoster, Origin, Role, Run, ScheduleKind, Serial, StationId, Timing, find_station,
 };
 use serde::de::{Error, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -60,6 +60,9 @@ pub struct Roster {
     /// The fields that an algorithm added since would make optional. They stay as stores hold them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) plain_fields: Vec<String>,
+    /// The fields that only an epoch which was taken back has used. They keep their inputs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept_fields: Vec<Field>,
     /// Formats 1 and 2 had decoys, whose ids these are. They count as retired.
     #[serde(default, skip_serializing)]
     pub(crate) decoys: Vec<StationId>,
@@ -130,6 +133,7 @@ impl Roster {
             class,
             algorithms,
             plain_fields: Vec::new(),
+            kept_fields: Vec::new(),
             decoys: Vec::new(),
             retired: with(Role::Retired).map(|(id, _)| id).collect(),
             replaced: Vec::new(),
@@ -221,12 +225,16 @@ impl Roster {
         self.fleet_recalling(catalog, None)
     }
 
+    pub(super) fn algorithm(&self, catalog: &Catalog) -> Result<Arc<dyn Algorithm>> {
+        Ok(catalog.resolve_keeping(&self.algorithms, &self.plain_fields, &self.kept_fields)?)
+    }
+
     pub(super) fn fleet_recalling(
         &self,
         catalog: &Catalog,
         turns: Option<FoundTurns>,
     ) -> Result<Arc<Fleet>> {
-        let algorithm = catalog.resolve_keeping(&self.algorithms, &self.plain_fields)?;
+        let algorithm = self.algorithm(catalog)?;
         let mut class = self.class.clone();
         if self.format < FORMAT {
             class.fit(&*algorithm);

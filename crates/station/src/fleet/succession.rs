@@ -4,7 +4,8 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{
-    Calendar, Catalog, Field, Role, ScheduleKind, StationId, Timing, dropped_field, quorum_of,
+    Calendar, Catalog, Field, FieldKind, Role, ScheduleKind, StationId, Timing, dropped_field,
+    quorum_of,
 };
 
 use super::Roster;
@@ -95,21 +96,38 @@ impl Roster {
         Ok(self)
     }
 
-    /// Keeps the input fields of `last` as its stations' stores hold them, or fails.
-    pub(super) fn keep_fields(&mut self, last: &Roster, catalog: &Catalog) -> Result<()> {
-        let fields = |it: &Roster, plain| -> Result<_> {
-            Ok(catalog.resolve_keeping(&it.algorithms, plain)?.fields())
-        };
-        let (held, asked) = (fields(last, &last.plain_fields)?, fields(self, &[])?);
-        let plain = (held.iter().filter(|it| !it.optional))
-            .filter(|it| asked.iter().any(|new| new.name == it.name && new.optional));
-        let plain = Vec::from_iter(plain.map(|it| it.name.clone()));
-        if let Some(Field { name, .. }) = dropped_field(&held, &fields(self, &plain)?) {
+    /// Keeps every input field as the stations' stores may hold it, or fails. A station may have
+    /// begun an epoch that is taken back, so its fields count too.
+    pub(super) fn keep_fields(
+        &mut self,
+        history: &History,
+        last: &Roster,
+        catalog: &Catalog,
+    ) -> Result<()> {
+        let mut held = Vec::<Field>::new();
+        for other in history.since(last).map(|it| &it.roster).chain([last]) {
+            let algorithm = other.algorithm(catalog).with_context(|| {
+                format!("this program cannot tell the fields of epoch {}, which may hold inputs: make this epoch with the one that made that", other.epoch)
+            })?;
+            held.retain(|it| algorithm.fields().iter().all(|later| later.name != it.name));
+            held.extend(algorithm.fields());
+        }
+        held.retain(|it| it.kind != FieldKind::Memo);
+        let asked = catalog.resolve(&self.algorithms)?.fields();
+        let asked = |held: &Field| asked.iter().find(|it| it.name == held.name);
+        let plain =
+            (held.iter()).filter(|it| !it.optional && asked(it).is_some_and(|it| it.optional));
+        self.plain_fields = plain.map(|it| it.name.clone()).collect();
+        self.kept_fields = (held.iter().filter(|it| asked(it).is_none()).cloned()).collect();
+        let algorithm = self.algorithm(catalog)?;
+        if let Some(Field { name, .. }) = dropped_field(&held, &algorithm.fields()) {
             bail!(
                 "the algorithms change the field `{name}`, which holds the stations' inputs: give the new algorithm a field of its own"
             );
         }
-        self.plain_fields = plain;
+        if !self.kept_fields.is_empty() {
+            self.class.fit(&*algorithm);
+        }
         Ok(())
     }
 
