@@ -36,7 +36,10 @@ That first fix also made a shard that was stopped and woken worse: its clock sto
 
 The restart, epoch and shard tests in `crates/testbed/tests/channel/timekeeping.rs`, and `a_new_channel_plays_on_while_the_whole_fleet_is_down`.
 
+Each was later seen to fail with its part of the fix taken out: the saved fleet, the wait for its stations, the tie to the system's clock, the shift, the counting out, and the other shards' fleet.
+`a_restarted_shard_reads_…` fails only with both the saved time and the others' time taken out, since either will do. No test fails if a running shard heeds another calendar's offers, not even with the periods swapped.
+
 ## Cost
 
-A channel that has lost its folder waits up to a period for its first run. A restart in mid-run loses the slots that went by, and so more often the run. A restarted shard keeps its stations waiting for up to 1 s if another is away.
-A lone channel that was dead when a run was due plays it late, and does not skip it: stopping a stand-in overnight costs no run numbers.
+A restart in mid-run loses the slots that went by, and so more often the run. A restarted shard keeps its stations waiting for up to 1 s if another is away.
+Two more costs were [cured later](bug-the-real-clock-stayed-late.md).

@@ -25,8 +25,29 @@ and one such station is enough to move the channel. Retired ids are left out of 
 ## Tests
 
 `a_restored_majority_does_not_play_again_what_one_sound_station_has_committed`, on processes. In `timekeeping`: `one_station_that_knows_a_decision_…`, with three controls, `an_empty_folder_takes_the_time_…` and `one_wrong_clock_does_not_move_…`.
+Each fails with its rule taken out: the decided run, the retired ids, the deserted channel, and that it takes two.
 
-## Cost, and what is left
+## Cost
 
 The channel's protocol has two more fields. If the folder is old and the station that shows it also has a wrong clock, the fleet skips up to 1,000 runs.
-If every station that knows of a decision is down or restored, nothing can show it, and the run is played again.
+
+## When every witness is gone
+
+If every station that knew of a decision was down or restored, the run was still played again. That was left open in 0.4.0, with the words "nothing can show it". On the real clock that was wrong: the computers' clocks show it.
+
+- An old `clock.json` ties air time to the system's clock as well as a new one does. A lone channel threw that away if a run had fallen due, so as to play it late. It now goes on as a shard does, and the special case is gone.
+- With no folder, or one that is over 1,000 runs old, the channel goes by the stations. Each has saved when its last run began, and its hello says how long ago that was. The channel takes the latest time that over half reckon,
+  and keeps them waiting until then, since they would doubt a leap.
+
+`on_the_real_clock_a_whole_fleet_that_is_restored_plays_no_run_again` and `on_the_real_clock_a_restored_fleet_tells_…` show it on processes. `a_real_clock_with_an_empty_folder_goes_by_most_…` has five wrong computers of twelve.
+Each was seen to fail with its fix taken out. The channel's protocol is now version 6.
+
+**No fix is possible on the virtual clock, or on one that is held.** It has no tie to any other clock. A restored fleet gives it the very bytes that a fleet gives which was switched off when the images were made, and that one must go on from there.
+
+| Option | Why not |
+|---|---|
+| Wait for the whole roster | One dead station would stop the fleet, and a fleet that is all restored still replays |
+| A second mark outside the folder | An image of the machine takes that back too, and the same seed played twice would no longer start at run 0 |
+| Skip ahead by a safe margin | A virtual clock plays any number of runs in a given time |
+
+Two results need a quorum of restored rovers, which is far beyond the 5% of disks that the promises allow. `known_issue_on_the_virtual_clock_…` shows the replay.

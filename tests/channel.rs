@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use common::process::Process;
+use quiet_mesh_testing::wait_until;
 use serde_json::Value;
 
 const STATIONS: usize = 16;
@@ -140,6 +141,77 @@ fn a_restored_majority_does_not_play_again_what_one_sound_station_has_committed(
     assert_eq!(status["time"]["At"]["run"], 3);
 }
 
+/// Plays a fleet to run 2, and puts back images of every station's disk from run 0, with the
+/// channel's or with none. Fails if run 2 is then played again.
+fn restore_a_whole_fleet(clock: &str, has_channel_image: bool) {
+    const ROVERS: usize = 5;
+    let dir = tempfile::tempdir().unwrap();
+    let shell = Shell(dir.path());
+    shell.run(&format!(
+        "generate canyon --stations {ROVERS} --length 200 --out mesh"
+    ));
+    let settings = dir.path().join("mesh/scenario.toml");
+    let text = std::fs::read_to_string(&settings).unwrap();
+    std::fs::write(settings, text.replace("period_s = 600", "period_s = 3")).unwrap();
+    shell.run("provision mesh --out fleet");
+    let hold = if clock == "virtual" { " --hold" } else { "" };
+    let start = |fleet: &str| {
+        let folders = (0..).map(|id| format!("{fleet}/station-{id}"));
+        let folders = folders.take_while(|it| dir.path().join(it).exists());
+        let lines = folders.map(|it| format!("station {it} --channel air"));
+        let channel = format!("channel mesh --dir air --clock {clock}{hold}");
+        Vec::from_iter(lines.chain([channel]).map(|line| shell.spawn(&line)))
+    };
+    let copy = |from, to| {
+        let mut cp = std::process::Command::new("cp");
+        let status = cp.args(["-a", from, to]).current_dir(&dir).status();
+        assert!(status.unwrap().success());
+    };
+    let run_of = |status: &Value| status["time"]["At"]["run"].as_u64();
+    let play = |runs| {
+        let processes = start("fleet");
+        let status = shell.status_when(|it| it["absent"] == serde_json::json!([]));
+        let last = run_of(&status).map_or(0, |it| it + 1) + runs;
+        if clock == "virtual" {
+            shell.run(&format!("steer air hold {last} --wait"));
+        }
+        for id in 0..ROVERS {
+            let line = format!("result fleet/station-{id} --run {last} --json");
+            let is_over = |it: &str| it != "pending";
+            wait_until(|| shell.answer(&line)["status"].as_str().is_some_and(is_over));
+        }
+        drop(processes);
+        last
+    };
+    play(0);
+    copy("fleet", "image");
+    copy("air", "air-image");
+    let last = play(1);
+    std::fs::remove_dir_all(dir.path().join("air")).unwrap();
+    if has_channel_image {
+        copy("air-image", "air");
+    }
+    let _processes = start("image");
+    let status = shell.status_when(|it| it["absent"] == serde_json::json!([]));
+    assert!(run_of(&status) >= Some(last), "run {last} is played again");
+}
+
+#[test]
+fn on_the_real_clock_a_whole_fleet_that_is_restored_plays_no_run_again() {
+    restore_a_whole_fleet("real", true);
+}
+
+#[test]
+fn on_the_real_clock_a_restored_fleet_tells_a_channel_with_no_folder_the_time() {
+    restore_a_whole_fleet("real", false);
+}
+
+#[test]
+#[should_panic(expected = "is played again")]
+fn known_issue_on_the_virtual_clock_a_whole_fleet_that_is_restored_plays_runs_again() {
+    restore_a_whole_fleet("virtual", true);
+}
+
 /// A fence in the two shards `air` and `far`, after a run that counted an input of each rover.
 struct Sharded<'a> {
     shell: Shell<'a>,
@@ -197,7 +269,7 @@ impl<'a> Sharded<'a> {
                 && status["absent"][0].is_null()
                 && status["absent_shards"][0].is_null()
         };
-        quiet_mesh_testing::wait_until(|| SHARDS.into_iter().all(is_ready));
+        wait_until(|| SHARDS.into_iter().all(is_ready));
     }
 
     /// Lets `shards` play through `run`. Gives its outcome in the first of them.

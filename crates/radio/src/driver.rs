@@ -65,6 +65,7 @@ impl Driver for Address {
                     returning: false,
                     latest: Time::BeforeFirstRun,
                     decided: None,
+                    began: None,
                 },
                 state: LinkState::Connecting,
                 heard: VecDeque::new(),
@@ -87,6 +88,7 @@ impl ChannelRadio {
                     .map_err(|error| down(&error))?;
                 self.session.hello.latest = host.latest();
                 self.session.hello.decided = host.decided();
+                self.session.hello.began = host.began();
                 self.session.hello.planning = host.planning();
                 self.session.heard.clear();
                 let hello = FromStation::Hello(wire::VERSION, self.session.hello.into());

@@ -28,6 +28,11 @@ pub trait Host {
         None
     }
 
+    /// The last run that the station saw in this epoch, and how long ago it began by the computer's clock.
+    fn began(&self) -> Option<(Run, Duration)> {
+        None
+    }
+
     /// Says that the clock is a virtual one, which `waits` for every call to return. Until then no
     /// call waits for the disk, and none for long for the protocol.
     fn clock(&mut self, _waits: bool) {}

@@ -11,7 +11,7 @@ use crate::Planning;
 use crate::control::Clock;
 
 /// The version of this protocol.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 
 /// The limit on a message that carries no plan and no frame.
 pub const MAX_SMALL_MESSAGE: usize = 1024;
@@ -55,6 +55,8 @@ pub struct Hello {
     pub latest: Time,
     /// The last run that it knows to be decided. A channel skips past that on one station's word.
     pub decided: Option<Run>,
+    /// A run that it saw, and how long ago that began. A real clock that is lost goes by most stations' word.
+    pub began: Option<(Run, std::time::Duration)>,
 }
 
 /// A message from the channel to a station.

@@ -94,6 +94,7 @@ fn mutated_messages_parse_or_fail_cleanly() {
         returning: true,
         latest: Time::At { run: 9, slot: 64 },
         decided: Some(8),
+        began: Some((8, std::time::Duration::from_secs(2))),
     };
     let samples = [
         bytes(&FromStation::Hello(wire::VERSION, hello.into())),

@@ -232,6 +232,12 @@ impl Host for Air<'_> {
         *self.shared.last_decided()
     }
 
+    fn began(&self) -> Option<(Run, Duration)> {
+        let start = (*self.shared.run_start()).filter(|it| it.run >= self.tuned.first_run())?;
+        let ago = jiff::Timestamp::now().duration_since(start.at);
+        Some((start.run, ago.try_into().ok()?))
+    }
+
     fn clock(&mut self, waits: bool) {
         self.errands.flush();
         self.errands.clock_waits = waits;

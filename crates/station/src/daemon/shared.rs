@@ -8,6 +8,7 @@ use quiet_mesh_core::{Run, erase_stack};
 use tokio::sync::{Notify, oneshot};
 
 use super::gate::Gate;
+use super::timekeeper::RunStart;
 use super::{Notice, State};
 use crate::RedbStore;
 
@@ -28,6 +29,7 @@ pub(crate) struct Shared {
     /// For the radio's thread, which must not wait for the state.
     proven_run: AtomicU64,
     last_decided: Mutex<Option<Run>>,
+    run_start: Mutex<Option<RunStart>>,
 }
 
 pub(super) struct StopOnDrop<'a>(&'a Shared);
@@ -45,6 +47,7 @@ impl Shared {
             store,
             proven_run: state.proven_run().into(),
             last_decided: state.node.last_decided().into(),
+            run_start: state.run_start.into(),
             state: Mutex::new(state),
             gate: Mutex::new(gate),
             disk_has_work: Condvar::new(),
@@ -88,6 +91,7 @@ impl Shared {
         }
         (self.proven_run).store(state.proven_run(), Ordering::Relaxed);
         *self.last_decided() = state.node.last_decided();
+        *self.run_start() = state.run_start;
         let has_news = state.collect();
         // The disk's thread keeps the time of the next try.
         let has_chores = state.has_chores() || state.faults.any() && !was_failing;
@@ -166,6 +170,11 @@ impl Shared {
     /// The node's, for the radio's thread.
     pub(super) fn last_decided(&self) -> MutexGuard<'_, Option<Run>> {
         self.last_decided.lock().expect(NO_PANIC)
+    }
+
+    /// The state's, for the radio's thread.
+    pub(super) fn run_start(&self) -> MutexGuard<'_, Option<RunStart>> {
+        self.run_start.lock().expect(NO_PANIC)
     }
 
     pub(super) fn wake_air(&self) {

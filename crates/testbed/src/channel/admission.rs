@@ -1,11 +1,13 @@
 use std::time::Duration;
 
-use quiet_mesh_core::{Phase, StationId, Time, Timing};
+use quiet_mesh_core::{MAX_RUN_JUMP, Phase, StationId, Time, Timing};
 use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::RefusedAttach;
 use quiet_mesh_radio::wire::Hello;
 
+use crate::channel::calendar::Calendar;
 use crate::channel::folder::{MAX_RUN, is_playable};
+use crate::channel::pace::{BLOCK_LEAD, Pace};
 use crate::channel::seats::{Seat, Seats};
 
 /// A refused station tries again well within this.
@@ -86,6 +88,7 @@ pub(crate) fn check(
         );
     }
     seats[id].latest = Some(hello.latest);
+    seats[id].reckoning = reckoned_air(hello).map(|air| Pace::Going { air, seen: now });
     // A new epoch's longer runs give the same deadline a higher slot.
     let is_same_moment = (is_other || playing.is_resuming) && hello.latest.run() == time.run();
     if let Some(run) = hello.latest.run()
@@ -111,6 +114,17 @@ pub(crate) fn check(
         )),
         _ => Ok(Admission::Now),
     }
+}
+
+/// Air time by a station's own computer, unless that is further on than its keys could follow.
+fn reckoned_air(hello: &Hello) -> Option<Duration> {
+    let (run, ago) = hello.began.filter(|it| it.0 <= MAX_RUN)?;
+    let calendar = Calendar::of(&hello.fleet);
+    let start = calendar.air_time(Time::At { run, slot: 0 });
+    // It timed the run by readings that come this early.
+    let air = start.checked_add(ago)?.saturating_sub(BLOCK_LEAD);
+    let now = calendar.reading_at(air);
+    (is_playable(now) && now.run() <= Some(run + MAX_RUN_JUMP / 2)).then_some(air)
 }
 
 /// The latest time that over half of the roster has claimed to know. A channel skips no further on

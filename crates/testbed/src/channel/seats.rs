@@ -8,6 +8,7 @@ use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
 use crate::channel::calendar::Serial;
+use crate::channel::pace::Pace;
 use crate::channel::territory::Territory;
 
 /// Output that nothing waits on is kept for the next question, up to this much.
@@ -63,6 +64,8 @@ pub(crate) struct Seat {
     pub wish: Option<(PublicFleet, Instant)>,
     /// The latest time that it knew when it last asked to attach.
     pub latest: Option<Time>,
+    /// The real clock as it then reckoned it.
+    pub reckoning: Option<Pace>,
     /// In the order of the questions, each with when it was sent, if it has been.
     pub owed: VecDeque<(Owed, Option<Instant>)>,
     /// How many of `owed` are [`Owed::Done`].

@@ -203,9 +203,10 @@ impl Channel {
     }
 
     fn greet_waiting(&mut self) -> Result<()> {
+        let is_timed = !self.newcomers.is_empty() && self.conductor.is_sure_of_time();
         let is_due = |newcomer: &Newcomer| match &newcomer.waits {
             None => false,
-            Some((Admission::WhenTimed, _)) => self.conductor.is_sure_of_time(),
+            Some((Admission::WhenTimed, _)) => is_timed,
             Some((_, behind)) => {
                 *behind != self.conductor.fleet || newcomer.since.elapsed() >= CHANGEOVER
             }

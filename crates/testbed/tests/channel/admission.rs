@@ -31,6 +31,7 @@ fn hello(station: u16, boot: u64, returning: bool) -> Vec<u8> {
         returning,
         latest: Time::BeforeFirstRun,
         decided: None,
+        began: None,
     };
     let mut bytes = Vec::new();
     wire::encode(&FromStation::Hello(wire::VERSION, hello.into()), &mut bytes);

@@ -188,6 +188,45 @@ fn a_run_whose_deadline_passed_during_a_restart_ends_at_once() {
 }
 
 #[test]
+fn a_lone_channel_that_was_dead_plays_none_of_the_runs_that_went_by() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = real_config(dir.path());
+    let (mut channel, stations) = Running::with_stations(&config);
+    stations[0].first_told(at(0, 1));
+    let last = time_of(&mut channel).run().unwrap();
+    channel.stop();
+    std::thread::sleep(Duration::from_nanos(4 * toy_fleet().timing.period_ns));
+    let mut channel = Running::start(&config);
+    assert!(time_of(&mut channel) >= deadline(last + 3));
+    channel.stop();
+}
+
+#[test]
+fn a_real_clock_with_an_empty_folder_goes_by_most_of_the_stations_computers() {
+    // Runs are a second long and 20 s apart, and the stations were last on the air in run 0.
+    for (ahead, down, expected) in [(0, 0, 2), (5, 0, 2), (12, 0, 5), (1, 9, 2)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (started, mut config) = (Instant::now(), real_config(dir.path()));
+        config.patience = Duration::from_secs(if down > 0 { 2 } else { 60 });
+        let mut channel = Running::start(&config);
+        let start = |id| {
+            let ago = Duration::from_secs(if id < ahead { 103 } else { 43 });
+            let (address, known) = (Address::of_channel(dir.path()), (deadline(0), Some(0)));
+            Station::remembering(address, id, every(20), known, Some(started - ago))
+        };
+        let stations = Vec::from_iter((0..STATIONS - down).map(start));
+        for station in &stations {
+            for run in 1..=expected {
+                assert!(station.first_told(at(run, 0)).0 >= deadline(run));
+            }
+        }
+        let now = time_of(&mut channel);
+        assert!(now <= deadline(expected + (started.elapsed().as_secs() + 3) / 20));
+        channel.stop();
+    }
+}
+
+#[test]
 fn an_epochs_first_run_starts_by_its_period_and_its_shift() {
     let (old, dir) = (every(3), tempfile::tempdir().unwrap());
     let mut new = with_period(old, 2, 1);

@@ -119,6 +119,8 @@ struct Shared {
     toy: Mutex<Toy>,
     latest_at_start: Time,
     decided: Option<Run>,
+    /// When run 0 began, by its own computer.
+    first_start: Option<Instant>,
     state: Mutex<Option<LinkState>>,
     /// Locked by a test to stall the station at its next frame.
     frame_gate: Mutex<()>,
@@ -139,16 +141,27 @@ impl Station {
     }
 
     pub fn knowing(
-        mut address: Address,
+        address: Address,
         id: StationId,
         fleet: PublicFleet,
         latest: Time,
         decided: Option<Run>,
     ) -> Self {
+        Station::remembering(address, id, fleet, (latest, decided), None)
+    }
+
+    pub fn remembering(
+        mut address: Address,
+        id: StationId,
+        fleet: PublicFleet,
+        (latest, decided): (Time, Option<Run>),
+        first_start: Option<Instant>,
+    ) -> Self {
         let shared = Arc::new(Shared {
             toy: Mutex::new(Toy::new(id, fleet.timing)),
             latest_at_start: latest,
             decided,
+            first_start,
             told_at: Mutex::default(),
             state: Mutex::default(),
             frame_gate: Mutex::default(),
@@ -254,6 +267,10 @@ impl Host for &Shared {
 
     fn decided(&self) -> Option<Run> {
         self.decided
+    }
+
+    fn began(&self) -> Option<(Run, Duration)> {
+        Some((0, self.first_start?.elapsed()))
     }
 
     fn settle(&mut self) {

@@ -40,7 +40,9 @@ impl Conductor {
         if self.fleet != Some(hello.fleet) {
             self.adopt(hello.fleet)?;
         }
-        self.catch_up_with(hello.latest, &Calendar::of(&hello.fleet))?;
+        let calendar = Calendar::of(&hello.fleet);
+        self.catch_up_with(hello.latest, &calendar)?;
+        self.follow_stations_clocks(&calendar)?;
         Ok(Ok(match self.is_sure_of_time() {
             true => Admission::Now,
             false => Admission::WhenTimed,

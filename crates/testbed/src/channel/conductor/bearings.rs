@@ -13,6 +13,7 @@ use crate::channel::admission::is_sane;
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::is_playable;
 use crate::channel::pace::{Pace, STALL};
+use crate::channel::seats::Seat;
 
 /// The most runs that are skipped on the word of one computer's clock.
 const BELIEVED_STEP: Run = 1000;
@@ -62,18 +63,17 @@ impl Conductor {
         if air.is_none() {
             self.mustering |= previous.is_some() || self.hold.is_none();
         } else if previous.is_none() {
-            self.mustering = false;
+            (self.mustering, self.is_lost) = (false, false);
             self.keep_deadline_back(&calendar);
         }
         self.skip_what_is_past(&calendar)
     }
 
-    /// A real clock goes on while its process is dead. If a run was due meanwhile, a lone channel
-    /// plays it late, and a shard does not, since the others have played it.
+    /// A real clock goes on while its process is dead, as a radio's does. So a folder that is put
+    /// back gives the time as well as the one that it replaced.
     fn saved_air(&self, calendar: &Calendar) -> Option<Duration> {
         let air = self.resolver.stage().folder.air()?;
-        let missed = BELIEVED_STEP * u64::from(self.peers.all.len() > 1);
-        let (now, last) = (calendar.reading_at(air), self.time.run()? + missed);
+        let (now, last) = (calendar.reading_at(air), self.time.run()? + BELIEVED_STEP);
         (self.clock == Clock::Real && now.run() <= Some(last) && is_playable(now)).then_some(air)
     }
 
@@ -105,6 +105,37 @@ impl Conductor {
         self.skip_to(calendar.deadline(seen))?;
         self.keep_deadline_back(calendar);
         self.rejoin_everyone();
+        Ok(())
+    }
+
+    /// What each station reckons the air time to be, while the clock is lost.
+    fn reckonings(&self) -> impl Iterator<Item = Duration> {
+        let seats = self.seats.iter().take_while(|_| self.is_lost);
+        seats.filter_map(|seat| seat.reckoning?.unbroken_at(self.seats.now))
+    }
+
+    /// How many stations may yet ask to attach. None does, once none has come for a while.
+    fn awaited_stations(&self) -> usize {
+        let is_filling = self.seats.now - self.last_newcomer < self.patience;
+        let is_awaited = |seat: &&Seat| is_filling && seat.latest.is_none() && !seat.is_retired;
+        self.seats.iter().filter(is_awaited).count()
+    }
+
+    /// Moves a real clock that is lost on to what over half of the stations reckon. It takes two, so
+    /// that no one computer's clock moves the fleet.
+    pub(super) fn follow_stations_clocks(&mut self, calendar: &Calendar) -> Result<()> {
+        let mut airs = Vec::from_iter(self.reckonings().map(Some));
+        if airs.len() < 2 {
+            return Ok(());
+        }
+        airs.resize(airs.len() + self.awaited_stations(), None);
+        let middle = (airs.len() - 1) / 2;
+        let air = *airs.select_nth_unstable(middle).1;
+        if air > self.running_air() {
+            self.set_pace(air);
+            self.mustering = false;
+            self.skip_what_is_past(calendar)?;
+        }
         Ok(())
     }
 
@@ -187,7 +218,9 @@ impl Conductor {
 
     /// Whether stations may be told the time. They would take a correction for a leap.
     pub fn is_sure_of_time(&self) -> bool {
-        self.listens_until.is_none() && self.pace.has_come(self.silent_until)
+        let own = self.running_air().map(|air| air + STALL);
+        let may_leap = self.reckonings().any(|air| Some(air) > own) && self.awaited_stations() > 0;
+        self.listens_until.is_none() && self.pace.has_come(self.silent_until) && !may_leap
     }
 
     /// A clock that has skipped to a deadline tells it no sooner than it is due.

@@ -21,6 +21,7 @@ impl Conductor {
     /// Sets where the clock is to stand. A controller's word also ends the wait for the roster.
     pub fn set_hold(&mut self, hold: Option<Time>) {
         self.hold = hold;
+        self.is_lost &= hold.is_none();
         self.mustering = false;
     }
 
@@ -97,7 +98,7 @@ impl Conductor {
             _ if !self.is_ready_for_block(calendar) => return Ok(false),
             _ => {
                 self.play_block(calendar);
-                self.phase = Phase::Playing;
+                (self.phase, self.is_lost) = (Phase::Playing, false);
             }
         }
         Ok(true)

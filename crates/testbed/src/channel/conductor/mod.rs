@@ -73,6 +73,8 @@ pub(crate) struct Conductor {
     mustering: bool,
     /// When it took up the fleet of its folder, if it plays that still.
     restarted: Option<Instant>,
+    /// Whether the real clock found no beat in its folder, and has been neither played nor held since.
+    is_lost: bool,
     /// Until then, it waits for the other shards to tell it the time.
     listens_until: Option<Instant>,
     /// The air time before which no station is seated.
@@ -128,6 +130,7 @@ impl Conductor {
             pace: Pace::Standing(None),
             mustering: true,
             restarted: None,
+            is_lost: config.clock == Clock::Real && !config.hold,
             listens_until: (config.clock == Clock::Real && config.shards.len() > 1)
                 .then(|| now + PEERS_ANSWER),
             silent_until: Duration::ZERO,
