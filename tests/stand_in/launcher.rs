@@ -1,5 +1,6 @@
 //! The launcher's care of its children, and a cluster that is kept running.
 
+use std::collections::HashSet;
 use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
@@ -153,7 +154,8 @@ fn a_run_is_not_called_aborted_for_want_of_an_answer() {
     bench.set_faults("1.999,2.5,pause,0 1 2 3 4 5 6 7");
     let said = printed(&bench, "simulate mesh --seed 1 --out out");
     let (_, later) = said.split_once("run 1: no answer").expect(&said);
-    assert!(later.contains("run 1: coordinator"), "{said}");
+    let (once_back, _) = later.split_once("run 3: ").expect(&said);
+    assert!(once_back.contains("run 1: coordinator"), "{said}");
     let summary: Value = bench.read("out/summary.json").parse().unwrap();
     assert_eq!(summary["per_run"][1]["committed"], 8);
 
@@ -224,4 +226,36 @@ fn the_demo_leaves_nothing_behind_whether_it_ends_or_is_interrupted() {
     assert_eq!((entries(), children(&bench).len()), (3, 20 + 1));
     assert_eq!(launcher.end(Signal::INT).code(), Some(2));
     assert_eq!((entries(), children(&bench)), (2, vec![]));
+}
+
+#[test]
+fn a_record_that_spans_epochs_with_other_lengths_of_run_passes() {
+    let bench = Workbench::generate("canyon --stations 8 --length 300");
+    let launcher = Running::start(&bench, KEPT);
+    let mut before = "out/fleet".to_owned();
+    let radios = ["\"reference\"", "\"802.15.4\""];
+    for epoch in [1, 2] {
+        bench.change(radios[(epoch + 1) % 2], radios[epoch % 2]);
+        // The clock stands while the launcher does, at the end of the run.
+        launcher.signal(Signal::STOP);
+        let first_run = bench.lines("out", "joined").len() + 8;
+        let after = format!("--after {before} --first-run {first_run}");
+        printed(
+            &bench,
+            &format!("provision mesh --out epoch-{epoch} {after} --over-the-air"),
+        );
+        let announcement = format!("--from epoch-{epoch}/announcement");
+        printed(
+            &bench,
+            &format!("rekey out/fleet/station-0 {announcement} --catch-up"),
+        );
+        launcher.signal(Signal::CONT);
+        wait_until(|| bench.lines("out", "joined").len() > first_run + 1);
+        before = format!("epoch-{epoch}");
+    }
+    launcher.end(Signal::INT);
+    let outcomes = bench.lines("out", "outcome");
+    let deadlines = outcomes.iter().map(|it| it["end_slot"].as_u64());
+    assert_eq!(HashSet::<_>::from_iter(deadlines).len(), 2);
+    bench.check("out");
 }

@@ -22,8 +22,12 @@ impl Running {
         running
     }
 
-    pub fn end(mut self, signal: Signal) -> ExitStatus {
+    pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0.0), signal).unwrap();
+    }
+
+    pub fn end(mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
         self.0.0.wait().unwrap()
     }
 }

@@ -172,6 +172,8 @@ impl StationFacts {
 #[derive(Default)]
 pub(crate) struct Facts {
     pub summary: Summary,
+    /// The first run of each epoch that changed the length of a run, and the length from then on.
+    pub lengths: BTreeMap<Run, u64>,
     /// Every rover that the summary or the record names.
     pub stations: BTreeMap<StationId, StationFacts>,
     pub decisions: BTreeMap<Run, Decision>,
@@ -190,6 +192,16 @@ impl Facts {
         self.stations.entry(station).or_default()
     }
 
+    pub fn deadline(&self, run: Run) -> ClockReading {
+        let changed = self.lengths.range(..=run).next_back();
+        ClockReading::at(run, changed.map_or(self.summary.slots_per_run, |it| *it.1))
+    }
+
+    /// Whether the run of this reading had come to its deadline.
+    pub fn is_over(&self, at: ClockReading) -> bool {
+        at.slot >= self.deadline(at.run.max(0) as Run).slot
+    }
+
     /// Whether `station` can be a rover, as far as the summary tells.
     pub fn is_rover(&self, station: StationId) -> bool {
         let on_roster = |stations| usize::from(station) < stations;
@@ -204,7 +216,7 @@ impl Facts {
 
     /// How many stations lost a disk `so` in the runs from `first` on, up to the end of `last`.
     pub fn disks_lost(&self, first: Run, last: Run, so: fn(&DiskLoss) -> bool) -> usize {
-        let span = ClockReading::at(first, 0)..ClockReading::at(last, self.summary.slots_per_run);
+        let span = ClockReading::at(first, 0)..self.deadline(last);
         let has_lost = |it: &&StationFacts| {
             (it.disk_losses.iter()).any(|it| so(it) && span.contains(&it.struck))
         };

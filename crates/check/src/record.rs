@@ -25,7 +25,7 @@ pub struct Summary {
     pub seed: u64,
     /// How many runs were played, from run 0.
     pub runs: u64,
-    /// Every run's deadline.
+    /// Every run's deadline, until a [`RecordedEvent::Retimed`].
     pub slots_per_run: u64,
     /// One run's length on the class's radio.
     pub air_seconds: f64,
@@ -212,6 +212,12 @@ pub enum RecordedEvent {
         kind: RecordedFault,
         /// Whom it struck.
         stations: Vec<StationId>,
+    },
+    /// The radio has taken up an epoch with another length of run. If the clock is at a deadline,
+    /// that of the run just ended may be the old or the new, and the first outcome told shows which.
+    Retimed {
+        /// The deadline of every later run.
+        slots_per_run: u64,
     },
     /// The rovers that were up for all of a run and joined to a quorum of such rovers, recorded
     /// after its deadline. Progress is owed to these.

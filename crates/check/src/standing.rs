@@ -27,8 +27,7 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
         Answer::Refused => return Standing::Void,
         Answer::Unanswered => {
             // A station that wakes from a pause may not yet know that a run has started.
-            let ClockReading { run, slot } = input.offered_at;
-            let is_over = slot >= facts.summary.slots_per_run;
+            let (run, is_over) = (input.offered_at.run, facts.is_over(input.offered_at));
             return Standing::Unanswered(run.saturating_add(is_over.into()).max(0) as Run);
         }
         Answer::Acknowledged {

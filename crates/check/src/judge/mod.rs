@@ -24,6 +24,10 @@ pub struct Judge {
     /// The latest first run that no clock read after its answer has yet borne out, and who named it.
     latest_first_run: Option<(Run, StationId)>,
     clock: ClockReading,
+    /// A run that may be the first of a new length, until an outcome of it is told.
+    changeover: Option<Run>,
+    /// A run that was over when the length changed. The clock then reads the new deadline for it.
+    ended: Option<Run>,
 }
 
 impl Judge {
@@ -46,6 +50,8 @@ impl Judge {
             input_of_offer: HashMap::new(),
             latest_first_run: None,
             clock: ClockReading::BEFORE_FIRST_RUN,
+            changeover: None,
+            ended: None,
         }
     }
 
@@ -62,8 +68,10 @@ impl Judge {
     /// Takes a line of `events.jsonl`.
     pub fn event(&mut self, at: ClockReading, event: RecordedEvent) {
         self.position += 1;
+        let ended = self.ended.map(|run| self.facts.deadline(run));
+        let at = ended.filter(|it| it.run == at.run).unwrap_or(at);
         self.read_clock(at, matches!(event, RecordedEvent::Seen { .. }));
-        let deadline = |run| ClockReading::at(run, self.facts.summary.slots_per_run);
+        let deadline = |run| self.facts.deadline(run);
         match event {
             RecordedEvent::Offer {
                 offer,
@@ -86,6 +94,7 @@ impl Judge {
             }
             RecordedEvent::Fault { kind, stations } => self.fault(at, kind, &stations, false),
             RecordedEvent::Healed { kind, stations } => self.fault(at, kind, &stations, true),
+            RecordedEvent::Retimed { slots_per_run } => self.retime(at, slots_per_run),
             RecordedEvent::Joined { run, mut stations } => {
                 stations.sort_unstable();
                 self.facts.joined.insert(run, stations);
@@ -177,7 +186,7 @@ impl Judge {
     }
 
     fn fault(&mut self, at: ClockReading, kind: RecordedFault, ids: &[StationId], healed: bool) {
-        let is_mid_run = at.slot < self.facts.summary.slots_per_run;
+        let is_mid_run = !self.facts.is_over(at);
         for &station in ids.iter().filter(|_| kind != RecordedFault::Cut) {
             if self.facts.is_rover(station) {
                 let healed_at = healed.then_some(self.position);

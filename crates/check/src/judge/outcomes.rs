@@ -7,9 +7,25 @@ use crate::facts::Decision;
 use crate::{ClockReading, OutcomeLine, Rule, Run, StationId, ToldStatus};
 
 impl Judge {
+    /// A run that is under way has the new length, and one that has been told keeps the old.
+    pub(super) fn retime(&mut self, at: ClockReading, slots: u64) {
+        let next = at.run.saturating_add(1).max(0) as Run;
+        let is_told = |run| (self.facts.stations.values()).any(|it| it.outcomes.contains_key(&run));
+        let untold = next.checked_sub(1).filter(|&run| !is_told(run));
+        self.ended = next.checked_sub(1).filter(|_| at.slot >= slots);
+        let first = untold.filter(|_| self.ended.is_none()).unwrap_or(next);
+        self.facts.lengths.insert(first, slots);
+        self.changeover = untold;
+    }
+
     pub(super) fn outcome(&mut self, outcome: OutcomeLine) {
         let (station, run, status) = (outcome.station, outcome.run, outcome.status);
-        let (end_slot, deadline) = (outcome.end_slot, self.facts.summary.slots_per_run);
+        let (end_slot, next_deadline) =
+            (outcome.end_slot, self.facts.deadline(run.saturating_add(1)));
+        if self.changeover.take_if(|it| *it == run).is_some() && end_slot == next_deadline.slot {
+            self.facts.lengths.insert(run, end_slot);
+        }
+        let deadline = self.facts.deadline(run).slot;
         self.report.outcomes += 1;
         if end_slot != deadline {
             let detail = format!("ended at slot {end_slot}, but the deadline is {deadline}");
@@ -20,7 +36,6 @@ impl Judge {
             return self.breach(Rule::WellFormed, run, station, detail);
         }
         let own = self.facts.station(station);
-        let next_deadline = ClockReading::at(run.saturating_add(1), deadline);
         if self.clock <= next_deadline {
             own.overdue.remove(&run);
         }

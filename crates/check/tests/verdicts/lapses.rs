@@ -137,3 +137,44 @@ fn every_fate_that_is_told_is_judged() {
     wiped_later.breaks(&[Reported]);
     counted().fault(Wipe, 1).fate(0, Unknown).breaks(&[]);
 }
+
+#[test]
+fn each_run_is_held_to_the_deadline_of_its_own_epoch() {
+    let told = |mut story: Story, run, end_slots: [u64; 3]| {
+        story.clock = ClockReading::at(run, end_slots[0]);
+        for (station, end_slot) in ALL.into_iter().zip(end_slots) {
+            let outcome = commit(station, run, &[], census(0, 3, 0));
+            story = (story.outcome(OutcomeLine {
+                end_slot,
+                ..outcome
+            }))
+            .event(RecordedEvent::Seen { station, run });
+        }
+        story.joined(run, &ALL)
+    };
+    for new in [60, 150] {
+        let retimed = |run, slot| {
+            let mut story = Story::new().run(&[], 0);
+            story.clock = ClockReading::at(run, slot);
+            story.event(RecordedEvent::Retimed { slots_per_run: new })
+        };
+        for (run, slot) in [(0, new), (1, 10), (1, new)] {
+            told(told(retimed(run, slot), 1, [new; 3]), 2, [new; 3]).breaks(&[]);
+        }
+        told(retimed(1, new), 1, [DEADLINE; 3]).breaks(&[]);
+        let seen = RecordedEvent::Seen { station: 0, run: 1 };
+        told(retimed(1, new).event(seen.clone()), 1, [DEADLINE; 3]).breaks(&[]);
+        told(retimed(1, 10).event(seen), 1, [new; 3]).breaks(&[OnTime]);
+
+        told(Story::new().run(&[], 0), 1, [new; 3]).breaks(&[OnTime]);
+        told(retimed(0, new), 1, [DEADLINE; 3]).breaks(&[OnTime]);
+        told(retimed(1, 10), 1, [DEADLINE; 3]).breaks(&[OnTime]);
+        told(retimed(1, new), 1, [DEADLINE, new, new]).breaks(&[OnTime]);
+        let outcome = commit(0, 0, &[], census(0, 3, 0));
+        let again = OutcomeLine {
+            end_slot: new,
+            ..outcome
+        };
+        retimed(0, new).outcome(again).breaks(&[OnTime]);
+    }
+}

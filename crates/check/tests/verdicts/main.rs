@@ -272,6 +272,18 @@ fn a_sender_is_told_the_truth_about_its_order() {
         }
         tell(story, delivered(0, 0)).breaks(if is_true { &[] } else { &[Orders] });
     }
+    // It is back for the next run, in which an order to all is confirmed.
+    for (unconfirmed, is_true) in [(1, true), (0, false)] {
+        let mut story = sent(None, None).strike(Crash, 2);
+        let mut result = census(0, 2, 0);
+        result["orders"] = json!([{ "from": station, "to": null, "text": text() }]);
+        story.clock = ClockReading::at(0, DEADLINE);
+        let told = |story: Story, id| story.outcome(commit(id, 0, &[2], result.clone()));
+        story = [0, 1].into_iter().fold(story, told).joined(0, &[0, 1]);
+        story = (story.heal(Crash, 2)).event(RecordedEvent::NoRecord { station: 2, run: 0 });
+        let story = tell(story.run(&[], 0), delivered(0, unconfirmed));
+        story.breaks(if is_true { &[] } else { &[Orders] });
+    }
     carry(sent(Some(1), None), None).breaks(&[Orders]);
     carry(sent(None, Some(0)).run(&[], 0), None).breaks(&[Orders]);
     carry(tell(sent(None, None), Withdrawn), None).breaks(&[Orders]);

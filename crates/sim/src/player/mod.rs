@@ -25,6 +25,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::Result;
+use quiet_mesh_check::RecordedEvent;
 use quiet_mesh_core::{Run, StationId, Time};
 
 pub use backend::{Backend, InputReply, PlayTotals, RunAnswer, Tick};
@@ -121,7 +122,12 @@ impl<'a, S: Backend> Player<'a, S> {
             for (station, how) in tick.exits {
                 self.mourn(station, &how)?;
             }
-            if !self.script.retime(tick.timing) && tick.reached && !self.follow_cues(until)? {
+            let is_retimed = self.script.retime(tick.timing);
+            if is_retimed {
+                let slots_per_run = tick.timing.slots_per_run;
+                self.history.event(RecordedEvent::Retimed { slots_per_run });
+            }
+            if !is_retimed && tick.reached && !self.follow_cues(until)? {
                 break;
             }
             self.serve_requests()?;
