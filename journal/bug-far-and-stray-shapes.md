@@ -14,5 +14,5 @@ which also lets a folder load that is already fenced round it.
 **Test.** `an_outline_that_is_no_shape_or_is_elsewhere_is_refused`, `a_stray_point_is_named`, which asked only for a warning before, and
 `a_ground_with_a_slip_or_unnamed_lines_is_refused`.
 
-**Left.** A stray *last* point looks like a long straight reach, and still gets only a warning. Feet with no word of feet, and a decimal comma that splits
-the same cell of every row under a spare heading, give files that are sound as they stand. I found no rule for them that spares sound files.
+**Left.** A stray *last* point looks like a long straight reach. Feet with no word of feet, and a decimal comma that splits
+the same cell of every row under a spare heading, give files that are sound as they stand. I found no rule for them that spares sound files. [They have rules now](bug-feet-and-split-cells.md).

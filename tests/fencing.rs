@@ -291,6 +291,39 @@ fn a_survey_s_correction_is_never_dropped_for_a_stale_column() {
 }
 
 #[test]
+fn degrees_that_a_spreadsheet_has_rounded_move_no_relay() {
+    let folder = &Scratch::new();
+    plan_survey(folder, "--fence sides");
+    let planned = load(folder, "planned").stations;
+    for east_m in [0.0, 2.0] {
+        let id = sheet_with(folder, "x_m", east_m);
+        let rounded = |line: &str| {
+            let mut cells = Vec::from_iter(line.split(',').map(str::to_owned));
+            for cell in cells.iter_mut().rev().take(2) {
+                *cell = cell
+                    .parse()
+                    .map_or(cell.clone(), |it: f64| format!("{it:.4}"));
+            }
+            cells.join(",") + "\n"
+        };
+        let sheet = String::from_iter(folder.read("built.csv").lines().map(rounded));
+        folder.write("built.csv", &sheet);
+        printed(
+            folder,
+            &format!("plan planned --runs 0 --built built.csv --out built-{east_m}"),
+        );
+        let built = load(folder, &format!("built-{east_m}")).stations;
+        for (other, (meant, stands)) in planned.iter().zip(built).enumerate() {
+            let moved_m = if other == id { east_m } else { 0.0 };
+            assert!(
+                (meant.place.distance(stands.place) - moved_m).abs() < 0.01,
+                "{other}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_fence_that_is_built_in_pieces_still_gets_its_errands() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");

@@ -167,8 +167,8 @@ fn by_degrees(
         let [lat, lon] = lat_lon(row)?;
         origin.place(lat, lon).map_err(|why| row.error(LAT, why))
     };
-    let places: Vec<Place> = table.rows().map(place).collect::<Result<_>>()?;
-    sources::check(table, &places, (origin, is_stated), had)?;
+    let mut places: Vec<Place> = table.rows().map(place).collect::<Result<_>>()?;
+    sources::reconcile(table, &mut places, (origin, is_stated), had)?;
     Ok(places)
 }
 

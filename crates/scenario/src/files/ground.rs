@@ -8,6 +8,7 @@ use quiet_mesh_core::{Ground, GroundPoint, Origin, Role};
 
 use super::frame::{LINE, MISSING_FIX_M, has_degrees, middle_in_degrees};
 use super::roster::Roster;
+use super::runs::LONG_STEP;
 use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
 use super::{Reader, runs};
@@ -21,8 +22,6 @@ const MAX_WIDTH_M: f64 = 100_000.0;
 const WIDTH_STEP: f64 = 0.2;
 /// A receiver logs points far closer than this share of a range, and its jitter is no bend.
 const LEAST_STEP: f64 = 0.08;
-/// A step is suspect if it is over a range, and this many times as long as the short ones.
-const LONG_STEP: f64 = 15.0;
 
 /// Where the floor's width comes from.
 #[derive(Clone, Copy, PartialEq)]
@@ -119,7 +118,8 @@ fn lines(
     let (mut lines, frame) = (Vec::new(), roster.frame);
     let stations = MultiPoint::from_iter(roster.stations.iter().map(|it| coord(it.place)));
     let stations = stations.bounding_rect().expect("a roster has a station");
-    for mut rows in runs::of(table, frame.places(table)?, LINE, 2)? {
+    let mut all = runs::of(table, frame.places(table)?, LINE, 2)?;
+    for rows in &mut all {
         let (first, start) = rows[0];
         if rows.iter().all(|&(_, place)| place == start) {
             return Err(first.error(
@@ -128,9 +128,9 @@ fn lines(
             ));
         }
         rows.dedup_by_key(|it| it.1);
-        runs::check_spikes(&rows, &roster.stations, frame)?;
+        runs::check_spikes(rows, &roster.stations, frame)?;
         let mut line = Vec::new();
-        for &(row, place) in &rows {
+        for &(row, place) in &*rows {
             let away_m = Euclidean.distance(&Point(coord(place)), &stations);
             if away_m > MISSING_FIX_M {
                 return Err(row.fault(format!(
@@ -154,6 +154,7 @@ fn lines(
         }
         lines.push(line);
     }
+    runs::check_ends(&all, &roster.stations, frame)?;
     Ok(lines)
 }
 

@@ -48,7 +48,9 @@ pub(super) fn add(
     if table.len() == 0 {
         return Err(table.error("no corner follows"));
     }
-    let runs = runs::of(&table, frame.places(&table)?, naming_column(&table), 3)?;
+    let places = frame.places(&table)?;
+    let column = naming_column(&table, &places, frame.range_m)?;
+    let runs = runs::of(&table, places, column, 3)?;
     let outlines = (runs.iter())
         .map(|run| outline(reader, path, run, frame, scenario))
         .collect::<Result<Vec<_>>>()?;
@@ -84,18 +86,48 @@ pub(super) fn add(
     Ok(())
 }
 
-/// The column that tells polygons apart. A name or an id does, unless each corner has its own.
-fn naming_column(table: &Table) -> Column {
-    let is_shared = |&column: &Column| {
-        let mut labels = Vec::from_iter(table.rows().map(|row| label(row.text(column))));
-        if labels.first() == labels.last() {
-            labels.pop();
+/// The column that tells polygons apart. A name or an id that corners share may as well be that of
+/// a side, so it counts only if all the corners together make no other outline.
+fn naming_column(table: &Table, places: &[Place], range_m: f64) -> Result<Column> {
+    let area_m2 = |corners: &[Place]| {
+        let drawn = Some(polygon(corners)).filter(|_| corners.len() > 2)?;
+        match drawn.is_valid() {
+            true => Some(drawn.unsigned_area()),
+            false => without_loops(&drawn, range_m).map(|it| it.unsigned_area()),
         }
-        let distinct = HashSet::<&String>::from_iter(&labels).len();
-        1 < distinct && distinct < labels.len()
     };
-    let mut others = [NAME, ID].into_iter().filter(|_| !table.has(LINE));
-    others.find(is_shared).unwrap_or(LINE)
+    for column in [NAME, ID].into_iter().filter(|_| !table.has(LINE)) {
+        let labels = Vec::from_iter(table.rows().map(|row| label(row.text(column))));
+        let names = HashSet::<&String>::from_iter(&labels).len();
+        let is_shut = labels.first() == labels.last();
+        if !(2..labels.len() - usize::from(is_shut)).contains(&names) {
+            continue;
+        }
+        let mut rest = places;
+        let parts_m2 = Vec::from_iter(labels.chunk_by(|a, b| a == b).map(|part| {
+            let corners = rest.split_off(..part.len()).expect("each row has a place");
+            area_m2(corners).filter(|_| !part[0].is_empty())
+        }));
+        let Some(one_m2) = area_m2(places) else {
+            return Ok(column);
+        };
+        let several_m2: Option<f64> = parts_m2.iter().copied().sum();
+        if several_m2.is_some_and(|it| (it - one_m2).abs() <= LOOP.1 * one_m2) {
+            return Ok(column);
+        } else if parts_m2.iter().any(Option::is_some) {
+            return Err(table.error(format!(
+                "these corners make one polygon, or {names} by their `{}`; \
+                 call that column `notes` if they are one, or `{}` if they are several",
+                column.name(),
+                LINE.name()
+            )));
+        }
+    }
+    Ok(LINE)
+}
+
+fn polygon(corners: &[Place]) -> Polygon {
+    Polygon::new(corners.iter().copied().map(coord).collect(), Vec::new())
 }
 
 /// The corners of a valid polygon.
@@ -121,7 +153,7 @@ fn outline(
         ring.extend_from_within(..2);
         runs::check_spikes(&ring, &scenario.stations, frame)?;
     }
-    let drawn = Polygon::new(corners.iter().copied().map(coord).collect(), Vec::new());
+    let drawn = polygon(&corners);
     let bounds = drawn.bounding_rect().expect("it has corners");
     if bounds.width().max(bounds.height()) < LEAST_SPAN * frame.range_m {
         return Err(first.fault(

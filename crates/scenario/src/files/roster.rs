@@ -4,9 +4,9 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::Result;
-use quiet_mesh_core::{MAX_STATIONS, Origin, Role, StationId, find_station};
+use quiet_mesh_core::{MAX_STATIONS, Origin, Place, Role, StationId, find_station};
 
-use super::frame::{Frame, X, largest_pile};
+use super::frame::{Frame, X, has_degrees, largest_pile};
 use super::table::{Column, Row, Schema, Table};
 use super::text::{fold, quote};
 use super::{Reader, feet, ground, numbers, summaries};
@@ -82,19 +82,32 @@ impl Roster {
         )?;
         let places = frame.places(&table)?;
         let spacing_m = frame.heap_spacing_m(&places);
-        if spacing_m.is_some_and(|it| it < LEAST_SPACING_M) && frame.origin.is_none() {
+        let is_crowded = |from: &&Place| {
+            let is_close = |to: &Place| to != *from && to.distance(**from) < LEAST_SPACING_M;
+            places.iter().any(is_close)
+        };
+        // One pair may be parked together, and have fixes that are nearer still.
+        if spacing_m.is_some_and(|it| it < LEAST_SPACING_M)
+            && frame.origin.is_none()
+            && places.iter().filter(is_crowded).nth(2).is_some()
+        {
             return Err(table.error(format!(
                 "most stations are under {LEAST_SPACING_M} m from another, so these look like degrees or kilometres; give metres"
             )));
         } else if spacing_m.is_some() {
             reader.warn(path, "most stations are under a hundredth of the range from another; are the units right?");
         }
-        if frame.takes_metres
-            && table.has(X)
-            && !table.has_unit(X)
-            && feet::would_join(&places, range_m)
-        {
-            reader.warn(path, "as metres these stations are out of each other's range, and as feet they are one mesh; call the columns `x_ft` and `y_ft`, or `x_m` and `y_m`");
+        if table.has(X) && !table.has_unit(X) && !has_degrees(&table) {
+            let advice = "call the columns `x_ft` and `y_ft`, or `x_m` and `y_m`";
+            if feet::would_join(&places, range_m) {
+                return Err(table.error(format!(
+                    "as metres these stations are out of each other's range, and as feet they are one mesh; {advice}"
+                )));
+            }
+            reader.warn(
+                path,
+                &format!("the positions name no unit, and are read as metres; {advice}"),
+            );
         }
         if let Some(count) = largest_pile(&places) {
             let all = places.len();

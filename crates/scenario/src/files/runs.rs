@@ -2,19 +2,31 @@
 
 use std::collections::HashSet;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use quiet_mesh_core::Place;
 
-use super::frame::{Frame, LINE};
+use super::frame::{Frame, LINE, median};
 use super::roster::label;
 use super::table::{Column, Row, Table};
-use super::text::quote;
+use super::text::{fold, quote};
 use crate::Station;
 
 /// A spike is longer than this many ranges.
 pub(super) const LEAST_SPIKE: f64 = 4.0;
 /// It is also this many times as long as it is wide, and as the shape's short steps.
 const SPIKE_RATIO: f64 = 5.0;
+/// A step is suspect if it is this many times as long as others.
+pub(super) const LONG_STEP: f64 = 15.0;
+const HEIGHTS: [&str; 8] = [
+    "elevation",
+    "elev",
+    "ele",
+    "altitude",
+    "alt",
+    "height",
+    "depth",
+    "z",
+];
 
 pub(super) type Run<'a> = Vec<(Row<'a>, Place)>;
 
@@ -33,7 +45,7 @@ pub(super) fn of<'a>(
             && runs.len() > 1
             && runs.iter().all(|it| it.len() >= fewest)
     };
-    let mut unread = table.unread().filter(|_| !table.has(column));
+    let mut unread = (table.unread()).filter(|it| !table.has(column) && !is_height(it.0));
     if let Some((heading, _)) = unread.find(|it| tells_apart(&it.1)) {
         return Err(table.error(format!(
             "the column {} seems to tell shapes apart; rename it `{}`, or `notes` if they are one",
@@ -59,6 +71,48 @@ pub(super) fn of<'a>(
         .collect()
 }
 
+/// Heights that are rounded come in blocks, as the names of shapes do.
+fn is_height(heading: &str) -> bool {
+    let mut words = heading.split(|it: char| !it.is_alphabetic());
+    words.any(|word| HEIGHTS.contains(&fold(word).as_str()))
+}
+
+/// Refuses a line's end that lies far beyond the point before it, unless a station stands out there
+/// or another of the `lines` passes it.
+pub(super) fn check_ends(lines: &[Run], stations: &[Station], frame: Frame) -> Result<()> {
+    let range_m = frame.range_m;
+    for line in lines.iter().filter(|it| it.len() > 2) {
+        let usual_m = median(
+            line.windows(2)
+                .map(|it| it[0].1.distance(it[1].1))
+                .collect(),
+        );
+        let last = line.len() - 1;
+        for end in [[0, 1, 2], [last, last - 1, last - 2]] {
+            let [(row, tip), (_, from), (_, before)] = end.map(|it| line[it]);
+            let out_m = tip.distance(from);
+            let is_there = |it: &Station| it.place.distance(tip) < out_m / 2.0;
+            let mut others = lines.iter().filter(|it| !std::ptr::eq(*it, line)).flatten();
+            if out_m > (LEAST_SPIKE * range_m).max(LONG_STEP * usual_m.max(from.distance(before)))
+                && !stations.iter().any(is_there)
+                && others.all(|it| it.1.distance(tip) > range_m)
+            {
+                return Err(stray(row, tip, out_m, "in its last step", frame));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn stray(row: Row, tip: Place, out_m: f64, how: &str, frame: Frame) -> Error {
+    row.fault(format!(
+        "the shape goes {:.1} km out to {} {how}, so that looks like a stray point; \
+         correct it, or if it is right add a point half way there",
+        out_m / 1e3,
+        frame.locate(tip)
+    ))
+}
+
 /// Refuses a point to which a shape darts out and from which it comes straight back, unless a
 /// station stands there.
 pub(super) fn check_spikes(
@@ -77,12 +131,7 @@ pub(super) fn check_spikes(
         if out_m > (LEAST_SPIKE * range_m).max(SPIKE_RATIO * usual_m)
             && !stations.iter().any(is_there)
         {
-            return Err(row.fault(format!(
-                "the shape goes {:.1} km out to {} and straight back, so that looks like a stray point; \
-                 correct it, or if it is right add a point on the way there",
-                out_m / 1e3,
-                frame.locate(tip)
-            )));
+            return Err(stray(row, tip, out_m, "and straight back", frame));
         }
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use geo::{Coord, Distance, Euclidean, Geometry, Length, LineString};
+use geo::{Area, ConvexHull, Coord, Distance, Euclidean, Geometry, Length, LineString};
 
 use super::Reader;
 use super::frame::{EAST_WEST, LAT, LINE, LON, NORTH_SOUTH, PLACING, X, Y};
@@ -14,6 +14,10 @@ use super::text::error_at;
 
 /// A line is an outline if its ends are no further apart than this share of its length.
 const OPEN_SHARE: f64 = 0.1;
+/// It goes round nothing if they are further apart than this share.
+const STRAIGHT_SHARE: f64 = 0.8;
+/// A line keeps to some corners if it adds less than this share to the area that they span.
+const STRAY_SHARE: f64 = 0.1;
 
 pub(super) struct Feature {
     pub(super) line: usize,
@@ -84,9 +88,31 @@ fn parts(geometry: Geometry) -> Vec<Part> {
     }
 }
 
-fn closes(points: &[Coord]) -> bool {
+/// How far apart a line's ends are, as a share of its length.
+fn openness(points: &[Coord]) -> f64 {
     let gap = Euclidean.distance(points[0], points[points.len() - 1]);
-    gap <= OPEN_SHARE * Euclidean.length(&LineString(points.to_vec()))
+    gap / Euclidean.length(&LineString(points.to_vec()))
+}
+
+/// What gives a layer's outlines. An open line that goes round the points may be an outline that was
+/// not finished, with its landmarks. Any other is only a way to the corners, or between them.
+fn outline_kind(parts: &[&Part]) -> Kind {
+    let of_kind = |kind| parts.iter().filter(move |it| it.kind == kind);
+    let corners = Vec::from_iter(of_kind(Kind::Point).map(|it| it.points[0]));
+    let spanned = |more: &[Coord]| {
+        LineString([&corners, more].concat())
+            .convex_hull()
+            .unsigned_area()
+    };
+    let is_a_way = |line: &&Part| match openness(&line.points) {
+        ..=OPEN_SHARE => false,
+        STRAIGHT_SHARE.. => true,
+        _ => spanned(&line.points) < (1.0 + STRAY_SHARE) * spanned(&[]),
+    };
+    match parts.iter().map(|it| it.kind).max() {
+        Some(Kind::Line) if corners.len() > 2 && of_kind(Kind::Line).all(is_a_way) => Kind::Point,
+        kind => kind.unwrap_or(Kind::Polygon),
+    }
 }
 
 /// A row for each point of the `wanted` shapes. Others are skipped, since exports mix them.
@@ -110,22 +136,20 @@ pub(super) fn rows(
         )
     };
     let features = Vec::from_iter(features.into_iter().map(split));
-    let kinds = features.iter().flat_map(|it| &it.2).map(|it| it.kind);
     let kind = match wanted {
         Shapes::Points => Kind::Point,
         Shapes::Lines => Kind::Line,
-        Shapes::Outlines => kinds.max().unwrap_or(Kind::Polygon),
+        Shapes::Outlines => outline_kind(&Vec::from_iter(features.iter().flat_map(|it| &it.2))),
     };
     let (mut rows, mut lines, mut skipped, mut holed) = (Vec::new(), 0, Vec::new(), None);
     for (line, properties, mut parts) in features {
         let others = parts.extract_if(.., |it| it.kind != kind).count();
         skipped.extend((others > 0 || parts.is_empty()).then_some(line));
-        let is_open = |it: &Part| it.kind == Kind::Line && !closes(&it.points);
-        if match wanted {
-            Shapes::Points => parts.len() > 1,
-            Shapes::Outlines => parts.iter().any(is_open),
-            Shapes::Lines => false,
-        } {
+        let is_open = |it: &Part| it.kind == Kind::Line && openness(&it.points) > OPEN_SHARE;
+        if wanted == Shapes::Outlines && parts.iter().any(is_open) {
+            let advice = "close this line, or remove it if the points are the corners";
+            return Err(error_at(path, line, format!("{}; {advice}", wanted.rule())));
+        } else if wanted == Shapes::Points && parts.len() > 1 {
             return Err(error_at(path, line, wanted.rule()));
         }
         let mut properties = kept(properties, schema, wanted, kind);

@@ -6,7 +6,7 @@ use quiet_mesh_core::{Origin, Place};
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use super::frame::{FAR_M, LAT, LON, X, Y, median};
+use super::frame::{FAR_M, LAT, LON, X, Y, degrees, median};
 use super::table::{Column, Row, Table};
 use crate::floor::coord;
 
@@ -24,6 +24,7 @@ const NEIGHBOURS: usize = 4;
 
 /// A row's position by its degrees, and by its other source.
 struct Pair<'a> {
+    at: usize,
     row: Row<'a>,
     place: Place,
     other: Place,
@@ -33,10 +34,11 @@ struct Pair<'a> {
 
 /// Holds the other positions in each row against its `places`, which are by its degrees. Metres
 /// are on the plane of `origin` if that `is_stated` and they lie near, and else on some map's grid.
-/// One that only repeats the place that a row `had` is passed over.
-pub(super) fn check(
+/// One that only repeats the place that a row `had` is passed over. Of two that agree on one plane,
+/// the finer is kept.
+pub(super) fn reconcile(
     table: &Table,
-    places: &[Place],
+    places: &mut [Place],
     (origin, is_stated): (Origin, bool),
     had: &[Option<Place>],
 ) -> Result<()> {
@@ -66,15 +68,17 @@ pub(super) fn check(
             let had = had.get(at).copied().flatten();
             let is_stale = had.is_some_and(|it| it.distance(other) <= SLACK_M + other_step_m);
             Some(Pair {
+                at,
                 row,
                 place,
                 other,
                 is_stale,
             })
         };
-        let pairs = Vec::from_iter(table.rows().zip(places).enumerate().filter_map(pair));
+        let pairs = Vec::from_iter(table.rows().zip(&*places).enumerate().filter_map(pair));
         let gap_m = |it: &Pair| it.place.distance(it.other);
-        let odd = match is_stated && median(pairs.iter().map(gap_m).collect()) < FAR_M {
+        let is_on_plane = is_stated && median(pairs.iter().map(gap_m).collect()) < FAR_M;
+        let odd = match is_on_plane {
             true => (pairs.iter().filter(|it| !it.is_stale))
                 .map(|it| (it.row, gap_m(it)))
                 .find(|it| it.1 > SLACK_M + steps_m[0] + steps_m[1]),
@@ -83,8 +87,21 @@ pub(super) fn check(
         if let Some((row, gap_m)) = odd {
             return Err(disagreement(row, axes, gap_m));
         }
+        let are_degrees_coarser = is_on_plane && steps_m[0] > steps_m[1].max(SLACK_M);
+        for pair in pairs.iter().filter(|_| are_degrees_coarser) {
+            if !pair.is_stale || rounds_to(pair, origin, steps_m[0]) {
+                places[pair.at] = pair.other;
+            }
+        }
     }
     Ok(())
+}
+
+/// Whether a row's degrees are no more than its other position, rounded to steps of `step_m`.
+fn rounds_to(pair: &Pair, origin: Origin, step_m: f64) -> bool {
+    let [given, other] = [pair.place, pair.other].map(|it| degrees(origin, it));
+    let gap = (given.0 - other.0).abs().max((given.1 - other.1).abs());
+    DEGREE_M * gap <= step_m / 2.0 + SLACK_M
 }
 
 fn disagreement(row: Row, [x, y]: [Column; 2], gap_m: f64) -> Error {

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
@@ -5,6 +6,7 @@ use anyhow::{Error, Result, anyhow, ensure};
 
 use super::frame::{LAT, LON, PLACING};
 use super::numbers::{self, Mark};
+use super::roster::NAME;
 use super::sources::{NOTED_LAT, NOTED_LON};
 use super::text::{error_at, fold, quote, resembles};
 use super::{Reader, feet};
@@ -219,7 +221,6 @@ impl Table {
 
     /// The heading and the filled cells of each column that is neither read, empty nor called notes.
     pub(super) fn unread(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
-        let is_notes = |it| ["notes", "note", "comment", "comments"].contains(&fold(it).as_str());
         let headings = self.cells.headings.iter().enumerate();
         let others =
             headings.filter(move |&(index, heading)| !self.reads(index) && !is_notes(heading));
@@ -233,44 +234,69 @@ impl Table {
         })
     }
 
-    /// A decimal comma makes two cells of one, and pushes the row's numbers a column on. It shows
-    /// in a row that is longer than others and has a number just past the last that is read.
+    /// A decimal comma makes two cells of one, and pushes the row's numbers a column on. So the row
+    /// has two whole numbers side by side, and a number just past the last that is read.
     fn check_shifted_rows(&self) -> Result<()> {
         let decimals = self.indices.iter().filter(|(it, _)| it.has_decimals);
         let last = decimals.map(|&(_, index)| index).max();
         let Some(last) = last.filter(|_| self.cells.split_at_commas) else {
             return Ok(());
         };
-        let shortest = self.rows().map(|row| row.cells.len()).min().unwrap_or(0);
-        let is_plain = |index| {
-            self.indices
-                .iter()
-                .any(|it| it.1 == index && !it.0.has_decimals)
+        let is_plain = |index| (self.indices.iter()).any(|it| it.1 == index && !it.0.has_decimals);
+        let has_halves = |row: Row, index: usize| {
+            !is_plain(index)
+                && (row.cells.get(last + 1)).is_some_and(|it| it.parse::<f64>().is_ok())
+                && row.cells[index].parse::<i64>().is_ok()
+                && row.cells[index + 1].parse::<u64>().is_ok()
         };
+        let refusal = |row: Row, index: usize, sign| {
+            let number = quote(&row.cells[index..index + 2].join(","));
+            row.fault(format!("{sign}, so {number} may be one number; decimal commas need semicolons between the cells"))
+        };
+        let lengths = self.rows().map(|row| row.cells.len());
+        let shortest = lengths.fold(self.cells.headings.len(), usize::min);
         for row in self.rows().filter(|row| row.cells.len() > shortest) {
-            let number = |index: usize| {
-                row.cells
-                    .get(index)
-                    .is_some_and(|it| it.parse::<f64>().is_ok())
-            };
-            let halves = |&index: &usize| {
-                !is_plain(index)
-                    && row.cells[index].parse::<i64>().is_ok()
-                    && row.cells[index + 1].parse::<u64>().is_ok()
-            };
-            if let Some(index) = (0..=last).filter(|_| number(last + 1)).find(halves) {
-                let number = quote(&row.cells[index..index + 2].join(","));
-                return Err(error_at(
-                    &self.path,
-                    row.line,
-                    format!(
-                        "the row is longer than others, so {number} may be one number; decimal commas \
-                     need semicolons between the cells, or else give every row all its commas"
-                    ),
-                ));
+            if let Some(index) = (0..=last).find(|&it| has_halves(row, it)) {
+                let why = refusal(row, index, "the row is longer than others");
+                return Err(anyhow!("{why}, or else give every row all its commas"));
             }
         }
-        Ok(())
+        let has_point = |row: Row| row.cells.iter().take(last + 2).any(|it| it.contains('.'));
+        let is_split = |&index: &usize| {
+            self.rows()
+                .all(|row| has_halves(row, index) && !has_point(row))
+                && self.has_fractions(index + 1, last + 1)
+        };
+        match (self.rows().next()).and_then(|row| Some((row, (0..=last).find(is_split)?))) {
+            Some((row, index)) => {
+                let why = refusal(row, index, "every row has what looks like a fraction");
+                Err(anyhow!("{why}, or else give one position a decimal point"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether a column of whole numbers looks like fractions: some are padded with zeros, or all
+    /// are short while the `spare` column, which is meant for words, holds numbers that count nothing.
+    fn has_fractions(&self, index: usize, spare: usize) -> bool {
+        let cells = |index: usize| self.rows().map(move |row| row.cells[index].as_str());
+        let is_name = self.index(NAME) == Some(spare);
+        // Names that were fractions would repeat, which is refused in its turn.
+        if index == spare && is_name {
+            return false;
+        }
+        let numbers = BTreeSet::from_iter(cells(spare).filter_map(|it| it.parse::<i64>().ok()));
+        let span = (numbers.first().zip(numbers.last())).map(|(a, b)| a.abs_diff(*b));
+        let is_numbering = span == Some(self.len() as u64 - 1) && numbers.len() == self.len();
+        let is_for_words = is_name
+            || self
+                .cells
+                .headings
+                .get(spare)
+                .is_some_and(|it| is_notes(it));
+        let are_short = cells(index).all(|it| it.len() <= 2) && cells(index).any(|it| it != "0");
+        index < spare && cells(index).any(|it| it.len() > 1 && it.starts_with('0'))
+            || is_for_words && are_short && !is_numbering
     }
 
     fn reads(&self, index: usize) -> bool {
@@ -332,6 +358,10 @@ impl Table {
     pub(super) fn error(&self, message: impl Display) -> Error {
         error_at(&self.path, self.cells.header_line, message)
     }
+}
+
+fn is_notes(heading: &str) -> bool {
+    ["notes", "note", "comment", "comments"].contains(&fold(heading).as_str())
 }
 
 impl<'a> Row<'a> {

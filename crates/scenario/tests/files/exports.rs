@@ -104,11 +104,21 @@ fn a_stray_point_is_named() {
         "{refusal}"
     );
 
-    // At a line's end it may as well be a long straight reach.
+    for end in [0, 19] {
+        let mut line = river(0..20);
+        line["coordinates"][end][1] = 36.3.into();
+        let refusal = ground("river.geojson", &line.to_string(), Some(100.0)).unwrap_err();
+        assert!(refusal.to_string().contains("22.2 km out to (lat 36.30000"));
+    }
+
+    // A point on the way shows a long straight reach, and so does a line that goes on from it.
     let mut line = river(0..20);
+    line["coordinates"][18][1] = 36.2.into();
     line["coordinates"][19][1] = 36.3.into();
     let (_, warnings) = ground_of(&[(Value::Null, line)], Some(100.0));
-    assert!(warnings.contains("22.2 km in one step") && warnings.contains("lat 36.30000"));
+    assert!(warnings.contains("11.1 km in one step"));
+    let pieces = [river((0..20).chain([99])), river(99..110)].map(|it| (Value::Null, it));
+    assert_eq!(ground_of(&pieces, Some(100.0)).0.lines.len(), 1);
 }
 
 #[test]
@@ -355,6 +365,51 @@ fn a_node_may_be_linked_by_another_of_its_addresses() {
     assert_eq!(read("links.json", graph), read("links.txt", "0 1\n1 2"));
 }
 
+/// One mesh, whether these are feet or metres.
+const CLOSE_FEET: &[u8] = b"id,x,y\n0,0,0\n1,100,0\n2,200,50";
+
+#[test]
+#[should_panic(expected = "feet were read as metres")]
+fn known_issue_feet_with_no_unit_that_hold_together_are_read_as_metres() {
+    let found = survey(&[("stations.csv", CLOSE_FEET)]);
+    let is_misread = found.is_ok_and(|it| it.scenario.stations[1].place.x_m == 100.0);
+    assert!(!is_misread, "feet were read as metres");
+}
+
+#[test]
+fn a_decimal_comma_that_splits_every_row_is_named() {
+    for text in [
+        "id,x_m,y_m,z\n0,0,5,10,\n1,100,5,20,\n2,200,5,30,",
+        "id,x_m,y_m,z\n0,0,50,10\n1,100,05,20\n2,200,75,30",
+        "id,x_m,y_m,notes\n0,0,10,5\n1,100,20,5\n2,200,30,25",
+        "id,x_m,y_m,name\n0,0,5,10\n1,100,25,-20\n2,200,75,130",
+    ] {
+        assert_refused("stations.csv", text, "may be one number");
+    }
+    for text in [
+        "id,x_m,y_m,z\n0,0,5,10\n1,100,25,20\n2,200,75,30",
+        "id,x_m,y_m,name\n0,0,5,12\n1,100,25,11\n2,200,75,13",
+        "id,x_m,y_m,name\n0,0.0,5,10\n1,100,25,-20\n2,200,75,130",
+        "id,x_m,y_m\n0,0,5,\n1,100,25,\n2,200,75,",
+    ] {
+        assert_eq!(read("stations.csv", text).stations[1].place.y_m, 25.0);
+    }
+}
+
+#[test]
+fn heights_in_steps_do_not_tell_shapes_apart() {
+    let rows = ["0,0,90", "200,0,90", "400,0,90", "400,200,90"];
+    let clean = read(
+        "ground.csv",
+        format!("x_m,y_m,width_m\n{}", rows.join("\n")),
+    );
+    for heading in ["elevation", "Elev (m)", "z", "alt_m"] {
+        let stepped = (0..4).map(|at| format!("\n{},{}", rows[at], 1200 + 10 * (at / 2)));
+        let text = format!("x_m,y_m,width_m,{heading}{}", String::from_iter(stepped));
+        assert_eq!(read("ground.csv", text), clean);
+    }
+}
+
 #[test]
 fn feet_are_converted_or_named() {
     let rows = "\n0,0,0\n1,500,0\n2,1000,250";
@@ -382,7 +437,10 @@ fn feet_are_converted_or_named() {
         let found = survey(&[("stations.csv", format!("{header}{rows}").as_bytes())]);
         found.unwrap().warnings.concat()
     };
-    assert!(warnings("id,x,y").contains("as feet they are one mesh"));
+    let apart = format!("id,x,y{rows}");
+    assert_refused("stations.csv", apart, "as feet they are one mesh");
+    let close = survey(&[("stations.csv", CLOSE_FEET)]).unwrap();
+    assert!(close.warnings[0].contains("name no unit, and are read as metres"));
     assert_eq!(warnings("Heights in feet\nid,x_m,y_m"), "");
 
     let mut plane = layer(&[(json!({"width_m": 90}), river(0..2))]);

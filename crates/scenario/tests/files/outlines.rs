@@ -85,22 +85,22 @@ fn polygons_are_told_apart_by_whatever_names_them() {
     assert_eq!(corners.areas.len(), 1);
 }
 
+const STATIONS: &[u8] = b"id,lat,lon\n0,46,7\n1,46.001,7\n2,46.002,7";
+
+fn points(tag: &str, all: &[[u8; 2]]) -> String {
+    let point = |[n, e]: &[u8; 2]| format!(r#"<{tag} lat="46.00{n}" lon="7.00{e}"/>"#);
+    all.iter().map(point).collect()
+}
+
 #[test]
 fn a_walked_track_is_the_outline_and_its_landmarks_are_not() {
-    let points = |tag: &str, all: &[[u8; 2]]| {
-        String::from_iter(
-            all.iter()
-                .map(|[n, e]| format!(r#"<{tag} lat="46.00{n}" lon="7.00{e}"/>"#)),
-        )
-    };
     let areas = |track: &[[u8; 2]]| {
         let (marks, track) = (
             points("wpt", &[[1, 1], [1, 2], [2, 1]]),
             points("trkpt", track),
         );
         let text = format!("<gpx>{marks}<trk><trkseg>{track}</trkseg></trk></gpx>");
-        let stations = b"id,lat,lon\n0,46,7\n1,46.001,7\n2,46.002,7";
-        survey(&[("stations.csv", stations), ("areas.gpx", text.as_bytes())])
+        survey(&[("stations.csv", STATIONS), ("areas.gpx", text.as_bytes())])
     };
     let walk = [[0, 0], [0, 4], [4, 4], [4, 0], [0, 0]];
     let found = areas(&walk).unwrap();
@@ -111,5 +111,56 @@ fn a_walked_track_is_the_outline_and_its_landmarks_are_not() {
             .unwrap_err()
             .to_string()
             .contains("ends where it began")
+    );
+}
+
+#[test]
+fn names_of_corners_or_sides_do_not_cut_an_outline_up() {
+    let corners = ["0,0", "200,-20", "400,0", "400,300", "200,320", "0,300"];
+    let table = |heading: &str, names: [&str; 6]| {
+        let rows = (0..6).map(|at| format!("\n{},{}", names[at], corners[at]));
+        format!("{heading},x_m,y_m{}", String::from_iter(rows))
+    };
+    let clean = read("areas.csv", table("line", ["a"; 6])).areas;
+    for names in [
+        ["gate", "", "", "well", "", ""],
+        ["", "", "", "", "gate", "well"],
+        ["south", "south", "east", "east", "north", "north"],
+        ["peg", "tree", "peg", "peg", "tree", "rock"],
+    ] {
+        assert_eq!(read("areas.csv", table("name", names)).areas, clean);
+    }
+    let sides = ["south", "south", "south", "north", "north", "north"];
+    for name in ["areas.csv", "keep-out.csv"] {
+        assert_refused(name, table("name", sides), "one polygon, or 2");
+    }
+    assert_eq!(read("areas.csv", table("notes", sides)).areas, clean);
+    assert_eq!(read("areas.csv", table("line", sides)).areas.len(), 2);
+    // As one outline these are the same two, with a hair's breadth between them.
+    let stacked =
+        "name,x_m,y_m\na,0,0\na,90,0\na,90,90\na,0.1,90\nb,0.1,150\nb,90,150\nb,90,240\nb,0,240";
+    assert_eq!(read("areas.csv", stacked).areas.len(), 2);
+    assert_refused("areas.csv", stacked.replace("a,0,0", "A.,0,0"), "or 3 by");
+}
+
+#[test]
+fn waypoints_are_the_corners_beside_a_track_that_can_be_no_other_outline() {
+    let areas = |track: &[[u8; 2]]| {
+        let marks = points("wpt", &[[0, 0], [0, 4], [4, 4], [4, 0]]);
+        let track = points("trkpt", track);
+        let text = format!("<gpx>{marks}<trk><trkseg>{track}</trkseg></trk></gpx>");
+        survey(&[("stations.csv", STATIONS), ("areas.gpx", text.as_bytes())])
+    };
+    let from_corner_to_corner = [[0, 0], [0, 2], [0, 4], [4, 4], [4, 0]];
+    for track in [&from_corner_to_corner[..], &[[9, 9], [7, 8], [4, 4]]] {
+        let found = areas(track).unwrap();
+        assert_eq!((found.scenario.floor_m2() / 1e3).round(), 138.0);
+        assert!(found.warnings[0].contains("skipped for another geometry or none: 1"));
+    }
+    let round_them = areas(&[[0, 0], [0, 9], [9, 9], [9, 0]]).unwrap_err();
+    assert!(
+        round_them
+            .to_string()
+            .contains("or remove it if the points")
     );
 }

@@ -103,9 +103,11 @@ fn untidy_tables_read_like_the_clean_one() {
     ];
     for text in untidy {
         let found = survey(&[("Stations.CSV", text.as_bytes())]).unwrap();
+        let is_of_units = found.warnings.iter().map(|it| it.contains("name no unit"));
+        let has_no_unit = text.starts_with("name,y,x\n") || text.starts_with("id,x,y");
         assert_eq!(
-            (&found.scenario, found.warnings),
-            (&clean, vec![]),
+            (&found.scenario, Vec::from_iter(is_of_units)),
+            (&clean, vec![true; has_no_unit.into()]),
             "{text}"
         );
     }
@@ -192,7 +194,10 @@ fn degrees_become_true_metres() {
 #[test]
 fn bare_positions_keep_their_ids_where_they_fit() {
     let folder = folder(&[
-        ("fleet.csv", b"id,x,y,role\n1,0,0\n2,900,0\n3,50,0,retired"),
+        (
+            "fleet.csv",
+            b"id,x_m,y_m,role\n1,0,0\n2,900,0\n3,50,0,retired",
+        ),
         ("edges.txt", b"1 2"),
     ]);
     let path = |name| folder.path().join(name);
@@ -355,4 +360,10 @@ fn a_ground_reads_alike_in_every_format() {
     let found = survey(&[("stations.csv", stations), ("ground.geojson", line)]).unwrap();
     assert!((found.scenario.ground.unwrap().length_m() - 445.6).abs() < 0.1);
     assert_refused("ground.geojson", line, "look like degrees");
+}
+
+#[test]
+fn two_rovers_that_are_parked_together_are_no_sign_of_kilometres() {
+    let parked = read("stations.csv", "id,x_m,y_m\n0,0,0\n1,0.2,0\n2,100,0");
+    assert_eq!(parked.stations[1].place.x_m, 0.2);
 }
