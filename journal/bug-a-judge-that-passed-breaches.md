@@ -21,3 +21,5 @@ cannot show that. So the stand-in now asks again at the next deadline, which giv
 The seeded search passed under the stricter rules with no change to the product.
 
 **Cost.** None to the product.
+
+**Seen to fail.** Twelve parts of the fix were later taken out, one at a time, and a test failed for each. Stepping through every run makes its test hang.

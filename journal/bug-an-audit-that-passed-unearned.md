@@ -21,3 +21,5 @@ fleet's run 0, so they had all drawn the same fixes. They now draw afresh.
 `a_relay_that_is_moved_by_little_is_silent_only_when_its_fix_shows_that`.
 
 **Cost.** `--posts` on a small fleet takes longer, with more posts. `--export` has two more columns for each post when there are real frames.
+
+**Seen to fail.** Ten parts of the fix were later taken out, one at a time: the count of posts, deaf posts, empty taps, other times, other fences, the gate of a moved relay, fresh fixes, the order of rows, further causes and the kept options. A test failed for each.

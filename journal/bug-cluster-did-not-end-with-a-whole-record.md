@@ -8,3 +8,5 @@ Found by an independent test of the stand-in, by a model.
 | `ctrl-c-fails-a-sound-record` | A clock that is halted in a run's last block gets to the deadline, and nobody collected that run. Its fates were recorded, so `check` failed | The player collects what has come due once the clock stands | `ctrl_c_in_a_runs_last_block_leaves_that_run_in_the_record` |
 
 Neither costs anything.
+
+**Seen to fail.** With its fix taken out the first test hangs, and the second fails.

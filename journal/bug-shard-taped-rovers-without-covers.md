@@ -7,3 +7,5 @@ An offer now says whose roll call its sender missed. A shard records nothing of 
 Dropping only the rovers' plans was not tried: the listeners would still answer rovers that the post had not heard.
 
 `posts_hear_no_cells_while_their_shard_lacks_covers_that_another_counts_on` shows it, with a control. The cost is gaps in the tap during such a cut.
+
+**Seen to fail.** The test fails if every block is recorded.

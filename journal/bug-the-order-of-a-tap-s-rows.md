@@ -14,3 +14,5 @@ The case now scores 47.7%. [The audit](bug-an-audit-that-passed-unearned.md) rea
 **Test.** `a_tap_does_not_show_in_which_order_a_slot_s_speakers_came`, for both formats, with a control in which the posts hear other frames.
 
 **Cost.** None on the air.
+
+**Seen to fail.** The test fails if the tap writes each frame as it comes.
