@@ -25,6 +25,6 @@ The example `phases`, with `--seed 1000 --fleets 4 --runs 12 --floor-fence --gro
 
 **Cost.** No air time, and no frame's layout changes. Relays beside a failure carry some entries twice.
 
-**Left.** The three on the winding floor were not diagnosed. By reading, an order of which the neighbours overheard every piece in those two periods still waits for another run.
+**Left.** The three on the winding floor were not diagnosed.
 
 **Not taken.** Neither was built. To count the hops again during the gather would turn earlier frames of a nearer relay into false receipts. A third naming costs air, and leaves the gather itself open.

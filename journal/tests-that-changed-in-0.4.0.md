@@ -52,4 +52,4 @@ b4529e5. It went by the diff, and then by each author's reasons. Unless a row sa
 | Progress | Lost disks count as above | Weaker, for the sake of promise 2 |
 | 5% of the disks may be lost between two commits | They are counted from the start of the first, and one voter must keep its disk and not be retired | Weaker for rollbacks that nobody can notice, where the old text was false. Stronger for wipes |
 | `unknown` | Also for an unanswered input whose key has expired | The old answer was a false `lost` |
-| The root may fail at any moment | A run is lost if the roots of both attempts die in it | Weaker, and open: `a_run_commits_although_each_attempt_loses_its_root` is expected to fail |
+| The root may fail at any moment | A run is lost if the roots of both attempts die in it | Weaker, and [restored in 0.5.0](bug-a-run-was-lost-with-both-its-roots.md) |

@@ -137,3 +137,27 @@ fn a_restarted_listener_draws_anew_and_the_rovers_follow() {
     let change = camp.len() as f64 / empty.len() as f64 - 1.0;
     assert!(change.abs() < 0.004, "{change}");
 }
+
+#[test]
+fn a_fleet_in_one_camp_commits_by_any_one_cell_that_is_left_after_the_entries() {
+    let mut scenario = canyon(40, 1_500.0, 1);
+    let (map, mut played) = (scenario.fence_map().unwrap().unwrap(), 0);
+    for camp in Vec::from_iter(scenario.stations[..40].iter().map(|it| it.place)) {
+        (scenario.stations[..40].iter_mut()).for_each(|it| it.place = camp);
+        let listeners = map.listeners_for(camp);
+        let is_open = |listener: &&usize, dead: [usize; 2]| {
+            let range = map.speaking_range(**listener, camp, |it| !dead.contains(&it));
+            !dead.contains(listener) && range.is_some()
+        };
+        let pairs = (listeners.iter()).flat_map(|&a| listeners.iter().map(move |&b| [a, b]));
+        let leaves_one = |&dead: &_| listeners.iter().filter(|it| is_open(it, dead)).count() == 1;
+        for dead in pairs.filter(|it| it[0] < it[1]).filter(leaves_one) {
+            let mut sim = fleet(&scenario);
+            play_until(&mut sim, PhaseKind::Spread);
+            (dead.iter()).for_each(|&it| sim.crash(map.fence().relays[it].id));
+            counted(&mut sim, &scenario.rovers());
+            played += 1;
+        }
+    }
+    assert!(played > 10);
+}

@@ -336,5 +336,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.0.finalize().to_hex()[..16], "614e95d663786972");
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "9c498cfbdfd07ea0");
 }

@@ -2,14 +2,15 @@
 
 use std::f64::consts::PI;
 
-use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, StationId};
+use quiet_mesh_check::joined_to_quorum;
+use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, Run, Slot, Stall, StationId};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceLayout, Link, Scenario, generate};
-use quiet_mesh_sim::Sim;
-use quiet_mesh_sim::air::Medium;
+use quiet_mesh_sim::air::{Medium, Reception};
+use quiet_mesh_sim::{Probe, Sim};
 use serde_json::json;
 
-use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
+use crate::fence::{canyon, canyon_in, counted, decision, fleet, play_until, relays};
 
 /// From the first root outward.
 fn central(scenario: &Scenario) -> Vec<StationId> {
@@ -127,15 +128,18 @@ fn a_dead_relay_is_named_although_its_neighbours_are_cut_off_after_the_roll_call
     assert!(down.iter().all(|id| unheard.iter().any(|it| id == it)));
 }
 
-#[test]
-fn one_gap_anywhere_in_a_loop_costs_no_rover_that_is_away_from_it() {
-    let at = |half_turns: f64| {
-        let (north, east) = (PI * half_turns).sin_cos();
-        Place {
-            x_m: 2_400.0 * east,
-            y_m: 2_400.0 * north,
-        }
-    };
+/// The point so many `half_turns` round a loop.
+fn on_loop(radius_m: f64, half_turns: f64) -> Place {
+    let (north, east) = (PI * half_turns).sin_cos();
+    Place {
+        x_m: radius_m * east,
+        y_m: radius_m * north,
+    }
+}
+
+/// Fails the stations at each of ten places round a loop in turn, as the `phase` begins.
+fn counts_all_away_from_a_gap(radius_m: f64, phase: PhaseKind) {
+    let at = |half_turns| on_loop(radius_m, half_turns);
     let point = |half_turns| GroundPoint {
         place: at(half_turns),
         width_m: 100.0,
@@ -153,9 +157,22 @@ fn one_gap_anywhere_in_a_loop_costs_no_rover_that_is_away_from_it() {
         let (mut sim, mut rovers) = (fleet(&scenario), scenario.rovers());
         let mut struck = scenario.ids_of(Role::Relay);
         struck.retain(|&id| apart_m(id) < 250.0);
-        struck.extend(rovers.extract_if(.., |id| apart_m(*id) < 600.0));
+        (rovers.extract_if(.., |id| apart_m(*id) < 600.0)).for_each(|id| sim.crash(id));
+        play_until(&mut sim, phase);
         struck.iter().for_each(|&id| sim.crash(id));
         counted(&mut sim, &rovers);
+    }
+}
+
+#[test]
+fn one_gap_anywhere_in_a_loop_costs_no_rover_that_is_away_from_it() {
+    counts_all_away_from_a_gap(2_400.0, PhaseKind::Silence);
+}
+
+#[test]
+fn a_gap_that_opens_in_a_loop_after_the_naming_costs_none_either() {
+    for radius_m in [1_300.0, 2_400.0] {
+        counts_all_away_from_a_gap(radius_m, PhaseKind::Entries);
     }
 }
 
@@ -193,9 +210,7 @@ fn a_motion_that_is_longer_than_usual_survives_its_root_or_takes_both_spreads() 
     counted(&mut fleet(&scenario), &scenario.rovers());
 }
 
-/// A known issue: there is no third attempt.
 #[test]
-#[should_panic(expected = "it commits")]
 fn a_run_commits_although_each_attempt_loses_its_root() {
     let scenario = canyon(40, 2_000.0, 1);
     let mut sim = fleet(&scenario);
@@ -205,4 +220,80 @@ fn a_run_commits_although_each_attempt_loses_its_root() {
         sim.step(&mut ());
     }
     counted(&mut sim, &scenario.rovers());
+}
+
+/// A relay that falls silent at a slot, which may be in the middle of a block.
+struct Silenced(Vec<(StationId, Slot)>);
+
+impl Probe for Silenced {
+    fn frame(&mut self, _: Run, heard: Reception<'_>, frame: &mut [u8]) {
+        let is_silent = |&(id, from): &_| id == heard.speaker && heard.slot >= from;
+        frame[0] ^= u8::from(self.0.iter().any(is_silent));
+    }
+}
+
+/// The second root dies in any period of its attempt, also with its motion half sent.
+#[test]
+fn a_run_commits_whenever_the_second_root_falls_silent_too() {
+    for layout in [FenceLayout::Sides, FenceLayout::Floor] {
+        let scenario = canyon_in(layout, 150, 3_000.0, 1);
+        let (mut sim, roots) = (fleet(&scenario), central(&scenario));
+        let (timing, period) = (*sim.fleet().timing(), scenario.class.fence.unwrap().period);
+        let blocks = Vec::from_iter((0..timing.blocks_per_run()).map(|it| timing.block(it)));
+        let starts = |kind| blocks.iter().filter(move |it| it.kind == kind);
+        let first = starts(PhaseKind::Gather).next().unwrap().first_slot;
+        let second = starts(PhaseKind::Naming).next_back().unwrap().first_slot
+            ..starts(PhaseKind::Spread).next_back().unwrap().end_slot();
+        for slot in second.step_by(period) {
+            let run = sim.play_run(&mut Silenced(vec![(roots[0], first), (roots[1], slot)]));
+            let members = |id| Some(decision(&sim, id, run)?.result["count"].clone());
+            let all = (scenario.rovers().into_iter()).all(|id| members(id) == Some(json!(150)));
+            assert!(all, "on {layout:?}, from slot {slot}");
+        }
+    }
+}
+
+/// The class has room for about half of these tallies, and on each side of the centre one relay has to
+/// pass all of them on.
+#[test]
+fn a_motion_of_nearly_twice_its_room_crosses_a_thinned_fence() {
+    for layout in [FenceLayout::Sides, FenceLayout::Floor] {
+        let mut scenario = canyon_in(layout, 400, 8_000.0, 1);
+        let map = scenario.fence_map().unwrap().unwrap();
+        let id = |relay: usize| map.fence().relays[relay].id;
+        let is_whole = |up: &[usize]| {
+            let links = up
+                .iter()
+                .flat_map(|&a| map.links(a).iter().map(move |&b| (id(a), id(b))));
+            let ids = Vec::from_iter(up.iter().map(|&it| id(it)));
+            joined_to_quorum(1, &ids, links).len() == up.len()
+        };
+        let mut up = Vec::from_iter(0..map.shape().relays);
+        for &relay in &map.by_rank()[12..32] {
+            let fewer = Vec::from_iter(up.iter().copied().filter(|&it| it != relay));
+            up = if is_whole(&fewer) { fewer } else { up };
+        }
+        let is_served = |&id: &StationId| {
+            map.is_served(scenario.stations[usize::from(id)].place, |it| {
+                up.contains(&it)
+            })
+        };
+        let (served, mut down): (Vec<_>, Vec<_>) =
+            scenario.rovers().into_iter().partition(is_served);
+        down.extend(
+            (0..map.shape().relays)
+                .filter(|it| !up.contains(it))
+                .map(id),
+        );
+        let [mut fitting, mut overlong] = [11, 7].map(|bits| {
+            scenario.class.input_bits = bits;
+            let mut sim = fleet(&scenario);
+            down.iter().for_each(|&id| sim.crash(id));
+            sim
+        });
+        counted(&mut fitting, &served);
+        overlong.play_run(&mut ());
+        let report = overlong.node(served[0]).unwrap().status().last_run;
+        assert_eq!(report.unwrap().stall, Some(Stall::MotionTooLong));
+    }
 }

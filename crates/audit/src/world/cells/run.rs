@@ -66,12 +66,13 @@ impl<'a> CellRun<'a> {
         let is_heard = |it: &Voice| it.range > unheard[it.station * colours + it.colour];
         let is_near =
             |&id: &usize| unheard[id * colours..][..colours].iter().min() < Some(&u16::MAX);
+        let rovers = stations - cells.map.shape().relays + cells.map.shape().parked;
         let mut play = Play {
             run: &played,
             draws: Draws::new(&rng.random()),
             roll_call: 0,
             seatings: vec![Seating::default(); cells.map.shape().relays],
-            seats: vec![Seats::default(); stations],
+            seats: vec![Seats::new(&cells.timetable, rovers); stations],
             contends: Vec::new(),
             speakers: Vec::new(),
         };

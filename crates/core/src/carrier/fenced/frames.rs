@@ -11,8 +11,8 @@ use super::spread::Proposal;
 use crate::StationId;
 use crate::book::{Edition, Entry};
 use crate::fleet::lengths::frames::{
-    GENERATION_BITS, ID_BITS, LOAD_HEADER_BITS, NEARNESS_BITS, PIECE_BITS, PIECE_HEADER_LEN,
-    SIGN_BITS,
+    ATTEMPT_BITS, GENERATION_BITS, ID_BITS, LOAD_HEADER_BITS, NEARNESS_BITS, PIECE_BITS,
+    PIECE_HEADER_LEN, SIGN_BITS,
 };
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 use crate::wire::blob::{Combination, GENERATION, Gap, Share};
@@ -37,6 +37,11 @@ pub(super) enum Load {
 impl Codec<'_> {
     fn id_bits(&self) -> u32 {
         width_of(self.stations as u64)
+    }
+
+    /// That of the item which tells of [a gap](super::lookout).
+    pub fn gap_key(&self) -> usize {
+        self.keys - 1
     }
 
     pub fn sign(&self, id: StationId, salt: u64) -> Sign {
@@ -150,7 +155,7 @@ impl Codec<'_> {
     pub fn put_spread(&self, bits: &mut BitWriter, of: Proposal, gap: Option<Gap>, share: &Share) {
         bits.put(of.digest, u64::BITS);
         bits.put(of.is_motion.into(), 1);
-        bits.put(of.is_second_attempt.into(), 1);
+        bits.put(of.attempt.into(), ATTEMPT_BITS);
         bits.put(gap.map_or(0, |it| it.generation as u64), GENERATION_BITS);
         bits.put(gap.map_or(0, |it| it.test.into()), GENERATION as u32);
         put_share(bits, share);
@@ -160,7 +165,7 @@ impl Codec<'_> {
         let proposal = Proposal {
             digest: bits.take(u64::BITS),
             is_motion: bits.take_flag(),
-            is_second_attempt: bits.take_flag(),
+            attempt: bits.take(ATTEMPT_BITS) as u8,
         };
         let gap = Gap {
             generation: bits.take(GENERATION_BITS) as usize,

@@ -83,7 +83,7 @@ impl Gather {
         self.score(item, 0, true);
     }
 
-    /// The root `keeps_all`. Any other relay leaves out what is already nearer the root.
+    /// A relay that may draft `keeps_all`. Any other leaves out what is already nearer the root.
     pub fn hear(&mut self, items: &[Item], nearer: i8, keeps_all: bool) {
         for &item in items {
             self.score(item, weight(nearer), keeps_all || nearer <= 0);

@@ -4,7 +4,8 @@ use super::Round;
 use super::frames::{Load, RollCall};
 use super::library::{Label, Library};
 use super::naming::Standing;
-use super::seats::{Request, Sign};
+use super::seats::{Request, Sign, Want};
+use crate::book::count;
 use crate::book::orders::bid_field;
 use crate::fleet::timetable::CellSlot;
 use crate::wire::bits::BitReader;
@@ -42,6 +43,8 @@ impl Round {
         if block.index > self.block.index || !self.opens(slot, library) {
             return None;
         }
+        // Where nobody has a motion, all that arrives is filler.
+        self.take_over_by(slot);
         let mut frame = frame.to_vec();
         let body = (self.seal).open_bound(slot, self.binding(block.kind)?, &mut frame)?;
         let bits = &mut BitReader::new(body);
@@ -92,21 +95,29 @@ impl Round {
 
     fn hear_request(&mut self, sign: Sign, request: Request) {
         let bid = bid_field(&self.station.fleet).map_or(0, |field| request.entry.values[field]);
-        (self.seating).hear(sign, request.want.map(|want| (want, bid)));
+        let book = request.entry.book.filter(|it| it.is_current);
+        let claim = |want| match want {
+            // The newest book goes first, since an older one may make no motion.
+            Want::Urgent => (want, count(book.map(|it| it.run)) as u32),
+            _ => (want, bid),
+        };
+        self.seating.hear(sign, request.want.map(claim));
         self.gather.add((sign.id.into(), Some(request.entry)));
         self.lessons.asked |= request.missed;
     }
 
     fn hear_load(&mut self, nearer: i8, load: Load, library: &mut Library) {
-        let (fleet, is_root) = (&self.station.fleet, self.naming.standing.is_root());
+        let (fleet, keeps_all) = (&self.station.fleet, self.may_draft());
         match load {
-            Load::Items(items) if self.gathers() => self.gather.hear(&items, nearer, is_root),
+            Load::Items(items) if self.gathers() => self.gather.hear(&items, nearer, keeps_all),
             Load::Share(label @ Label::Decision(_), share) => {
                 library.add(fleet, self.run, label, share);
             }
             Load::Share(label, share) if self.gathers() => {
                 let row = share.row();
-                if library.add(fleet, self.run, label, share) && (nearer <= 0 || is_root) {
+                library.add(fleet, self.run, label, share);
+                // It may have overheard every piece before the way to the root led through it.
+                if library.get(label).is_some() && (nearer <= 0 || keeps_all) {
                     self.gather.carry(label);
                 }
                 self.gather.hear_row(label, row, nearer);
@@ -141,11 +152,19 @@ impl Round {
                 if nearer > 0 {
                     self.naming.nearer_heard = slot;
                 }
+                let lookout = self.lookout.take_if(|it| it.sees_gap(map, from, slot));
+                if lookout.is_some_and(|it| it.has_way_round(map)) {
+                    self.gather.add((codec.gap_key(), None));
+                }
                 self.hear_load(nearer, load, library);
             }
             PhaseKind::Spread if self.is_spreading() => {
                 let (proposal, gap, share) = codec.take_spread(bits)?;
-                self.spread.hear(fleet, proposal, share);
+                let is_news = self.spread.hear(fleet, proposal, share);
+                let is_from_holder = proposal.is_motion && gap.is_none();
+                if let Some(deputy) = self.deputy.as_mut().filter(|_| is_news || is_from_holder) {
+                    deputy.last_news = slot;
+                }
                 self.spread.note_gap(from, gap, slot);
             }
             PhaseKind::Canvass | PhaseKind::Count => {

@@ -15,7 +15,7 @@ const KEY_BITS: u32 = 16;
 const WIDTH_BITS: u32 = 6;
 
 /// An entry on its way to the root, or word that a relay is up. Its key is the rover's id, or the
-/// roster's size plus the relay's index.
+/// roster's size plus the relay's index. The last key tells of a gap.
 pub(super) type Item = (usize, Option<Entry>);
 
 /// What the plain entries of one frame share.

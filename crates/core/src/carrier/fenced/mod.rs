@@ -3,6 +3,7 @@
 //! One [`Fenced`] serves a relay, a rover, and a parked rover that is both.
 
 mod count;
+mod deputy;
 mod draft;
 mod frames;
 mod gather;
@@ -12,6 +13,7 @@ mod hear;
 mod items;
 mod lessons;
 mod library;
+mod lookout;
 mod naming;
 mod phases;
 mod roll;
@@ -25,9 +27,11 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use self::count::Count;
+use self::deputy::Deputy;
 use self::gather::Gather;
 use self::lessons::Lessons;
 use self::library::{Label, Library};
+use self::lookout::Lookout;
 use self::naming::Naming;
 use self::roll::Roll;
 use self::seats::{Request, Seating, Seats, Sign};
@@ -85,8 +89,10 @@ struct Round {
     seats: Seats,
     seating: Seating,
     gather: Gather,
+    lookout: Option<Lookout>,
     lessons: Lessons,
     spread: Spread,
+    deputy: Option<Deputy>,
     endorsements: Count,
     votes: Count,
     has_voted: bool,
@@ -131,7 +137,7 @@ impl Station {
         let stations = self.fleet.class().stations;
         Codec {
             stations,
-            keys: stations + self.map().shape().relays,
+            keys: stations + self.map().shape().relays + 1,
             fields: self.fleet.fields(),
             run,
             piece_len: self.piece_len(),
@@ -238,10 +244,12 @@ impl Carrier for Fenced {
                 own: None,
                 request: None,
                 parcel: None,
-                seats: Seats::default(),
+                seats: Seats::new(station.timetable(), station.fleet.class().rovers()),
                 seating: Seating::default(),
                 gather: Gather::new(mix(run, station.id.into()) as usize % station.fleet.rovers()),
                 spread: Spread::default(),
+                deputy: None,
+                lookout: None,
                 lessons: Lessons::default(),
                 endorsements: count.clone(),
                 votes: count,
@@ -365,6 +373,7 @@ impl Carrier for Fenced {
             (it.is_barred, it.naming.standing, &it.own, &it.seats.seats).hash(&mut state);
             it.gather.items().for_each(|item| item.hash(&mut state));
             it.spread.fingerprint(state);
+            it.deputy.is_some().hash(&mut state);
             (it.has_voted, &it.roll.up).hash(&mut state);
             for count in [&it.endorsements, &it.votes] {
                 (&count.votes, count.is_carried).hash(&mut state);

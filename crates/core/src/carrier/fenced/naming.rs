@@ -125,6 +125,14 @@ impl Naming {
         }
     }
 
+    /// How many of the root's other neighbours have greeted this `relay`, and are nearer the centre.
+    pub fn seniors(&self, map: &FenceMap, relay: usize) -> usize {
+        let root = (self.standing.name).and_then(|it| map.by_rank().get(usize::from(it.root_rank)));
+        let neighbours = root.into_iter().flat_map(|&it| map.links(it));
+        (neighbours.filter(|&&it| map.rank(it) < map.rank(relay) && self.greeted.contains(&it)))
+            .count()
+    }
+
     /// Names itself, unless another root has been heard of.
     fn claim(&mut self, map: &FenceMap) {
         if let Some((relay, mut name)) = self.own.filter(|_| self.standing.hops == 0) {

@@ -1,13 +1,16 @@
 //! What a station does as each block begins.
 
 use super::Round;
+use super::deputy::Deputy;
 use super::draft::draft;
 use super::gather::Gather;
 use super::lessons::Lesson;
 use super::library::{Label, Library, Recent};
+use super::lookout::Lookout;
 use super::naming::Naming;
 use super::roll::Roll;
 use super::seats::{Request, Want};
+use super::spread::{Spread, Text};
 use crate::wire::mix::mix;
 use crate::{Block, Cues, PhaseKind, Run, Slot};
 
@@ -30,7 +33,7 @@ impl Round {
             let own = self.station.relay.filter(|_| !self.is_barred);
             let was_root = self.naming.standing.is_root();
             self.naming = Naming::new(self.station.map(), own, library.edition, was_root);
-            self.gather = self.gather.anew();
+            (self.gather, self.lookout) = (self.gather.anew(), None);
         }
         if self.spread.motion.is_some() {
             self.gather = Gather::default();
@@ -138,6 +141,10 @@ impl Round {
         for &relay in self.roll.up.iter().filter(|_| !self.roll.heard.is_empty()) {
             self.gather.add((fleet.class().stations + relay, None));
         }
+        let (map, block) = (self.station.map(), self.block);
+        let watches = !self.station.timetable().is_second_attempt(block.index);
+        self.lookout = (self.station.relay.filter(|_| watches))
+            .map(|relay| Lookout::new(map, relay, |it| self.roll.is_up(it), block.first_slot));
         if library.edition > name.book {
             library.offer_book(fleet);
         }
@@ -148,15 +155,40 @@ impl Round {
         // A motion that one spread cannot carry is left to finish, since another would be as long.
         let shape = self.station.map().shape();
         let turns = self.station.timetable().turns_in(PhaseKind::Spread);
-        let is_long = self.spread.pieces() + shape.sweep / shape.period > turns;
-        if let Some(relay) = self.station.relay
-            && self.naming.standing.is_root()
-            && self.gathers()
-            && !is_long
+        let is_long = |spread: &Spread| spread.pieces() + shape.sweep / shape.period > turns;
+        let drafts = self.may_draft() && self.gathers() && !is_long(&self.spread);
+        let Some(relay) = self.station.relay.filter(|_| drafts) else {
+            return;
+        };
+        let (fleet, piece_len) = (&self.station.fleet, self.station.piece_len());
+        let text = draft(fleet, self.run, relay, &self.gather, library);
+        if self.naming.standing.is_root() {
+            (self.spread).propose(fleet, &text, is_second_attempt.into(), piece_len);
+            let has_gap = self.gather.has(self.station.codec(self.run).gap_key());
+            if has_gap && !is_second_attempt && !is_long(&self.spread) {
+                self.spread = Spread::default();
+            }
+        } else if matches!(text, Text::Motion(_)) {
+            let seniors = self.naming.seniors(self.station.map(), relay);
+            let deputy = Deputy::new(text, seniors, shape.period, self.block.first_slot);
+            self.deputy = Some(deputy);
+        }
+    }
+
+    /// Whether it is the root of this attempt, or a [`Deputy`].
+    pub(super) fn may_draft(&self) -> bool {
+        let standing = self.naming.standing;
+        let is_second_attempt = self.station.timetable().is_second_attempt(self.block.index);
+        standing.name.is_some() && standing.hops <= is_second_attempt.into()
+    }
+
+    /// A deputy proposes its draft once the spread has been still for too long by `slot`.
+    pub(super) fn take_over_by(&mut self, slot: Slot) {
+        if self.is_spreading()
+            && let Some(deputy) = self.deputy.take_if(|it| it.is_due(slot))
         {
-            let (fleet, piece_len) = (&self.station.fleet, self.station.piece_len());
-            let text = draft(fleet, self.run, relay, &self.gather, library);
-            (self.spread).propose(fleet, &text, is_second_attempt, piece_len);
+            let (fleet, attempt) = (&self.station.fleet, self.spread.next_attempt());
+            (self.spread).propose(fleet, &deputy.draft, attempt, self.station.piece_len());
         }
     }
 

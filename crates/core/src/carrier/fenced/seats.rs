@@ -65,7 +65,7 @@ struct Guest {
     sign: Sign,
     /// Since it was last heard, and so last known to have missed its echo.
     echoes: u32,
-    /// Its want, and its bid for the room for orders.
+    /// Its want, and its bid for the parcels.
     claim: Option<(Want, u32)>,
 }
 
@@ -126,16 +126,27 @@ pub struct Seats {
     last_echo: Option<u64>,
     /// Whether some cell in reach has given out many seats.
     is_crowded: bool,
+    /// Whether it seeks a seat in every cell, and not just two.
+    seeks_all: bool,
 }
 
 impl Seats {
+    /// For one of so many `rovers`. Where a cell has time to seat them all, one camp may hold the
+    /// quorum, and any one of its cells may be the last that is left.
+    pub fn new(timetable: &Timetable, rovers: usize) -> Self {
+        Seats {
+            seeks_all: timetable.seats >= rovers,
+            ..Seats::default()
+        }
+    }
+
     /// Whether the rover offers its entry in `block`. A listener may fail before it passes an entry on,
     /// so the rover seeks a second, and another if its own fall silent.
     pub fn seeks_one(&self, timetable: &Timetable, block: u64) -> bool {
         let has_listener = self.last_echo.is_some_and(|it| block <= it + MISSED_ECHOES);
         let is_polled = self.seats.iter().any(|it| it.number < timetable.seats);
         let has_time = !self.is_crowded || block >= timetable.second_pass();
-        !has_listener || !is_polled || (self.seats.len() < 2 && has_time)
+        !has_listener || !is_polled || (has_time && (self.seeks_all || self.seats.len() < 2))
     }
 
     /// Its seat in the cell of `listener`.

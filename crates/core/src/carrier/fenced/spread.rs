@@ -10,6 +10,7 @@ use core::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 
 use crate::book::{Digest, Motion, hash};
+use crate::fleet::lengths::frames::ATTEMPT_BITS;
 use crate::wire::blob::{Blob, GENERATION, Gap, Share};
 use crate::{Fleet, RunReport, Slot};
 
@@ -17,7 +18,8 @@ use crate::{Fleet, RunReport, Slot};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Proposal {
     pub is_motion: bool,
-    pub is_second_attempt: bool,
+    /// 0 from the first root, 1 from the second, and more from each deputy that takes over.
+    pub attempt: u8,
     pub digest: Digest,
 }
 
@@ -41,16 +43,10 @@ pub(super) struct Spread {
 
 impl Spread {
     /// Offers the station's own draft.
-    pub fn propose(
-        &mut self,
-        fleet: &Fleet,
-        text: &Text,
-        is_second_attempt: bool,
-        piece_len: usize,
-    ) {
+    pub fn propose(&mut self, fleet: &Fleet, text: &Text, attempt: u8, piece_len: usize) {
         let proposal = Proposal {
             is_motion: matches!(text, Text::Motion(_)),
-            is_second_attempt,
+            attempt,
             digest: hash(text),
         };
         if let Some(blob) = Blob::pack(&proposal.digest, text, piece_len)
@@ -61,10 +57,19 @@ impl Spread {
         }
     }
 
-    pub fn hear(&mut self, fleet: &Fleet, proposal: Proposal, share: Share) {
-        if self.meet(proposal) && !self.blob.is_whole() && self.blob.add(share) {
+    /// Returns whether the share is news.
+    pub fn hear(&mut self, fleet: &Fleet, proposal: Proposal, share: Share) -> bool {
+        let is_news = self.meet(proposal) && !self.blob.is_whole() && self.blob.add(share);
+        if is_news {
             self.open(fleet);
         }
+        is_news
+    }
+
+    /// The attempt of a deputy that takes over now.
+    pub fn next_attempt(&self) -> u8 {
+        let last = self.followed.map_or(1, |it| it.attempt.max(1));
+        (last + 1).min((1 << ATTEMPT_BITS) - 1)
     }
 
     /// The pieces of the motion that it follows.

@@ -8,6 +8,7 @@ pub(crate) const SIGN_BITS: u32 = 24;
 pub(crate) const ID_BITS: u32 = width_of(MAX_STATIONS as u64);
 pub(crate) const PIECE_BITS: u32 = width_of(MAX_PIECES as u64 - 1);
 pub(crate) const GENERATION_BITS: u32 = width_of((MAX_PIECES / GENERATION - 1) as u64);
+pub(crate) const ATTEMPT_BITS: u32 = 4;
 
 /// Neighbours' distances from the root differ by little, so the low bits tell who is nearer.
 pub(crate) const NEARNESS_BITS: u32 = 4;
@@ -24,7 +25,8 @@ pub(crate) const BARE_LEN: usize = bytes(SIGN_BITS);
 pub(crate) const NAMING_LEN: usize = bytes(STANDING_BITS);
 
 /// The bytes before a piece of a blob, in any frame that has one.
-pub(crate) const PIECE_HEADER_LEN: usize = bytes(SIGN_BITS + u64::BITS + 2 + GAP_BITS + SHARE_BITS);
+pub(crate) const PIECE_HEADER_LEN: usize =
+    bytes(SIGN_BITS + u64::BITS + 1 + ATTEMPT_BITS + GAP_BITS + SHARE_BITS);
 
 /// The bytes before the votes in a frame of the count.
 pub(crate) const COUNT_HEADER_LEN: usize = bytes(SIGN_BITS + u16::BITS);
