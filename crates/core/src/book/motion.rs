@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Salt, clear};
-use super::orders::{self, Letter};
+use super::orders::{self, Letter, bid_field};
 use super::rows::{Row, Stamped};
 use super::{Book, Bundle, Digest, Entry, Head, MOST_ADOPTED, count};
 use crate::basics::set::StationSet;
@@ -34,7 +34,7 @@ pub(crate) struct Papers<'a> {
     pub entries: &'a [(StationId, Entry)],
     /// The newest book that the drafter holds. An entry that names a newer one is left out.
     pub base: &'a Book,
-    /// Those of the [wanted](Bundle::wanted) bundles that have arrived.
+    /// The bundles that have arrived.
     pub bundles: &'a [(StationId, Bundle)],
     /// In ascending order.
     pub relays_down: &'a [StationId],
@@ -217,25 +217,25 @@ fn adopted_runs(fleet: &Fleet, base: &Book, entries: &[(StationId, Entry)]) -> V
     runs.split_off(runs.len().saturating_sub(MOST_ADOPTED))
 }
 
-/// The letters of the wanted bundles whose senders are members, less any that have arrived.
+/// The letters of the bundles that fit, of those at hand whose senders are members, less any that
+/// have arrived.
 fn letters(fleet: &Fleet, book: &Book, papers: Papers<'_>) -> Vec<(StationId, Letter)> {
-    let (run, mut letters) = (book.run(), Vec::new());
-    for (from, bid) in Bundle::wanted(fleet, papers.entries) {
-        let is_theirs = |(id, bundle): &&(StationId, Bundle)| {
-            *id == from && run.is_some_and(|run| bundle.has_bid(fleet, run, bid))
-        };
-        if let Some((_, bundle)) = papers.bundles.iter().find(is_theirs)
-            && book.row(from).stamped.run == run
-        {
-            let is_new = |it: &&Letter| book.dispatches(from).all(|d| d.content != it.content());
-            letters.extend(
-                bundle
-                    .letters
-                    .iter()
-                    .filter(is_new)
-                    .map(|it| (from, it.clone())),
-            );
-        }
+    let (Some(run), Some(field)) = (book.run(), bid_field(fleet)) else {
+        return Vec::new();
+    };
+    let bundle = |from, bid| {
+        let mut theirs = papers.bundles.iter().filter(|it| it.0 == from);
+        Some(&theirs.find(|it| it.1.has_bid(fleet, run, bid))?.1)
+    };
+    let mut bidders = papers.entries.to_vec();
+    bidders.retain(|&(from, entry)| {
+        book.row(from).stamped.run == Some(run) && bundle(from, entry.values[field]).is_some()
+    });
+    let mut letters = Vec::new();
+    for (from, bid) in Bundle::wanted(fleet, &bidders) {
+        let is_new = |it: &&Letter| book.dispatches(from).all(|d| d.content != it.content());
+        let all = bundle(from, bid).into_iter().flat_map(|it| &it.letters);
+        letters.extend(all.filter(is_new).map(|it| (from, it.clone())));
     }
     letters
 }

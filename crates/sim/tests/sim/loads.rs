@@ -8,7 +8,7 @@ use quiet_mesh_core::{
 };
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceDuty, FenceLayout, RadioProfile, Scenario, Station};
-use quiet_mesh_sim::{Sim, player};
+use quiet_mesh_sim::{Block, Probe, Sim, player};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -190,4 +190,50 @@ fn a_rover_that_is_parked_as_a_guard_learns_what_it_missed() {
     sim.resume(parked);
     sim.play_run(&mut ());
     assert!(has_learned(&sim, parked, missed));
+}
+
+/// Rover 0 is a member of every run, but loses the frames that would bring its orders.
+struct WeakSender;
+
+impl Probe for WeakSender {
+    fn plans(&mut self, block: Block<'_>) {
+        if block.layout.kind == PhaseKind::Parcels {
+            block.plans[0].speak.clear();
+        }
+    }
+}
+
+#[test]
+fn an_order_that_never_arrives_holds_up_no_other_for_long() {
+    for (camp, most_runs) in [(1, 1), (3, 1)] {
+        let mut scenario = canyon(12, 1_500.0, camp);
+        let algorithm = resolve(Catalog::default(), "census orders:512");
+        let mut sim = fleet(&mut scenario, algorithm);
+        sim.order(0, order("long", Some(1), 512)).unwrap();
+        (0..9).for_each(|_| _ = sim.play_run(&mut WeakSender));
+        let apart_m = |it: &StationId| {
+            let place = |id: StationId| scenario.stations[usize::from(id)].place;
+            place(0).distance(place(*it)) as u64
+        };
+        let other = (1..12).max_by_key(apart_m).unwrap();
+        sim.order(other, order("short", Some(1), 16)).unwrap();
+        let is_carried = |_| {
+            let run = sim.play_run(&mut WeakSender);
+            decision(&sim, 1, run).unwrap().result["orders"][0]["from"] == other
+        };
+        assert!((0..most_runs).any(is_carried), "in camps of {camp}");
+    }
+}
+
+#[test]
+fn the_newest_book_is_handed_back_first() {
+    let mut scenario = canyon(12, 1_000.0, 12);
+    let mut sim = fleet(&mut scenario, resolve(Catalog::default(), "census"));
+    let rovers = scenario.rovers();
+    members(&mut sim, &rovers);
+    (7..12).for_each(|id| sim.pause(id));
+    assert_eq!(members(&mut sim, &rovers[..7]), 7);
+    (7..12).for_each(|id| sim.resume(id));
+    (scenario.ids_of(Role::Relay).into_iter()).for_each(|id| sim.restart(id).unwrap());
+    assert_eq!(members(&mut sim, &rovers), 12);
 }

@@ -1,0 +1,9 @@
+# An order that never arrived held up every other
+
+Found in 0.4.0 by an independent test of the air, by a model: `weak-sender-blocks-all-orders`. A rover lost 85% of the frames that it sent, and had an order that filled the room. Another rover's order waited over 40 runs.
+
+**Cause.** The room was shared out by the bids in the entries, whether or not the orders had arrived. Those that never do have always waited longest.
+
+**Fix.** A drafter shares the room out among the orders that it holds. The case's order then takes one run.
+
+**Test.** `an_order_that_never_arrives_holds_up_no_other_for_long`, which failed without the fix.
