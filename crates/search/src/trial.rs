@@ -37,6 +37,9 @@ pub struct Trial {
     /// Let a rover's `identity/own-entry` outlive most of its wipes and rollbacks
     #[arg(long)]
     pub own_entries: bool,
+    /// After the faults, leave some stations deaf, mute or dead, and ask for progress all the same
+    #[arg(long)]
+    pub lasting: bool,
     /// Whether to keep every step in [`TrialReport::trace`]
     #[arg(skip)]
     pub trace: bool,
@@ -64,12 +67,21 @@ impl Trial {
         let seeds = [rng.random(), rng.random()];
         let is_reckless = Nemesis::new(&mut world, &setup.mesh, seeds).rage(self.runs, self.epochs);
         world.heal();
+        let last_ailing = self.lasting.then(|| {
+            let run = world.play_with_lasting_faults(MAX_CALM_RUNS, &mut rng);
+            world.heal();
+            run
+        });
         let recovered = (0..MAX_CALM_RUNS).any(|_| world.play_calm_run());
         world.act(Action::AskFates);
         let delivered = world.finish_deliveries(MAX_CALM_RUNS);
         let has_sent_all = recovered && world.finish_orders(MAX_CALM_RUNS);
         let mut verdict = world.finish();
-        if !recovered {
+        let is_short = |run| verdict.report.progress.short_runs.contains(&run);
+        if last_ailing.is_some_and(|run| is_short(run) && is_short(run - 1)) {
+            let stuck = "a lasting fault kept the others from progress";
+            verdict.faults.push(stuck.to_owned());
+        } else if !recovered {
             let stuck = format!("{MAX_CALM_RUNS} calm runs did not count every rover");
             verdict.faults.push(stuck);
         } else if !delivered {

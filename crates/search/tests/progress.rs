@@ -50,3 +50,19 @@ fn a_small_table_from_behind_a_cut_does_not_displace_the_rest() {
         assert_eq!(world.finish().failures(), [""; 0]);
     }
 }
+
+/// A deaf rover never catches up, and its neighbours must not go on trying to the end of the run.
+#[test]
+fn a_deaf_rover_costs_a_bare_quorum_no_commit() {
+    const DEAF: u16 = 0;
+    let mut world: World = World::new(&clique(24));
+    let dead = world.sim().fleet().quorum() as u16 + 1..24;
+    world.act(Deafen(vec![DEAF]));
+    world.act_all(dead.clone().map(Crash));
+    for _ in 0..20 {
+        let run = world.play_run();
+        let outcome = |id| world.sim().outcome(id, run).unwrap().unwrap();
+        let commits = (1..dead.start).filter(|&id| outcome(id).decision.is_some());
+        assert_eq!(commits.count(), usize::from(dead.start - 1), "run {run}");
+    }
+}

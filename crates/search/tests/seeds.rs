@@ -11,6 +11,7 @@ const SMALL: Trial = Trial {
     cells: false,
     orders: false,
     own_entries: false,
+    lasting: false,
     trace: false,
 };
 
@@ -79,6 +80,15 @@ fn small_fences_keep_it_all_while_their_relays_fail() {
     passes(Trial { cells, ..SMALL }, 100, &reached[..3]);
     (trial.cells, trial.orders, trial.epochs) = (true, true, true);
     passes(trial, 60, &reached);
+}
+
+#[test]
+fn the_others_make_progress_while_some_stay_deaf_mute_or_dead() {
+    for cells in [false, true] {
+        let mut trial = Trial { cells, ..SMALL };
+        (trial.lasting, trial.orders, trial.runs) = (true, true, 4);
+        passes(trial, 60, &["stations with a lasting fault"]);
+    }
 }
 
 /// In this history only the last deputy holds the newest book.

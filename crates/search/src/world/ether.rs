@@ -17,6 +17,8 @@ pub(super) struct Ether {
     pub deaf: Vec<StationId>,
     pub mute: Vec<StationId>,
     pub jam: f64,
+    /// Whether a spoilt frame may be another station's, which then seems to be near.
+    pub replays: bool,
     /// Each run's schedule key so far, which stands for the run's whole set of keys.
     keys: HashMap<[u8; 32], Run>,
     /// The last slot with a speaker. The slot is the nonce, so it must only ever rise.
@@ -39,6 +41,7 @@ impl Ether {
             deaf: Vec::new(),
             mute: Vec::new(),
             jam: 0.0,
+            replays: true,
             keys: HashMap::new(),
             last_spoken: None,
             openings: HashSet::new(),
@@ -128,7 +131,7 @@ impl Probe for Ether {
             if self.rng.random_ratio(1, 64) {
                 frame.clone_into(&mut self.recorded);
             }
-        } else if self.recorded.len() == frame.len() && self.rng.random() {
+        } else if self.replays && self.recorded.len() == frame.len() && self.rng.random() {
             frame.copy_from_slice(&self.recorded);
         } else {
             frame[self.rng.random_range(0..frame.len())] ^= 1 << self.rng.random_range(0..8);

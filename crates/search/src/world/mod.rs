@@ -7,6 +7,7 @@ mod clients;
 mod duties;
 mod epochs;
 mod ether;
+mod lasting;
 mod senders;
 mod witness;
 
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use quiet_mesh_check::{RecordedEvent, RecordedFault, Report, disks_tolerated};
+use quiet_mesh_check::{RecordedFault, Report, disks_tolerated};
 use quiet_mesh_core::{Fate, Fleet, Keys, MemoryStore, Run, Slot, StationId, Time};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::{Power, Setup, Sim};
@@ -73,6 +74,8 @@ struct Dossier<Image> {
 pub struct World<D: Drive = MemoryStore> {
     sim: Sim<D>,
     first_mesh: Mesh,
+    /// The share of the range over which a link joins nobody, on apertures.
+    longest_link: f64,
     cuts: Vec<Vec<StationId>>,
     rovers: Vec<StationId>,
     relays: Vec<StationId>,
@@ -108,6 +111,7 @@ impl<D: Drive> World<D> {
         World {
             sim: Sim::with_stores(setup, empty).expect("a station boots on an empty store"),
             first_mesh: setup.mesh.clone(),
+            longest_link: setup.site.as_ref().map_or(1.0, |it| it.longest_link),
             own_entries_kept: None,
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
@@ -216,12 +220,7 @@ impl<D: Drive> World<D> {
 
     /// Plays a whole run that every rover is owed. Returns whether each committed it as a member.
     pub fn play_calm_run(&mut self) -> bool {
-        let run = self.play_run();
-        let (stations, up, down) = (self.rovers.clone(), self.relays.clone(), Vec::new());
-        self.witness.event(RecordedEvent::Joined { run, stations });
-        self.witness.event(RecordedEvent::Relays { run, up, down });
-        let outcome = |&id| self.sim.outcome(id, run).ok().flatten();
-        (self.rovers.iter()).all(|id| outcome(id).is_some_and(|it| it.counted.is_some()))
+        self.play_owed_run(&[]).1
     }
 
     /// What each offer's client was last told of it by its key, in the order of the offers.

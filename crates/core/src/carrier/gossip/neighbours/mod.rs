@@ -18,10 +18,14 @@ const SPREAD_LAPS: Slot = 10;
 /// With fewer neighbours than this, each is heard often.
 const CROWD: usize = 16;
 
+/// A deaf neighbour counts in one lap of this many, since it may yet hear again.
+const DEAF_LAPS: Slot = 8;
+
 /// What one neighbour is known to hold.
 #[derive(Clone)]
 pub(crate) struct Neighbour {
     pub heard_at: Slot,
+    first_heard_at: Slot,
     /// Its table's size and hint.
     pub table: (usize, u32),
     /// The hint of the table, if it was this station's too when it was last heard.
@@ -83,10 +87,15 @@ impl Neighbours {
         (4 * self.signs.len() as Slot + 8) * self.lap
     }
 
-    /// The neighbours that have been heard lately.
+    /// The neighbours that have been heard lately. One that has long had no entry but its own is deaf,
+    /// and would take most frames to the end of the run.
     pub fn live(&self, slot: Slot) -> impl Iterator<Item = &Neighbour> {
-        let neighbours = self.known.iter();
-        neighbours.filter(move |neighbour| neighbour.heard_at + self.memory() > slot)
+        let is_lately = move |at: Slot| at + self.memory() > slot;
+        let tries_the_deaf = (slot / self.lap).is_multiple_of(DEAF_LAPS);
+        self.known.iter().filter(move |it| {
+            let is_deaf = it.table.0 <= 1 && !is_lately(it.first_heard_at);
+            is_lately(it.heard_at) && (tries_the_deaf || !is_deaf)
+        })
     }
 
     /// The neighbours heard in this run.
@@ -117,6 +126,7 @@ impl Neighbours {
             self.signs.push(sign);
             self.known.push(Neighbour {
                 heard_at: slot,
+                first_heard_at: slot,
                 table: (0, 0),
                 in_step_at: None,
                 has: StationSet::new(self.stations),

@@ -1,0 +1,87 @@
+//! Stations that stay deaf, mute or dead, and the runs that the others are owed all the same.
+
+use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
+use quiet_mesh_core::{Run, StationId};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::{Action, World};
+use crate::Drive;
+
+/// The stations that are tried. Each ails unless the others need it.
+const MOST_AILING: usize = 6;
+
+impl<D: Drive> World<D> {
+    /// Makes a few stations of a healed fleet deaf, mute or dead, and plays so many `runs` that every
+    /// other rover is owed. Returns the last.
+    pub fn play_with_lasting_faults(&mut self, runs: usize, rng: &mut impl Rng) -> Run {
+        let (mut ailing, mut kinds) = (Vec::new(), [(); 3].map(|()| Vec::new()));
+        for _ in 0..rng.random_range(1..=MOST_AILING) {
+            let centre = &self.relays[..self.relays.len().min(3)];
+            let pool = [&self.rovers[..], &self.relays, centre][rng.random_range(0..3)];
+            let station = *(pool.choose(rng).or(self.rovers.choose(rng))).expect("it has a rover");
+            if !ailing.contains(&station)
+                && self.can_do_without(&[&ailing[..], &[station]].concat())
+            {
+                ailing.push(station);
+                kinds[rng.random_range(0..3)].push(station);
+            }
+        }
+        (self.witness).count("stations with a lasting fault", ailing.len() as u64);
+        let [deaf, mute, dead] = kinds;
+        self.ether.replays = false;
+        self.act_all([Action::Deafen(deaf), Action::Mute(mute)]);
+        self.act_all(dead.into_iter().map(Action::Crash));
+        let play = |_| self.play_owed_run(&ailing).0;
+        (0..runs).map(play).max().expect("it plays a run")
+    }
+
+    /// Plays a whole run that all but the `ailing` are owed. Returns it, and whether each of those
+    /// committed it as a member.
+    pub(super) fn play_owed_run(&mut self, ailing: &[StationId]) -> (Run, bool) {
+        let run = self.play_run();
+        let [stations, up] = [&self.rovers, &self.relays].map(|it| without(it, ailing));
+        let outcome = |&id| self.sim.outcome(id, run).ok().flatten();
+        let is_whole =
+            (stations.iter()).all(|id| outcome(id).is_some_and(|it| it.counted.is_some()));
+        for &id in stations.iter().filter(|_| !is_whole) {
+            let report = self.sim.node(id).and_then(|it| it.status().last_run);
+            self.witness.note((id, report));
+        }
+        let down = Vec::new();
+        self.witness.event(RecordedEvent::Joined { run, stations });
+        self.witness.event(RecordedEvent::Relays { run, up, down });
+        (run, is_whole)
+    }
+
+    /// Whether the other rovers are a quorum of every roster that may count, and are all joined.
+    fn can_do_without(&self, ailing: &[StationId]) -> bool {
+        let (fleet, mesh) = (self.sim.fleet(), &self.first_mesh);
+        let rovers = without(&self.rovers, ailing);
+        let mut old_rosters = fleet.old_rosters().iter();
+        if rovers.len() < fleet.quorum()
+            || old_rosters.any(|it| without(&it.voters, ailing).len() < it.quorum)
+        {
+            return false;
+        }
+        let Some(map) = fleet.fence() else {
+            let links = mesh.two_way_links().into_iter();
+            let links = links.filter(|it| it.2 <= self.longest_link);
+            return joined_to_quorum(1, &rovers, links.map(|it| (it.0, it.1))) == rovers;
+        };
+        let id = |relay: usize| map.fence().relays[relay].id;
+        let mut relays = without(&self.relays, ailing);
+        relays.sort_unstable();
+        let links = (0..self.relays.len())
+            .flat_map(|from| map.links(from).iter().map(move |&to| (id(from), id(to))));
+        let is_served = |&rover: &StationId| {
+            let place = mesh.stations[usize::from(rover)];
+            relays.contains(&rover) || map.is_served(place, |it| relays.contains(&id(it)))
+        };
+        joined_to_quorum(1, &relays, links) == relays && rovers.iter().all(is_served)
+    }
+}
+
+fn without(stations: &[StationId], ailing: &[StationId]) -> Vec<StationId> {
+    Vec::from_iter(stations.iter().copied().filter(|it| !ailing.contains(it)))
+}
