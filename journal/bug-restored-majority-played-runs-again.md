@@ -42,6 +42,9 @@ If every station that knew of a decision was down or restored, the run was still
 `on_the_real_clock_a_whole_fleet_that_is_restored_plays_no_run_again` and `on_the_real_clock_a_restored_fleet_tells_…` show it on processes. `a_real_clock_with_an_empty_folder_goes_by_most_…` has five wrong computers of twelve.
 Each was seen to fail with its fix taken out. The channel's protocol is now version 6.
 
+My first fix had the restored rovers call the skipped runs `aborted`, though they had committed them. The channel took the gap for its own absence, and told them each deadline, as a restored shard already did.
+It now tells only a process that lived through the gap, and the rest have no record. Both tests on processes failed until it did.
+
 **No fix is possible on the virtual clock, or on one that is held.** It has no tie to any other clock. A restored fleet gives it the very bytes that a fleet gives which was switched off when the images were made, and that one must go on from there.
 
 | Option | Why not |

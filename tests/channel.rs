@@ -194,6 +194,9 @@ fn restore_a_whole_fleet(clock: &str, has_channel_image: bool) {
     let _processes = start("image");
     let status = shell.status_when(|it| it["absent"] == serde_json::json!([]));
     assert!(run_of(&status) >= Some(last), "run {last} is played again");
+    let line = format!("result image/station-0 --run {last} --json");
+    wait_until(|| shell.answer(&line)["status"] != "pending");
+    assert_ne!(shell.answer(&line)["status"], "aborted");
 }
 
 #[test]

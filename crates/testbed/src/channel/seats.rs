@@ -56,6 +56,8 @@ pub(crate) struct Seat {
     pub is_retired: bool,
     /// The process that attached last.
     pub boot: Option<u64>,
+    /// Whether that process had been attached before, here or to an earlier channel.
+    pub is_returning: bool,
     /// Its id, if it runs on this machine.
     pub pid: Option<i32>,
     /// When that process was last looked at.

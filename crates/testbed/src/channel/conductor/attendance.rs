@@ -60,6 +60,7 @@ impl Conductor {
         let seat = &mut self.seats[id];
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);
         (seat.wish, seat.planning) = (None, hello.planning);
+        seat.is_returning = hello.returning;
         self.seats.send(id, &ToStation::Welcome(self.clock));
         self.join(id);
     }
@@ -85,7 +86,9 @@ impl Conductor {
         if self.seats[id].told.is_some_and(|told| told < self.time) {
             self.seats.send(id, &ToStation::Missed);
         }
-        if let Some(seen) = self.seats[id].told.or(self.seats[id].latest) {
+        // A new process may have an old disk, and the runs since may have been played.
+        let seat = &self.seats[id];
+        if let Some(seen) = seat.told.or(seat.latest.filter(|_| seat.is_returning)) {
             self.count_out_absence(id, seen, &calendar);
         }
         self.seats.announce(id, self.time);
