@@ -11,4 +11,7 @@ for the present, and so was late by however long ago they had it. The station's 
 
 **Test.** `a_lone_channel_that_was_dead_plays_none_of_the_runs_that_went_by` and `a_real_clock_with_an_empty_folder_goes_by_most_of_the_stations_computers`. Both fail with the fix taken out.
 
+**What the fix broke.** A channel that is dead while an epoch with a longer period begins counts on by the old one, and then waited for the new calendar to catch up, which could take hours. A shard already did so.
+It now takes the count back if it has told no station, and otherwise moves the new calendar up. The two tests `…_was_dead_while_a_longer_period_began_…` were written first, and failed.
+
 **Cost.** A stand-in on the real clock skips the runs for which it was off. A lone channel that is stopped by a signal, or held, still stands meanwhile, and `starts_at` is early until the next run.

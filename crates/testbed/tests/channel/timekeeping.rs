@@ -244,6 +244,46 @@ fn an_epochs_first_run_starts_by_its_period_and_its_shift() {
 }
 
 #[test]
+fn a_channel_that_was_dead_while_a_longer_period_began_does_not_wait_for_it_to_catch_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = real_config(dir.path());
+    let (channel, stations) = Running::with_stations(&config);
+    stations[0].first_told(at(0, 1));
+    channel.stop();
+    let path = dir.path().join("clock.json");
+    let mut mark: serde_json::Value = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    let saved_at = &mut mark["anchor"]["at"]["secs_since_epoch"];
+    *saved_at = (saved_at.as_u64().unwrap() - 900).into();
+    std::fs::write(path, mark.to_string()).unwrap();
+    let mut channel = Running::start(&config);
+    stations[0].first_told(deadline(500));
+    drop(stations);
+    let new = with_period(toy_fleet(), 2, 2);
+    let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(new, &config, id)));
+    channel.await_stations(&everyone());
+    stations[0].first_told(at(time_of(&mut channel).next_run(), 0));
+    channel.stop();
+}
+
+#[test]
+fn a_shard_that_was_dead_while_a_longer_period_began_reads_what_the_others_do() {
+    let dir = tempfile::tempdir().unwrap();
+    let (configs, mut shards, stations) = shards::start(dir.path(), toy_fleet(), real);
+    stations[8].first_told(at(0, 1));
+    shards.remove(2).stop();
+    drop(stations);
+    let new = with_period(toy_fleet(), 600, time_of(&mut shards[0]).next_run());
+    let start = |id| station_of(new, &configs[usize::from(id / 4)], id);
+    let _changed = Vec::from_iter((0..8).map(start));
+    shards[0].await_stations(&[0, 1, 2, 3]);
+    shards[1].await_stations(&[4, 5, 6, 7]);
+    std::thread::sleep(Duration::from_nanos(5 * toy_fleet().timing.period_ns));
+    let mut shard = Running::start(&configs[2]);
+    eventually(|| (time_of(&mut shard) == time_of(&mut shards[0])).then_some(()));
+    shards.into_iter().chain([shard]).for_each(Running::stop);
+}
+
+#[test]
 fn a_restarted_shard_reads_what_the_others_do_between_runs() {
     for (stopped_at, is_kept) in [(at(0, 1), true), (at(0, 1), false), (deadline(0), true)] {
         let dir = tempfile::tempdir().unwrap();

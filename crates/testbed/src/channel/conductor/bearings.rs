@@ -41,6 +41,9 @@ impl Conductor {
 
     /// Starts to play `fleet`, in place of any other.
     pub(super) fn adopt(&mut self, fleet: PublicFleet) -> Result<()> {
+        // Runs that it skipped by a calendar which is now over, and told to nobody, may be yet to come.
+        let is_free = self.running_air().is_some() && self.hold.is_none();
+        let is_untold = is_free && self.restarted.is_some() && !self.has_seated_any();
         for id in self.seats.ids() {
             self.detach(id);
             self.seats[id].boot = None;
@@ -48,8 +51,15 @@ impl Conductor {
         self.finish_blocks()?;
         let (calendar, saved) = (Calendar::of(&fleet), self.resolver.stage().folder.fleet());
         let previous = self.fleet.replace(fleet);
+        if is_untold {
+            (self.time, self.absence) = (self.known_time, 0..0);
+            self.resolver.stage().folder.set_mark(self.known_time)?;
+        }
         let (time, air) = match previous {
-            Some(_) => (calendar.deadline(self.time), self.running_air()),
+            Some(old) => (
+                calendar.deadline(self.time),
+                self.air_in_new_epoch(old, fleet),
+            ),
             None => (calendar.round_up(self.time), self.saved_air(&calendar)),
         };
         // An early run would show the changeover to the posts.
@@ -67,6 +77,20 @@ impl Conductor {
             self.keep_deadline_back(&calendar);
         }
         self.skip_what_is_past(&calendar)
+    }
+
+    /// Air time goes on through a change of epoch. But if the old calendar has counted on far past the
+    /// change, the new one could be hours behind the runs that stations were told, and is moved up.
+    fn air_in_new_epoch(&self, old: PublicFleet, new: PublicFleet) -> Option<Duration> {
+        let (air, calendar) = (self.running_air()?, Calendar::of(&new));
+        let told = calendar.air_time(calendar.deadline(self.time));
+        let periods = Duration::from_nanos(old.timing.period_ns + new.timing.period_ns);
+        let is_played = self.peers.beats().any(|it| it.fleet == new);
+        Some(if told > air + periods && !is_played {
+            told
+        } else {
+            air
+        })
     }
 
     /// A real clock goes on while its process is dead, as a radio's does. So a folder that is put
@@ -95,6 +119,7 @@ impl Conductor {
 
     /// If stations have seen a later time, ends its run, since any slot of that may have been played.
     pub(super) fn catch_up_with(&mut self, seen: Time, calendar: &Calendar) -> Result<()> {
+        self.known_time = self.known_time.max(calendar.round_up(seen));
         if calendar.round_up(seen) <= self.time {
             return Ok(());
         }

@@ -73,6 +73,8 @@ pub(crate) struct Conductor {
     mustering: bool,
     /// When it took up the fleet of its folder, if it plays that still.
     restarted: Option<Instant>,
+    /// The folder's mark when it started, or the later time that stations have shown it.
+    known_time: Time,
     /// Whether the real clock found no beat in its folder, and has been neither played nor held since.
     is_lost: bool,
     /// Until then, it waits for the other shards to tell it the time.
@@ -130,6 +132,7 @@ impl Conductor {
             pace: Pace::Standing(None),
             mustering: true,
             restarted: None,
+            known_time: time,
             is_lost: config.clock == Clock::Real && !config.hold,
             listens_until: (config.clock == Clock::Real && config.shards.len() > 1)
                 .then(|| now + PEERS_ANSWER),
