@@ -314,7 +314,8 @@ fn degrees_that_a_spreadsheet_has_rounded_move_no_relay() {
         );
         let built = load(folder, &format!("built-{east_m}")).stations;
         for (other, (meant, stands)) in planned.iter().zip(built).enumerate() {
-            let moved_m = if other == id { east_m } else { 0.0 };
+            let is_on_its_mast = meant.place == planned[id].place;
+            let moved_m = if is_on_its_mast { east_m } else { 0.0 };
             assert!(
                 (meant.place.distance(stands.place) - moved_m).abs() < 0.01,
                 "{other}"

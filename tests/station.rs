@@ -174,7 +174,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     let dir = &Scratch::new();
     printed(
         dir,
-        "generate canyon --stations 16 --length 800 --faults 0 --fence sides --out mesh",
+        "generate canyon --stations 16 --length 800 --faults 0 --fence sides --spares 0 --out mesh",
     );
     printed(dir, "provision mesh --out fleet");
     let _channel = Process::start(dir, CHANNEL, "air.log");

@@ -1,8 +1,8 @@
 //! Parsers that several commands share.
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use quiet_mesh_core::ScheduleKind;
-use quiet_mesh_scenario::FenceLayout;
+use quiet_mesh_core::{MAX_SPARES, ScheduleKind};
+use quiet_mesh_scenario::{FenceLayout, Scenario};
 
 /// Parses a share from 0 to 1.
 pub fn share(text: &str) -> Result<f64, &'static str> {
@@ -40,5 +40,19 @@ impl FenceChoice {
             FenceChoice::Floor => Some(FenceLayout::Floor),
             FenceChoice::None => None,
         }
+    }
+}
+
+/// The spares of a fence that is laid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::Args)]
+pub struct SpareChoice {
+    /// The spares at each relay's place. With fewer than 2, a relay that loses power shows the rovers near it [default: the scenario's, or 2]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=MAX_SPARES as i64))]
+    spares: Option<u8>,
+}
+
+impl SpareChoice {
+    pub fn apply(self, scenario: &mut Scenario) {
+        scenario.relays.spares = self.spares.map(usize::from).or(scenario.relays.spares);
     }
 }

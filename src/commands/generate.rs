@@ -10,7 +10,7 @@ use quiet_mesh_plan::covering_class;
 use quiet_mesh_scenario::generate::{self, Canyon, CanyonRecipe, Joint, PostLayout};
 use quiet_mesh_scenario::{Measures, Scenario};
 
-use crate::commands::arguments::{FenceChoice, metres, share};
+use crate::commands::arguments::{FenceChoice, SpareChoice, metres, share};
 use crate::commands::terminal::{counted, print};
 
 /// The most rows that one generated file may need, which keeps it small enough to read back.
@@ -109,6 +109,8 @@ struct CanyonOptions {
     /// The fence of relays [default: sides]
     #[arg(long)]
     fence: Option<FenceChoice>,
+    #[command(flatten)]
+    spares: SpareChoice,
     /// How far a relay is heard, as on a mast [default: a rover's 250]
     #[arg(long, value_name = "METRES", value_parser = metres, conflicts_with = "no_ground")]
     relay_range: Option<f64>,
@@ -149,7 +151,9 @@ impl CanyonOptions {
             ensure!(!is_fenced, "a fence needs a ground");
             scenario.set_ground(None);
         } else if let Some(layout) = self.fence.unwrap_or(FenceChoice::Sides).layout() {
+            self.spares.apply(scenario);
             scenario.lay_fence(layout)?;
+            scenario.staff_spares()?;
             scenario.class = covering_class(scenario);
             let camp = self.camps.map_or(0, usize::from);
             scenario.class.max_degree = scenario.class.max_degree.max(camp.min(stations));

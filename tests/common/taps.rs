@@ -1,7 +1,8 @@
 //! Compares two taps of one fence slot by slot, with no classifier.
 //!
 //! The rovers may change only which half of a poll has its frame, and which contests have one. They
-//! must not change who hears a frame, nor how often the contests give one.
+//! must not change who hears a frame, nor how often the contests give one. With spares a poll's
+//! slots are drawn too, and count as contests.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::f64::consts::TAU;
@@ -64,6 +65,12 @@ impl Recording {
             });
             match cell.flatten() {
                 Some((_, colour, CellSlot::Contest { .. })) => {
+                    *contests.entry((colour, audience)).or_default() += 1;
+                }
+                Some((_, colour, CellSlot::DrawnPoll { .. })) => {
+                    if block.kind == PhaseKind::Parcels {
+                        holes.insert((colour, audience.clone()));
+                    }
                     *contests.entry((colour, audience)).or_default() += 1;
                 }
                 Some((_, colour, CellSlot::Poll { half, .. })) => {

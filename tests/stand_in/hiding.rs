@@ -2,7 +2,7 @@
 
 use quiet_mesh_core::PhaseKind::{Canvass, Entries, Gather, Votes};
 use quiet_mesh_core::{PhaseKind, Role, Run, StationId, Timing};
-use quiet_mesh_scenario::FaultKind::{Crash, Pause};
+use quiet_mesh_scenario::FaultKind::{Crash, Outage, Pause};
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario};
 use serde_json::Value;
 
@@ -12,8 +12,10 @@ use crate::workbench::Workbench;
 
 const RUNS: Run = 4;
 
-fn canyon(rovers: usize) -> Scenario {
-    let line = format!("canyon --stations {rovers} --length 1000 --camps 1 --runs {RUNS}");
+fn canyon(rovers: usize, spares: usize) -> Scenario {
+    let line = format!(
+        "canyon --stations {rovers} --length 1000 --camps 1 --runs {RUNS} --spares {spares}"
+    );
     let mut scenario = Scenario::load(Workbench::generate(&line).join("mesh")).unwrap();
     scenario.posts = dense_posts(&scenario);
     scenario.inputs.clear();
@@ -62,7 +64,7 @@ fn play(scenario: &Scenario) -> (Value, Vec<Recording>) {
 
 #[test]
 fn a_depot_retired_rovers_restarts_and_a_lost_attempt_change_nothing_that_a_post_hears() {
-    let mut scenario = canyon(150);
+    let mut scenario = canyon(150, 0);
     let map = scenario.fence_map().unwrap().unwrap();
     let [root, next] = [0, 1].map(|rank| map.fence().relays[map.by_rank()[rank]].id);
     let mut depot = map.place(map.by_rank()[0]);
@@ -87,9 +89,33 @@ fn a_depot_retired_rovers_restarts_and_a_lost_attempt_change_nothing_that_a_post
     assert!(difference(&thinned, &without).is_some());
 }
 
+/// Each run takes the power of other stations, as the entries or the votes begin.
+#[test]
+fn relays_that_lose_power_change_nothing_that_a_post_hears_of_the_rovers_unless_they_lack_spares() {
+    let [bare, spared] = [0, 2].map(|spares| {
+        let mut scenario = canyon(30, spares);
+        let map = scenario.fence_map().unwrap().unwrap();
+        let (relays, mut faults) = (0..map.shape().relays, Vec::new());
+        for (run, phase) in (0..RUNS).zip([Entries, Votes].into_iter().cycle()) {
+            let mut struck = Vec::new();
+            for relay in relays.clone().skip(run as usize).step_by(7) {
+                struck.push(map.fence().relays[relay].id);
+                struck.extend(map.spares().of(relay).get(run as usize));
+            }
+            faults.push(fault(&scenario, run, phase, Outage, &struck));
+        }
+        scenario.faults = faults;
+        let [(summary, with), (_, without)] = [&scenario, &deserted(&scenario)].map(play);
+        assert_eq!(summary["committed_runs"], RUNS);
+        difference(&with, &without)
+    });
+    assert!(bare.is_some());
+    assert_eq!(spared, None);
+}
+
 #[test]
 fn the_comparison_finds_the_rovers_on_rough_ground() {
-    let mut scenario = canyon(20);
+    let mut scenario = canyon(20, 0);
     scenario.impairments.shadowing = 0.05;
     let [with, without] = [&scenario, &deserted(&scenario)].map(|it| play(it).1);
     assert!(difference(&with, &without).is_some());

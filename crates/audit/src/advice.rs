@@ -1,6 +1,7 @@
 //! Why a mesh leaks, and what to do about it.
 
 use itertools::Itertools;
+use quiet_mesh_core::MAX_SPARES;
 use serde::Serialize;
 
 use crate::world::{Receiver, Subject};
@@ -23,7 +24,7 @@ pub enum Cause {
     OtherFence,
     /// Fixes are up to this many metres out, which is more than the fence allows for.
     WideFixes(f64),
-    /// Radios do not play out their phase.
+    /// Relays lose power, and some have too few spares.
     SuddenSilence,
 }
 
@@ -72,7 +73,7 @@ impl Cause {
                 "Fixes are further out than the fence allows for, so it needs a wider margin."
             }
             Cause::SuddenSilence => {
-                "Use radios that play out the phase whose roll call they answered."
+                "A relay that loses power bares the rovers near it, unless it has two spares."
             }
         }
     }
@@ -103,7 +104,14 @@ impl Diagnosis {
         let wide_fixes = (meshes.iter().map(|it| &it.scenario))
             .filter(|it| it.impairments.position_error_m > it.fix_error_m())
             .map(|it| it.impairments.position_error_m);
-        let is_sudden = meshes.iter().any(|it| it.conditions.sudden);
+        let lacks_spares = |it: &Subject| {
+            it.cells
+                .iter()
+                .any(|it| it.map.spares().relays_lacking() > 0)
+        };
+        let is_sudden = meshes
+            .iter()
+            .any(|it| it.conditions.sudden && lacks_spares(it));
         let causes = [
             lacks_one.then_some(Cause::NoFence),
             others.iter().any(differs).then_some(Cause::OtherFence),
@@ -122,6 +130,7 @@ impl Diagnosis {
         let option = |cause| match cause {
             Cause::NoFence | Cause::OtherFence => Some("--fence sides".to_owned()),
             Cause::WideFixes(error_m) => Some(format!("--fix-error {error_m}")),
+            Cause::SuddenSilence => Some(format!("--spares {MAX_SPARES}")),
             _ => None,
         };
         let options = self.causes().filter_map(option).dedup().join(" ");

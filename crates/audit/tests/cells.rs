@@ -7,8 +7,14 @@ use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceLayout, Scenario};
 
 fn fenced(rovers: usize) -> [Scenario; 1] {
+    with_spares(rovers, 2)
+}
+
+fn with_spares(rovers: usize, spares: usize) -> [Scenario; 1] {
     let mut scenario = CanyonRecipe::new(rovers).generate(1).unwrap().scenario;
     scenario.lay_fence(FenceLayout::Sides).unwrap();
+    scenario.relays.spares = Some(spares);
+    scenario.staff_spares().unwrap();
     [scenario]
 }
 
@@ -28,6 +34,21 @@ fn a_sound_fence_hides_stretches_and_depots() {
         assert_eq!(verdict, Finding::Pass, "{population:?}");
         // Luck takes one score in ten thousand this far.
         assert!(scores.iter().all(|it| it.worst < 0.529), "{scores:?}");
+    }
+}
+
+#[test]
+fn relays_that_lose_power_at_the_worst_moment_show_rovers_only_if_they_have_no_spares() {
+    for moment in ["failing=entries", "failing=votes"] {
+        let [bare, spared] = [(0, 150), (2, 2000)].map(|(spares, scored)| {
+            let templates = with_spares(300, spares);
+            let mut arena = Arena::new(&templates, &[Holes, Slivers], 1);
+            (arena.population, arena.conditions) =
+                (Stretches, Conditions::parse(&[moment]).unwrap());
+            let played = arena.tournament(1, RunCounts::new(150, scored), Recorder::default());
+            played.unwrap().verdict
+        });
+        assert_eq!([bare, spared], [Finding::Leak, Finding::Pass], "{moment}");
     }
 }
 

@@ -99,6 +99,7 @@ fn flaws_in_one_speaker_are_caught() {
 fn real_frames_in_cells_show_rovers_only_if_they_falter() {
     let mut spread = canyon(CanyonRecipe::new(40), Apertures);
     spread.lay_fence(FenceLayout::Sides).unwrap();
+    spread.staff_spares().unwrap();
     let mut camped = spread.clone();
     scatter(&mut camped, 20, 1);
     let subjects = [&spread, &camped].map(|it| subject(it, "", 0));

@@ -41,8 +41,9 @@ pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};
 pub use crypto::seal::Seal;
 pub use fence::{
-    Direction, DownRelay, Fence, FenceCells, FenceError, FenceMap, FenceRelay, FenceShape,
-    FoundTurns, PATH_LOSS_EXPONENT, Stretch, Upkeep, WeakRelay,
+    Direction, DownRelay, Fence, FenceCells, FenceDuty, FenceError, FenceMap, FenceRelay,
+    FenceShape, FoundTurns, MAX_SPARES, PATH_LOSS_EXPONENT, Spare, Spares, Stretch, Upkeep,
+    WeakRelay,
 };
 pub use fleet::calendar::Calendar;
 pub use fleet::class::{Class, RadioRate, ScheduleKind};

@@ -71,9 +71,10 @@ impl RunCost {
         let shortest = duties.iter().filter_map(|it| it.shortest);
         let shortest = shortest.fold(1.0, f64::min);
         let reach = RadioReach::of_fleet(scenario, shortest);
+        // A spare does no more than its relay.
         let group = |in_fence| {
             let all = scenario.stations.iter().zip(duties);
-            let members = all.filter(|(it, _)| it.role != Role::Retired);
+            let members = all.filter(|(it, _)| it.role != Role::Retired && !it.is_spare());
             let members = members.filter(|(it, _)| it.is_in_fence() == in_fence);
             let duties = Vec::from_iter(members.map(|it| it.1));
             let is_known = in_fence || trial.is_some() || !scenario.has_fence();

@@ -65,7 +65,7 @@ pub fn covering_class(scenario: &Scenario) -> Class {
 fn even_crowd(scenario: &Scenario) -> f64 {
     let fence = scenario.fence().zip(scenario.class.fence);
     fence.map_or(0.0, |(fence, shape)| {
-        let listeners = fence.relays.iter().filter(|it| it.listens).count();
+        let listeners = fence.relays.iter().filter(|it| it.listens()).count();
         (scenario.rovers().len() * shape.colours) as f64 / listeners as f64
     })
 }

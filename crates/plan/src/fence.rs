@@ -15,8 +15,11 @@ const DRAWS: usize = 10_000;
 #[derive(Serialize)]
 pub struct FenceSummary {
     pub layout: Option<FenceLayout>,
-    /// Parked rovers are not among them.
+    /// Spares are among them, and parked rovers are not.
     pub relays: usize,
+    pub spares: usize,
+    /// The guards and listeners that have too few spares to keep rovers hidden when they lose power.
+    pub lacking_spares: usize,
     pub parked_rovers: usize,
     pub listeners: usize,
     pub relay_range_m: f64,
@@ -42,8 +45,10 @@ impl FenceSummary {
         FenceSummary {
             layout: scenario.relays.layout,
             relays,
-            parked_rovers: fence.relays.len() - relays,
-            listeners: fence.relays.iter().filter(|it| it.listens).count(),
+            spares: map.spares().ids().len(),
+            lacking_spares: map.spares().relays_lacking(),
+            parked_rovers: fence.relays.len() + map.spares().ids().len() - relays,
+            listeners: fence.relays.iter().filter(|it| it.listens()).count(),
             relay_range_m: fence.relay_range_m,
             fix_error_m: fence.fix_error_m,
             survey_error_m: fence.survey_error_m,
@@ -130,7 +135,8 @@ impl CrewWork {
                 meant.place.distance(other_meant.place) <= range_m - 2.0 * tolerance_m
                     && stands.place.distance(other.place) > range_m
             };
-            if meant.place.distance(stands.place) > tolerance_m
+            if !meant.is_spare()
+                && meant.place.distance(stands.place) > tolerance_m
                 && (pairs().any(lost_link)
                     || unserved
                         .iter()

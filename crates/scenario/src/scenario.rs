@@ -132,6 +132,8 @@ pub struct Fault {
 pub enum FaultKind {
     /// Killed, and restarted at the end.
     Crash,
+    /// Killed with its radio, which plays nothing out, and restarted at the end.
+    Outage,
     /// Stopped, and continued at the end.
     Pause,
     /// Killed, and back with its identity but an empty store.

@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::output::{recording, show};
 use super::{Playing, Runs, count};
-use crate::commands::arguments::{FenceChoice, metres, schedule_parser, share};
+use crate::commands::arguments::{FenceChoice, SpareChoice, metres, schedule_parser, share};
 use crate::commands::terminal::{open_scenario, print};
 
 /// The generated grounds that the meshes stand on, each in turn.
@@ -43,6 +43,8 @@ struct Canyons {
     /// The fence of relays [default: sides, or none with --schedule]
     #[arg(long)]
     fence: Option<FenceChoice>,
+    #[command(flatten)]
+    spares: SpareChoice,
     /// Transmit power is rounded down to steps of this size [default: the radio's]
     #[arg(long, value_name = "DB", value_parser = metres)]
     power_step: Option<f64>,
@@ -148,7 +150,9 @@ impl Canyons {
             };
             let fence = self.fence.unwrap_or(FenceChoice::Sides).layout();
             if let Some(layout) = fence.filter(|_| self.schedule.is_none()) {
+                self.spares.apply(&mut scenario);
                 scenario.lay_fence(layout)?;
+                scenario.staff_spares()?;
             }
             Ok(scenario)
         };

@@ -1,7 +1,7 @@
 //! What a fleet that is being provisioned will fail to do.
 
 use anyhow::Result;
-use quiet_mesh_core::Role;
+use quiet_mesh_core::{FenceCells, MAX_SPARES, Role};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::Roster;
 
@@ -25,6 +25,12 @@ pub(super) fn warnings(scenario: &Scenario, roster: &Roster) -> Result<Vec<Strin
                 "without the retired relays, the fence no longer serves the floor from {from} to {to}, and rovers there stay silent. Mark them `retired` in stations.csv, for `plan` and `audit` to know"
             )
         }));
+    }
+    let cells = roster.fence.clone().map(FenceCells::new).transpose()?;
+    if let Some(lacking @ 1..) = cells.map(|it| it.spares().relays_lacking()) {
+        warnings.push(format!(
+            "the fence has fewer than {MAX_SPARES} spares at {lacking} of its places, so posts can hear the rovers near a relay that loses power. `quiet-mesh plan --spares {MAX_SPARES} --out` adds them"
+        ));
     }
     let shadowing = scenario.impairments.shadowing;
     if roster.fence.is_some() && shadowing > 0.0 {

@@ -1,6 +1,6 @@
 //! What a report says of fences.
 
-use quiet_mesh_core::ScheduleKind;
+use quiet_mesh_core::{MAX_SPARES, ScheduleKind};
 use quiet_mesh_plan::{CrewWork, Errand, FenceOption, PlanReport, StationCost};
 use quiet_mesh_scenario::FenceDuty;
 
@@ -22,11 +22,18 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
         count => format!(" and {}", counted(count, "parked rover")),
     };
     let mut lines = vec![format!(
-        "{}{parked}, of which {} listen, with a range of {} m. Every figure here includes them.",
+        "{}{parked}, of which {} listen and {} are spares, with a range of {} m. Every figure here includes them.",
         counted(fence.relays, "relay"),
         fence.listeners,
+        fence.spares,
         fence.relay_range_m
     )];
+    if fence.lacking_spares > 0 {
+        lines.push(format!(
+            "There are fewer than {MAX_SPARES} spares at {}, so posts can hear the rovers near a relay that loses power. --spares {MAX_SPARES} adds them.",
+            counted(fence.lacking_spares, "place")
+        ));
+    }
     lines.push(match fence.served_share {
         None => "There is no ground or area to check it against.".to_owned(),
         Some(_) if fence.unserved.is_empty() => format!(

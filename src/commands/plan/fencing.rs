@@ -10,7 +10,7 @@ use quiet_mesh_plan::CrewWork;
 use quiet_mesh_scenario::{FenceLayout, PolygonUse, Scenario, Station, Survey};
 
 use super::fence_text;
-use crate::commands::arguments::{FenceChoice, metres};
+use crate::commands::arguments::{FenceChoice, SpareChoice, metres};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Fence")]
@@ -18,6 +18,8 @@ pub(super) struct Fencing {
     /// Lay the whole fence again, or have none [default: keep and extend the one that stands; else sides, if there is a ground]
     #[arg(long)]
     fence: Option<FenceChoice>,
+    #[command(flatten)]
+    spares: SpareChoice,
     /// How far a relay is heard, as on a mast [default: the scenario's, or a rover's range]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     relay_range: Option<f64>,
@@ -103,6 +105,7 @@ impl Fencing {
         before: &[Station],
         wishes: Wishes,
     ) -> Result<CrewWork> {
+        self.spares.apply(scenario);
         let relays = &mut scenario.relays;
         relays.relay_range_m = self.relay_range.or(relays.relay_range_m);
         relays.fix_error_m = self.fix_error.or(relays.fix_error_m);
@@ -146,9 +149,10 @@ impl Fencing {
                 Err(why) => Err(BrokenFence { why, work }.into()),
             };
         } else if is_kept && !scenario.has_floor() {
-            scenario.fit_fence()?;
+            scenario.staff_spares()?;
         } else {
             self.lay(scenario, is_kept)?;
+            scenario.staff_spares()?;
         }
         Ok(CrewWork::between(before, scenario))
     }

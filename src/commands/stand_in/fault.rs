@@ -23,6 +23,8 @@ pub struct FaultOptions {
 enum What {
     /// Kill stations with SIGKILL
     Crash(Victims),
+    /// Kill stations with their radios, which play nothing out, as a loss of power does
+    Outage(Victims),
     /// Stop stations with SIGSTOP
     Pause(Victims),
     /// Kill stations and empty their stores
@@ -64,6 +66,7 @@ impl What {
     fn request(self) -> FaultRequest {
         let (kind, Victims { stations, runs }) = match self {
             What::Crash(victims) => (FaultKind::Crash, victims),
+            What::Outage(victims) => (FaultKind::Outage, victims),
             What::Pause(victims) => (FaultKind::Pause, victims),
             What::Wipe(victims) => (FaultKind::Wipe, victims),
             What::Rollback(victims) => (FaultKind::Rollback, victims),

@@ -7,6 +7,8 @@ mod cells;
 mod channel;
 mod coins;
 mod controls;
+#[cfg(test)]
+mod informed;
 mod key;
 mod protocol;
 mod receiver;
@@ -56,7 +58,7 @@ pub(crate) fn groups(layouts: &[&[Place]], subject: &Subject) -> Groups {
 /// The failures of the relays in each post's earshot, given a run's faults.
 fn failures(subject: &Subject, faults: &[Fault], earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
     subject.cells.as_ref().map_or_else(Vec::new, |cells| {
-        let lives = Lives::of(cells, faults, subject.conditions.sudden);
+        let lives = Lives::of(cells, faults);
         lives.failures(cells, earshots)
     })
 }

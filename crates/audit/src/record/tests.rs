@@ -92,6 +92,7 @@ fn a_reach_that_is_wrong_by_two_percent_would_show() {
 fn the_cells_of_800_rovers_are_heard_as_in_the_simulator() {
     let mut scenario = CanyonRecipe::new(800).generate(1).unwrap().scenario;
     scenario.lay_fence(FenceLayout::Sides).unwrap();
+    scenario.staff_spares().unwrap();
     let subject = |settings: &[&str]| {
         let both = ["script=off", "ideal=on", "control=too-quiet"];
         let conditions = Conditions::parse(&[&both, settings].concat()).unwrap();

@@ -41,6 +41,9 @@ pub(crate) enum Failing {
     Parts,
     /// The same stations, in every run.
     ForGood,
+    /// From just after the roll call before that phase, which is when a failure shows most.
+    Entries,
+    Votes,
 }
 
 /// Whose ground secret a run has.
@@ -85,12 +88,13 @@ impl Conditions {
 Conditions, for --with:
   down=PERCENT      The stations that fail in each run [default: 5]
   failing=KIND      They are down for `whole` runs, `parts` of runs, `for-good`, or `mixed` [default]
+                    On cells they may also all fail as the `entries` or the `votes` begin
   script=off        Ignore the scenario's own faults, inputs and moves
   drift=METRES      In each run, rovers stand up to this far from their places
   moving=PERCENT    The rovers that drift [default: 100]
   rockfall=COUNT    The rovers nearest the middle post fail half way through each run
   secret=KIND       The ground secret is `shared` [default], `fresh` in each run, or each mesh's `own`
-  sudden=on         On cells, a radio falls silent in the very slot, and does not play out its phase
+  sudden=off        On cells they crash or pause, and do not lose power, so a relay's radio plays on
   ideal=on          Where the scenario states none, play no power steps and no error in fixes
   receiver=KIND     The posts have a `packet` [default], `energy` or `capture` receiver
   reach=FACTOR      The posts hear this many times as far as the stations do
@@ -192,7 +196,7 @@ impl Default for Conditions {
             moving: 100.0,
             secret: Secret::Shared,
             ideal: false,
-            sudden: false,
+            sudden: true,
             receiver: Receiver::Packet,
             reach: 1.0,
             rockfall: 0,

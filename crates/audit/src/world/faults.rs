@@ -1,6 +1,6 @@
 //! What fails in a run: a share of all stations at random, and what the scenario scripts.
 
-use quiet_mesh_core::{FenceRelay, Gate, Place, Run, StationId};
+use quiet_mesh_core::{FenceRelay, Gate, PhaseKind, Place, Run, StationId};
 use quiet_mesh_scenario::{Fault, FaultKind, Mesh, Move, Scenario};
 use rand::prelude::*;
 
@@ -44,7 +44,7 @@ impl Subject {
         let [whole, parts, for_good] = match self.conditions.failing {
             Failing::Mixed => [1.0 / 3.0; 3],
             Failing::Whole => [1.0, 0.0, 0.0],
-            Failing::Parts => [0.0, 1.0, 0.0],
+            Failing::Parts | Failing::Entries | Failing::Votes => [0.0, 1.0, 0.0],
             Failing::ForGood => [0.0, 0.0, 1.0],
         }
         .map(|share| share * self.conditions.down / 100.0);
@@ -65,7 +65,12 @@ impl Subject {
                 continue;
             };
             let kind = [FaultKind::Crash, FaultKind::Pause][rng.random_range(0..2)];
-            faults.push(fault(span, kind, vec![id]));
+            let is_outage = self.conditions.sudden && self.cells.is_some();
+            faults.push(fault(
+                span,
+                if is_outage { FaultKind::Outage } else { kind },
+                vec![id],
+            ));
         }
         faults
     }
@@ -73,7 +78,11 @@ impl Subject {
     fn random_span(&self, rng: &mut SmallRng) -> [f64; 2] {
         if let Some(cells) = &self.cells {
             // Most of a run's time is silence, in which a failure would test little.
-            let at = cells.share_at(rng.random_range(0..cells.timing.slots_per_run));
+            let at = cells.share_at(match self.conditions.failing {
+                Failing::Entries => cells.first_slot(PhaseKind::Entries),
+                Failing::Votes => cells.first_slot(PhaseKind::Votes),
+                _ => rng.random_range(0..cells.timing.slots_per_run),
+            });
             return [at, at + rng.random::<f64>()];
         }
         let at = rng.random_range(0..PARTS);

@@ -8,6 +8,7 @@ use quiet_mesh_scenario::{Fault, Mesh, RadioPath, RadioProfile, Scenario};
 use rand::prelude::*;
 
 use super::cells::{Cells, shifted};
+use super::conditions::Failing;
 use super::terrain::Section;
 use super::{Conditions, Control, Receiver, Secret, Terrain, derive, draws};
 
@@ -226,14 +227,15 @@ impl Subject {
     fn check(&self) -> Result<()> {
         let (conditions, schedule) = (&self.conditions, self.scenario.class.schedule);
         let control = conditions.control;
+        let is_at_a_phase = matches!(conditions.failing, Failing::Entries | Failing::Votes);
         let suits = control.is_none_or(|it| it.suits(schedule))
             && (conditions.tuning.is_empty() || schedule == ScheduleKind::Apertures)
-            && (!conditions.sudden || schedule == ScheduleKind::Cells);
+            && (conditions.sudden && !is_at_a_phase || schedule == ScheduleKind::Cells);
         ensure!(suits, "that condition has no effect on `{schedule}`");
         let is_in_plans =
             |it: Control| matches!(it, Control::Aloha | Control::TooQuiet) || it.needs_protocol();
         let usual_posts = conditions.receiver == Receiver::Packet && conditions.reach == 1.0;
-        let usual_stations = conditions.tuning.is_empty() && !conditions.sudden;
+        let usual_stations = conditions.tuning.is_empty();
         ensure!(
             !conditions.plays_protocol()
                 || (usual_posts && usual_stations && control.is_none_or(is_in_plans)),

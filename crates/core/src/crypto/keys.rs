@@ -82,8 +82,11 @@ impl Keys {
     /// The key from which the schedule of `run` is drawn, if these keys can reach that run.
     pub fn schedule_key(&self, run: Run) -> Option<[u8; 32]> {
         let mut keys = self.without_seal();
-        keys.advance_to(run)
-            .then(|| keys.schedule.derive(b"schedule").0)
+        keys.advance_to(run).then(|| keys.draws_key().0)
+    }
+
+    pub(crate) fn draws_key(&self) -> Key {
+        self.schedule.derive(b"schedule")
     }
 
     pub(crate) fn filler_key(&self) -> Key {

@@ -9,7 +9,7 @@ use super::cell::{Cell, Guards};
 use super::colours::colours;
 use super::grid::Grid;
 use super::ladder::{Ladder, Rung};
-use super::{Fence, FenceError, MAX_LINKS};
+use super::{Fence, FenceError, MAX_LINKS, Spares};
 use crate::Place;
 use crate::basics::vector::{Disc, Vector};
 
@@ -25,6 +25,7 @@ const GUARDED: f64 = 0.76;
 /// [`FULL_RANGE`](crate::FULL_RANGE) of its sender's full range, and lies on a step of power.
 pub struct FenceCells {
     fence: Fence,
+    spares: Spares,
     pub(super) grid: Grid,
     colour_count: usize,
     near: Vec<Vec<usize>>,
@@ -45,8 +46,9 @@ struct Listener {
 
 impl FenceCells {
     /// Colours the cells, and sets every cover.
-    pub fn new(fence: Fence) -> Result<FenceCells, FenceError> {
+    pub fn new(mut fence: Fence) -> Result<FenceCells, FenceError> {
         fence.validate()?;
+        let spares = Spares::take_from(&mut fence);
         let relays = 0..fence.relays.len();
         let grid = Grid::of(&fence);
         let is_crowded = |&at: &usize| grid.around(at, fence.relay_range_m).len() > MAX_LINKS;
@@ -99,6 +101,7 @@ impl FenceCells {
             call,
             rover_ladder: Ladder::new(&fence, fence.range_m),
             fence,
+            spares,
             grid,
             colour_count,
             near,
@@ -107,9 +110,14 @@ impl FenceCells {
         })
     }
 
-    /// The fence that was mapped.
+    /// The fence that was mapped, less its spares.
     pub fn fence(&self) -> &Fence {
         &self.fence
+    }
+
+    /// Its spares. The gate never counts on one.
+    pub fn spares(&self) -> &Spares {
+        &self.spares
     }
 
     /// Where `relay` stands, as surveyed.

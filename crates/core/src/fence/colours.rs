@@ -30,7 +30,7 @@ pub(super) fn colours(fence: &Fence, grid: &Grid, call_m: f64) -> Vec<Option<usi
     // Guards stand no further out for a range of over twice a rover's.
     let scale_m = fence.relay_range_m.min(2.0 * fence.range_m);
     let far_m = (FAR * scale_m).max(least_m);
-    let listens = |relay: &usize| fence.relays[*relay].listens;
+    let listens = |relay: &usize| fence.relays[*relay].listens();
     let near = |at: usize| match listens(&at) {
         true => grid.around(at, far_m).into_iter().filter(listens).collect(),
         false => Vec::new(),

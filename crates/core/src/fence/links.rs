@@ -42,7 +42,7 @@ impl Links {
         }
         let from_end = paths(end);
         let from_other_end = paths(farthest(&from_end));
-        let listeners = relays.clone().filter(|&it| fence.relays[it].listens);
+        let listeners = relays.clone().filter(|&it| fence.relays[it].listens());
         let centre = listeners.min_by_key(|&it| from_end[it].max(from_other_end[it]));
         let centre = centre.ok_or(FenceError::NoListener)?;
 

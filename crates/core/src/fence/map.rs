@@ -39,11 +39,15 @@ impl FenceMap {
         let fence = cells.fence();
         let mut indices = BTreeMap::new();
         for (index, relay) in fence.relays.iter().enumerate() {
-            if indices.insert(relay.id, index).is_some() {
+            if indices.insert(relay.id, index).is_some() || cells.spares().contains(relay.id) {
                 return Err(FenceError::Twice(relay.id));
             }
         }
         let relays = 0..fence.relays.len();
+        let listeners = relays.clone().filter(|&it| cells.colour(it).is_some());
+        let listener_spares = listeners.map(|it| cells.spares().of(it).len());
+        let listener_spares = listener_spares.fold(0, usize::max);
+        let spares = cells.spares().ids().len();
         let links = Links::new(fence, &cells.grid)?;
         let turnaround = turnaround_slots.clamp(1, 64) as u32;
         let turns = found.and_then(|it| Turns::recall(&links, turnaround, it));
@@ -57,6 +61,8 @@ impl FenceMap {
                 crossing: turns.crossing,
                 colours: cells.colours(),
                 roll_len: relays.map(|it| cells.near(it).len()).max().unwrap_or(0),
+                spares,
+                listener_spares,
             },
             turnaround_slots,
             indices,
@@ -93,7 +99,7 @@ impl FenceMap {
         }
     }
 
-    /// The index of the station `id`, if it stands in the fence.
+    /// The index of the station `id`, if it stands in the fence and is no spare.
     pub fn index_of(&self, id: StationId) -> Option<usize> {
         self.indices.get(&id).copied()
     }
@@ -131,6 +137,7 @@ impl FenceMap {
                 self.colour(relay),
                 self.call(relay),
                 covers.collect::<Vec<_>>(),
+                self.spares().of(relay),
             )
         };
         let duties: Vec<_> = (0..self.shape.relays).map(duties).collect();

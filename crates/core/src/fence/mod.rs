@@ -4,10 +4,12 @@ mod beam;
 mod cell;
 mod cells;
 mod colours;
+mod duty;
 mod grid;
 mod ladder;
 mod links;
 mod map;
+mod spares;
 mod turns;
 mod upkeep;
 
@@ -16,8 +18,10 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 pub use cells::FenceCells;
+pub use duty::{FenceDuty, MAX_SPARES};
 pub use ladder::PATH_LOSS_EXPONENT;
 pub use map::FenceMap;
+pub use spares::{Spare, Spares};
 pub use turns::{Direction, FoundTurns};
 pub use upkeep::{DownRelay, Stretch, Upkeep, WeakRelay};
 
@@ -39,7 +43,7 @@ pub struct Fence {
     pub fix_error_m: f64,
     /// A relay is never further than this from its place.
     pub survey_error_m: f64,
-    /// The relays. A relay's index is its place in this list.
+    /// The relays. A relay's index is its place in this list, less the spares.
     pub relays: Vec<FenceRelay>,
 }
 
@@ -50,14 +54,22 @@ pub struct FenceRelay {
     pub id: StationId,
     /// Where it stands, as surveyed.
     pub place: Place,
-    /// Whether it has a cell, in which rovers speak to it.
-    pub listens: bool,
+    /// What it does there.
+    #[serde(alias = "listens", deserialize_with = "duty::of_any_release")]
+    pub duty: FenceDuty,
+}
+
+impl FenceRelay {
+    /// Whether it has a cell.
+    pub fn listens(&self) -> bool {
+        self.duty == FenceDuty::Listener
+    }
 }
 
 /// The figures of a fence that set the length of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FenceShape {
-    /// The relays, with any rover that holds a relay's place.
+    /// The relays that take turns, with any rover that holds a relay's place.
     pub relays: usize,
     /// Those rovers.
     #[serde(default)]
@@ -74,6 +86,12 @@ pub struct FenceShape {
     pub colours: usize,
     /// The most relays that one frame of a roll call reports on.
     pub roll_len: usize,
+    /// The spares. This and the next must be taken from the fence again, as the crossing must.
+    #[serde(skip)]
+    pub spares: usize,
+    /// The most that one listener has.
+    #[serde(skip)]
+    pub listener_spares: usize,
 }
 
 /// A fence that cannot work.
@@ -134,13 +152,16 @@ impl Fence {
         let places = (-2..=last + 2).flat_map(|stop| {
             let side = if stop % 2 == 0 { range_m } else { -range_m };
             let x_m = f64::from(stop) * stride;
-            let rows = [(-0.2, (0..=last).contains(&stop)), (0.64, false)];
-            rows.map(|(y, listens)| (Place { x_m, y_m: y * side }, listens))
+            let inner = match (0..=last).contains(&stop) {
+                true => FenceDuty::Listener,
+                false => FenceDuty::Guard,
+            };
+            let rows = [(-0.2, inner), (0.64, FenceDuty::Guard)];
+            rows.map(|(y, duty)| (Place { x_m, y_m: y * side }, duty))
         });
         let relays = places.zip(first_id..);
         Fence {
-            relays: (relays.map(|((place, listens), id)| FenceRelay { id, place, listens }))
-                .collect(),
+            relays: (relays.map(|((place, duty), id)| FenceRelay { id, place, duty })).collect(),
             ..Fence::empty(range_m)
         }
     }
@@ -184,7 +205,7 @@ impl Fence {
         if let Some(relay) = self.relays.iter().find(|it| !is_on_earth(it)) {
             return Err(FenceError::Place(relay.id));
         }
-        match self.relays.iter().any(|relay| relay.listens) {
+        match self.relays.iter().any(FenceRelay::listens) {
             true => Ok(()),
             false => Err(FenceError::NoListener),
         }

@@ -156,7 +156,7 @@ impl Class {
     pub fn rovers(&self) -> usize {
         let relays = self
             .fence
-            .map_or(0, |it| it.relays.saturating_sub(it.parked));
+            .map_or(0, |it| it.relays.saturating_sub(it.parked) + it.spares);
         self.stations.saturating_sub(relays)
     }
 }

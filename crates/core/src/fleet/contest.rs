@@ -7,6 +7,9 @@
 //! The weights near p = 0 have no finite sum, but there nobody on the whole roster would speak. Those
 //! rounds are left out by drawing the first rover of the roster that does, the **leader**. That it
 //! has j rovers before it has the weight (1-p)^j, which sums to 1/(j+1).
+//!
+//! That law needs the listener. Where it has spares there is no ceiling and no round of its own: it
+//! and they contend like rovers, and the rate is the same while any one of them lives.
 
 use alloc::vec::Vec;
 
@@ -63,6 +66,11 @@ impl ContestLaw {
             lead,
             level: (level * WORD_VALUES) as u32,
         })
+    }
+
+    /// The same for contenders that are all alike, with no ceiling.
+    pub fn draw_among_equals(&self, words: [u32; 3]) -> Option<Contest> {
+        self.draw(1.0, words).filter(|it| !it.listener_speaks())
     }
 
     /// The rounds for each frame that a post in the hole hears.

@@ -105,7 +105,10 @@ impl Fleet {
         let mut placed = fence.fence().relays.iter().map(|relay| relay.id);
         let stranger = placed.find(|&id| !matches!(role(id), Some(Role::Relay | Role::Rover)));
         let mut relays = (0..roles.len() as StationId).filter(|&id| role(id) == Some(&Role::Relay));
-        if let Some(id) = stranger.or_else(|| relays.find(|&id| fence.index_of(id).is_none())) {
+        let spares = fence.spares();
+        let stranger = stranger.or_else(|| spares.ids().find(|&id| role(id) != Some(&Role::Relay)));
+        let is_unplaced = |&id: &StationId| fence.index_of(id).is_none() && !spares.contains(id);
+        if let Some(id) = stranger.or_else(|| relays.find(is_unplaced)) {
             return Err(FleetError::NotARelay(id));
         }
         (class.schedule, class.fence) = (ScheduleKind::Cells, Some(fence.shape_among(&roles)));

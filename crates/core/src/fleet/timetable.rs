@@ -32,10 +32,13 @@ pub(crate) fn ceiling(crowd: usize, passed: f64) -> f64 {
 pub struct Timetable {
     pub(crate) phases: [Phase; PHASES],
     pub(crate) period: usize,
-    colours: usize,
+    pub(crate) colours: usize,
     crowd: usize,
     /// The seats of a cell. Each is polled.
     pub(crate) seats: usize,
+    /// The most spares of one listener.
+    #[serde(default)]
+    pub(crate) spares: usize,
 }
 
 /// What a slot is for in the cells that are open.
@@ -55,6 +58,11 @@ pub enum CellSlot {
         /// 0 or 1.
         half: u32,
     },
+    /// The same where listeners have spares. Draws say which of those speak, and whose turn it is.
+    DrawnPoll {
+        /// Its place in the block.
+        round: usize,
+    },
 }
 
 impl Timetable {
@@ -70,6 +78,7 @@ impl Timetable {
             colours: fence.colours,
             crowd,
             seats,
+            spares: fence.listener_spares,
         }
     }
 
@@ -134,6 +143,10 @@ impl Timetable {
 
     /// The colour that is open at `offset` in a block of cells, and what for.
     pub(crate) fn cell_slot(&self, block: &Block, offset: usize) -> Option<(usize, CellSlot)> {
+        if block.kind != PhaseKind::Entries && self.spares > 0 {
+            let round = offset / self.colours;
+            return Some((offset % self.colours, CellSlot::DrawnPoll { round }));
+        }
         if block.kind != PhaseKind::Entries {
             let (turn, half) = (offset / 2, offset as u32 % 2);
             let pair = turn / self.colours;

@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 use aes::Aes128;
 use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
 
-use crate::StationId;
 pub(super) use crate::fleet::contest::WORD_VALUES;
+use crate::{Block, StationId};
 
 /// One draw of 128 bits.
 pub(super) type Bits = [u8; 16];
@@ -31,6 +31,12 @@ pub(super) struct Stream(u128);
 impl Stream {
     pub(super) fn new(purpose: Purpose, block: u64, station: StationId) -> Self {
         Stream(u128::from(block) << 64 | u128::from(station) << 48 | (purpose as u128) << 40)
+    }
+
+    /// The draws that all share in the cell of the relay with the index `listener`, under its salt.
+    pub(super) fn of_cell(block: &Block, listener: usize, salt: u64) -> Self {
+        let position = block.index ^ salt.rotate_left(32);
+        Stream::new(Purpose::Level, position, listener as StationId)
     }
 
     /// The counter of draw `index`, which must be below 2^40.

@@ -86,7 +86,7 @@ impl<'a> Scene<'a> {
         let fix_m = fence.fix_error_m * times(Control::FixBeyondItsBound);
         let down = *[0.0, 0.05, 0.3].choose(rng).unwrap();
         let answered: Vec<usize> = (0..relays).filter(|_| !rng.random_bool(down)).collect();
-        let mut guards = answered.iter().filter(|&&it| !fence.relays[it].listens);
+        let mut guards = answered.iter().filter(|&&it| !fence.relays[it].listens());
         let dead = guards
             .nth(5)
             .filter(|_| control == Control::DeadGuardBelievedUp);

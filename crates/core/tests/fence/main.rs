@@ -2,12 +2,14 @@
 
 mod hiding;
 mod map;
+mod spares;
 mod turns;
 mod upkeep;
 
 use std::f64::consts::TAU;
 use std::sync::Arc;
 
+use quiet_mesh_core::FenceDuty::{Guard, Listener};
 use quiet_mesh_core::{Census, Class, Fence, FenceMap, FenceRelay, Fleet, FleetError, Place, Role};
 
 fn towards(from: Place, turns: f64, distance_m: f64) -> Place {
@@ -22,12 +24,12 @@ fn towards(from: Place, turns: f64, distance_m: f64) -> Place {
 fn hairpin() -> Fence {
     let mut fence = Fence::empty(250.0);
     let rows = [
-        (40.0, false, 0.0),
-        (150.0, true, 0.5),
-        (250.0, true, 0.0),
-        (360.0, false, 0.5),
+        (40.0, Guard, 0.0),
+        (150.0, Listener, 0.5),
+        (250.0, Listener, 0.0),
+        (360.0, Guard, 0.5),
     ];
-    for (radius_m, listens, stagger) in rows {
+    for (radius_m, duty, stagger) in rows {
         let (arm_m, bend_m) = (900.0, TAU / 2.0 * radius_m);
         let stops = (0..).map(|nth| (f64::from(nth) + stagger) * 230.0 - arm_m);
         for along_m in stops.take_while(|&it| it < bend_m + arm_m) {
@@ -35,7 +37,7 @@ fn hairpin() -> Fence {
             let mut place = towards(Place::default(), round_m / bend_m / 2.0 - 0.25, radius_m);
             place.x_m -= (along_m - round_m).abs();
             let id = fence.relays.len() as u16;
-            fence.relays.push(FenceRelay { id, place, listens });
+            fence.relays.push(FenceRelay { id, place, duty });
         }
     }
     fence

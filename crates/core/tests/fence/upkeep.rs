@@ -24,7 +24,7 @@ fn a_whole_fence_and_one_without_a_single_relay_have_no_weak_place() {
 fn the_listeners_of_a_hole_are_mended_before_a_guard_that_is_not_missed() {
     let map = map();
     let hole = ids(&map, |it| {
-        it.listens && (1800.0..2200.0).contains(&it.place.x_m)
+        it.listens() && (1800.0..2200.0).contains(&it.place.x_m)
     });
     let upkeep = map.upkeep(&[&[101], &hole[..]].concat());
     assert!(hole.contains(&upkeep.down[0].station) && upkeep.down[0].serves_floor);

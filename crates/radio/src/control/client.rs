@@ -102,6 +102,12 @@ impl Control {
         self.order(&Request::SetStopped { stations, stopped })
     }
 
+    /// Silences these stations' radios from the next block on, whatever they have pledged. They then
+    /// count as [stopped](Self::set_stopped).
+    pub fn cut_power(&mut self, stations: &[StationId]) -> Result<()> {
+        self.order(&Request::CutPower(stations.to_vec()))
+    }
+
     /// Replaces the cuts from the next block on. Each parts its stations from the rest.
     pub fn set_cuts(&mut self, cuts: &[Vec<StationId>]) -> Result<()> {
         self.order(&Request::SetCuts(cuts.to_vec()))

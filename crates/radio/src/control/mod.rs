@@ -37,6 +37,7 @@ pub enum Request {
         stations: Vec<StationId>,
         stopped: bool,
     },
+    CutPower(Vec<StationId>),
     SetCuts(Vec<Vec<StationId>>),
     Move(Vec<(StationId, Place)>),
     Stop,

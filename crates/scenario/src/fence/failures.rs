@@ -60,7 +60,7 @@ fn break_chance(fence: &Fence, down_share: f64, draws: usize) -> f64 {
     let breaks = |&draw: &usize| {
         let up = who_is_up(fence, down_share, draw);
         let parts = parts(&links, &up);
-        let live = (0..up.len()).filter(|&it| up[it] && fence.relays[it].listens);
+        let live = (0..up.len()).filter(|&it| up[it] && fence.relays[it].listens());
         let mut found = live.map(|it| parts.find(it));
         found.next().is_none_or(|first| found.any(|it| it != first))
     };

@@ -113,7 +113,8 @@ impl Scenario {
     }
 
     fn check_room(&self, relays: usize) -> Result<()> {
-        let others = self.stations.iter().filter(|it| !it.is_in_fence()).count();
+        let is_other = |it: &&Station| !it.is_in_fence() || it.is_spare();
+        let others = self.stations.iter().filter(is_other).count();
         ensure!(
             others + relays <= MAX_STATIONS,
             "the fence needs {relays} relays or more, and the roster has room for {}; \
@@ -141,7 +142,7 @@ impl Scenario {
         let mut open = index(places.iter().copied().enumerate());
         let mut holders: Vec<Option<(usize, Place)>> = vec![None; stops.len()];
         let mut owned: Vec<usize> = (0..self.stations.len()).collect();
-        owned.retain(|&id| self.stations[id].is_in_fence());
+        owned.retain(|&id| self.stations[id].is_in_fence() && !self.stations[id].is_spare());
         owned.sort_by_key(|&id| self.stations[id].role != Role::Rover);
         owned.retain(|&id| {
             let Station { place, role, .. } = self.stations[id];
@@ -156,17 +157,17 @@ impl Scenario {
             }
             holders[nearest.data].is_none()
         });
-        let mut spare = owned.into_iter();
+        let mut left = owned.into_iter();
         for at in walking_order(&places) {
             let Stop { place, duty } = stops[at];
-            let holder = holders[at].or_else(|| Some((spare.next()?, place)));
+            let holder = holders[at].or_else(|| Some((left.next()?, place)));
             let (id, place) = holder.unwrap_or_else(|| {
                 self.add_stations(Role::Relay, &[place]);
                 (self.stations.len() - 1, place)
             });
             (self.stations[id].place, self.stations[id].duty) = (place, Some(duty));
         }
-        spare.for_each(|id| self.stations[id].leave_fence());
+        left.for_each(|id| self.stations[id].leave_fence());
         let is_parked = |id: StationId| self.stations[usize::from(id)].is_in_fence();
         self.moves.retain(|step| !is_parked(step.station));
         Ok(())

@@ -6,12 +6,14 @@ mod mending;
 mod outline;
 mod rows;
 mod service;
+mod spares;
 mod walk;
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use geo::{Distance, Euclidean, MultiPoint, Polygon};
+pub use quiet_mesh_core::FenceDuty;
 use quiet_mesh_core::{
     Fence, FenceCells, FenceMap, FenceRelay, Place, Role, ScheduleKind, StationId,
 };
@@ -37,16 +39,6 @@ pub enum FenceLayout {
     Floor,
 }
 
-/// What a station does in the fence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FenceDuty {
-    /// It has a cell, in which rovers speak to it. It guards the cells round it too.
-    Listener,
-    /// It covers, and passes frames on.
-    Guard,
-}
-
 /// What a scenario says about its relays, beyond their places. Each has a default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,6 +54,8 @@ pub struct RelaySettings {
     /// How far the radio's lowest power lies below the one that spans the range, if that is less
     /// than its greatest.
     pub power_span_db: Option<f64>,
+    /// The spares that each relay is to have, if those are fewer than hide the rovers.
+    pub spares: Option<usize>,
 }
 
 /// A place in a fence.
@@ -99,7 +93,7 @@ impl Scenario {
 
     /// The relays and parked rovers in order of id, as stations are told of them.
     pub fn fence(&self) -> Option<Fence> {
-        let stops = self.stops();
+        let stops = self.stops_and_spares();
         (!stops.is_empty()).then(|| self.fence_of(stops))
     }
 
@@ -122,7 +116,7 @@ impl Scenario {
         Ok(self.class.validate()?)
     }
 
-    /// The stations of the fence in the order of a short walk, from one end to the other.
+    /// The guards and listeners in the order of a short walk, from one end to the other.
     pub fn walking_order(&self) -> Vec<(StationId, Stop)> {
         let stops = self.stops();
         let places: Vec<Place> = stops.iter().map(|it| it.1.place).collect();
@@ -140,8 +134,15 @@ impl Scenario {
         (1.0 - rows::SPACING) * self.range_m / 2.0
     }
 
-    /// The fence's stations in order of id, each with its duty settled.
+    /// The fence's guards and listeners in order of id.
     fn stops(&self) -> Vec<(StationId, Stop)> {
+        let mut stops = self.stops_and_spares();
+        stops.retain(|it| it.1.duty != FenceDuty::Spare);
+        stops
+    }
+
+    /// The fence's stations in order of id, each with its duty settled.
+    fn stops_and_spares(&self) -> Vec<(StationId, Stop)> {
         let floor = std::cell::LazyCell::new(|| self.floor());
         let usual_duty = |place| match self.has_floor() {
             true if floor.distance_m(place) > LISTENING_MARGIN * self.range_m => FenceDuty::Guard,
@@ -160,7 +161,7 @@ impl Scenario {
         let relay = |(id, stop): (StationId, Stop)| FenceRelay {
             id,
             place: stop.place,
-            listens: stop.duty == FenceDuty::Listener,
+            duty: stop.duty,
         };
         let (usual, radio) = (
             Fence::empty(self.range_m),
@@ -221,6 +222,11 @@ impl crate::Station {
     /// Whether it is a relay, or a rover that is parked in a relay's place.
     pub fn is_in_fence(&self) -> bool {
         self.role == Role::Relay || (self.role == Role::Rover && self.duty.is_some())
+    }
+
+    /// Whether it stands in for the relay at its place.
+    pub fn is_spare(&self) -> bool {
+        self.role == Role::Relay && self.duty == Some(FenceDuty::Spare)
     }
 
     /// Whether it is a rover that may drive.

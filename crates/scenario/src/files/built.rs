@@ -14,9 +14,13 @@ use super::text::{fold, quote};
 use crate::{Station, Survey};
 
 /// Written for the crew, and of no use on the way back.
-const NOTES: [Column; 2] = [Column::plain(&["order"]), Column::plain(&["tolerance_m"])];
+const NOTES: [Column; 3] = [
+    Column::plain(&["order"]),
+    Column::plain(&["tolerance_m"]),
+    Column::plain(&["spares"]),
+];
 const SCHEMA: Schema = Schema::of_places(
-    &[ID, NAME, DUTY, NOTES[0], NOTES[1]],
+    &[ID, NAME, DUTY, NOTES[0], NOTES[1], NOTES[2]],
     MAX_STATIONS,
     "relays",
 );
@@ -81,7 +85,17 @@ impl Survey {
                 ..Station::new(place, Role::Relay)
             });
         }
-        let unseen = Vec::from_iter(fence.iter().filter(|it| !lines.contains_key(&it.0)));
+        let is_spare = |id: StationId| planned.stations[usize::from(id)].is_spare();
+        let unlisted = fence.iter().filter(|it| !lines.contains_key(&it.0));
+        let (spares, unseen): (Vec<_>, Vec<_>) = unlisted.partition(|it| is_spare(it.0));
+        // A spare shares its relay's mast, and so its survey.
+        for &(id, _) in spares {
+            let place = planned.stations[usize::from(id)].place;
+            let is_its = |it: &Station| it.place == place && it.is_in_fence() && !it.is_spare();
+            if let Some(relay) = planned.stations.iter().position(is_its) {
+                stations[usize::from(id)].place = stations[relay].place;
+            }
+        }
         if let Some((first, _)) = unseen.first() {
             let count = unseen.len();
             reader.warn(

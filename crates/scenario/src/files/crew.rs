@@ -20,6 +20,8 @@ struct Visit {
     order: usize,
     id: StationId,
     fence: FenceDuty,
+    /// The ids of those that go on the same mast.
+    spares: String,
     tolerance_m: f64,
     x_m: f64,
     y_m: f64,
@@ -40,6 +42,8 @@ impl Scenario {
                 order,
                 id,
                 fence: stop.duty,
+                spares: Vec::from_iter(self.spares_at(stop.place).map(|it| it.to_string()))
+                    .join(" "),
                 tolerance_m,
                 x_m,
                 y_m,
@@ -68,8 +72,12 @@ impl Scenario {
                 Ok(_) => id,
                 Err(_) => format!("id:{id}"),
             });
+            let spares = match visit.spares.as_str() {
+                "" => String::new(),
+                ids => format!(" with the spares {}", ids.replace(' ', " and ")),
+            };
             waypoint.description = Some(format!(
-                "Stop {}: a {duty}, within {} m of here",
+                "Stop {}: a {duty}{spares}, within {} m of here",
                 visit.order, visit.tolerance_m
             ));
             waypoints.push(waypoint);

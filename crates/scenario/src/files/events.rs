@@ -25,6 +25,7 @@ const STATIONS: Column = Column::plain(&["stations", "station", "rovers"]);
 
 pub(super) const FAULT_KINDS: &[(&str, FaultKind)] = &[
     ("crash", FaultKind::Crash),
+    ("outage", FaultKind::Outage),
     ("pause", FaultKind::Pause),
     ("wipe", FaultKind::Wipe),
     ("rollback", FaultKind::Rollback),

@@ -30,6 +30,7 @@ pub(super) const ROLES: &[(&str, Role)] = &[
 pub(super) const DUTIES: &[(&str, FenceDuty)] = &[
     ("listener", FenceDuty::Listener),
     ("guard", FenceDuty::Guard),
+    ("spare", FenceDuty::Spare),
 ];
 
 /// A spreadsheet takes a cell that starts with one of these for a formula, unless `'` leads it.

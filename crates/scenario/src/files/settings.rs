@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result, anyhow};
-use quiet_mesh_core::{Class, Ground, LINK_BOUNDS, Origin, RadioRate, Run, ScheduleKind};
+use quiet_mesh_core::{
+    Class, Ground, LINK_BOUNDS, MAX_SPARES, Origin, RadioRate, Run, ScheduleKind,
+};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use toml::de::DeTable;
@@ -90,6 +92,11 @@ impl Keys {
             ("fix_error_m", relays.fix_error_m, 0.0..=range / 2.0),
             ("survey_error_m", relays.survey_error_m, 0.0..=range / 10.0),
             ("power_span_db", relays.power_span_db, 0.0..=200.0),
+            (
+                "spares",
+                relays.spares.map(|it| it as f64),
+                0.0..=MAX_SPARES as f64,
+            ),
             ("lat", self.origin.map(|it| it.lat), -90.0..=90.0),
             ("lon", self.origin.map(|it| it.lon), -180.0..=180.0),
         ];

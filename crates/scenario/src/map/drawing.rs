@@ -126,7 +126,7 @@ impl Map {
     /// The links between the stations that pass frames on, each once.
     fn links(&self) -> Vec<(StationId, StationId)> {
         let carries = match self.scenario.has_fence() {
-            true => Station::is_in_fence,
+            true => |it: &Station| it.is_in_fence() && !it.is_spare(),
             false => Station::is_free_rover,
         };
         let carries = |id: StationId| carries(&self.scenario.stations[usize::from(id)]);

@@ -104,6 +104,7 @@ fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
         true => FenceLayout::Floor,
         false => FenceLayout::Sides,
     })?;
+    scenario.staff_spares()?;
     Ok(scenario)
 }
 

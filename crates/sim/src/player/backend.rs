@@ -32,6 +32,9 @@ pub trait Backend {
     /// Kills a station that is up or paused.
     fn kill(&mut self, station: StationId) -> Result<()>;
 
+    /// Silences the radio of a dead station from the next block on, whatever it has pledged.
+    fn cut_power(&mut self, station: StationId) -> Result<()>;
+
     /// Starts a dead station.
     fn restart(&mut self, station: StationId) -> Result<()>;
 

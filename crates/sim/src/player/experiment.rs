@@ -58,6 +58,9 @@ impl fmt::Display for Experiment {
         write!(f, "seed {}: {} rovers", self.setup.seed, fleet.rovers())?;
         if let Some(fence) = fleet.fence() {
             write!(f, " in a fence of {} relays", fence.shape().relays)?;
+            if fence.shape().spares > 0 {
+                write!(f, " and {} spares", fence.shape().spares)?;
+            }
         }
         write!(
             f,

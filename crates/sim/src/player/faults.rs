@@ -70,6 +70,9 @@ impl<S: Backend> Player<'_, S> {
                 _ => condition.deaths += 1,
             }
             self.switch(station)?;
+            if fault.kind == FaultKind::Outage {
+                self.backend.cut_power(station)?;
+            }
             if loses_disk {
                 let backup = self.backups.remove(&(index, station));
                 self.backend.restore(station, backup)?;
@@ -143,7 +146,7 @@ impl<S: Backend> Player<'_, S> {
 
 fn recorded(kind: FaultKind) -> RecordedFault {
     match kind {
-        FaultKind::Crash => RecordedFault::Crash,
+        FaultKind::Crash | FaultKind::Outage => RecordedFault::Crash,
         FaultKind::Pause => RecordedFault::Pause,
         FaultKind::Wipe => RecordedFault::Wipe,
         FaultKind::Rollback => RecordedFault::Rollback,

@@ -44,6 +44,7 @@ pub struct Simulated<'a> {
 struct Posts<'a> {
     probe: &'a mut dyn Probe,
     totals: PlayTotals,
+    spares: Vec<StationId>,
     tap: Option<Tap>,
     failure: Option<std::io::Error>,
 }
@@ -51,7 +52,8 @@ struct Posts<'a> {
 impl Probe for Posts<'_> {
     fn plans(&mut self, block: Block<'_>) {
         for (id, plan) in block.plans.iter().enumerate() {
-            if block.nodes[id].is_some() || !plan.transmit.is_empty() {
+            let is_on_air = block.nodes[id].is_some() || !plan.transmit.is_empty();
+            if is_on_air && self.spares.binary_search(&(id as StationId)).is_err() {
                 *self.totals.radios.of(block.in_fence[id]) += RadioUse::of(plan, &block.layout);
             }
         }
@@ -85,6 +87,7 @@ impl<'a> Simulated<'a> {
             posts: Posts {
                 probe,
                 totals: PlayTotals::default(),
+                spares: experiment.scenario.spares(),
                 tap: None,
                 failure: None,
             },
@@ -185,6 +188,11 @@ impl Backend for Simulated<'_> {
 
     fn kill(&mut self, station: StationId) -> Result<()> {
         self.sim.crash(station);
+        Ok(())
+    }
+
+    fn cut_power(&mut self, station: StationId) -> Result<()> {
+        self.sim.cut_power(station);
         Ok(())
     }
 

@@ -207,6 +207,12 @@ impl<S: Store + Send> Sim<S> {
         self[id].crash();
     }
 
+    /// Kills a station and its radio, which plays nothing out.
+    pub fn cut_power(&mut self, id: StationId) {
+        self[id].crash();
+        self[id].pledge = None;
+    }
+
     /// Starts a station from its store, killing it first if need be.
     pub fn restart(&mut self, id: StationId) -> Result<(), StoreError> {
         let salt = self.fresh_salt();
@@ -295,7 +301,9 @@ impl<S> IndexMut<StationId> for Sim<S> {
 }
 
 fn in_fence(fleet: &Fleet) -> Vec<bool> {
-    let holds_place = |id| fleet.fence().is_some_and(|map| map.index_of(id).is_some());
+    let holds_place = |id| {
+        (fleet.fence()).is_some_and(|map| map.index_of(id).is_some() || map.spares().contains(id))
+    };
     (0..).take(fleet.roles().len()).map(holds_place).collect()
 }
 

@@ -36,9 +36,9 @@ impl<S: Store + Send> Sim<S> {
         let fix = |id| Some(self.medium.fix(id, run));
         let cues = |id| self.hosts[usize::from(id)].running()?.cues();
         (self.planner).plan_cued(block.index, fix, cues, &mut self.plans);
-        let stations = self.hosts.iter_mut().zip(&self.in_fence);
-        for ((host, &is_relay), plan) in stations.zip(&mut self.plans) {
-            let roll_call = block.pledged_at.filter(|_| is_relay);
+        let pledges = |id| (self.fleet.fence()).is_some_and(|it| it.index_of(id).is_some());
+        for (host, plan) in self.hosts.iter_mut().zip(&mut self.plans) {
+            let roll_call = block.pledged_at.filter(|_| pledges(host.id));
             if roll_call == Some(block.index) && host.on_air {
                 host.pledge = Some((run, block.index));
                 self.planner.set_salt(host.id, host.salt);

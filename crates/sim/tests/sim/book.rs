@@ -19,7 +19,9 @@ fn on_every_schedule(history: impl Fn(&mut Sim)) {
         let mut scenario = canyon.unwrap().scenario;
         scenario.algorithms = ["census", "sites", "orders:64"].map(str::to_owned).into();
         match schedule {
-            Cells => scenario.lay_fence(FenceLayout::Sides).unwrap(),
+            Cells => (scenario.lay_fence(FenceLayout::Sides))
+                .and_then(|()| scenario.staff_spares())
+                .unwrap(),
             _ => scenario.class.schedule = schedule,
         }
         let algorithm = scenario.algorithm(&Catalog::default()).unwrap();

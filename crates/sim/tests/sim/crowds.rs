@@ -7,7 +7,7 @@ use quiet_mesh_core::{Census, PhaseKind, Place, Role, Slot};
 use quiet_mesh_scenario::{FenceLayout, Post, Scenario};
 use quiet_mesh_sim::{Sim, on_frames, player};
 
-use crate::fence::{canyon, canyon_in, counted, fleet, play_until};
+use crate::fence::{canyon, canyon_in, counted, fleet, play_until, without_spares};
 
 /// The places on the floor that the fewest cells serve, each out of range of the others.
 fn worst_spots(scenario: &Scenario) -> Vec<Place> {
@@ -36,7 +36,7 @@ fn pitch_camps(scenario: &mut Scenario, camp: usize) {
 
 fn post_the_holes(scenario: &mut Scenario) {
     let map = scenario.fence_map().unwrap().unwrap();
-    let listeners = map.fence().relays.iter().filter(|it| it.listens);
+    let listeners = map.fence().relays.iter().filter(|it| it.listens());
     scenario.posts = Post::numbered(listeners.map(|it| it.place));
 }
 
@@ -68,7 +68,7 @@ fn the_cells_sound_the_same_however_many_rovers_are_retired() {
 
 #[test]
 fn a_fleet_in_one_depot_commits_and_each_of_its_polls_gives_one_frame() {
-    let mut scenario = canyon_in(FenceLayout::Floor, 300, 1_500.0, 1);
+    let mut scenario = without_spares(canyon_in(FenceLayout::Floor, 300, 1_500.0, 1));
     scenario.class.max_degree = 299;
     pitch_camps(&mut scenario, 300);
     post_the_holes(&mut scenario);
@@ -86,6 +86,14 @@ fn a_fleet_in_one_depot_commits_and_each_of_its_polls_gives_one_frame() {
     let depot = polls(&mut sim);
     scenario.rovers().into_iter().for_each(|id| sim.crash(id));
     assert!(depot.len() > 300 && depot == polls(&mut sim));
+}
+
+#[test]
+fn a_fleet_in_one_depot_commits_with_spares_too() {
+    let mut scenario = canyon_in(FenceLayout::Floor, 300, 1_500.0, 1);
+    scenario.class.max_degree = 299;
+    pitch_camps(&mut scenario, 300);
+    counted(&mut fleet(&scenario), &scenario.rovers());
 }
 
 #[test]

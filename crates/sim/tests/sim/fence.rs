@@ -31,6 +31,7 @@ pub fn canyon_in(layout: FenceLayout, rovers: usize, length_m: f64, camp: usize)
     );
     scenario.set_ground(Some(recipe.ground()));
     scenario.lay_fence(layout).unwrap();
+    scenario.staff_spares().unwrap();
     generate::scatter(&mut scenario, camp, 1);
     scenario
 }
@@ -77,9 +78,17 @@ pub fn play_until(sim: &mut Sim, kind: PhaseKind) {
     }
 }
 
-/// The relays, from the west.
+/// The same fence as release 0.4.0 would have laid.
+pub fn without_spares(mut scenario: Scenario) -> Scenario {
+    scenario.stations.retain(|it| !it.is_spare());
+    scenario.fit_fence().unwrap();
+    scenario
+}
+
+/// The relays that take turns, from the west.
 pub fn relays(scenario: &Scenario) -> Vec<StationId> {
     let mut relays = scenario.ids_of(Role::Relay);
+    relays.retain(|&id| !scenario.stations[usize::from(id)].is_spare());
     let east_m = |id: &StationId| scenario.stations[usize::from(*id)].place.x_m;
     relays.sort_by(|a, b| east_m(a).total_cmp(&east_m(b)));
     relays
@@ -87,12 +96,15 @@ pub fn relays(scenario: &Scenario) -> Vec<StationId> {
 
 #[test]
 fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
-    let mut scenario = canyon(800, 30_000.0, 1);
-    for (radio, air_s) in [
-        ("reference", 1.25),
-        ("802.15.4", 30.0),
-        ("sx1262-sf5", 105.0),
+    let spared = canyon(800, 30_000.0, 1);
+    let bare = without_spares(spared.clone());
+    for (scenario, radio, air_s) in [
+        (&bare, "reference", 1.25),
+        (&bare, "802.15.4", 30.0),
+        (&bare, "sx1262-sf5", 105.0),
+        (&spared, "reference", 1.7),
     ] {
+        let mut scenario = scenario.clone();
         scenario.class.radio = RadioProfile::named(radio).unwrap().radio;
         scenario.class.validate().unwrap();
         let timing = Timing::of(&scenario.class);
@@ -336,5 +348,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.0.finalize().to_hex()[..16], "9c498cfbdfd07ea0");
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "7ec1d17db2a7dea2");
 }

@@ -62,7 +62,10 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
     let (roster, epoch) = (&next.card.roster, state.identity.fleet.epoch());
     let courier = (state.courier.as_ref()).filter(|it| it.known() == next.serial());
     let courier = courier.filter(|it| it.has_answered(next.id()).is_some());
-    let staying = || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id));
+    // A spare has no way to answer. It hears the announcement from the relay at its place.
+    let is_spare = |id| (state.identity.fleet.fence()).is_some_and(|it| it.spares().contains(id));
+    let staying =
+        || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id) && !is_spare(id));
     NextEpoch {
         epoch: roster.epoch,
         first_run: roster.first_run,

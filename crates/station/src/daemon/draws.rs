@@ -76,7 +76,16 @@ impl Draws {
 
     /// Why a station at `place` may not go on the air.
     pub fn fault_of(&self, place: Result<Place, Silence>, cues: Option<&Cues>) -> Option<Silence> {
-        if !self.planner.is_on_ground(place.ok()) {
+        let is_on_ground = self.planner.is_on_ground(place.ok());
+        if let Some(map) = self.identity.fleet.fence()
+            && map.spares().contains(self.identity.id())
+        {
+            return match map.spares().work_of(self.identity.id()) {
+                Some(_) => (!is_on_ground).then_some(Silence::Moved),
+                None => Some(Silence::IdleSpare),
+            };
+        }
+        if !is_on_ground {
             return place.err().or(match planning(&self.identity) {
                 Planning::Pledged => Some(Silence::Moved),
                 _ => Some(Silence::OffGround),

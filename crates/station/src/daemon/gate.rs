@@ -37,6 +37,8 @@ pub(crate) enum Silence {
     NotServed,
     #[error("the relay is silent: its fix is not at its surveyed place")]
     Moved,
+    #[error("the spare is silent: no relay of the fence needs it at its place")]
+    IdleSpare,
     #[error(
         "the station is silent, and keeps its inputs: its hiding rests on {0}, which this release \
          does not have. Provision a new epoch with a fence, and `rekey` the station"

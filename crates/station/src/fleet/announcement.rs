@@ -241,6 +241,8 @@ mod tests {
             crossing,
             colours,
             roll_len,
+            spares: 8,
+            listener_spares: 9,
         };
         assert_eq!(postcard::to_stdvec(&shape).unwrap(), [1, 2, 3, 4, 5, 6]);
     }

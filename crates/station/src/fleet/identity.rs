@@ -248,10 +248,11 @@ pub(super) fn write(
 /// The files that say where a fleet works.
 pub(super) fn place_files(roster: &Roster, site: Option<&Site>) -> Result<Extras<Vec<u8>>> {
     let site = site.map(|site| Ok((SITE, serde_json::to_vec(site)?)));
-    let fence = roster.map_fence(None)?.map(|map| {
-        let (fence, turns) = (map.fence().clone(), Some(map.found_turns()));
-        Ok((FENCE, serde_json::to_vec(&FenceFile { fence, turns })?))
-    });
+    let turns = roster.map_fence(None)?.map(|map| map.found_turns());
+    let fence = roster
+        .fence
+        .clone()
+        .map(|fence| Ok((FENCE, serde_json::to_vec(&FenceFile { fence, turns })?)));
     site.into_iter().chain(fence).collect()
 }
 

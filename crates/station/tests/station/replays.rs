@@ -63,7 +63,7 @@ fn no_frame_is_heard_twice_when_slots_are_played_again() {
 /// A roster with a fence, and a listener of it. So many rovers' polls never fall alike by chance.
 fn fenced() -> (Roster, FenceRelay) {
     let fence = Fence::straight(500.0, 250.0, 40);
-    let listener = *fence.relays.iter().find(|it| it.listens).unwrap();
+    let listener = *fence.relays.iter().find(|it| it.listens()).unwrap();
     let mut roles = vec![Role::Rover; 40];
     roles.resize(40 + fence.relays.len(), Role::Relay);
     (roster(&roles).fenced(fence).unwrap(), listener)

@@ -18,6 +18,8 @@ pub struct Config {
     pub fence: Option<Arc<FenceMap>>,
     /// The ids that no station is expected under.
     pub retired: Vec<StationId>,
+    /// The spares, ascending. They plan as rovers do, but are not counted among them.
+    pub spares: Vec<StationId>,
     /// What the tap calls each of the mesh's posts.
     pub post_ids: Vec<u32>,
     /// The folder for the sockets and the clock's mark.
@@ -53,6 +55,7 @@ impl Config {
             mesh,
             fence: None,
             retired: Vec::new(),
+            spares: Vec::new(),
             dir: dir.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             shards: Vec::new(),

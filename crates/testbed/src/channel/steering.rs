@@ -103,6 +103,7 @@ fn carry_out(
                 conductor.set_stopped(id, *stopped);
             }
         }
+        Request::CutPower(stations) => stations.iter().for_each(|&id| conductor.cut_power(id)),
         Request::SetCuts(cuts) => conductor.resolver.stage().medium.set_cuts(cuts),
         Request::Move(moves) => {
             for &(id, place) in moves {
@@ -119,6 +120,7 @@ fn check(request: &Request, roster: StationId) -> Result<(), String> {
         Request::WaitAttached { stations, .. } | Request::SetStopped { stations, .. } => {
             stations.iter().max()
         }
+        Request::CutPower(stations) => stations.iter().max(),
         Request::SetCuts(cuts) => cuts.iter().flatten().max(),
         Request::Move(moves) => moves.iter().map(|(id, _)| id).max(),
         _ => None,

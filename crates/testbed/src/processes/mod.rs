@@ -219,6 +219,10 @@ impl Backend for Processes<'_> {
         Ok(())
     }
 
+    fn cut_power(&mut self, station: StationId) -> Result<()> {
+        self.air.ask(|it| it.cut_power(&[station]))
+    }
+
     fn restart(&mut self, station: StationId) -> Result<()> {
         self.starting.insert(station);
         self.stations.start(&[station])

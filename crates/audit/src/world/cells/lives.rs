@@ -17,33 +17,42 @@ pub(crate) struct Lives {
 }
 
 impl Lives {
-    /// Unless they are `sudden`, faults start and end with a block, and a relay's radio plays out
-    /// what it answered a roll call for.
-    pub fn of(cells: &Cells, faults: &[Fault], sudden: bool) -> Self {
+    /// An outage strikes in the very slot. Other faults start and end with a block, and a relay's
+    /// radio plays out what it answered a roll call for.
+    pub fn of(cells: &Cells, faults: &[Fault]) -> Self {
         let timing = &cells.timing;
-        let slot = |share: f64| {
-            let slot = timing.slot_at((share * timing.deadline_seconds() * 1e9) as u64);
+        let slot = |share: f64, sudden: bool| {
+            let slot = timing.slot_at((share * timing.deadline_seconds() * 1e9).round() as u64);
             let block = timing.block_at(slot).filter(|_| !sudden);
             block.map_or(slot, |it| it.first_slot)
         };
         let mut running = vec![vec![Slot::MAX; cells.relays.len()]; cells.pledges.len()];
+        let mut on_air = running.clone();
         for fault in faults.iter().filter(|it| it.kind != FaultKind::Cut) {
+            let sudden = fault.kind == FaultKind::Outage;
+            let slot = |share| slot(share, sudden);
             let (from, until) = (slot(fault.at), fault.until.map_or(Slot::MAX, slot));
-            for (running, start) in zip(&mut running, cells.pledges.iter().map(|it| it.first_slot))
-            {
+            for (nth, start) in cells.pledges.iter().map(|it| it.first_slot).enumerate() {
                 for id in fault.stations.iter().map(|&id| usize::from(id)) {
                     // A rover that has restarted has lost its seat.
                     let since = cells.relays[id].map_or(cells.pledges[0].first_slot, |_| start);
                     if until > since {
-                        running[id] = running[id].min(if from <= start { 0 } else { from });
+                        let end = if from <= start { 0 } else { from };
+                        running[nth][id] = running[nth][id].min(end);
+                        let is_pledged = cells.relays[id].is_some() && cells.nth(id) == 0;
+                        if sudden || end == 0 || !is_pledged {
+                            on_air[nth][id] = on_air[nth][id].min(end);
+                        }
                     }
                 }
             }
         }
-        let mut on_air = running.clone();
-        for (end, relay) in (on_air.iter_mut()).flat_map(|it| it.iter_mut().zip(&cells.relays)) {
-            if relay.is_some() && !sudden && *end > 0 {
-                *end = Slot::MAX;
+        // The spares of a relay that has missed the roll call rest.
+        for ends in running.iter_mut().chain(&mut on_air) {
+            for (index, relay) in cells.map.fence().relays.iter().enumerate() {
+                if ends[usize::from(relay.id)] == 0 {
+                    cells.mast(index).for_each(|id| ends[id] = 0);
+                }
             }
         }
         Lives { running, on_air }
@@ -68,16 +77,18 @@ impl Lives {
     }
 
     /// A bit for each part throughout which a station is silent, if it is ever silent in a cell,
-    /// and whether it falls silent after answering a roll call.
+    /// and whether all at its place fall silent after a roll call.
     fn silence(&self, cells: &Cells, station: usize) -> Option<(u8, bool)> {
         if self.never_fails(station) {
             return None;
         }
         let (mut heard, mut is_cut_short, mut is_sudden) = (0, false, false);
-        for (pledge, end) in zip(&cells.pledges, self.on_air.iter().map(|it| it[station])) {
+        for (pledge, ends) in zip(&cells.pledges, &self.on_air) {
+            let (end, mast) = (ends[station], cells.mast(cells.relays[station]?));
+            let last_end = mast.map(|it| ends[it]).max()?;
             for (block, beats) in &pledge.openings {
                 is_cut_short |= end < block.end_slot();
-                is_sudden |= (1..block.end_slot()).contains(&end);
+                is_sudden |= (1..block.end_slot()).contains(&last_end);
                 let first = beats[0].first().filter(|it| it.slot < end);
                 heard |= first.map_or(0, |it| 1 << it.part);
             }

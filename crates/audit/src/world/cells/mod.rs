@@ -12,7 +12,9 @@ mod voices;
 use std::sync::Arc;
 
 use itertools::iproduct;
-use quiet_mesh_core::{Block, CellRule, CellSlot, FenceMap, PhaseKind, Slot, Timetable, Timing};
+use quiet_mesh_core::{
+    Block, CellRule, CellSlot, FenceMap, PhaseKind, Slot, StationId, Timetable, Timing,
+};
 use quiet_mesh_scenario::{RadioPath, Scenario};
 
 use crate::features::{PARTS, Slots};
@@ -29,7 +31,7 @@ pub(crate) type Beats = Vec<Slots>;
 pub(crate) struct Cells {
     pub map: Arc<FenceMap>,
     pub timing: Timing,
-    /// Each station's index in the fence, if it has one.
+    /// Each station's index in the fence, if it has one. A spare has that of its relay.
     pub relays: Vec<Option<usize>>,
     pledges: Vec<Pledge>,
     /// The length of any [`Beats`].
@@ -109,8 +111,12 @@ impl Cells {
             let whole = |colour| set_of(words, pledge.beats(colour));
             pledge.whole = (0..map.colours()).map(whole).collect();
         }
+        let relay = |id| {
+            map.index_of(id)
+                .or(map.spares().work_of(id).map(|it| it.relay))
+        };
         Cells {
-            relays: (0..).take(stations).map(|id| map.index_of(id)).collect(),
+            relays: (0..).take(stations).map(relay).collect(),
             rule: CellRule::new(timetable, scenario.class.rovers().min(most_rovers)),
             timetable,
             numbers,
@@ -143,6 +149,28 @@ impl Cells {
             let range = self.map.cover(relay, colour);
             (range >= path.needs).then_some((path, range))
         })
+    }
+
+    /// The number of a station among those at its relay's place.
+    fn nth(&self, station: usize) -> usize {
+        (self.map.spares().work_of(station as StationId)).map_or(0, |it| it.nth)
+    }
+
+    /// The stations at a relay's place, with that relay first.
+    fn mast(&self, relay: usize) -> impl Iterator<Item = usize> {
+        let (id, spares) = (
+            self.map.fence().relays[relay].id,
+            self.map.spares().of(relay),
+        );
+        [id].into_iter()
+            .chain(spares.iter().copied())
+            .map(usize::from)
+    }
+
+    /// Where the first phase of this kind starts.
+    pub fn first_slot(&self, kind: PhaseKind) -> Slot {
+        let before = self.timing.phases().take_while(|it| it.kind != kind);
+        before.map(|it| it.slots()).sum()
     }
 
     /// The share of a run at which the second block of entries starts.

@@ -104,7 +104,7 @@ fn rehearse(subject: &Subject, probes: &[Probe], spot: Deployment) -> Vec<f64> {
     let mut tells = vec![0.0; probes.len()];
     for run in 0..REHEARSALS {
         let trial = subject.trial(run);
-        let lives = Lives::of(cells, &trial.faults, subject.conditions.sudden);
+        let lives = Lives::of(cells, &trial.faults);
         let rovers = (0..cells.relays.len()).filter(|&id| cells.relays[id].is_none());
         let voices = voices((&subject, &trial, run), &lives, 0, rovers);
         let mut crowds = vec![0; cells.map.shape().relays];
@@ -136,7 +136,9 @@ fn discord(
         return 0.0;
     }
     let covers = cells.covers(earshot, colour.expect("it listens"));
-    let covers = covers.filter(|it| lives.never_fails(it.0.station.into()));
+    // A place counts once, however many spares it has.
+    let is_up = |id: usize| cells.nth(id) == 0 && lives.never_fails(id);
+    let covers = covers.filter(|it| is_up(it.0.station.into()));
     let (mut rovers, mut is_marginal) = (0, false);
     for &RadioPath { station, needs, .. } in earshot {
         let voices = voices_of(voices, station).iter();

@@ -48,7 +48,7 @@ impl<'a> CellRun<'a> {
     ) -> Self {
         let (cells, rng) = (subject.cells(), &mut subject.draws("cells", run));
         let mut played = CellRun {
-            lives: Lives::of(cells, &trial.faults, subject.conditions.sudden),
+            lives: Lives::of(cells, &trial.faults),
             voices: Vec::new(),
             cells,
             subject,
@@ -170,19 +170,26 @@ impl Play<'_> {
                     }
                 }
             };
-            let is_first_half = |slot| matches!(slot, CellSlot::Poll { half: 0, .. });
+            let is_first_half = |slot| match slot {
+                CellSlot::DrawnPoll { round } => round % 2 == 0,
+                _ => matches!(slot, CellSlot::Poll { half: 0, .. }),
+            };
             let is_voting = matches!(block.kind, PhaseKind::Endorsements | PhaseKind::Votes);
             if cells.relays[station].is_some() {
                 match control {
                     Some(Control::FixedPoll) if is_voting => say(&mut { is_first_half }),
-                    _ => say(&mut open.listener(station as StationId)),
+                    _ => say(&mut open.caller(station as StationId, cells.nth(station))),
                 }
             } else if is_contending || is_voting {
                 let seat = self.seats[station].at(listener);
                 let number = is_contending.then_some(cells.numbers[station]);
                 let mut speaks = open.rover(station as StationId, 0, number, seat);
                 let is_brief = is_voting && control == Some(Control::HalfVote);
-                say(&mut |slot| speaks(slot) && !(is_brief && is_first_half(slot)));
+                let is_left_out = |slot| match slot {
+                    CellSlot::DrawnPoll { .. } => open.caller(0, 0)(slot),
+                    _ => is_first_half(slot),
+                };
+                say(&mut |slot| speaks(slot) && !(is_brief && is_left_out(slot)));
             }
         }
     }
@@ -199,7 +206,11 @@ impl Play<'_> {
             salt: 0,
         };
         let seating = &mut self.seatings[listener];
-        for &(_, station) in self.speakers.iter().filter(|it| it.0 == 1 && it.1 != id) {
+        for &(_, station) in self
+            .speakers
+            .iter()
+            .filter(|it| it.0 == 1 && cells.relays[it.1].is_none())
+        {
             seating.hear(sign(station), None);
         }
         let echo = seating.echo(&cells.timetable);

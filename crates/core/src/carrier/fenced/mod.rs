@@ -73,6 +73,7 @@ struct Round {
     run: Run,
     seal: Seal,
     filler_key: Key,
+    draws_key: Key,
     /// An earlier start may have entered, endorsed a motion or given seats in this run.
     is_barred: bool,
     /// The block that the station has advanced to.
@@ -236,6 +237,7 @@ impl Carrier for Fenced {
                 run,
                 seal,
                 filler_key: keys.filler_key(),
+                draws_key: keys.draws_key(),
                 is_barred: under_way_at_boot,
                 block: station.fleet.timing().block(0),
                 last_turn: None,

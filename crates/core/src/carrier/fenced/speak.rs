@@ -5,10 +5,11 @@ use super::frames::{Load, RollCall};
 use super::library::{Label, Library};
 use super::naming::Standing;
 use crate::fleet::timetable::CellSlot;
+use crate::schedule::cells::drawn_poll::poll_draws;
 use crate::wire::bits::BitWriter;
 use crate::wire::blob::GENERATION;
 use crate::wire::mix::mix;
-use crate::{Block, PhaseKind, Slot, TAG_LEN};
+use crate::{Block, Draws, PhaseKind, Slot, TAG_LEN};
 
 /// A neighbour that has been silent for so many periods holds nobody up.
 const FRESH_PERIODS: Slot = 3;
@@ -61,10 +62,12 @@ impl Round {
                 codec.put_echo(bits, &self.seating.echo(self.station.timetable()));
             }
             (CellSlot::Contest { .. }, None) => codec.put_request(bits, self.request.as_ref()?),
-            (CellSlot::Poll { pair, .. }, None) if block.kind == PhaseKind::Parcels => {
+            (CellSlot::Echo, _) | (_, Some(_)) => return None,
+            (_, None) if block.kind == PhaseKind::Parcels => {
                 let (label, shares) = (self.parcel?, self.station.shares_a_parcel());
                 let blob = library.get(label)?;
-                for nth in pair * shares..(pair + 1) * shares {
+                let turn = self.parcel_due(block, slot)?;
+                for nth in turn * shares..(turn + 1) * shares {
                     let draw = mix(self.draw(slot), nth as u64);
                     let first = mix(self.run, self.station.id.into()) as u16;
                     let generation =
@@ -77,10 +80,27 @@ impl Round {
                     codec.put_load(bits, Standing::default(), &Load::Share(label, share?));
                 }
             }
-            (CellSlot::Poll { .. }, None) if self.answers(block.kind) => {}
+            (_, None) if self.answers(block.kind) => {}
             _ => return None,
         }
         Some(())
+    }
+
+    /// Which of its cell's parcels a rover sends in `slot`.
+    fn parcel_due(&self, block: &Block, slot: Slot) -> Option<usize> {
+        let (map, timetable) = (self.station.map(), self.station.timetable());
+        match timetable.cell_slot(block, (slot - block.first_slot) as usize)? {
+            (_, CellSlot::Poll { pair, .. }) => Some(pair),
+            (colour, CellSlot::DrawnPoll { round }) => {
+                let mut listeners = self.seats.seats.iter().map(|it| it.listener);
+                let listener = listeners.find(|&it| map.colour(it) == Some(colour))?;
+                let cell = *self.roll.heard.iter().find(|it| it.0 == listener)?;
+                let draws = Draws::new(&self.draws_key.0);
+                let due = poll_draws(&draws, block, cell, timetable.spares).nth(round);
+                due.map(|it| it.turn)
+            }
+            _ => None,
+        }
     }
 
     fn speak_in_turn(

@@ -74,7 +74,7 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
     // A run may need every vote, so a cell has as many seats as it has time to give.
     let seats = (contests as f64 * sizes.frames_a_block(crowd)) as usize;
     let seats = seats.min(sizes.rovers);
-    let poll = |kind| sizes.phase(kind, [1, 2 * colours * seats], BARE_LEN);
+    let poll = |kind| sizes.phase(kind, [1, sizes.poll_slots(seats)], BARE_LEN);
     let phases = [
         // An input that was acknowledged as the run began must reach the disk first.
         silence(class.save_ms.div_ceil(2)),
@@ -183,7 +183,7 @@ impl Sizes<'_> {
         [
             self.phase(
                 PhaseKind::Parcels,
-                [1, 2 * self.fence.colours * parcels],
+                [1, self.poll_slots(parcels)],
                 body_len.max(self.notice_len().div_ceil(parcels)),
             ),
             self.turns(PhaseKind::Gather, gather, body_len),
@@ -196,13 +196,29 @@ impl Sizes<'_> {
         [self.turns(PhaseKind::Count, periods, COUNT_HEADER_LEN + window_len)]
     }
 
+    /// The slots in which each cell has so many turns. Drawn turns vary in length, and the last one is
+    /// missed in fewer than one poll in 10,000.
+    fn poll_slots(&self, turns: usize) -> usize {
+        let rounds = match self.fence.listener_spares {
+            0 => 2 * turns,
+            spares => (2 + spares) * (turns + (16 * turns).isqrt() + 4),
+        };
+        rounds * self.fence.colours
+    }
+
     fn frames_a_block(&self, crowd: usize) -> f64 {
-        ROUNDS as f64 / ContestLaw::rounds_a_frame(self.rovers, ceiling(crowd, 0.5))
+        let rounds = match self.fence.listener_spares {
+            0 => ContestLaw::rounds_a_frame(self.rovers, ceiling(crowd, 0.5)),
+            spares => ContestLaw::rounds_a_frame(self.rovers + 1 + spares, 1.0) - 1.0,
+        };
+        ROUNDS as f64 / rounds
     }
 
     /// Time for a crowd on one spot, and for the last of it to be unlucky.
     fn pass_blocks(&self, crowd: usize) -> usize {
-        let frames = crowd as f64 + 2.0 * libm::sqrt(crowd as f64) + 8.0;
+        // Each spare wins as many contests as the last rover that is left.
+        let to_spares = self.fence.listener_spares as f64 * (1.0 + libm::log(crowd as f64));
+        let frames = crowd as f64 + 2.0 * libm::sqrt(crowd as f64) + 8.0 + to_spares;
         let cells = CELLS_IN_REACH - (CELLS_IN_REACH - 1.0) * crowd as f64 / self.rovers as f64;
         let blocks = frames / (cells * self.frames_a_block(crowd));
         libm::ceil(blocks) as usize + 1

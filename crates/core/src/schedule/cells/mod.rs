@@ -1,9 +1,10 @@
 //! The plans of a run on the fence.
 //!
 //! A relay's plan follows from the key and the fence alone. A rover's follows from its [`Cues`]
-//! too, and is such that what any post hears does not.
+//! too, and is such that what any post hears does not. A spare's follows from the roll call too.
 
 pub(crate) mod cues;
+pub(crate) mod drawn_poll;
 pub(crate) mod open;
 
 use alloc::sync::Arc;
@@ -14,7 +15,7 @@ use self::open::CellRule;
 use super::draws::Draws;
 use super::{Schedule, Senses};
 use crate::fleet::timetable::{CellSlot, Timetable};
-use crate::{Block, FULL_RANGE, FenceMap, Fleet, PhaseKind, Place, Plan, Role, StationId};
+use crate::{Block, FULL_RANGE, FenceMap, Fleet, PhaseKind, Place, Plan, Role, Spare, StationId};
 
 #[derive(Clone)]
 pub(super) struct CellSchedule {
@@ -68,21 +69,31 @@ impl CellSchedule {
         draft.plan.ranges.clear();
     }
 
-    fn keep_cells(&self, relay: usize, draft: &mut Draft) {
+    /// The plan of the `nth` station at a relay's place, which calls only if it has the relay's `salt`.
+    fn keep_cells(&self, Spare { relay, nth }: Spare, salt: Option<u64>, draft: &mut Draft) {
         let (own, call) = (self.map.colour(relay), self.map.call(relay));
-        let salt = self.salts[usize::from(draft.id - self.first)];
-        let cell = own.map(|_| self.rule.open(draft.draws, draft.block, relay, salt));
-        let mut calls = cell.as_ref().map(|it| it.listener(draft.id));
+        let cell = (own.and(salt)).map(|it| self.rule.open(draft.draws, draft.block, relay, it));
+        let mut calls = cell.as_ref().map(|it| it.caller(draft.id, nth));
         for (offset, colour, slot) in self.timetable.cell_slots(draft.block) {
             match (calls.as_mut().filter(|_| own == Some(colour)), slot) {
                 (None, CellSlot::Echo) => {}
                 (None, _) => draft.cover(offset, self.map.cover(relay, colour)),
+                (Some(_), CellSlot::Echo) if nth > 0 => {}
                 (Some(_), CellSlot::Echo) => draft.speak(offset, self.map.echo(relay)),
                 (Some(calls), _) => match calls(slot) {
                     true => draft.speak(offset, call),
+                    false if nth > 0 => {}
                     false => draft.listen(offset),
                 },
             }
+        }
+    }
+
+    /// Rovers count only on a relay that has answered the roll call, so its spares may rest otherwise.
+    fn stand_in(&self, spare: Spare, cues: &Cues, fix: Option<Place>, draft: &mut Draft) {
+        let is_in_place = Gate::of_relay(&self.map, spare.relay, fix) == Gate::Open;
+        if is_in_place && cues.up.binary_search(&spare.relay).is_ok() {
+            self.keep_cells(spare, cues.salt_of(spare.relay), draft);
         }
     }
 
@@ -95,7 +106,8 @@ impl CellSchedule {
             let seat = cues.seats.iter().find(|it| it.listener == listener);
             let salt = cues.salt_of(listener);
             let number = (cues.contends && seat.is_none() && salt.is_some()).then_some(number);
-            // A seat is polled whatever the listener draws.
+            // Only a poll in pairs of slots can be answered without the listener's draws.
+            let seat = seat.filter(|_| salt.is_some() || self.timetable.spares == 0);
             let cell = (self.rule).open(draft.draws, draft.block, listener, salt.unwrap_or(0));
             let mut speaks = cell.rover(draft.id, cues.salt, number, seat.copied());
             let (own, slots) = (
@@ -128,13 +140,19 @@ impl Schedule for CellSchedule {
                 }
                 match block.kind {
                     _ if self.has_moved[at] => draft.listen_throughout(),
-                    kind if kind.opens_cells() => self.keep_cells(relay, &mut draft),
+                    kind if kind.opens_cells() => {
+                        self.keep_cells(Spare { relay, nth: 0 }, Some(self.salts[at]), &mut draft);
+                    }
                     _ => self.take_turns(relay, &mut draft),
                 }
-            } else if self.fleet.roles()[usize::from(id)] == Role::Rover {
+            } else if self.fleet.roles()[usize::from(id)] != Role::Retired {
                 match (senses.cues)(id).filter(|it| it.block == block.index) {
                     Some(cues) if block.kind.opens_cells() => {
-                        self.visit_cells(&cues, (senses.fix)(id), &mut draft);
+                        let fix = (senses.fix)(id);
+                        match self.map.spares().work_of(id) {
+                            Some(spare) => self.stand_in(spare, &cues, fix, &mut draft),
+                            None => self.visit_cells(&cues, fix, &mut draft),
+                        }
                     }
                     Some(cues) if cues.listens => draft.listen_throughout(),
                     _ => {}
@@ -148,7 +166,8 @@ impl Schedule for CellSchedule {
     }
 
     fn is_on_ground(&self, fix: Option<Place>) -> bool {
-        match self.map.index_of(self.first) {
+        let spare = self.map.spares().work_of(self.first);
+        match self.map.index_of(self.first).or(spare.map(|it| it.relay)) {
             Some(relay) => Gate::of_relay(&self.map, relay, fix) == Gate::Open,
             None => fix.is_some_and(|fix| !self.map.listeners_for(fix).is_empty()),
         }

@@ -123,6 +123,12 @@ impl Conductor {
         }
     }
 
+    pub fn cut_power(&mut self, id: StationId) {
+        self.set_stopped(id, true);
+        self.seats[id].plans.clear();
+        self.seats[id].pledge.clear();
+    }
+
     /// Acts on the whole messages that a station has sent, and drops it if one breaks the protocol.
     pub fn read_answers(&mut self, id: StationId) {
         if let Err(error) = self.take_answers(id) {
@@ -141,6 +147,7 @@ impl Conductor {
         while let Some((answer, length)) = wire::decode(&input[used..], fleet.max_message())? {
             match answer {
                 FromStation::AskTime => questions += 1,
+                FromStation::Overheard(_) if self.spares.binary_search(&id).is_ok() => {}
                 FromStation::Overheard(sum) => {
                     let counts = &mut self.flow.counts;
                     counts.planned_slots += u64::from(sum.slots);

@@ -82,7 +82,7 @@ impl Conductor {
         let (has_peers, territory) = (offers.len() > 1, &self.territory);
         let mut stage = self.resolver.stage();
         for (id, part) in parts.iter().enumerate().filter(|_| has_peers) {
-            let (Part::Rover(plan) | Part::Relay(plan)) = part else {
+            let (Part::Rover(plan) | Part::Relay(plan) | Part::Spare(plan)) = part else {
                 continue;
             };
             let (stations, posts) = stage.medium.reached(id as StationId, plan.longest_range());

@@ -59,6 +59,7 @@ pub(crate) struct Conductor {
     pub refusals: Refusals,
     pub peers: Peers,
     territory: Territory,
+    spares: Vec<StationId>,
     offered: Option<Offered>,
     pledges: Pledges,
     /// Other shards' frames for a block that is not in play yet.
@@ -123,6 +124,7 @@ impl Conductor {
             refusals: Refusals::default(),
             peers: Peers::new(config.shard, &config.shards),
             territory,
+            spares: config.spares.clone(),
             offered: None,
             pledges: Pledges::default(),
             early_frames: Vec::new(),

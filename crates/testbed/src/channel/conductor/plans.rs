@@ -184,15 +184,19 @@ impl Conductor {
             let (seat, counts) = (&mut self.seats[id], &mut self.flow.counts);
             let is_cued = seat.planning == Planning::Cued;
             let is_relay = seat.planning == Planning::Pledged;
+            let is_spare = self.spares.binary_search(&id).is_ok();
             parts[usize::from(id)] = match packed {
                 Some(Some(packed)) => {
                     counts.planned_slots += layout.slots;
                     if is_relay {
                         Part::Relay(packed)
+                    } else if is_spare {
+                        Part::Spare(packed)
                     } else {
                         Part::Rover(packed)
                     }
                 }
+                Some(None) if is_spare => Part::Off,
                 Some(None) => {
                     *counts.radios.of(is_relay) += RadioUse::of(&Plan::default(), &layout);
                     Part::Off
