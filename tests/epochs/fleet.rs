@@ -62,6 +62,15 @@ impl Fleet {
         fleet
     }
 
+    pub fn unprovisioned_huddle() -> Self {
+        let fleet = Fleet::unprovisioned("one-speaker");
+        fleet.change_scenario(|it| {
+            (it.stations.iter_mut()).for_each(|it| it.place.x_m /= 10.0);
+            (it.class.max_degree, it.class.period_s) = (12, 600);
+        });
+        fleet
+    }
+
     fn unprovisioned(schedule: &str) -> Self {
         let dir = Scratch::new();
         let settings = format!(

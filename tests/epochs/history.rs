@@ -32,7 +32,7 @@ impl Fleet {
         crate::common::assert_refused(self.dir(), line, words);
     }
 
-    fn roster(&self, out: &str) -> Roster {
+    pub fn roster(&self, out: &str) -> Roster {
         Roster::load(&self.dir().join(out)).unwrap()
     }
 }

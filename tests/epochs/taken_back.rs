@@ -12,12 +12,7 @@ use crate::history::AIR;
 impl Fleet {
     /// Eight rovers that all hear each other, and have counted `1 << id` each in run 0.
     pub fn huddled() -> Self {
-        let mut fleet = Fleet::provision("one-speaker");
-        fleet.erase("fleet");
-        fleet.change_scenario(|it| {
-            (it.stations.iter_mut()).for_each(|it| it.place.x_m /= 10.0);
-            (it.class.max_degree, it.class.period_s) = (12, 600);
-        });
+        let mut fleet = Fleet::unprovisioned_huddle();
         fleet.run("provision mesh --out fleet --unfenced");
         fleet.count_each();
         fleet

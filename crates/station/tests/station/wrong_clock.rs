@@ -6,7 +6,7 @@ use quiet_mesh_client::{Fate, RunStatus};
 use quiet_mesh_core::{Run, Time};
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Daemon, Folder};
+use quiet_mesh_station::{Daemon, Folder, Roster, enter_begun_epochs};
 
 use crate::epochs::{await_epoch, install, provision_next};
 use crate::events::Stream;
@@ -39,7 +39,7 @@ fn mislead(site: &Site, first: Run, last: Run) {
     let _station = Running::start(daemon.unwrap());
     assert!(air.control.wait_attached(&[3], LONG).unwrap());
     air.control.hold_at(Time::At { run: last, slot }).unwrap();
-    wait_until(|| site.status(3).last_run == Some(last));
+    wait_until(|| site.status(3).last_run == Some(last) && site.status(3).clock.is_some());
     assert_eq!(site.add(3, 7, "b"), last + 1);
 }
 
@@ -118,4 +118,78 @@ fn a_new_epoch_cures_a_clock_that_stayed_wrong() {
     assert_eq!(site.report(3, 501).status, RunStatus::Pending);
     site.play_through(3);
     assert_eq!(site.census(3, 3), (4, 12));
+}
+
+#[test]
+fn a_first_reading_that_is_a_few_runs_ahead_erases_no_key() {
+    for ahead in [3, 6] {
+        let mut site = counted_site();
+        mislead(&site, ahead + 1, ahead + 1);
+        assert_eq!(holds_keys_of(&site.folder(3), 1), [true; 2]);
+        site.start_stations([3]);
+        site.play_through(3);
+        assert_eq!(site.census(3, 3), (4, 12));
+    }
+}
+
+/// [`counted_site`], in which every rover holds an epoch from run 8.
+fn site_before_an_epoch(change: impl FnOnce(&mut Roster)) -> Site {
+    let mut site = counted_site();
+    let mut next = rovers(4);
+    next.first_run = 8;
+    change(&mut next);
+    site.roster = next.after(&site.roster, &Default::default()).unwrap();
+    let out = site.provision_in("next", &site.roster, 2).unwrap();
+    (0..4).for_each(|id| _ = install(&site, id, Folder::of(&out, id)).unwrap());
+    site
+}
+
+/// Has rover 3 play in the first epoch again, and then change over with the others.
+fn is_back_and_changes_over(mut site: Site, sum: u64) {
+    site.start_stations([3]);
+    wait_until(|| site.status(3).epoch == 0 && site.status(3).clock.is_some());
+    site.play_through(3);
+    assert_eq!(site.census(3, 3), (4, sum));
+    site.stop(3);
+    site.start_stations([3]);
+    site.play_through(7);
+    await_epoch(&mut site, 1);
+    site.play_through(8);
+    assert_eq!(site.census(3, 8), (4, sum));
+    wait_until(|| !site.folder(3).path().join("identity/epoch-0").exists());
+}
+
+#[test]
+fn an_epoch_that_a_wrong_reading_has_begun_waits_again() {
+    let changes: [fn(&mut Roster); 3] = [
+        |_| {},
+        |it| it.class.period_s = 7,
+        |it| it.algorithms.push("max".into()),
+    ];
+    for change in changes {
+        let site = site_before_an_epoch(change);
+        mislead(&site, 899, 900);
+        is_back_and_changes_over(site, 12);
+    }
+}
+
+#[test]
+fn an_epoch_that_rekey_has_begun_by_the_computer_s_clock_waits_again() {
+    let site = site_before_an_epoch(|_| {});
+    let keys = fs::File::open(site.folder(3).path().join("identity/epoch-0/keys"));
+    keys.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    enter_begun_epochs(&site.folder(3), &Default::default()).unwrap();
+    is_back_and_changes_over(site, 5);
+}
+
+#[test]
+fn a_station_that_slept_through_a_change_of_epoch_erases_the_old_one_once_the_time_is_proven() {
+    let mut site = site_before_an_epoch(|_| {});
+    site.play_through(7);
+    await_epoch(&mut site, 1);
+    site.play_through(9);
+    site.start_stations([3]);
+    await_epoch(&mut site, 1);
+    site.play_through(10);
+    wait_until(|| !site.folder(3).path().join("identity/epoch-0").exists());
 }
