@@ -27,5 +27,5 @@ twice. They now move to the earliest run that no entry can have had, and `own-en
 
 **Cost and limits.** After a long stop, the keys that were on the disk all along stay for up to two more runs at a station that hears nobody.
 While the wrong time is followed, runs before it are told as aborted or as having no record, and are pending again afterwards. An event stream that is past them goes back too, if it is resumed before the true time gets there. An input that was
-acknowledged meanwhile is counted in the next run that the station is a member of. The ledger notes which sessions were pulled back, so a fate by receipt or by key is right. One that is asked by `first_run` alone waits for that run. An epoch
-that the wrong time began stays begun, so the station is silent until its first run.
+acknowledged meanwhile is counted in the next run that the station is a member of. The ledger notes which sessions were pulled back, so a fate by receipt or by key is right. One that is asked by `first_run` alone waits for that run.
+[Short steps and epochs](bug-a-wrong-reading-ended-an-epoch.md) were mended later.

@@ -96,12 +96,20 @@ impl Node {
 
     /// Forgets that the clock has been past `time`, which is after [`heard_run`](Self::heard_run).
     /// Inputs and orders that were to wait for a later run are due in the next. It then recovers as
-    /// after a restart, with `secrets` that serve that time.
-    pub fn go_back(&mut self, time: Time, secrets: (Keys, u64), recent: Recent) {
-        (self.succeed(self.fleet.clone(), secrets, recent)).expect("its own fleet");
+    /// after a restart, with the `fleet` and `secrets` of that time. It fails, and changes nothing, if
+    /// it holds an input to a field which that fleet lacks.
+    pub fn go_back(
+        &mut self,
+        time: Time,
+        fleet: Arc<Fleet>,
+        secrets: (Keys, u64),
+        recent: Recent,
+    ) -> Result<(), StoreError> {
+        self.succeed(fleet, secrets, recent)?;
         self.account.go_back(time);
         self.unpublished.retain(|it| it.run < time.next_run());
         (self.now, self.motion_saved) = (None, None);
+        Ok(())
     }
 
     /// The time that the station last [went back](Self::go_back) to.

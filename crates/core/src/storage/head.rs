@@ -68,8 +68,10 @@ impl Head {
 
     /// Takes up the fleet's fields. A new epoch may have added some, but no input may be dropped.
     pub fn adopt(&mut self, fleet: &Fleet) -> Result<(), StoreError> {
-        let fields = fleet.fields();
-        if let Some(Field { name, .. }) = fleet.dropped_field(&self.fields) {
+        let (fields, totals) = (fleet.fields(), self.ledger.totals());
+        let filled = self.fields.iter().zip(totals).filter(|it| it.1 != 0);
+        let filled = Vec::from_iter(filled.map(|it| it.0.clone()));
+        if let Some(Field { name, .. }) = fleet.dropped_field(&filled) {
             let whose = format!("an algorithm with other fields, such as `{name}`");
             return Err(StoreError::Foreign(whose));
         }

@@ -2,6 +2,7 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use core::mem::take;
 
+use crate::algorithms::places;
 use crate::storage::head::Head;
 use crate::storage::inputs::intake::{Intake, MAX_REQUESTS, Request, Staged};
 use crate::storage::inputs::ledger::{Totals, changed};
@@ -57,15 +58,17 @@ impl Saver {
 
     /// Takes up the fields of the next epoch, for the inputs on their way to the disk too.
     pub fn adopt(&mut self, next: &Fleet) -> Result<(), StoreError> {
-        let old = self.head.fields.clone();
-        self.head.adopt(next)?;
-        self.intake.adopt(next);
+        let places = places(next.fields(), &self.head.fields);
         let staged = self.in_flight.iter_mut().flat_map(|it| &mut it.0.changes);
         let requested = self.requests.iter_mut().map(|it| &mut it.field);
-        for field in staged.map(|it| &mut it.0).chain(requested) {
-            let place = next.fields().iter().position(|it| *it == old[*field]);
-            *field = place.expect("no field that takes input is dropped");
-        }
+        let moves =
+            (staged.map(|it| &mut it.0).chain(requested)).map(|it| Some((places[*it]?, it)));
+        let moves: Option<Vec<_>> = moves.collect();
+        let moves =
+            moves.ok_or_else(|| StoreError::Foreign("a field with an input under way".into()))?;
+        self.head.adopt(next)?;
+        self.intake.adopt(next);
+        moves.into_iter().for_each(|(place, field)| *field = place);
         Ok(())
     }
 

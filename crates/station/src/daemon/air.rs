@@ -85,17 +85,12 @@ impl<'a> Air<'a> {
                 erase_stack();
             }
             self.catch_up_new_epoch();
-            let gate = self.shared.gate();
-            let (current, next) = (gate.identity().clone(), gate.next_epoch().cloned());
-            drop(gate);
-            let is_current = self.is_tuned_to(&current);
-            if !is_current && !next.iter().any(|next| self.is_tuned_to(next)) {
-                self.tuned = current;
+            if let Some(epoch) = self.epoch_to_tune_to() {
+                self.tuned = epoch;
                 return Ok(());
             }
             self.show_link(radio.state());
-            let other = if is_current { next } else { Some(current) };
-            if let (LinkState::Refused(_), Some(other)) = (radio.state(), other) {
+            if let (LinkState::Refused(_), Some(other)) = (radio.state(), self.other_epoch()) {
                 std::thread::sleep(RETUNE_PAUSE);
                 self.tuned = other;
                 return Ok(());
@@ -106,6 +101,43 @@ impl<'a> Air<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The epoch whose time the station needs, unless the radio gives that.
+    fn epoch_to_tune_to(&self) -> Option<Arc<Identity>> {
+        let gate = self.shared.gate();
+        let (current, reading) = (gate.identity(), self.reading.map(|it| it.0));
+        let wanted = match reading.map(|it| self.is_early(&gate, it)) {
+            _ if !self.is_tuned_to(current)
+                && gate.next_epoch().is_some_and(|it| self.is_tuned_to(it)) =>
+            {
+                return None;
+            }
+            Some(true) => gate.former.as_ref()?,
+            None if gate.former.as_ref().is_some_and(|it| self.is_tuned_to(it)) => return None,
+            _ => current,
+        };
+        (!self.is_tuned_to(wanted)).then(|| wanted.clone())
+    }
+
+    /// The one to try after a refusal.
+    fn other_epoch(&self) -> Option<Arc<Identity>> {
+        let gate = self.shared.gate();
+        let all = [
+            Some(gate.identity()),
+            gate.next_epoch(),
+            gate.former.as_ref(),
+        ];
+        let all = Vec::from_iter(all.into_iter().flatten());
+        let place = all.iter().position(|it| Arc::ptr_eq(it, &self.tuned));
+        let (before, after) = all.split_at(place.unwrap_or(0));
+        let mut others = after.iter().chain(before).copied();
+        others.find(|it| !self.is_tuned_to(it)).cloned()
+    }
+
+    /// Whether `reading` shows that the station has left its former epoch too soon.
+    fn is_early(&self, gate: &Gate, reading: Time) -> bool {
+        gate.former.is_some() && !gate.identity().has_begun(self.tuned.last_run_at(reading))
     }
 
     fn ask_time(&mut self, radio: &mut dyn Radio, questions: Vec<Question>) {
@@ -192,6 +224,12 @@ impl Host for Air<'_> {
                 Err(BadReading::Behind(_)) => Some(Err(now)),
                 Err(_) => None,
             });
+            // Only the former epoch's calendar tells the time to go back to.
+            let is_former = gate.former.as_ref().is_some_and(|it| air.is_tuned_to(it));
+            let read = match air.is_early(gate, reading) {
+                true => is_former.then_some(Err(reading)),
+                false => read,
+            };
             (gate.draws.salt, read)
         });
         let before = self.reading.replace((reading, salt));

@@ -64,10 +64,12 @@ impl Disk {
         };
         let (key_file, keys) = next.open_keys()?;
         let (courier, recent) = (next.open_courier(random_salt()?)?, recent(shared));
+        let former = shared.lock().former_after(&next).map(|it| it.identity);
+        shared.gate().former.clone_from(&former);
         move_gate(shared, &next);
         drop(turn);
         self.unerased_before = Some(next.fleet.epoch());
-        let erased = self.erase_ended();
+        let erased = former.map_or_else(|| self.erase_ended(), |_| Ok(()));
         shared.update(|state| {
             let salt = shared.gate().draws.salt;
             state.begin_epoch((keys.clone(), salt), recent, courier, next)?;
@@ -81,19 +83,33 @@ impl Disk {
     }
 
     /// Plays on from `time` as a new start would, with the keys on the disk.
-    pub(super) fn go_back(&self, shared: &Shared, time: Time) -> Result<()> {
-        let (identity, salt) = (shared.lock().identity.clone(), random_salt()?);
-        let (draws, recent) = (Draws::new(identity, &self.keys, salt), recent(shared));
-        shared.update(|state| {
+    pub(super) fn go_back(&mut self, shared: &Shared, time: Time) -> Result<()> {
+        let Some(epoch) = shared.lock().epoch_to_go_back_to(time).cloned() else {
+            return Ok(());
+        };
+        let ((key_file, keys), salt) = (epoch.open_keys()?, random_salt()?);
+        let (courier, recent) = (epoch.open_courier(random_salt()?)?, recent(shared));
+        let draws = Draws::new(epoch.clone(), &keys, salt);
+        let has_gone_back = shared.update(|state| {
+            let is_behind = |gate: &Gate, state: &State| {
+                gate.draws.salt == state.salt && gate.clock.now() < Some(state.identity.begins())
+            };
             let mut gate = shared.gate();
-            let is_behind = gate.draws.salt == state.salt && gate.clock.now().is_none();
-            if state.take_step_back(time) && is_behind {
-                gate.go_back(draws, time);
-                drop(gate);
-                state.go_back(time, (self.keys.clone(), salt), recent);
+            if !state.is_going_back_to(time, &epoch) || !is_behind(&gate, state) {
+                return anyhow::Ok(false);
             }
-        });
-        shared.wake_air();
+            let (sure_run, secrets) = (state.proven_run(), (keys.clone(), salt));
+            state.go_back((time, epoch.clone()), secrets, recent, courier)?;
+            gate.go_back(draws, time, sure_run);
+            gate.former = state.former.as_ref().map(|it| it.identity.clone());
+            Ok(true)
+        })?;
+        if has_gone_back {
+            (self.key_file, self.keys) = (key_file, keys);
+            self.unerased_before = Some(epoch.fleet.epoch());
+            epochs::return_to(&self.folder, &epoch);
+            self.find_next_epoch(shared)?;
+        }
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use quiet_mesh_core::{Catalog, Keys, Run, erase_stack};
 use super::faults::Duty;
 use super::last_run::LastRun;
 use super::state::Chore;
-use super::{Notice, Shared};
+use super::{Notice, Shared, State};
 use crate::Folder;
 use crate::fleet::KeyFile;
 
@@ -29,11 +29,16 @@ impl Disk {
             match chore {
                 Chore::EraseKeysBefore(run) => {
                     // A folder that was read-only may take the mark now.
+                    let (identity, former) =
+                        shared.update(|it| (it.identity.clone(), it.former.clone()));
                     if self.unerased_before.is_some() {
-                        let identity = shared.lock().identity.clone();
                         identity.mark_entered();
                     }
-                    let erased = self.erase_keys_before(run).and(self.erase_ended());
+                    let mut erased = self.erase_keys_before(run);
+                    if former.is_none() {
+                        shared.gate().former = None;
+                        erased = erased.and(self.erase_ended());
+                    }
                     report(shared, Duty::EraseKeys, erased);
                 }
                 // Without the note, a restarted station only waits for the clock.
@@ -48,7 +53,13 @@ impl Disk {
                         state.announcement_taken(error.map(|it| format!("{it:#}")))
                     });
                 }
-                Chore::GoBack(time) => self.go_back(shared, time)?,
+                Chore::GoBack(time) => {
+                    if let Err(error) = self.go_back(shared, time) {
+                        log::warn!("cannot take a wrong time back: {error:#}");
+                    }
+                    shared.update(State::step_back_taken);
+                    shared.wake_air();
+                }
                 Chore::ChangeEpoch(next) => {
                     report(shared, Duty::BeginEpoch, self.change_epoch(shared, next))
                 }

@@ -51,6 +51,8 @@ pub(super) struct Gate {
     pub draws: Draws,
     /// Those of the next epoch, whose first plans may be due before it begins.
     pub next: Option<Draws>,
+    /// The epoch that the station [may return to](super::state::Former).
+    pub former: Option<Arc<Identity>>,
     /// The first run of an announced epoch that the station is not part of.
     pub shut_out_from: Option<Run>,
     pub clock: Timekeeper,
@@ -59,13 +61,14 @@ pub(super) struct Gate {
 }
 
 impl Gate {
-    /// `latest` is the latest time on the station's disk.
-    pub fn open(draws: Draws, latest: Time) -> Self {
+    /// `latest` is the latest time on the station's disk, and the clock has surely reached `sure_run`.
+    pub fn open(draws: Draws, latest: Time, sure_run: Run) -> Self {
         let latest = within_run(&draws.identity, latest);
         Gate {
-            clock: Timekeeper::new(calendar(&draws.identity), latest, draws.run()),
+            clock: Timekeeper::new(calendar(&draws.identity), latest, sure_run),
             draws,
             next: None,
+            former: None,
             shut_out_from: None,
             bad_reading: None,
             bad_fix: None,
@@ -93,8 +96,8 @@ impl Gate {
     }
 
     /// Forgets every reading after `time`. The keys of `draws` serve that.
-    pub fn go_back(&mut self, draws: Draws, time: Time) {
-        self.clock = Timekeeper::new(calendar(&draws.identity), time, draws.run());
+    pub fn go_back(&mut self, draws: Draws, time: Time, sure_run: Run) {
+        self.clock = Timekeeper::new(calendar(&draws.identity), time, sure_run);
         (self.draws, self.bad_reading, self.bad_fix) = (draws, None, None);
     }
 

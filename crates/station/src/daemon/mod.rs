@@ -41,6 +41,7 @@ pub(crate) use faults::Duty;
 use gate::Gate;
 pub(crate) use last_run::LastRun;
 pub(crate) use shared::Shared;
+use state::Former;
 pub(crate) use state::{Notice, State};
 use timekeeper::RunStart;
 
@@ -98,7 +99,11 @@ impl Daemon {
             .context("cannot give the store the keys that a later one had")?;
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let keys = node.keys().clone();
-        let mut state = State::new(node, salt, identity.clone(), seen_through);
+        let former = epochs::former(folder, &identity, catalog).and_then(|it| {
+            let (sure_run, identity) = (it.open_keys().ok()?.1.run(), Arc::new(it));
+            Some(Former { identity, sure_run })
+        });
+        let mut state = State::new(node, salt, (identity.clone(), former), seen_through);
         state.report(Duty::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
         let last_note = store.last_note(0..=Run::MAX).ok().flatten();
@@ -109,7 +114,9 @@ impl Daemon {
         state.courier = identity.open_courier(random_salt()?)?;
         let epoch = identity.fleet.epoch();
         identity.mark_entered();
-        let gate = Gate::open(Draws::new(identity, &keys, salt), state.latest_known());
+        let draws = Draws::new(identity, &keys, salt);
+        let mut gate = Gate::open(draws, state.latest_known(), state.proven_run());
+        gate.former = state.former.as_ref().map(|it| it.identity.clone());
         state.silence = gate.silence();
 
         let air_poll = Poll::new()?;

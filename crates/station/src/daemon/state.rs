@@ -31,6 +31,7 @@ pub(crate) struct State {
     pub announcement_error: Option<String>,
     pub identity: Arc<Identity>,
     pub next: Option<Arc<Identity>>,
+    pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
     /// Why the station is off the air, though its radio has a clock.
     pub silence: Option<Silence>,
@@ -54,6 +55,15 @@ pub(crate) struct State {
     chores: Chores,
     notices: VecDeque<Notice>,
     has_news: bool,
+}
+
+/// An epoch that the station has left by a clock that is not proven yet. Until it is, the epoch's keys
+/// are kept, and the station can return to it.
+#[derive(Clone)]
+pub(super) struct Former {
+    pub identity: Arc<Identity>,
+    /// The clock is known to have reached this run.
+    pub sure_run: Run,
 }
 
 /// The last word of the fence that has reached the station.
@@ -117,7 +127,7 @@ impl State {
     pub(super) fn new(
         node: Node,
         salt: u64,
-        identity: Arc<Identity>,
+        (identity, former): (Arc<Identity>, Option<Former>),
         last_run: Option<Run>,
     ) -> Self {
         let mut state = State {
@@ -128,6 +138,7 @@ impl State {
             announcement_error: None,
             identity,
             next: None,
+            former,
             shut_out: None,
             silence: None,
             doubts_fix: false,
@@ -147,6 +158,12 @@ impl State {
         };
         // A crash may have left an old copy of the keys, or an ended epoch.
         state.chores.keys = true;
+        let has_moved_on = state.keys_from >= state.identity.first_run();
+        state.prove(if has_moved_on {
+            state.keys_from
+        } else {
+            state.proven_run()
+        });
         state.last_run = last_run.max(state.identity.last_run_at(state.latest_known()));
         state
     }
@@ -181,6 +198,7 @@ impl State {
         }
         // The fleet's own word for a run proves the clock too.
         let sure_run = reading.sure_run.max(self.node.heard_run().unwrap_or(0));
+        self.prove(sure_run);
         self.erase_keys_before(sure_run.min(self.node.keys().run()));
         if let Some(courier) = &mut self.courier {
             let is_decided =
@@ -283,9 +301,9 @@ impl State {
         courier: Option<Courier>,
         identity: Arc<Identity>,
     ) -> Result<(), StoreError> {
-        let (keys_from, salt) = (secrets.0.run(), secrets.1);
+        let (keys_from, salt, former) = (secrets.0.run(), secrets.1, self.former_after(&identity));
         self.node.succeed(identity.fleet.clone(), secrets, recent)?;
-        (self.keys_from, self.salt) = (keys_from, salt);
+        (self.former, self.keys_from, self.salt) = (former, keys_from, salt);
         (self.courier, self.announcement_error) = (courier, None);
         (self.identity, self.next) = (identity, None);
         self.lose_time();
@@ -297,31 +315,73 @@ impl State {
     /// borne it out, that time was a wrong clock's or an old calendar's. A short step is waited out.
     pub(super) fn weigh_step_back(&mut self, time: Time) {
         self.lose_time();
-        self.chores.back_to = self.may_go_back(time).then_some(time);
+        self.chores.back_to = self.epoch_to_go_back_to(time).map(|_| time);
     }
 
     /// The station never goes back to this run.
     pub(super) fn proven_run(&self) -> Run {
-        self.keys_from.max(self.node.heard_run().unwrap_or(0))
+        let sure_run = self
+            .former
+            .as_ref()
+            .map_or(self.keys_from, |it| it.sure_run);
+        sure_run.max(self.node.heard_run().unwrap_or(0))
     }
 
-    fn may_go_back(&self, time: Time) -> bool {
-        time >= self.identity.deadline(self.proven_run())
-            && time.run().map(|run| run + RUNS_OF_PROOF) < self.latest_known().run()
+    /// The epoch that the station could return to, if it began `next` now.
+    pub(super) fn former_after(&self, next: &Identity) -> Option<Former> {
+        let (identity, sure_run) = (self.identity.clone(), self.proven_run());
+        let former = self.former.clone().unwrap_or(Former { identity, sure_run });
+        Some(former).filter(|_| sure_run + 1 < next.first_run())
     }
 
-    /// Ends that chore. Returns whether the station is still to go back to `time`.
-    pub(super) fn take_step_back(&mut self, time: Time) -> bool {
-        self.chores.back_to.take().is_some() && self.may_go_back(time)
+    /// Gives up any former epoch, if the clock is sure to have reached its last run.
+    fn prove(&mut self, sure_run: Run) {
+        let has_ended = sure_run + 1 >= self.identity.first_run();
+        self.chores.keys |= self.former.take_if(|_| has_ended).is_some();
     }
 
-    /// Forgets every time after `time`. The `secrets` are the keys on the disk, and a fresh salt.
-    pub(super) fn go_back(&mut self, time: Time, secrets: (Keys, u64), recent: Recent) {
-        self.salt = secrets.1;
-        self.node.go_back(time, secrets, recent);
-        (self.last_run, self.run_start) = (self.identity.last_run_at(time), None);
+    /// The epoch that the station is in at `time`, if it may go back to that.
+    pub(super) fn epoch_to_go_back_to(&self, time: Time) -> Option<&Arc<Identity>> {
+        let former = self.former.as_ref().map(|it| &it.identity);
+        let former = former.filter(|it| !self.identity.has_begun(it.last_run_at(time)));
+        let (epoch, latest) = (former.unwrap_or(&self.identity), self.latest_known());
+        let is_long = time.run().map(|run| run + RUNS_OF_PROOF) < latest.run();
+        let forgets_nothing = former.is_some() && time >= latest;
+        (time >= epoch.deadline(self.proven_run()) && (is_long || forgets_nothing)).then_some(epoch)
+    }
+
+    pub(super) fn is_going_back_to(&self, time: Time, epoch: &Arc<Identity>) -> bool {
+        let is_same = |it| Arc::ptr_eq(it, epoch);
+        self.chores.back_to.is_some() && self.epoch_to_go_back_to(time).is_some_and(is_same)
+    }
+
+    /// Ends that chore.
+    pub(super) fn step_back_taken(&mut self) {
+        self.chores.back_to = None;
+    }
+
+    /// Forgets every time after `time`, which is in the epoch of `identity`. The `secrets` are its keys
+    /// on the disk, and a fresh salt.
+    pub(super) fn go_back(
+        &mut self,
+        (time, identity): (Time, Arc<Identity>),
+        secrets: (Keys, u64),
+        recent: Recent,
+        courier: Option<Courier>,
+    ) -> Result<(), StoreError> {
+        let salt = secrets.1;
+        (self.node).go_back(time, identity.fleet.clone(), secrets, recent)?;
+        if let Some(former) = self
+            .former
+            .take_if(|it| Arc::ptr_eq(&it.identity, &identity))
+        {
+            (self.keys_from, self.courier) = (former.sure_run, courier);
+        }
+        (self.last_run, self.run_start) = (identity.last_run_at(time), None);
         (self.chores.last_run, self.chores.keys_after, self.fence) = (true, None, None);
+        (self.identity, self.salt, self.chores.keys) = (identity, salt, true);
         self.tell(Notice::Changed);
+        Ok(())
     }
 
     /// Has the disk's thread look for a new epoch. A [`Notice::Reloaded`] with `ticket` follows.

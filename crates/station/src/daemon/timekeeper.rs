@@ -13,8 +13,9 @@ use super::lead::Lead;
 /// wrong week number from GPS is caught.
 const FOLLOWED_STEP: Run = 1000;
 
-/// It erases keys at once only for a step of so many. A longer one may yet be taken back.
-const SURE_STEP: Run = 5;
+/// On one reading it erases only the keys of a run that is known to have started. That costs a station
+/// nothing, since it is no member of the run in which it starts.
+const SURE_STEP: Run = 1;
 
 /// A clock is proven once it has counted on through this many starts of a run.
 pub(super) const RUNS_OF_PROOF: Run = 2;
@@ -110,8 +111,8 @@ pub(super) struct Timekeeper {
 }
 
 impl Timekeeper {
-    /// `keys_run` is the run of the keys on the station's disk.
-    pub fn new(calendar: Calendar, latest: Time, keys_run: Run) -> Self {
+    /// The clock is known to have reached `sure_run`.
+    pub fn new(calendar: Calendar, latest: Time, sure_run: Run) -> Self {
         Timekeeper {
             calendar,
             latest,
@@ -119,14 +120,16 @@ impl Timekeeper {
             lead: None,
             heard_at: None,
             doubted: None,
-            sure_run: keys_run,
-            unproven: latest.run().filter(|&run| run > keys_run + SURE_STEP),
+            sure_run,
+            unproven: latest.run().filter(|&run| run > sure_run + SURE_STEP),
             next_frame: 0,
         }
     }
 
-    /// The same for the next epoch, whose readings are held against this one's.
+    /// The same for the next epoch, whose readings are held against this one's. Its keys are at
+    /// `keys_run`, and what was believed of any later time must be proven again.
     pub fn succeed(&self, calendar: Calendar, latest: Time, keys_run: Run) -> Self {
+        let fresh = Timekeeper::new(calendar, latest, self.sure_run.min(keys_run));
         let loosen = |lead: Lead| {
             // A radio may begin another calendar with no wait for its first run.
             let periods_ns = self.calendar.timing.period_ns + calendar.timing.period_ns;
@@ -140,7 +143,8 @@ impl Timekeeper {
                     loosen(it)
                 }
             }),
-            ..Timekeeper::new(calendar, latest, keys_run)
+            unproven: fresh.unproven.map(|run| self.unproven.unwrap_or(run)),
+            ..fresh
         }
     }
 
@@ -289,7 +293,8 @@ impl Timekeeper {
     fn prove(&mut self, run: Run, is_in_pace: bool) {
         let proven = self.unproven.take_if(|first| run >= *first + RUNS_OF_PROOF);
         self.sure_run = self.sure_run.max(proven.unwrap_or(0));
-        if self.unproven.is_none() && (is_in_pace || run <= self.sure_run + SURE_STEP) {
+        let step = proven.map_or(SURE_STEP, |_| RUNS_OF_PROOF);
+        if self.unproven.is_none() && (is_in_pace || run <= self.sure_run + step) {
             self.sure_run = self.sure_run.max(run);
         } else {
             self.unproven.get_or_insert(run);

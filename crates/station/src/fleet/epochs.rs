@@ -42,6 +42,22 @@ pub(crate) fn current(folder: &Folder, catalog: &Catalog) -> Result<Identity> {
     Identity::load(&folder.epoch(*epoch), catalog)
 }
 
+/// The earliest epoch before `running` that the station has been in, and still has the keys of.
+pub(crate) fn former(folder: &Folder, running: &Identity, catalog: &Catalog) -> Option<Identity> {
+    let mut earlier = (numbers(folder).ok()?.into_iter()).filter(|&it| it < running.fleet.epoch());
+    let epoch = earlier.find(|&it| is_entered(folder, it) && !is_erased(folder, it))?;
+    Identity::load(&folder.epoch(epoch), catalog).ok()
+}
+
+/// Has every epoch after `running` wait again. On a disk that fails, a start returns to it once more.
+pub(crate) fn return_to(folder: &Folder, running: &Identity) {
+    let _turn = lock(folder);
+    let all = numbers(folder).unwrap_or_default();
+    for epoch in all.into_iter().filter(|&it| it > running.fleet.epoch()) {
+        drop(fs::remove_file(folder.epoch(epoch).join(ENTERED)));
+    }
+}
+
 /// The id of the station whose folder this is.
 pub fn station_of(folder: &Folder, catalog: &Catalog) -> Result<StationId> {
     Ok(current(folder, catalog)?.id())

@@ -10,13 +10,16 @@ use quiet_mesh_station::Folder;
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
+use crate::identity::holds_keys_of;
 use crate::script::{Script, answers, encoded};
 
 #[test]
 fn a_clock_that_steps_back_means_silence_even_after_a_wipe() {
     let (mut site, script) = Script::start(&rovers(3));
+    (3..5).for_each(|run| drop(script.start_run(run).unwrap()));
     let attached = script.start_run(5).unwrap();
     assert_eq!(site.add(0, 1, "a"), 6);
+    wait_until(|| holds_keys_of(&site.folder(0), 5) == [true; 2]);
     drop(attached);
     assert!(script.start_run(4).is_none());
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use quiet_mesh_client::{Fate, RunStatus};
+use quiet_mesh_client::{Fate, RunStatus, Submission};
 use quiet_mesh_core::{Run, Time};
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
@@ -26,6 +26,12 @@ fn counted_site() -> Site {
 /// Has rover 3 follow another channel from the deadline of run `first` to that of `last`, and take
 /// an input of 7 there.
 fn mislead(site: &Site, first: Run, last: Run) {
+    on_another_channel(site, first, last, || {
+        assert_eq!(site.add(3, 7, "b"), last + 1)
+    });
+}
+
+fn on_another_channel(site: &Site, first: Run, last: Run, act: impl FnOnce()) {
     let (dir, slot) = (site.path("wrong"), site.timing().slots_per_run);
     let mark = serde_json::json!({"version": 1, "resume_at": Time::At { run: first, slot }});
     fs::create_dir(&dir).unwrap();
@@ -40,7 +46,7 @@ fn mislead(site: &Site, first: Run, last: Run) {
     assert!(air.control.wait_attached(&[3], LONG).unwrap());
     air.control.hold_at(Time::At { run: last, slot }).unwrap();
     wait_until(|| site.status(3).last_run == Some(last) && site.status(3).clock.is_some());
-    assert_eq!(site.add(3, 7, "b"), last + 1);
+    act();
 }
 
 #[test]
@@ -168,9 +174,24 @@ fn an_epoch_that_a_wrong_reading_has_begun_waits_again() {
     ];
     for change in changes {
         let site = site_before_an_epoch(change);
-        mislead(&site, 899, 900);
+        mislead(&site, 900, 900);
         is_back_and_changes_over(site, 12);
     }
+}
+
+#[test]
+fn a_rover_stays_in_an_epoch_that_a_wrong_reading_has_begun_for_an_input_that_only_that_can_hold() {
+    let mut site = site_before_an_epoch(|it| it.algorithms.push("max".into()));
+    let input = Submission::set("reading", 7);
+    on_another_channel(&site, 900, 900, || {
+        drop(site.client(3).submit(&input).unwrap())
+    });
+    let daemon = site.open(&site.folder(3)).unwrap();
+    site.stations.insert(3, Running::start(daemon));
+    site.play_through(7);
+    wait_until(|| (0..4).all(|id| site.status(id).epoch == 1 && site.status(id).clock.is_some()));
+    site.play_through(9);
+    assert_eq!(site.report(3, 9).result.unwrap()["max"]["value"], 7);
 }
 
 #[test]
