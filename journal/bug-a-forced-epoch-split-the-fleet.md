@@ -6,10 +6,13 @@ The border between the epochs crept along the fence, and under 38 of 40 rovers c
 **Cause.** `--catch-up` says that the others have the epoch, and nothing checked it. A station passes on the epoch that it is in, and each neighbour that hears of it changes over at once.
 
 **Fix.** If the station has just played a run with the fleet and the epoch has begun, the claim is false, and `rekey` refuses. With a run or more left, the operator may be going round
-all the stations, so it is taken. On a fence with under four runs left, the station then withholds the announcement until a run of the new epoch is decided.
-Any other station that is given `--catch-up` does so from the first run on. Without that, a relay that was forced while it was stopped cost a fleet of 8 rovers four runs.
+all the stations, so it is taken. The station itself then decides, once it has the time: it passes the announcement on only if `rekey` would have taken it without `--catch-up`.
+From the first run on it withholds it until it has played a run of that epoch with most of the rovers or most of the relays.
 
-**Tests.** `an_epoch_that_is_forced_on_one_relay_does_not_cut_the_fence`, and `an_epoch_that_is_forced_on_nearly_all_reaches_the_rest_once_it_has_committed`.
+**Wrong guesses.** Release 0.4.0 decided in `rekey`, and only on a fence. A stopped station cannot tell the time there, so a relay that was forced while it was off still split a fleet of 80.
+It also waited for a decided run before it passed the epoch on. A random season, by a model, found a fleet whose quorum needed the stations that were waiting to hear: nothing committed for 100 runs.
 
-**What is left.** A stopped station has no such evidence, and passes the epoch on until its first run, perhaps only part of the way. A test that is expected to fail shows that. So does one with no fence, or with four runs or more left for an announcement that needs more.
-A station that withholds an epoch which nobody else gets is out of the fleet until the next one.
+**Tests.** In `tests/epochs/taken_back.rs`, those with `forced` or `caught_up` in their names. `an_epoch_that_is_forced_on_a_stopped_relay_does_not_spread_part_of_the_way`,
+`with_no_fence_a_forced_epoch_is_passed_on_only_if_it_has_time_to_spread` and `a_fleet_that_was_caught_up_passes_its_epoch_on_to_those_whom_its_quorum_needs` were seen to fail on 0.4.0's rule.
+
+**Cost.** `--catch-up` at one station no longer rushes an epoch through a small fleet, which often worked. That station changes over alone, and is out of the fleet until the others get the epoch or a later one.

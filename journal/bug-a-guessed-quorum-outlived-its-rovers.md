@@ -10,10 +10,7 @@ that made the guess. Later ones inherited the 7, with 6 voters.
 
 **Fix.** The roster marks a guess, and every epoch that inherits it cuts it again. That gives what retiring them in the first epoch gave. `provision` names the number.
 
-**Not fixed.** In take-back-of-many-rovers-stalls an epoch that added 7 rovers to 7 has committed, and is taken back. Its replacement needs 8 of the 14, and never commits.
-To cut that quorum could undo a run, and `provision` cannot refuse, since it does not know whether the epoch has begun. It now says that this can happen, and names
-`--without-old-quorum`. The report of such a run still gives the present roster's quorum as `rovers_needed`.
-`known_issue_an_epoch_with_many_new_rovers_commits_and_is_taken_back` shows it, and its replacement commits once that option is said.
+`provision` also says when a roster that it takes back [could keep the new one from committing](bug-a-replacement-that-could-not-commit.md).
 
 **Tests.** `retiring_rovers_that_are_gone_ends_the_wait_for_a_roster_that_0_3_0_may_have_forgotten` in `tests/epochs/taken_back.rs`, and
 `provision_says_when_an_epoch_that_was_taken_back_could_keep_the_next_from_committing` in `tests/epochs/history.rs`.

@@ -239,6 +239,14 @@ fn hardware_that_is_replaced_does_not_get_the_new_hardware_s_folder() {
     fleet.refuses("rekey fleet/station-3 --from air", "retired or replaced");
     fleet.make("hand", "air", 60, "--replace 4");
     fleet.refuses("rekey fleet/station-4 --from hand", "for the new hardware");
+    fleet.make("sooner", "hand", 55, "");
+    for id in [3, 4] {
+        let line = format!("rekey fleet/station-{id} --from sooner");
+        fleet.refuses(&line, "for the new hardware");
+    }
+    for new in ["air/station-3", "hand/station-4"] {
+        fleet.run(&format!("rekey {new} --from sooner"));
+    }
 }
 
 #[test]

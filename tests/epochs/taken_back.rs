@@ -86,9 +86,8 @@ fn taking_back_an_epoch_with_many_new_rovers_costs_no_run() {
     assert_eq!(fleet.result(0, 10)["sum"], 255);
 }
 
-#[test]
-#[should_panic(expected = "the replacement never commits")]
-fn known_issue_an_epoch_with_many_new_rovers_commits_and_is_taken_back() {
+/// Twice the rovers have committed the run that is returned, in an epoch that `right` takes back.
+fn doubled_and_taken_back() -> (Fleet, u64) {
     let mut fleet = Fleet::huddled();
     let scenario = fleet.scenario();
     fleet.change_scenario(|it| {
@@ -105,16 +104,67 @@ fn known_issue_an_epoch_with_many_new_rovers_commits_and_is_taken_back() {
     }
     fleet.stations.clear();
     fleet.start("virtual");
-    let run = fleet.play_until(1..20, |run| fleet.result(0, run)["count"] == 2 * ROVERS);
+    fleet.run("submit fleet/station-15 --add 1000");
+    let run = fleet.play_until(1..20, |run| fleet.result(0, run)["sum"] == 1255);
     fleet.erase("wrong");
     fleet.change_scenario(|it| *it = scenario);
     fleet.make("right", "fleet", run + 1, "");
-    fleet.give(0..ROVERS, "right");
+    (fleet, run)
+}
+
+#[test]
+#[should_panic(expected = "the replacement never commits")]
+fn known_issue_an_epoch_with_many_new_rovers_commits_and_its_replacement_is_forced() {
+    let (mut fleet, run) = doubled_and_taken_back();
+    fleet.give(0..ROVERS, "right --catch-up");
     fleet.stations.clear();
     fleet.start("virtual");
     fleet.play(run + 1..=run + 6);
     let result = fleet.result(0, run + 6);
     assert_eq!(result["sum"], 255, "the replacement never commits");
+}
+
+#[test]
+fn a_fleet_is_not_given_an_epoch_that_cannot_follow_the_one_with_many_new_rovers_that_it_takes_back()
+ {
+    let (mut fleet, run) = doubled_and_taken_back();
+    fleet.stations.remove(&1);
+    for id in [0, 1] {
+        let line = format!("rekey fleet/station-{id} --from right");
+        fleet.refuses(&line, "would never commit");
+    }
+    fleet.play_through(run + 1);
+    assert_eq!(fleet.result(0, run + 1)["count"], 2 * ROVERS - 1);
+
+    fleet.make("on", "right", run + 2, "--without-old-quorum");
+    fleet.give(0..ROVERS, "on");
+    fleet.stations.clear();
+    fleet.start("virtual");
+    let run = fleet.play_until(run + 2..run + 9, |run| fleet.result(0, run)["sum"] == 255);
+    assert_eq!(fleet.result(0, run)["season_sum"], 1255);
+}
+
+#[test]
+fn an_epoch_with_many_new_rovers_that_has_begun_and_cannot_commit_is_taken_back() {
+    let mut fleet = Fleet::huddled();
+    let scenario = fleet.scenario();
+    fleet.change_scenario(|it| {
+        it.stations = [&it.stations[..]; 2].concat();
+        it.class.stations *= 2;
+    });
+    fleet.make("wrong", "fleet", 1, "");
+    fleet.give(0..ROVERS, "wrong");
+    fleet.start_channel("virtual");
+    (0..ROVERS).for_each(|id| fleet.await_epoch(id, 1));
+    fleet.play(1..=2);
+    assert_eq!(fleet.result(0, 2), Value::Null);
+    fleet.erase("wrong");
+    fleet.change_scenario(|it| *it = scenario);
+    fleet.make("right", "fleet", 3, "");
+    fleet.give(0..ROVERS, "right");
+    fleet.start_channel("virtual");
+    (0..ROVERS).for_each(|id| fleet.await_epoch(id, 2));
+    fleet.play_until(3..9, |run| fleet.result(0, run)["sum"] == 255);
 }
 
 #[test]
@@ -399,13 +449,7 @@ fn a_stopped_relay_that_is_forced_into_an_epoch_draws_no_neighbour_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "the fleet is split")]
-fn known_issue_an_epoch_that_is_forced_on_a_stopped_relay_spreads_part_of_the_way() {
-    // How far it gets depends on the keys, which the system draws.
-    (0..5).for_each(|_| force_on_a_long_fence());
-}
-
-fn force_on_a_long_fence() {
+fn an_epoch_that_is_forced_on_a_stopped_relay_does_not_spread_part_of_the_way() {
     let mut fleet = Fleet::provision("one-speaker");
     for folder in ["fleet", "mesh"] {
         fleet.erase(folder);
@@ -432,6 +476,84 @@ fn force_on_a_stopped_relay(fleet: &mut Fleet, relay: usize, first_run: u64, mem
             "the fleet is split in run {run}: {count:?}"
         );
     }
+    let mut others = fleet.stations.keys().filter(|&&id| id != relay);
+    assert!(others.all(|&id| fleet.status(id)["epoch"] == 0));
+}
+
+#[test]
+fn with_no_fence_a_forced_epoch_is_passed_on_only_if_it_has_time_to_spread() {
+    let mut fleet = Fleet::provision("one-speaker");
+    fleet.count_each();
+    fleet.make("soon", "fleet", 2, AIR);
+    let said = fleet.run("rekey fleet/station-0 --from soon --catch-up");
+    assert!(said.contains("keeps it to itself"), "{said}");
+    fleet.play(1..=3);
+    assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] == 0));
+    assert_eq!(fleet.result(4, 3)["count"], ROVERS - 1);
+
+    fleet.make("later", "soon", 14, AIR);
+    fleet.stations.remove(&7);
+    fleet.run("rekey fleet/station-7 --from later --catch-up");
+    fleet.start_station(7);
+    fleet.play(4..=14);
+    assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] == 2));
+}
+
+#[test]
+fn a_fleet_that_was_caught_up_passes_its_epoch_on_to_those_whom_its_quorum_needs() {
+    let mut fleet = Fleet::fenced(&["census"]);
+    fleet.count_each();
+    fleet.make("soon", "fleet", 2, AIR);
+    for id in fleet.stations.keys().filter(|&&id| id >= ROVERS / 2) {
+        fleet.run(&format!("rekey fleet/station-{id} --from soon --catch-up"));
+    }
+    fleet.play_until(1..40, |run| {
+        run > 1 && fleet.result(7, run)["count"] == ROVERS
+    });
+}
+
+#[test]
+fn an_abort_tells_how_many_rovers_an_earlier_roster_needs() {
+    for mut fleet in [Fleet::provision("one-speaker"), Fleet::fenced(&["census"])] {
+        fleet.count_each();
+        // Its five rovers have a quorum of four, and the fleet's eight one of five.
+        fleet.make("next", "fleet", 1, "--retire 5 6 7");
+        fleet.stations.retain(|id, _| !(4..ROVERS).contains(id));
+        fleet.give(fleet.stations.keys().copied(), "next");
+        fleet
+            .stations
+            .keys()
+            .for_each(|&id| fleet.await_epoch(id, 1));
+        fleet.play(1..=2);
+        let report = crate::common::json(fleet.dir(), "result fleet/station-0 --run 2 --wait");
+        let told = ["rovers_heard", "rovers_needed"].map(|it| &report["abort"][it]);
+        assert_eq!(told, [4, 5]);
+    }
+}
+
+#[test]
+fn a_rover_that_is_reinstated_on_its_own_hardware_takes_an_epoch_that_supersedes_that_one() {
+    let fleet = Fleet::provision("one-speaker");
+    fleet.make("without", "fleet", 10, "--over-the-air --retire 3");
+    fleet.make("slip", "without", 2000, "--over-the-air --reinstate 3");
+    fleet.give([3], "slip");
+    fleet.make("right", "slip", 20, AIR);
+    fleet.run("rekey fleet/station-3 --from right --catch-up");
+}
+
+#[test]
+fn a_station_that_was_off_for_two_epochs_by_hand_joins_the_second() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 2, "");
+    fleet.give(0..ROVERS, "first");
+    fleet.stations.remove(&7);
+    fleet.play(1..=2);
+    fleet.make("second", "first", 4, "--has-committed");
+    fleet.give(0..ROVERS, "second");
+    fleet.play(3..=4);
+    fleet.start_station(7);
+    fleet.await_epoch(7, 2);
+    fleet.play_until(5..9, |run| fleet.result(0, run)["sum"] == 255);
 }
 
 #[test]

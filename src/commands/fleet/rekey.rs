@@ -3,12 +3,13 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::{Error, FenceReport, RunStatus};
 use quiet_mesh_core::{Catalog, Role, Run};
 use quiet_mesh_station::{
     Folder, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
-    enter_begun_epochs, install_announcement, install_epoch, station_of,
+    enter_begun_epochs, epoch_that_outnumbers, install_announcement, install_epoch, is_replaced_in,
+    read_history, station_of,
 };
 use serde_json::json;
 
@@ -37,6 +38,9 @@ impl Rekey {
         if next_run.is_none() {
             enter_begun_epochs(&folder, catalog)?;
         }
+        if !self.catch_up {
+            check_can_commit(&from, &folder, catalog)?;
+        }
         let (next, advice) = if from.is_file() {
             let next = self.install_announcement(&folder, &from, next_run, catalog);
             let (next, spreading) =
@@ -47,6 +51,9 @@ impl Rekey {
                 }
                 Spreading::Withheld => {
                     "That is too soon for it to spread, so the station keeps it to itself: give it to every other one that lacks it"
+                }
+                Spreading::Undecided => {
+                    "Once the station has the time, it passes it on only if it can still reach every other"
                 }
             };
             (next, advice.to_owned())
@@ -76,8 +83,8 @@ impl Rekey {
     ) -> Result<(Installed, Spreading)> {
         let bytes = fs::read(file)?;
         let installed = if self.catch_up {
-            let next_run = next_run.filter(|_| has_played_with_fleet(folder) == Some(true));
-            catch_up(folder, &bytes, next_run, catalog)
+            let is_with_fleet = has_played_with_fleet(folder) == Some(true);
+            catch_up(folder, &bytes, (next_run, is_with_fleet), catalog)
         } else {
             check_time_to_spread(folder, &bytes, next_run, catalog)?;
             install_announcement(folder, &bytes, catalog).map(|it| (it, Spreading::PassedOn))
@@ -100,7 +107,7 @@ impl Rekey {
             bail!("{station} is retired in that epoch");
         }
         // The folder of a replaced id is the new hardware's alone.
-        let is_replaced = epoch.roster.replaced.contains(&id);
+        let is_replaced = is_replaced_in(&epoch.roster, folder, catalog)?;
         Ok(match epoch.announcement() {
             Some(announcement) if is_replaced || !own.path().exists() => announcement,
             None if is_replaced => bail!(
@@ -110,6 +117,31 @@ impl Rekey {
             _ => own.path().into(),
         })
     }
+}
+
+/// Fails if the epoch in `from` would stop a fleet that is well. The installation tells of any fault in it.
+fn check_can_commit(from: &Path, folder: &Folder, catalog: &Catalog) -> Result<()> {
+    let Ok(Some(Installed { epoch, first_run })) = epoch_that_outnumbers(from, folder, catalog)
+    else {
+        return Ok(());
+    };
+    let client = folder.client();
+    ensure!(
+        !from.is_file() || !client.status().is_ok_and(|it| it.role == Role::Relay),
+        "a relay cannot tell whether epoch {epoch} has committed a run, after which this one never would: give it to a rover"
+    );
+    let history = match client.history(first_run) {
+        Err(Error::Unreachable { .. }) => read_history(folder, catalog, first_run)?,
+        history => history?,
+    };
+    ensure!(
+        history
+            .runs
+            .iter()
+            .all(|it| it.status != RunStatus::Committed),
+        "this epoch would never commit: it takes back epoch {epoch}, which has committed a run, and has too few of that one's rovers. The station stays in epoch {epoch}. Stop the rovers that it added, and carry an epoch by hand with --without-old-quorum"
+    );
+    Ok(())
 }
 
 /// The next run to start, if the station is running and has the time. It lacks that for a moment when

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use super::{Book, Caveat, Entry, Head, WhyNot, count};
 use crate::basics::set::StationSet;
-use crate::{Fleet, Run, StationId};
+use crate::{Fleet, OldRoster, Run, StationId};
 
 /// The most rovers that a report names.
 const MOST_AWAITED: usize = 16;
@@ -53,6 +53,31 @@ impl Book {
         } else {
             Err(WhyNot::NoQuorum)
         }
+    }
+}
+
+impl Book {
+    /// The fewest rovers with which `run` could commit, if those of `entries` are among them. It is the
+    /// quorum, unless an earlier roster counts too.
+    pub fn rovers_needed(&self, fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> usize {
+        let proven_epoch = self.head.next(fleet, run, entries).proven_epoch;
+        let old = fleet
+            .old_rosters()
+            .iter()
+            .filter(|it| it.epoch >= proven_epoch);
+        let needed = |roster: &OldRoster| {
+            let is_voter = |it: &&(StationId, _)| roster.voters.binary_search(&it.0).is_ok();
+            let lacking = roster
+                .quorum
+                .saturating_sub(entries.iter().filter(is_voter).count());
+            if lacking > 0 {
+                entries.len() + lacking
+            } else {
+                roster.quorum
+            }
+        };
+        let all = old.chain(fleet.rosters_taken_back_before(self.head.epoch));
+        all.map(needed).fold(fleet.quorum(), usize::max)
     }
 }
 

@@ -55,18 +55,25 @@ impl Fleet {
     }
 
     /// Whether these `entrants` can build on a book of `epoch`, which is the newest that they hold.
+    pub(crate) fn may_follow(&self, epoch: u32, entrants: &StationSet) -> bool {
+        self.rosters_taken_back_before(epoch).iter().all(|it| {
+            let voters = it.voters.iter().filter(|&&id| entrants.contains(id));
+            voters.count() >= it.quorum
+        })
+    }
+
+    /// The rosters that were taken back, if their quorums count where the newest book is of `epoch`.
     ///
     /// An epoch that was taken back commits first with a quorum of the old rosters, and the entrants
     /// are one too. If none of them has a book of it, it has not committed and never will.
-    pub(crate) fn may_follow(&self, epoch: u32, entrants: &StationSet) -> bool {
-        let taken_back = self.taken_back.as_deref().unwrap_or_default();
+    pub(crate) fn rosters_taken_back_before(&self, epoch: u32) -> &[OldRoster] {
         let is_in_line = epoch == self.epoch || self.old_rosters.iter().any(|it| it.epoch == epoch);
         let has_begun = |it: &OldRoster| it.epoch == epoch || it.epoch < epoch && !is_in_line;
-        let has_quorum = |it: &OldRoster| {
-            let voters = it.voters.iter().filter(|&&id| entrants.contains(id));
-            voters.count() >= it.quorum
-        };
-        !taken_back.iter().any(has_begun) || taken_back.iter().all(has_quorum)
+        (self
+            .taken_back
+            .as_deref()
+            .filter(|all| all.iter().any(has_begun)))
+        .unwrap_or_default()
     }
 
     /// The rosters whose quorums a run needs too, until one of this epoch has committed.

@@ -29,7 +29,8 @@ pub type Serial = u64;
 /// The source of an announcement's pieces.
 pub struct Fountain {
     pub(super) serial: Serial,
-    pub(super) len: u16,
+    /// The length of the announcement.
+    pub len: u16,
     encoder: SourceBlockEncoder,
 }
 

@@ -12,7 +12,7 @@ mod pace;
 mod roll;
 
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
-pub use pace::{RUNS_TO_CROSS_A_FENCE, runs_to_spread};
+pub use pace::runs_to_spread;
 
 use self::fountain::Piece;
 use self::header::{Content, HEADER_LEN, Header};
@@ -94,9 +94,9 @@ impl Courier {
         self.withheld = self.current.take();
     }
 
-    /// Passes on a withheld announcement from now on, if a run of its epoch `is_decided`.
-    pub fn release(&mut self, is_decided: impl FnOnce() -> bool) {
-        if let Some(fountain) = self.withheld.take_if(|_| is_decided()) {
+    /// Passes on a withheld announcement from now on, if its epoch `has_the_fleet`.
+    pub fn release(&mut self, has_the_fleet: impl FnOnce() -> bool) {
+        if let Some(fountain) = self.withheld.take_if(|_| has_the_fleet()) {
             self.current = Some(fountain);
         }
     }
@@ -104,14 +104,21 @@ impl Courier {
     /// Takes the epoch that follows in the place of any other, and passes on any announcement of it.
     pub fn expect(&mut self, serial: Serial, announcement: Option<Fountain>) {
         if serial != self.known {
-            self.known = serial;
-            self.next = announcement.map(|fountain| Next {
+            (self.known, self.next) = (serial, None);
+            self.inbox.forget_through(serial);
+        }
+        announcement.into_iter().for_each(|it| self.pass_on(it));
+    }
+
+    /// Passes on the announcement of the expected epoch from now on.
+    pub fn pass_on(&mut self, fountain: Fountain) {
+        if fountain.serial == self.known {
+            self.next.get_or_insert_with(|| Next {
                 fountain,
                 roll: Roll::new(self.timing.stations),
                 is_in_fence: false,
                 is_enrolled: false,
             });
-            self.inbox.forget_through(serial);
         }
     }
 

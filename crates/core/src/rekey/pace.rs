@@ -12,7 +12,7 @@ const LAPS_A_FRAME: u64 = 24;
 const FRAMES_A_RUN: u64 = 4;
 
 /// The runs that the last piece takes to cross a fence, and rovers to hear that they should listen.
-pub const RUNS_TO_CROSS_A_FENCE: Run = 4;
+const RUNS_TO_CROSS_A_FENCE: Run = 4;
 
 /// The whole runs to allow between handing station `id` of `fleet` an announcement of `len` bytes
 /// and that epoch's first run.

@@ -109,7 +109,7 @@ impl<'a> Air<'a> {
         let (current, reading) = (gate.identity(), self.reading.map(|it| it.0));
         let wanted = match reading.map(|it| self.is_early(&gate, it)) {
             _ if !self.is_tuned_to(current)
-                && gate.next_epoch().is_some_and(|it| self.is_tuned_to(it)) =>
+                && gate.later_epochs().any(|it| self.is_tuned_to(it)) =>
             {
                 return None;
             }
@@ -123,12 +123,8 @@ impl<'a> Air<'a> {
     /// The one to try after a refusal.
     fn other_epoch(&self) -> Option<Arc<Identity>> {
         let gate = self.shared.gate();
-        let all = [
-            Some(gate.identity()),
-            gate.next_epoch(),
-            gate.former.as_ref(),
-        ];
-        let all = Vec::from_iter(all.into_iter().flatten());
+        let all = [gate.identity()].into_iter().chain(gate.later_epochs());
+        let all = Vec::from_iter(all.chain(&gate.former));
         let place = all.iter().position(|it| Arc::ptr_eq(it, &self.tuned));
         let (before, after) = all.split_at(place.unwrap_or(0));
         let mut others = after.iter().chain(before).copied();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Fountain, Pieces, Recent, Time, erase_stack};
+use quiet_mesh_core::{Fountain, Pieces, Recent, Run, Time, erase_stack};
 
 use super::disk::{Disk, report};
 use super::draws::Draws;
@@ -151,11 +151,10 @@ fn recent(shared: &Shared) -> Recent {
 /// Has the station expect what its folder holds. `next` are the draws of the next epoch in it.
 fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut Gate) {
     if let Some(courier) = &mut state.courier {
-        courier.expect(outlook.latest.0, outlook.latest.1);
-        if outlook.shut_out.is_none() {
-            courier.answer_roll();
-        }
+        courier.expect(outlook.latest.0, None);
     }
+    state.offer = outlook.latest.1.map(|it| (it, outlook.offer_until));
+    gate.after_next = outlook.after_next.map(Arc::new);
     state.next = next.as_ref().map(|it| it.identity.clone());
     state.shut_out = outlook.shut_out;
     let next = next.filter(|it| it.identity.fleet.epoch() > gate.identity().fleet.epoch());
@@ -165,9 +164,26 @@ fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut G
         gate.next = next;
     }
     gate.shut_out_from = state.shut_out.as_ref().map(|it| it.first_run);
+    state.pass_on_if_in_time();
 }
 
 impl State {
+    /// An announcement that gets only part of the way would split the fleet.
+    pub(super) fn pass_on_if_in_time(&mut self) {
+        let (Some(courier), Some((_, until))) = (&mut self.courier, &self.offer) else {
+            return;
+        };
+        let next_run = self.node.status().time.map(Time::next_run);
+        if next_run.is_some() || *until == Run::MAX {
+            let is_in_time = next_run <= Some(*until);
+            (self.offer.take().filter(|_| is_in_time).into_iter())
+                .for_each(|it| courier.pass_on(it.0));
+            if self.shut_out.is_none() {
+                courier.answer_roll();
+            }
+        }
+    }
+
     /// Why no run would count an input that the station took now.
     pub fn shut_out_of_next_run(&self) -> Option<&ShutOut> {
         let started = self.node.status().time.and_then(|it| it.run());

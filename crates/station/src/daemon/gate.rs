@@ -51,6 +51,8 @@ pub(super) struct Gate {
     pub draws: Draws,
     /// Those of the next epoch, whose first plans may be due before it begins.
     pub next: Option<Draws>,
+    /// The fleet may be in this one already, if the station was off.
+    pub after_next: Option<Arc<Identity>>,
     /// The epoch that the station [may return to](super::state::Former).
     pub former: Option<Arc<Identity>>,
     /// The first run of an announced epoch that the station is not part of.
@@ -68,6 +70,7 @@ impl Gate {
             clock: Timekeeper::new(calendar(&draws.identity), latest, sure_run),
             draws,
             next: None,
+            after_next: None,
             former: None,
             shut_out_from: None,
             bad_reading: None,
@@ -81,6 +84,11 @@ impl Gate {
 
     pub fn next_epoch(&self) -> Option<&Arc<Identity>> {
         self.next.as_ref().map(|next| &next.identity)
+    }
+
+    /// The epochs that are to come, in order.
+    pub fn later_epochs(&self) -> impl Iterator<Item = &Arc<Identity>> {
+        self.next_epoch().into_iter().chain(&self.after_next)
     }
 
     /// Goes on in `epoch`, if that is the next.

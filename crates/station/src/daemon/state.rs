@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quiet_mesh_core::{
-    Courier, Event, FenceMap, Keys, Node, Pieces, Recent, Run, RunReport, Slot, StationId,
-    StoreError, Time,
+    Courier, Event, FenceMap, Fountain, Keys, Node, Pieces, Recent, Run, RunReport, Slot,
+    StationId, StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 
@@ -27,6 +27,8 @@ pub(crate) struct State {
     /// The keys on the disk serve no earlier run, or soon will not.
     keys_from: Run,
     pub courier: Option<Courier>,
+    /// An announcement for the courier, if the next run is at most this one once the time is known.
+    pub(super) offer: Option<(Fountain, Run)>,
     /// What was wrong with the last announcement that was heard.
     pub announcement_error: Option<String>,
     pub identity: Arc<Identity>,
@@ -135,6 +137,7 @@ impl State {
             node,
             salt,
             courier: None,
+            offer: None,
             announcement_error: None,
             identity,
             next: None,
@@ -200,10 +203,10 @@ impl State {
         let sure_run = reading.sure_run.max(self.node.heard_run().unwrap_or(0));
         self.prove(sure_run);
         self.erase_keys_before(sure_run.min(self.node.keys().run()));
+        self.pass_on_if_in_time();
         if let Some(courier) = &mut self.courier {
-            let is_decided =
-                |it: RunReport| it.stall.is_none() && it.run >= self.identity.first_run();
-            courier.release(|| self.node.status().last_run.is_some_and(is_decided));
+            let has_fleet = |it: RunReport| self.identity.has_most_of_the_fleet(&it);
+            courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
             (self.node).ask_for_parcels(courier.has_news(&self.identity.fleet));
         }
         if let (Some(courier), Time::At { slot, .. }) = (&mut self.courier, now)

@@ -1,7 +1,7 @@
 //! Sets up the courier of announcements from a station's identity.
 
 use anyhow::Result;
-use quiet_mesh_core::{Courier, Fountain};
+use quiet_mesh_core::{Courier, Fountain, Run, RunReport, runs_to_spread};
 
 use super::Identity;
 use super::identity::ANNOUNCEMENT;
@@ -9,24 +9,35 @@ use super::identity::ANNOUNCEMENT;
 /// Marks an epoch that the station was only told the others have.
 pub(super) const CAUGHT_UP: &str = "caught-up";
 
-/// Marks an epoch that [is forced](Identity::is_forced).
-pub(super) const FORCED: &str = "forced";
-
 impl Identity {
     /// The station's courier during this epoch. An identity of format 1 has none.
     pub fn open_courier(&self, salt: u64) -> Result<Option<Courier>> {
         let (timing, current) = (*self.fleet.timing(), self.fountain()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
-        if self.path.join(CAUGHT_UP).exists() {
+        if self.is_caught_up() {
             courier.iter_mut().for_each(Courier::withhold);
         }
         Ok(courier)
     }
 
-    /// Whether the station was given this epoch with too little time to pass it on.
-    pub(super) fn is_forced(&self) -> bool {
-        self.path.join(FORCED).exists()
+    pub(super) fn is_caught_up(&self) -> bool {
+        self.path.join(CAUGHT_UP).exists()
+    }
+
+    /// The latest run in which this station can start to pass on an announcement of `len` bytes, for
+    /// every other to have it by `first_run`.
+    pub(super) fn last_run_to_spread(&self, len: u16, first_run: Run) -> Option<Run> {
+        first_run.checked_sub(runs_to_spread(&self.fleet, self.id(), len))
+    }
+
+    /// Whether a run shows that most rovers or most relays are in this epoch. The others may be needed
+    /// for a quorum.
+    pub fn has_most_of_the_fleet(&self, report: &RunReport) -> bool {
+        let relays = self.fleet.fence().map_or(0, |it| it.shape().relays);
+        let has_rovers = (report.rovers_heard).is_some_and(|it| 2 * it > self.fleet.rovers());
+        let has_relays = (report.relays_down.as_ref()).is_some_and(|it| 2 * it.len() < relays);
+        report.run >= self.first_run() && (report.stall.is_none() || has_rovers || has_relays)
     }
 
     /// Any announcement of this epoch, ready to be passed on.

@@ -12,7 +12,7 @@ use super::key_file::secret_bytes;
 use super::terrain::Terrain;
 use super::{Identity, Roster, ShutOut};
 use crate::Folder;
-use crate::folder::replace_file;
+use crate::folder::{create_private_file, replace_file};
 
 /// An epoch that a station has been given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -40,6 +40,16 @@ pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Resul
 /// Installs the epoch of an announcement in the place of any that it supersedes, if the operator
 /// has signed it and left this station in.
 pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
+    install_marked(folder, bytes, None, catalog)
+}
+
+/// The same, with any empty file `mark` in the epoch from the start.
+pub(super) fn install_marked(
+    folder: &Folder,
+    bytes: &[u8],
+    mark: Option<&str>,
+    catalog: &Catalog,
+) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
     let (last, (mut recipient, announced)) = (epochs.last(), epochs.verify(bytes)?);
     let mut roster = announced.roster(&last.card.roster);
@@ -56,7 +66,7 @@ pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) ->
     };
     // Release 0.3.0 gave numbers twice, and keys that have moved past one say nothing of the station.
     check_order(
-        recipient.reaches(&announced) || !last.stays_in(&roster),
+        recipient.reaches(&announced) || !epochs.stays_in(&roster),
         &roster,
         &last.card.roster,
     )?;
@@ -82,8 +92,19 @@ pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) ->
         key_id: announced.key_id,
         ..last.card.clone()
     };
-    let write = |path: &Path| identity::write(path, &card, &extras, &secrets.keys);
+    let write = |path: &Path| {
+        identity::write(path, &card, &extras, &secrets.keys)?;
+        mark.map_or(Ok(()), |it| {
+            create_private_file(&path.join(it), &[]).map(drop)
+        })
+    };
     epochs.install(catalog, write).map(|()| installed)
+}
+
+/// Whether `roster` has given the id of the station in `folder` to other hardware.
+pub fn is_replaced_in(roster: &Roster, folder: &Folder, catalog: &Catalog) -> Result<bool> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    Ok(roster.replaced.contains(&epochs.in_force.id()) && !epochs.stays_in(roster))
 }
 
 /// The serial of an announcement, if the operator of either identity has signed it.
@@ -93,7 +114,7 @@ pub(crate) fn signed_serial(bytes: &[u8], identities: [Option<&Identity>; 2]) ->
 }
 
 impl Installed {
-    fn of(roster: &Roster) -> Self {
+    pub(super) fn of(roster: &Roster) -> Self {
         Installed {
             epoch: roster.epoch,
             first_run: roster.first_run,
@@ -106,23 +127,32 @@ impl Epochs<'_> {
         self.all().any(|it| it.card.key_id == key_id)
     }
 
-    /// Only the latest operator key counts, and its earliest epoch has the keys that open most.
+    /// A station that was given a new folder holds the keys of two pieces of hardware.
+    fn stays_in(&self, later: &Roster) -> bool {
+        self.all().any(|it| it.stays_in(later))
+    }
+
+    /// Only the latest operator key counts. Its earliest epoch has the keys that open most, among those
+    /// of the hardware that is announced.
     pub(super) fn verify(&self, bytes: &[u8]) -> Result<(Recipient, Announcement)> {
-        let last = self.last();
-        let is_kin = |it: &&Identity| it.card.roster.lineage == last.card.roster.lineage;
-        let holder = self.all().find(is_kin).unwrap_or(last);
-        let recipient = holder.open_recipient()?.context(
-            "an earlier release provisioned this station: carry one epoch to it by hand",
-        )?;
-        let announced = recipient.verify(bytes)?;
-        Ok((recipient, announced))
+        let (last, lineage) = (self.last(), &self.last().card.roster.lineage);
+        let recipient_of = |it: &Identity| {
+            it.open_recipient()?.context(
+                "an earlier release provisioned this station: carry one epoch to it by hand",
+            )
+        };
+        let announced = recipient_of(last)?.verify(bytes)?;
+        let roster = announced.roster(&last.card.roster);
+        let is_holder = |it: &&Identity| it.card.roster.lineage == *lineage && it.stays_in(&roster);
+        let holder = self.all().find(is_holder).unwrap_or(last);
+        Ok((recipient_of(holder)?, announced))
     }
 
     /// Fails if `new` would never begin here.
     fn check_is_of_use(&self, new: &Roster) -> Result<()> {
         // An epoch that the station has missed may be what a refused one needs.
         let retirement =
-            (self.refused()).filter(|it| it.lineage == new.lineage && !self.last().stays_in(it));
+            (self.refused()).filter(|it| it.lineage == new.lineage && !self.stays_in(it));
         let (standing, place) = (
             self.standing_with(Some(new), retirement),
             self.waiting.len(),

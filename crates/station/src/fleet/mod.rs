@@ -21,7 +21,7 @@ mod timeliness;
 pub use epochs::station_of;
 pub(crate) use identity::Identity;
 pub(crate) use install::signed_serial;
-pub use install::{Installed, install_announcement, install_epoch};
+pub use install::{Installed, install_announcement, install_epoch, is_replaced_in};
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
 pub(crate) use outlook::{Outlook, ShutOut};
@@ -29,4 +29,6 @@ pub(crate) use provision::SEEDED;
 pub use provision::{Secret, announce, provision, provision_after, random_secret};
 pub use roster::Roster;
 pub use succession::RosterChanges;
-pub use timeliness::{Spreading, catch_up, check_time_to_spread, enter_begun_epochs};
+pub use timeliness::{
+    Spreading, catch_up, check_time_to_spread, enter_begun_epochs, epoch_that_outnumbers,
+};

@@ -86,7 +86,7 @@ pub struct Roster {
     pub(crate) has_taken_back: bool,
     /// The ids that no station holds any more, in ascending order.
     pub retired: Vec<StationId>,
-    /// The ids that this epoch gives to new hardware.
+    /// The ids whose hardware took the place of other hardware, in this epoch or an earlier one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaced: Vec<StationId>,
     /// Where the ground's x = 0, y = 0 is, for stations that take fixes in degrees.

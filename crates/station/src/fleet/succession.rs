@@ -1,5 +1,6 @@
 //! How one epoch's roster may follow another's.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -141,7 +142,9 @@ impl Roster {
         };
         let active = self.ids().filter(|&id| self.role(id) != Role::Retired);
         self.joined = active.filter_map(joined).collect();
-        self.replaced.clone_from(&changes.replace);
+        let earlier = (last.replaced.iter()).filter(|&&id| self.role(id) != Role::Retired);
+        let replaced = BTreeSet::from_iter(earlier.chain(&changes.replace).copied());
+        self.replaced = replaced.into_iter().collect();
     }
 
     /// An epoch may reach only some rovers, and a retired one may go on voting. So it commits its

@@ -91,6 +91,13 @@ impl Roster {
         (self.rovers_since(other.epoch)).filter(|id| !other.voteless.contains(id))
     }
 
+    /// Whether this roster never commits if `epoch` has.
+    pub(super) fn cannot_follow(&self, epoch: u32) -> bool {
+        let lacks_quorum = |it: &TakenBack| self.voters_of(it).count() < it.quorum;
+        self.taken_back.iter().any(|it| it.epoch == epoch)
+            && self.taken_back.iter().any(lacks_quorum)
+    }
+
     /// What the rosters that were taken back may cost the first run, in sentences for the operator.
     pub fn costs_of_taking_back(&self) -> Vec<String> {
         let own_quorum = quorum_of(self.rovers_since(self.epoch).count());
@@ -101,7 +108,7 @@ impl Roster {
                     "The folders do not show which epochs an earlier release took back, so the first run may need {quorum} of the {left} rovers that were there before. Retire any that are gone."
                 )),
                 false => (quorum > left).then(|| format!(
-                    "If epoch {epoch} has begun, this one never commits: it then needs {quorum} of epoch {epoch}'s rovers, and has only {left}. In that case carry one by hand with --without-old-quorum."
+                    "If epoch {epoch} has committed a run, `rekey` refuses this one: it then needs {quorum} of epoch {epoch}'s rovers, and has only {left}. In that case carry one by hand with --without-old-quorum."
                 )),
             }
         };

@@ -1,25 +1,28 @@
 //! Whether an epoch that is given to one station can reach the others before its first run.
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use quiet_mesh_core::{Catalog, RUNS_TO_CROSS_A_FENCE, Run, runs_to_spread};
+use quiet_mesh_core::{Catalog, Run, runs_to_spread};
 
-use super::courier::{CAUGHT_UP, FORCED};
-use super::epochs::Epochs;
+use super::Installed;
+use super::courier::CAUGHT_UP;
+use super::epochs::{Epochs, current};
 use super::identity::KEYS;
-use super::{Installed, install_announcement};
+use super::install::install_marked;
 use crate::Folder;
-use crate::folder::replace_file;
 
 /// What a station does with an announcement that it was given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Spreading {
     /// It passes it on at once.
     PassedOn,
-    /// It waits until a run of that epoch has been decided.
+    /// It waits until it sees most of the fleet in that epoch.
     Withheld,
+    /// It does the one or the other, once it has the time.
+    Undecided,
 }
 
 const UNLESS: &str = "If the other stations have this epoch already, say --catch-up";
@@ -63,40 +66,33 @@ pub fn check_time_to_spread(
     Ok(())
 }
 
-/// Installs an announcement that the other stations are said to have. `in_fleet_until` is the next
-/// run to start, if the station has just played one with the fleet and so shows that they may not.
+/// Installs an announcement that the other stations are said to have. `next_run` is as above. A station
+/// that has just played a run with the fleet shows that they may not.
 pub fn catch_up(
     folder: &Folder,
     bytes: &[u8],
-    in_fleet_until: Option<Run>,
+    (next_run, is_with_fleet): (Option<Run>, bool),
     catalog: &Catalog,
 ) -> Result<(Installed, Spreading)> {
     let epochs = Epochs::lock(folder, catalog)?;
-    let announced = epochs.verify(bytes)?.1;
+    let (in_force, announced) = (&epochs.in_force, epochs.verify(bytes)?.1);
     let is_new = announced.serial() > epochs.last().serial();
-    let next_run = in_fleet_until.filter(|_| is_new);
-    let runs_left = next_run.map(|run| announced.first_run.saturating_sub(run));
     ensure!(
-        runs_left != Some(0),
+        !(is_new && is_with_fleet && next_run >= Some(announced.first_run)),
         "the other stations do not have this epoch: this one has just played a run with them in epoch {}, and has not heard of it. Make an epoch --after it with a later --first-run, and give it without --catch-up",
-        epochs.in_force.fleet.epoch()
+        in_force.fleet.epoch()
     );
-    // One that gets only part of the way along a fence would cut it in two.
-    let is_fenced = epochs.in_force.fleet.fence().is_some();
-    let is_forced = is_fenced && runs_left.is_some_and(|it| it < RUNS_TO_CROSS_A_FENCE);
+    let until = in_force.last_run_to_spread(bytes.len().try_into()?, announced.first_run);
+    let spreading = match next_run {
+        _ if !is_new && !epochs.last().is_caught_up() => Spreading::PassedOn,
+        None => Spreading::Undecided,
+        Some(_) if next_run <= until => Spreading::PassedOn,
+        Some(_) => Spreading::Withheld,
+    };
     drop(epochs);
-    let installed = install_announcement(folder, bytes, catalog)?;
-    let marks = [(is_new, CAUGHT_UP), (is_forced, FORCED)];
-    for (_, mark) in marks.into_iter().filter(|it| it.0) {
-        replace_file(&folder.epoch(installed.epoch).join(mark), &[])?;
-    }
     Ok((
-        installed,
-        if is_forced {
-            Spreading::Withheld
-        } else {
-            Spreading::PassedOn
-        },
+        install_marked(folder, bytes, is_new.then_some(CAUGHT_UP), catalog)?,
+        spreading,
     ))
 }
 
@@ -118,4 +114,20 @@ pub fn enter_begun_epochs(folder: &Folder, catalog: &Catalog) -> Result<()> {
         epochs.waiting[next].mark_entered();
     }
     Ok(())
+}
+
+/// The epoch in force, if the one in `from` takes it back and has too few of its rovers to follow it.
+/// `from` is an announcement or a station's folder.
+pub fn epoch_that_outnumbers(
+    from: &Path,
+    folder: &Folder,
+    catalog: &Catalog,
+) -> Result<Option<Installed>> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    let own = &epochs.in_force.card.roster;
+    let new = match from.is_file() {
+        true => epochs.verify(&fs::read(from)?)?.1.roster(own),
+        false => current(&Folder::new(from), catalog)?.card.roster,
+    };
+    Ok(new.cannot_follow(own.epoch).then(|| Installed::of(own)))
 }

@@ -39,7 +39,7 @@ pub(super) fn draft(
         run,
         stall: Some(stall),
         rovers_heard: Some(papers.entries.len()),
-        rovers_needed: fleet.quorum(),
+        rovers_needed: papers.base.rovers_needed(fleet, run, papers.entries),
         relays_down: Some(relays_down),
         awaited,
     })

@@ -57,7 +57,7 @@ impl Carrier for Gossiper {
                 run: round.run,
                 stall: (!round.is_decided()).then_some(stall),
                 rovers_heard: Some(round.progress().entries),
-                rovers_needed: self.fleet.quorum(),
+                rovers_needed: round.rovers_needed(&self.book),
                 relays_down: None,
                 awaited,
             }

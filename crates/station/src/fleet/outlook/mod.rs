@@ -19,9 +19,13 @@ pub(crate) struct ShutOut {
 /// What a station's folder holds beyond the epoch that it runs.
 pub(crate) struct Outlook {
     pub next: Option<Identity>,
+    /// The epoch that the next one leads to.
+    pub after_next: Option<Identity>,
     pub shut_out: Option<ShutOut>,
     /// The latest epoch that the station knows of, with any announcement of one that is to come.
     pub latest: (Serial, Option<Fountain>),
+    /// The station starts to pass that on only while its next run is at most this one.
+    pub offer_until: Run,
 }
 
 impl ShutOut {
@@ -39,7 +43,7 @@ impl Outlook {
         // It is tried again: a new program, or an epoch that was missed, may have made it possible.
         let refused = std::fs::read(folder.refused_announcement()).ok();
         let error = refused.and_then(|it| install_announcement(folder, &it, catalog).err());
-        let mut epochs = Epochs::lock(folder, catalog)?;
+        let epochs = Epochs::lock(folder, catalog)?;
         let standing = epochs.standing();
         let (last, in_force) = (epochs.last(), &epochs.in_force);
         let refused = epochs
@@ -48,9 +52,16 @@ impl Outlook {
             .filter(|_| standing.silent_from.is_some());
         let latest = match (standing.latest, refused) {
             (None, Some((bytes, it))) => (it.serial(), Fountain::new(it.serial(), bytes)),
-            _ if last.serial() == running.serial() || last.is_forced() => (last.serial(), None),
+            _ if last.serial() == running.serial() => (last.serial(), None),
             _ => (last.serial(), last.fountain()?),
         };
+        let offer_until = match (standing.latest, &latest.1) {
+            (Some(_), Some(fountain)) if last.is_caught_up() => {
+                running.last_run_to_spread(fountain.len, last.first_run())
+            }
+            _ => Some(Run::MAX),
+        };
+        let latest = (latest.0, latest.1.filter(|_| offer_until.is_some()));
         let shut_out =
             standing
                 .silent_from
@@ -68,15 +79,19 @@ impl Outlook {
                         ),
                     },
                 });
+        let mut waiting = Vec::from_iter(epochs.waiting.into_iter().map(Some));
+        let mut take = |place: Option<usize>| waiting[place?].take();
         let next = match epochs.in_force.fleet.epoch() > running.fleet.epoch() {
             true => Some(epochs.in_force),
-            false => standing.next.map(|place| epochs.waiting.swap_remove(place)),
+            false => take(standing.next),
         };
         Ok(Outlook {
             // A read-only folder does not show that the running epoch was entered.
             next: next.filter(|it| it.fleet.epoch() > running.fleet.epoch()),
+            after_next: take(standing.latest),
             shut_out,
             latest,
+            offer_until: offer_until.unwrap_or(0),
         })
     }
 }

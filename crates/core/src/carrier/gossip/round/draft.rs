@@ -96,6 +96,10 @@ impl Round {
         why_not.filter(|it| self.draft.is_none() && *it != WhyNot::NeedsBook)
     }
 
+    pub fn rovers_needed(&self, book: &Book) -> usize {
+        book.rovers_needed(&self.fleet, self.run, &Vec::from_iter(self.table.entries()))
+    }
+
     /// The senders whose bundles the table wants, and those that have arrived.
     fn bundles(&self, catch_up: &mut CatchUp) -> (Vec<StationId>, Vec<(StationId, Bundle)>) {
         let (table, mut bundles) = (&self.table, Vec::new());
