@@ -8,7 +8,7 @@ import sys
 from argparse import ArgumentDefaultsHelpFormatter, ArgumentParser, Namespace
 from pathlib import Path
 
-from . import air, host, log
+from . import air, host, log, nodes
 from .controls import run_controls
 from .copies import play_copies
 from .merge import KINDS, merge
@@ -55,6 +55,15 @@ def arguments() -> Namespace:
     it.add_argument("--flood", type=int, default=0, help="more in each run, at every 7th station")
     it.add_argument("--seed", type=int, default=1, help="of the inputs")
     it.add_argument("--epoch", type=Path, help="what `provision --over-the-air` wrote")
+
+    it = command("nodes", "play the channel and eight machines' faults on this one", program)
+    it.add_argument("scenario", type=Path)
+    it.add_argument("fleet", type=Path, help="what `provision` wrote. Its folders are moved")
+    it.add_argument("--record", type=Path, required=True)
+    it.add_argument("--port", type=int, default=7000, help="the first of nine")
+    it.add_argument("--clock", choices=("virtual", "real"), default="virtual")
+    it.add_argument("--pace", type=float, default=2, help="the fewest seconds for a run")
+    it.add_argument("--epoch", type=Path, nargs="*", default=[], help="as for `host`")
 
     it = command("note", "log a fault from outside, before it starts and after it ends")
     it.add_argument("record", type=Path)
@@ -109,6 +118,8 @@ def main(args: Namespace) -> bool:
             air.play(args)
         case "host":
             asyncio.run(host.play(args))
+        case "nodes":
+            return asyncio.run(nodes.play(args))
         case "note":
             log.Log(args.record / "notes.jsonl").add(args.edge, kind=args.kind, hosts=args.hosts)
         case "merge":
