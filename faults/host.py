@@ -146,6 +146,8 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
         # On a full disk there is no copy, and the fault is a plain crash.
         with suppress(OSError):
             await asyncio.to_thread(swap_disk, station, kind, client.random.random() < 0.5)
+    if kind == "rollback" and not (station.folder / "identity/own-entry").exists():
+        client.note("unnoticed")
     client.note("healed", kind=kind)
     if kind == "pause":
         station.signal(signal.SIGCONT)

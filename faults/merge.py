@@ -152,7 +152,7 @@ def translate(line: Line, timeline: Timeline) -> Iterator[Line]:
             yield line | before | heard | {"field": "tally", "change": {"add": line["add"]}}
         case "ack":
             yield line
-        case "fate" | "epoch" | "order" | "order-fate" | "repeat" | "unsettled":
+        case "fate" | "epoch" | "order" | "order-fate" | "repeat" | "unsettled" | "unnoticed":
             yield line | after
         case "unanswered-fate":
             yield line | after

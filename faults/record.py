@@ -62,6 +62,7 @@ class Loss:
     kind: str
     healed_at: float = math.inf
     ended_in_a_crash: bool = False
+    may_be_noticed: bool = True
 
 
 @dataclass
@@ -105,6 +106,8 @@ def rovers_of(record: Record) -> dict[int, Rover]:
                 rovers[event["station"]].inputs.append(offers[event["offer"]])
             case "refused":
                 offers[event["offer"]].is_refused = True
+            case "unnoticed":
+                rovers[event["station"]].losses[-1].may_be_noticed = False
             case "unsettled":
                 offers[event["offer"]].last_sent_in = event["at"]["run"]
             case "fate" | "unanswered-fate" if event["offer"] in offers:

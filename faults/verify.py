@@ -317,7 +317,9 @@ def can_commit(rovers: dict[int, Rover], run: int, joined: list[int]) -> bool:
     for rover in (rovers[it] for it in joined):
         lost_in = max((it.run for it in rover.losses if it.run < run), default=-2)
         since = {it for it in range(lost_in + 1, run) if rover.outcomes.get(it) == "committed"}
-        sound += lost_in == -2 or bool(since)
+        # An older store may itself be one that was behind.
+        may_know = any(it.may_be_noticed and it.run < run for it in rover.losses)
+        sound += not may_know or bool(since)
         holds_last_run |= run - 1 in since
     is_enough = sound >= min(len(joined), quorum_of(len(rovers)))
     return is_enough or holds_last_run or len(joined) == len(rovers)

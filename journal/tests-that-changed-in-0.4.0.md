@@ -17,7 +17,7 @@ b4529e5. It went by the diff, and then by each author's reasons. Unless a row sa
 |---|---|---|
 | `the_main_job_fits_half_a_second_of_air…` | 0.5 and 15 s became 1.25 and 30 s | The old test was right, and the product is slower: [two attempts](two-attempts-and-an-endorsement.md) take 1.23 s, and 26 to 29 s. The new limits are as close as can be. Half a second is no longer met |
 | `a_run_takes_two_syncs` | 200 became 400 | Still exact. The saves are as many, and [each has two phases](bug-a-damaged-last-commit.md) |
-| Both judges, on progress | A quorum that needs rovers with lost disks is owed no run, unless all are there or one has the run before | The old rule demanded the commits that [undid a run](bug-lost-disks-count-toward-a-quorum.md). With no lost disk nothing changes, and a missing outcome is still a breach. They excuse a little more than the product needs: any rollback, noticed or not, and until a commit, where holding a motion is enough. A record shows neither |
+| Both judges, on progress | A quorum that needs rovers with lost disks is owed no run, unless all are there or one has the run before | The old rule demanded the commits that [undid a run](bug-lost-disks-count-toward-a-quorum.md). With no lost disk nothing changes, and a missing outcome is still a breach. They excuse a little more than the product needs: any rollback, noticed or not, and until a commit, where holding a motion is enough. A record showed neither. Since 0.5.0 it says which rollbacks cannot be noticed, and those excuse nothing |
 | `a_relay_that_restarts_plays_no_more_of_its_run…` | Replaced by `a_listeners_draws_never_sound_twice` and the test of a planned roll call | A slot may now be played twice. What leaked was the draws, and those are tested on both clocks, with older disks too, and with a control |
 | `over_1000_runs_memory_stays_flat…` | The limits stand, but the dev build that it measures was made smaller: the station is optimised for size, and libraries lose their debug and overflow checks | A mild easing. The code had grown to the edge of 16 MiB. Growth over the runs is held as before, and users run the release build. But no test has the libraries' own checks now |
 
@@ -39,7 +39,7 @@ b4529e5. It went by the diff, and then by each author's reasons. Unless a row sa
 |---|---|
 | `check`, on outcomes, fates, first runs and undone runs; `faults/verify.py`, on undone runs | They excuse less |
 | `a_stray_point_is_named` | An error where it was a warning |
-| The committee's test, and the guard on a late name | They went with their mechanism. Four guards hold the new rules, and each finds its planted bug. No test gives the fence's frames in any order now |
+| The committee's test, and the guard on a late name | They went with their mechanism. Four guards hold the new rules, and each finds its planted bug. No test gave the fence's frames in any order until 0.5.0 |
 | The model check's hash of a store | It leaves out the count of writes and the inputs' numbers, which format 5 did not have there |
 | The pinned frames, and the announcement's digest | Recorded again, each with a new version |
 | `book::tests`, `fence/hiding.rs`, `upgrade.rs`, `golden.rs`, `epochs.rs`, `over_the_air.rs`, `a_new_period_counts…`, the timekeeper, the shards, the modem's mock | Only set-up, names or a new file in `identity` |

@@ -65,6 +65,8 @@ pub(crate) struct DiskLoss {
     pub struck: ClockReading,
     /// A station always notices a wipe. A rollback can look like having been off.
     pub is_wipe: bool,
+    /// Unless the record says that it cannot be.
+    pub may_be_noticed: bool,
     /// Where in the record the station came back. An input acknowledged before then is at risk.
     pub back_at: u64,
 }
@@ -161,6 +163,7 @@ impl StationFacts {
             (true, None, _) => self.disk_losses.push(DiskLoss {
                 struck,
                 is_wipe,
+                may_be_noticed: true,
                 back_at,
             }),
             (true, Some(position), Some(loss)) => loss.back_at = position,

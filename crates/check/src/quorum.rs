@@ -41,7 +41,7 @@ pub fn joined_to_quorum(
 }
 
 /// Whether the `joined` rovers, which are a quorum, must commit `run` whatever disks they have lost.
-/// One that has lost its disk counts once it has committed since. Before that it counts only if
+/// One that may know its disk to be lost counts once it has committed since. Before that it counts only if
 /// every rover is there, or if one of them holds the run just before.
 pub(crate) fn can_commit(facts: &Facts, run: Run, joined: &[StationId]) -> bool {
     let rovers = facts.rovers().unwrap_or(facts.stations.len());
@@ -53,7 +53,16 @@ pub(crate) fn can_commit(facts: &Facts, run: Run, joined: &[StationId]) -> bool 
         let first = first.max(last_loss(id).map_or(0, |it| (it + 1) as Run));
         (facts.stations.get(id)).is_some_and(|own| (first..run).rev().any(|it| own.committed(it)))
     };
-    let is_behind = |id| last_loss(id).is_some() && !has_committed_since(id, 0);
+    // An older store may itself be one that was behind.
+    let may_have_noticed = |id| {
+        let mut losses = facts
+            .stations
+            .get(id)
+            .into_iter()
+            .flat_map(|it| &it.disk_losses);
+        losses.any(|it| it.may_be_noticed && it.struck.run < run as i64)
+    };
+    let is_behind = |id| may_have_noticed(id) && !has_committed_since(id, 0);
     let behind = joined.iter().filter(|&id| is_behind(id)).count();
     behind == 0
         || joined.len() - behind >= quorum_of(rovers)

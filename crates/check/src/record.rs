@@ -213,6 +213,12 @@ pub enum RecordedEvent {
         /// Whom it struck.
         stations: Vec<StationId>,
     },
+    /// A station's latest rollback left it no `identity/own-entry` that shows its store to be old. It
+    /// then takes its disk for sound, and counts toward a quorum.
+    Unnoticed {
+        /// Which.
+        station: StationId,
+    },
     /// The radio has taken up an epoch with another length of run. If the clock is at a deadline,
     /// that of the run just ended may be the old or the new, and the first outcome told shows which.
     Retimed {

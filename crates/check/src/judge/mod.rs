@@ -94,6 +94,11 @@ impl Judge {
             }
             RecordedEvent::Fault { kind, stations } => self.fault(at, kind, &stations, false),
             RecordedEvent::Healed { kind, stations } => self.fault(at, kind, &stations, true),
+            RecordedEvent::Unnoticed { station } => {
+                let loss = self.facts.station(station).disk_losses.last_mut();
+                loss.into_iter()
+                    .for_each(|it| it.may_be_noticed = it.is_wipe);
+            }
             RecordedEvent::Retimed { slots_per_run } => self.retime(at, slots_per_run),
             RecordedEvent::Joined { run, mut stations } => {
                 stations.sort_unstable();

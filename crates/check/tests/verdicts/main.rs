@@ -361,6 +361,10 @@ fn progress_is_not_owed_to_a_quorum_of_lost_disks() {
     };
     assert_eq!(owed(4, |it| it.fault(Crash, 1)), 3);
     assert_eq!(owed(4, |it| it.fault(Wipe, 1)), 0);
+    const UNNOTICED: RecordedEvent = RecordedEvent::Unnoticed { station: 1 };
+    assert_eq!(owed(4, |it| it.fault(Rollback, 1)), 0);
+    assert_eq!(owed(4, |it| it.fault(Rollback, 1).event(UNNOTICED)), 3);
+    assert_eq!(owed(4, |it| it.fault(Wipe, 1).event(UNNOTICED)), 0);
     assert_eq!(owed(3, |it| it.fault(Wipe, 1)), 3, "every rover is there");
     assert_eq!(
         owed(4, |it| it.run(&[], 0).fault(Wipe, 1)),

@@ -1,6 +1,6 @@
 //! Carries out each [`Action`].
 
-use quiet_mesh_check::RecordedFault;
+use quiet_mesh_check::{RecordedEvent, RecordedFault};
 use quiet_mesh_core::{Change, Input, Order, OrderId, Record, StationId, StoreError, Time};
 use quiet_mesh_sim::air::Medium;
 use quiet_mesh_sim::{Disk, Power};
@@ -212,6 +212,9 @@ impl<D: Drive> World<D> {
             self.dossiers[usize::from(station)].lost_disk_in = Some(self.witness.clock().run);
         }
         let is_kept = is_lost && (self.own_entries_kept).is_some_and(|it| self.rng.random_bool(it));
+        if is_lost && !is_kept {
+            self.witness.event(RecordedEvent::Unnoticed { station });
+        }
         let own_entry = self.sim[station].store.get(Record::OwnEntry).ok().flatten();
         let own_entry = own_entry
             .filter(|_| is_kept)

@@ -3,6 +3,7 @@
 use alloc::collections::BTreeMap;
 
 use super::*;
+use crate::book::hash;
 use crate::{Census, Class, FULL_RANGE, Fence, FleetPlanner, Place, Plan, Role};
 
 const ROVERS: StationId = 5;
@@ -167,6 +168,37 @@ fn a_relay_turns_to_no_other_motion_once_it_counts_for_one() {
         digest(&station).is_some()
     });
     assert_eq!(turns, [true, false], "guard: one count for two motions");
+}
+
+/// Each block's frames from a run with one motion and from a run with another, mixed with any earlier ones.
+#[test]
+fn frames_in_any_order_give_a_station_no_motion_but_the_one_that_it_first_held() {
+    let bench = Bench::new();
+    let (played, mut given) = (two_motions(&bench), BTreeMap::new());
+    for seed in 0..300 {
+        let id = [0, bench.outermost()][seed as usize % 2];
+        let mut station = bench.start(id, false);
+        let (mut first, mut frames) = (None, Vec::new());
+        for block in bench.blocks() {
+            station.advance(block.first_slot);
+            let tapes = played.iter().map(|it| &it[usize::from(id)].1);
+            frames.extend(tapes.flat_map(|it| it.range(block.first_slot..block.end_slot())));
+            let draw = |it: &(&Slot, &Vec<u8>)| mix(mix(seed, block.index), hash(it));
+            frames.sort_by_cached_key(draw);
+            for (&slot, frame) in Vec::from_iter(frames.extract_if(.., |it| draw(it) % 4 != 0)) {
+                station.hear(slot, frame);
+                let held = station.round.as_ref().unwrap().spread.motion.clone();
+                first = first.or(held.clone());
+                assert!(held == first, "guard: a second motion, in seed {seed}");
+            }
+        }
+        // Each motion was endorsed in its own run, and nothing else may be.
+        if let Some(motion) = station.motion() {
+            let is_that_of = |it: &Vec<(Fenced, Tape)>| it[0].0.motion() == Some(motion);
+            *given.entry(played.iter().position(is_that_of)).or_insert(0) += 1;
+        }
+    }
+    assert_eq!(Vec::from_iter(given.into_keys()), [Some(0), Some(1)]);
 }
 
 #[test]
