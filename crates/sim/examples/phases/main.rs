@@ -142,6 +142,11 @@ fn main() -> Result<()> {
         share(|it| it.echoed as f64),
         share(|it| it.members as f64),
     );
+    println!(
+        "  {:.2}% were owed the run, and {:.2}% of those commit",
+        share(|it| it.owed as f64),
+        100.0 * total(|it| it.owed_commits as f64) / total(|it| it.owed as f64),
+    );
     let worst = |figure: fn(&Sample) -> usize| {
         let committed = samples.iter().filter(|it| it.commits > 0);
         let mut shares = Vec::from_iter(committed.map(|it| figure(it) as f64 / it.up as f64));

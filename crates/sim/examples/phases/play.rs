@@ -1,10 +1,13 @@
 //! One fleet's runs, with every answer checked.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use petgraph::unionfind::UnionFind;
 use quiet_mesh_core::{
-    Algorithm, Change, Event, Input, PhaseKind, Place, RadioUse, Role, Stall, StationId, Time,
+    Algorithm, Change, Event, Fleet, Input, PhaseKind, Place, RadioUse, Role, Run, Stall,
+    StationId, Time,
 };
 use quiet_mesh_scenario::{Link, Mesh, Scenario};
 use quiet_mesh_sim::air::{Medium, Reception};
@@ -20,6 +23,9 @@ use crate::Options;
 pub struct Sample {
     pub up: usize,
     pub commits: usize,
+    /// Those that one piece of the fence served throughout with a quorum, and those of them that committed.
+    pub owed: usize,
+    pub owed_commits: usize,
     pub echoed: usize,
     pub members: usize,
     pub stalls: Vec<Stall>,
@@ -84,13 +90,16 @@ pub fn play(
         );
     }
     let mut play_run = |run| {
-        *sim.medium() = Medium::new(mesh(scenario, options, rng), rng.random());
+        let mesh = mesh(scenario, options, rng);
+        *sim.medium() = Medium::new(mesh.clone(), rng.random());
         let (mut sample, failures) = (Sample::default(), failures(&sim, options, rng));
         let is_up = |&id: &StationId| {
             failures.iter().all(|it| it.0 != id)
                 && sim.node(id).is_some_and(|it| !it.status().recovering)
         };
         let up = Vec::from_iter(rovers.iter().copied().filter(is_up));
+        let owed = owed(&fleet, (&mesh, run), &up, &failures);
+        sample.owed = owed.len();
         for block in 0..fleet.timing().blocks_per_run() {
             let end_ns = fleet.timing().ns_at(fleet.timing().block(block).end_slot());
             for &(id, _) in failures.iter().filter(|it| it.1 < end_ns) {
@@ -112,6 +121,7 @@ pub fn play(
                 && let Some(decision) = outcome.decision
             {
                 sample.commits += usize::from(up.binary_search(&id).is_ok());
+                sample.owed_commits += usize::from(owed.binary_search(&id).is_ok());
                 ensure!(
                     *agreed.get_or_insert_with(|| decision.clone()) == decision,
                     "two results"
@@ -143,6 +153,36 @@ pub fn play(
         Ok(sample)
     };
     (0..options.runs).map(&mut play_run).collect()
+}
+
+/// Those of the rovers that are `up` whom relays with no failure join to a quorum.
+fn owed(
+    fleet: &Fleet,
+    (mesh, run): (&Mesh, Run),
+    up: &[StationId],
+    failures: &[(StationId, u64)],
+) -> Vec<StationId> {
+    let map = fleet.fence().expect("the scenario has a fence");
+    let is_up = |relay: usize| (failures.iter()).all(|it| it.0 != map.fence().relays[relay].id);
+    let mut pieces = UnionFind::new(map.shape().relays);
+    for relay in (0..map.shape().relays).filter(|&it| is_up(it)) {
+        (map.links(relay).iter().filter(|&&it| is_up(it)))
+            .for_each(|&it| _ = pieces.union(relay, it));
+    }
+    let mut served = BTreeMap::<usize, BTreeSet<StationId>>::new();
+    for &rover in up {
+        let fix = mesh.fix(rover, run);
+        for listener in map.listeners_for(fix) {
+            if map.speaking_range(listener, fix, is_up).is_some() {
+                served
+                    .entry(pieces.find(listener))
+                    .or_default()
+                    .insert(rover);
+            }
+        }
+    }
+    let quorum = served.into_values().find(|it| it.len() >= fleet.quorum());
+    quorum.into_iter().flatten().collect()
 }
 
 /// The rovers at new places, and the links with their loss.
