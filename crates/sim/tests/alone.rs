@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Catalog, Change, Field, Input, Member, ScheduleKind, Stateful, StationId,
+    Algorithm, Catalog, Census, Change, Field, Input, Member, Order, OrderId, Place, Planner, Role,
+    ScheduleKind, Stateful, StationId,
 };
 use quiet_mesh_scenario::Scenario;
-use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_sim::{Sim, player};
+use quiet_mesh_scenario::generate::{self, CanyonRecipe};
+use quiet_mesh_sim::{Block, Probe, Sim, player};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -108,5 +109,76 @@ fn rovers_that_missed_a_run_fetch_the_largest_state_in_the_next() {
             sim.medium().set_cuts(&[]);
             assert_eq!(members(&mut sim), rovers, "{schedule}, {rovers}");
         }
+    }
+}
+
+/// Plans for one rover by a fix that is not its place.
+struct StaleFix(StationId, Planner, Place);
+
+impl Probe for StaleFix {
+    fn plans(&mut self, block: Block<'_>) {
+        let (StaleFix(id, planner, fix), layout) = (self, block.layout);
+        if layout.index == 0 {
+            let keys = block.nodes[usize::from(*id)].unwrap().keys();
+            planner.start_run(&keys.schedule_key(block.run).unwrap());
+        }
+        planner.plan(layout.index, Some(*fix), &mut block.plans[usize::from(*id)]);
+    }
+}
+
+/// How many of the others are members of a run, when a rover in the middle has a fix so far behind it.
+fn members_beside_a_stale_fix(error_m: f64) -> usize {
+    let scenario = canyon(60, ScheduleKind::Apertures, 1);
+    let setup = player::setup(&scenario, Arc::new(Census), 1).unwrap();
+    let id = scenario.west_to_east(Role::Rover)[30];
+    let (class, site) = (setup.fleet.class(), setup.site.as_ref().unwrap());
+    let (planner, mut fix) = (
+        Planner::apertures(class, id, Role::Rover, site),
+        setup.mesh.fix(id, 0),
+    );
+    fix.x_m -= error_m;
+    let mut sim = Sim::new(&setup);
+    let run = sim.play_run(&mut StaleFix(id, planner, fix));
+    let decision = |id| sim.outcome(id, run).unwrap()?.decision;
+    let is_member = |it| decision(it).is_some_and(|decision| !decision.excluded.contains(&it));
+    (0..60).filter(|&it| it != id && is_member(it)).count()
+}
+
+#[test]
+fn a_fix_that_is_100_m_off_costs_the_others_nothing() {
+    assert_eq!(members_beside_a_stale_fix(100.0), 59);
+}
+
+#[test]
+#[should_panic(expected = "it jams the others")]
+fn known_issue_a_fix_that_is_300_m_off_costs_the_others_nothing() {
+    assert!(
+        members_beside_a_stale_fix(300.0) == 59,
+        "it jams the others"
+    );
+}
+
+#[test]
+fn everyone_is_counted_and_orders_go_when_every_rover_of_a_ladder_sends_a_long_one() {
+    let (mut scenario, names) = (generate::ladder(200, 0), ["census", "orders:1024"]);
+    let algorithm = Catalog::default()
+        .resolve(&names.map(str::to_owned))
+        .unwrap();
+    scenario.class.fit(&*algorithm);
+    let mut sim = Sim::new(&player::setup(&scenario, algorithm, 0).unwrap());
+    for id in scenario.rovers() {
+        let order = Order {
+            id: OrderId::of_key("long"),
+            to: None,
+            text: "x".repeat(1024 - usize::from(id) % 4 * 256),
+            last_run: None,
+            given: None,
+        };
+        sim.order(id, order).unwrap();
+    }
+    for run in 0..2 {
+        assert_eq!(members(&mut sim), 200);
+        let decision = sim.outcome(0, run).unwrap().unwrap().decision.unwrap();
+        assert_ne!(decision.result["orders"], json!([]));
     }
 }
