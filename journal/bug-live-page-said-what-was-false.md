@@ -17,3 +17,6 @@ Found in Chromium by an independent test of the pages, by a model.
 
 The browser test covers these but the heading of the frames and the one relay's stretch. `a_run_is_not_called_aborted_for_want_of_an_answer` and `a_name_puts_nothing_on_the_map_that_xml_cannot_hold` cover the rest.
 The cost is more `outcome` lines in a history in which runs abort while rovers are down.
+
+**Seen to fail.** Ten of these faults were later planted in the page's script, one at a time, and the browser test failed at the step for each. None was planted for the unserved floor. The test of the map's XML fails without its fix.
+`a_run_is_not_called_aborted_…` failed without the new words, but passed when rovers were not asked on their return, since all are asked at the end. It now demands the correction before run 3, and fails.
