@@ -118,9 +118,8 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
             lasting = (it for it in faults if it["t"] < start and it["until"] > deadline)
             down = {it["station"] for it in lasting if not it["kind"].endswith("-disk")}
             events.append(about | {"type": "joined", "stations": owed})
-            events.append(
-                about | {"type": "relays", "up": piece, "down": sorted(down & scenario.fence)}
-            )
+            down &= scenario.fence | scenario.spares
+            events.append(about | {"type": "relays", "up": piece, "down": sorted(down)})
             continue
         for kind, reach in (("joined", longest_link), ("joined-by-long-links", 1)):
             links = scenario.links(run, reach * scenario.range_m, steady)

@@ -14,6 +14,7 @@ use common::fleet::{CHANNEL, await_log, play_through, start_fleet};
 use common::process::Process;
 use common::{Scratch, json, printed, run};
 use quiet_mesh_client::{Submission, Timestamp};
+use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::{Folder, Roster};
 use quiet_mesh_testing::{eventually, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
@@ -174,7 +175,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     let dir = &Scratch::new();
     printed(
         dir,
-        "generate canyon --stations 16 --length 800 --faults 0 --fence sides --spares 0 --out mesh",
+        "generate canyon --stations 16 --length 800 --faults 0 --fence sides --out mesh",
     );
     printed(dir, "provision mesh --out fleet");
     let _channel = Process::start(dir, CHANNEL, "air.log");
@@ -184,14 +185,20 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     assert_eq!(play_through(dir, 0)["result"]["relays_down"], json!([]));
     assert_eq!(json(dir, "status fleet/station-1")["alarms"], json!([]));
 
-    // An outer guard at the end, which no rover needs.
-    let relay = stations.pop_last().unwrap().0;
+    // An outer guard at the end, which no rover needs, and a spare of the first relay.
+    let spares = Scenario::load(dir.join("mesh")).unwrap().spares();
+    let (relay, spare) = (spares[0] - 1, spares[0]);
+    stations.retain(|&id, _| id != relay && id != spare);
     assert_eq!(
         play_through(dir, 2)["result"]["relays_down"],
-        json!([relay])
+        json!([relay, spare])
     );
     let mend = format!("mend     first relay {relay} at");
     dir.says("status fleet/station-1", &[&mend, "relays are down"]);
+    dir.says(
+        "status fleet/station-1",
+        &[&format!("spares   down: {spare}\n")],
+    );
 
     stations.retain(|id, _| !(6..16).contains(id));
     let abort = &play_through(dir, 5)["abort"];
@@ -202,7 +209,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     ];
     assert_eq!(
         json!(told),
-        json!(["too-few-rovers", 6, stations.len() - 6])
+        json!(["too-few-rovers", 6, stations.range(..relay).count() - 6])
     );
     dir.says(
         "status fleet/station-1",

@@ -38,7 +38,7 @@ pub struct Recording {
     frames: Vec<(Slot, usize, Audience)>,
     /// The frames that the contests of each colour gave each audience.
     pub contests: BTreeMap<(usize, Audience), usize>,
-    /// The colours and audiences of the parcels, whose cells are those of the contests.
+    /// The colours and audiences of the parcels, whose cells are those of the contests, and of drawn polls.
     holes: BTreeSet<(usize, Audience)>,
 }
 
@@ -68,9 +68,8 @@ impl Recording {
                     *contests.entry((colour, audience)).or_default() += 1;
                 }
                 Some((_, colour, CellSlot::DrawnPoll { .. })) => {
-                    if block.kind == PhaseKind::Parcels {
-                        holes.insert((colour, audience.clone()));
-                    }
+                    // A hole grows at each roll call that a guard has missed.
+                    holes.insert((colour, audience.clone()));
                     *contests.entry((colour, audience)).or_default() += 1;
                 }
                 Some((_, colour, CellSlot::Poll { half, .. })) => {

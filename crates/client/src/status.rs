@@ -91,7 +91,7 @@ pub struct NextEpoch {
     pub epoch: u32,
     /// Its first run.
     pub first_run: Run,
-    /// If it was announced, the stations that stay and are not known to have it yet, less the spares.
+    /// If it was announced, the stations that stay and are not known to have it yet.
     #[serde(default)]
     pub lacking: Option<Vec<StationId>>,
 }

@@ -49,6 +49,18 @@ impl Spares {
         self.by_id.keys().copied()
     }
 
+    /// The id after the last.
+    pub(crate) fn end(&self) -> StationId {
+        self.by_id.last_key_value().map_or(0, |it| it.0 + 1)
+    }
+
+    /// The spares that are not idle, ascending.
+    pub fn at_work(&self) -> impl Iterator<Item = (StationId, Spare)> {
+        self.by_id
+            .iter()
+            .filter_map(|(&id, &work)| Some((id, work?)))
+    }
+
     /// Whether station `id` is one, idle or not.
     pub fn contains(&self, id: StationId) -> bool {
         self.by_id.contains_key(&id)

@@ -20,6 +20,9 @@ pub struct Upkeep {
     pub down: Vec<DownRelay>,
     /// Those that have no link to one that was heard of. They may be sound.
     pub cut_off: Vec<StationId>,
+    /// The spares that are down beside a relay that is up. Each leaves rovers less well hidden.
+    #[serde(default)]
+    pub spares_down: Vec<StationId>,
     /// The floor between listeners on which a rover must now be silent.
     pub unserved: Vec<Stretch>,
     /// Where one more failure would break the fence, the worst first.
@@ -72,6 +75,9 @@ impl FenceMap {
     /// How the fence stands without the relays that are `unheard`.
     pub fn upkeep(&self, unheard: &[StationId]) -> Upkeep {
         let is_up = self.are_up(unheard);
+        let is_missed =
+            |id: &StationId| self.spares().work_of(*id).is_some_and(|it| is_up[it.relay]);
+        let spares_down = unheard.iter().copied().filter(is_missed).collect();
         let (up, unheard): (Vec<_>, Vec<_>) = (0..is_up.len()).partition(|&relay| is_up[relay]);
         let is_cut_off = |relay: usize| self.links(relay).iter().all(|&it| !is_up[it]);
         let (cut_off, mut down): (Vec<_>, Vec<_>) = unheard.iter().partition(|&&it| is_cut_off(it));
@@ -112,6 +118,7 @@ impl FenceMap {
             relays: is_up.len(),
             down: down.collect(),
             cut_off: cut_off.into_iter().map(|it| self.id(it)).collect(),
+            spares_down,
             unserved: self.stretches(&lost),
             weak: weak.iter().map(as_weak).collect(),
         }

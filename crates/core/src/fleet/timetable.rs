@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::lengths::frames::echo_room;
-use crate::{Block, Direction, FenceShape, Phase, PhaseKind, TAG_LEN};
+use crate::{Block, Direction, FenceShape, MAX_SPARES, Phase, PhaseKind, TAG_LEN};
 
 const PHASES: usize = 21;
 
@@ -17,6 +17,9 @@ pub(crate) const ROUNDS: usize = 12;
 /// The entries have time for a crowd twice over: for a first seat, and then for a second.
 pub(crate) const PASSES: usize = 2;
 
+/// How often each spare greets the relays in range, in its own relay's turn at the end of the parcels.
+pub(crate) const GREETINGS: usize = 2;
+
 /// The rovers of a crowd that speak at the ceiling. With fewer the listener takes their rounds, and
 /// with more they collide.
 const SPEAKERS_AT_CEILING: f64 = 3.5;
@@ -25,6 +28,20 @@ const SPEAKERS_AT_CEILING: f64 = 3.5;
 pub(crate) fn ceiling(crowd: usize, passed: f64) -> f64 {
     let left = crowd as f64 * (1.0 - passed);
     1.0 - libm::exp(-SPEAKERS_AT_CEILING / (left + SPEAKERS_AT_CEILING))
+}
+
+pub(crate) fn greeting_slots(fence: &FenceShape) -> usize {
+    GREETINGS * MAX_SPARES * fence.period * usize::from(fence.spares > 0)
+}
+
+/// A slot in which some spares tell that they are up.
+#[derive(Clone, Copy)]
+pub(crate) struct Greeting {
+    /// The outward turn of their relays.
+    pub turn: usize,
+    /// Which of each relay's spares speaks, from 1.
+    pub nth: usize,
+    pub is_first: bool,
 }
 
 /// The phases of a run on the fence.
@@ -39,6 +56,9 @@ pub struct Timetable {
     /// The most spares of one listener.
     #[serde(default)]
     pub(crate) spares: usize,
+    /// The slots of the spares' greetings.
+    #[serde(default)]
+    greeting_slots: usize,
 }
 
 /// What a slot is for in the cells that are open.
@@ -79,6 +99,7 @@ impl Timetable {
             crowd,
             seats,
             spares: fence.listener_spares,
+            greeting_slots: greeting_slots(fence),
         }
     }
 
@@ -141,8 +162,22 @@ impl Timetable {
         (block.kind == PhaseKind::Entries).then(|| (ROUNDS, ceiling(self.crowd, passed)))
     }
 
+    /// The greeting at `offset` in `block`, if there is one.
+    pub(crate) fn greeting_at(&self, block: &Block, offset: usize) -> Option<Greeting> {
+        let since = (offset + self.greeting_slots).checked_sub(block.slots as usize)?;
+        let period = since / self.period;
+        (block.kind == PhaseKind::Parcels).then_some(Greeting {
+            turn: since % self.period,
+            nth: 1 + period % MAX_SPARES,
+            is_first: period < MAX_SPARES,
+        })
+    }
+
     /// The colour that is open at `offset` in a block of cells, and what for.
     pub(crate) fn cell_slot(&self, block: &Block, offset: usize) -> Option<(usize, CellSlot)> {
+        if self.greeting_at(block, offset).is_some() {
+            return None;
+        }
         if block.kind != PhaseKind::Entries && self.spares > 0 {
             let round = offset / self.colours;
             return Some((offset % self.colours, CellSlot::DrawnPoll { round }));

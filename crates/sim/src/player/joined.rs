@@ -37,6 +37,8 @@ impl<S: Backend> Player<'_, S> {
         if let Some(map) = fleet.fence() {
             let (stations, up) = self.served(run, map);
             let mut down = Vec::from_iter(map.fence().relays.iter().map(|it| it.id));
+            down.extend(map.spares().at_work().map(|it| it.0));
+            down.sort_unstable();
             down.retain(|&id| self.moments.iter().all(|it| !self.is_up_at(it, id)));
             self.history.event(RecordedEvent::Relays { run, up, down });
             return self.history.event(RecordedEvent::Joined { run, stations });
@@ -123,7 +125,13 @@ impl<S: Backend> Player<'_, S> {
         let quorum = most.filter(|it| it.1.len() >= fleet.quorum() && !self.air_lost);
         quorum.map_or_else(Default::default, |(piece, rovers)| {
             let relays = (0..ids.len()).filter(|&it| pieces.find(it) == piece);
-            (Vec::from_iter(rovers), relays.map(|it| ids[it]).collect())
+            let spares = |relay: usize| {
+                let spares = map.spares().of(relay).iter().copied();
+                let id = ids[relay];
+                spares.filter(move |&it| stayed_up(it) && are_linked(it, id))
+            };
+            let up = BTreeSet::from_iter(relays.flat_map(|it| spares(it).chain([ids[it]])));
+            (Vec::from_iter(rovers), Vec::from_iter(up))
         })
     }
 

@@ -102,7 +102,7 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
         (&bare, "reference", 1.25),
         (&bare, "802.15.4", 30.0),
         (&bare, "sx1262-sf5", 105.0),
-        (&spared, "reference", 1.7),
+        (&spared, "reference", 1.75),
     ] {
         let mut scenario = scenario.clone();
         scenario.class.radio = RadioProfile::named(radio).unwrap().radio;
@@ -127,6 +127,23 @@ fn a_camp_of_forty_is_counted_and_the_relays_that_are_down_are_named() {
     let decision = counted(&mut sim, &scenario.rovers());
     assert_eq!(decision.result["relays_down"], json!(down));
     assert_eq!(decision.excluded, [0; 0]);
+}
+
+#[test]
+fn a_spare_that_is_down_is_named_and_one_whose_relay_is_down_is_not() {
+    let scenario = canyon(40, 2_000.0, 1);
+    let (mut sim, map) = (fleet(&scenario), scenario.fence_map().unwrap().unwrap());
+    let spare = |relay, nth: usize| map.spares().of(relay)[nth];
+    let mut down = [
+        map.fence().relays[9].id,
+        spare(9, 0),
+        spare(0, 0),
+        spare(20, 1),
+    ];
+    down.sort_unstable();
+    down.iter().for_each(|&id| sim.crash(id));
+    let decision = counted(&mut sim, &scenario.rovers());
+    assert_eq!(decision.result["relays_down"], json!(down));
 }
 
 #[test]
@@ -207,8 +224,9 @@ fn after_an_abort_a_rover_knows_how_many_were_heard_and_how_far() {
         .find(|it| it.stall == Some(Stall::TooFewRovers))
         .unwrap();
     assert!((1..told.rovers_needed).contains(&told.rovers_heard.unwrap()));
+    let down = told.relays_down.iter().flatten();
     assert_eq!(
-        told.relays_down.as_ref().unwrap().len(),
+        down.filter(|it| relays.contains(it)).count(),
         relays.len() - kept.len()
     );
 }
@@ -348,5 +366,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.0.finalize().to_hex()[..16], "7ec1d17db2a7dea2");
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "6f26f631eef7b2f8");
 }

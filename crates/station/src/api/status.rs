@@ -62,10 +62,13 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
     let (roster, epoch) = (&next.card.roster, state.identity.fleet.epoch());
     let courier = (state.courier.as_ref()).filter(|it| it.known() == next.serial());
     let courier = courier.filter(|it| it.has_answered(next.id()).is_some());
-    // A spare has no way to answer. It hears the announcement from the relay at its place.
-    let is_spare = |id| (state.identity.fleet.fence()).is_some_and(|it| it.spares().contains(id));
+    // An idle spare never speaks.
+    let is_idle = |id| {
+        (state.identity.fleet.fence())
+            .is_some_and(|it| it.spares().contains(id) && it.spares().work_of(id).is_none())
+    };
     let staying =
-        || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id) && !is_spare(id));
+        || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id) && !is_idle(id));
     NextEpoch {
         epoch: roster.epoch,
         first_run: roster.first_run,

@@ -3,6 +3,7 @@
 use alloc::vec::Vec;
 
 use super::gather::{Gather, entries};
+use super::items::spare_key;
 use super::library::{Label, Library};
 use super::spread::Text;
 use crate::book::{Motion, Papers};
@@ -19,6 +20,8 @@ pub(super) fn draft(
     let is_up = |relay| relay == own || gather.has(fleet.class().stations + relay);
     let relays = map.fence().relays.iter().enumerate();
     let mut relays_down = Vec::from_iter(relays.filter(|it| !is_up(it.0)).map(|it| it.1.id));
+    let spares = map.spares().at_work().map(|it| it.0);
+    relays_down.extend(spares.filter(|&id| !gather.has(spare_key(fleet, id))));
     relays_down.sort_unstable();
     let bundles = gather.cargo().filter_map(|label| match label {
         Label::Orders { from, .. } => Some((from, library.get(label)?.unpack(&label)?)),

@@ -2,6 +2,7 @@
 
 use super::Round;
 use super::frames::{Load, RollCall};
+use super::items::spare_key;
 use super::library::{Label, Library};
 use super::naming::Standing;
 use super::seats::{Request, Sign, Want};
@@ -65,6 +66,12 @@ impl Round {
         library: &mut Library,
     ) -> Option<()> {
         let codec = self.station.codec(self.run);
+        if self.station.greeting(block, slot).is_some() {
+            self.station.map().spares().work_of(sign.id)?;
+            self.gather
+                .add((spare_key(&self.station.fleet, sign.id), None));
+            return Some(());
+        }
         if self.station.cell_slot(block, slot)? == CellSlot::Echo {
             let (own, listener) = (self.sign(), self.station.map().index_of(sign.id)?);
             self.seats

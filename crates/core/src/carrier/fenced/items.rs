@@ -5,10 +5,10 @@
 use alloc::vec::Vec;
 
 use super::Codec;
-use crate::FieldKind;
 use crate::algorithms::Values;
 use crate::book::Entry;
 use crate::wire::bits::{BitReader, BitWriter, number_len, width_of};
+use crate::{FieldKind, Fleet, StationId};
 
 const COUNT_BITS: u32 = 8;
 const KEY_BITS: u32 = 16;
@@ -17,6 +17,12 @@ const WIDTH_BITS: u32 = 6;
 /// An entry on its way to the root, or word that a relay is up. Its key is the rover's id, or the
 /// roster's size plus the relay's index. The last key tells of a gap.
 pub(super) type Item = (usize, Option<Entry>);
+
+/// The key of the word that a spare is up.
+pub(super) fn spare_key(fleet: &Fleet, id: StationId) -> usize {
+    let class = fleet.class();
+    class.stations + class.fence.map_or(0, |it| it.relays) + usize::from(id)
+}
 
 /// What the plain entries of one frame share.
 #[derive(Clone, Copy, Default)]

@@ -42,6 +42,7 @@ use crate::carrier::{Carrier, Progress};
 use crate::crypto::keys::Key;
 use crate::crypto::seal::fill;
 use crate::fleet::lengths::frames::{PIECE_HEADER_LEN, seat_bits};
+use crate::fleet::timetable::Greeting;
 use crate::wire::mix::mix;
 use crate::{
     Block, CellSlot, Cues, Decision, FenceMap, Field, Fleet, Keys, PhaseKind, Run, RunReport, Seal,
@@ -124,6 +125,10 @@ impl Station {
         Some(self.timetable().cell_slot(block, offset)?.1)
     }
 
+    fn greeting(&self, block: &Block, slot: Slot) -> Option<Greeting> {
+        (self.timetable()).greeting_at(block, (slot - block.first_slot) as usize)
+    }
+
     fn piece_len(&self) -> usize {
         self.timetable().body_len(PhaseKind::Spread) - PIECE_HEADER_LEN
     }
@@ -138,7 +143,7 @@ impl Station {
         let stations = self.fleet.class().stations;
         Codec {
             stations,
-            keys: stations + self.map().shape().relays + 1,
+            keys: items::spare_key(&self.fleet, self.map().spares().end()) + 1,
             fields: self.fleet.fields(),
             run,
             piece_len: self.piece_len(),

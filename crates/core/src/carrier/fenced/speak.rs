@@ -27,6 +27,8 @@ impl Round {
         let bits = &mut BitWriter::new(&mut frame[..block.frame_len - TAG_LEN]);
         self.station.codec(self.run).put_sign(bits, self.sign());
         match block.kind.opens_cells() {
+            // The sign says all.
+            true if self.station.greeting(&block, slot).is_some() => {}
             true => self.speak_in_cell(&block, slot, library, bits)?,
             false => self.speak_in_turn(&block, slot, library, bits)?,
         }
@@ -35,7 +37,11 @@ impl Round {
     }
 
     pub(super) fn spares(&self, slot: Slot, library: &Library) -> bool {
-        match self.block_of(slot).map(|block| block.kind) {
+        let block = self.block_of(slot);
+        if let Some(greeting) = block.and_then(|it| self.station.greeting(&it, slot)) {
+            return !greeting.is_first;
+        }
+        match block.map(|it| it.kind) {
             Some(PhaseKind::Parcels) => self.station.relay.is_none() && self.parcel.is_none(),
             Some(PhaseKind::Gather) => {
                 self.gather.spares(library) && self.lesson(library).is_none_or(|it| !it.is_awaited)

@@ -4,7 +4,7 @@ use super::frames::{
     self, BARE_LEN, COUNT_HEADER_LEN, LOAD_HEADER_BITS, NAMING_LEN, PIECE_HEADER_LEN,
 };
 use super::room::{MAX_RESULT_LEN, bundle_room};
-use crate::fleet::timetable::{PASSES, ROLL_CALL_PERIODS, ROUNDS, ceiling};
+use crate::fleet::timetable::{PASSES, ROLL_CALL_PERIODS, ROUNDS, ceiling, greeting_slots};
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
 use crate::{Class, ContestLaw, FenceShape, LEARNABLE_RUNS, Phase, PhaseKind, TAG_LEN, Timetable};
 
@@ -172,7 +172,7 @@ impl Sizes<'_> {
         // Every rover may be beyond that one relay, each with its longest entry.
         let room = 8 * body_len - LOAD_HEADER_BITS as usize - SHAPE_BITS;
         let entries = (self.rovers).div_ceil((room / (class.entry_bits + KEY_BITS)).max(1));
-        let relays = (self.fence.relays * KEY_BITS).div_ceil(room);
+        let relays = ((self.fence.relays + self.fence.spares) * KEY_BITS).div_ceil(room);
         let gather = entries + relays + 2 * bundle + sums(state) + self.crossing;
         // The longest result must reach a rover that missed it long before the relays forget it.
         let gather = gather.max(pieces(MAX_RESULT_LEN).div_ceil(LEARNABLE_RUNS as usize / 2));
@@ -183,7 +183,7 @@ impl Sizes<'_> {
         [
             self.phase(
                 PhaseKind::Parcels,
-                [1, self.poll_slots(parcels)],
+                [1, self.poll_slots(parcels) + greeting_slots(self.fence)],
                 body_len.max(self.notice_len().div_ceil(parcels)),
             ),
             self.turns(PhaseKind::Gather, gather, body_len),

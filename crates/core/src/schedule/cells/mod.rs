@@ -15,7 +15,9 @@ use self::open::CellRule;
 use super::draws::Draws;
 use super::{Schedule, Senses};
 use crate::fleet::timetable::{CellSlot, Timetable};
-use crate::{Block, FULL_RANGE, FenceMap, Fleet, PhaseKind, Place, Plan, Role, Spare, StationId};
+use crate::{
+    Block, Direction, FULL_RANGE, FenceMap, Fleet, PhaseKind, Place, Plan, Role, Spare, StationId,
+};
 
 #[derive(Clone)]
 pub(super) struct CellSchedule {
@@ -91,9 +93,24 @@ impl CellSchedule {
 
     /// Rovers count only on a relay that has answered the roll call, so its spares may rest otherwise.
     fn stand_in(&self, spare: Spare, cues: &Cues, fix: Option<Place>, draft: &mut Draft) {
-        let is_in_place = Gate::of_relay(&self.map, spare.relay, fix) == Gate::Open;
-        if is_in_place && cues.up.binary_search(&spare.relay).is_ok() {
+        if cues.heard.is_empty() || Gate::of_relay(&self.map, spare.relay, fix) != Gate::Open {
+            return;
+        }
+        if cues.up.binary_search(&spare.relay).is_ok() {
             self.keep_cells(spare, cues.salt_of(spare.relay), draft);
+        }
+        self.greet(spare, draft);
+    }
+
+    /// Spares speak, and relays listen.
+    fn greet(&self, Spare { relay, nth }: Spare, draft: &mut Draft) {
+        let own = (self.map.turn(relay, Direction::Outward), nth);
+        for offset in 0..draft.block.slots as usize {
+            match self.timetable.greeting_at(draft.block, offset) {
+                Some(_) if nth == 0 => draft.listen(offset),
+                Some(it) if (it.turn, it.nth) == own => draft.speak(offset, FULL_RANGE),
+                _ => {}
+            }
         }
     }
 
@@ -141,7 +158,9 @@ impl Schedule for CellSchedule {
                 match block.kind {
                     _ if self.has_moved[at] => draft.listen_throughout(),
                     kind if kind.opens_cells() => {
-                        self.keep_cells(Spare { relay, nth: 0 }, Some(self.salts[at]), &mut draft);
+                        let own = Spare { relay, nth: 0 };
+                        self.keep_cells(own, Some(self.salts[at]), &mut draft);
+                        self.greet(own, &mut draft);
                     }
                     _ => self.take_turns(relay, &mut draft),
                 }
