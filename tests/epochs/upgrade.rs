@@ -1,13 +1,21 @@
 //! Fleets that earlier releases hid in ways that this one does not have.
 
 use std::fs;
+use std::io::{BufReader, Read};
+use std::os::unix::net::UnixListener;
 use std::path::Path;
+use std::process::Command;
 
+use quiet_mesh_core::{MAX_RUN_JUMP, Timing};
+use quiet_mesh_radio::wire::{self, FromStation};
+use quiet_mesh_radio::{Address, PublicFleet};
+use quiet_mesh_station::Roster;
 use quiet_mesh_testing::wait_until;
+use serde_json::Value;
 
 use crate::common::process::Process;
 use crate::common::{Scratch, json, printed, run};
-use crate::fleet::copy_folder;
+use crate::fleet::{Fleet, copy_folder};
 
 /// As release 0.1.2 left it after two runs.
 #[test]
@@ -80,15 +88,84 @@ fn a_fleet_with_decoys_is_silent_until_it_has_relays() {
 
 /// As release 0.3.0 provisioned them, on a radio whose run has grown past the shorter period.
 #[test]
-fn a_fenced_station_starts_unless_its_runs_would_change_their_numbers() {
+fn a_fenced_station_whose_run_has_outgrown_its_period_starts_ahead_of_its_old_runs() {
     let dir = &Scratch::new();
     let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/fenced-rovers-of-0.3.0");
     copy_folder(&old, &dir.join("old"));
-    dir.refuses(
-        "station old/every-15-s --channel air",
-        "change their numbers",
+    for period_s in [15, 60] {
+        let folder = format!("old/every-{period_s}-s");
+        let radio = UnixListener::bind(dir.join(&folder).join(Address::SOCKET)).unwrap();
+        let line = format!("station {folder} --channel {folder}");
+        let _station = Process::start(dir, &line, "0.log");
+        wait_until(|| !run(dir, &format!("status {folder}")).stdout.is_empty());
+        let fleet = fleet_of_next_hello(&radio);
+        let run_at = |run: i64| {
+            (run * period_s * 1_000_000_000 - fleet.shift_ns) / fleet.timing.period_ns as i64
+        };
+        for run in [0, 1_000, 400_000] {
+            let most = if period_s == 60 {
+                0
+            } else {
+                MAX_RUN_JUMP as i64
+            };
+            assert!(
+                (0..=most).contains(&(run_at(run) - run)),
+                "{period_s} s, run {run}"
+            );
+        }
+
+        // The operator's folder had the same roster.
+        let epoch = format!("{folder}/identity/epoch-0");
+        let card: Value =
+            serde_json::from_str(&dir.read(&format!("{epoch}/station.json"))).unwrap();
+        dir.write("operator/roster.json", &card["roster"].to_string());
+        dir.write(
+            "operator/fence.json",
+            &dir.read(&format!("{epoch}/fence.json")),
+        );
+        assert_eq!(
+            Roster::load(&dir.join("operator")).unwrap().shift_ns,
+            fleet.shift_ns
+        );
+    }
+}
+
+fn fleet_of_next_hello(radio: &UnixListener) -> PublicFleet {
+    let (mut bytes, stream) = (Vec::new(), radio.accept().unwrap().0);
+    for byte in BufReader::new(&stream).bytes() {
+        bytes.push(byte.unwrap());
+        if let Some((FromStation::Hello(.., hello), _)) = wire::decode(&bytes, usize::MAX).unwrap()
+        {
+            return hello.fleet;
+        }
+    }
+    panic!("the station hung up");
+}
+
+/// As release 0.4.0 left it after two runs, with an announcement that no station has been given.
+#[test]
+fn a_fenced_fleet_of_0_4_0_goes_on_and_takes_that_release_s_announcement() {
+    let mut fleet = Fleet::unprovisioned_huddle();
+    fleet.erase("mesh");
+    let old =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/fenced-fleet-of-0.4.0.tar.gz");
+    let mut unpack = Command::new("tar");
+    assert!(
+        unpack
+            .arg("-xf")
+            .arg(old)
+            .current_dir(fleet.dir())
+            .status()
+            .unwrap()
+            .success()
     );
-    assert!(dir.join("old/every-15-s/identity/never-started").exists());
-    let _station = Process::start(dir, "station old/every-60-s --channel air", "60.log");
-    wait_until(|| !run(dir, "status old/every-60-s").stdout.is_empty());
+    fleet.start("virtual");
+    assert_eq!(fleet.result(0, 1)["sum"], 7);
+    // Its runs took two periods of a second.
+    let timing = Timing::of(&fleet.roster("fleet").class);
+    assert_eq!(timing.period_ns, 2_000_000_000);
+    fleet.give([0], "next");
+    fleet.play(2..=12);
+    assert_eq!(fleet.status(2)["epoch"], 1);
+    assert_eq!(fleet.result(2, 12)["sum"], 7);
 }

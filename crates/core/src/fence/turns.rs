@@ -53,13 +53,6 @@ pub struct FoundTurns {
     outward: Vec<usize>,
 }
 
-impl FoundTurns {
-    /// Whether release 0.3.0 found them, whose runs on a fence were about a third as long.
-    pub fn are_of_short_runs(&self) -> bool {
-        self.layout == b"frames 12"
-    }
-}
-
 pub(super) struct Turns {
     pub period: usize,
     pub sweep: usize,

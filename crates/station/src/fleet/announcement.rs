@@ -54,6 +54,8 @@ pub(super) struct Announcement {
     taken_back: Option<Vec<TakenBack>>,
     plain_fields: Vec<String>,
     kept_fields: Vec<Field>,
+    #[serde(skip)]
+    had_short_runs: bool,
 }
 
 /// The encrypted part of an announcement.
@@ -115,6 +117,7 @@ impl OperatorKey {
             taken_back: roster.has_taken_back.then(|| roster.taken_back.clone()),
             plain_fields: roster.plain_fields.clone(),
             kept_fields: roster.kept_fields.clone(),
+            had_short_runs: false,
         };
         let mut bytes = postcard::to_extend(&announcement, vec![LAYOUT])?;
         bytes.extend(self.signing_key().sign(&bytes).to_bytes());
@@ -157,6 +160,7 @@ impl Recipient {
                 let mut released: Announcement =
                     postcard::from_bytes(&[content, &[0; 3]].concat())?;
                 super::released_period::keep_alone(&mut released.class);
+                released.had_short_runs = true;
                 released
             }
             _ => bail!("another release of this program made it"),
@@ -196,6 +200,7 @@ impl Announcement {
         (roster.season, roster.old_quorums) = (self.season, self.old_quorums.clone());
         roster.plain_fields.clone_from(&self.plain_fields);
         roster.kept_fields.clone_from(&self.kept_fields);
+        roster.had_short_runs = self.had_short_runs;
         roster.has_taken_back = self.taken_back.is_some();
         roster.taken_back = self.taken_back.clone().unwrap_or_default();
         roster.joined = joined.filter(|&(_, epoch)| epoch > 0).collect();

@@ -13,9 +13,11 @@ use quiet_mesh_core::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use zeroize::Zeroizing;
 
 use super::announcement::Recipient;
+use super::roster::had_short_runs;
 use super::{KeyFile, Roster};
 use crate::folder::{create_private_file, create_private_folder, sync};
 
@@ -103,11 +105,14 @@ impl Identity {
         let fence: Option<FenceFile> = fence.transpose().with_context(damaged(FENCE))?;
         let turns;
         (card.roster.fence, turns) = fence.map(|it| (it.fence, it.turns)).unzip();
+        let fleet = (card.roster.fleet_recalling(catalog, turns.flatten()))
+            .with_context(|| format!("this program cannot run the fleet of {}", path.display()))?;
+        card.roster.had_short_runs =
+            had_short_runs(&serde_json::from_slice::<Value>(&text)?["roster"]);
+        card.roster.keep_numbers_rising(fleet.class())?;
         Ok(Identity {
             path: path.into(),
-            fleet: (card.roster.fleet_recalling(catalog, turns.flatten())).with_context(|| {
-                format!("this program cannot run the fleet of {}", path.display())
-            })?,
+            fleet,
             site: site.transpose().with_context(damaged(SITE))?,
             extras: extras.into_keys().collect(),
             card,

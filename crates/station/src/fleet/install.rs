@@ -77,7 +77,8 @@ pub(super) fn install_marked(
     let missed = "it has missed the epoch that changed the ground or the fence: `rekey` it with that one first";
     let terrain = terrain.ok_or_else(|| shut_out(&roster, missed.into()))?;
     (roster.origin, roster.fence) = (terrain.origin, terrain.fence);
-    (roster.fleet(catalog)).map_err(|error| shut_out(&roster, format!("{error:#}")))?;
+    let fleet = (roster.fleet(catalog)).map_err(|error| shut_out(&roster, format!("{error:#}")))?;
+    roster.keep_numbers_rising(fleet.class())?;
     let site = terrain.site.zip(secrets.ground_secret);
     let site = site.map(|(site, secret)| Site { secret, ..site });
     let (places, recipient) = (

@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 use super::announcement::OperatorKey;
 use super::history::History;
 use super::identity::{ANNOUNCEMENT, FENCE, SITE, id_of, parse_versioned};
+use super::roster::had_short_runs;
 use super::{Roster, RosterChanges};
 use crate::folder::ROSTER_FILE;
 
@@ -37,16 +38,17 @@ impl OperatorFolder {
         };
         let read = || -> Result<_> {
             let json = fs::read(&file)?;
-            let had_planned_places =
-                serde_json::from_slice::<Value>(&json)?["class"]["planned"] == true;
             let mut roster: Roster = parse_versioned(&json)?;
-            roster.had_planned_places = had_planned_places;
+            let stored: Value = serde_json::from_slice(&json)?;
+            roster.had_planned_places = stored["class"]["planned"] == true;
+            roster.had_short_runs = had_short_runs(&stored);
             if roster.class.schedule == ScheduleKind::Cells {
                 let fence = fs::read(file.with_file_name(FENCE))
                     .context("its fence.json is missing. Every station's identity has a copy")?;
                 // An earlier release may have given the same fence other turns.
                 roster = roster.fenced(serde_json::from_slice(&fence).context(FENCE)?)?;
             }
+            roster.keep_numbers_rising(&roster.class.clone())?;
             Ok(roster)
         };
         Ok(OperatorFolder {

@@ -3,8 +3,15 @@
 //! A run's number follows from the clock and the time between runs, which is as many of the class's
 //! periods as one run needs. Runs have grown, so that time must be worked out as it was then.
 
-use anyhow::{Result, ensure};
-use quiet_mesh_core::{Class, ScheduleKind, Timing};
+use std::mem::take;
+
+use anyhow::{Context, Result};
+use quiet_mesh_core::{Class, MAX_RUN_JUMP, ScheduleKind, Timing};
+
+use super::Roster;
+
+/// An epoch that has played fewer runs than this is still ahead of them, and stations follow such a step.
+const LEAP: i128 = MAX_RUN_JUMP as i128 / 2;
 
 /// For a release before 0.2.0. Has runs start as often as they did, and shortens them if they no longer fit.
 pub(super) fn keep(class: &mut Class) {
@@ -49,20 +56,26 @@ pub(super) fn shorten(class: &mut Class) {
     }
 }
 
-/// For a fence of 0.3.0, whose run cannot be shortened. It was longer than its silences, so it took
-/// as many periods as now if they alone do.
-pub(super) fn ensure_kept(class: &Class) -> Result<()> {
-    let timing = Timing::of(class);
-    let periods = |seconds: f64| (seconds / class.period_s as f64) as u64;
-    let run_s = timing.deadline_seconds();
-    ensure!(
-        periods(run_s) == periods(run_s - timing.air_seconds()),
-        "a run now takes {run_s:.1} s, so with a period of {} s the runs would change their numbers. \
-         Nothing was changed: go on with release 0.3.0, begin an epoch whose `period_s` is over \
-         {run_s:.1}, and upgrade then",
-        class.period_s
-    );
-    Ok(())
+impl Roster {
+    /// For a fence of 0.2.0 or 0.3.0, with the `class` that it has now. Its run cannot be shortened. If
+    /// it may take more periods than it did, runs get numbers that are well ahead, or they would be
+    /// behind those that were played. Every station and the operator must work out the same.
+    pub(super) fn keep_numbers_rising(&mut self, class: &Class) -> Result<()> {
+        if !take(&mut self.had_short_runs) || class.schedule != ScheduleKind::Cells {
+            return Ok(());
+        }
+        let timing = Timing::of(class);
+        // The run was longer than its silences.
+        let silent_s = (timing.deadline_seconds() - timing.air_seconds()) as u64;
+        let least_ns = i128::from((silent_s + 1).next_multiple_of(class.period_s)) * 1_000_000_000;
+        let (period_ns, first_run) = (i128::from(timing.period_ns), i128::from(self.first_run));
+        if least_ns < period_ns {
+            let change = first_run * least_ns - (first_run + LEAP) * period_ns;
+            let shift_ns = (i128::from(self.shift_ns) + change).try_into();
+            self.shift_ns = shift_ns.context("its runs would be centuries apart")?;
+        }
+        Ok(())
+    }
 }
 
 /// The length of a run in 0.1.3. This never changes.
@@ -131,7 +144,6 @@ mod tests {
     use serde_json::Value;
 
     use super::*;
-    use crate::Roster;
 
     #[test]
     fn room_for_a_state_renumbers_no_runs_of_0_3_0() {

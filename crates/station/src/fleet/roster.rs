@@ -118,6 +118,9 @@ pub struct Roster {
     /// Whether this roster is of format 1, for a fleet with planned places.
     #[serde(skip)]
     pub(crate) had_planned_places: bool,
+    /// Whether its calendar is yet to be [fitted](Self::keep_numbers_rising) to the runs of 0.4.0.
+    #[serde(skip)]
+    pub(super) had_short_runs: bool,
 }
 
 impl Roster {
@@ -156,6 +159,7 @@ impl Roster {
             _earlier: IgnoredAny,
             operator_key_id: None,
             had_planned_places: false,
+            had_short_runs: false,
         }
     }
 
@@ -242,7 +246,6 @@ impl Roster {
                 released_period::shorten(&mut class);
             }
         }
-        let had_short_runs = turns.as_ref().is_some_and(FoundTurns::are_of_short_runs);
         let fleet = match self.map_fence(turns)? {
             Some(map) => Fleet::fenced(class, self.epoch, self.roles(), algorithm, map.into()),
             None => Fleet::new(class, self.epoch, self.roles(), algorithm),
@@ -260,9 +263,6 @@ impl Roster {
         };
         let taken_back = self.taken_back.iter().map(taken_back).collect();
         let fleet = fleet?.following(old_rosters, self.season);
-        if had_short_runs {
-            released_period::ensure_kept(fleet.class())?;
-        }
         Ok(match self.has_taken_back {
             true => fleet.taking_back(taken_back),
             false => fleet,
@@ -356,6 +356,11 @@ fn is_zero(leaf: &Leaf) -> bool {
 
 /// Marks a class whose runs have had room for a state and the widest entry from the start.
 const FULL_ROOM: &str = "full_room";
+
+/// Whether a release before 0.4.0 wrote this roster.
+pub(super) fn had_short_runs(roster: &Value) -> bool {
+    roster["class"].get(FULL_ROOM).is_none()
+}
 
 fn marked_class<S: Serializer>(class: &Class, to: S) -> Result<S::Ok, S::Error> {
     let mut class = serde_json::json!(class);
