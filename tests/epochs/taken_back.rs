@@ -584,3 +584,41 @@ fn retiring_rovers_that_are_gone_ends_the_wait_for_a_roster_that_0_3_0_may_have_
     fleet.give(0..6, "second");
     fleet.play_until(run + 3..run + 15, |run| fleet.result(0, run)["count"] == 6);
 }
+
+#[test]
+fn an_epoch_without_the_old_quorum_is_put_off_like_any_other() {
+    for (options, first_run) in [("", 500), ("--has-committed", 4)] {
+        let mut fleet = Fleet::provision("one-speaker");
+        let rash = "--retire 3,4,5,6,7 --without-old-quorum";
+        fleet.make("rash", "fleet", 4, rash);
+        fleet.make("later", "rash", 400, options);
+        fleet.make("last", "later", 500, AIR);
+        fleet.start_channel("virtual");
+        fleet.start_station(0);
+        for from in ["rash", "later", "last"] {
+            fleet.give([0], &format!("{from} --catch-up"));
+        }
+        assert_eq!(fleet.status(0)["next_epoch"]["first_run"], first_run);
+    }
+}
+
+#[test]
+fn a_stopped_station_counts_the_runs_that_it_has_missed_from_when_it_last_had_the_time() {
+    let mut fleet = Fleet::huddled();
+    fleet.stations.remove(&7);
+    fleet.make("first", "fleet", 10, "");
+    fleet.give([7], "first");
+    // It was given that epoch as it stopped, 15 runs ago.
+    let stopped = SystemTime::now() - Duration::from_secs(15 * 600);
+    for file in ["epoch-0/keys", "epoch-1/keys"] {
+        let file = File::open(fleet.dir().join("fleet/station-7/identity").join(file));
+        file.unwrap().set_modified(stopped).unwrap();
+    }
+    fleet.make("second", "first", 20, "");
+    fleet.make("third", "second", 30, "");
+    fleet.give([7], "second");
+    fleet.give([7], "third");
+    let identity = fleet.dir().join("fleet/station-7/identity");
+    let is_held = |epoch| identity.join(format!("epoch-{epoch}")).exists();
+    assert_eq!([1, 2, 3].map(is_held), [true, false, true]);
+}

@@ -54,6 +54,7 @@ pub(super) struct Announcement {
     taken_back: Option<Vec<TakenBack>>,
     plain_fields: Vec<String>,
     kept_fields: Vec<Field>,
+    supersedes_oldest: bool,
     #[serde(skip)]
     had_short_runs: bool,
 }
@@ -117,6 +118,7 @@ impl OperatorKey {
             taken_back: roster.has_taken_back.then(|| roster.taken_back.clone()),
             plain_fields: roster.plain_fields.clone(),
             kept_fields: roster.kept_fields.clone(),
+            supersedes_oldest: roster.supersedes_oldest,
             had_short_runs: false,
         };
         let mut bytes = postcard::to_extend(&announcement, vec![LAYOUT])?;
@@ -155,10 +157,10 @@ impl Recipient {
         )?;
         Ok(match signed {
             [LAYOUT, content @ ..] => postcard::from_bytes(content)?,
-            [LAYOUT_OF_0_4, content @ ..] => postcard::from_bytes(&[content, &[0]].concat())?,
+            [LAYOUT_OF_0_4, content @ ..] => postcard::from_bytes(&[content, &[0; 2]].concat())?,
             [LAYOUT_OF_0_3, content @ ..] => {
                 let mut released: Announcement =
-                    postcard::from_bytes(&[content, &[0; 3]].concat())?;
+                    postcard::from_bytes(&[content, &[0; 4]].concat())?;
                 super::released_period::keep_alone(&mut released.class);
                 released.had_short_runs = true;
                 released
@@ -200,6 +202,7 @@ impl Announcement {
         (roster.season, roster.old_quorums) = (self.season, self.old_quorums.clone());
         roster.plain_fields.clone_from(&self.plain_fields);
         roster.kept_fields.clone_from(&self.kept_fields);
+        roster.supersedes_oldest = self.supersedes_oldest;
         roster.had_short_runs = self.had_short_runs;
         roster.has_taken_back = self.taken_back.is_some();
         roster.taken_back = self.taken_back.clone().unwrap_or_default();
@@ -235,7 +238,7 @@ mod tests {
             &secrets,
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (4, "049cf5148e8e08e5"));
+        assert_eq!((LAYOUT, &digest[..16]), (4, "8b809e132cabd24f"));
 
         let [relays, parked, period, sweep, colours, roll_len, crossing] = [1, 2, 3, 4, 5, 6, 7];
         let shape = quiet_mesh_core::FenceShape {

@@ -78,6 +78,9 @@ pub struct Roster {
     /// The earlier epochs that may have committed the latest run, each with its quorum.
     #[serde(default)]
     pub(crate) old_quorums: Vec<(u32, usize)>,
+    /// Whether the first of those may not have begun. It is then one that needed no old quorum.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) supersedes_oldest: bool,
     /// The epochs that were taken back, and may have committed the latest run all the same.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) taken_back: Vec<TakenBack>,
@@ -150,6 +153,7 @@ impl Roster {
             fence: None,
             joined: BTreeMap::new(),
             old_quorums: Vec::new(),
+            supersedes_oldest: false,
             taken_back: Vec::new(),
             has_taken_back: false,
             leaves_given: 0,

@@ -57,7 +57,8 @@ impl Roster {
     /// Whether `later` leaves this epoch to begin, rather than superseding it. It does if it says that
     /// this one has committed, and so did every epoch of 0.1.3, which kept a queue.
     pub(super) fn leads_to(&self, later: &Roster) -> bool {
-        let is_counted_on = later.oldest_that_counts() == self.epoch || later.issued_ms == 0;
+        let has_committed = later.oldest_that_counts() == self.epoch && !later.supersedes_oldest;
+        let is_counted_on = has_committed || later.issued_ms == 0;
         is_counted_on && self.epoch < later.epoch && self.first_run < later.first_run
     }
 

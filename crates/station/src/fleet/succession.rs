@@ -160,6 +160,8 @@ impl Roster {
         }
         if !changes.has_committed {
             self.old_quorums.clone_from(&last.old_quorums);
+            self.supersedes_oldest =
+                last.supersedes_oldest || last.epoch > 0 && last.old_quorums.is_empty();
             self.taken_back.clone_from(&last.taken_back);
         }
         self.keep_taken_back(history, last);

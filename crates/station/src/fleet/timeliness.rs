@@ -2,16 +2,15 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::{Catalog, Run, runs_to_spread};
 
-use super::Installed;
 use super::courier::CAUGHT_UP;
-use super::epochs::{Epochs, current};
-use super::identity::KEYS;
+use super::epochs::{Epochs, current, former};
+use super::identity::{ENTERED, KEYS};
 use super::install::install_marked;
+use super::{Identity, Installed};
 use crate::Folder;
 
 /// What a station does with an announcement that it was given.
@@ -104,16 +103,28 @@ pub fn enter_begun_epochs(folder: &Folder, catalog: &Catalog) -> Result<()> {
     let Some(next) = next.filter(|_| in_force.is_entered()) else {
         return Ok(());
     };
-    let written = fs::metadata(in_force.path.join(KEYS))?.modified()?;
-    let period = Duration::from_nanos(in_force.fleet.timing().period_ns);
-    let runs_since = written
-        .elapsed()
-        .unwrap_or_default()
-        .div_duration_f64(period) as Run;
-    if in_force.open_keys()?.1.run() + runs_since >= epochs.waiting[next].first_run() {
-        epochs.waiting[next].mark_entered();
+    let former = former(folder, in_force, catalog);
+    let (timed, next) = (former.as_ref().unwrap_or(in_force), &epochs.waiting[next]);
+    let run = timed.open_keys()?.1.run();
+    // Keys that have not moved are as old as their installation.
+    let file = if run < timed.first_run() {
+        ENTERED
+    } else {
+        KEYS
+    };
+    let passed = fs::metadata(timed.path.join(file))?.modified()?.elapsed();
+    let now_ns = timed.start_ns(run) + passed.unwrap_or_default().as_nanos() as i128;
+    if now_ns >= in_force.start_ns(next.first_run()) {
+        next.mark_entered();
     }
     Ok(())
+}
+
+impl Identity {
+    fn start_ns(&self, run: Run) -> i128 {
+        let since_ns = i128::from(run) * i128::from(self.fleet.timing().period_ns);
+        i128::from(self.card.roster.shift_ns) + since_ns
+    }
 }
 
 /// The epoch in force, if the one in `from` takes it back and has too few of its rovers to follow it.
