@@ -19,7 +19,8 @@ We first gave such a repeat its first answer at once. That acknowledges an input
 - *Fates.* Let a rover lose its disk n times while a client is away, each time with or without an uncounted input of 0. The 2^n histories need different answers, and the rover's disk is empty in all.
   So the row would need n bits, for any n. A longer row only moves the limit, and `unknown` is the true answer beyond it.
 
-The log also lacks keys that an earlier release took, and those of a write whose station was killed just after the sync.
+A second reading found the argument sound. It is about a key alone: a client that has a receipt, or says `unanswered`, is never counted twice.
+`known_issue_a_key_that_every_file_has_lost_counts_once` shows it, and is expected to fail.
 
 **Test.** `a_key_that_a_lost_store_took_counts_once`, `an_unanswered_input_that_a_lost_store_took_is_found_by_its_key`,
 `a_client_that_was_away_for_several_lost_stores_hears_what_became_of_its_inputs`.

@@ -20,7 +20,8 @@ off, they are given back, and are `lost`. The outcome names the last run of the 
 | A new fate | Not built. A client of 0.3.0 could not read it |
 | `lost`, and refused as `superseded` when it comes again | Built. It is the one `lost` that a sound disk can give |
 
-Format 5 kept no note of a correction that had been entered. If one leaves the new season below 0, the tally starts at 0, with the alarm, and the inputs netted with it are `unknown`.
+Format 5 kept no note of a correction that had been entered, so 0.4.0 called the inputs that were netted with it `unknown`, and dropped them. But every correction has a key, and the key has its amount and its number.
+The upgrade from format 5 now reads them from there, so the correction is `lost` and the rest count. Only if the key has expired, or 0.4.0 has upgraded the store already, does the tally start at 0 with the alarm.
 
 **Test.** `stores_of_format_5_keep_their_seasons_apart`, on stores that 0.3.0 wrote. `crates/search/tests/ledger.rs`: seven histories, and `the_seasons_add_up_to_the_inputs_that_are_called_counted` over random ones.
 

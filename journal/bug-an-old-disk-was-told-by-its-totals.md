@@ -13,8 +13,7 @@ store showed a rollback across which no run counted the rover.
 with its own values. Any other disk is old. `identity/own-entry` has the count of writes, so a store that is put back is known at the start, and its open orders become `unknown`.
 It also lists the inputs in the tally by session and serial, and fates are read from that.
 
-**What is left.** An image of the whole machine from between two runs, inputs that cancel before the second, and a loss before the third: row and disk then agree in everything.
-An unanswered one of those inputs is called `lost`. Closing that takes a sync before every entry, or a count of inputs in every entry. Neither was built.
+Inputs that cancel could still hide an image of the whole machine, [until the entry was saved first](bug-inputs-that-cancel-hid-an-old-image.md).
 
 **Test.** `inputs_that_cancel_do_not_make_an_old_disk_look_sound`, `an_equal_input_does_not_stand_in_for_a_lost_one`, `a_disk_that_stalled_is_not_taken_for_an_old_one`,
 `a_withdrawn_order_does_not_come_back_with_a_backup`, and `search --own-entries`.

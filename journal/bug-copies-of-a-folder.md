@@ -35,5 +35,9 @@ The tests are `a_new_folder_that_was_out_of_reach_keeps_what_its_copy_has_had_co
 
 It costs a sound rover one run, if it was counted before it had ever heard a motion and its input has changed since. A rover that has been deaf from its first start is excluded once its input changes.
 
-It does not cover an original that restarts before it has seen a book, or two that both saw run 0 count the same values. Those would need a salt in every row, which we did not try.
-The first, and the images above, have tests in `crates/search/tests/hand/clones.rs` that are expected to fail.
+An original that restarted before it had seen a book forgot what it had entered, and its later entries then passed for the row's successors. We had thought that this needs a salt in every row.
+It only needs those entries on the disk, so the ledger and the own entry now keep them until a book bears them out. The test is `a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally`,
+which was expected to fail before, and its control is `a_new_rover_that_was_counted_and_restarts_before_its_first_book_takes_itself_for_no_copy`.
+
+Two copies that both saw run 0 count the same values are still not covered. They would need that salt, which we did not try.
+The images above have a test in `crates/search/tests/hand/clones.rs` that is expected to fail.

@@ -16,4 +16,4 @@ its answer is an error, and no order is offered while its withdrawal waits for t
 
 The finder's script took the first line on stderr for the acknowledgement, and that is now the key. With one line skipped it passes.
 
-**Left.** A station that dies between saving an order with no key and saving its withdrawal still offers it. Nothing changes on the air.
+Withdrawing an order with no key [was not enough](bug-a-refused-order-was-still-offered.md). Nothing changes on the air.

@@ -12,3 +12,6 @@ Case: `known-28-restarts-stop-input`.
 **Test.** `restarts_across_the_starts_of_runs_take_every_input_at_a_few_bytes_each`. It replaces the test that asserted the limit.
 
 **Cost.** Each such start adds at most 10 bytes to every write, until the rover recovers.
+
+**A flood of keys** is the other way in which a station was known to stop taking input, and is no bug. A key is kept for a day, so a card must hold two days of them, at about 220 bytes each.
+No bound on the rate would do better than the full disk does: both refuse, with nothing lost, and the full disk has an alarm.

@@ -22,5 +22,4 @@ resumed delivery can end `unknown` where it used to send again.
 
 **Not taken.** The change as a parameter of `/v1/fate`: a repeat already compares it, and also says whether the disk holds the input.
 
-**Left.** Before run 0 has started, the first sending is taken at once by a wiped station, so a resumed reading can then go over a newer one. Where no
-file has the key any more, another amount cannot be told from the first.
+**Left.** Where no file has the key any more, another amount cannot be told from the first.

@@ -231,7 +231,7 @@ fn meshes_whose_fences_differ_get_no_pass() {
 
 #[test]
 fn pooled_runs_give_away_chokepoints_and_crashes_only_where_they_should() {
-    let line = "pooled --stations 200 --meshes 60 --repeats 1 --runs 5 --schedule one-speaker";
+    let line = "pooled --stations 200 --meshes 180 --repeats 1 --runs 5 --schedule one-speaker";
     let (scores, kept) = Folder::with(&[]).report(&format!("{line} --posts random,spaced"));
     let [random, spaced] = [&scores[0], &scores[1]].map(|row| {
         let gain = |key: &str| number(&row[key]["accuracy"]) - number(&row[key]["chance"]);

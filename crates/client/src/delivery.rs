@@ -128,6 +128,9 @@ impl Delivery {
         if let Fate::Lost { .. } = fate {
             let lost = receipt.number.map(|_| receipt.first_run);
             self.submission.replaces = self.submission.replaces.max(lost);
+            if lost.is_some() && self.submission.set.is_some() {
+                self.submission.receipt.get_or_insert(receipt.clone());
+            }
             // No input is known to be lost before its first run has ended.
             let may_be_replaced = std::mem::take(&mut self.may_be_replaced);
             self.submission.unanswered = lost.filter(|_| may_be_replaced).map(|run| run + 1);

@@ -180,6 +180,7 @@ impl RunReport {
             clone_heard: false,
             closed_through: None,
             void_corrections: Vec::new(),
+            void_inputs: Vec::new(),
             doubtful_runs: Vec::new(),
         })
     }

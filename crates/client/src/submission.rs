@@ -1,4 +1,4 @@
-use quiet_mesh_core::{Change, Input, Run};
+use quiet_mesh_core::{Change, Input, Receipt, Run};
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// A change to a station's input. It has either `add` or `set`.
@@ -24,6 +24,9 @@ pub struct Submission {
     /// If an input with this key is lost: that one's first run.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replaces: Option<Run>,
+    /// That one's receipt, which orders two lost readings with one first run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<Receipt>,
 }
 
 impl Submission {
@@ -85,6 +88,7 @@ impl From<&Input> for Submission {
             key: input.key.clone(),
             unanswered: input.unanswered,
             replaces: input.replaces,
+            receipt: input.receipt.clone(),
             ..change
         }
     }

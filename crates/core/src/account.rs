@@ -36,8 +36,6 @@ pub(crate) struct Account {
     caveat: Option<Caveat>,
     /// Its folder's name, until it holds a motion there.
     new_home: Option<u64>,
-    /// Until it holds a book: each input that it has entered, from the first run that had it.
-    first_entries: Vec<(Run, Values)>,
     /// With every change made, and as the disk has it.
     pub outbox: Outbox,
     pub saved_outbox: Outbox,
@@ -67,7 +65,7 @@ pub(crate) struct Decided<'a> {
 
 impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.saver, &self.book, self.caveat, &self.first_entries).hash(state);
+        (&self.saver, &self.book, self.caveat).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
         self.saved_outbox.hash(state);
     }
@@ -93,7 +91,6 @@ impl Account {
         let mut account = Account {
             caveat: (is_gone || head.newest_book > book.run()).then_some(Caveat::Behind),
             new_home: None,
-            first_entries: Vec::new(),
             book: Arc::new(book),
             saved_outbox: outbox.clone(),
             outbox,
@@ -163,14 +160,11 @@ impl Account {
             standing: _,
             caveat: _,
             new_home: _,
-            first_entries,
         } = self;
         saver.adopt(&next)?;
         let places = places(fleet.fields(), next.fields());
         *book = Arc::new(Book::clone(book).adopted(fleet.fields(), &next));
-        for values in first_entries.iter_mut().map(|it| &mut it.1).chain([memos]) {
-            *values = rearranged(values, &places);
-        }
+        *memos = rearranged(memos, &places);
         (*fleet, *salt) = (next, fresh_salt);
         Ok(())
     }
@@ -194,12 +188,6 @@ impl Account {
             return None;
         }
         let fleet = &*self.fleet;
-        // This spares a station that restarts in every run a batch for each. On the fence the motion
-        // comes so soon that its save would wait, so a sound rover leaves it to that one.
-        let is_claimant = matches!(self.standing, Standing::Claimant { .. });
-        if self.saver.head.ledger.has_changes() && (is_claimant || fleet.fence().is_none()) {
-            self.saver.save_ledger();
-        }
         let head = &mut self.saver.head;
         let mut entry = Entry {
             claim: None,
@@ -210,13 +198,23 @@ impl Account {
         };
         if let Standing::Claimant { since } = self.standing {
             head.claim_through(since, run);
+            // This spares a station that restarts in every run a batch for each.
+            if head.ledger.has_changes() {
+                self.saver.save_ledger();
+            }
             entry.claim = Some(self.claim(run));
             return Some((entry, None));
         }
-        let input = head.ledger.fold(count(head.committed), run);
-        if entry.book.is_none() && self.first_entries.last().is_none_or(|it| it.1 != input) {
-            self.first_entries.push((run, input));
+        // The entry is saved first. A disk that lacks it is then old, whatever its inputs add up to.
+        if head.ledger.anchor().run != Some(run) {
+            head.ledger.fold(count(head.committed), run);
+            if entry.book.is_none() {
+                head.ledger.note_first_entry();
+            }
+            self.saver.save_entry();
+            return None;
         }
+        let input = head.ledger.anchor().values;
         entry.values = core::array::from_fn(|field| input[field] | self.memos[field]);
         let bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
         if let Some((field, bundle)) = bid_field(fleet).zip(bundle.as_ref()) {
@@ -241,12 +239,8 @@ impl Account {
         }
         let is_first = self.book.run().is_none() && self.standing == Standing::Owner;
         (self.book, self.caveat) = (book, None);
-        let (entries, row) = (core::mem::take(&mut self.first_entries), self.counted());
-        let entered = entries.iter().rfind(|it| Some(it.0) <= row.run);
-        let is_displaced =
-            is_first && row.run.is_some() && entered.is_none_or(|it| it.1 != row.values);
-        self.saver.head.is_displaced |= is_displaced;
-        is_displaced
+        let row = self.counted();
+        self.saver.head.check_first_entries(row, is_first)
     }
 
     pub fn save_outbox(&mut self) {
@@ -279,6 +273,7 @@ impl Account {
             recovery: None,
             closed_through: None,
             void_corrections: Vec::new(),
+            void_inputs: Vec::new(),
             doubtful_runs: Vec::new(),
         };
         if outcome.clone_heard {
@@ -400,6 +395,7 @@ impl Account {
         }
         self.saver.head.ledger = ledger;
         outcome.closed_through = settled.closed_through;
+        outcome.void_inputs = settled.void_inputs;
         (outcome.void_corrections, outcome.doubtful_runs) = (settled.void, settled.doubtful);
         true
     }
@@ -415,7 +411,7 @@ impl Account {
             return false;
         }
         let head = &mut self.saver.head;
-        if row.run > Some(head.open_run()) {
+        if recovery.disk_was_old {
             self.outbox.doubt(row.run);
         }
         (head.entered, head.was_put_back, head.is_displaced) = (None, false, false);

@@ -74,7 +74,7 @@ pub use schedule::radio_use::{FleetUse, RadioUse};
 pub use schedule::{FleetPlanner, Planner, aloha_share};
 pub use storage::inputs::fate::{Fate, Inquiry, Tracked};
 pub use storage::inputs::holdings::Holdings;
-pub use storage::inputs::index::{KEYS_KEPT, key_of_lost_store, lacks_key, place_of_key};
+pub use storage::inputs::index::{KEYS_KEPT, Taking};
 pub use storage::inputs::input::{Ack, Change, Input, Refusal};
 pub use storage::inputs::intake::Screened;
 pub use storage::inputs::receipt::{BadReceipt, InputNumber, Receipt};

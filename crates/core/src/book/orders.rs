@@ -153,7 +153,10 @@ pub(super) fn confirm(
                 (holders >= fleet.quorum()).then(|| (fleet.rovers() - holders) as u16)
             }
         });
-        it.unconfirmed.is_some() && committed(it.from) <= run && fleet.is_rover(it.from)
+        // Only a later row shows the sender that a disk which it gets back is too old to know.
+        let is_owner = |(id, entry): &(_, Entry)| *id == it.from && entry.claim.is_none();
+        let is_known = committed(it.from) > run && entries.iter().any(is_owner);
+        it.unconfirmed.is_some() && !is_known && fleet.is_rover(it.from)
     });
     dispatches.drain(..dispatches.len().saturating_sub(MAX_RECEIPTS));
 }

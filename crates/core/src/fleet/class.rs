@@ -108,7 +108,7 @@ pub struct Class {
     /// The room for the algorithms' state in each run.
     #[serde(default)]
     pub state_bytes: usize,
-    /// The time that a station gets for each save.
+    /// The time that a station gets for each of the two syncs of a save.
     #[serde(default = "usual_save_ms")]
     pub save_ms: u64,
     /// The fence's figures, on cells.

@@ -45,17 +45,29 @@ pub struct Timing {
 impl Timing {
     /// The timing of a valid class.
     pub fn of(class: &Class) -> Self {
+        // A save is two syncs. It gets less time where that would change the period, and with it
+        // the numbers of a fleet's runs.
+        let sync = class.save_ms;
+        let least = Self::with_saves(class, [sync.div_ceil(2), sync]);
+        let mut longer = [2 * sync, sync]
+            .into_iter()
+            .map(|ms| Self::with_saves(class, [ms; 2]));
+        (longer.find(|it| it.period_ns == least.period_ns)).unwrap_or(least)
+    }
+
+    /// With so many milliseconds for the save of an entry on a fence, and for any other.
+    fn with_saves(class: &Class, ms: [u64; 2]) -> Self {
         let mut timing = match class.fence {
-            Some(fence) if class.schedule == ScheduleKind::Cells => Self::phased(class, &fence),
-            _ => Self::gossip(class),
+            Some(fence) if class.schedule == ScheduleKind::Cells => Self::phased(class, &fence, ms),
+            _ => Self::gossip(class, ms[1]),
         };
         let run_ns = timing.ns_at(timing.slots_per_run);
         timing.period_ns = run_ns.next_multiple_of(class.period_s * 1_000_000_000);
         timing
     }
 
-    fn phased(class: &Class, fence: &FenceShape) -> Self {
-        let timetable = timetable(class, fence);
+    fn phased(class: &Class, fence: &FenceShape, save_ms: [u64; 2]) -> Self {
+        let timetable = timetable(class, fence, save_ms);
         let on_air = || timetable.phases.iter().filter(|it| it.frame_len > 0);
         let slots_per_run: Slot = timetable.phases.iter().map(Phase::slots).sum();
         Timing {
@@ -76,7 +88,7 @@ impl Timing {
         }
     }
 
-    fn gossip(class: &Class) -> Self {
+    fn gossip(class: &Class, save_ms: u64) -> Self {
         let frame_len = body_len(class) + TAG_LEN;
         let lap_slots = match class.schedule {
             ScheduleKind::OneSpeaker | ScheduleKind::Cells => class.stations as u64,
@@ -91,9 +103,8 @@ impl Timing {
         let blocks = (laps * lap_slots).div_ceil(block_slots).max(8);
         let share = |percent: u64| (blocks * percent).div_ceil(100) * block_slots;
         let [rank, vote, end] = stage_percents(class, laps);
-        // Inputs on their way to the disk hold up an entry, the motion the vote, and the outcome the
-        // deadline.
-        let save = (class.save_ms * 1_000_000)
+        // A save holds up the entry, the vote and the outcome.
+        let save = (save_ms * 1_000_000)
             .div_ceil(slot_ns)
             .next_multiple_of(block_slots);
         let entry_slot = save.max(2 * block_slots);
@@ -190,6 +201,11 @@ impl Timing {
     pub fn air_seconds(&self) -> f64 {
         let on_air = self.phases().filter(|it| it.kind != PhaseKind::Silence);
         on_air.map(|phase| phase.ns()).sum::<u64>() as f64 / 1e9
+    }
+
+    /// The time that a rover gets for a save.
+    pub fn save_ns(&self) -> u64 {
+        self.ns_at(self.slots_per_run) - self.ns_at(self.guard_slot)
     }
 
     /// The time from a run's first slot to its deadline.

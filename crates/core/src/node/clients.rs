@@ -41,6 +41,11 @@ impl Node {
         Ok(())
     }
 
+    /// Asks for a write. An [`Event::OrdersSaved`] follows if the disk works.
+    pub fn save_orders(&mut self) {
+        self.account.save_outbox();
+    }
+
     /// Whether it has taken an order with this `id`, which may be on its way to the disk.
     pub fn has_order(&self, id: OrderId) -> bool {
         self.account.outbox.fate(id, |_| true).is_some()
@@ -74,9 +79,18 @@ impl Node {
         Outcome::load(run, store)
     }
 
+    /// The outcome of `run` and any decision that was learned, if that is an abort on its way to
+    /// the disk. It can be told at the deadline, since no crash turns it into a commit.
+    pub fn unsaved_abort(&self, run: Run) -> Option<(Outcome, Option<Decision>)> {
+        let saver = &self.account.saver;
+        let outcome = (saver.unsaved()).find(|it| it.run == run && it.decision.is_none())?;
+        let learned = saver.unsaved_decisions().find(|it| it.0 == run);
+        (self.is_over(run)).then(|| (outcome.clone(), learned.map(|it| it.1)))
+    }
+
     /// The decision of a run that the station did not commit, if a neighbour has passed it on.
     pub fn learned(&self, run: Run, store: &dyn Store) -> Result<Option<Decision>, StoreError> {
-        Decision::learned(run, store)
+        Ok(Decision::learned(run, store)?.filter(|_| self.is_over(run)))
     }
 
     /// What has become of the input that was acknowledged with `first_run` and had `key`.

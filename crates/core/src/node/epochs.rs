@@ -73,6 +73,7 @@ impl Node {
             account: _,
             playing: _,
             motion_saved: _,
+            is_motion_early: _,
             worked: _,
             unproven: _,
             ended_before_boot: _,

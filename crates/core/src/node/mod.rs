@@ -56,6 +56,8 @@ pub struct Node {
     playing: Option<Run>,
     /// The last run whose motion has gone to the disk.
     motion_saved: Option<Run>,
+    /// Whether that was at least the time of a save before the guard slot.
+    is_motion_early: bool,
     /// What the driver has worked out ahead of the close of that run.
     worked: Option<Worked>,
     unproven: Unproven,
@@ -73,6 +75,7 @@ impl Hash for Node {
         (self.id, self.now, self.in_step).hash(state);
         (&self.account, self.playing, &self.unpublished).hash(state);
         (self.motion_saved == self.playing).hash(state);
+        (self.playing.is_some_and(|run| self.is_vote_overdue(run))).hash(state);
         (self.ended_before_boot.filter(|_| self.now.is_none())).hash(state);
         if let Some(carrier) = self.active() {
             carrier.fingerprint(state);
@@ -102,12 +105,14 @@ impl Node {
             in_step: false,
             playing: None,
             motion_saved: None,
+            is_motion_early: false,
             worked: None,
             unproven: Unproven::load(store)?,
             ended_before_boot: None,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
         };
+        node.account.saver.head.note_keys(node.keys.run());
         if let Some(run) = node.saved_at().and_then(Time::run) {
             node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);
         }
@@ -232,9 +237,10 @@ impl Node {
         if has_orders {
             self.events.push_back(Event::OrdersSaved);
         }
-        let learned = saved.cargo.learned.iter();
-        self.events
-            .extend(learned.map(|&(run, _)| Event::Learned(run)));
+        // A result that is learned before its deadline is told with the outcome.
+        for &(run, _) in &saved.cargo.learned {
+            (self.events).extend(self.is_over(run).then_some(Event::Learned(run)));
+        }
         if let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing)
             && saved.cargo.vote == Some(run)
         {
@@ -307,6 +313,11 @@ impl Node {
     /// The carrier, while it is in a run.
     fn active(&self) -> Option<&dyn Carrier> {
         self.carrier.as_deref().filter(|_| self.playing.is_some())
+    }
+
+    /// Whether the motion of `run` is not saved, though by the guard slot it has had its time.
+    fn is_vote_overdue(&self, run: Run) -> bool {
+        self.is_motion_early && self.account.saver.holds_up_vote(run)
     }
 
     fn publish(&mut self) {

@@ -55,13 +55,21 @@ impl Node {
             carrier.enter(entry, bundle);
         }
         if let Some(motion) = carrier.motion().filter(|_| self.motion_saved != playing) {
+            let timing = self.fleet.timing();
+            let asked_ns = match self.now {
+                Some(Time::At { slot, .. }) => timing.ns_at(slot),
+                _ => 0,
+            };
             self.motion_saved = playing;
+            self.is_motion_early = asked_ns + timing.save_ns() <= timing.ns_at(timing.guard_slot);
             self.account.save_motion(motion);
         }
     }
 
     /// Freezes the run, settles its motion, and saves a rover's outcome.
     pub(super) fn close(&mut self) {
+        // A commit is told only once it is saved, and this disk would not save it by the deadline.
+        let is_disk_late = self.playing.is_some_and(|run| self.is_vote_overdue(run));
         let settled = self.playing.and_then(|_| self.settle());
         let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
             return;
@@ -83,11 +91,15 @@ impl Node {
                     .iter()
                     .for_each(|it| carrier.hold_decision(run, it));
                 self.prove(motion);
-                decided = Some(Decided {
-                    motion,
-                    decision,
-                    memos,
-                });
+                if is_disk_late {
+                    decision.into_iter().for_each(|it| self.learn(run, it));
+                } else {
+                    decided = Some(Decided {
+                        motion,
+                        decision,
+                        memos,
+                    });
+                }
             }
             None => decision.iter().for_each(|it| self.hold_unproven(run, it)),
         }

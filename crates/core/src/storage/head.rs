@@ -8,19 +8,20 @@ use crate::book::rows::Stamped;
 use crate::storage::inputs::index::Index;
 use crate::storage::inputs::intake::Staged;
 use crate::storage::inputs::ledger::{Ledger, Season};
-use crate::storage::older::{self, OlderHead};
+use crate::storage::inputs::notes::Notes;
+use crate::storage::older::{self, NoNotes, NoPulls, OlderHead};
 use crate::storage::own_entry::{Entered, OwnEntry, Writes};
 use crate::storage::store::{decode, load, load_bytes, require};
 use crate::{FORMAT_VERSION, Field, Fleet, Record, Run, StationId, Store, StoreError, Time};
 
 /// The value of [`Record::Ledger`], which is part of every write.
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
-pub(crate) struct Head {
+pub(crate) struct Head<N = Notes> {
     pub station: StationId,
     pub fields: Vec<Field>,
     /// The clock at the last write. An earlier reading is a clock that has stepped back.
     pub saved_at: Option<Time>,
-    pub ledger: Ledger,
+    pub ledger: Ledger<N>,
     /// The last run that the station knows to be decided.
     pub committed: Option<Run>,
     /// The last run that it ended as the owner of its row.
@@ -30,7 +31,7 @@ pub(crate) struct Head {
     pub newest_book: Option<Run>,
     pub writes: Writes,
     /// While the rover recovers: what it had entered before.
-    pub entered: Option<Entered>,
+    pub entered: Option<Entered<N>>,
     /// Whether that comes from an own entry which showed that the store was put back or lost.
     pub was_put_back: bool,
     /// Each time that the station has gone back to, after a wrong clock.
@@ -52,6 +53,10 @@ impl Head {
     ) -> Result<(Self, Index), StoreError> {
         let saved = match load_bytes(store, Record::Ledger)? {
             Some((5, bytes)) => Some(decode::<OlderHead>(Record::Ledger, &bytes)?.upgraded(store)?),
+            Some((6, bytes)) => Some(older::with_notes::<Head<NoNotes>, _>(
+                Record::Ledger,
+                &bytes,
+            )?),
             _ => load::<Head>(store, Record::Ledger)?,
         };
         let (mut head, index) = match saved {
@@ -75,12 +80,29 @@ impl Head {
             let whose = format!("an algorithm with other fields, such as `{name}`");
             return Err(StoreError::Foreign(whose));
         }
-        let entered = self.entered.iter_mut().map(|it| &mut it.ledger);
-        for ledger in entered.chain([&mut self.ledger]) {
-            ledger.rearrange(&places(&self.fields, fields), fields);
-        }
+        let places = places(&self.fields, fields);
+        self.ledgers().for_each(|it| it.rearrange(&places, fields));
         self.fields = fields.to_vec();
         Ok(())
+    }
+
+    fn ledgers(&mut self) -> impl Iterator<Item = &mut Ledger> {
+        let entered = self.entered.iter_mut().map(|it| &mut it.ledger);
+        entered.chain([&mut self.ledger])
+    }
+
+    /// Compares `row` with what the rover entered before it had seen a book, which is all that it
+    /// has entered if it `is_new`. Returns whether that is the first sign that a copy wrote the row.
+    pub fn check_first_entries(&mut self, row: Stamped, is_new: bool) -> bool {
+        let ledger = self.entered.as_ref().map_or(&self.ledger, |it| &it.ledger);
+        let is_foreign = match is_new {
+            true => row.run.is_some() && !ledger.has_first_entry(row),
+            false => ledger.disowns(row),
+        };
+        if !is_foreign {
+            self.ledgers().for_each(|it| it.notes.first_entries.clear());
+        }
+        is_foreign && !core::mem::replace(&mut self.is_displaced, true)
     }
 
     /// Takes what the own entry in `store` says, if it is later than the rest, whose book is of
@@ -89,6 +111,11 @@ impl Head {
         let entered = match load_bytes(store, Record::OwnEntry) {
             Ok(Some((FORMAT_VERSION, bytes))) => {
                 (decode(Record::OwnEntry, &bytes).ok()).and_then(|own| self.news_in(own))
+            }
+            Ok(Some((6, bytes))) => {
+                let own =
+                    older::with_notes::<OwnEntry<NoNotes, NoPulls>, _>(Record::OwnEntry, &bytes);
+                own.ok().and_then(|own| self.news_in(own))
             }
             Ok(Some((format @ (4 | 5), bytes))) => {
                 older::news_in((format, &bytes), self, fleet, season)
@@ -117,6 +144,8 @@ impl Head {
         for time in own.went_back.split_off(self.went_back.len()) {
             self.go_back(time);
         }
+        own.pulled_back.retain(|it| !self.pulled_back.contains(it));
+        self.pulled_back.extend(own.pulled_back);
         (self.writes, self.home) = (self.writes.max(own.writes), own.home);
         self.newest_book = self.newest_book.max(own.book);
         let places = places(&own.fields, &self.fields);
@@ -124,12 +153,22 @@ impl Head {
         Some(own.entered)
     }
 
+    /// Takes the run of the keys at a start, unless the last write was on a clock beyond them.
+    pub fn note_keys(&mut self, run: Run) {
+        if self.saved_at.and_then(Time::run) <= Some(run) {
+            self.ledger.notes.keys_run = run;
+        }
+    }
+
     /// Forgets that the clock has been past `time`. Returns the run by which every input is due now.
     pub fn go_back(&mut self, time: Time) -> Run {
         let next_run = time.next_run();
-        // As early as can be, so that any row which a later store has entered takes their place.
+        // After any row of an earlier store, but as early as can be, so that any row which a later
+        // store has entered takes their place.
         let open_run = (self.entered.as_ref()).map_or(Some(self.open_run()), |it| it.open_run);
-        let due = self.ledger.first_free_run(open_run, next_run);
+        let by_keys = Some(self.ledger.notes.keys_run + 1).filter(|&it| it <= next_run);
+        let first_free = |it: &mut Ledger| it.first_free_run(open_run.max(by_keys), next_run);
+        let due = self.ledgers().map(first_free).fold(0, Run::max);
         self.saved_at = self.saved_at.min(Some(time));
         self.owned_through = self.owned_through.min(time.run());
         self.went_back.push(time);
@@ -149,6 +188,7 @@ impl Head {
             book: self.newest_book,
             home: self.home,
             entered: (self.entered.clone()).unwrap_or_else(|| self.entered_as_owner()),
+            pulled_back: self.pulled_back.clone(),
         }
     }
 
@@ -175,8 +215,8 @@ impl Head {
 
     /// Notes that the rover has claimed its row in each run after `since`, up to `run`.
     pub fn claim_through(&mut self, since: Option<Run>, run: Run) {
-        let later = self.entered.as_ref().filter(|_| self.was_put_back);
-        (self.ledger).merge(since, run, later.and_then(|it| it.ledger.last_run()));
+        let entered = self.entered.as_ref().and_then(|it| it.ledger.last_run());
+        self.ledger.merge(since, run, entered);
     }
 
     /// Whether the ledger shows that a copy of the station made `stamped`.
@@ -185,8 +225,12 @@ impl Head {
     }
 
     pub fn apply(&mut self, staged: &Staged) {
-        for &(field, change, given) in &staged.changes {
+        for &(field, change, given, resent) in &staged.changes {
             self.ledger.push(staged.first_run, field, change, given);
+            self.ledger.notes.resent[field] = resent;
+        }
+        for &number in &staged.corrections {
+            (self.ledger.notes.corrections).note(staged.first_run, number);
         }
         if let Some(number) = staged.last_number() {
             self.ledger.holdings.note(staged.first_run, number);

@@ -1,17 +1,58 @@
-//! Reads the ledger of format 5, and the own entry of formats 4 and 5. The next write replaces them.
+//! Reads the ledger of formats 5 and 6, and the own entry of 4 to 6. The next write replaces them.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::algorithms::{places, rearranged};
 use crate::book::entry::clear;
 use crate::book::rows::Stamped;
 use crate::storage::head::Head;
+use crate::storage::inputs::index::{Index, Keyed, hash_name};
 use crate::storage::inputs::ledger::{Batch, Ledger, Season, values_of};
+use crate::storage::inputs::notes::Notes;
 use crate::storage::own_entry::Entered;
 use crate::storage::shelf;
-use crate::{Field, FieldKind, Fleet, Run, StationId, Store, StoreError, Time};
+use crate::storage::store::{decode, require};
+use crate::{
+    Field, FieldKind, Fleet, InputNumber, Record, Run, StationId, Store, StoreError, Time,
+};
+
+/// Takes the place of the notes in a ledger of format 6. It reads no bytes, and writes notes.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(into = "Notes")]
+pub(crate) struct NoNotes;
+
+impl From<NoNotes> for Notes {
+    fn from(_: NoNotes) -> Self {
+        Notes {
+            may_lack_entry: true,
+            ..Notes::default()
+        }
+    }
+}
+
+/// The same for the sessions in an own entry that were on a wrong clock.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(into = "Vec<(u64, Run)>")]
+pub(crate) struct NoPulls;
+
+impl From<NoPulls> for Vec<(u64, Run)> {
+    fn from(_: NoPulls) -> Self {
+        Vec::new()
+    }
+}
+
+/// Reads a record of format 6, whose type is `Old`.
+pub(crate) fn with_notes<Old: Serialize + DeserializeOwned, New: DeserializeOwned>(
+    record: Record,
+    bytes: &[u8],
+) -> Result<New, StoreError> {
+    let bytes = postcard::to_extend(&decode::<Old>(record, bytes)?, Vec::new());
+    decode(record, &bytes.expect("plain data"))
+}
 
 #[derive(Deserialize)]
 pub(crate) struct OlderHead {
@@ -35,11 +76,13 @@ impl OlderHead {
             from: self.season_from,
         };
         let next_run = self.saved_at.map_or(0, |time| time.next_run() + 1);
+        let mut ledger = Ledger::upgraded(self.anchor, self.batches, season, next_run);
+        ledger.find_corrections(&from_first_correction(&self.fields, season, store)?);
         Ok(Head {
             station: self.station,
             fields: self.fields,
             saved_at: self.saved_at,
-            ledger: Ledger::upgraded(self.anchor, self.batches, season, next_run),
+            ledger,
             committed: self.committed,
             owned_through: self.owned_through,
             has_book: self.has_book,
@@ -47,6 +90,36 @@ impl OlderHead {
             ..Head::default()
         })
     }
+}
+
+/// The keyed inputs to tallies from the first correction of `season` on, each with its field and
+/// its amount. Format 5 netted a correction with its run's other inputs, but each has a key.
+fn from_first_correction(
+    fields: &[Field],
+    season: Season,
+    store: &dyn Store,
+) -> Result<Vec<(Run, InputNumber, usize, i64)>, StoreError> {
+    let index: Index = require(store, Record::Index)?;
+    let names = Vec::from_iter(fields.iter().map(|it| hash_name(&it.name)));
+    let mut inputs = Vec::new();
+    for record in store.keys()? {
+        let keyed: Keyed = require(store, record)?;
+        let field = names.iter().position(|&it| it == keyed.field);
+        if let Some((field, amount)) = field.zip(keyed.change.amount())
+            && Some(keyed.first_run) > season.from
+            && index.holds(keyed.number, store)?
+        {
+            inputs.push((keyed.first_run, keyed.number, field, amount));
+        }
+    }
+    // A start takes no correction before it has recovered, so in a run those come first.
+    let correcting = |it: &(Run, InputNumber, _, i64)| (it.3 < 0).then_some((it.0, it.1.session));
+    let correcting = BTreeSet::from_iter(inputs.iter().filter_map(correcting));
+    inputs.sort_by_key(|&(run, InputNumber { session, serial }, ..)| {
+        (run, !correcting.contains(&(run, session)), serial)
+    });
+    let first = inputs.iter().position(|it| it.3 < 0);
+    Ok(inputs.split_off(first.unwrap_or(inputs.len())))
 }
 
 /// Takes what an own entry of `format` says. Returns what was entered, if the store with `head` and

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::store::load;
-use crate::{Decision, Holdings, Record, Run, Slot, Store, StoreError};
+use crate::{Decision, Holdings, InputNumber, Record, Run, Slot, Store, StoreError};
 
 /// How one run ended at one station. It is written once and never changes.
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct Outcome {
     /// is closed or gone.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub void_corrections: Vec<Run>,
+    /// Those corrections, for each first run of which the station could list them all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub void_inputs: Vec<(Run, InputNumber)>,
     /// The first runs of inputs that an older format had netted with such a correction.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubtful_runs: Vec<Run>,
@@ -58,6 +61,9 @@ pub struct Recovery {
     /// Whether that reaches back to the term of the disk's own entry.
     #[serde(default)]
     pub follows_disk: bool,
+    /// Of an input with an earlier first run, the station no longer knows the season.
+    #[serde(default)]
+    pub seasons_from: Run,
     /// Set if the station came back with what its own entry said.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vouched: Option<Vouched>,
@@ -70,6 +76,9 @@ pub struct Recovery {
 pub struct Vouched {
     /// The inputs whose first run is at most [`Recovery::restored_through`].
     pub holdings: Holdings,
+    /// The corrections among those that are void, with their first runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub void: Vec<(Run, InputNumber)>,
     /// The last run that the mesh knows to have counted the station.
     pub row_run: Option<Run>,
 }

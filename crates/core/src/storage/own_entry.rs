@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::book::rows::Stamped;
 use crate::storage::inputs::ledger::{Ledger, Season};
+use crate::storage::inputs::notes::Notes;
 use crate::{Field, Run, StationId, Time};
 
 /// The value of [`Record::OwnEntry`](crate::Record), which is part of every write.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct OwnEntry {
+pub(crate) struct OwnEntry<N = Notes, P = Vec<(u64, Run)>> {
     pub station: StationId,
     pub fields: Vec<Field>,
     pub saved_at: Option<Time>,
@@ -21,7 +22,8 @@ pub(crate) struct OwnEntry {
     /// The run of the newest book that the rover has saved.
     pub book: Option<Run>,
     pub home: Option<u64>,
-    pub entered: Entered,
+    pub entered: Entered<N>,
+    pub pulled_back: P,
 }
 
 /// Orders the writes that share a reading of the clock, on whichever store.
@@ -35,9 +37,9 @@ impl Hash for Writes {
 
 /// All that a rover may have entered as the owner of its row.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
-pub(crate) struct Entered {
-    pub ledger: Ledger,
-    /// The one run that it may have entered with no write since.
+pub(crate) struct Entered<N = Notes> {
+    pub ledger: Ledger<N>,
+    /// The run after the last one that it ended.
     pub open_run: Option<Run>,
 }
 

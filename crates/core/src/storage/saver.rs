@@ -29,6 +29,8 @@ pub(crate) struct Saver {
 #[derive(Clone, Default, Hash)]
 pub(crate) struct Cargo {
     ledger: bool,
+    /// Whether an entry waits for it.
+    entry: bool,
     /// The run whose vote waits for the book.
     pub vote: Option<Run>,
     /// The latest run among the outcomes that was decided.
@@ -108,6 +110,16 @@ impl Saver {
         self.waiting.ledger = true;
     }
 
+    /// Asks for a write that holds up the entry.
+    pub fn save_entry(&mut self) {
+        (self.waiting.ledger, self.waiting.entry) = (true, true);
+    }
+
+    /// Whether the vote in `run` still waits for the disk.
+    pub fn holds_up_vote(&self, run: Run) -> bool {
+        self.cargoes().any(|it| it.vote == Some(run))
+    }
+
     pub fn vote_after(&mut self, run: Run) {
         self.waiting.vote = Some(run);
     }
@@ -146,14 +158,14 @@ impl Saver {
         self.failed
     }
 
-    /// Whether the disk is known to hold every input that `run` counts and no other, and the end of
-    /// every earlier run. A row can then be at most one run ahead of a sound disk.
+    /// Whether the disk is known to hold every input that `run` counts and no other, the end of
+    /// every earlier run, and any entry that has been made.
     pub fn is_settled_through(&self, run: Run) -> bool {
         let open =
             |(staged, _): &(Staged, Cargo)| staged.first_run <= run && !staged.changes.is_empty();
         !self.failed
             && !self.in_flight.as_ref().is_some_and(open)
-            && self.unsaved().next().is_none()
+            && self.cargoes().all(|it| !it.entry && it.outcomes.is_empty())
     }
 
     /// Whether `totals` fit their fields, and still will with the inputs on their way to the disk,
@@ -163,7 +175,7 @@ impl Saver {
         let fits = |field: usize, total| (0..=fields[field].stored_max().into()).contains(&total);
         let mut staged = self.in_flight.iter().flat_map(|it| &it.0.changes);
         (0..fields.len()).all(|field| fits(field, totals[field]))
-            && staged.all(|&(field, change, _)| {
+            && staged.all(|&(field, change, ..)| {
                 totals[field] = changed(totals[field], Some(change));
                 fits(field, totals[field])
             })
@@ -221,6 +233,7 @@ impl Saver {
             }
             let newer = core::mem::replace(&mut self.waiting, take(&mut cargo));
             self.waiting.commit = self.waiting.commit.max(newer.commit);
+            self.waiting.entry |= newer.entry;
             self.waiting.vote = self.waiting.vote.max(newer.vote);
             self.waiting.records.extend(newer.records);
             for outcome in newer.outcomes {

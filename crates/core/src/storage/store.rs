@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::Run;
 
 /// The version that records are written with. An older store must be upgraded.
-pub const FORMAT_VERSION: u8 = 6;
+pub const FORMAT_VERSION: u8 = 7;
 
 /// Keys are in the newest two generations. The third is being erased.
 pub const KEY_GENERATIONS: u8 = 3;
@@ -38,7 +38,7 @@ pub enum Record {
     Session(u64),
     /// An idempotency key, by its generation and its hash.
     Key(u8, u64),
-    /// A key that another store of this station took, by its hash.
+    /// A key that another store of this station took, by its hash or the next free number.
     LostKey(u64),
     /// Marks the input whose number has this hash as a correction.
     Correction(u64),
@@ -83,7 +83,8 @@ impl Record {
     /// The first format that laid the record out as it is now, so that an upgrade can leave it.
     fn oldest_format(self) -> u8 {
         match self {
-            Record::Ledger | Record::OwnEntry | Record::Outbox => 6,
+            Record::Ledger | Record::OwnEntry => 7,
+            Record::Outbox => 6,
             Record::Book => 5,
             _ => 4,
         }
@@ -122,6 +123,11 @@ pub trait Store {
 
     /// Saves and syncs `write` atomically. After an error it may be saved or not.
     fn put(&mut self, write: &Write) -> Result<(), StoreError>;
+
+    /// Each [`Record::Key`] that it holds. Only an upgrade asks.
+    fn keys(&self) -> Result<Vec<Record>, StoreError> {
+        Ok(Vec::new())
+    }
 
     /// The first run from `from` on that may have an outcome or a learned decision.
     fn next_run(&self, from: Run) -> Result<Option<Run>, StoreError> {
@@ -182,13 +188,18 @@ pub(crate) fn load_bytes(
     store: &dyn Store,
     record: Record,
 ) -> Result<Option<(u8, Vec<u8>)>, StoreError> {
-    let checked = |bytes: Vec<u8>| match bytes.split_last_chunk() {
+    let value = |bytes: Vec<u8>| checked(record, &bytes).map(|it| (it.0, it.1.to_vec()));
+    store.get(record)?.map(value).transpose()
+}
+
+/// The same of a record's `bytes`.
+pub(crate) fn checked(record: Record, bytes: &[u8]) -> Result<(u8, &[u8]), StoreError> {
+    match bytes.split_last_chunk() {
         Some((content @ [format, value @ ..], &sum)) if checksum(record, content) == sum => {
-            Ok((*format, value.to_vec()))
+            Ok((*format, value))
         }
         _ => Err(StoreError::Damaged(record)),
-    };
-    store.get(record)?.map(checked).transpose()
+    }
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(record: Record, bytes: &[u8]) -> Result<T, StoreError> {

@@ -60,7 +60,7 @@ fn a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer() {
     let (committed, old) = (stations[0].outcome(0).unwrap(), setup.fleet.clone());
     assert!(committed.as_ref().unwrap().decision.is_some());
     let mut class = old.class().clone();
-    class.laps = Some(1_000);
+    class.laps = Some(2_000);
     setup.fleet = Fleet::new(class, 0, old.roles().to_vec(), Arc::new(Census)).unwrap();
     let [old, new] = [old.timing(), setup.fleet.timing()];
     assert!(old.slots_per_run < new.guard_slot);

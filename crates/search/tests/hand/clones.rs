@@ -62,8 +62,7 @@ fn a_new_folder_that_was_out_of_reach_keeps_what_its_copy_has_had_counted() {
 }
 
 #[test]
-#[should_panic(expected = "the copy's tally is displaced")]
-fn known_issue_a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
+fn a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
     let (setup, mut stations) = fleet(100);
     let mut original = [start(&setup, 0, 2, 0)];
     play(&setup, &mut stations, 0..1, &[100]);
@@ -73,10 +72,23 @@ fn known_issue_a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_
     stations[0].advance(at(1, setup.fleet.timing().slots_per_run));
     (2..5).for_each(|run| play_run(&setup, &mut stations, run));
     let decision = stations[1].outcome(4).unwrap().unwrap().decision.unwrap();
-    assert_eq!(
-        decision.result["season_sum"], 100,
-        "the copy's tally is displaced"
-    );
+    assert_eq!(decision.result["season_sum"], 100);
+    assert!(decision.excluded.is_empty() && is_reported(&stations));
+}
+
+#[test]
+fn a_new_rover_that_was_counted_and_restarts_before_its_first_book_takes_itself_for_no_copy() {
+    let (setup, mut stations) = fleet(100);
+    let mut alone = [stations[0].clone()];
+    play(&setup, &mut stations, 0..1, &[100]);
+    play_run(&setup, &mut stations[1..], 1);
+    play_run(&setup, &mut alone, 0);
+    alone[0].submit(0, &Input::add(5));
+    play_run(&setup, &mut alone, 1);
+    stations[0] = restarted(&setup, &alone[0], 3);
+    stations[0].advance(at(1, setup.fleet.timing().slots_per_run));
+    play(&setup, &mut stations, 2..4, &[105]);
+    assert!(!is_reported(&stations) && !stations[0].node.status().recovering);
 }
 
 #[test]

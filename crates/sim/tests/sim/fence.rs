@@ -109,7 +109,21 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
         scenario.class.validate().unwrap();
         let timing = Timing::of(&scenario.class);
         assert!(timing.air_seconds() <= air_s, "{radio}: {timing:?}");
-        assert!((timing.deadline_seconds() - timing.air_seconds() - 1.25).abs() < 1e-9);
+        assert!((timing.deadline_seconds() - timing.air_seconds() - 3.0).abs() < 1e-9);
+    }
+}
+
+#[test]
+fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
+    let mut class = canyon(40, 2_000.0, 40).class;
+    class.save_ms = 5_000;
+    assert!(Timing::of(&class).air_seconds() < 2.0);
+    for (period_s, save_s, silent_s) in [(600, 10, 30.0), (20, 5, 15.0), (15, 5, 12.5)] {
+        class.period_s = period_s;
+        let timing = Timing::of(&class);
+        let seconds = [timing.period_ns, timing.save_ns()].map(|ns| ns / 1_000_000_000);
+        assert_eq!(seconds, [period_s, save_s]);
+        assert!((timing.deadline_seconds() - timing.air_seconds() - silent_s).abs() < 1e-9);
     }
 }
 
@@ -366,5 +380,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.0.finalize().to_hex()[..16], "6f26f631eef7b2f8");
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "67e8cabafec51d4a");
 }

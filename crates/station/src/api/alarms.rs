@@ -30,7 +30,7 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         (state.faults.of(Duty::EraseKeys)).map(|it| format!("old keys could not be erased: {it}")),
         (state.faults.of(Duty::BeginEpoch)).map(|it| format!("the next epoch cannot begin: {it}")),
         shared.store.own_files_error().map(|error| {
-            format!("identity/own-entry is not up to date, so do not put the store back: {error}")
+            format!("identity/own-entry or taken-keys is not up to date, so do not put the store back: {error}")
         }),
         state.shut_out.as_ref().map(ToString::to_string),
         state.announcement_error.clone(),
@@ -76,8 +76,8 @@ fn slow_disk(state: &State) -> Option<String> {
     let allowed = state.save_time();
     state.saves.are_late(allowed, state.last_run).then(|| {
         format!(
-            "the disk of state/store.redb is slow: a save took more than the class's `save_ms` of \
-             {}, so the station may miss its vote",
+            "the disk of state/store.redb is slow: a save took more than the {} ms that the \
+             class's `save_ms` gives it, so the station may miss its entry or its vote",
             allowed.as_millis()
         )
     })

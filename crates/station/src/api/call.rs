@@ -175,6 +175,7 @@ fn input(request: &Request) -> Result<Input, Failure> {
         key,
         unanswered: submission.unanswered,
         replaces: submission.replaces,
+        receipt: submission.receipt,
     })
 }
 

@@ -10,6 +10,7 @@ use quiet_mesh_core::{
 use crate::RedbStore;
 use crate::daemon::{Shared, State};
 use crate::fleet::Identity;
+use crate::store::RunNote;
 
 /// A page ends with the report that takes it past this. It then fits a socket's buffer, so a slow
 /// reader costs the station no memory.
@@ -31,11 +32,22 @@ impl<'a> Records<'a> {
     }
 
     pub fn report(&self, run: Run) -> Result<RunReport, StoreError> {
-        if !is_settled(&self.shared.lock(), run) {
-            let station = self.identity.id();
-            return Ok(RunReport::without_outcome(station, run, RunStatus::Pending));
+        let (state, station) = (self.shared.lock(), self.identity.id());
+        if is_settled(&state, run) {
+            drop(state);
+            return saved_report(self.store, &self.identity, run);
         }
-        saved_report(self.store, &self.identity, run)
+        let abort = (state.node.unsaved_abort(run)).filter(|_| Some(run) <= state.last_run);
+        let Some((outcome, learned)) = abort else {
+            return Ok(RunReport::without_outcome(station, run, RunStatus::Pending));
+        };
+        let RunNote { started_at, abort } = state.saves.note(run).cloned().unwrap_or_default();
+        Ok(RunReport {
+            learned,
+            started_at,
+            abort,
+            ..RunReport::of(station, outcome, self.identity.fleet.fields())
+        })
     }
 
     /// The report of the first run from `from` on that the station has a record of.

@@ -89,14 +89,12 @@ impl Daemon {
         let is_restart = matches!(boot, Boot::Restart { .. });
         let is_rover = identity.fleet.is_rover(identity.id());
         let has_lost_store = is_rover && is_restart && !folder.store().exists();
-        let save_error = is_rover.then(|| store.prepare().err()).flatten();
+        let restored = store.restore_keys();
+        let save_error = if is_rover { store.prepare() } else { restored }.err();
         if is_rover && !is_restart {
             // If this fails, the next start errs on the safe side, and takes the store for a lost one.
             drop(first_write(&identity.fleet, &store).and_then(|it| store.save(&it)));
         }
-        store
-            .restore_keys()
-            .context("cannot give the store the keys that a later one had")?;
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let keys = node.keys().clone();
         let former = epochs::former(folder, &identity, catalog).and_then(|it| {

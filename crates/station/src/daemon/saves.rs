@@ -59,6 +59,11 @@ impl Saves {
         self.taken() > allowed || self.late_until > last_run
     }
 
+    /// That of an outcome which is not saved yet.
+    pub fn note(&self, run: Run) -> Option<&RunNote> {
+        self.notes.get(&run)
+    }
+
     pub(super) fn is_under_way(&self) -> bool {
         self.began.is_some()
     }

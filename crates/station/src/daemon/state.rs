@@ -241,7 +241,7 @@ impl State {
 
     /// The time that the fleet's class gives a save.
     pub fn save_time(&self) -> Duration {
-        Duration::from_millis(self.identity.fleet.class().save_ms)
+        Duration::from_nanos(self.identity.fleet.timing().save_ns())
     }
 
     pub(super) fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {

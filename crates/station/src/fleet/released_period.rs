@@ -65,8 +65,8 @@ impl Roster {
             return Ok(());
         }
         let timing = Timing::of(class);
-        // The run was longer than its silences.
-        let silent_s = (timing.deadline_seconds() - timing.air_seconds()) as u64;
+        // The run was longer than its silences, which took two and a half saves then.
+        let silent_s = 5 * class.save_ms / 2_000;
         let least_ns = i128::from((silent_s + 1).next_multiple_of(class.period_s)) * 1_000_000_000;
         let (period_ns, first_run) = (i128::from(timing.period_ns), i128::from(self.first_run));
         if least_ns < period_ns {

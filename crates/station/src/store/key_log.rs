@@ -1,33 +1,32 @@
-//! The keys that a rover has taken, on whichever store, in the order that it took them.
+//! The keys that a rover has taken, on whichever store.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, Read};
+use std::mem::take;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use quiet_mesh_core::{
-    KEYS_KEPT, Record, Store, Write, key_of_lost_store, lacks_key, place_of_key,
-};
+use quiet_mesh_core::{KEYS_KEPT, Record, Taking, Write};
 
-use super::RedbStore;
 use super::own_files::open_private;
+use super::{KEYS, RedbStore};
 
 /// A key's generation, its hash, its record's length and its record, with zeros after that.
+pub(super) type Line = [u8; LINE_LEN];
+
 const LINE_LEN: usize = 96;
 
 /// So many keys share a write as a store is brought up to date.
-const KEYS_PER_WRITE: usize = 16 << 10;
+pub(super) const KEYS_PER_WRITE: usize = 16 << 10;
 
 /// The older file, and the one that grows.
 pub(super) struct KeyLog(pub [PathBuf; 2]);
 
 impl KeyLog {
-    /// Adds the keys in `write`. The older file goes as the store's oldest keys do.
-    pub fn append(&self, write: &Write) -> io::Result<()> {
-        let lines = Vec::from_iter(write.iter().filter_map(line_of));
+    /// Adds `lines`, all or none. The older file goes as the store's oldest keys do.
+    pub fn append(&self, lines: &[Line]) -> io::Result<()> {
         let ([older, newer], Some(first)) = (&self.0, lines.first()) else {
             return Ok(());
         };
@@ -36,63 +35,52 @@ impl KeyLog {
             fs::rename(newer, older)?;
             count = 0;
         }
-        open_private(newer)?.write_all_at(lines.as_flattened(), count * LINE_LEN as u64)
+        let (file, end) = (open_private(newer)?, count * LINE_LEN as u64);
+        (file.write_all_at(lines.as_flattened(), end)).inspect_err(|_| drop(file.set_len(end)))
     }
 
-    /// Gives `store` the keys that it lacks, if it lacks the last.
-    pub fn restore(&self, store: &RedbStore) -> Result<()> {
-        let last = last_line(&self.0[1])?.and_then(|it| key_in(&it.1));
-        if let Some(key) = last
-            && !lacks_key(store, &key)?
-        {
-            return Ok(());
-        }
-        let mut keys = BTreeMap::new();
+    /// Gives `store` the keys that it lacks. Returns those that only it has: a crash came between
+    /// the two, or an older release took them.
+    pub fn restore(&self, store: &RedbStore) -> Result<Vec<Record>> {
+        let (mut stored, mut logged, mut lacking) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let kinds = KEYS.into_iter().chain([Record::LostKey as fn(_) -> _]);
+        store.for_each(kinds, |key| {
+            stored.extend(Taking::read(&key).map(|it| it.id()))
+        })?;
+        stored.sort_unstable();
         self.for_each_line(|line| {
-            if let Some(key) = key_in(line)
-                && (keys.contains_key(&key.0) || lacks_key(store, &key)?)
-            {
-                keys.extend([key]);
+            let Some(taking) = taking_in(line) else {
+                return Ok(());
+            };
+            logged.push(taking.id());
+            if stored.binary_search(&taking.id()).is_err() {
+                for (record, bytes) in taking.as_lost() {
+                    if !lacking.contains_key(&record) && store.saved(record)?.is_none() {
+                        lacking.insert(record, bytes);
+                        break;
+                    }
+                }
             }
-            if keys.len() == KEYS_PER_WRITE {
-                store.save(&Write::from_iter(std::mem::take(&mut keys)))?;
+            if lacking.len() == KEYS_PER_WRITE {
+                store.write(&Write::from_iter(take(&mut lacking)), &[])?;
             }
             Ok(())
         })?;
-        if !keys.is_empty() {
-            store.save(&Write::from_iter(keys))?;
+        if !lacking.is_empty() {
+            store.write(&Write::from_iter(lacking), &[])?;
         }
-        Ok(())
-    }
-
-    /// Adds the keys that only `store` has: a crash came between the two, or an older release took them.
-    pub fn complete(&self, store: &RedbStore) -> Result<()> {
-        let (hasher, mut logged, mut missing) = (RandomState::new(), HashSet::new(), Vec::new());
-        self.for_each_line(|line| {
-            logged.insert(hasher.hash_one(line));
-            Ok(())
-        })?;
-        store.for_each_key(|key| {
-            if line_of(&key).is_some_and(|line| !logged.contains(&hasher.hash_one(line))) {
-                missing.push(key.0);
+        drop(stored);
+        logged.sort_unstable();
+        let mut unlogged = Vec::new();
+        store.for_each(KEYS, |key| {
+            if Taking::read(&key).is_some_and(|it| logged.binary_search(&it.id()).is_err()) {
+                unlogged.push(key.0);
             }
         })?;
-        let mut placed = Vec::new();
-        for record in missing {
-            placed.extend(place_of_key(store, record)?.map(|place| (place, record)));
-        }
-        placed.sort_unstable();
-        for records in placed.chunks(KEYS_PER_WRITE) {
-            let mut write = Write::new();
-            for &(_, record) in records {
-                write.extend(store.get(record)?.map(|bytes| (record, bytes)));
-            }
-            self.append(&write)?;
-        }
-        Ok(())
+        Ok(unlogged)
     }
 
-    fn for_each_line(&self, mut visit: impl FnMut(&[u8; LINE_LEN]) -> Result<()>) -> Result<()> {
+    fn for_each_line(&self, mut visit: impl FnMut(&Line) -> Result<()>) -> Result<()> {
         let mut line = [0; LINE_LEN];
         for path in self.0.iter().filter(|path| path.exists()) {
             let mut file = BufReader::new(File::open(path)?);
@@ -105,7 +93,7 @@ impl KeyLog {
     }
 }
 
-fn line_of((record, bytes): &(Record, Vec<u8>)) -> Option<[u8; LINE_LEN]> {
+pub(super) fn line_of((record, bytes): &(Record, Vec<u8>)) -> Option<Line> {
     let Record::Key(generation, hash) = *record else {
         return None;
     };
@@ -115,15 +103,15 @@ fn line_of((record, bytes): &(Record, Vec<u8>)) -> Option<[u8; LINE_LEN]> {
 }
 
 /// None if a power cut has damaged the line.
-fn key_in([generation, rest @ ..]: &[u8; LINE_LEN]) -> Option<(Record, Vec<u8>)> {
+fn taking_in([generation, rest @ ..]: &Line) -> Option<Taking> {
     let (hash, rest) = rest.split_first_chunk()?;
     let record = Record::Key(*generation, u64::from_le_bytes(*hash));
     let (&len, bytes) = rest.split_first()?;
-    key_of_lost_store(&(record, bytes.get(..len.into())?.to_vec()))
+    Taking::read(&(record, bytes.get(..len.into())?.to_vec()))
 }
 
 /// How many whole lines the file has, and the last of them.
-fn last_line(path: &Path) -> io::Result<Option<(u64, [u8; LINE_LEN])>> {
+fn last_line(path: &Path) -> io::Result<Option<(u64, Line)>> {
     let file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?,

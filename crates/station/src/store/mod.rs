@@ -9,6 +9,8 @@ mod upgrade;
 mod volume;
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, OnceLock, RwLock};
 
 use anyhow::{Context, Result};
@@ -40,6 +42,13 @@ const COMMITS: Key = (u8::MAX, 1);
 /// The kind that holds each [`RunNote`].
 const NOTES: u8 = 252;
 
+/// Each generation of keys.
+const KEYS: [fn(u64) -> Record; KEY_GENERATIONS as usize] = [
+    |hash| Record::Key(0, hash),
+    |hash| Record::Key(1, hash),
+    |hash| Record::Key(2, hash),
+];
+
 const CACHE_BYTES: usize = 256 << 10;
 
 const NO_PANIC: &str = "no thread has panicked";
@@ -55,6 +64,8 @@ pub struct RedbStore {
     /// A fault that no later write can mend.
     condemned: OnceLock<Fault>,
     own_files: Option<OwnFiles>,
+    /// Whether those may have keys that the database lacks.
+    lacks_keys: AtomicBool,
 }
 
 /// What the station knows of a run besides its outcome.
@@ -103,33 +114,53 @@ impl RedbStore {
             writer: Mutex::new(writer),
             condemned: OnceLock::new(),
             own_files: None,
+            lacks_keys: false.into(),
         })
     }
 
     /// Keeps [`Record::OwnEntry`], and a copy of each key, beside the identity in `folder`.
     pub(crate) fn with_own_files(mut self, folder: &Folder) -> Result<Self> {
-        self.own_files = Some(OwnFiles::open(folder)?);
+        (self.own_files, self.lacks_keys) = (Some(OwnFiles::open(folder)?), true.into());
         Ok(self)
     }
 
     /// Takes back the keys that a later store had, and copies any of its own that have no copy.
-    pub(crate) fn restore_keys(&self) -> Result<()> {
-        (self.own_files.iter()).try_for_each(|files| files.exchange_keys(self))
+    /// Until that has succeeded, no key can be looked up and nothing else is saved.
+    pub(crate) fn restore_keys(&self) -> Result<(), Fault> {
+        if let Some(files) = self
+            .own_files
+            .as_ref()
+            .filter(|_| self.lacks_keys.load(SeqCst))
+        {
+            files.exchange_keys(self).map_err(|error| {
+                let behind = error.downcast_ref().and_then(Fault::behind);
+                behind.unwrap_or_else(|| Fault::Disk(format!("{error:#}")))
+            })?;
+            self.lacks_keys.store(false, SeqCst);
+        }
+        Ok(())
     }
 
-    /// Visits each [`Record::Key`].
-    fn for_each_key(&self, mut visit: impl FnMut((Record, Vec<u8>))) -> Result<(), StoreError> {
+    /// Visits each record of these `kinds`.
+    fn for_each(
+        &self,
+        kinds: impl IntoIterator<Item = fn(u64) -> Record>,
+        mut visit: impl FnMut((Record, Vec<u8>)),
+    ) -> Result<(), StoreError> {
         let visited = self.read(|table| {
-            for generation in 0..KEY_GENERATIONS {
-                let key = |hash| Record::Key(generation, hash);
-                for found in table.range(key(0).key()..=key(u64::MAX).key())? {
+            for kind in kinds {
+                for found in table.range(kind(0).key()..=kind(u64::MAX).key())? {
                     let (place, bytes) = found?;
-                    visit((key(place.value().1), bytes.value().to_vec()));
+                    visit((kind(place.value().1), bytes.value().to_vec()));
                 }
             }
             Ok(Some(()))
         });
         visited.map(drop)
+    }
+
+    fn saved(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
+        self.read(|table| Ok(table.get(record.key())?.map(|it| it.value().to_vec())))
     }
 
     /// Why the files beside the identity are not up to date.
@@ -147,6 +178,13 @@ impl RedbStore {
         write: &Write,
         notes: &[(Run, RunNote)],
     ) -> Result<(), StoreError> {
+        if self.lacks_keys.load(SeqCst) {
+            self.prepare().inspect_err(|fault| self.report(fault))?;
+        }
+        self.write(write, notes)
+    }
+
+    fn write(&self, write: &Write, notes: &[(Run, RunNote)]) -> Result<(), StoreError> {
         self.change(|table| {
             let is_apart = |record| record == Record::OwnEntry && self.own_files.is_some();
             for (record, bytes) in write.iter().filter(|it| !is_apart(it.0)) {
@@ -169,9 +207,11 @@ impl RedbStore {
         Ok(())
     }
 
-    /// Saves what opening has repaired or upgraded, which takes several syncs, ahead of any write.
+    /// Saves what opening has repaired or upgraded, which takes several syncs, and the keys of a lost
+    /// store, ahead of any write.
     pub(crate) fn prepare(&self) -> Result<(), Fault> {
-        self.flush(&self.writer.lock().expect(NO_PANIC))
+        self.flush(&self.writer.lock().expect(NO_PANIC))?;
+        self.restore_keys()
     }
 
     /// Takes no more writes, unless `fault` may pass.
@@ -297,11 +337,20 @@ impl Store for RedbStore {
         if let (Record::OwnEntry, Some(files)) = (record, &self.own_files) {
             return Ok(files.entry());
         }
-        self.read(|table| Ok(table.get(record.key())?.map(|it| it.value().to_vec())))
+        if matches!(record, Record::LostKey(_)) && self.lacks_keys.load(SeqCst) {
+            let why = "the store has yet to save the keys in identity/taken-keys";
+            return Err(Fault::Disk(why.into()).into());
+        }
+        self.saved(record)
     }
 
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {
         self.save(write)
+    }
+
+    fn keys(&self) -> Result<Vec<Record>, StoreError> {
+        let mut keys = Vec::new();
+        self.for_each(KEYS, |key| keys.push(key.0)).map(|()| keys)
     }
 
     fn next_run(&self, from: Run) -> Result<Option<Run>, StoreError> {

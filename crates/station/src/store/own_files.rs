@@ -10,9 +10,9 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use quiet_mesh_core::{Record, Write};
+use quiet_mesh_core::{Record, Store, Taking, Write};
 
-use super::key_log::KeyLog;
+use super::key_log::{KEYS_PER_WRITE, KeyLog, Line, line_of};
 use super::{NO_PANIC, RedbStore};
 use crate::Folder;
 use crate::folder::sync;
@@ -26,6 +26,8 @@ const HAS_LENGTH: u8 = 0;
 pub(super) struct OwnFiles {
     entry: PathBuf,
     keys: KeyLog,
+    /// The lines that the log has yet to take, as after a full disk.
+    backlog: Mutex<Vec<Line>>,
     /// Wakes the thread that syncs them, which ends with this.
     changed: SyncSender<()>,
     /// Of the last write, and of the last sync.
@@ -38,6 +40,7 @@ impl OwnFiles {
         let files = OwnFiles {
             entry: folder.own_entry(),
             keys: KeyLog(folder.taken_keys()),
+            backlog: Mutex::default(),
             changed,
             errors: Arc::default(),
         };
@@ -64,15 +67,32 @@ impl OwnFiles {
             return;
         };
         // The keys go first: an input that is brought back with no key could be taken twice.
-        self.wrote((self.keys.append(write)).and(self.write_entry(entry)));
+        self.wrote(self.log_keys(write).and(self.write_entry(entry)));
     }
 
     /// Gives `store` and the log each the keys that only the other has. A log that cannot be written
     /// raises an alarm, and stops no station.
     pub fn exchange_keys(&self, store: &RedbStore) -> anyhow::Result<()> {
-        self.keys.restore(store)?;
-        self.wrote(self.keys.complete(store));
+        let mut logged = Ok(());
+        for records in self.keys.restore(store)?.chunks(KEYS_PER_WRITE) {
+            let mut keys = Write::new();
+            for &record in records {
+                let key = (record, store.get(record)?.unwrap_or_default());
+                if Taking::read(&key).map_or(Ok(false), |it| it.is_held(store))? {
+                    keys.push(key);
+                }
+            }
+            logged = self.log_keys(&keys);
+        }
+        self.wrote(logged);
         Ok(())
+    }
+
+    /// Adds the keys in `write` to the log, after any that it could not take before.
+    fn log_keys(&self, write: &Write) -> io::Result<()> {
+        let mut lines = self.backlog.lock().expect(NO_PANIC);
+        lines.extend(write.iter().filter_map(line_of));
+        self.keys.append(&lines).map(|()| *lines = Vec::new())
     }
 
     fn wrote(&self, written: Result<(), impl ToString>) {

@@ -17,6 +17,8 @@ pub struct Faults {
     pub is_full: AtomicBool,
     /// A test holds this to stall every read and sync.
     pub gate: RwLock<()>,
+    /// No further write begins, as if the station had died.
+    pub takes_no_more: AtomicBool,
     arrivals: AtomicUsize,
     syncs: AtomicUsize,
     fails_reads: AtomicBool,
@@ -48,6 +50,9 @@ impl Faults {
 
 impl Volume for Faulty<FileVolume> {
     fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
+        if self.1.takes_no_more.load(Ordering::SeqCst) {
+            return Err(ErrorKind::BrokenPipe.into());
+        }
         let wrap = |backend| Arc::new(Faulty(backend, self.1.clone())) as _;
         Ok(self.0.open()?.map(wrap))
     }
@@ -118,7 +123,7 @@ fn a_full_disk_refuses_input_keeps_the_schedule_and_recovers() {
     await_alarm(&site.client(0), "cannot save");
     site.play_through(1);
     assert_eq!(site.report(1, 1).excluded, Some(vec![0]));
-    assert_eq!(site.report(0, 1).status, RunStatus::Pending);
+    assert_eq!(site.report(0, 1).status, RunStatus::Aborted);
     assert_eq!(site.census(0, 0), (4, 5));
     site.start_on(0, volume(&site, &faults));
     assert_eq!(site.census(0, 0), (4, 5));
@@ -151,7 +156,7 @@ fn on_the_real_clock_a_stalled_write_stops_neither_the_radio_nor_the_api() {
     site.play_through(1);
     wait_until(|| client.status().unwrap().last_run == Some(1));
     assert_eq!(client.status().unwrap().input[0].value, Some(5));
-    assert_eq!(client.run(1).unwrap().status, RunStatus::Pending);
+    assert_eq!(client.run(1).unwrap().status, RunStatus::Aborted);
     drop(stall);
     assert_eq!(offer.finish().unwrap().first_run, 0);
     assert!(client.wait_for_run(1, LONG).unwrap().outcome().is_some());
@@ -201,11 +206,11 @@ fn inputs_that_wait_for_the_disk_hold_up_no_status_and_the_disk_is_named() {
 }
 
 #[test]
-fn a_run_takes_two_saves_of_two_syncs() {
+fn a_run_takes_three_saves_of_two_syncs() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
     let before = faults.syncs.load(Ordering::SeqCst);
     site.play_through(99);
-    assert_eq!(faults.syncs.load(Ordering::SeqCst) - before, 400);
+    assert_eq!(faults.syncs.load(Ordering::SeqCst) - before, 600);
 }
 
 #[test]
@@ -213,14 +218,15 @@ fn a_history_has_the_runs_whose_outcomes_wait_for_the_disk() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
     site.play_through(0);
     site.client(0).wait_for_run(0, LONG).unwrap();
+    let timing = site.timing();
+    site.play_to(1, timing.guard_slot - timing.block_slots);
     faults.is_full.store(true, Ordering::SeqCst);
     site.play_through(2);
     wait_until(|| site.status(0).last_run == Some(2));
     let runs = site.client(0).history(0).unwrap().runs;
-    let (committed, pending) = (RunStatus::Committed, RunStatus::Pending);
     assert_eq!(
         Vec::from_iter(runs.iter().map(|it| it.status)),
-        [committed, pending, pending]
+        [RunStatus::Committed, RunStatus::Pending, RunStatus::Aborted]
     );
 }
 
@@ -289,13 +295,16 @@ fn a_store_that_cannot_be_read_is_not_called_damaged() {
     );
 }
 
-/// Known issue: an outcome is not told before it is saved, since a crash could then change it.
 #[test]
-#[should_panic(expected = "late")]
 fn a_disk_that_stalls_still_lets_a_run_end_at_its_deadline() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Real);
-    let _stall = faults.gate.write().unwrap();
+    let stall = faults.gate.write().unwrap();
     site.play_through(0);
     wait_until(|| site.status(0).last_run == Some(0));
-    assert!(site.report(0, 0).status != RunStatus::Pending, "late");
+    let told = site.report(0, 0);
+    assert!(told.status != RunStatus::Pending, "late");
+    drop(stall);
+    wait_until(|| !site.client(0).runs(0).unwrap().is_empty());
+    site.start_stations([0]);
+    assert_eq!(site.report(0, 0), told);
 }

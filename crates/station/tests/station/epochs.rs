@@ -1,7 +1,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use quiet_mesh_client::RunStatus;
+use quiet_mesh_client::{RunStatus, Submission};
 use quiet_mesh_core::{Catalog, Run, StationId};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_station::{Folder, Installed, Roster, RosterChanges, install_epoch};
@@ -54,6 +54,24 @@ pub fn await_epoch(site: &mut Site, epoch: u32) {
         wait_until(|| site.status(id).epoch == epoch);
     }
     site.await_time();
+}
+
+#[test]
+fn a_correction_is_not_acknowledged_for_the_first_run_of_a_coming_season() {
+    let mut site = counted_site(4);
+    let mut next = rovers(4);
+    next.first_run = 2;
+    let changes = RosterChanges {
+        new_season: true,
+        ..Default::default()
+    };
+    let next = next.after(&site.roster, &changes).unwrap();
+    install_in(&site, 0..4, &site.provision_in("next", &next, 9).unwrap());
+    let correct = |site: &Site, key| site.client(3).submit(&Submission::subtract(1).key(key));
+    assert_eq!(correct(&site, "in time").unwrap().first_run, 1);
+    site.play_to(1, site.timing().block_slots);
+    assert_eq!(problem(correct(&site, "too late")), "busy");
+    assert!(correct(&site, "in time").unwrap().repeat);
 }
 
 #[test]

@@ -97,7 +97,11 @@ fn a_run_that_is_learned_after_a_long_night_is_streamed_with_its_orders() {
     // Station 1 saves the motion of run 0 and misses its end. No run has a quorum for the next 70.
     let mut slots = (0..).step_by(site.timing().block_slots as usize);
     let client = site.client(1);
-    while (client.metrics().unwrap()).contains("writes_total{station=\"1\"} 0") {
+    let has_written = |count| {
+        let line = format!("writes_total{{station=\"1\"}} {count}\n");
+        client.metrics().unwrap().contains(&line)
+    };
+    while has_written(0) || has_written(1) {
         site.play_to(0, slots.next().unwrap());
     }
     site.control().set_cuts(&[vec![1]]).unwrap();

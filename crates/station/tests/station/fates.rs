@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quiet_mesh_client::{Delivery, Fate, Submission};
 use quiet_mesh_core::Receipt;
 
+use crate::disk::{Faults, volume};
 use crate::fixture::*;
 
 /// Adds to station 0's tally with no key, and returns the key that the station issues.
@@ -342,4 +345,61 @@ fn a_key_whose_copy_a_crash_prevented_outlives_its_store() {
     assert!(site.offer(0, 10, Some("not copied")).unwrap().repeat);
     site.play_through(4);
     assert_eq!(site.census(1, 4), (4, 15));
+}
+
+#[test]
+fn a_lost_reading_whose_key_is_repeated_does_not_go_over_a_newer() {
+    let mut site = Site::start(&rovers(4));
+    let set = |site: &Site, value: u32| {
+        let body = format!(r#"{{"field": "priority", "set": {value}, "key": "{value}"}}"#);
+        site.http(0, "POST /v1/inputs", &body).1
+    };
+    site.play_through(0);
+    assert_says(set(&site, 10), "receipt");
+    lose_store(&mut site);
+    assert_says(set(&site, 90), "receipt");
+    assert_says(set(&site, 10), "busy");
+    site.play_through(2);
+    assert_says(set(&site, 10), "superseded");
+}
+
+#[test]
+#[should_panic(expected = "counted twice")]
+fn known_issue_a_key_that_every_file_has_lost_counts_once() {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 5, "k");
+    site.play_through(0);
+    site.restart_wiped(0);
+    site.play_through(2);
+    site.add(0, 5, "k");
+    site.play_through(3);
+    assert_eq!(site.census(1, 3), (4, 5), "counted twice");
+}
+
+#[test]
+fn a_key_that_the_log_could_not_take_is_added_once_it_can() {
+    let mut site = Site::start(&rovers(4));
+    let log = site.folder(0).path().join("identity/taken-keys");
+    fs::create_dir(&log).unwrap();
+    site.add(0, 5, "k");
+    fs::remove_dir(&log).unwrap();
+    site.play_through(0);
+    lose_store(&mut site);
+    site.play_through(2);
+    assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
+}
+
+#[test]
+fn a_rover_whose_store_is_lost_starts_on_a_full_disk_and_takes_no_key_twice() {
+    let (mut site, faults) = (Site::start(&rovers(4)), Arc::<Faults>::default());
+    site.add(0, 5, "k");
+    site.play_through(0);
+    site.stop(0);
+    fs::remove_file(site.folder(0).store()).unwrap();
+    faults.is_full.store(true, Ordering::SeqCst);
+    site.start_on(0, volume(&site, &faults));
+    assert_eq!(problem(site.offer(0, 5, Some("k"))), "store-unreadable");
+    faults.is_full.store(false, Ordering::SeqCst);
+    site.play_through(2);
+    assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
 }

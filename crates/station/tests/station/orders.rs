@@ -1,6 +1,7 @@
 //! Orders through the client, across a restart and a lost disk.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quiet_mesh_client::{NewOrder, OrderId, OrderStatus, StationId};
@@ -131,4 +132,22 @@ fn an_order_with_no_key_that_was_not_saved_in_time_is_never_carried() {
     site.client(0).order(&order).unwrap();
     site.play_through(3);
     assert_eq!(site.client(1).inbox(0).unwrap().len(), 1);
+}
+
+#[test]
+fn an_order_with_no_key_stays_refused_though_its_station_dies_after_one_more_write() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    let faults = Arc::<Faults>::default();
+    site.start_on(0, volume(&site, &faults));
+    let order = NewOrder {
+        key: None,
+        ..NewOrder::new("go", Some(1))
+    };
+    let stall = faults.gate.write();
+    assert_eq!(problem(site.client(0).order(&order)), "not-saved");
+    faults.takes_no_more.store(true, Ordering::SeqCst);
+    drop(stall);
+    site.start_stations([0]);
+    site.play_through(3);
+    assert!(site.client(1).inbox(0).unwrap().is_empty());
 }

@@ -116,9 +116,9 @@ fn stores_of_format_5_keep_their_seasons_apart() {
     let sum = sum_after_start(&mut sim);
     let fate = |id, run, key| sim[id].node.fate(run, Some(key), &sim[id].store).unwrap();
     assert_eq!(fate(1, 5, "waiting"), Fate::Counted { run: 7 });
-    assert_eq!(fate(5, 2, "fix"), Fate::Unknown { run: 7 });
-    assert_eq!(fate(5, 2, "sample"), Fate::Unknown { run: 7 });
-    assert_eq!(sum, 7);
+    assert_eq!(fate(5, 2, "fix"), Fate::Lost { run: 6 });
+    assert_eq!(fate(5, 2, "sample"), Fate::Counted { run: 7 });
+    assert_eq!(sum, 37);
 }
 
 #[test]

@@ -40,7 +40,12 @@ struct Sizes<'a> {
     crossing: usize,
 }
 
-pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
+/// A rover gets `entry_ms` to save its entry, and `save_ms` for each later save.
+pub(crate) fn timetable(
+    class: &Class,
+    fence: &FenceShape,
+    [entry_ms, save_ms]: [u64; 2],
+) -> Timetable {
     let sizes = Sizes {
         class,
         fence,
@@ -76,8 +81,7 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
     let seats = seats.min(sizes.rovers);
     let poll = |kind| sizes.phase(kind, [1, sizes.poll_slots(seats)], BARE_LEN);
     let phases = [
-        // An input that was acknowledged as the run began must reach the disk first.
-        silence(class.save_ms.div_ceil(2)),
+        silence(entry_ms),
         // The name goes on spreading in the roll call.
         sizes.turns(PhaseKind::Naming, slow_crossing, NAMING_LEN),
         roll_call,
@@ -108,13 +112,13 @@ pub(crate) fn timetable(class: &Class, fence: &FenceShape) -> Timetable {
             ..count
         },
         sizes.turns(PhaseKind::Certificate, slow_crossing, BARE_LEN),
-        silence(class.save_ms),
+        silence(save_ms),
         roll_call,
         poll(PhaseKind::Votes),
         count,
         sizes.turns(PhaseKind::Decision, slow_crossing, BARE_LEN),
         sizes.turns(PhaseKind::Notice, 1, sizes.notice_len()),
-        silence(class.save_ms),
+        silence(save_ms),
     ];
     Timetable::new(phases, fence, crowd, seats)
 }

@@ -88,16 +88,16 @@ struct Subject {
 impl Inquiry {
     /// Looks up the key of `input`, for [`Node::submit_screened`](crate::Node::submit_screened).
     pub fn screen(&self, input: Input, store: &dyn Store) -> Result<Screened, StoreError> {
-        let key = input.key.as_deref();
+        let takings = self.takings(input.key.as_deref(), store)?;
         let (mut earlier, mut is_undecided) = (None, false);
-        for keyed in self.takings(key, store)? {
+        for &keyed in &takings {
             let is_replaced = Some(keyed.first_run) <= input.replaces;
             let is_here = self.index.holds(keyed.number, store)?;
             // No run had started that could count it when its store was lost.
             if !is_here && keyed.first_run + 1 >= self.sole_from {
                 continue;
             } else if is_replaced || !is_here {
-                match self.track(keyed.receipt(is_here), None, store)?.fate {
+                match self.track_one(keyed.receipt(is_here), None, store)?.fate {
                     Fate::Counted { .. } => {}
                     Fate::Waiting { .. } => is_undecided = true,
                     Fate::Unknown { .. } if !is_replaced => {}
@@ -108,17 +108,55 @@ impl Inquiry {
             earlier = Some(keyed);
             break;
         }
+        // It takes a lost one's place among the others, whether or not its client says so.
+        let field = hash_name(&input.field);
+        let logged = takings.iter().rfind(|it| it.field == field);
+        let told = input.replaces.map(|run| match &input.receipt {
+            Some(receipt) => (run.min(receipt.first_run), receipt.number),
+            None => (run, None),
+        });
+        let known = (logged.map(|it| (it.first_run, Some(it.number))))
+            .into_iter()
+            .chain(told);
+        let original = known.min_by_key(|it| it.0);
         Ok(Screened {
             earlier,
             keys_seen: self.index.keys,
             is_undecided,
+            original,
             shut_out_from: None,
+            new_season_from: None,
             input,
         })
     }
 
     /// The fate of the input that has `receipt` and `key`.
     pub fn track(
+        &self,
+        receipt: Receipt,
+        key: Option<&str>,
+        store: &dyn Store,
+    ) -> Result<Tracked, StoreError> {
+        let mut tracked = self.track_one(receipt, key, store)?;
+        let Receipt {
+            first_run, number, ..
+        } = tracked.receipt;
+        // A store that took the key just before this one may have come back in its place.
+        for other in self.takings(key, store)? {
+            let is_twin = other.first_run <= first_run && Some(other.number) != number;
+            if is_twin && matches!(tracked.fate, Fate::Lost { .. }) {
+                let receipt = other.receipt(self.index.holds(other.number, store)?);
+                match self.track_one(receipt, None, store)?.fate {
+                    Fate::Lost { .. } => {}
+                    Fate::Unknown { .. } if other.first_run + 1 < first_run => {}
+                    fate => tracked.fate = fate,
+                }
+            }
+        }
+        Ok(tracked)
+    }
+
+    fn track_one(
         &self,
         mut receipt: Receipt,
         key: Option<&str>,
@@ -146,6 +184,19 @@ impl Inquiry {
             sightings: receipt.sightings,
             ..Subject::new(receipt.first_run, on_disk, keyed)
         };
+        // A lost store took it on a wrong clock, and nothing says in which run it became due.
+        if on_disk == Some(false) && subject.is_acknowledged && receipt.first_run > self.sole_from {
+            let unplaced = Subject::new(self.sole_from, None, None);
+            let fate = self.trace(
+                &mut Subject {
+                    is_acknowledged: false,
+                    ..unplaced
+                },
+                store,
+            )?;
+            receipt.sightings = subject.sightings;
+            return Ok(Tracked { fate, receipt });
+        }
         if let Some(number) = receipt.number.filter(|_| on_disk == Some(true)) {
             let is_marked = store.get(correction(number))?.is_some();
             subject.is_correction = subject.is_correction.or(Some(is_marked));
@@ -163,9 +214,9 @@ impl Inquiry {
         key: Option<&str>,
         store: &dyn Store,
     ) -> Result<Fate, StoreError> {
-        let as_told = self
-            .find_as_told(key, store)?
-            .filter(|it| it.first_run == first_run);
+        let lost = key.map_or(Ok(Vec::new()), |key| find_lost(hash_name(key), store))?;
+        let mut as_told = self.find_as_told(key, store)?.into_iter().chain(lost);
+        let as_told = as_told.find(|it| it.first_run == first_run);
         let first_run = as_told.map_or(first_run, |it| self.first_run(first_run, it.number));
         let mut takings = self.takings(key, store)?.into_iter();
         if let Some(keyed) = takings.find(|it| it.first_run == first_run)
@@ -186,19 +237,25 @@ impl Inquiry {
         Ok(!self.takings(Some(key), store)?.is_empty())
     }
 
-    /// The last input with `key` on this store, and on any that it has replaced. The later is first.
+    /// The last input with `key` on this store, and each on one that it has replaced. The later
+    /// is first.
     fn takings(&self, key: Option<&str>, store: &dyn Store) -> Result<Vec<Keyed>, StoreError> {
-        let lost = key.map_or(Ok(None), |key| find_lost(hash_name(key), store))?;
+        let lost = key.map_or(Ok(Vec::new()), |key| find_lost(hash_name(key), store))?;
+        let lost = lost.into_iter().rev().map(|it| self.pulled_back(it));
         let mut takings = Vec::from_iter(self.find(key, store)?.into_iter().chain(lost));
         takings.sort_by_key(|it| Reverse(it.first_run));
         Ok(takings)
     }
 
     fn find(&self, key: Option<&str>, store: &dyn Store) -> Result<Option<Keyed>, StoreError> {
-        Ok(self.find_as_told(key, store)?.map(|keyed| Keyed {
+        Ok((self.find_as_told(key, store)?).map(|it| self.pulled_back(it)))
+    }
+
+    fn pulled_back(&self, keyed: Keyed) -> Keyed {
+        Keyed {
             first_run: self.first_run(keyed.first_run, keyed.number),
             ..keyed
-        }))
+        }
     }
 
     fn find_as_told(
@@ -223,6 +280,8 @@ impl Inquiry {
             false => (subject.on_disk, first_run.max(self.sole_from)),
         };
         let (mut has_copy, mut excluded_from) = (false, Vec::new());
+        // Without it, no run can be named that is sure to have counted the input.
+        let mut knows_season = true;
         let mut from = first_run.saturating_sub(1);
         while let Some(run) = store.next_run(from)?.filter(|&run| run < self.open_run) {
             from = run + 1;
@@ -239,13 +298,15 @@ impl Inquiry {
             has_copy |= outcome.clone_heard && run >= first_run;
             if let Some(recovery) = &outcome.recovery {
                 held = subject.after(recovery, held);
+                knows_season &= first_run >= recovery.seasons_from;
                 if let Some(held) = held.filter(|_| !has_copy && run + 1 >= told_from) {
                     subject.sightings.insert(run + 1, held);
                 }
             }
             held = held.filter(|_| !outcome.doubtful_runs.contains(&first_run));
             if outcome.void_corrections.contains(&first_run) && held == Some(true) {
-                held = subject.is_correction.map(|is_correction| !is_correction);
+                let is_void = subject.is_among(&outcome.void_inputs);
+                held = is_void.or(subject.is_correction).map(|is_void| !is_void);
                 if held == Some(false) && !has_copy {
                     subject.sightings.insert(run + 1, false);
                     return Ok(Fate::Lost { run });
@@ -258,6 +319,7 @@ impl Inquiry {
                 (closed_earlier.or(outcome.closed_through)).filter(|&run| run >= first_run)
                 && held == Some(true)
                 && !has_copy
+                && knows_season
             {
                 return Ok(Fate::Counted { run });
             }
@@ -270,9 +332,9 @@ impl Inquiry {
             let is_final = !outcome.recovering || run == first_run && held == Some(true);
             if outcome.counted.is_some() && is_final && run >= told_from {
                 return Ok(match held.filter(|_| !has_copy) {
-                    Some(true) => Fate::Counted { run },
+                    Some(true) if knows_season => Fate::Counted { run },
                     Some(false) => Fate::Lost { run },
-                    None => Fate::Unknown { run },
+                    _ => Fate::Unknown { run },
                 });
             }
         }
@@ -299,6 +361,12 @@ impl Subject {
         }
     }
 
+    /// Whether it is one of the `listed`, which are all or none of each first run.
+    fn is_among(&self, listed: &[(Run, InputNumber)]) -> Option<bool> {
+        let is_known = listed.iter().any(|it| it.0 == self.first_run);
+        (self.number.filter(|_| is_known)).map(|it| listed.contains(&(self.first_run, it)))
+    }
+
     /// Whether the station holds the input after `recovery`, if that can be told.
     fn after(&self, recovery: &Recovery, before: Option<bool>) -> Option<bool> {
         let restarted_before = recovery.since_run.map_or(0, |run| run + 1);
@@ -309,7 +377,15 @@ impl Subject {
             let has_attempt = self.is_acknowledged && self.attempt > recovery.restored_through;
             return has_attempt.then_some(true).or(self.on_disk);
         }
-        if let Some(Vouched { holdings, row_run }) = &recovery.vouched {
+        if let Some(Vouched {
+            holdings,
+            void,
+            row_run,
+        }) = &recovery.vouched
+        {
+            if self.is_among(void) == Some(true) {
+                return Some(false);
+            }
             let last = recovery.restored_through.unwrap_or(0);
             let latest = if self.is_acknowledged {
                 self.first_run

@@ -46,6 +46,11 @@ impl Holdings {
         (first_run >= self.from).then(|| self.spans.iter().any(is_in))
     }
 
+    /// The first run from which on it lists every input, and the end of every season.
+    pub(crate) fn listed_from(&self) -> Run {
+        self.from
+    }
+
     /// Whether it is sure that no input with a first run in `first..=last` is held.
     pub(crate) fn has_none(&self, first: Run, last: Run) -> bool {
         first >= self.from && (self.spans.iter()).all(|it| it.end <= first || it.first > last)

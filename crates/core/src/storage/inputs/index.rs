@@ -5,9 +5,9 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::store::{KEY_GENERATIONS, encode, load, require};
+use crate::storage::store::{KEY_GENERATIONS, checked, decode, encode, load, require};
 use crate::wire::mix::mix;
-use crate::{Change, InputNumber, MemoryStore, Receipt, Record, Run, Store, StoreError};
+use crate::{Change, InputNumber, Receipt, Record, Run, Store, StoreError};
 
 /// A station remembers at least so many keys, however old they are.
 pub const KEYS_KEPT: u64 = 1 << 20;
@@ -107,7 +107,7 @@ impl Index {
     /// Where `key` is filed, `age` generations ago.
     pub fn record(&self, key: NameHash, age: u8) -> Record {
         let generation = (self.generation.number + KEY_GENERATIONS - age) % KEY_GENERATIONS;
-        Record::Key(generation, u64::from_le_bytes(key.as_chunks().0[0]))
+        Record::Key(generation, short(key))
     }
 
     /// Lets the older generation go, once the newer alone has a day's keys and [`KEYS_KEPT`].
@@ -124,43 +124,48 @@ impl Index {
     }
 }
 
-/// A [`Record::Key`] as a store holds it that has taken the place of the one that took it. None if
-/// it is damaged.
-pub fn key_of_lost_store((record, bytes): &(Record, Vec<u8>)) -> Option<(Record, Vec<u8>)> {
-    let store = MemoryStore([(*record, bytes.clone())].into());
-    let keyed: Keyed = load(&store, *record).ok()??;
-    Some(encode(lost_key(keyed.key), &keyed))
-}
+/// One time that a store took a key.
+pub struct Taking(Keyed);
 
-/// Whether `store` knows nothing of the input of a [`key_of_lost_store`].
-pub fn lacks_key(store: &dyn Store, key: &(Record, Vec<u8>)) -> Result<bool, StoreError> {
-    let (_, hash) = key.0.key();
-    for generation in 0..KEY_GENERATIONS {
-        let own = load::<Keyed>(store, Record::Key(generation, hash))?;
-        if own.is_some_and(|own| encode(key.0, &own) == *key) {
-            return Ok(false);
-        }
+impl Taking {
+    /// That in a [`Record::Key`] or a [`Record::LostKey`]. None if it is damaged.
+    pub fn read((record, bytes): &(Record, Vec<u8>)) -> Option<Self> {
+        let (_, value) = checked(*record, bytes).ok()?;
+        decode(*record, value).ok().map(Taking)
     }
-    Ok(store.get(key.0)?.as_ref() != Some(&key.1))
+
+    /// Tells it from any other.
+    pub fn id(&self) -> u64 {
+        let InputNumber { session, serial } = self.0.number;
+        mix(mix(short(self.0.key), session), serial)
+    }
+
+    /// Whether `store` has its input, and its key has not expired.
+    pub fn is_held(&self, store: &dyn Store) -> Result<bool, StoreError> {
+        let own = require::<Index>(store, Record::Index)?.find(self.0.key, store)?;
+        Ok(own.is_some_and(|it| it.number == self.0.number))
+    }
+
+    /// How a store files it that has taken the place of the one that took it: in the first of these
+    /// records that is free.
+    pub fn as_lost(&self) -> impl Iterator<Item = (Record, Vec<u8>)> {
+        lost_keys(self.0.key).map(|record| encode(record, &self.0))
+    }
 }
 
-/// The first run and the serial of the input of a [`Record::Key`] in `store`, if that is the last
-/// which any store is known to have taken with its key.
-pub fn place_of_key(store: &dyn Store, record: Record) -> Result<Option<(Run, u64)>, StoreError> {
-    let keyed: Keyed = require(store, record)?;
-    let own = require::<Index>(store, Record::Index)?.find(keyed.key, store)?;
-    let is_last = own.is_some_and(|it| it.number == keyed.number)
-        && find_lost(keyed.key, store)?.is_none_or(|it| it.first_run <= keyed.first_run);
-    Ok(is_last.then_some((keyed.first_run, keyed.number.serial)))
+/// The inputs with `key` that other stores took, in the order that they were filed.
+pub(crate) fn find_lost(key: NameHash, store: &dyn Store) -> Result<Vec<Keyed>, StoreError> {
+    let filed = lost_keys(key).map_while(|record| load::<Keyed>(store, record).transpose());
+    let is_other = |it: &Result<Keyed, _>| it.as_ref().is_ok_and(|it| it.key != key);
+    filed.filter(|it| !is_other(it)).collect()
 }
 
-/// The latest input with `key` that another store took.
-pub(crate) fn find_lost(key: NameHash, store: &dyn Store) -> Result<Option<Keyed>, StoreError> {
-    Ok(load::<Keyed>(store, lost_key(key))?.filter(|it| it.key == key))
+fn lost_keys(key: NameHash) -> impl Iterator<Item = Record> {
+    (0..).map(move |step| Record::LostKey(short(key).wrapping_add(step)))
 }
 
-fn lost_key(key: NameHash) -> Record {
-    Record::LostKey(u64::from_le_bytes(key.as_chunks().0[0]))
+fn short(key: NameHash) -> u64 {
+    u64::from_le_bytes(key.as_chunks().0[0])
 }
 
 /// The record that marks the input with `number` as a correction.
@@ -175,6 +180,7 @@ pub(crate) fn hash_name(name: &str) -> NameHash {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::MemoryStore;
 
     const RUNS_PER_DAY: Run = 144;
 

@@ -61,6 +61,8 @@ pub struct Input {
     pub unanswered: Option<Run>,
     /// If an input with this key is [lost](crate::Fate::Lost): that one's first run.
     pub replaces: Option<Run>,
+    /// That one's receipt, which orders two lost readings with one first run.
+    pub receipt: Option<Receipt>,
 }
 
 impl Input {
@@ -72,6 +74,7 @@ impl Input {
             key: None,
             unanswered: None,
             replaces: None,
+            receipt: None,
         }
     }
 
@@ -123,7 +126,9 @@ pub enum Refusal {
     )]
     Busy,
     /// The write failed. It may yet have reached the disk, so offer the input again with its key.
-    #[error("the station could not save the input")]
+    #[error(
+        "the station could not save the input, which may count even so: send it again only if it has a key, and with that key"
+    )]
     NotSaved,
     /// Only [`Receipt::unanswered`] can tell whether it is safe to take.
     #[error(

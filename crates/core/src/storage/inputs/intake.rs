@@ -7,6 +7,7 @@ use core::hash::{Hash, Hasher};
 
 use crate::storage::inputs::index::{Index, Keyed, Session, correction, hash_name};
 use crate::storage::inputs::ledger::{Given, Ledger, changed};
+use crate::storage::inputs::notes::Resent;
 use crate::storage::store::encode;
 use crate::wire::mix::mix;
 use crate::{
@@ -30,15 +31,35 @@ pub struct Screened {
     pub(crate) keys_seen: u64,
     /// Whether that one may be lost, and its fate must be known first.
     pub(crate) is_undecided: bool,
+    /// If it takes the place of a lost one: the first run and the number that it had at first.
+    pub(crate) original: Option<(Run, Option<InputNumber>)>,
     /// The first run that the station is shut out of.
     pub(crate) shut_out_from: Option<Run>,
+    /// The first run of a coming epoch that begins a season.
+    pub(crate) new_season_from: Option<Run>,
 }
 
 impl Screened {
+    fn resent(&self) -> Option<(Given, Resent)> {
+        let ((run, number), key) = (
+            self.original?,
+            hash_name(self.input.key.as_deref().unwrap_or("")),
+        );
+        Some((Given::in_run(run), Resent { key, number }))
+    }
+
     /// Has it refused unless it is a repeat, or a run before `run` can count it.
     pub fn shut_out_from(self, run: Option<Run>) -> Self {
         Screened {
             shut_out_from: run,
+            ..self
+        }
+    }
+
+    /// Has a correction wait, unless a run before `run` can count it.
+    pub fn new_season_from(self, run: Option<Run>) -> Self {
+        Screened {
+            new_season_from: run,
             ..self
         }
     }
@@ -58,9 +79,9 @@ pub(crate) struct Request {
 pub(crate) struct Staged {
     pub first_run: Run,
     pub answers: Vec<(u64, Result<Ack, Refusal>)>,
-    pub changes: Vec<(usize, Change, Given)>,
+    pub changes: Vec<(usize, Change, Given, Option<Resent>)>,
     keyed: Vec<Keyed>,
-    corrections: Vec<InputNumber>,
+    pub corrections: Vec<InputNumber>,
     /// As it will be after the write.
     index: Index,
 }
@@ -93,7 +114,8 @@ impl Hash for Request {
 
 impl Hash for Staged {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.first_run, &self.changes).hash(state);
+        self.first_run.hash(state);
+        (self.changes.iter()).for_each(|it| (it.0, it.1, it.2).hash(state));
         self.answers.iter().for_each(|it| it.0.hash(state));
     }
 }
@@ -210,22 +232,32 @@ impl Intake {
         ledger: &Ledger,
     ) -> Result<(), Refusal> {
         let (input, shut_out_from) = (&request.screened.input, request.screened.shut_out_from);
-        let (season, lost) = (ledger.season(), input.replaces);
-        let staged_too = staged.changes.iter().filter(|it| it.0 == request.field);
-        let last_given =
-            (staged_too.map(|it| it.2)).fold(ledger.last_given(request.field), Ord::max);
+        let (season, lost) = (ledger.season(), request.screened.resent());
+        let in_ledger = (
+            ledger.last_given(request.field),
+            ledger.notes.resent[request.field],
+        );
+        let last = staged.changes.iter().rfind(|it| it.0 == request.field);
+        let (last_given, last_resent) = last.map_or(in_ledger, |it| (it.2, it.3));
+        let is_season_over = season.number < self.season
+            || (request.screened.new_season_from).is_some_and(|run| run <= staged.first_run);
         match input.change {
             _ if shut_out_from.is_some_and(|run| run <= staged.first_run) => Err(Refusal::ShutOut),
             // Neither a disk that may be old nor a season that is over can tell whether it fits.
-            Change::Subtract(_) if self.sound_from.is_none() || season.number < self.season => {
+            Change::Subtract(_) if self.sound_from.is_none() || is_season_over => {
                 Err(Refusal::Busy)
             }
-            Change::Subtract(_) if lost.is_some() && lost <= season.from => {
+            Change::Subtract(_) if lost.is_some_and(|it| Some(it.0.first_run) <= season.from) => {
                 Err(Refusal::SeasonClosed)
             }
-            Change::Set(_) | Change::Clear => match lost.map(Given::in_run) {
+            Change::Set(_) | Change::Clear => match lost {
                 Some(_) if self.sound_from.is_none() => Err(Refusal::Busy),
-                Some(lost) if lost < last_given => Err(Refusal::Superseded),
+                Some((given, _)) if given < last_given => Err(Refusal::Superseded),
+                Some((given, own))
+                    if given == last_given && last_resent.is_some_and(|it| !own.may_follow(it)) =>
+                {
+                    Err(Refusal::Superseded)
+                }
                 _ => Ok(()),
             },
             Change::Add(_) | Change::Subtract(_) => Ok(()),
@@ -296,14 +328,14 @@ impl Intake {
             }
             // A lost disk may have taken it, and entered it in a run that has started since. Or its
             // key may have expired.
-            None => (input.unanswered)
-                .filter(|&run| {
-                    run < self
-                        .sole_from
-                        .min(staged.first_run)
-                        .max(self.index.keys_from)
-                })
-                .map(|_| Err(Refusal::Unsettled)),
+            None => {
+                let known_from = (self.sole_from.min(staged.first_run)).max(self.index.keys_from);
+                // A resumed reading says 0, and only its receipt shows its place among the others.
+                let may_be_old =
+                    input.change.kind() == FieldKind::Reading && self.sound_from.is_none();
+                let is_unsettled = |&run: &Run| run < known_from.max(may_be_old.into());
+                (input.unanswered.filter(is_unsettled)).map(|_| Err(Refusal::Unsettled))
+            }
         }
     }
 }
@@ -329,8 +361,9 @@ impl Staged {
             first_run: self.first_run,
             after_restart,
         };
-        let given = input.replaces.map_or(now, Given::in_run);
-        self.changes.push((request.field, input.change, given));
+        let is_reading = input.change.kind() == FieldKind::Reading;
+        let (given, resent) = request.screened.resent().filter(|_| is_reading).unzip();
+        (self.changes).push((request.field, input.change, given.unwrap_or(now), resent));
         if let Change::Subtract(_) = input.change {
             self.corrections.push(number);
         }

@@ -8,14 +8,15 @@ use crate::book::count;
 use crate::book::entry::clear;
 use crate::book::rows::Stamped;
 use crate::storage::inputs::holdings::Holdings;
-use crate::{Change, Field, FieldKind, MAX_FIELDS, Run};
+use crate::storage::inputs::notes::Notes;
+use crate::{Change, Field, FieldKind, InputNumber, MAX_FIELDS, Run};
 
 /// A station's own input: an anchor, and the changes that came after it.
 ///
 /// The changes stay apart, each with its first run, so that they can be laid on a later anchor
 /// from the mesh with none lost and none counted twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Ledger {
+pub(crate) struct Ledger<N = Notes> {
     anchor: Stamped,
     /// In ascending order of first run.
     batches: Vec<Batch>,
@@ -30,6 +31,7 @@ pub(crate) struct Ledger {
     /// The run after the last recovery.
     unbroken_from: Run,
     pub holdings: Holdings,
+    pub notes: N,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,6 +92,11 @@ impl Season {
             false => self,
         }
     }
+
+    /// A run from which on every input is of this season, if one is known.
+    pub fn start(self) -> Option<Run> {
+        self.from.or((self.number == 0).then_some(0))
+    }
 }
 
 impl Given {
@@ -104,7 +111,7 @@ impl Given {
 impl Ledger {
     /// The ledger of an older format, which knew no numbers of the inputs before `next_run`.
     pub fn upgraded(anchor: Stamped, batches: Vec<Batch>, season: Season, next_run: Run) -> Self {
-        let mut ledger = Ledger {
+        let mut ledger = Self {
             anchor,
             season,
             unbroken_from: anchor.term,
@@ -112,6 +119,7 @@ impl Ledger {
         };
         ledger.counted.run = season.from.and_then(|run| run.checked_sub(1));
         ledger.holdings.forget_before(next_run);
+        ledger.notes.may_lack_entry = true;
         for batch in batches {
             for (field, change) in batch.changes.into_iter().enumerate() {
                 if let Some(change) = change {
@@ -124,6 +132,24 @@ impl Ledger {
             }
         }
         ledger
+    }
+
+    /// Takes the corrections of an older format from its keyed `inputs`, which are in order, and
+    /// begin with the first correction. Inputs with no key only add, so no floor is too low.
+    pub fn find_corrections(&mut self, inputs: &[(Run, InputNumber, usize, i64)]) {
+        let mut totals = self.totals();
+        inputs.iter().for_each(|it| totals[it.2] -= it.3);
+        let is_found = |run| inputs.iter().any(|it| it.0 == run && it.3 < 0);
+        self.corrections.retain(|it| !is_found(it.first_run));
+        for &(first_run, number, field, amount) in inputs {
+            totals[field] += amount;
+            if amount < 0 {
+                let batch = self.batches.iter().rfind(|it| it.first_run <= first_run);
+                let batch = batch.map_or(first_run, |it| it.first_run);
+                self.dent((first_run, batch), field, -amount, totals[field]);
+                self.notes.corrections.note(first_run, number);
+            }
+        }
     }
 
     pub fn anchor(&self) -> Stamped {
@@ -170,19 +196,24 @@ impl Ledger {
             Change::Set(_) | Change::Clear => self.readings[field] = given,
             Change::Subtract(amount) => {
                 let floor = self.totals()[field];
-                if self.corrections.last().map(|it| it.first_run) != Some(first_run) {
-                    self.corrections.push(Corrections {
-                        first_run,
-                        batch: first_run,
-                        dents: Default::default(),
-                    });
-                }
-                let dents = &mut self.corrections.last_mut().expect("just pushed").dents;
-                let dent = dents[field].get_or_insert(Dent { taken: 0, floor });
-                dent.taken += i64::from(amount);
-                dent.floor = dent.floor.min(floor);
+                self.dent((first_run, first_run), field, amount.into(), floor);
             }
         }
+    }
+
+    /// Notes a correction, with its first run and its batch's.
+    fn dent(&mut self, (first_run, batch): (Run, Run), field: usize, taken: i64, floor: i64) {
+        if self.corrections.last().map(|it| it.first_run) != Some(first_run) {
+            self.corrections.push(Corrections {
+                first_run,
+                batch,
+                dents: Default::default(),
+            });
+        }
+        let dents = &mut self.corrections.last_mut().expect("just pushed").dents;
+        let dent = dents[field].get_or_insert(Dent { taken: 0, floor });
+        dent.taken += taken;
+        dent.floor = dent.floor.min(floor);
     }
 
     fn net(&mut self, first_run: Run, field: usize, change: Change) {
@@ -203,7 +234,8 @@ impl Ledger {
     /// The earliest first run up to `next_run` that follows every batch before that, and every run
     /// that may have been entered.
     pub fn first_free_run(&self, open_run: Option<Run>, next_run: Run) -> Run {
-        let earlier = (self.batches.iter().map(|it| it.first_run)).filter(|&it| it <= next_run);
+        let earlier = self.batches.iter().filter(|it| it.first_run <= next_run);
+        let earlier = earlier.map(|it| it.claimed_through.unwrap_or(it.first_run));
         (earlier.fold(count(self.anchor.run.max(open_run)), Run::max)).min(next_run)
     }
 
@@ -227,6 +259,8 @@ impl Ledger {
             corrections.batch = corrections.batch.min(due);
         }
         (self.readings.iter_mut()).for_each(|it| it.first_run = it.first_run.min(due));
+        (self.notes.first_entries).retain(|it| it.run <= last);
+        self.notes.corrections.go_back(due);
         self.holdings.go_back(due)
     }
 
@@ -241,7 +275,8 @@ impl Ledger {
 
     /// Moves each of the new `fields` to its place. A memo is no input, so it is dropped.
     pub fn rearrange(&mut self, places: &[Option<usize>], fields: &[Field]) {
-        for stamped in [&mut self.anchor, &mut self.counted] {
+        let first_entries = self.notes.first_entries.iter_mut();
+        for stamped in first_entries.chain([&mut self.anchor, &mut self.counted]) {
             stamped.values = rearranged(&stamped.values, places);
             clear(&mut stamped.values, fields, FieldKind::Memo);
         }
@@ -252,6 +287,7 @@ impl Ledger {
             corrections.dents = rearranged(&corrections.dents, places);
         }
         self.readings = rearranged(&self.readings, places);
+        self.notes.resent = rearranged(&self.notes.resent, places);
     }
 
     /// Notes that the rover has committed `run` as the owner of its row, which a motion that is short
@@ -262,7 +298,7 @@ impl Ledger {
 
     /// Notes that the rover has recovered in the run before `run`.
     pub fn owns_from(&mut self, run: Run) {
-        self.unbroken_from = run;
+        (self.unbroken_from, self.notes.may_lack_entry) = (run, false);
     }
 
     /// The latest term that a row can have which this ledger's owner wrote.
@@ -270,13 +306,32 @@ impl Ledger {
         self.anchor.term.max(self.unbroken_from)
     }
 
-    /// Anchors the ledger at the start of `run`, and returns the input that the run counts.
-    pub fn fold(&mut self, term: Run, run: Run) -> Values {
+    /// Anchors the ledger at the start of `run`, with the input that the run counts.
+    pub fn fold(&mut self, term: Run, run: Run) {
         let run = Some(run);
         let values = values_of(self.totals_through(run)).expect("each input was checked");
         self.anchor = Stamped { term, run, values };
         self.batches.retain(|batch| Some(batch.first_run) > run);
-        values
+    }
+
+    /// Notes that the anchor is an entry which names no book.
+    pub fn note_first_entry(&mut self) {
+        let entries = &mut self.notes.first_entries;
+        if (entries.last()).is_none_or(|it| it.values != self.anchor.values) {
+            entries.push(self.anchor);
+        }
+    }
+
+    /// Whether one of the entries that named no book has written `row`.
+    pub fn has_first_entry(&self, row: Stamped) -> bool {
+        let entered = (self.notes.first_entries.iter()).rfind(|it| it.run <= row.run);
+        entered.is_some_and(|it| it.values == row.values)
+    }
+
+    /// Whether `row` is from a time in which the rover had seen no book, and entered something else.
+    pub fn disowns(&self, row: Stamped) -> bool {
+        let is_known = row.run.is_some() && row.run <= self.anchor.run;
+        is_known && !self.notes.first_entries.is_empty() && !self.has_first_entry(row)
     }
 
     /// Drops the inputs that only a run after `last` could have counted.
@@ -284,6 +339,7 @@ impl Ledger {
         let last = last.max(self.anchor.run);
         self.batches.retain(|it| Some(it.first_run) <= last);
         self.corrections.retain(|it| Some(it.batch) <= last);
+        self.unlist_settled();
         self.holdings = self.holdings.joined(count(last), &Holdings::default());
         for given in &mut self.readings {
             if Some(given.first_run) > last {
@@ -294,15 +350,20 @@ impl Ledger {
 
     /// Whether the anchor is `row`, of `season`, or goes on from it.
     pub fn has_entered(&self, row: Stamped, season: Season) -> bool {
-        let is_equal = self.season.number == season.number && self.anchor.values == row.values;
+        // A season that is over may be any earlier one.
+        let earliest = season.from.map_or(0, |_| season.number);
+        let is_in_season = (earliest..=season.number).contains(&self.season.number);
+        let is_equal = is_in_season && self.anchor.values == row.values;
         // A season that has ended since has taken the row's tallies off the anchor.
         let is_same = self.anchor.run == row.run && (is_equal || self.counted.run >= row.run);
         is_same || self.anchor.extends(&row)
     }
 
-    /// Whether `row` is what the ledger's owner would have entered in that run.
+    /// Whether `row` is what the ledger's owner would have entered in that run, with no write.
     pub fn would_enter(&self, row: Stamped) -> bool {
-        row.term <= self.term() && values_of(self.totals_through(row.run)) == Some(row.values)
+        self.notes.may_lack_entry
+            && row.term <= self.term()
+            && values_of(self.totals_through(row.run)) == Some(row.values)
     }
 
     /// The same with its anchor after its last change, and no earlier than `run`.
@@ -348,13 +409,15 @@ impl Ledger {
         let is_kept = |first_run| Some(first_run) > dropped;
         (base.batches).extend(self.batches.drain(..).filter(|it| is_kept(it.first_run)));
         (base.corrections).extend(self.corrections.drain(..).filter(|it| is_kept(it.batch)));
-        for (given, own) in base.readings.iter_mut().zip(self.readings) {
-            if is_kept(own.first_run) {
-                *given = own;
+        for field in 0..MAX_FIELDS {
+            if base.batches.iter().any(|it| it.changes[field].is_some()) {
+                base.readings[field] = self.readings[field];
+                base.notes.resent[field] = self.notes.resent[field];
             }
         }
         let kept = Holdings::default().joined(count(dropped), &self.holdings);
         base.holdings = base.holdings.joined(count(run), &kept);
+        (base.notes.corrections).extend(&self.notes.corrections, is_kept);
         *self = base;
     }
 
@@ -391,8 +454,15 @@ impl Ledger {
         }
         if !settled.void.is_empty() || !settled.doubtful.is_empty() {
             self.unbroken_from = run + 1;
-            self.holdings.forget_before(run + 1);
         }
+        let mut unlisted = settled.doubtful.last().copied();
+        for &first_run in &settled.void {
+            let listed = self.notes.corrections.make_void(first_run);
+            unlisted = unlisted.max(listed.is_empty().then_some(first_run));
+            settled.void_inputs.extend(listed);
+        }
+        (self.holdings).forget_before(count(unlisted.max(self.notes.corrections.trim())));
+        self.unlist_settled();
         self.anchor.values = values_of(anchor)?;
         let mut totals = anchor;
         for batch in &self.batches {
@@ -400,6 +470,11 @@ impl Ledger {
             values_of(totals)?;
         }
         Some(settled)
+    }
+
+    fn unlist_settled(&mut self) {
+        let is_open = |run| self.corrections.iter().any(|it| it.first_run == run);
+        self.notes.corrections.retain(is_open);
     }
 
     fn shift_floors(&mut self, by: Totals) {
@@ -450,7 +525,7 @@ impl Ledger {
     /// Merges the batches of the runs after `since` and up to `run`, in which the station was
     /// recovering. No anchor of its own can fall between them, and a long recovery must not grow
     /// the ledger. They keep the earliest first run, so that a copy's anchor never doubles one.
-    /// Nothing joins a batch up to `replaced`, since a later store's inputs will take its place.
+    /// Nothing joins a batch up to `replaced`, since an own entry may take its place.
     pub fn merge(&mut self, since: Option<Run>, run: Run, replaced: Option<Run>) {
         let next = count(since);
         // A restart within a run that the station claimed in does not end the stretch.
@@ -487,6 +562,8 @@ pub(crate) struct Settled {
     pub closed_through: Option<Run>,
     /// The first runs of the corrections that it made void.
     pub void: Vec<Run>,
+    /// Those corrections, for each first run of which all are known.
+    pub void_inputs: Vec<(Run, InputNumber)>,
     /// Those of the inputs that went with a correction which could not be told from them.
     pub doubtful: Vec<Run>,
 }

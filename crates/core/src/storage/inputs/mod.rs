@@ -8,4 +8,5 @@ pub(crate) mod index;
 pub(crate) mod input;
 pub(crate) mod intake;
 pub(crate) mod ledger;
+pub(crate) mod notes;
 pub(crate) mod receipt;

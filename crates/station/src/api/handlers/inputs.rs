@@ -25,6 +25,9 @@ impl Handlers {
         let input = self.read(|records| records.screen(input))?;
         self.shared.update(|state| {
             let first_run = state.shut_out.as_ref().map(|it| it.first_run);
+            let season = state.identity.fleet.season();
+            let next = state.next.as_ref().filter(|it| it.fleet.season() > season);
+            let input = input.new_season_from(next.map(|it| it.first_run()));
             (state.node).submit_screened(ticket, input.shut_out_from(first_run));
         });
         let response = self.saved(ticket).await?;

@@ -1,6 +1,7 @@
 //! What the station answers to each call. Nothing here knows of connections.
 
 mod inputs;
+mod orders;
 mod runs;
 
 use std::cell::{Cell, RefCell};
@@ -8,8 +9,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quiet_mesh_client::{FenceReport, NewOrder, OrderReport, OrderStatus, Status};
-use quiet_mesh_core::{Ack, Event, OrderId, StoreError};
+use quiet_mesh_client::{FenceReport, OrderStatus, Status};
+use quiet_mesh_core::{Ack, Event, StoreError};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
@@ -20,7 +21,7 @@ use super::http::{Feed, Response};
 use super::journal::Journal;
 use super::lobby::Lobby;
 use super::records::Records;
-use super::{OPENAPI, alarms, metrics, orders, status};
+use super::{OPENAPI, alarms, metrics, status};
 use crate::Folder;
 use crate::daemon::{Duty, Notice, Shared};
 use crate::store::Fault;
@@ -136,44 +137,6 @@ impl Handlers {
         (self.shared.store.condemned()).map_or(Ok(()), |it| Err(Cause::NotSaved.because(it)))
     }
 
-    async fn order(&self, order: NewOrder) -> Answer {
-        self.check_store()?;
-        let has_key = order.key.is_some();
-        let order = orders::order(order);
-        let id = order.id;
-        {
-            let state = self.shared.lock();
-            if let Some(it) = (state.shut_out_of_next_run()).filter(|_| !state.node.has_order(id)) {
-                return Err(Cause::ShutOut.because(it));
-            }
-        }
-        self.shared.update(|state| state.node.order(order))?;
-        let answer = self.saved_order(id, |it| it == OrderStatus::NoRecord).await;
-        // Nothing would tell its client's next attempt from a second order.
-        if answer.is_err() && !has_key {
-            self.shared.update(|state| state.node.withdraw(id));
-        }
-        answer
-    }
-
-    async fn saved_order(&self, id: OrderId, is_unsaved: fn(OrderStatus) -> bool) -> Answer {
-        match self.order_unless(id, is_unsaved, SAVE_PATIENCE).await? {
-            report if is_unsaved(report.status) => Err(self.not_saved_yet()),
-            report => Ok(Response::json(&report)),
-        }
-    }
-
-    /// How an order stands as soon as that `is_old` no longer, or after `wait`.
-    async fn order_unless(
-        &self,
-        id: OrderId,
-        is_old: fn(OrderStatus) -> bool,
-        wait: Duration,
-    ) -> Result<OrderReport, Failure> {
-        let look = || Ok(orders::report(&self.shared.lock().node, id));
-        self.watch(wait, look, |it| !is_old(it.status)).await
-    }
-
     fn fence(&self) -> Answer {
         let state = self.shared.lock();
         if state.identity.fleet.fence().is_none() {
@@ -235,15 +198,19 @@ impl Handlers {
     }
 
     fn not_saved_yet(&self) -> Failure {
+        Cause::NotSaved.because(format!(
+            "{}, and may yet save this: send it again only if it has a key, and with that key",
+            self.disk_trouble()
+        ))
+    }
+
+    fn disk_trouble(&self) -> String {
         let state = self.shared.lock();
-        let why = match state.faults.of(Duty::Save) {
+        match state.faults.of(Duty::Save) {
             Some(error) => format!("the disk is failing ({error})"),
             None if !state.in_step => "the station has no time lock yet".to_owned(),
             None => "the disk is slow".to_owned(),
-        };
-        Cause::NotSaved.because(format!(
-            "{why}, and may yet save this: send it again with its key"
-        ))
+        }
     }
 
     fn reply(&self, ticket: u64, answer: Answer) {

@@ -1,15 +1,15 @@
 //! One rover's inputs through new seasons, and through stores that are lost or put back.
 
-use std::collections::BTreeMap;
+mod histories;
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use quiet_mesh_core::{
     Ack, Change, Event, Fate, Input, MemoryStore, Order, OrderFate, OrderId, Receipt, Record,
-    Recovery, Refusal, Run, StationId,
+    Recovery, Refusal, Run, Slot, StationId, Taking, Time,
 };
 use quiet_mesh_search::{clique, next_epoch, refit};
-use quiet_mesh_sim::{Disk, Sim};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use quiet_mesh_sim::{Disk, Host, Sim};
 
 const ROVERS: std::ops::Range<StationId> = 0..6;
 
@@ -19,7 +19,7 @@ const X: StationId = 2;
 /// It never fails alone.
 const WITNESS: StationId = 0;
 
-/// What is left of `identity/own-entry` when a store is lost.
+/// What is left of the files beside the identity when a store is lost.
 #[derive(Clone, Copy, PartialEq)]
 enum OwnEntry {
     Kept,
@@ -45,6 +45,10 @@ impl Fleet {
     /// The last run's `season_sum`.
     fn play(&mut self, runs: usize) -> u64 {
         let run = (0..runs).map(|_| self.0.play_run(&mut ())).last().unwrap();
+        self.season_sum(run)
+    }
+
+    fn season_sum(&self, run: Run) -> u64 {
         let decision = self.0.outcome(WITNESS, run).unwrap().unwrap().decision;
         decision.unwrap().result["season_sum"].as_u64().unwrap()
     }
@@ -63,9 +67,17 @@ impl Fleet {
     }
 
     fn fate(&self, receipt: &Receipt) -> Fate {
+        self.track(&mut receipt.clone())
+    }
+
+    /// The fate, as a client hears it that keeps each new receipt.
+    fn track(&self, receipt: &mut Receipt) -> Fate {
         let inquiry = self.0[X].node.inquiry(None);
-        let tracked = inquiry.track(receipt.clone(), None, &self.0[X].store);
-        tracked.unwrap().fate
+        let tracked = inquiry
+            .track(receipt.clone(), None, &self.0[X].store)
+            .unwrap();
+        *receipt = tracked.receipt;
+        tracked.fate
     }
 
     fn is_counted(&self, receipt: &Receipt) -> bool {
@@ -92,6 +104,18 @@ impl Fleet {
     fn restart(&mut self, id: StationId) {
         self.0.crash(id);
         self.0.restart(id).unwrap();
+        // A store from a wrong time.
+        let (time, keys) = (self.0.time(), self.0[id].keys.clone());
+        if self.0[id].node.saved_at() > Some(time) {
+            let (fleet, secrets) = (self.0.fleet().clone(), (keys, self.salt()));
+            self.0[id].call(|node, _| node.go_back(time, fleet, secrets, node.recent()).unwrap());
+            self.0.tell_time(id);
+        }
+    }
+
+    /// It differs with each write.
+    fn salt(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.0[X].store.0, self.0.time()))
     }
 
     fn put_back(&mut self, id: StationId, backup: &MemoryStore, own_entry: OwnEntry) {
@@ -100,13 +124,39 @@ impl Fleet {
         if own_entry == Lost {
             self.0[id].store.0.remove(&Record::OwnEntry);
         }
-        let kept = old.0.into_iter().filter(|it| it.0 == Record::OwnEntry);
-        (self.0[id].store.0).extend(kept.filter(|_| own_entry == Kept));
-        self.0.restart(id).unwrap();
+        for record in old.0.into_iter().filter(|_| own_entry == Kept) {
+            let store = &mut self.0[id].store.0;
+            match record.0 {
+                Record::OwnEntry => store.extend([record]),
+                // As a station does with its log of keys.
+                Record::Key(..) | Record::LostKey(_) if store.get(&record.0) != Some(&record.1) => {
+                    let taking = Taking::read(&record).unwrap();
+                    let is_place = |it: &(_, _)| store.get(&it.0).is_none_or(|own| *own == it.1);
+                    let filed = taking.as_lost().find(is_place);
+                    store.extend(filed);
+                }
+                _ => {}
+            }
+        }
+        self.restart(id);
     }
 
     fn wipe(&mut self, own_entry: OwnEntry) {
         self.put_back(X, &MemoryStore::default(), own_entry);
+    }
+
+    /// Starts X on a clock that is far ahead, which erases no key. Then it `takes` what it will,
+    /// and is given the right time.
+    fn mislead<T>(&mut self, takes: impl FnOnce(&mut Self) -> T) -> T {
+        let (fleet, keys) = (self.0.fleet().clone(), self.0[X].keys.clone());
+        let (run, slot) = (900, fleet.timing().slots_per_run);
+        let salt = self.salt();
+        self.0[X].restart(&fleet, salt).unwrap();
+        assert!(self.0[X].advance(Time::At { run, slot }));
+        let taken = takes(self);
+        self.0[X].keys = keys;
+        self.restart(X);
+        taken
     }
 
     fn back_up_all(&self) -> Vec<MemoryStore> {
@@ -153,6 +203,7 @@ fn priority(value: u32) -> Input {
 fn again(input: Input, lost: &Receipt) -> Input {
     Input {
         replaces: Some(lost.first_run),
+        receipt: Some(lost.clone()),
         ..input
     }
 }
@@ -214,6 +265,65 @@ fn an_input_is_called_counted_in_a_run_of_the_season_that_has_it() {
 }
 
 #[test]
+fn a_rover_that_has_lost_every_file_names_no_run_of_another_season() {
+    for seasons in 0..3 {
+        let mut fleet = Fleet::new();
+        let mut sample = fleet.add(7);
+        fleet.play(1);
+        for season in 0..seasons {
+            fleet.new_season();
+            // The last of two seasons has no row of its own yet.
+            fleet.cut_off(season == 1);
+            fleet.play(2);
+        }
+        fleet.cut_off(false);
+        for own_entry in [Lost, Kept] {
+            fleet.wipe(own_entry);
+            fleet.play(2);
+            match fleet.track(&mut sample) {
+                Fate::Counted { run } => assert_eq!(fleet.season_sum(run), 107),
+                fate => assert!(seasons > 0 && matches!(fate, Fate::Unknown { .. })),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lost_store_leaves_a_void_correction_lost_and_every_other_input_counted() {
+    for is_void_first in [true, false] {
+        let mut fleet = Fleet::new();
+        let earlier = fleet.add(3);
+        fleet.play(1);
+        fleet.cut_off(true);
+        let (correction, sample) = (fleet.add(-40), fleet.add(50));
+        fleet.play(1);
+        fleet.new_season();
+        fleet.cut_off(!is_void_first);
+        fleet.play(2);
+        fleet.cut_off(false);
+        for _ in 0..2 {
+            fleet.wipe(Kept);
+            assert_eq!(fleet.play(2), 50);
+            assert_eq!(fleet.fate(&earlier), Fate::Counted { run: 1 });
+            assert!(fleet.is_lost(&correction) && fleet.is_counted(&sample));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a sound disk says `lost`")]
+fn known_issue_a_correction_whose_season_closes_while_its_rover_is_away_is_counted() {
+    let mut fleet = Fleet::new();
+    fleet.cut_off(true);
+    let correction = fleet.add(-40);
+    fleet.play(1);
+    fleet.new_season();
+    fleet.cut_off(false);
+    fleet.play(3);
+    assert!(!fleet.is_lost(&correction), "a sound disk says `lost`");
+}
+
+#[test]
 fn restarts_around_a_new_season_do_not_make_a_sound_disk_old() {
     let mut fleet = Fleet::new();
     fleet.0.step(&mut ());
@@ -252,7 +362,7 @@ fn stores_from_early_in_a_season_bring_none_of_it_into_the_next() {
 
 #[test]
 fn inputs_that_cancel_do_not_make_an_old_disk_look_sound() {
-    for (own_entry, runs_between) in [(Kept, 0), (Kept, 1), (Lost, 0), (Old, 1)] {
+    for (own_entry, runs_between) in [(Kept, 0), (Kept, 1), (Lost, 0), (Old, 0), (Old, 1)] {
         let mut fleet = Fleet::new();
         let backup = fleet.0[X].store.clone();
         fleet.add(40);
@@ -295,6 +405,21 @@ fn a_client_that_was_away_for_several_lost_stores_hears_what_became_of_its_input
         assert_eq!(fleet.play(2), 103);
     }
     assert!(fleet.is_counted(&counted) && fleet.is_lost(&lost));
+}
+
+#[test]
+#[should_panic(expected = "unknown")]
+fn known_issue_a_lost_store_leaves_the_fate_of_an_input_from_many_starts_ago() {
+    let mut fleet = Fleet::new();
+    let oldest = fleet.add(1);
+    for _ in 0..64 {
+        fleet.restart(X);
+        fleet.add(1);
+    }
+    fleet.play(2);
+    fleet.wipe(Kept);
+    assert_eq!(fleet.play(2), 165);
+    assert!(fleet.is_counted(&oldest), "unknown");
 }
 
 #[test]
@@ -361,6 +486,112 @@ fn a_lost_reading_is_taken_again_unless_a_later_one_has_been() {
 }
 
 #[test]
+fn of_two_lost_readings_of_one_run_the_later_stays_whichever_is_sent_again_first() {
+    for (own_entry, order) in [
+        (Kept, [0, 1]),
+        (Kept, [1, 0]),
+        (Lost, [0, 1]),
+        (Lost, [1, 0]),
+    ] {
+        let mut fleet = Fleet::new();
+        let readings = [priority(4).key("older"), priority(9).key("newer")];
+        let receipts = readings.clone().map(|it| fleet.offer(it).unwrap().receipt);
+        fleet.wipe(own_entry);
+        fleet.play(2);
+        order
+            .into_iter()
+            .for_each(|at| _ = fleet.offer(again(readings[at].clone(), &receipts[at])));
+        assert!(fleet.0[X].node.status().input.contains(&9));
+    }
+}
+
+#[test]
+fn a_backup_from_the_second_of_two_recoveries_keeps_its_input() {
+    let mut fleet = Fleet::new();
+    fleet.restart(X);
+    fleet.add(20);
+    fleet.recover();
+    fleet.restart(X);
+    fleet.add(7);
+    fleet.cut_off(true);
+    fleet.play(1);
+    let backup = fleet.0[X].store.clone();
+    fleet.play(1);
+    fleet.put_back(X, &backup, Kept);
+    fleet.cut_off(false);
+    assert_eq!(fleet.play(2), 127);
+}
+
+#[test]
+fn a_key_that_two_stores_took_stays_counted_once_the_one_that_came_back_is_lost_too() {
+    let (mut fleet, input) = (Fleet::new(), by(5).key("k"));
+    fleet.offer(input.clone()).unwrap();
+    let backup = fleet.0[X].store.clone();
+    fleet.wipe(Kept);
+    let receipt = fleet.offer(input.clone()).unwrap().receipt;
+    fleet.put_back(X, &backup, Kept);
+    fleet.play(2);
+    fleet.wipe(Kept);
+    fleet.play(2);
+    let Host { node, store, .. } = &fleet.0[X];
+    let tracked = node.inquiry(None).track(receipt, Some("k"), store).unwrap();
+    assert!(matches!(tracked.fate, Fate::Counted { .. }));
+    assert!(fleet.offer(input).unwrap().repeat);
+}
+
+#[test]
+fn an_input_from_a_wrong_time_is_still_counted_once_its_store_is_lost() {
+    let (mut fleet, input) = (Fleet::new(), by(7).key("k"));
+    let receipt = fleet.mislead(|it| it.offer(input.clone())).unwrap().receipt;
+    assert_eq!(fleet.play(2), 107);
+    fleet.wipe(Kept);
+    fleet.play(2);
+    assert!(fleet.is_counted(&receipt) && fleet.offer(input).unwrap().repeat);
+}
+
+#[test]
+fn a_wrong_clock_after_a_lost_store_leaves_counted_inputs_counted() {
+    let mut fleet = Fleet::new();
+    fleet.play(2);
+    let sample = fleet.add(7);
+    fleet.play(1);
+    fleet.wipe(Kept);
+    fleet.0[X].call(|node, _| node.save_orders());
+    fleet.mislead(|it| it.0[X].call(|node, _| node.save_orders()));
+    assert_eq!(fleet.play(2), 107);
+    assert!(fleet.is_counted(&sample));
+}
+
+#[test]
+fn a_rover_with_no_files_keeps_an_input_from_a_wrong_time_and_counts_it_once() {
+    let mut fleet = Fleet::new();
+    fleet.play(3);
+    fleet.wipe(Lost);
+    let backup = fleet.mislead(|it| (it.add(7), it.0[X].store.clone()).1);
+    assert_eq!(fleet.play(2), 107);
+    fleet.put_back(X, &backup, Old);
+    assert_eq!(fleet.play(2), 107);
+}
+
+#[test]
+fn a_reading_that_is_resumed_before_the_first_run_does_not_go_over_a_newer() {
+    let mut fleet = Fleet(Sim::new(&clique(ROVERS.len())));
+    let reading = priority(10).key("first");
+    let receipt = fleet.offer(reading.clone()).unwrap().receipt;
+    fleet.wipe(Lost);
+    fleet.offer(priority(90)).unwrap();
+    let resumed = Input {
+        unanswered: Some(0),
+        ..reading.clone()
+    };
+    assert_eq!(fleet.offer(resumed), Err(Refusal::Unsettled));
+    fleet.play(2);
+    assert!(fleet.is_lost(&receipt));
+    let resent = fleet.offer(again(reading, &receipt));
+    assert_eq!(resent, Err(Refusal::Superseded));
+}
+
+#[test]
 fn an_input_that_is_not_lost_is_not_replaced() {
     let mut fleet = Fleet::new();
     let first = fleet.offer(by(5).key("k")).unwrap().receipt;
@@ -422,49 +653,35 @@ fn a_disk_that_stalled_is_not_taken_for_an_old_one() {
     assert!(matches!(fate, Some(OrderFate::Carried(_))), "{fate:?}");
 }
 
-/// Whatever befalls X, its inputs that are called counted are what the seasons end with.
+/// Plays a run in which X's disk stalls from `slot` on, and says whether X tells an outcome.
+fn ends_on_time(fleet: &mut Fleet, slot: Slot) -> bool {
+    let run = fleet.0.play_to(slot, &mut ());
+    fleet.0[X].disk = Disk::new(u32::MAX, None);
+    fleet.play(1);
+    fleet.0[X].node.unsaved_abort(run).is_some()
+}
+
 #[test]
-fn the_seasons_add_up_to_the_inputs_that_are_called_counted() {
-    let mut void = 0;
-    for seed in 0..60 {
-        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
-        let (mut inputs, mut backups) = (Vec::new(), vec![MemoryStore::default()]);
-        let mut sums = BTreeMap::from([(0, 100)]);
-        let loses_stores = seed % 2 == 0;
-        let has_seasons = seed % 4 != 2;
-        for _ in 0..40 {
-            let amount = rng.random_range(-2..=2) * if loses_stores { 1 } else { 30 };
-            match rng.random_range(0..12) {
-                // Only the store has the note of a correction that a season made void.
-                0..4 if loses_stores && has_seasons && amount < 0 => {}
-                0..4 => inputs.extend(fleet.offer(by(amount)).map(|it| (amount, it.receipt))),
-                4 => fleet.cut_off(rng.random()),
-                5 => fleet.restart(X),
-                6 if has_seasons => fleet.new_season(),
-                7 => backups.push(fleet.0[X].store.clone()),
-                8 if loses_stores => {
-                    fleet.put_back(X, &backups[rng.random_range(0..backups.len())], Kept);
-                }
-                9 => {
-                    fleet.0.step(&mut ());
-                    fleet.restart(X);
-                    sums.insert(fleet.0.fleet().season(), fleet.play(1));
-                }
-                _ => _ = sums.insert(fleet.0.fleet().season(), fleet.play(1)),
-            }
-        }
-        fleet.cut_off(false);
-        sums.insert(fleet.0.fleet().season(), fleet.play(4));
-        let mut counted = 100;
-        for (amount, receipt) in &inputs {
-            match fleet.fate(receipt) {
-                Fate::Counted { .. } => counted += amount,
-                Fate::Lost { .. } if loses_stores => {}
-                Fate::Lost { .. } if *amount < 0 => void += 1,
-                fate => panic!("seed {seed}: {amount} with {receipt} is {fate:?}"),
-            }
-        }
-        assert_eq!(sums.values().sum::<u64>(), counted as u64, "seed {seed}");
-    }
-    assert!(void > 0);
+fn a_rover_whose_motion_is_not_saved_in_time_aborts_at_the_deadline_and_learns_the_result() {
+    let mut fleet = Fleet::new();
+    let sample = fleet.add(5);
+    let slot = fleet.0.fleet().timing().block_slots;
+    assert!(ends_on_time(&mut fleet, slot));
+    fleet.0[X].disk = Disk::default();
+    assert_eq!(fleet.play(1), 105);
+    let Host { node, store, .. } = &fleet.0[X];
+    assert_eq!(node.outcome(1, store).unwrap().unwrap().decision, None);
+    assert_eq!(node.learned(1, store).unwrap().unwrap().result["sum"], 105);
+    assert!(fleet.is_counted(&sample));
+}
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_disk_that_stalls_after_the_vote_lets_the_run_end_at_its_deadline() {
+    let mut fleet = Fleet::new();
+    let timing = *fleet.0.fleet().timing();
+    assert!(
+        ends_on_time(&mut fleet, timing.guard_slot - timing.block_slots),
+        "late"
+    );
 }

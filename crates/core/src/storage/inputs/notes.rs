@@ -1,0 +1,109 @@
+//! What a ledger needs to know of its past, beyond its sums.
+
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use serde::{Deserialize, Serialize};
+
+use crate::algorithms::by_field;
+use crate::book::rows::Stamped;
+use crate::storage::inputs::index::NameHash;
+use crate::{InputNumber, MAX_FIELDS, Run};
+
+/// The notes are part of every write, so they list at most so many corrections of each kind.
+const MAX_LISTED: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// Until a book shows that its row is its own: each input that a new rover has entered, from
+    /// the first run that had it.
+    pub first_entries: Vec<Stamped>,
+    /// Up to format 6 a rover did not save its entry first. This holds until it has recovered.
+    pub may_lack_entry: bool,
+    pub corrections: CorrectionList,
+    /// For each reading whose last value took the place of a lost one: which that was.
+    #[serde(with = "by_field")]
+    pub resent: [Option<Resent>; MAX_FIELDS],
+    /// The run of the keys with which the rover last started on a right clock. No store that came
+    /// before this one has entered a run beyond the next.
+    pub keys_run: Run,
+}
+
+/// A reading that has been sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Resent {
+    pub key: NameHash,
+    /// The number that it had at first, if that is known.
+    pub number: Option<InputNumber>,
+}
+
+/// Which inputs are corrections, so that a void one is told from the rest of its run with no store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CorrectionList {
+    /// Those that may yet be void, by first run. None stands for any that are not listed.
+    open: Vec<(Run, Option<InputNumber>)>,
+    void: Vec<(Run, InputNumber)>,
+}
+
+/// Numbers bear on no entry, vote or result.
+impl Hash for Notes {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.first_entries, self.may_lack_entry).hash(state);
+    }
+}
+
+impl Resent {
+    /// Whether it is sure not to have been given before `other`, which has the same first run.
+    pub fn may_follow(self, other: Resent) -> bool {
+        let is_later = |(own, other): (InputNumber, InputNumber)| {
+            own.session == other.session && own.serial > other.serial
+        };
+        self.key == other.key || self.number.zip(other.number).is_some_and(is_later)
+    }
+}
+
+impl CorrectionList {
+    pub fn void(&self) -> &[(Run, InputNumber)] {
+        &self.void
+    }
+
+    pub fn note(&mut self, first_run: Run, number: InputNumber) {
+        let noted = (first_run, (self.open.len() < MAX_LISTED).then_some(number));
+        if self.open.last() != Some(&noted) {
+            self.open.push(noted);
+        }
+    }
+
+    /// Forgets the open ones whose first run does not pass.
+    pub fn retain(&mut self, is_open: impl Fn(Run) -> bool) {
+        self.open.retain(|it| is_open(it.0));
+    }
+
+    /// Makes those of `first_run` void. Returns them, or nothing unless it can list them all.
+    pub fn make_void(&mut self, first_run: Run) -> Vec<(Run, InputNumber)> {
+        let ended = self.open.extract_if(.., |it| it.0 == first_run);
+        let ended = Vec::from_iter(ended.map(|(run, number)| Some((run, number?))));
+        let listed: Vec<_> = Option::from_iter(ended).unwrap_or_default();
+        self.void.extend(&listed);
+        listed
+    }
+
+    /// Forgets the oldest void ones that it has no room for. Returns the last of their first runs.
+    pub fn trim(&mut self) -> Option<Run> {
+        let excess = self.void.len().saturating_sub(MAX_LISTED);
+        self.void.drain(..excess).map(|it| it.0).max()
+    }
+
+    /// Adds those of `other` whose first run passes.
+    pub fn extend(&mut self, other: &Self, is_kept: impl Fn(Run) -> bool) {
+        self.open
+            .extend(other.open.iter().filter(|it| is_kept(it.0)));
+        self.void
+            .extend(other.void.iter().filter(|it| is_kept(it.0)));
+    }
+
+    /// Has no first run be after `run`.
+    pub fn go_back(&mut self, run: Run) {
+        self.open.iter_mut().for_each(|it| it.0 = it.0.min(run));
+    }
+}

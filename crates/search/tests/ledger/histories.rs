@@ -1,0 +1,158 @@
+//! Random histories of one rover. `HISTORIES=5000` plays more seeds.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::{Fleet, Kept, X, again, by};
+
+fn seeds(usual: u64) -> Range<u64> {
+    0..std::env::var("HISTORIES").map_or(usual, |it| it.parse().unwrap())
+}
+
+/// Whatever befalls X, its inputs that are called counted are what the seasons end with.
+#[test]
+fn the_seasons_add_up_to_the_inputs_that_are_called_counted() {
+    let mut void = 0;
+    for seed in seeds(60) {
+        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
+        let (mut inputs, mut backups) = (Vec::new(), vec![MemoryStore::default()]);
+        let mut sums = BTreeMap::from([(0, 100)]);
+        let loses_stores = seed % 2 == 0;
+        let has_seasons = seed % 4 != 2;
+        for _ in 0..40 {
+            let amount = rng.random_range(-2..=2) * if loses_stores { 1 } else { 30 };
+            match rng.random_range(0..12) {
+                0..4 => inputs.extend(fleet.offer(by(amount)).map(|it| (amount, it.receipt))),
+                4 => fleet.cut_off(rng.random()),
+                5 => fleet.restart(X),
+                6 if has_seasons => fleet.new_season(),
+                7 => backups.push(fleet.0[X].store.clone()),
+                8 if loses_stores => {
+                    fleet.put_back(X, &backups[rng.random_range(0..backups.len())], Kept);
+                }
+                9 => {
+                    fleet.0.step(&mut ());
+                    fleet.restart(X);
+                    sums.insert(fleet.0.fleet().season(), fleet.play(1));
+                }
+                _ => _ = sums.insert(fleet.0.fleet().season(), fleet.play(1)),
+            }
+        }
+        fleet.cut_off(false);
+        sums.insert(fleet.0.fleet().season(), fleet.play(4));
+        let mut counted = 100;
+        for (amount, receipt) in &inputs {
+            match fleet.fate(receipt) {
+                Fate::Counted { .. } => counted += amount,
+                Fate::Lost { .. } if loses_stores => {}
+                Fate::Lost { .. } if *amount < 0 => void += 1,
+                fate => panic!("seed {seed}: {amount} with {receipt} is {fate:?}"),
+            }
+        }
+        assert_eq!(sums.values().sum::<u64>(), counted as u64, "seed {seed}");
+    }
+    assert!(void > 0);
+}
+
+/// A client of one input, with the receipt of its last acknowledgement.
+struct Client {
+    input: Input,
+    receipt: Receipt,
+    fate: Option<Fate>,
+}
+
+impl Client {
+    fn new(fleet: &mut Fleet, number: usize) -> Self {
+        let input = by(1 << (8 + number)).key(number.to_string());
+        let receipt = fleet.offer(input.clone()).unwrap().receipt;
+        let fate = None;
+        Client {
+            input,
+            receipt,
+            fate,
+        }
+    }
+
+    fn repeat(&mut self, fleet: &mut Fleet, input: Input) {
+        if let Ok(ack) = fleet.offer(input)
+            && !ack.repeat
+        {
+            assert!(!matches!(self.fate, Some(Fate::Counted { .. })));
+            (self.receipt, self.fate) = (ack.receipt, None);
+        }
+    }
+
+    /// Asks for the fate, which never changes, and sends the input again if it is lost.
+    fn ask(&mut self, fleet: &mut Fleet) {
+        let (host, key) = (&fleet.0[X], self.input.key.as_deref());
+        let inquiry = host.node.inquiry(None);
+        let tracked = inquiry
+            .track(self.receipt.clone(), key, &host.store)
+            .unwrap();
+        match (&self.fate, &tracked.fate) {
+            (_, Fate::Waiting { .. }) => return,
+            (None | Some(Fate::Counted { .. }), Fate::Counted { .. }) => {}
+            (None | Some(Fate::Lost { .. }), Fate::Lost { .. }) => {}
+            (before, fate) => panic!("{} was {before:?}, and is {fate:?}", tracked.receipt),
+        }
+        (self.receipt, self.fate) = (tracked.receipt, Some(tracked.fate));
+        if let Some(Fate::Lost { .. }) = self.fate {
+            self.repeat(fleet, again(self.input.clone(), &self.receipt));
+        }
+    }
+}
+
+/// With the files beside the identity kept, every key is counted once in the end.
+#[test]
+fn each_key_counts_once_through_restarts_backups_wipes_and_wrong_clocks() {
+    for seed in seeds(60) {
+        println!("seed {seed}");
+        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
+        let (mut clients, mut backups) = (Vec::<Client>::new(), vec![MemoryStore::default()]);
+        for _ in 0..40 {
+            let (step, number) = (rng.random_range(0..16), clients.len());
+            let some_client = rng.random_range(0..number.max(1));
+            println!(
+                "step {step} before run {}, with {some_client} of {number}",
+                fleet.next_run()
+            );
+            match step {
+                0..3 if number < 12 => clients.push(Client::new(&mut fleet, number)),
+                3 if number < 12 && seed % 2 == 0 => fleet.mislead(|fleet| {
+                    clients.push(Client::new(fleet, number));
+                    backups.extend(rng.random_bool(0.3).then(|| fleet.0[X].store.clone()));
+                }),
+                4 => fleet.cut_off(rng.random_bool(0.4)),
+                5 | 6 => fleet.restart(X),
+                7 => backups.push(fleet.0[X].store.clone()),
+                8 | 9 => {
+                    let backup = &backups[rng.random_range(0..backups.len())];
+                    fleet.put_back(X, backup, Kept);
+                }
+                10 if number > 0 => clients[some_client].ask(&mut fleet),
+                11 if number > 0 => {
+                    let client = &mut clients[some_client];
+                    client.repeat(&mut fleet, client.input.clone());
+                }
+                12 if fleet.0.is_between_runs() => fleet.0.step(&mut ()),
+                _ => _ = fleet.play(1),
+            }
+        }
+        fleet.cut_off(false);
+        for _ in 0..2 {
+            fleet.play(3);
+            clients.iter_mut().for_each(|it| it.ask(&mut fleet));
+        }
+        let expected = 100 + (1 << (8 + clients.len())) - (1 << 8);
+        assert_eq!(format!("{:b}", fleet.play(1)), format!("{expected:b}"));
+        assert!(
+            clients
+                .iter()
+                .all(|it| matches!(it.fate, Some(Fate::Counted { .. })))
+        );
+    }
+}

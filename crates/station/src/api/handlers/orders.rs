@@ -1,0 +1,85 @@
+//! Orders, and how they stand.
+
+use std::time::Duration;
+
+use quiet_mesh_client::{NewOrder, OrderReport, OrderStatus};
+use quiet_mesh_core::OrderId;
+
+use super::{Answer, Handlers, SAVE_PATIENCE};
+use crate::api::cause::{Cause, Failure};
+use crate::api::http::Response;
+use crate::api::orders;
+use crate::daemon::State;
+
+impl Handlers {
+    pub(super) async fn order(&self, order: NewOrder) -> Answer {
+        self.check_store()?;
+        let has_key = order.key.is_some();
+        let order = orders::order(order);
+        let id = order.id;
+        {
+            let state = self.shared.lock();
+            if let Some(it) = (state.shut_out_of_next_run()).filter(|_| !state.node.has_order(id)) {
+                return Err(Cause::ShutOut.because(it));
+            }
+        }
+        let is_unsaved = |status| status == OrderStatus::NoRecord;
+        if has_key {
+            self.shared.update(|state| state.node.order(order))?;
+            return self.saved_order(id, is_unsaved).await;
+        }
+        // Nothing would tell its client's next attempt from a second order, and a write that has
+        // begun may land. So it is refused before it is taken, or not at all.
+        self.try_disk().await?;
+        self.shared.update(|state| state.node.order(order))?;
+        loop {
+            match orders::report(&self.shared.lock().node, id) {
+                report if is_unsaved(report.status) => {}
+                report => return Ok(Response::json(&report)),
+            }
+            self.news.notified().await;
+        }
+    }
+
+    /// Waits for a write to succeed, if the station can take an order.
+    async fn try_disk(&self) -> Result<(), Failure> {
+        let saves = |state: &State| state.counts.writes - state.counts.failed_writes;
+        let before = self.shared.update(|state| {
+            let may_take = state.in_step && state.identity.fleet.is_rover(state.identity.id());
+            may_take.then(|| {
+                state.node.save_orders();
+                saves(state)
+            })
+        });
+        let has_saved = || Ok(Some(saves(&self.shared.lock())) > before);
+        match self.watch(SAVE_PATIENCE, has_saved, |&it| it).await? {
+            true => Ok(()),
+            false => Err(Cause::NotSaved.because(format!(
+                "{}, so the order was not taken",
+                self.disk_trouble()
+            ))),
+        }
+    }
+
+    pub(super) async fn saved_order(
+        &self,
+        id: OrderId,
+        is_unsaved: fn(OrderStatus) -> bool,
+    ) -> Answer {
+        match self.order_unless(id, is_unsaved, SAVE_PATIENCE).await? {
+            report if is_unsaved(report.status) => Err(self.not_saved_yet()),
+            report => Ok(Response::json(&report)),
+        }
+    }
+
+    /// How an order stands as soon as that `is_old` no longer, or after `wait`.
+    pub(super) async fn order_unless(
+        &self,
+        id: OrderId,
+        is_old: fn(OrderStatus) -> bool,
+        wait: Duration,
+    ) -> Result<OrderReport, Failure> {
+        let look = || Ok(orders::report(&self.shared.lock().node, id));
+        self.watch(wait, look, |it| !is_old(it.status)).await
+    }
+}

@@ -1,0 +1,15 @@
+# After a lost store, one void correction made every earlier fate unknown
+
+**Found by** reading the code.
+
+**Cause.** The own entry lists inputs as spans of serials, which cannot leave one out. So when a season made a correction void, it forgot them all. It also did not know which inputs were corrections.
+
+**Fix.** The ledger lists the numbers of up to 64 corrections that may yet be void, and of the last 64 that are. An outcome names those that it made void.
+
+**What is left.** Each start draws its own session, so each start that took an input needs a span, and the list is part of every write. It keeps 64. Inputs before those are judged by the row's term, and can be `unknown`.
+Merging old spans would call an input `counted` that an unnoticed rollback took.
+
+**Tests.** `a_lost_store_leaves_a_void_correction_lost_and_every_other_input_counted`, and `the_seasons_add_up_to_the_inputs_that_are_called_counted`, which used to leave out corrections where it lost stores.
+Both fail without the fix. `known_issue_a_lost_store_leaves_the_fate_of_an_input_from_many_starts_ago` is the rest.
+
+**Cost.** About 12 bytes in each write for each such correction.
