@@ -46,6 +46,7 @@ def arguments() -> Namespace:
     it.add_argument("--clock", choices=("virtual", "real"), required=True)
     it.add_argument("--pace", type=float, default=0, help="the fewest seconds for a run")
     it.add_argument("--kill-channel", type=int, default=0, metavar="N", help="in every Nth run")
+    it.add_argument("--wait-for", metavar="NAME", help="between runs, a host with this --record")
 
     it = command("host", "run a machine's stations and clients; again after a power cut", live)
     it.add_argument("fleet", type=Path, help="a folder with this machine's station folders")

@@ -8,6 +8,7 @@ import time
 from argparse import Namespace
 from typing import Any
 
+from .backlog import Backlog
 from .log import Line, Log
 from .scenario import Scenario
 
@@ -83,6 +84,8 @@ def play(args: Namespace) -> None:
             kill_at = run + random.Random(run).random() if is_killed and not log.earlier else None
             play_run(channel, scenario, run, kill_at)
             while time.time() < began + args.pace:
+                channel.sample()
+            while args.wait_for and Backlog(args.record, args.wait_for).read() <= run + 1:
                 channel.sample()
         time.sleep(LINGER_S)
         log.add("end")

@@ -6,11 +6,13 @@ key, and are given up with the disk that may have taken them.
 """
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from .clock import Clock
 from .log import Line, Log
 from .scenario import DISK_LOSSES
 from .station import NoAnswerError, Station
@@ -21,9 +23,12 @@ AT_ONCE = 16
 
 
 class Client:
-    def __init__(self, station: Station, log: Log, seed: int, has_results: bool) -> None:
+    def __init__(
+        self, station: Station, log: Log, clock: Clock, seed: int, has_results: bool
+    ) -> None:
         self.station = station
         self.log = log
+        self.clock = clock
         # A relay is asked only for its status.
         self.has_results = has_results
         self.random = random.Random(f"{seed} {station.id} {len(log.earlier)}")
@@ -36,6 +41,10 @@ class Client:
         self.is_back = asyncio.Event()
         self.is_upgraded = True
         self.next_run = 0
+        # The first run after which it has yet to ask about its inputs.
+        self.unfollowed_run = 0
+        # No clock waits for a station that fails, only for its client.
+        self.excused_until = 0.0
         for line in log.earlier:
             if line.get("station") == station.id:
                 self.apply(line)
@@ -72,6 +81,16 @@ class Client:
             case "fault" | "healed" if line["kind"] in DISK_LOSSES:
                 self.on_this_disk = []
                 self.unsent = {key: it for key, it in self.unsent.items() if it["is_followed"]}
+
+    def due(self) -> float:
+        """It has a run of grace in which to hear an outcome, and send again what that shows lost."""
+        if not self.has_results:
+            return math.inf
+        lost_in = (it["lost_in"] for it in self.unsent.values() if "lost_in" in it)
+        return float(max(min([self.unfollowed_run, *lost_in]) + 2, self.excused_until))
+
+    def excuse_this_run(self) -> None:
+        self.excused_until = max(self.excused_until, self.clock.now // 1 + 1)
 
     def offer(self, add: int, **fields: object) -> Line:
         number = self.station.id << 32 | len(self.offers)
@@ -111,6 +130,7 @@ class Client:
                 with suppress(NoAnswerError):
                     if await self.send(offer):
                         return
+                self.excuse_this_run()
                 await asyncio.sleep(0.3)
 
     async def send(self, offer: Line) -> bool:
@@ -142,8 +162,10 @@ class Client:
         while True:
             try:
                 if await self.ask_run(self.next_run, wait=5) == "pending":
+                    self.excuse_this_run()
                     continue
                 await self.follow_all()
+                self.unfollowed_run = self.next_run
                 await self.ask_run(self.random.randrange(self.next_run), wait=0)
                 if self.acks:
                     await self.ask_fate(self.random.choice(list(self.acks)))
@@ -151,6 +173,7 @@ class Client:
                     await self.repeat(self.random.choice(self.on_this_disk))
                 await self.ask_state()
             except NoAnswerError:
+                self.excuse_this_run()
                 await asyncio.sleep(0.2)
 
     async def ask(self, kind: str, target: str, **about: object) -> Line:
@@ -198,6 +221,7 @@ class Client:
             first_run, has_number, _ = answer["receipt"].partition("-")
             replaces = int(first_run) if has_number else offer.get("replaces")
             again = self.offer(offer["add"], key=offer["key"], is_followed=True, replaces=replaces)
+            again["lost_in"] = self.next_run - 1
             self.lost.put_nowait(again)
 
     async def ask_fate(self, number: int) -> None:

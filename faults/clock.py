@@ -14,6 +14,8 @@ class Clock:
     def __init__(self) -> None:
         self.now = -1.0
         self.attached_at = time.time()
+        # For each task, the moment of the next thing that it does by this clock.
+        self.duties: dict[object, float] = {}
         self.alarms: list[tuple[float, asyncio.Event]] = []
 
     async def follow(self, stations: list[Station]) -> None:
@@ -44,7 +46,11 @@ class Clock:
         self.alarms = [it for it in self.alarms if not it[1].is_set()]
 
     async def reach(self, at: float, patience_s: float | None = None) -> bool:
-        """Whether the clock got there in time."""
+        """Whether the clock got there in time. The task is then busy until it next waits, or ends."""
+        task = asyncio.current_task()
+        if task and task not in self.duties:
+            task.add_done_callback(self.duties.pop)
+        self.duties[task] = at
         if self.now < at:
             self.alarms.append((at, alarm := asyncio.Event()))
             with suppress(TimeoutError):

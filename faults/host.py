@@ -12,6 +12,7 @@ from argparse import Namespace
 from contextlib import suppress
 from pathlib import Path
 
+from .backlog import Backlog
 from .client import Client
 from .clock import Clock
 from .log import Log
@@ -23,6 +24,8 @@ FLOODED_EVERY = 7
 # The runs between an epoch's announcement and its first. With rovers alone it is less than `rekey`
 # asks for, so that some hear late. A rover on cells must have handed it to the fence by then.
 NOTICE_RUNS, NOTICE_RUNS_ON_CELLS = 3, 7
+# Enough, in runs, for a clock that is held between two runs to have moved on.
+MOMENT = 0.01
 # How often a station is seen to be alive, and a clock to be going.
 WATCH_S = 0.5
 
@@ -38,13 +41,16 @@ async def play(args: Namespace) -> None:
     stations = stations_in(
         args.fleet, args.previous if is_old else args.program, args.channel, stderr
     )
-    clients = [Client(it, log, args.seed, it.id in scenario.rovers) for it in stations]
+    clients = [Client(it, log, clock, args.seed, it.id in scenario.rovers) for it in stations]
     close_faults_of_last_life(log, clients)
     schedule = stations[0].schedule()
     log.add("host", name=args.name, stations=[it.id for it in stations], schedule=schedule)
 
     def is_loaded() -> bool:
         return clock.now < scenario.runs - SETTLING_RUNS
+
+    def due() -> float:
+        return min([*clock.duties.values(), *(it.due() for it in clients)])
 
     try:
         async with asyncio.TaskGroup() as group:
@@ -69,8 +75,9 @@ async def play(args: Namespace) -> None:
                     jobs += [client.flood(args.flood, is_loaded)]
             if args.epoch and not any(it["type"] == "epoch" for it in log.earlier):
                 jobs += [announce(args.epoch, stations[0], log, clock)]
+            jobs += [Backlog(args.record, args.name).publish(due)]
             tasks = [group.create_task(it) for it in jobs]
-            await clock.reach(scenario.runs - 1)
+            await group.create_task(clock.reach(scenario.runs - 1))
             while time.time() < clock.attached_at + (3 if clock.now >= scenario.runs else 30):
                 await asyncio.sleep(0.1)
             # The faults under way end, so that no station is left paused for the last questions.
@@ -102,10 +109,11 @@ async def announce(epoch: Path, station: Station, log: Log, clock: Clock) -> Non
     """Hands one station what `provision --over-the-air` wrote."""
     roster = json.loads((epoch / "roster.json").read_text())
     notice = NOTICE_RUNS_ON_CELLS if station.schedule() == "cells" else NOTICE_RUNS
-    await clock.reach(roster["first_run"] - notice)
+    await clock.reach(roster["first_run"] - notice + MOMENT)
     command = ["rekey", str(station.folder), "--catch-up", "--from", str(epoch / "announcement")]
     while await (await asyncio.create_subprocess_exec(station.program, *command)).wait():
-        await asyncio.sleep(1)
+        # Its station may be down until the clock moves on.
+        await clock.reach(clock.now + MOMENT)
     log.add("epoch", by=station.id, **{it: roster[it] for it in ("epoch", "first_run", "retired")})
 
 
@@ -135,6 +143,7 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
     if kind == "rollback" and not (station.folder / "backup.redb").exists():
         kind = "crash"
     client.note("fault", kind=kind, due=fault.at)
+    client.excused_until = math.inf
     if kind == "pause":
         station.signal(signal.SIGSTOP)
     else:
@@ -153,6 +162,7 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
         station.signal(signal.SIGCONT)
     else:
         station.start()
+    client.excused_until = 0
     client.is_back.set()
 
 
