@@ -145,6 +145,14 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
         "orders",
         with_event(delivered | {"status": "unknown"}),
     )
+    unknown = delivered | {"status": "unknown"}
+    fault = later | {"type": "fault", "stations": [sent["station"]]}
+    for what, kind, told_at in (
+        ("an order forgotten on a slow disk, with no restart", "disk", later["at"]),
+        ("an order forgotten before its disk was lost", "rollback", delivered["at"]),
+    ):
+        events = [*record.events, fault | {"kind": kind}, unknown | {"at": told_at}]
+        yield what, "orders", Record(record.summary, record.history, events)
     never_sent = {"type": "order", "text": "", "to": None}
     yield "an order that is never delivered", "orders", with_event(later | never_sent)
     yield (

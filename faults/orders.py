@@ -87,7 +87,8 @@ def judge_orders(
             is_true = lacking <= fate.get("unconfirmed", 0)
             verdict.require(is_true, "orders", sender, run, "never reached its addressee")
         elif status not in OPEN:
-            is_excused = status == "unknown" and rovers[sender].may_have_lost_writes()
+            sent_in, told_in = sent[text]["at"]["run"], fate["at"]["run"]
+            is_excused = status == "unknown" and rovers[sender].may_doubt(sent_in, told_in)
             verdict.require(is_excused, "orders", sender, 0, f"a sound disk calls it {status}")
     last_runs = range(record.summary["runs"] - 4, record.summary["runs"])
     for text, order in sent.items():

@@ -79,9 +79,12 @@ class Rover:
     unreached_in: set[int] = field(default_factory=set)
     restarted_in: set[int] = field(default_factory=set)
     open_faults: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
+    first_bad_disk: float = math.inf
 
-    def may_have_lost_writes(self) -> bool:
-        return bool(self.losses) or "disk" in self.open_faults
+    def may_doubt(self, sent_in: int, told_in: int) -> bool:
+        """Whether it has restarted since it took an order, on a disk that may have lost writes."""
+        first_loss = min([self.first_bad_disk, *(it.run for it in self.losses)])
+        return any(max(sent_in, first_loss) <= it <= told_in for it in self.restarted_in)
 
 
 def spare_disks(rovers: int) -> int:
@@ -151,6 +154,8 @@ def note_fault(rover: Rover, event: Line) -> None:
     if kind in ("crash", "wipe", "rollback") and is_healed and is_in_one_run:
         rover.started_during.add(run)
     rover.troubled_in.update(range(since, run + 1))
+    if kind == "disk":
+        rover.first_bad_disk = min(rover.first_bad_disk, run)
     if event.get("cause") == "partition":
         rover.unreached_in.update(range(since, run + 1))
     if kind in ("wipe", "rollback") and is_healed:

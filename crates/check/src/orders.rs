@@ -58,6 +58,9 @@ fn untruth(
 ) -> Option<&'static str> {
     let sender = &facts.stations[&from];
     let kept_disk = sender.disk_losses.is_empty();
+    let was_lost = sender.disk_losses.iter().any(|it| it.struck <= at);
+    // A disk that missed whole runs of writes looks like an old one after a restart.
+    let looks_old = sender.had_bad_disk && sender.restarts.range(..=at.run).next().is_some();
     let lacks = |run| facts.decisions.contains_key(&run) && !carriers.contains(&run);
     let missed = |id: &StationId, run| facts.stations.get(id).is_some_and(|it| it.missed(run));
     match told {
@@ -81,8 +84,7 @@ fn untruth(
         ToldOrder::Withdrawn if kept_disk && carriers.iter().any(|&run| run as i64 > at.run) => {
             Some("a later run carried it")
         }
-        // A disk that missed whole runs of writes looks like an old one after a restart.
-        ToldOrder::Unknown if kept_disk && !sender.had_bad_disk => Some("its disk was sound"),
+        ToldOrder::Unknown if !was_lost && !looks_old => Some("its disk was sound"),
         _ => None,
     }
 }

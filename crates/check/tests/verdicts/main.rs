@@ -284,6 +284,11 @@ fn a_sender_is_told_the_truth_about_its_order() {
         let story = tell(story.run(&[], 0), delivered(0, unconfirmed));
         story.breaks(if is_true { &[] } else { &[Orders] });
     }
+    tell(sent(None, None).fault(Rollback, 0), Unknown).breaks(&[]);
+    tell(sent(None, None).fault(Disk, 0).fault(Crash, 0), Unknown).breaks(&[]);
+    tell(sent(None, None).fault(Disk, 0), Unknown).breaks(&[Orders]);
+    let too_soon = tell(sent(None, None), Unknown).run(&[], 0);
+    too_soon.fault(Rollback, 0).breaks(&[Orders]);
     carry(sent(Some(1), None), None).breaks(&[Orders]);
     carry(sent(None, Some(0)).run(&[], 0), None).breaks(&[Orders]);
     carry(tell(sent(None, None), Withdrawn), None).breaks(&[Orders]);
