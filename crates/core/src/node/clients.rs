@@ -63,7 +63,7 @@ impl Node {
 
     /// What has become of an order. None unless the disk has it.
     pub fn order_fate(&self, id: OrderId) -> Option<OrderFate> {
-        self.account.saved_outbox.fate(id, |run| self.is_over(run))
+        (self.account.saved_outbox).saved_fate(&self.account.outbox, id, |run| self.is_over(run))
     }
 
     /// The first run that could have carried an order that the disk has.

@@ -176,6 +176,19 @@ impl Outbox {
         told.map(|it| it.1).or_else(|| Some(self.find(id)?.fate))
     }
 
+    /// The same for the outbox on the disk. An order that was withdrawn just before it expired stays
+    /// open until the disk has the `latest`, or it would end twice.
+    pub fn saved_fate(
+        &self,
+        latest: &Outbox,
+        id: OrderId,
+        is_over: impl Fn(Run) -> bool,
+    ) -> Option<OrderFate> {
+        let fates = [self, latest].map(|it| Some(it.find(id)?.fate));
+        let is_overtaken = fates == [OrderFate::Expired, OrderFate::Withdrawn].map(Some);
+        self.fate(id, |run| is_over(run) && !is_overtaken)
+    }
+
     /// The first run that could have carried an order.
     pub fn given(&self, id: OrderId) -> Option<Run> {
         Some(self.find(id)?.span?.0)

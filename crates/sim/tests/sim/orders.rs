@@ -428,3 +428,37 @@ fn an_order_is_not_offered_while_its_withdrawal_waits_for_the_disk() {
     let run = sim.play_run(&mut ());
     assert_eq!(committed(&sim, 1, run).unwrap().result["orders"], json!([]));
 }
+
+#[test]
+fn an_order_is_not_called_expired_while_its_withdrawal_waits_for_the_disk() {
+    for is_saved in [true, false] {
+        let mut sim = fleet(12, ALL);
+        let expiring = Order {
+            last_run: Some(0),
+            ..order("a", Some(4), 1)
+        };
+        sim.order(0, expiring).unwrap();
+        sim.crash(4);
+        play(&mut sim);
+        let guard_slot = sim.fleet().timing().guard_slot;
+        sim.play_to(guard_slot, &mut ());
+        let guard = sim.time();
+        sim[0].call(|node, _| _ = node.advance(guard));
+        sim[0].disk = Disk::new(u32::MAX, None);
+        sim[0].call(|node, _| node.withdraw(OrderId::of_key("a")));
+        sim.play_run(&mut ());
+        assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(0)));
+
+        sim[0].disk = Disk::default();
+        let told = if is_saved {
+            sim[0].call(|_, _| ());
+            OrderFate::Withdrawn
+        } else {
+            sim.crash(0);
+            sim.restart(0).unwrap();
+            OrderFate::Expired
+        };
+        play(&mut sim);
+        assert_eq!(fate(&sim, 0, "a"), Some(told));
+    }
+}
