@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quiet_mesh_core::{
     Algorithm, Census, Class, Field, FieldKind, MAX_FIELDS, MAX_STATIONS, Member, Place, Run,
-    ScheduleKind, StationId, Timing,
+    ScheduleKind, Stall, StationId, Timing,
 };
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_scenario::generate::{self, Joint, PostLayout};
@@ -161,4 +161,18 @@ fn the_timing_of_any_class_is_in_order() {
 fn the_customers_class_fits_two_periods_on_one_speaker() {
     assert!(Timing::of(&Class::new(800, 400, 5, 40)).deadline_seconds() <= 1_200.0);
     assert!(Timing::of(&Class::new(500, 250, 5, 40)).deadline_seconds() <= 600.0);
+}
+
+#[test]
+fn a_rover_that_restarts_with_a_runs_motion_does_not_say_that_too_few_entered() {
+    let mut sim = fleet(9, "census");
+    play(&mut sim);
+    play_until_decided(&mut sim);
+    sim.crash(1);
+    sim.restart(1).unwrap();
+    cut_off(&mut sim, 1..2);
+    let run = sim.play_run(&mut ());
+    assert!(committed(&sim, 0, run).is_some() && committed(&sim, 1, run).is_none());
+    let report = sim[1].node.status().last_run.unwrap();
+    assert_eq!((report.run, report.stall), (run, Some(Stall::TooFewVotes)));
 }

@@ -93,7 +93,9 @@ impl Round {
     pub fn why_not(&self, book: &Book) -> Option<WhyNot> {
         let entries = Vec::from_iter(self.table.entries());
         let why_not = book.admit(&self.fleet, self.run, &entries).err();
-        why_not.filter(|it| self.draft.is_none() && *it != WhyNot::NeedsBook)
+        // After a restart, the book may be this run's motion.
+        let has_motion = self.draft.is_some() || book.run() == Some(self.run);
+        why_not.filter(|it| !has_motion && *it != WhyNot::NeedsBook)
     }
 
     pub fn rovers_needed(&self, book: &Book) -> usize {
