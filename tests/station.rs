@@ -219,12 +219,22 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
 
 #[test]
 fn over_1000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
+    memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(1000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn over_5000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
+    memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(5000);
+}
+
+fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(runs: u64) {
     let dir = &Scratch::new();
     let processes = start_fleet(dir);
     let folder = Folder::new(dir.join("fleet/station-0"));
     let mut marks = Vec::new();
     // The keys in memory stop growing at 2,048, before the first mark that is judged.
-    for last in (49..1000).step_by(50) {
+    for last in (49..runs).step_by(50) {
         for input in 0..250 {
             let submission = Submission::add(1).key(format!("{last}-{input}"));
             folder.client().submit(&submission).unwrap();
@@ -235,10 +245,10 @@ fn over_1000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
         println!("run {last}: {private} KiB private, {peak} KiB at most, {disk} KiB on the disk");
         marks.push((private, peak, disk));
     }
-    let (half, end) = (marks[9], marks[19]);
-    assert!(end.0 <= half.0 + 52 && end.1 <= 16 << 10);
+    let (half, end) = (marks[marks.len() / 2 - 1], marks[marks.len() - 1]);
+    assert!(end.0 <= half.0 + 52 * runs / 1000 && end.1 <= 16 << 10);
     // With the room that is left in their pages, a run's records take 630 bytes, and a key 120.
-    assert!(end.2 - half.2 <= 500 * (630 + 5 * 120) * 5 / 4 / 1024);
+    assert!(end.2 - half.2 <= runs / 2 * (630 + 5 * 120) * 5 / 4 / 1024);
 }
 
 #[test]

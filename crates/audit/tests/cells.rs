@@ -32,8 +32,8 @@ fn a_sound_fence_hides_stretches_and_depots() {
     for population in [Stretches, Depots] {
         let Tournament { verdict, scores } = play(population, &[Holes, Corners, Slivers], &[]);
         assert_eq!(verdict, Finding::Pass, "{population:?}");
-        // Luck takes one score in ten thousand this far.
-        assert!(scores.iter().all(|it| it.worst < 0.529), "{scores:?}");
+        // Luck takes one score in a thousand this far, and a true 52% one in four.
+        assert!(scores.iter().all(|it| it.worst < 0.525), "{scores:?}");
     }
 }
 

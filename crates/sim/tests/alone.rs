@@ -182,3 +182,36 @@ fn everyone_is_counted_and_orders_go_when_every_rover_of_a_ladder_sends_a_long_o
         assert_ne!(decision.result["orders"], json!([]));
     }
 }
+
+/// The row of `tests/epochs`, whose real stations play one draw of keys, with the same two rovers gone.
+/// Returns the runs, of three, that some rover aborts or that leave one out.
+fn short_runs_of_a_row(seed: u64) -> usize {
+    let folder = tempfile::tempdir().unwrap();
+    let settings = "range_m = 250\nruns = 1\n[class]\nschedule = \"apertures\"\nstations = 8\n\
+                    max_diameter = 7\nmin_degree = 1\nmax_degree = 5\nperiod_s = 1\n";
+    let rows = String::from_iter((0..8).map(|id| format!("{id},{},0\n", 90 * id)));
+    for (name, text) in [
+        ("scenario.toml", settings),
+        ("stations.csv", &format!("id,x_m,y_m\n{rows}")),
+        ("ground.csv", "line,x_m,y_m,width_m\n0,0,0,50\n0,650,0,50\n"),
+    ] {
+        std::fs::write(folder.path().join(name), text).unwrap();
+    }
+    let mut scenario = Scenario::load(folder.path()).unwrap();
+    scenario.ground_seed = seed;
+    let mut sim = Sim::new(&player::setup(&scenario, Arc::new(Census), seed).unwrap());
+    let gone = [3, 6];
+    gone.into_iter().for_each(|id| sim.crash(id));
+    let is_short = |_: &u8| {
+        let run = sim.play_run(&mut ());
+        let excluded = |id| Some(sim.outcome(id, run).unwrap()?.decision?.excluded.len());
+        (0..8).any(|id| !gone.contains(&id) && excluded(id) != Some(gone.len()))
+    };
+    (0..3).filter(is_short).count()
+}
+
+#[test]
+fn a_row_that_hangs_on_two_long_links_misses_at_most_one_run_in_100_over_many_keys() {
+    let short: usize = (0..100).map(short_runs_of_a_row).sum();
+    assert!(short <= 3, "{short} of 300");
+}
