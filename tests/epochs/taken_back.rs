@@ -622,3 +622,14 @@ fn a_stopped_station_counts_the_runs_that_it_has_missed_from_when_it_last_had_th
     let is_held = |epoch| identity.join(format!("epoch-{epoch}")).exists();
     assert_eq!([1, 2, 3].map(is_held), [true, false, true]);
 }
+
+#[test]
+fn on_apertures_less_time_than_rekey_allows_is_enough_for_a_forced_epoch() {
+    let mut fleet = Fleet::provision("apertures");
+    fleet.count_each();
+    fleet.make("soon", "fleet", 3, AIR);
+    fleet.refuses("rekey fleet/station-0 --from soon", "too soon");
+    fleet.run("rekey fleet/station-0 --from soon --catch-up");
+    fleet.play(1..=3);
+    assert!((0..ROVERS).all(|id| fleet.status(id)["epoch"] == 1));
+}

@@ -61,7 +61,9 @@ pub use node::epochs::Recent;
 pub use node::status::{Event, NodeStatus};
 pub use node::work::{Work, Worked};
 pub use node::{Boot, Node};
-pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, runs_to_spread};
+pub use rekey::{
+    Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, least_runs_to_spread, runs_to_spread,
+};
 pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Ground, GroundError,
     GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited, advised_cover_backoff,

@@ -12,7 +12,7 @@ mod pace;
 mod roll;
 
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
-pub use pace::runs_to_spread;
+pub use pace::{least_runs_to_spread, runs_to_spread};
 
 use self::fountain::Piece;
 use self::header::{Content, HEADER_LEN, Header};

@@ -3,7 +3,7 @@
 
 use super::fountain::needed_pieces;
 use super::{pieces_in, takes_turns};
-use crate::{Fleet, PhaseKind, Run, StationId};
+use crate::{Fleet, PhaseKind, Run, ScheduleKind, StationId};
 
 /// The laps in which one frame of pieces gets through a mesh's narrowest place.
 const LAPS_A_FRAME: u64 = 24;
@@ -24,10 +24,8 @@ pub fn runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Run {
         needed_pieces(len).div_ceil(pieces.max(1)) as u64
     };
     let Some(fence) = fleet.class().fence else {
-        // A run is long enough for news to cross its mesh, but on deep ones few frames are spare.
-        let crossing = Run::from(fleet.class().max_diameter.ilog2());
         let laps = timing.slots_per_run / timing.lap_slots;
-        return crossing + (frames_in(PhaseKind::Gossip) * LAPS_A_FRAME).div_ceil(laps);
+        return runs_to_cross(fleet) + (frames_in(PhaseKind::Gossip) * LAPS_A_FRAME).div_ceil(laps);
     };
     let parcels = timing.phases().filter(|it| it.kind == PhaseKind::Parcels);
     let parcels_a_run = parcels.map(|it| it.slots()).sum::<u64>() / (2 * fence.colours as u64);
@@ -37,4 +35,19 @@ pub fn runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Run {
     };
     let passing_on = frames_in(PhaseKind::Gather).div_ceil(FRAMES_A_RUN);
     handing_over.max(passing_on) + RUNS_TO_CROSS_A_FENCE
+}
+
+/// The fewest with which it is still likely to reach every station. Apertures spare many frames
+/// however deep the mesh is, and one run has been enough in trials.
+pub fn least_runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Run {
+    let allowed = runs_to_spread(fleet, id, len);
+    match fleet.class().schedule {
+        ScheduleKind::Apertures => allowed - runs_to_cross(fleet),
+        _ => allowed,
+    }
+}
+
+/// A run is long enough for news to cross its mesh, but on deep ones few frames are spare.
+fn runs_to_cross(fleet: &Fleet) -> Run {
+    fleet.class().max_diameter.ilog2().into()
 }
