@@ -73,7 +73,9 @@ pub(super) fn crew_lines(work: &CrewWork) -> Vec<String> {
         let places = match all.len() {
             0 => return None,
             1..=MAX_LISTED => list(all.iter().map(errand)),
-            _ if work.is_planned => "--out writes where each goes, in relays.csv".to_owned(),
+            _ if work.is_planned => {
+                "--out writes where each goes, in relays.csv and spares.csv".to_owned()
+            }
             _ => list(all.iter().map(errand)) + " (--json lists all)",
         };
         Some(format!("{verb} {}: {places}.", counted(all.len(), "relay")))

@@ -106,6 +106,7 @@ impl Contest {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::mix::mix;
 
     /// The cells into which each draw's levels are cut.
     const STEPS: i32 = 1_500;
@@ -190,5 +191,30 @@ mod tests {
         }
         let too_many = Vec::from_iter((0..120).map(|it| it % 40));
         assert!(heard(40, 0.08, &[too_many])[0] < 0.9);
+    }
+
+    /// The last three numbers are a listener and its spares. Luck moves a rate by about 0.1%.
+    #[test]
+    #[should_panic(expected = "two copies change the rate")]
+    fn known_issue_two_copies_of_one_rover_in_one_cell_change_its_rate() {
+        const ROUNDS: usize = 8_000_000;
+        let law = ContestLaw::new(803);
+        let rate = |pair: [usize; 2]| {
+            let words = |round| [0, 1, 2, 3, 4, 5, 6, 7].map(|it| mix(round, it) as u32);
+            let is_heard = |[kind, level, leader, coins @ ..]: [u32; 8]| {
+                let round = law.draw_among_equals([kind, level, leader])?;
+                let all = pair.into_iter().chain(800..803).zip(coins);
+                Some(all.filter(|it| round.rover_speaks(it.0, it.1)).count() == 1)
+            };
+            let rounds = (0..).map(words).filter_map(is_heard).take(ROUNDS);
+            let frames = rounds.filter(|&it| it).count() as f64;
+            frames * (ContestLaw::rounds_a_frame(803, 1.0) - 1.0) / ROUNDS as f64
+        };
+        let [rovers, copies] = [[5, 400], [5, 5]].map(rate);
+        assert!((rovers - 1.0).abs() < 0.004, "{rovers}");
+        assert!(
+            (copies - 1.0).abs() < 0.004,
+            "two copies change the rate to {copies}"
+        );
     }
 }

@@ -14,13 +14,9 @@ use super::text::{fold, quote};
 use crate::{Station, Survey};
 
 /// Written for the crew, and of no use on the way back.
-const NOTES: [Column; 3] = [
-    Column::plain(&["order"]),
-    Column::plain(&["tolerance_m"]),
-    Column::plain(&["spares"]),
-];
+const NOTES: [Column; 2] = [Column::plain(&["order"]), Column::plain(&["tolerance_m"])];
 const SCHEMA: Schema = Schema::of_places(
-    &[ID, NAME, DUTY, NOTES[0], NOTES[1], NOTES[2]],
+    &[ID, NAME, DUTY, NOTES[0], NOTES[1]],
     MAX_STATIONS,
     "relays",
 );

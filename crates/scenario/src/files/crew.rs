@@ -20,8 +20,6 @@ struct Visit {
     order: usize,
     id: StationId,
     fence: FenceDuty,
-    /// The ids of those that go on the same mast.
-    spares: String,
     tolerance_m: f64,
     x_m: f64,
     y_m: f64,
@@ -32,8 +30,19 @@ struct Visit {
 }
 
 impl Scenario {
+    fn save_spares(&self, folder: &Path, visits: &[Visit]) -> Result<()> {
+        let mut table = csv::Writer::from_writer(create_private(&folder.join("spares.csv"))?);
+        table.write_record(["order", "relay", "spare"])?;
+        for &Visit { order, id, .. } in visits {
+            for spare in self.spares_at(self.stations[usize::from(id)].place) {
+                table.serialize((order, id, spare))?;
+            }
+        }
+        Ok(table.flush()?)
+    }
+
     /// Writes the fence's places in walking order as `relays.csv`, and with an origin as
-    /// `relays.gpx` and `relays.geojson` too.
+    /// `relays.gpx` and `relays.geojson` too. `spares.csv` says which spares go with each relay.
     pub fn save_for_crew(&self, folder: &Path) -> Result<()> {
         let visit = |(order, (id, stop)): (usize, (StationId, Stop))| {
             let Located { x_m, y_m, lat, lon } = self.locate(stop.place);
@@ -42,8 +51,6 @@ impl Scenario {
                 order,
                 id,
                 fence: stop.duty,
-                spares: Vec::from_iter(self.spares_at(stop.place).map(|it| it.to_string()))
-                    .join(" "),
                 tolerance_m,
                 x_m,
                 y_m,
@@ -55,6 +62,7 @@ impl Scenario {
         let mut table = csv::Writer::from_writer(create_private(&folder.join("relays.csv"))?);
         visits.iter().try_for_each(|it| table.serialize(it))?;
         table.flush()?;
+        self.save_spares(folder, &visits)?;
 
         let names = self.names(Station::is_in_fence);
         let (mut features, mut waypoints) = (Vec::new(), Vec::new());
@@ -72,12 +80,8 @@ impl Scenario {
                 Ok(_) => id,
                 Err(_) => format!("id:{id}"),
             });
-            let spares = match visit.spares.as_str() {
-                "" => String::new(),
-                ids => format!(" with the spares {}", ids.replace(' ', " and ")),
-            };
             waypoint.description = Some(format!(
-                "Stop {}: a {duty}{spares}, within {} m of here",
+                "Stop {}: a {duty}, within {} m of here",
                 visit.order, visit.tolerance_m
             ));
             waypoints.push(waypoint);
