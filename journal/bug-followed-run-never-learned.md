@@ -16,7 +16,26 @@ We first meant to send a bit for each of the last 32 runs. A night of runs with 
 
 Tests: `a_run_that_nobody_committed_is_learned_once_it_is_followed_whatever_comes_between`, `a_run_that_a_blackout_cut_short_is_learned_once_it_is_followed`, and the control `a_run_that_was_passed_over_is_never_learned`.
 
-It costs a byte of each motion and one for each listed run, and two small records in writes that were made anyway. Of more than 32 such runs in a row, the earliest are not learned. Nor is a run whose every holder loses its disk.
+It costs a byte of each motion and one for each listed run, and two small records in writes that were made anyway. A run whose every holder loses its disk is not learned.
+
+## What 0.4.0 left
+
+A model that read that fix named two cases, and the tests for them showed two more.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Over 32 such runs in a row: the earliest were not learned | A book lists 32, and a station kept as many | A station keeps them all, and each names the latest of them that it builds on. One that is proven proves those behind it |
+| An epoch `--without-old-quorum` came between | A book listed runs by number, and an earlier epoch may have gone on to runs of the same numbers, so its results were dropped | A book lists the epoch too |
+| Two epochs each saved a motion in one run, and a rover that held the one that was passed over **learned it as the result** | The same | The same |
+| After a night with no commit, a rover missed the first one, and never learned what that had followed | A run left the list by its own age | The list stays for 32 runs after the last that added to it |
+
+The tests are two more cases of the first test above, `a_run_of_another_epoch_with_the_same_number_is_not_taken_for_the_one_that_was_followed`, and
+`a_rover_that_misses_the_first_commit_after_a_night_still_learns_what_that_followed`. Each test failed without the fix.
+
+It costs 3 bytes more in a motion that lists any run, and the two records change with format 7. The record of results grows by one for each run that is saved and not committed, and is written whole, until the next commit.
+A holder that is away for the 32 runs after that commit, or misses over 32 such runs in a row, learns nothing, as for any [missed result](../docs/algorithms.md#a-missed-result). A list with no bound would have let a motion outgrow its room for good.
+
+Our first list named the run itself, and a rover that had restarted in that run then learned its result before the deadline. The search found that in 3 seeds of 300.
 
 ## Such a run must be followed
 

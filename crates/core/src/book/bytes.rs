@@ -9,10 +9,13 @@ use serde::de::DeserializeOwned;
 use super::entry::Salt;
 use super::rows::{RUN_COLUMNS, Rows};
 use super::settle::rovers;
-use super::{Book, Entry, Head, Motion, count};
+use super::{Book, Entry, Head, Motion, Page, count};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::column;
 use crate::{Fleet, Run, StationId};
+
+/// The ages of a book's adopted runs, after each of their epochs.
+type Ages = Vec<(u32, Vec<Run>)>;
 
 impl Book {
     pub fn to_bytes(&self, fleet: &Fleet) -> Vec<u8> {
@@ -28,7 +31,10 @@ impl Book {
     fn pack(&self, fleet: &Fleet, more: &impl Serialize, extra: &[Vec<u32>]) -> Vec<u8> {
         let state = |name| self.states.get(name).map_or(&[][..], Vec::as_slice);
         let states = Vec::from_iter(fleet.needs().states.iter().map(state));
-        let ages = Vec::from_iter(self.adopted_runs.iter().map(|run| count(self.run()) - run));
+        let age = |it: &Page| count(self.run()) - it.run;
+        let by_epoch = self.adopted_runs.chunk_by(|a, b| a.epoch == b.epoch);
+        let ages: Ages =
+            Vec::from_iter(by_epoch.map(|it| (it[0].epoch, it.iter().map(age).collect())));
         let parts = (self.head, states, &self.dispatches, ages, more);
         let mut bytes = postcard::to_allocvec(&parts).expect("plain data");
         let strays = self.rows.strays(fleet);
@@ -56,8 +62,11 @@ impl Book {
         bytes: &'a [u8],
     ) -> Option<(Self, T, BitReader<'a>)> {
         let (parts, rest) = postcard::take_from_bytes(bytes).ok()?;
-        let (head, states, dispatches, ages, more): (Head, Vec<Vec<u8>>, _, Vec<Run>, T) = parts;
-        let adopted_runs = ages.into_iter().map(|age| count(head.run).checked_sub(age));
+        let (head, states, dispatches, ages, more): (Head, Vec<Vec<u8>>, _, Ages, T) = parts;
+        let adopted_runs = ages.into_iter().flat_map(|(epoch, ages)| {
+            let runs = ages.into_iter().map(|age| count(head.run).checked_sub(age));
+            runs.map(move |run| Some(Page { epoch, run: run? }))
+        });
         let (strays, rest) = match fleet.has_taken_back() {
             true => postcard::take_from_bytes::<Vec<StationId>>(rest).ok()?,
             false => (Vec::new(), rest),

@@ -41,6 +41,13 @@ pub(crate) struct Edition {
     pub run: Run,
 }
 
+/// Names a motion for good. An epoch that went on by itself has other runs of the same numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub epoch: u32,
+    pub run: Run,
+}
+
 /// Every rover's row, the algorithms' states, and the orders on their way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Book {
@@ -49,14 +56,15 @@ pub(crate) struct Book {
     /// By the algorithm's name. An empty state is the default one.
     states: BTreeMap<String, Vec<u8>>,
     dispatches: Vec<Dispatch>,
-    /// The recent runs that it builds on though no entry showed their commit, in ascending order.
-    /// Those who saved them learn from this that their results stand. It has a record of its own.
+    /// The recent runs that it builds on though no entry showed their commit, and those that followed
+    /// them, in ascending order. Those who saved them learn from this that their results stand. It
+    /// has a record of its own.
     #[serde(skip)]
-    pub adopted_runs: Vec<Run>,
+    pub adopted_runs: Vec<Page>,
 }
 
 /// The most runs that a book lists as adopted.
-pub(crate) const MOST_ADOPTED: usize = crate::LEARNABLE_RUNS as usize;
+const MOST_ADOPTED: usize = crate::LEARNABLE_RUNS as usize;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Head {
@@ -71,6 +79,11 @@ struct Head {
 }
 
 impl Head {
+    fn page(&self) -> Option<Page> {
+        let epoch = self.epoch;
+        self.run.map(|run| Page { epoch, run })
+    }
+
     fn edition(&self, fleet: &Fleet) -> Option<Edition> {
         let is_current = is_current(fleet, self.epoch);
         self.run.map(|run| Edition { is_current, run })
@@ -92,6 +105,10 @@ impl Book {
     /// The run that wrote it.
     pub fn run(&self) -> Option<Run> {
         self.head.run
+    }
+
+    pub fn page(&self) -> Option<Page> {
+        self.head.page()
     }
 
     /// None before any run.
@@ -119,7 +136,7 @@ impl Book {
 }
 
 /// Whether a book of `epoch` is [current](Edition::is_current).
-pub(crate) fn is_current(fleet: &Fleet, epoch: u32) -> bool {
+fn is_current(fleet: &Fleet, epoch: u32) -> bool {
     epoch >= (fleet.old_rosters().first()).map_or(fleet.epoch(), |it| it.epoch)
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::entry::{Salt, clear};
 use super::orders::{self, Letter, bid_field};
 use super::rows::{Row, Stamped};
-use super::{Book, Bundle, Digest, Entry, Head, MOST_ADOPTED, count};
+use super::{Book, Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, count, is_current};
 use crate::basics::set::StationSet;
 use crate::wire::mix::mix;
 use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
@@ -86,9 +86,18 @@ impl Motion {
         self.book.head.epoch
     }
 
-    /// Whether it follows `run`, or a run that is known to.
-    pub fn builds_on(&self, run: Run) -> bool {
-        self.follows == Some(run) || self.book.adopted_runs.contains(&run)
+    pub fn page(&self) -> Page {
+        self.book.page().expect("a motion has a run")
+    }
+
+    /// Whether it follows `page`, or a run that is known to. Current epochs share one motion a run.
+    pub fn builds_on(&self, fleet: &Fleet, page: Page) -> bool {
+        let is_current = |it: &Page| is_current(fleet, it.epoch);
+        match self.book.adopted_runs.iter().find(|it| it.run == page.run) {
+            _ if page.run >= self.run() => false,
+            Some(listed) => *listed == page || is_current(listed) && is_current(&page),
+            None => self.follows == Some(page.run) && is_current(&page),
+        }
     }
 
     pub fn run(&self) -> Run {
@@ -182,7 +191,7 @@ impl Motion {
             rows,
             states: states.collect(),
             dispatches: base.dispatches.clone(),
-            adopted_runs: adopted_runs(fleet, base, entries),
+            adopted_runs: adopted_runs(fleet, base, head, entries),
         };
         orders::confirm(fleet, &mut book.dispatches, entries);
         let mut letters = letters(fleet, &book, papers);
@@ -207,12 +216,21 @@ fn may_write(fleet: &Fleet, entry: &Entry, row: Row) -> bool {
     entry.caveat.is_none() && (!is_blind || entry.laid_values(fleet) == row.stamped.values)
 }
 
-/// Those of a book that follows `base`. A run stays listed until a much later one has committed.
-fn adopted_runs(fleet: &Fleet, base: &Book, entries: &[(StationId, Entry)]) -> Vec<Run> {
+/// Those of a book with `head` that follows `base`. The list ends with the run that last added to
+/// it, and stays until a much later one has committed, however long before that the others were.
+fn adopted_runs(
+    fleet: &Fleet,
+    base: &Book,
+    head: Head,
+    entries: &[(StationId, Entry)],
+) -> Vec<Page> {
     let mut runs = base.adopted_runs.clone();
-    match base.head.is_committed(fleet, entries) {
-        true => runs.retain(|run| Some(run + LEARNABLE_RUNS) >= base.run()),
-        false => runs.extend(base.run()),
+    let is_plain = base.head.is_committed(fleet, entries) && is_current(fleet, base.head.epoch);
+    if let Some(followed) = base.page().filter(|_| !is_plain) {
+        runs.extend([followed].into_iter().chain(head.page()));
+        runs.dedup();
+    } else if runs.last().map(|it| it.run + LEARNABLE_RUNS) < base.run() {
+        runs.clear();
     }
     runs.split_off(runs.len().saturating_sub(MOST_ADOPTED))
 }

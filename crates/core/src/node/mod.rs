@@ -116,8 +116,8 @@ impl Node {
         if let Some(run) = node.saved_at().and_then(Time::run) {
             node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);
         }
-        if let Some((run, decision)) = Unproven::interrupted(&node.fleet, store)? {
-            node.hold_unproven(run, &decision);
+        if let Some(motion) = Unproven::interrupted(&node.fleet, store)? {
+            node.hold_unproven(&motion, motion.settle(&node.fleet).1.as_ref());
         }
         let mut recent = node.recent();
         recent.read(store)?;

@@ -101,7 +101,7 @@ impl Node {
                     });
                 }
             }
-            None => decision.iter().for_each(|it| self.hold_unproven(run, it)),
+            None => (motion.iter()).for_each(|it| self.hold_unproven(it, decision.as_ref())),
         }
         if !self.fleet.is_rover(self.id) {
             return;
@@ -113,8 +113,8 @@ impl Node {
         (self.events).extend(closed.overflows.then_some(Event::RecoveryOverflow(run)));
     }
 
-    pub(super) fn hold_unproven(&mut self, run: Run, decision: &Decision) {
-        self.unproven.hold(&self.fleet, run, decision);
+    pub(super) fn hold_unproven(&mut self, motion: &Motion, decision: Option<&Decision>) {
+        self.unproven.hold(&self.fleet, motion, decision);
         self.save_unproven();
     }
 

@@ -4,9 +4,9 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::{Book, Motion};
+use crate::book::{Book, Motion, Page};
 use crate::storage::inputs::ledger::Season;
-use crate::storage::store::{encode, load, require};
+use crate::storage::store::{decode, encode, load, load_bytes, require};
 use crate::{Field, Fleet, Record, Run, Store, StoreError, Write};
 
 #[derive(Serialize, Deserialize)]
@@ -59,8 +59,20 @@ pub(crate) fn load_book(
             motion.settle(fleet).0
         }
     };
-    book.adopted_runs = load(store, Record::Adopted)?.unwrap_or_default();
+    book.adopted_runs = load_adopted(&book, store)?;
     Ok(book)
+}
+
+/// The runs that the saved `book` has adopted. Format 6 named no epochs.
+pub(crate) fn load_adopted(book: &Book, store: &dyn Store) -> Result<Vec<Page>, StoreError> {
+    let epoch = book.page().map_or(0, |it| it.epoch);
+    match load_bytes(store, Record::Adopted)? {
+        Some((..7, bytes)) => {
+            let runs: Vec<Run> = decode(Record::Adopted, &bytes)?;
+            Ok(runs.into_iter().map(|run| Page { epoch, run }).collect())
+        }
+        _ => Ok(load(store, Record::Adopted)?.unwrap_or_default()),
+    }
 }
 
 pub(crate) fn season(book: &Book) -> Season {

@@ -83,7 +83,7 @@ impl Record {
     /// The first format that laid the record out as it is now, so that an upgrade can leave it.
     fn oldest_format(self) -> u8 {
         match self {
-            Record::Ledger | Record::OwnEntry => 7,
+            Record::Ledger | Record::OwnEntry | Record::Adopted | Record::Unproven => 7,
             Record::Outbox => 6,
             Record::Book => 5,
             _ => 4,

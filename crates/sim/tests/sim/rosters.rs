@@ -1,8 +1,8 @@
 //! The book across a change of roster, and a new season.
 
-use quiet_mesh_core::{Catalog, Fleet, MemoryStore, OldRoster, Role, StationId, quorum_of};
+use quiet_mesh_core::{Catalog, Fleet, MemoryStore, OldRoster, Role, Run, StationId, quorum_of};
 use quiet_mesh_sim::{Setup, Sim};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::fleets::*;
 
@@ -109,12 +109,17 @@ fn a_new_season_starts_from_nothing_but_the_inputs_that_no_run_has_counted() {
 #[test]
 fn a_run_that_nobody_committed_is_learned_once_it_is_followed_whatever_comes_between() {
     type Between = fn(&mut Sim);
-    let betweens: [(&str, Between); 5] = [
+    let betweens: [(&str, Between); 7] = [
         ("nothing", |_| ()),
         ("a restart", restart_all),
         ("a new season", |sim| begin(sim, &[20], 1)),
         ("more such runs", |sim| {
             (0..3).for_each(|_| _ = abort_after_the_motion(sim))
+        }),
+        ("an epoch without the old quorum", |sim| begin(sim, &[], 0)),
+        ("more of them than a book lists", |sim| {
+            (0..40).for_each(|_| _ = abort_after_the_motion(sim));
+            restart_all(sim);
         }),
         ("one more, and a night", |sim| {
             abort_after_the_motion(sim);
@@ -139,14 +144,63 @@ fn a_run_that_nobody_committed_is_learned_once_it_is_followed_whatever_comes_bet
     }
 }
 
+/// Every rover saves a run's motion, and loses power before the deadline.
+fn cut_short(sim: &mut Sim) -> Run {
+    play_until_decided(sim);
+    rovers(sim).for_each(|id| sim.crash(id));
+    let run = sim.play_run(&mut ());
+    restart_all(sim);
+    run
+}
+
+fn learned(sim: &Sim, id: StationId, run: Run) -> Option<Value> {
+    let learned = sim[id].node.learned(run, &sim[id].store).unwrap();
+    learned.map(|it| it.result)
+}
+
+#[test]
+fn a_rover_that_misses_the_first_commit_after_a_night_still_learns_what_that_followed() {
+    let mut sim = Sim::new(&clique(0, 20));
+    add(&mut sim, 3, 7);
+    let run = cut_short(&mut sim);
+    (0..40).for_each(|_| assert_eq!(try_without(&mut sim, 0..10), None));
+    (0..2).for_each(|_| _ = play_without(&mut sim, 0..1));
+    play(&mut sim);
+    assert_eq!(learned(&sim, 0, run).expect("it learns")["sum"], 7);
+}
+
+/// Two epochs each save a motion in run 1, and the later epoch goes on from the earlier one's.
+#[test]
+fn a_run_of_another_epoch_with_the_same_number_is_not_taken_for_the_one_that_was_followed() {
+    let history = |epoch, amount| {
+        let mut sim = Sim::new(&clique(0, 20));
+        play(&mut sim);
+        (0..epoch).for_each(|_| begin(&mut sim, &[], 0));
+        add(&mut sim, 3, amount);
+        assert_eq!(cut_short(&mut sim), 1);
+        sim
+    };
+    let (mut sim, mut other) = (history(0, 7), history(1, 900));
+    for sim in [&mut sim, &mut other] {
+        assert_eq!(try_without(sim, 0..10), None);
+    }
+    begin(&mut sim, &[], 0);
+    sim[0].store = other[0].store.clone();
+    sim.restart(0).unwrap();
+    assert_eq!(play_without(&mut sim, 0..1)["follows"], 1);
+    play(&mut sim);
+    let sums = Vec::from_iter(learned_by_any(&sim, 1).iter().map(|it| it["sum"].clone()));
+    assert!(
+        sums.len() >= 19 && sums.iter().all(|it| *it == 7),
+        "{sums:?}"
+    );
+}
+
 #[test]
 fn a_run_that_a_blackout_cut_short_is_learned_once_it_is_followed() {
     let mut sim = Sim::new(&clique(0, 20));
     add(&mut sim, 3, 7);
-    play_until_decided(&mut sim);
-    rovers(&sim).for_each(|id| sim.crash(id));
-    let run = sim.play_run(&mut ());
-    restart_all(&mut sim);
+    let run = cut_short(&mut sim);
     assert_eq!(play(&mut sim)["follows"], run);
     assert_eq!(learned_by_any(&sim, run)[0]["sum"], 7);
 }
