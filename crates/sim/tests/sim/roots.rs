@@ -297,3 +297,58 @@ fn a_motion_of_nearly_twice_its_room_crosses_a_thinned_fence() {
         assert_eq!(report.unwrap().stall, Some(Stall::MotionTooLong));
     }
 }
+
+/// On a straight `floor`, a listener can be the only relay that is nearer the root than the next.
+#[test]
+fn entries_go_round_a_listener_that_sends_or_hears_badly() {
+    let recipe = CanyonRecipe {
+        length_m: 2_500.0,
+        ..CanyonRecipe::new(60)
+    };
+    let mut scenario = recipe.generate(1).unwrap().scenario;
+    scenario.lay_fence(FenceLayout::Floor).unwrap();
+    let (map, rovers) = (scenario.fence_map().unwrap().unwrap(), scenario.rovers());
+    let listeners = (map.by_rank().iter()).filter(|&&it| map.colour(it).is_some());
+    for &listener in listeners.skip(1).take(2) {
+        let weak = map.fence().relays[listener].id;
+        let is_served = |&id: &StationId| {
+            map.is_served(scenario.stations[usize::from(id)].place, |it| {
+                it != listener
+            })
+        };
+        let owed = Vec::from_iter(rovers.iter().copied().filter(is_served));
+        for is_deaf in [false, true] {
+            let (mut sim, mut missed) = (fleet(&scenario), 0);
+            let is_weak = |from, to| weak == if is_deaf { to } else { from };
+            impair(&mut sim, &scenario, |from, to| {
+                0.7 * f64::from(is_weak(from, to))
+            });
+            for _ in 0..25 {
+                let run = sim.play_run(&mut ());
+                let excluded = decision(&sim, owed[0], run).expect("it commits").excluded;
+                missed += owed.iter().filter(|it| excluded.contains(it)).count();
+            }
+            assert!(
+                100 * missed <= 25 * owed.len(),
+                "{missed} by {weak}, {is_deaf}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_few_rovers_commit_although_half_of_a_long_fence_is_down() {
+    let mut scenario = canyon(4, 40_000.0, 4);
+    let relays = relays(&scenario);
+    let camp = scenario.fence_map().unwrap().unwrap();
+    let listeners = (0..camp.shape().relays).filter(|&it| camp.colour(it).is_some());
+    let mut places = Vec::from_iter(listeners.map(|it| camp.place(it)));
+    places.sort_by(|a, b| a.x_m.total_cmp(&b.x_m));
+    (scenario.stations[..4].iter_mut()).for_each(|it| it.place = places[8]);
+    let mut sim = fleet(&scenario);
+    relays[relays.len() / 2..]
+        .iter()
+        .for_each(|&id| sim.crash(id));
+    let down = counted(&mut sim, &scenario.rovers()).result["relays_down"].clone();
+    assert!(down.as_array().unwrap().len() >= relays.len() / 2);
+}

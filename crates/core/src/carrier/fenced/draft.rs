@@ -33,7 +33,9 @@ pub(super) fn draft(
         bundles: &Vec::from_iter(bundles),
         relays_down: &relays_down,
     };
-    let motion = Motion::draft(fleet, run, papers, fleet.class().motion_room());
+    // A long fence has the time for its own list, which may be longer than a few rovers' rows.
+    let list_len = relays_down.len().min(fleet.class().stations / 8);
+    let motion = Motion::draft(fleet, run, papers, fleet.class().motion_room() + list_len);
     let (stall, awaited) = match motion {
         Ok(motion) => return Text::Motion(motion.to_bytes(fleet)),
         Err(why) => why.into_stall(),

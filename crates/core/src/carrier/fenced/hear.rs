@@ -157,7 +157,7 @@ impl Round {
             PhaseKind::Gather => {
                 let (nearer, load) = codec.take_load(bits, self.naming.standing)?;
                 if nearer > 0 {
-                    self.naming.nearer_heard = slot;
+                    (self.naming).hear_nearer(block.first_slot, slot, map.shape().period as Slot);
                 }
                 let lookout = self.lookout.take_if(|it| it.sees_gap(map, from, slot));
                 if lookout.is_some_and(|it| it.has_way_round(map)) {

@@ -8,6 +8,12 @@ use alloc::vec::Vec;
 use crate::book::{Edition, count};
 use crate::{FenceMap, MAX_STATIONS, Slot};
 
+/// A relay that has heard no nearer one for so many periods is stranded. One frame may be lost.
+const STRANDED_PERIODS: Slot = 2;
+
+/// It stays so until it has heard one in each of so many periods.
+const WARY_PERIODS: Slot = 4;
+
 /// A root. The least name wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Name {
@@ -37,7 +43,9 @@ pub(super) struct Naming {
     /// The neighbours that have greeted it.
     greeted: Vec<usize>,
     /// When a relay nearer the root was last heard to gather.
-    pub nearer_heard: Slot,
+    nearer_heard: Slot,
+    /// Until when the relay stays stranded although it hears one again.
+    wary_until: Slot,
 }
 
 impl Name {
@@ -109,6 +117,7 @@ impl Naming {
             own,
             greeted: Vec::new(),
             nearer_heard: 0,
+            wary_until: 0,
         }
     }
 
@@ -122,6 +131,36 @@ impl Naming {
             && own.name.is_none_or(|it| (name, hops) < (it, own.hops))
         {
             (self.standing.name, self.standing.hops) = (Some(name), hops);
+        }
+    }
+
+    /// Notes a frame of the gather that began at `start`, from a relay that is nearer the root.
+    pub fn hear_nearer(&mut self, start: Slot, slot: Slot, period: Slot) {
+        let silence = slot.saturating_sub(self.nearer_heard.max(start));
+        let most = if slot < self.wary_until {
+            1
+        } else {
+            STRANDED_PERIODS
+        };
+        if silence > most * period {
+            self.wary_until = self.wary_until.max(slot + WARY_PERIODS * period);
+        }
+        self.nearer_heard = slot;
+    }
+
+    /// Has nobody count on this relay to pass entries on.
+    pub fn stay_stranded(&mut self) {
+        self.wary_until = Slot::MAX;
+    }
+
+    /// Hops date from the naming. If the nearer relays have failed since, or are seldom heard, the way
+    /// round them begins with a further one, which takes only what it does not think is nearer the root.
+    pub fn standing_in_gather(&self, start: Slot, slot: Slot, period: Slot) -> Standing {
+        let silence = slot.saturating_sub(self.nearer_heard.max(start));
+        let is_stranded = silence >= STRANDED_PERIODS * period || slot < self.wary_until;
+        match is_stranded && !self.standing.is_root() {
+            true => Standing::STRANDED,
+            false => self.standing,
         }
     }
 

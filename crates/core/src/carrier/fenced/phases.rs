@@ -136,6 +136,9 @@ impl Round {
         let Some(name) = self.naming.standing.name.filter(|_| self.gathers()) else {
             return;
         };
+        if self.roll.hears_badly() {
+            self.naming.stay_stranded();
+        }
         let fleet = &self.station.fleet;
         // One that slept through the roll call did not answer it either.
         for &relay in self.roll.up.iter().filter(|_| !self.roll.heard.is_empty()) {

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use super::frames::RollCall;
 use super::library::Recent;
 use crate::FenceMap;
+use crate::fleet::timetable::ROLL_CALL_PERIODS;
 
 #[derive(Clone, Default)]
 pub(super) struct Roll {
@@ -19,6 +20,7 @@ pub(super) struct Roll {
     pub lacked: Recent,
     /// Whether a relay in range has an announcement to pass on.
     pub has_notice: bool,
+    frames: usize,
 }
 
 impl Roll {
@@ -35,7 +37,13 @@ impl Roll {
         self.up.binary_search(&relay).is_ok()
     }
 
+    /// Whether it has lost most of the frames of those that it heard.
+    pub fn hears_badly(&self) -> bool {
+        2 * self.frames < self.heard.len() * ROLL_CALL_PERIODS
+    }
+
     pub fn hear(&mut self, map: &FenceMap, from: usize, frame: &RollCall) {
+        self.frames += 1;
         insert(&mut self.heard, (from, frame.salt));
         let reported = map.near(from).iter().zip(&frame.up);
         (reported.filter(|it| *it.1)).for_each(|(&relay, _)| insert(&mut self.up, relay));

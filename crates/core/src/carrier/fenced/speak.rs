@@ -14,9 +14,6 @@ use crate::{Block, Draws, PhaseKind, Slot, TAG_LEN};
 /// A neighbour that has been silent for so many periods holds nobody up.
 const FRESH_PERIODS: Slot = 3;
 
-/// A relay that has heard no nearer one for so many periods is stranded. One frame may be lost.
-const STRANDED_PERIODS: Slot = 2;
-
 impl Round {
     /// None if the station has nothing to say, and sends filler.
     pub(super) fn speak(&self, slot: Slot, library: &Library, frame: &mut [u8]) -> Option<()> {
@@ -141,7 +138,12 @@ impl Round {
                     Some(lesson) => lesson.load(self.draw(slot))?,
                     None => self.gather.load(&codec, library),
                 };
-                codec.put_load(bits, self.standing_in_gather(block, slot), &load);
+                let (start, period) = (block.first_slot, map.shape().period as Slot);
+                codec.put_load(
+                    bits,
+                    self.naming.standing_in_gather(start, slot, period),
+                    &load,
+                );
             }
             PhaseKind::Spread => {
                 let (gap, share) = self.spread.share(self.fresh_since(slot), self.draw(slot))?;
@@ -153,17 +155,6 @@ impl Round {
             _ => return None,
         }
         Some(())
-    }
-
-    /// Hops date from the naming. If the nearer relays have failed since, the way round them begins
-    /// with a further one, which takes only what it does not think is nearer the root.
-    fn standing_in_gather(&self, block: &Block, slot: Slot) -> Standing {
-        let silence = slot.saturating_sub(self.naming.nearer_heard.max(block.first_slot));
-        let is_stranded = silence >= STRANDED_PERIODS * self.station.timetable().period as Slot;
-        match is_stranded && !self.naming.standing.is_root() {
-            true => Standing::STRANDED,
-            false => self.naming.standing,
-        }
     }
 
     fn fresh_since(&self, slot: Slot) -> Slot {
