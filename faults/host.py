@@ -18,7 +18,7 @@ from .clock import Clock
 from .log import Log
 from .orders import send_orders
 from .scenario import DISK_LOSSES, SETTLING_RUNS, Fault, Scenario, is_fragile
-from .station import Station, stations_in
+from .station import NoAnswerError, Station, stations_in
 
 FLOODED_EVERY = 7
 # The runs between an epoch's announcement and its first. With rovers alone it is less than `rekey`
@@ -66,6 +66,7 @@ async def play(args: Namespace) -> None:
                 supervisors += [group.create_task(supervise(client, faults, clock, args.program))]
                 jobs += [client.greet()]
                 if not client.has_results:
+                    jobs += [ask_in_each_run(client, scenario.runs, clock)]
                     continue
                 jobs += [client.add_inputs(args.load * busyness, is_loaded), client.follow_runs()]
                 jobs += [client.resend()]
@@ -103,6 +104,15 @@ def close_faults_of_last_life(log: Log, clients: list[Client]) -> None:
             client.note("healed", kind=line["kind"])
         client.note("fault", kind="power", t=log.earlier[-1]["t"])
         client.note("healed", kind="power")
+
+
+async def ask_in_each_run(relay: Client, runs: int, clock: Clock) -> None:
+    """Only its status shows that a relay has missed an epoch, and so is no part of the fence."""
+    for run in range(runs):
+        await clock.reach(run + 0.05)
+        if clock.now < run + 1:
+            with suppress(NoAnswerError):
+                await relay.ask_state()
 
 
 async def announce(epoch: Path, station: Station, log: Log, clock: Clock) -> None:

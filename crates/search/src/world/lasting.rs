@@ -58,9 +58,18 @@ impl<D: Drive> World<D> {
     fn can_do_without(&self, ailing: &[StationId]) -> bool {
         let (fleet, mesh) = (self.sim.fleet(), &self.first_mesh);
         let rovers = without(&self.rovers, ailing);
+        // The judge knows one roster, so it cannot tell when lost disks leave an older one short.
+        let may_be_behind = |id: &&StationId| {
+            let own = &self.dossiers[usize::from(**id)];
+            own.lost_disk_in.is_some() && own.lost_disk_in >= own.counted_in.map(|it| it as i64)
+        };
+        let mut unsure = ailing.to_vec();
+        if rovers != self.rovers {
+            unsure.extend(rovers.iter().filter(may_be_behind));
+        }
         let mut old_rosters = fleet.old_rosters().iter();
         if rovers.len() < fleet.quorum()
-            || old_rosters.any(|it| without(&it.voters, ailing).len() < it.quorum)
+            || old_rosters.any(|it| without(&it.voters, &unsure).len() < it.quorum)
         {
             return false;
         }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use quiet_mesh_check::{RecordedFault, Report, disks_tolerated};
+use quiet_mesh_check::{MIN_PROGRESS, RecordedFault, Report, disks_tolerated};
 use quiet_mesh_core::{Fate, Fleet, Keys, MemoryStore, Run, Slot, StationId, Time};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::{Power, Setup, Sim};
@@ -264,8 +264,11 @@ impl<D: Drive> World<D> {
         if let Some((run, _)) = (self.results.iter()).find(|it| !keeps_state(&self.results, it.1)) {
             witness.faults.push(format!("run {run} {WRONG_STATE}"));
         }
-        // Progress is a share over many trials, so one trial is held to none.
-        let report = witness.take_judge().expect("it has one").finish(None, 0.0);
+        // Progress is a share over many trials, so one trial's verdict on it is no failure.
+        let report = witness
+            .take_judge()
+            .expect("it has one")
+            .finish(None, MIN_PROGRESS);
         witness.count("runs that some committed and some aborted", split);
         witness.count(
             "runs that were followed though nobody committed them",
