@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use crate::algorithms::{Values, places, rearranged, shown};
-use crate::book::entry::{Salt, clear};
+use crate::book::entry::{Salt, clear, token};
 use crate::book::orders::bid_field;
 use crate::book::rows::Stamped;
 use crate::book::{Book, Bundle, Caveat, Entry, Motion, count};
@@ -43,6 +43,10 @@ pub(crate) struct Account {
     saved_commit: Option<Run>,
     /// The values of the memo fields. They are hints, and a restart forgets them.
     memos: Values,
+    /// The last run in which its entry may have been counted, as far as it could tell.
+    heard_in: Option<Run>,
+    /// Its last commit, if it was a member and no order was carried.
+    idle_run: Option<Run>,
     standing: Standing,
 }
 
@@ -67,7 +71,7 @@ impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.saver, &self.book, self.caveat).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
-        self.saved_outbox.hash(state);
+        (&self.saved_outbox, self.heard_in, self.idle_run).hash(state);
     }
 }
 
@@ -96,6 +100,8 @@ impl Account {
             outbox,
             saved_commit: head.committed,
             memos: Values::default(),
+            heard_in: None,
+            idle_run: None,
             standing: match is_new {
                 true => Standing::Owner,
                 false => Standing::Claimant { since: None },
@@ -158,6 +164,8 @@ impl Account {
             saved_outbox: _,
             saved_commit: _,
             standing: _,
+            heard_in: _,
+            idle_run: _,
             caveat: _,
             new_home: _,
         } = self;
@@ -195,6 +203,7 @@ impl Account {
             book: self.book.edition(fleet),
             caveat: self.caveat,
             values: Values::default(),
+            earlier: None,
         };
         if let Standing::Claimant { since } = self.standing {
             head.claim_through(since, run);
@@ -216,11 +225,20 @@ impl Account {
         }
         let input = head.ledger.anchor().values;
         entry.values = core::array::from_fn(|field| input[field] | self.memos[field]);
-        let bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
+        let earlier = head.ledger.first_entry(self.heard_in);
+        entry.earlier = (earlier.filter(|&it| entry.book.is_none() && *it != input)).map(token);
+        let mut bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
+        let coin = mix(run, self.id.into()) & 1 == 1;
+        (bundle.iter_mut()).for_each(|it| it.give_way(self.idle_run, run, coin));
         if let Some((field, bundle)) = bid_field(fleet).zip(bundle.as_ref()) {
             entry.values[field] = bundle.bid(fleet, run);
         }
         Some((entry, bundle))
+    }
+
+    /// Notes that others seem to have heard its entry of `run`. That matters until it holds a book.
+    pub fn note_heard(&mut self, run: Run) {
+        self.heard_in = self.book.run().is_none().then_some(run);
     }
 
     /// Saves the run's motion. The vote follows the sync.
@@ -353,6 +371,8 @@ impl Account {
         self.saver.head.committed = Some(run);
         self.saver.save_commit(run);
         self.outbox.settle(self.book.dispatches(self.id));
+        let is_idle = bid_field(&fleet).is_some() && motion.leaves_orders_room();
+        self.idle_run = self.counted().run.filter(|&it| it == run && is_idle);
         if decision.is_some() {
             self.memos = memos;
             let own = self.book.row(self.id).stamped;

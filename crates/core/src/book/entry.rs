@@ -1,7 +1,7 @@
 //! What a rover brings to a run.
 
 use super::orders::bid_field;
-use super::{Edition, count};
+use super::{Edition, count, hash};
 use crate::algorithms::Values;
 pub(crate) use crate::fleet::lengths::room::Salt;
 use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
@@ -39,10 +39,18 @@ pub(crate) struct Entry {
     pub book: Option<Edition>,
     pub caveat: Option<Caveat>,
     pub values: Values,
+    /// Set by a rover that has seen no book, and has entered other values before: their [`token`]. It
+    /// shows that a row with those values is its own.
+    pub earlier: Option<Salt>,
+}
+
+pub(crate) fn token(values: &Values) -> Salt {
+    hash(&values.as_slice()) as Salt
 }
 
 impl Entry {
-    /// How far the book is behind `run`, and the commit behind the book. Both are mostly 0.
+    /// How far the book is behind `run`, and the commit behind the book. Both are mostly 0. A token is
+    /// a book that lags by more than every run so far.
     pub fn lags(&self, run: Run) -> [u32; 2] {
         let books = count(self.book.map(|it| it.run));
         let commit_lag = match self.caveat {
@@ -51,12 +59,15 @@ impl Entry {
         };
         let is_outdated = self.book.is_some_and(|it| !it.is_current);
         let mark = OUTDATED * u32::from(is_outdated);
-        [(run - books) as u32, mark | commit_lag]
+        let beyond = self.earlier.map(|it| run + 1 + Run::from(it));
+        let book_lag = beyond.and_then(|it| it.try_into().ok());
+        [book_lag.unwrap_or((run - books) as u32), mark | commit_lag]
     }
 
     /// The entry of `run` that has these [lags](Self::lags), if there can be one.
     pub fn of_lags(run: Run, lags: [u32; 2], claim: Option<Salt>, values: Values) -> Option<Self> {
-        let books = run.checked_sub(lags[0].into())?;
+        let books = run.saturating_sub(lags[0].into());
+        let beyond = Run::from(lags[0]).checked_sub(run + 1);
         let (is_current, commit_lag) = (lags[1] & OUTDATED == 0, lags[1] & !OUTDATED);
         let commits = match commit_lag {
             LONG_AGO.. => 0,
@@ -69,6 +80,7 @@ impl Entry {
             caveat: (commit_lag.checked_sub(LONG_AGO + 1))
                 .and_then(|it| CAVEATS.get(it as usize).copied()),
             values,
+            earlier: beyond.map(Salt::try_from).transpose().ok()?,
         })
     }
 
@@ -108,6 +120,9 @@ impl Entry {
     }
 
     fn fitted(mut self, fields: &[Field], run: Run) -> Self {
+        if self.earlier.is_some() && self.full_bits(fields, run) > entry_room(fields) {
+            self.earlier = None;
+        }
         if self.full_bits(fields, run) > entry_room(fields) {
             (self.caveat, self.committed) = (Some(Caveat::Cramped), None);
             self.values = Values::default();

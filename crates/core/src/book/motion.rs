@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Salt, clear};
+use super::entry::{Salt, clear, token};
 use super::orders::{self, Letter, bid_field};
 use super::rows::{Row, Stamped};
 use super::{Book, Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, count, is_current};
@@ -40,6 +40,16 @@ pub(crate) struct Papers<'a> {
     pub relays_down: &'a [StationId],
 }
 
+/// What a motion leaves out for length.
+#[derive(Clone, Copy, PartialEq)]
+enum Cut {
+    Nothing,
+    /// How long members have owned their rows, and all but the newest receipts.
+    Past,
+    /// New orders too, if there are such receipts. They then wait a run.
+    Orders,
+}
+
 /// Why there is no motion.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum WhyNot {
@@ -62,22 +72,30 @@ impl Motion {
         let entries = papers.base.admit(fleet, run, papers.entries)?;
         let head = papers.base.head.next(fleet, run, &entries);
         let claims = entries.iter().filter(|it| it.1.claim.is_some()).count();
-        let lay = |is_brief, claims| Motion::lay(fleet, head, &entries, papers, is_brief, claims);
+        let lay = |cut, claims| Motion::lay(fleet, head, &entries, papers, cut, claims);
         let len = |motion: &Motion| motion.to_bytes(fleet).len();
-        let whole = lay(false, claims);
+        let whole = lay(Cut::Nothing, claims);
         if room == usize::MAX || len(&whole) <= room {
             return Ok(whole);
         }
-        // Short of room, it is brief, and then it puts claims off. But they always have some room,
+        let brief = lay(Cut::Past, claims);
+        if len(&brief) <= room {
+            return Ok(brief);
+        }
+        // Still short of room, it puts orders off, and then claims. But they always have some room,
         // since a longer motion than usual gets through wherever the fence is whole.
-        let (bare, most) = (len(&lay(true, 0)), 2 * room);
+        let (bare, most) = (len(&lay(Cut::Orders, 0)), 2 * room);
         if bare > room && len(&whole) <= most {
             return Ok(whole);
         }
         let room = room.max(bare + room / CLAIMS_SHARE).min(most);
         let fewer = core::iter::successors(Some(claims), |&it| (it > 1).then_some(it / 2));
-        let mut drafts =
-            fewer.map(|claims| (lay(true, claims), if claims > 1 { room } else { most }));
+        let mut drafts = fewer.map(|claims| {
+            (
+                lay(Cut::Orders, claims),
+                if claims > 1 { room } else { most },
+            )
+        });
         let fitting = drafts.find(|(motion, room)| len(motion) <= *room);
         fitting.map(|it| it.0).ok_or(WhyNot::TooLong)
     }
@@ -110,6 +128,12 @@ impl Motion {
         super::settle::rovers(fleet).filter(is_member).count() + self.claims.len()
     }
 
+    /// Whether it carries no order, though no receipts took their room.
+    pub fn leaves_orders_room(&self) -> bool {
+        let mut dispatches = self.book.dispatches.iter();
+        self.letters.is_empty() && dispatches.all(|it| Some(it.run) != self.follows)
+    }
+
     pub fn relays_down(&self) -> &[StationId] {
         &self.relays_down
     }
@@ -130,17 +154,15 @@ impl Motion {
         super::hash(&self.to_bytes(fleet))
     }
 
-    /// A brief motion forgets how long members have owned their rows, and all but the newest
-    /// receipts. Those take the room of any orders, which then wait a run.
     fn lay(
         fleet: &Fleet,
         head: Head,
         entries: &[(StationId, Entry)],
         papers: Papers<'_>,
-        is_brief: bool,
+        cut: Cut,
         most_claims: usize,
     ) -> Motion {
-        let (base, mut claims) = (papers.base, Vec::new());
+        let (base, mut claims, is_brief) = (papers.base, Vec::new(), cut != Cut::Nothing);
         let mut rows = base.rows.clone();
         for id in 0..fleet.class().stations as StationId {
             let mut row = rows.get(id);
@@ -197,7 +219,7 @@ impl Motion {
         let mut letters = letters(fleet, &book, papers);
         if is_brief {
             book.dispatches.retain(|it| Some(it.run) == base.run());
-            letters.retain(|_| book.dispatches.is_empty());
+            letters.retain(|_| cut == Cut::Past || book.dispatches.is_empty());
         }
         Motion {
             book,
@@ -210,10 +232,14 @@ impl Motion {
 }
 
 /// Whether the owner of `row` may write it with this entry. Two copies of a folder that has never run
-/// both own it, so one that has seen no book changes no value until it has checked whose that is.
+/// both own it, so one that has seen no book changes a value only if it shows that to be its own.
 fn may_write(fleet: &Fleet, entry: &Entry, row: Row) -> bool {
     let is_blind = entry.book.is_none() && row.stamped.run.is_some();
-    entry.caveat.is_none() && (!is_blind || entry.laid_values(fleet) == row.stamped.values)
+    let is_own = || {
+        let values = row.stamped.values;
+        entry.laid_values(fleet) == values || entry.earlier == Some(token(&values))
+    };
+    entry.caveat.is_none() && (!is_blind || is_own())
 }
 
 /// Those of a book with `head` that follows `base`. The list ends with the run that last added to

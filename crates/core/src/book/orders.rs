@@ -92,6 +92,14 @@ impl Bundle {
         Some(Bundle { letters, since })
     }
 
+    /// If it was due in a run that carried no order, either it or a better bid did not arrive. One that
+    /// never does would keep its place for good, so in `run` it bids as a new one if the `coin` says so.
+    pub fn give_way(&mut self, idle_run: Option<Run>, run: Run, coin: bool) {
+        if coin && Some(self.since) <= idle_run {
+            self.since = run;
+        }
+    }
+
     /// What the sender enters in `run`. From the top: the runs that the bundle has waited, a hash
     /// that breaks ties, and its size. It is never 0.
     pub fn bid(&self, fleet: &Fleet, run: Run) -> u32 {

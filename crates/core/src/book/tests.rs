@@ -42,6 +42,7 @@ fn entry(book: &Book, tally: u32, priority: u32) -> Entry {
         book: book.run().map(current),
         caveat: None,
         values,
+        earlier: None,
     }
 }
 
@@ -267,6 +268,37 @@ fn a_run_whose_number_does_not_fit_a_row_has_no_motion() {
     };
     assert_eq!(entrants(u32::MAX - 1), Ok(ROVERS.into()));
     assert_eq!(entrants(u32::MAX), Err(WhyNot::TooLong));
+}
+
+#[test]
+fn a_motion_that_fits_without_old_receipts_carries_new_orders() {
+    let (fleet, run) = (fleet(&["census", "orders"]), 9);
+    let mut base = Book::new(&fleet);
+    base.head.run = Some(run - 1);
+    base.dispatches.extend((0..run).map(|run| Dispatch {
+        from: ROVERS - 1,
+        to: None,
+        content: [0; 8],
+        run,
+        unconfirmed: Some(0),
+    }));
+    let letter = orders::Letter {
+        id: OrderId::of_key("go"),
+        given: 0,
+        last_run: None,
+        to: None,
+        text: "go".into(),
+    };
+    let bundles = [(0, Bundle::fill(&fleet, [(0, &letter)].into_iter()).unwrap())];
+    let mut entries = Vec::from_iter((0..ROVERS - 1).map(|id| (id, entry(&base, 1, 0))));
+    entries[0].1.values[orders::bid_field(&fleet).unwrap()] = bundles[0].1.bid(&fleet, run);
+    let papers = Papers {
+        bundles: &bundles,
+        ..papers(&base, &entries)
+    };
+    let draft = |room| Motion::draft(&fleet, run, papers, room).unwrap();
+    let cut = draft(draft(usize::MAX).to_bytes(&fleet).len() - 1);
+    assert_eq!((cut.book.dispatches.len(), cut.letters.len()), (1, 1));
 }
 
 #[test]

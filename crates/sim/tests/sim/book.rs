@@ -1,6 +1,6 @@
 //! What the book promises, on every schedule that hides the mesh.
 
-use quiet_mesh_core::{Catalog, MemoryStore, OrderFate, ScheduleKind, StationId};
+use quiet_mesh_core::{Block, Catalog, MemoryStore, OrderFate, PhaseKind, ScheduleKind, StationId};
 use quiet_mesh_scenario::{FenceLayout, generate};
 use quiet_mesh_sim::Sim;
 use quiet_mesh_sim::player;
@@ -10,8 +10,8 @@ use crate::fleets::*;
 
 const ROVERS: StationId = 40;
 
-/// Plays `history` on a canyon whose rovers have each been counted at 100, with a site of their own.
-fn on_every_schedule(history: impl Fn(&mut Sim)) {
+/// Plays `history` on a canyon whose rovers each have 100, and a site of their own.
+fn from_the_start(history: impl Fn(&mut Sim)) {
     use ScheduleKind::{Apertures, Cells, OneSpeaker};
     for schedule in [Cells, Apertures, OneSpeaker] {
         println!("on {schedule:?}");
@@ -30,8 +30,37 @@ fn on_every_schedule(history: impl Fn(&mut Sim)) {
             add(&mut sim, id, 100);
             set(&mut sim, id, "site", u32::from(id) + 1);
         }
-        assert_eq!(play(&mut sim)["sum"], 4000);
         history(&mut sim);
+    }
+}
+
+/// The same once a run has counted them.
+fn on_every_schedule(history: impl Fn(&mut Sim)) {
+    from_the_start(|sim| {
+        assert_eq!(play(sim)["sum"], 4000);
+        history(sim);
+    });
+}
+
+#[test]
+fn a_rover_that_misses_the_motion_that_first_counts_it_is_a_member_as_soon_as_it_is_back() {
+    for runs_away in [0, 2] {
+        from_the_start(|sim| {
+            let timing = *sim.fleet().timing();
+            let is_late = |it: &Block| {
+                it.kind == PhaseKind::Gather
+                    || it.first_slot >= timing.rank_slot.max(1) && it.kind == PhaseKind::Gossip
+            };
+            let late = (0..).map(|it| timing.block(it)).find(is_late).unwrap();
+            sim.play_to(late.first_slot, &mut ());
+            assert_eq!(play_without(sim, 0..1)["count"], 40);
+            for _ in 0..runs_away {
+                add(sim, 0, 1);
+                assert_eq!(play_without(sim, 0..1)["count"], 39);
+            }
+            add(sim, 0, 5);
+            assert_eq!(play(sim)["sum"], 4005 + runs_away);
+        });
     }
 }
 

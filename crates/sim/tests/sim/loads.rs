@@ -203,9 +203,10 @@ impl Probe for WeakSender {
     }
 }
 
+/// In one camp, the weak sender has the parcels of every cell too.
 #[test]
 fn an_order_that_never_arrives_holds_up_no_other_for_long() {
-    for (camp, most_runs) in [(1, 1), (3, 1)] {
+    for (camp, most_runs) in [(1, 1), (12, 10)] {
         let mut scenario = canyon(12, 1_500.0, camp);
         let algorithm = resolve(Catalog::default(), "census orders:512");
         let mut sim = fleet(&mut scenario, algorithm);
@@ -236,4 +237,21 @@ fn the_newest_book_is_handed_back_first() {
     (7..12).for_each(|id| sim.resume(id));
     (scenario.ids_of(Role::Relay).into_iter()).for_each(|id| sim.restart(id).unwrap());
     assert_eq!(members(&mut sim, &rovers), 12);
+}
+
+/// The relays have turns for about 1 KB of results in a run, and forget one in each.
+#[test]
+#[should_panic(expected = "the oldest are lost")]
+fn known_issue_a_rover_learns_thirty_results_of_3_kb() {
+    let mut scenario = canyon(12, 1_000.0, 1);
+    let mut sim = fleet(&mut scenario, bulk(0, 3_000));
+    sim.medium().set_cuts(&[vec![0]]);
+    (0..30).for_each(|_| _ = sim.play_run(&mut ()));
+    sim.medium().set_cuts(&[]);
+    (0..32).for_each(|_| _ = sim.play_run(&mut ()));
+    assert!(has_learned(&sim, 0, 29));
+    assert!(
+        (0..30).all(|run| has_learned(&sim, 0, run)),
+        "the oldest are lost"
+    );
 }

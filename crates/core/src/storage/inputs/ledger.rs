@@ -322,6 +322,13 @@ impl Ledger {
         }
     }
 
+    /// What it entered in `run` while it had seen no book, or with no run, what it entered first.
+    pub fn first_entry(&self, run: Option<Run>) -> Option<&Values> {
+        let entries = &self.notes.first_entries;
+        let entry = entries.iter().rfind(|it| it.run <= run).or(entries.first());
+        entry.map(|it| &it.values)
+    }
+
     /// Whether one of the entries that named no book has written `row`.
     pub fn has_first_entry(&self, row: Stamped) -> bool {
         let entered = (self.notes.first_entries.iter()).rfind(|it| it.run <= row.run);
