@@ -146,13 +146,24 @@ impl Timetable {
     pub(crate) fn turn_at(&self, block: &Block, offset: usize) -> Option<(Direction, usize)> {
         let period = offset / self.period;
         let direction = match block.kind {
-            PhaseKind::RollCall if period >= ROLL_CALL_PERIODS => return None,
-            PhaseKind::RollCall if period.is_multiple_of(2) => Direction::Inward,
+            PhaseKind::RollCall if offset >= self.roll_call_turns() => return None,
+            PhaseKind::RollCall if period % 2 == 1 => Direction::Inward,
             PhaseKind::Gather | PhaseKind::Canvass | PhaseKind::Count => Direction::Inward,
             kind if kind == PhaseKind::Silence || kind.opens_cells() => return None,
             _ => Direction::Outward,
         };
         Some((direction, offset % self.period))
+    }
+
+    /// The slots of a roll call that are turns. The rest of its periods has a slot for each colour.
+    fn roll_call_turns(&self) -> usize {
+        (ROLL_CALL_PERIODS * self.period).saturating_sub(self.colours)
+    }
+
+    /// The offset in `block` at which the listeners of this colour answer the roll call once more, as
+    /// far as they echo. Turns may collide at a rover, but an echo reaches all that may speak in its cell.
+    pub(crate) fn roll_call_echo(&self, block: &Block, colour: usize) -> Option<usize> {
+        (block.kind == PhaseKind::RollCall).then(|| self.roll_call_turns() + colour)
     }
 
     /// The rounds in each cell of a block of entries, and their [ceiling](crate::ContestLaw).

@@ -7,6 +7,7 @@ mod crowds;
 mod fence;
 mod fleets;
 mod healing;
+mod junction;
 mod learned;
 mod loads;
 mod medium;

@@ -68,7 +68,11 @@ impl CellSchedule {
                 None => {}
             }
         }
-        draft.plan.ranges.clear();
+        let colour = self.map.colour(relay);
+        match colour.and_then(|it| self.timetable.roll_call_echo(draft.block, it)) {
+            Some(offset) => draft.speak(offset, self.map.echo(relay)),
+            None => draft.plan.ranges.clear(),
+        }
     }
 
     /// The plan of the `nth` station at a relay's place, which calls only if it has the relay's `salt`.
