@@ -95,6 +95,25 @@ fn a_row_that_the_upgrade_raises_is_not_given_its_last_input_again() {
     );
 }
 
+/// Under 0.1.3, rovers 0 and 2 were counted with 100 and 1,000. Rovers 0 and 1 entered 7 and 30 more in
+/// run 2, which aborted, and were no members again. Rover 2 entered 400 more in run 6, which aborted too.
+#[test]
+fn an_entry_of_an_aborted_run_counts_only_once_its_rover_is_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = ("format-4-aborts", "bf07458bcd06edad");
+    for (away, season_sum) in [([0, 1], 1_500), ([0, 2], 1_130)] {
+        let dir = dir.path().join(season_sum.to_string());
+        let mut sim = load(&dir, stores, &["census"], (0, 7), &[5]);
+        let present = (0..6).filter(|id| !away.contains(id));
+        present.for_each(|id| sim.restart(id).unwrap());
+        let run = (0..4).map(|_| sim.play_run(&mut ())).last().unwrap();
+        let decision = sim.outcome(3, run).unwrap().unwrap().decision.unwrap();
+        assert_eq!(decision.excluded, away);
+        assert_eq!(decision.result["season_sum"], season_sum);
+        assert_eq!(sum_after_start(&mut sim), 1_537);
+    }
+}
+
 #[test]
 fn a_former_coordinator_sees_no_clone_and_no_old_disk_after_the_upgrade() {
     let dir = tempfile::tempdir().unwrap();

@@ -106,6 +106,7 @@ impl Upgrade<'_, '_> {
             return Ok(());
         }
         let tally = fields.iter().position(|field| field.name == "tally");
+        let reached = Vec::from_iter(rows.iter().map(|it| it.0.1.max(Some(it.1))));
         let mut numbers = Vec::new();
         for (id, ((_, mut run, mut values), term, ..)) in (0..).zip(rows) {
             values.resize(fields.len(), 0);
@@ -116,6 +117,15 @@ impl Upgrade<'_, '_> {
             {
                 values[field] = counted;
                 run = run.max(self.last_run_with(id, season.run)?);
+            }
+            // An archive also took the entries of runs that aborted. Their rovers' ledgers keep them.
+            if let Some((field, entered)) = tally.zip(run)
+                && let Some((counted, through)) = self.last_counted(id, &season)?
+                && values[field] > counted
+                && through < run
+                && !self.may_have_committed(entered, &reached, &season)?
+            {
+                (values[field], run) = (counted, through);
             }
             numbers.extend([term as u32, run.map_or(0, |run| run as u32 + 1), 0]);
             numbers.extend(values);
@@ -164,20 +174,56 @@ impl Upgrade<'_, '_> {
         let mut runs = [self.indices(old::OUTCOME)?, self.indices(old::LEARNED)?].concat();
         runs.sort_unstable();
         for run in runs.into_iter().rev().filter(|&run| Some(run) <= latest) {
-            let mut records = MemoryStore::default();
-            for record in [Record::Outcome(run), Record::Learned(run)] {
-                let bytes = self.table.get(record.key())?;
-                records
-                    .0
-                    .extend(bytes.map(|it| (record, it.value().to_vec())));
-            }
-            let committed = Outcome::load(run, &records)?.and_then(|it| it.decision);
-            let decision = committed.or(Decision::learned(run, &records)?);
-            if decision.is_some_and(|it| !it.excluded.contains(&id)) {
+            if (self.decision(run)?).is_some_and(|it| !it.excluded.contains(&id)) {
                 return Ok(Some(run));
             }
         }
         Ok(None)
+    }
+
+    /// The tally of rover `id` in the season, and a run after which it was not counted. None if it
+    /// may have been counted by a release that kept no season.
+    fn last_counted(&self, id: StationId, season: &Season) -> Result<Option<(u32, Option<Run>)>> {
+        let (tally, mut latest) = (season.tallies.get(&id).copied(), season.run);
+        while let Some(run) = latest {
+            let decision = self.decision(run)?;
+            let Some(decision) = decision.filter(|it| it.result.get("season_sum").is_some()) else {
+                return Ok(tally.map(|it| (it, latest)));
+            };
+            if !decision.excluded.contains(&id) {
+                return Ok(Some((tally.unwrap_or(0), latest)));
+            }
+            latest = decision.result["follows"].as_u64();
+        }
+        let is_new = season.run.is_some() && self.last_run_with(id, season.run)?.is_none();
+        Ok((is_new && tally.is_none()).then_some((0, None)))
+    }
+
+    /// Whether this rover may have voted in `run`, and missed that it committed. Each row of its
+    /// archive has `reached` some run.
+    fn may_have_committed(
+        &self,
+        run: Run,
+        reached: &[Option<Run>],
+        season: &Season,
+    ) -> Result<bool> {
+        let Some(last) = season.run.filter(|&last| last < run) else {
+            return Ok(false);
+        };
+        let rovers = |it: Decision| Some(it.result["count"].as_u64()? as usize + it.excluded.len());
+        let heard = reached.iter().filter(|&&it| it >= Some(run)).count();
+        Ok((self.decision(last)?.and_then(rovers)).is_none_or(|rovers| 2 * heard > rovers))
+    }
+
+    /// That of `run`, if the rover has committed or learned it.
+    fn decision(&self, run: Run) -> Result<Option<Decision>> {
+        let mut records = MemoryStore::default();
+        for record in [Record::Outcome(run), Record::Learned(run)] {
+            let bytes = self.table.get(record.key())?;
+            (records.0).extend(bytes.map(|it| (record, it.value().to_vec())));
+        }
+        let committed = Outcome::load(run, &records)?.and_then(|it| it.decision);
+        Ok(committed.or(Decision::learned(run, &records)?))
     }
 
     fn take_value<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>> {
