@@ -77,6 +77,7 @@ impl Node {
             worked: _,
             unproven: _,
             ended_before_boot: _,
+            may_have_lost_commit: _,
             unpublished: _,
             events: _,
         } = self;

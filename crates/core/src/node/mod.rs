@@ -15,6 +15,7 @@ use crate::account::Account;
 use crate::algorithms::shown;
 use crate::carrier::{Carrier, carrier_of};
 use crate::crypto::seal::fill;
+use crate::storage::own_entry::OwnEntry;
 use crate::storage::unproven::Unproven;
 use crate::{Fleet, Keys, Outcome, Record, Run, Slot, StationId, Store, StoreError, Time, Write};
 
@@ -63,6 +64,9 @@ pub struct Node {
     unproven: Unproven,
     /// The run of the last write before this start, if that had saved its outcome.
     ended_before_boot: Option<Run>,
+    /// Whether an earlier release, whose runs were shorter, may have committed the run that is under
+    /// way at this start, on a store that is lost.
+    may_have_lost_commit: bool,
     /// Saved, and waiting for their deadline.
     unpublished: VecDeque<Outcome>,
     events: VecDeque<Event>,
@@ -76,6 +80,7 @@ impl Hash for Node {
         (&self.account, self.playing, &self.unpublished).hash(state);
         (self.motion_saved == self.playing).hash(state);
         (self.playing.is_some_and(|run| self.is_vote_overdue(run))).hash(state);
+        self.may_have_lost_commit.hash(state);
         (self.ended_before_boot.filter(|_| self.now.is_none())).hash(state);
         if let Some(carrier) = self.active() {
             carrier.fingerprint(state);
@@ -109,6 +114,7 @@ impl Node {
             worked: None,
             unproven: Unproven::load(store)?,
             ended_before_boot: None,
+            may_have_lost_commit: has_run && !OwnEntry::is_of_this_format(store),
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
         };

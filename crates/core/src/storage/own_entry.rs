@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::book::rows::Stamped;
 use crate::storage::inputs::ledger::{Ledger, Season};
 use crate::storage::inputs::notes::Notes;
-use crate::{Field, Run, StationId, Time};
+use crate::storage::store::{FORMAT_VERSION, load_bytes};
+use crate::{Field, Record, Run, StationId, Store, Time};
 
 /// The value of [`Record::OwnEntry`](crate::Record), which is part of every write.
 #[derive(Serialize, Deserialize)]
@@ -24,6 +25,14 @@ pub(crate) struct OwnEntry<N = Notes, P = Vec<(u64, Run)>> {
     pub home: Option<u64>,
     pub entered: Entered<N>,
     pub pulled_back: P,
+}
+
+impl OwnEntry {
+    /// Whether `store` shows that a release of this format has run under its station's identity.
+    pub fn is_of_this_format(store: &dyn Store) -> bool {
+        let record = load_bytes(store, Record::OwnEntry);
+        matches!(record, Ok(Some((FORMAT_VERSION, _))))
+    }
 }
 
 /// Orders the writes that share a reading of the clock, on whichever store.

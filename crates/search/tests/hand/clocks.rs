@@ -64,9 +64,19 @@ fn a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer() {
     setup.fleet = Fleet::new(class, 0, old.roles().to_vec(), Arc::new(Census)).unwrap();
     let [old, new] = [old.timing(), setup.fleet.timing()];
     assert!(old.slots_per_run < new.guard_slot);
-    let mut station = restarted(&setup, &stations[0], 2);
-    for slot in [old.slots_per_run, new.guard_slot, new.slots_per_run] {
-        assert!(station.advance(at(0, slot)));
-    }
-    assert_eq!(station.outcome(0).unwrap(), committed);
+    let told = |station: &Host| {
+        let mut station = restarted(&setup, station, 2);
+        for slot in [old.slots_per_run, new.guard_slot, new.slots_per_run] {
+            assert!(station.advance(at(0, slot)));
+        }
+        let outcome = station.outcome(0).unwrap();
+        for slot in [0, new.guard_slot, new.slots_per_run] {
+            assert!(station.advance(at(1, slot)));
+        }
+        assert!(station.outcome(1).unwrap().is_some());
+        outcome
+    };
+    assert_eq!(told(&stations[0]), committed);
+    stations[0].store = MemoryStore::default();
+    assert_eq!(told(&stations[0]), None, "a lost commit is no abort");
 }
