@@ -230,6 +230,43 @@ fn meshes_whose_fences_differ_get_no_pass() {
 }
 
 #[test]
+fn meshes_whose_posts_would_hear_other_turns_get_no_pass() {
+    let folder = Folder::with(&["canyon --stations 20 --length 1000 --faults 0 --out a"]);
+    let (usual, posts) = (folder.read("a/scenario.toml"), "id,x_m,y_m\n0,500,-300\n");
+    folder.write("a/posts.csv", posts);
+    for (name, impairment, posts, obstacle) in [
+        ("same", "position_error_m = 4", posts, None),
+        (
+            "fixes",
+            "position_error_m = 6",
+            posts,
+            Some("unplayed-turns"),
+        ),
+        ("shadows", "shadowing = 0.01", posts, Some("unplayed-turns")),
+        (
+            "posts",
+            "",
+            "id,x_m,y_m\n0,500,-340\n",
+            Some("unplayed-turns"),
+        ),
+    ] {
+        let write = |file: &str, text: &str| folder.write(&format!("{name}/{file}"), text);
+        std::fs::create_dir(folder.0.path().join(name)).unwrap();
+        for file in ["stations.csv", "ground.csv"] {
+            write(file, &folder.read(&format!("a/{file}")));
+        }
+        write(
+            "scenario.toml",
+            &format!("{usual}\n[impairments]\n{impairment}\n"),
+        );
+        write("posts.csv", posts);
+        let line = format!("a {name} --train 100 --test 1500 --out {name}-audit");
+        let report = folder.audit(&line, obstacle.map_or("pass", |_| "inconclusive"));
+        assert_eq!(report["obstacle"].as_str(), obstacle, "{name}");
+    }
+}
+
+#[test]
 fn pooled_runs_give_away_chokepoints_and_crashes_only_where_they_should() {
     let line = "pooled --stations 200 --meshes 180 --repeats 1 --runs 5 --schedule one-speaker";
     let (scores, kept) = Folder::with(&[]).report(&format!("{line} --posts random,spaced"));

@@ -109,7 +109,7 @@ impl Comparison {
                 "The meshes' runs keep different times, so one run tells them apart."
             }
             Finding::Inconclusive if self.obstacle == Some(Obstacle::UnplayedTurns) => {
-                "The fences differ, and these runs leave out the relays' turns, in which that shows."
+                "These runs leave out the relays' turns, which may differ: the meshes need one fence, the same posts, and the same fixes, shadowing and failures."
             }
             Finding::Inconclusive if self.obstacle == Some(Obstacle::NothingHeard) => {
                 "No post heard a frame, so these runs show nothing."

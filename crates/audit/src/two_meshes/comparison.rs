@@ -65,7 +65,7 @@ pub struct Comparison {
 pub enum Obstacle {
     /// Their runs keep different times.
     OtherTimes,
-    /// Their fences differ, and the relays' turns were not played.
+    /// The relays' turns were not played, and may sound different.
     UnplayedTurns,
     /// No post heard a frame.
     NothingHeard,
@@ -226,7 +226,7 @@ impl<'a> Recordings<'a> {
         if self.subjects[0].cells.is_some() && Timing::of(&a.class) != Timing::of(&b.class) {
             Some(Obstacle::OtherTimes)
         } else if is_cells_alone {
-            (a.fence() != b.fence()).then_some(Obstacle::UnplayedTurns)
+            (!self.subjects[0].has_turns_of(self.subjects[1])).then_some(Obstacle::UnplayedTurns)
         } else {
             (!is_heard).then_some(Obstacle::NothingHeard)
         }

@@ -191,6 +191,24 @@ impl Subject {
         })
     }
 
+    /// Whether each mesh's own posts would hear the relays' turns alike.
+    pub(crate) fn has_turns_of(&self, other: &Subject) -> bool {
+        let turns = |subject: &Subject| {
+            let (scenario, it) = (&subject.scenario, &subject.conditions);
+            let posts = Vec::from_iter(scenario.posts.iter().map(|post| post.place));
+            let mut paths = subject.earshots(&mut subject.mesh(0), &posts);
+            for paths in &mut paths {
+                paths.retain(|path| scenario.stations[usize::from(path.station)].is_in_fence());
+            }
+            // A relay is silent on a fix that is beyond the fence's bound.
+            let fix_error_m = (scenario.impairments.position_error_m).max(scenario.fix_error_m());
+            let conditions = (it.down, it.failing, it.sudden, it.receiver);
+            let radio = (fix_error_m, scenario.impairments.shadowing);
+            (scenario.fence(), paths, radio, conditions)
+        };
+        turns(self) == turns(other)
+    }
+
     fn mesh(&self, run: Run) -> Mesh {
         let rng = &mut self.draws("trial", run);
         let mut mesh = self.scenario.mesh_at(self.scripted(run));
