@@ -19,4 +19,7 @@ The first period now runs outward, so that the root's name still has four whole 
 
 **Test.** `rovers_are_counted_where_they_hear_the_turn_of_none_of_their_listeners`, with spares and without. It was seen to fail without the fix.
 
-**Cost.** No air time. A roll call has less than a period fewer of turns.
+**Measured** by the example `phases`, with `--ground junction --rovers 100 --km 6 --fleets 8 --runs 12`. With 5% down, 99.57% of the rovers were owed a run: 99.53% were members before, and 99.57% after.
+With 15% down, 90.02% were owed one: 89.91% before, and 90.02% after. As many committed.
+
+**Cost.** No air time. A roll call loses one slot of turns for each colour, which was less than a period on each of 160 grounds.
