@@ -9,3 +9,5 @@
 **Test.** `a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer` now also loses the store. It was seen to fail without the fix.
 
 **Cost.** At its first start after an upgrade, a rover says `no-record` for a run that it joins half way and does not commit.
+
+**Not covered,** by reading: a rover that writes in that run, as for an input, and starts again before its guard slot. Its own entry is then of this format.

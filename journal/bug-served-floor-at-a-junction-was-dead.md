@@ -23,3 +23,5 @@ The first period now runs outward, so that the root's name still has four whole 
 With 15% down, 90.02% were owed one: 89.91% before, and 90.02% after. As many committed.
 
 **Cost.** No air time. A roll call loses one slot of turns for each colour, which was less than a period on each of 160 grounds.
+
+**Not proved.** A rover still needs some one relay's turn to hear the motion and the decision. The proof does not ask for that. We drew 20,000 places from each of those 160 floors, mostly junctions, and every place heard a turn.
