@@ -9,7 +9,7 @@ silent until the true time got there. `rekey` did the same to a stopped station 
 
 **Fix.** One reading erases only the keys of a run that is known to have started. The station still begins an epoch on a first reading, but keeps the one that it left until the
 clock is proven, as it keeps a run's keys. A reading from before the first run takes it back to that epoch. If the calendars differ it first tunes its radio to the old one, since
-only that tells the time to go back to. A store may lose a field that holds nothing, which the way back needs.
+only that tells the time to go back to. A running station may lose a field that holds nothing, which the way back needs. We first allowed that at a start too, and a store of another algorithm was no longer refused.
 
 **The option that lost.** To begin no epoch until the clock is proven is less code. But every station that was off across a change of epoch would then miss two more runs.
 

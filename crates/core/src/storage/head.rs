@@ -67,19 +67,16 @@ impl Head {
             None => Default::default(),
         };
         head.station = station;
+        keeps_all(fleet, &head.fields)?;
         head.adopt(fleet)?;
         Ok((head, index))
     }
 
-    /// Takes up the fleet's fields. A new epoch may have added some, but no input may be dropped.
+    /// Takes up the fleet's fields. A station that returns to an earlier epoch may lose some, but no input.
     pub fn adopt(&mut self, fleet: &Fleet) -> Result<(), StoreError> {
         let (fields, totals) = (fleet.fields(), self.ledger.totals());
         let filled = self.fields.iter().zip(totals).filter(|it| it.1 != 0);
-        let filled = Vec::from_iter(filled.map(|it| it.0.clone()));
-        if let Some(Field { name, .. }) = fleet.dropped_field(&filled) {
-            let whose = format!("an algorithm with other fields, such as `{name}`");
-            return Err(StoreError::Foreign(whose));
-        }
+        keeps_all(fleet, &Vec::from_iter(filled.map(|it| it.0.clone())))?;
         let places = places(&self.fields, fields);
         self.ledgers().for_each(|it| it.rearrange(&places, fields));
         self.fields = fields.to_vec();
@@ -236,4 +233,13 @@ impl Head {
             self.ledger.holdings.note(staged.first_run, number);
         }
     }
+}
+
+fn keeps_all(fleet: &Fleet, fields: &[Field]) -> Result<(), StoreError> {
+    fleet
+        .dropped_field(fields)
+        .map_or(Ok(()), |Field { name, .. }| {
+            let whose = format!("an algorithm with other fields, such as `{name}`");
+            Err(StoreError::Foreign(whose))
+        })
 }
