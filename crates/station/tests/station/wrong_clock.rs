@@ -195,6 +195,21 @@ fn a_rover_stays_in_an_epoch_that_a_wrong_reading_has_begun_for_an_input_that_on
 }
 
 #[test]
+#[should_panic(expected = "it stays in that epoch")]
+fn known_issue_a_rover_with_an_input_to_a_new_field_returns_from_an_epoch_that_began_too_soon() {
+    let mut site = site_before_an_epoch(|it| it.algorithms.push("max".into()));
+    let input = Submission::set("reading", 7);
+    on_another_channel(&site, 900, 900, || {
+        drop(site.client(3).submit(&input).unwrap())
+    });
+    let daemon = site.open(&site.folder(3)).unwrap();
+    site.stations.insert(3, Running::start(daemon));
+    assert!(site.control().wait_attached(&[3], LONG).unwrap());
+    site.play_through(4);
+    assert_eq!(site.census(0, 4).0, 4, "it stays in that epoch");
+}
+
+#[test]
 fn an_epoch_that_rekey_has_begun_by_the_computer_s_clock_waits_again() {
     let site = site_before_an_epoch(|_| {});
     let keys = fs::File::open(site.folder(3).path().join("identity/epoch-0/keys"));
