@@ -45,12 +45,16 @@ class Clock:
                 alarm.set()
         self.alarms = [it for it in self.alarms if not it[1].is_set()]
 
-    async def reach(self, at: float, patience_s: float | None = None) -> bool:
-        """Whether the clock got there in time. The task is then busy until it next waits, or ends."""
+    async def act_at(self, at: float, patience_s: float | None = None) -> bool:
+        """`reach`, for a task that a channel may wait for from then until its next call, or its end."""
         task = asyncio.current_task()
         if task and task not in self.duties:
             task.add_done_callback(self.duties.pop)
         self.duties[task] = at
+        return await self.reach(at, patience_s)
+
+    async def reach(self, at: float, patience_s: float | None = None) -> bool:
+        """Whether the clock got there in time."""
         if self.now < at:
             self.alarms.append((at, alarm := asyncio.Event()))
             with suppress(TimeoutError):

@@ -78,7 +78,7 @@ async def play(args: Namespace) -> None:
                 jobs += [announce(args.epoch, stations[0], log, clock)]
             jobs += [Backlog(args.record, args.name).publish(due)]
             tasks = [group.create_task(it) for it in jobs]
-            await group.create_task(clock.reach(scenario.runs - 1))
+            await clock.reach(scenario.runs - 1)
             while time.time() < clock.attached_at + (3 if clock.now >= scenario.runs else 30):
                 await asyncio.sleep(0.1)
             # The faults under way end, so that no station is left paused for the last questions.
@@ -119,11 +119,11 @@ async def announce(epoch: Path, station: Station, log: Log, clock: Clock) -> Non
     """Hands one station what `provision --over-the-air` wrote."""
     roster = json.loads((epoch / "roster.json").read_text())
     notice = NOTICE_RUNS_ON_CELLS if station.schedule() == "cells" else NOTICE_RUNS
-    await clock.reach(roster["first_run"] - notice + MOMENT)
+    await clock.act_at(roster["first_run"] - notice + MOMENT)
     command = ["rekey", str(station.folder), "--catch-up", "--from", str(epoch / "announcement")]
     while await (await asyncio.create_subprocess_exec(station.program, *command)).wait():
         # Its station may be down until the clock moves on.
-        await clock.reach(clock.now + MOMENT)
+        await clock.act_at(clock.now + MOMENT)
     log.add("epoch", by=station.id, **{it: roster[it] for it in ("epoch", "first_run", "retired")})
 
 
@@ -134,7 +134,7 @@ async def supervise(client: Client, faults: list[Fault], clock: Clock, program: 
     played = max((it.get("due", -1) for it in own), default=-1)
     due = sorted((it for it in faults if it.at > played), key=lambda it: it.at)
     for fault in [*due, Fault(math.inf, 0, "crash", [])]:
-        while not await clock.reach(fault.at, WATCH_S):
+        while not await clock.act_at(fault.at, WATCH_S):
             if station.process and station.process.poll() is not None:
                 client.note("exit", code=station.process.returncode)
                 await asyncio.sleep(1)
@@ -159,7 +159,7 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
     else:
         await station.kill()
     # A machine whose stations are all down has no clock.
-    while time.time() < clock.attached_at + 5 and not await clock.reach(fault.until, WATCH_S):
+    while time.time() < clock.attached_at + 5 and not await clock.act_at(fault.until, WATCH_S):
         pass
     if kind != "pause":
         # On a full disk there is no copy, and the fault is a plain crash.
