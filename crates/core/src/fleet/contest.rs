@@ -122,38 +122,50 @@ mod tests {
             let leader = ((place as f64 - 0.5) / rovers as f64 * WORD_VALUES) as u32;
             let draw = |level: f64| law.draw(ceiling, [kind, (level * WORD_VALUES) as u32, leader]);
             let roles = draw(1.0).expect("the lowest level");
-            let speakers = crowds.iter().map(|numbers| {
+            // How many must stay silent, and how many toss to be the one, unless that is sure.
+            let speakers = crowds.iter().enumerate().filter_map(|(crowd, numbers)| {
                 let any = Contest { level: 1, ..roles };
-                let count = |coin| {
+                let speaks = |coin| {
                     numbers
                         .iter()
-                        .filter(|&&it| any.rover_speaks(it, coin))
-                        .count()
+                        .filter(move |&&it| any.rover_speaks(it, coin))
                 };
-                let sure = count(1);
-                (
-                    sure + usize::from(any.listener_speaks()),
-                    (count(0) - sure) as i32,
-                )
+                let sure = speaks(1).count();
+                let tossing = (speaks(0).count() - sure) as i32;
+                match sure + usize::from(any.listener_speaks()) {
+                    0 if tossing > 0 => Some((tossing - 1, crowd, Some(f64::from(tossing)))),
+                    1 => Some((tossing, crowd, None)),
+                    _ => None,
+                }
             });
-            let speakers = Vec::from_iter(speakers);
+            let mut speakers = Vec::from_iter(speakers);
+            speakers.sort_by_key(|it| it.0);
             // The cells are finest at low levels, which large crowds need.
             let lowest = (1.0 - ceiling).powi(place as i32) * f64::from(u8::from(place > 0));
             let edge =
                 |step: i32| 1.0 - (1.0 - lowest) * (f64::from(step) / f64::from(STEPS)).powi(3);
             assert!(lowest < 0.01 || draw(0.99 * lowest).is_none());
-            for (high, low) in (0..STEPS).map(|step| (edge(step), edge(step + 1))) {
+            let cells = (0..STEPS).map(|step| {
+                let (high, low) = (edge(step), edge(step + 1));
                 let p = f64::from(draw((high + low) / 2.0).unwrap().level) / WORD_VALUES;
-                let weight = (end - f64::from(kind)) * (high - low);
-                rounds += weight;
-                for (alone, &(sure, tossing)) in alone.iter_mut().zip(&speakers) {
-                    *alone += weight
-                        * match sure {
-                            0 => f64::from(tossing) * p * (1.0 - p).powi(tossing - 1),
-                            1 => (1.0 - p).powi(tossing),
-                            _ => 0.0,
-                        };
+                (p, (end - f64::from(kind)) * (high - low))
+            });
+            let (levels, mut weights): (Vec<f64>, Vec<f64>) = cells.unzip();
+            rounds += weights.iter().sum::<f64>();
+            // Each weight has the chance that `hushed` rovers toss and stay silent, fewest first.
+            let mut hushed = 0;
+            for (silent, crowd, tossers) in speakers {
+                for (weight, p) in weights.iter_mut().zip(&levels) {
+                    *weight *= match silent - hushed {
+                        0 => break,
+                        1 => 1.0 - p,
+                        more => (1.0 - p).powi(more),
+                    };
                 }
+                hushed = silent;
+                let one = |p: &f64| tossers.map_or(1.0, |it| it * p);
+                let cells = weights.iter().zip(&levels);
+                alone[crowd] += cells.map(|(weight, p)| weight * one(p)).sum::<f64>();
             }
         }
         let promised = rounds / ContestLaw::rounds_a_frame(rovers, ceiling);
@@ -172,7 +184,7 @@ mod tests {
             (10_000, 0.03),
         ];
         for (rovers, ceiling) in laws {
-            let step = if rovers > 100 { 6 } else { 0 };
+            let step = if rovers > 800 { 6 } else { 0 };
             let next = |&size: &usize| {
                 Some((size + 1 + size * step).min(rovers)).filter(|_| size < rovers)
             };
