@@ -135,12 +135,13 @@ fn a_restarted_channel_skips_the_pledges_that_it_lost() {
 
 #[test]
 fn the_real_clock_counts_what_it_cannot_keep_and_ends_the_run_all_the_same() {
-    let fleet = fleet(RadioRate {
+    let radio = RadioRate {
         bits_per_s: 10_000_000_000,
         overhead_us: 0,
         ..RadioRate::REFERENCE
-    });
-    let counts = |clock| {
+    };
+    let counts = |clock, save_ms| {
+        let fleet = fleet_saving_in(save_ms, radio);
         let dir = tempfile::tempdir().unwrap();
         let mut config = config(dir.path());
         config.clock = clock;
@@ -154,11 +155,13 @@ fn the_real_clock_counts_what_it_cannot_keep_and_ends_the_run_all_the_same() {
         let replies = |it: &Station| it.toy().spoken.iter().filter(|it| it.2).count() as u64;
         (counts, stations.iter().map(replies).sum())
     };
+    // Air that is behind gets half of the time for saving, and the run ends even if that is too little.
+    counts(Clock::Real, 100);
     // No process replies to a frame within a slot of under a microsecond.
-    let (real, replies) = counts(Clock::Real);
+    let (real, replies) = counts(Clock::Real, 2_000);
     assert!(replies > 100.max(real.frames * 9 / 10));
     assert!((replies..=real.frames).contains(&real.late_frames));
-    assert_eq!(counts(Clock::Virtual).0.late_frames, 0);
+    assert_eq!(counts(Clock::Virtual, 100).0.late_frames, 0);
 }
 
 /// A fleet whose slots last a millisecond, on a real clock that is held.
