@@ -295,7 +295,7 @@ fn degrees_that_a_spreadsheet_has_rounded_move_no_relay() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");
     let planned = load(folder, "planned").stations;
-    for east_m in [0.0, 2.0] {
+    for (east_m, full_rows) in [(0.0, 0), (2.0, 0), (0.0, 1)] {
         let id = sheet_with(folder, "x_m", east_m);
         let rounded = |line: &str| {
             let mut cells = Vec::from_iter(line.split(',').map(str::to_owned));
@@ -306,13 +306,19 @@ fn degrees_that_a_spreadsheet_has_rounded_move_no_relay() {
             }
             cells.join(",") + "\n"
         };
-        let sheet = String::from_iter(folder.read("built.csv").lines().map(rounded));
+        let sheet = folder.read("built.csv");
+        let full = sheet
+            .lines()
+            .take(1 + full_rows)
+            .map(|it| format!("{it}\n"));
+        let sheet = String::from_iter(full.chain(sheet.lines().skip(1 + full_rows).map(rounded)));
         folder.write("built.csv", &sheet);
+        let out = format!("built-{east_m}-{full_rows}");
         printed(
             folder,
-            &format!("plan planned --runs 0 --built built.csv --out built-{east_m}"),
+            &format!("plan planned --runs 0 --built built.csv --out {out}"),
         );
-        let built = load(folder, &format!("built-{east_m}")).stations;
+        let built = load(folder, &out).stations;
         for (other, (meant, stands)) in planned.iter().zip(built).enumerate() {
             let is_on_its_mast = meant.place == planned[id].place;
             let moved_m = if is_on_its_mast { east_m } else { 0.0 };

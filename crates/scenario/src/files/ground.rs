@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
 use geo::{BoundingRect, Distance, Euclidean, MultiPoint, Point};
-use quiet_mesh_core::{Ground, GroundPoint, Origin, Role};
+use quiet_mesh_core::{Ground, GroundPoint, Origin, Place, Role};
 
 use super::frame::{LINE, MISSING_FIX_M, has_degrees, middle_in_degrees};
 use super::roster::Roster;
@@ -61,9 +61,11 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) 
                 .for_each(|it| thin(it, LEAST_STEP * frame.range_m));
             lines.retain(|it| it.iter().any(|point| point.place != it[0].place));
         }
-        let ground = Ground {
-            lines: joined(lines),
-        };
+        let mut lines = joined(lines);
+        if width != Width::Stated {
+            lines.iter_mut().for_each(|it| halve_far_ends(it, roster));
+        }
+        let ground = Ground { lines };
         ground
             .validate()
             .map_err(|why| anyhow!("{}: {why}", path.display()))?;
@@ -184,6 +186,21 @@ fn thin(line: &mut Vec<GroundPoint>, least_m: f64) {
         next.width_m == kept.width_m && next.place.distance(kept.place) < least_m
     });
     line.extend(end);
+}
+
+/// Puts a point half way to an end that would be taken for a stray one when the line is read again.
+fn halve_far_ends(line: &mut Vec<GroundPoint>, roster: &Roster) {
+    let places = Vec::from_iter(line.iter().map(|it| it.place));
+    let ends = runs::far_ends(&places, &roster.stations, roster.frame.range_m);
+    for end in ends.into_iter().rev() {
+        let [a, b] = end.map(|it| line[it]);
+        let place = Place {
+            x_m: a.place.x_m.midpoint(b.place.x_m),
+            y_m: a.place.y_m.midpoint(b.place.y_m),
+        };
+        let width_m = a.width_m.midpoint(b.width_m);
+        line.insert(end[0].max(end[1]), GroundPoint { place, width_m });
+    }
 }
 
 /// The longest step of a ground, if it is out of keeping with the others.

@@ -45,7 +45,7 @@ pub(super) fn of<'a>(
             && runs.len() > 1
             && runs.iter().all(|it| it.len() >= fewest)
     };
-    let mut unread = (table.unread()).filter(|it| !table.has(column) && !is_height(it.0));
+    let mut unread = (table.unread()).filter(|it| !table.has(column) && !is_height(it.0, &it.1));
     if let Some((heading, _)) = unread.find(|it| tells_apart(&it.1)) {
         return Err(table.error(format!(
             "the column {} seems to tell shapes apart; rename it `{}`, or `notes` if they are one",
@@ -72,32 +72,47 @@ pub(super) fn of<'a>(
 }
 
 /// Heights that are rounded come in blocks, as the names of shapes do.
-fn is_height(heading: &str) -> bool {
+fn is_height(heading: &str, cells: &[&str]) -> bool {
+    let is_number =
+        |it: &&str| it.starts_with(|it: char| it.is_ascii_digit() || "+-.".contains(it));
     let mut words = heading.split(|it: char| !it.is_alphabetic());
-    words.any(|word| HEIGHTS.contains(&fold(word).as_str()))
+    words.any(|word| HEIGHTS.contains(&fold(word).as_str())) && cells.iter().all(is_number)
 }
 
-/// Refuses a line's end that lies far beyond the point before it, unless a station stands out there
-/// or another of the `lines` passes it.
+/// The ends of a line that lie far beyond the point before them, with no station out there. Each
+/// is given with that point, by their indices.
+pub(super) fn far_ends(line: &[Place], stations: &[Station], range_m: f64) -> Vec<[usize; 2]> {
+    let Some(last) = Some(line.len() - 1).filter(|&it| it > 1) else {
+        return Vec::new();
+    };
+    let usual_m = median(line.windows(2).map(|it| it[0].distance(it[1])).collect());
+    let is_far = |end: &[usize; 3]| {
+        let [tip, from, before] = end.map(|it| line[it]);
+        let out_m = tip.distance(from);
+        out_m > (LEAST_SPIKE * range_m).max(LONG_STEP * usual_m.max(from.distance(before)))
+            && !stations
+                .iter()
+                .any(|it| it.place.distance(tip) < out_m / 2.0)
+    };
+    let ends = [[0, 1, 2], [last, last - 1, last - 2]].into_iter();
+    ends.filter(is_far).map(|it| [it[0], it[1]]).collect()
+}
+
+/// Refuses any of the [`far_ends`] of the `lines`, unless another of them passes it.
 pub(super) fn check_ends(lines: &[Run], stations: &[Station], frame: Frame) -> Result<()> {
-    let range_m = frame.range_m;
-    for line in lines.iter().filter(|it| it.len() > 2) {
-        let usual_m = median(
-            line.windows(2)
-                .map(|it| it[0].1.distance(it[1].1))
-                .collect(),
-        );
-        let last = line.len() - 1;
-        for end in [[0, 1, 2], [last, last - 1, last - 2]] {
-            let [(row, tip), (_, from), (_, before)] = end.map(|it| line[it]);
-            let out_m = tip.distance(from);
-            let is_there = |it: &Station| it.place.distance(tip) < out_m / 2.0;
+    for line in lines {
+        let places = Vec::from_iter(line.iter().map(|it| it.1));
+        for end in far_ends(&places, stations, frame.range_m) {
+            let [(row, tip), (_, from)] = end.map(|it| line[it]);
             let mut others = lines.iter().filter(|it| !std::ptr::eq(*it, line)).flatten();
-            if out_m > (LEAST_SPIKE * range_m).max(LONG_STEP * usual_m.max(from.distance(before)))
-                && !stations.iter().any(is_there)
-                && others.all(|it| it.1.distance(tip) > range_m)
-            {
-                return Err(stray(row, tip, out_m, "in its last step", frame));
+            if others.all(|it| it.1.distance(tip) > frame.range_m) {
+                return Err(stray(
+                    row,
+                    tip,
+                    tip.distance(from),
+                    "in its last step",
+                    frame,
+                ));
             }
         }
     }

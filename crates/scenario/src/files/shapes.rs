@@ -94,8 +94,8 @@ fn openness(points: &[Coord]) -> f64 {
     gap / Euclidean.length(&LineString(points.to_vec()))
 }
 
-/// What gives a layer's outlines. An open line that goes round the points may be an outline that was
-/// not finished, with its landmarks. Any other is only a way to the corners, or between them.
+/// What gives a layer's outlines. An open line may be an outline that was not finished, with its
+/// landmarks, unless it is a straight way to the points, or keeps within them from one to another.
 fn outline_kind(parts: &[&Part]) -> Kind {
     let of_kind = |kind| parts.iter().filter(move |it| it.kind == kind);
     let corners = Vec::from_iter(of_kind(Kind::Point).map(|it| it.points[0]));
@@ -104,10 +104,19 @@ fn outline_kind(parts: &[&Part]) -> Kind {
             .convex_hull()
             .unsigned_area()
     };
+    let joins_corners = |line: &[Coord]| {
+        let near = OPEN_SHARE / 2.0 * Euclidean.length(&LineString(line.to_vec()));
+        let is_at_corner =
+            |&end: &Coord| corners.iter().any(|&it| Euclidean.distance(it, end) < near);
+        [line[0], line[line.len() - 1]].iter().all(is_at_corner)
+    };
     let is_a_way = |line: &&Part| match openness(&line.points) {
         ..=OPEN_SHARE => false,
         STRAIGHT_SHARE.. => true,
-        _ => spanned(&line.points) < (1.0 + STRAY_SHARE) * spanned(&[]),
+        _ => {
+            joins_corners(&line.points)
+                && spanned(&line.points) < (1.0 + STRAY_SHARE) * spanned(&[])
+        }
     };
     match parts.iter().map(|it| it.kind).max() {
         Some(Kind::Line) if corners.len() > 2 && of_kind(Kind::Line).all(is_a_way) => Kind::Point,

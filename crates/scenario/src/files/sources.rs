@@ -30,6 +30,8 @@ struct Pair<'a> {
     other: Place,
     /// Whether that source still has a place which the degrees are meant to correct.
     is_stale: bool,
+    /// The worth of the last digit of its degrees.
+    step_m: f64,
 }
 
 /// Holds the other positions in each row against its `places`, which are by its degrees. Metres
@@ -57,8 +59,11 @@ pub(super) fn reconcile(
             || 2 * given.iter().filter_map(|&it| as_degrees(it)).count() > given.len()
                 && !table.has_unit(X);
         let unit_m = if in_degrees { DEGREE_M } else { 1.0 };
-        let other_step_m = unit_m * last_digit(table, axes);
-        let steps_m = [DEGREE_M * last_digit(table, [LAT, LON]), other_step_m];
+        let finest = table.rows().map(|row| last_digit(row, axes));
+        let other_step_m = unit_m * finest.fold(1.0, f64::min);
+        // A row may have lost its last zeros, or be one of a few that were typed in full.
+        let step_m = |row| DEGREE_M * last_digit(row, [LAT, LON]);
+        let steps_m = [median(table.rows().map(step_m).collect()), other_step_m];
         let pair = |(at, (row, &place)): (usize, (_, &Place))| {
             let (x_m, y_m) = numbers(row)?;
             let other = match in_degrees {
@@ -73,6 +78,7 @@ pub(super) fn reconcile(
                 place,
                 other,
                 is_stale,
+                step_m: step_m(row).min(steps_m[0]),
             })
         };
         let pairs = Vec::from_iter(table.rows().zip(&*places).enumerate().filter_map(pair));
@@ -80,16 +86,16 @@ pub(super) fn reconcile(
         let is_on_plane = is_stated && median(pairs.iter().map(gap_m).collect()) < FAR_M;
         let odd = match is_on_plane {
             true => (pairs.iter().filter(|it| !it.is_stale))
-                .map(|it| (it.row, gap_m(it)))
-                .find(|it| it.1 > SLACK_M + steps_m[0] + steps_m[1]),
+                .find(|it| gap_m(it) > SLACK_M + it.step_m + other_step_m)
+                .map(|it| (it.row, gap_m(it))),
             false => odd_on_grid(&pairs, steps_m),
         };
         if let Some((row, gap_m)) = odd {
             return Err(disagreement(row, axes, gap_m));
         }
-        let are_degrees_coarser = is_on_plane && steps_m[0] > steps_m[1].max(SLACK_M);
-        for pair in pairs.iter().filter(|_| are_degrees_coarser) {
-            if !pair.is_stale || rounds_to(pair, origin, steps_m[0]) {
+        let is_coarser = |it: &&Pair| is_on_plane && it.step_m > other_step_m.max(SLACK_M);
+        for pair in pairs.iter().filter(is_coarser) {
+            if !pair.is_stale || rounds_to(pair, origin) {
                 places[pair.at] = pair.other;
             }
         }
@@ -97,11 +103,11 @@ pub(super) fn reconcile(
     Ok(())
 }
 
-/// Whether a row's degrees are no more than its other position, rounded to steps of `step_m`.
-fn rounds_to(pair: &Pair, origin: Origin, step_m: f64) -> bool {
+/// Whether a row's degrees are no more than its other position, rounded.
+fn rounds_to(pair: &Pair, origin: Origin) -> bool {
     let [given, other] = [pair.place, pair.other].map(|it| degrees(origin, it));
     let gap = (given.0 - other.0).abs().max((given.1 - other.1).abs());
-    DEGREE_M * gap <= step_m / 2.0 + SLACK_M
+    DEGREE_M * gap <= pair.step_m / 2.0 + SLACK_M
 }
 
 fn disagreement(row: Row, [x, y]: [Column; 2], gap_m: f64) -> Error {
@@ -114,13 +120,13 @@ fn disagreement(row: Row, [x, y]: [Column; 2], gap_m: f64) -> Error {
     ))
 }
 
-/// The worth of the finest digit in two columns.
-fn last_digit(table: &Table, axes: [Column; 2]) -> f64 {
+/// The worth of the finest digit in two cells.
+fn last_digit(row: Row, axes: [Column; 2]) -> f64 {
     let decimals = |text: &str| {
         let fraction = text.split(['.', ',']).nth(1).unwrap_or_default();
         fraction.bytes().take_while(u8::is_ascii_digit).count()
     };
-    let cells = table.rows().flat_map(|row| axes.map(|it| row.text(it)));
+    let cells = axes.into_iter().map(|it| row.text(it));
     0.1_f64.powi(cells.map(decimals).max().unwrap_or(0) as i32)
 }
 

@@ -276,7 +276,7 @@ impl Table {
         }
     }
 
-    /// Whether a column of whole numbers looks like fractions: some are padded with zeros, or all
+    /// Whether a column of whole numbers looks like fractions: it alone is padded with zeros, or all
     /// are short while the `spare` column, which is meant for words, holds numbers that count nothing.
     fn has_fractions(&self, index: usize, spare: usize) -> bool {
         let cells = |index: usize| self.rows().map(move |row| row.cells[index].as_str());
@@ -295,8 +295,12 @@ impl Table {
                 .get(spare)
                 .is_some_and(|it| is_notes(it));
         let are_short = cells(index).all(|it| it.len() <= 2) && cells(index).any(|it| it != "0");
-        index < spare && cells(index).any(|it| it.len() > 1 && it.starts_with('0'))
-            || is_for_words && are_short && !is_numbering
+        let is_padded = |index| cells(index).any(|it| it.len() > 1 && it.starts_with('0'));
+        // A program writes its fractions to one length, or drops their last zeros.
+        let are_ragged = cells(index).any(|it| it.len() == 1)
+            && cells(index).any(|it| it.len() > 1 && it.ends_with('0'));
+        index < spare && is_padded(index) && !is_padded(index - 1)
+            || is_for_words && are_short && !are_ragged && !is_numbering
     }
 
     fn reads(&self, index: usize) -> bool {

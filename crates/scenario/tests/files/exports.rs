@@ -411,6 +411,34 @@ fn heights_in_steps_do_not_tell_shapes_apart() {
 }
 
 #[test]
+fn words_under_a_heading_like_a_height_s_do_tell_shapes_apart() {
+    let rows = "0,0,90,main\n400,0,90,main\n200,50,90,side\n200,400,90,side";
+    let text = format!("x_m,y_m,width_m,alt_name\n{rows}");
+    assert_refused("ground.csv", text, "seems to tell shapes apart");
+}
+
+#[test]
+fn whole_metres_that_no_program_writes_as_fractions_are_read() {
+    for text in [
+        "id,x_m,y_m,name\n0,0,5,4100\n1,100,25,4107\n2,200,70,4230",
+        "id,x_m,y_m,z\n0,0000,0005,10\n1,0100,0025,20\n2,0200,0070,30",
+    ] {
+        assert_eq!(read("stations.csv", text).stations[1].place.y_m, 25.0);
+    }
+}
+
+#[test]
+fn a_long_reach_that_was_a_line_of_its_own_is_read_again_once_it_is_joined() {
+    let pieces = [river(0..20), river([19, 99].into_iter())].map(|it| (Value::Null, it));
+    let (joined, _) = ground_of(&pieces, Some(100.0));
+    let row =
+        |it: &quiet_mesh_core::GroundPoint| format!("\n{},{},100", it.place.x_m, it.place.y_m);
+    let rows = String::from_iter(joined.lines[0].iter().map(row));
+    let again = read("ground.csv", format!("x_m,y_m,width_m{rows}"));
+    assert_eq!(again.ground.unwrap().length_m(), joined.length_m());
+}
+
+#[test]
 fn feet_are_converted_or_named() {
     let rows = "\n0,0,0\n1,500,0\n2,1000,250";
     let metres = read("stations.csv", "id,x_m,y_m\n0,0,0\n1,152.4,0\n2,304.8,76.2");

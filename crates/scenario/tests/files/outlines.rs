@@ -157,6 +157,10 @@ fn waypoints_are_the_corners_beside_a_track_that_can_be_no_other_outline() {
         assert_eq!((found.scenario.floor_m2() / 1e3).round(), 138.0);
         assert!(found.warnings[0].contains("skipped for another geometry or none: 1"));
     }
+    for inside in [[1, 1], [0, 0]] {
+        let unfinished = areas(&[inside, [1, 3], [3, 3], [3, 1], [2, 1]]).unwrap_err();
+        assert!(unfinished.to_string().contains("close this line"));
+    }
     let round_them = areas(&[[0, 0], [0, 9], [9, 9], [9, 0]]).unwrap_err();
     assert!(
         round_them
