@@ -72,6 +72,7 @@ impl ChannelOptions {
             post_ids: scenario.posts.iter().map(|post| post.id).collect(),
             retired: scenario.ids_of(Role::Retired),
             spares: scenario.spares(),
+            relays: scenario.ids_of(Role::Relay),
             fence: self.shard.map_or(Ok(None), |_| scenario.fence_map())?,
             listen: self.listen,
             shards: self.shards,

@@ -20,6 +20,8 @@ pub struct Config {
     pub retired: Vec<StationId>,
     /// The spares, ascending. They plan as rovers do, but are not counted among them.
     pub spares: Vec<StationId>,
+    /// The relays, spares included, ascending.
+    pub relays: Vec<StationId>,
     /// What the tap calls each of the mesh's posts.
     pub post_ids: Vec<u32>,
     /// The folder for the sockets and the clock's mark.
@@ -56,6 +58,7 @@ impl Config {
             fence: None,
             retired: Vec::new(),
             spares: Vec::new(),
+            relays: Vec::new(),
             dir: dir.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             shards: Vec::new(),

@@ -48,6 +48,8 @@ pub(crate) struct Beat {
     pub air: Option<Duration>,
     /// Whether any of its stations is on the air.
     pub is_manned: bool,
+    /// Whether its real clock may yet leap to what its stations reckon.
+    pub is_lost: bool,
 }
 
 #[derive(Serialize, Deserialize)]

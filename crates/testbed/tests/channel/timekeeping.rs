@@ -227,6 +227,76 @@ fn a_real_clock_with_an_empty_folder_goes_by_most_of_the_stations_computers() {
 }
 
 #[test]
+fn a_lost_clock_that_too_few_have_played_still_goes_by_the_others_computers() {
+    let dir = tempfile::tempdir().unwrap();
+    let (started, mut config) = (Instant::now(), real_config(dir.path()));
+    config.patience = Duration::from_millis(300);
+    config.relays = (0..7).collect();
+    let mut channel = Running::start(&config);
+    let start = |id, began| {
+        let address = Address::of_channel(dir.path());
+        Station::remembering(address, id, every(2), (deadline(0), None), began)
+    };
+    let early = Vec::from_iter((0..8).map(|id| start(id, None)));
+    early[0].first_told(at(1, 1));
+    let began = Some(started - Duration::from_secs(1000));
+    let _late = Vec::from_iter((8..STATIONS).map(|id| start(id, began)));
+    channel.await_stations(&everyone());
+    assert!(time_of(&mut channel) >= deadline(499));
+    channel.stop();
+}
+
+#[test]
+fn the_computers_of_a_shard_with_an_empty_folder_do_not_move_the_shards_that_keep_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut configs, mut shards, mut stations) = shards::start(dir.path(), every(600), real);
+    stations[0].first_told(deadline(0));
+    shards.remove(2).stop();
+    stations.truncate(8);
+    std::fs::remove_dir_all(&configs[2].dir).unwrap();
+    configs[2].patience = Duration::from_secs(60);
+    shards.push(Running::start(&configs[2]));
+    eventually(|| (time_of(&mut shards[2]) == deadline(0)).then_some(()));
+    let began = Some(Instant::now() - Duration::from_secs(1500));
+    let start = |id| {
+        let address = Address::of_channel(&configs[2].dir);
+        Station::remembering(address, id, every(600), (deadline(0), None), began)
+    };
+    let _wrong = Vec::from_iter((8..STATIONS).map(start));
+    shards[2].await_stations(&[8, 9, 10, 11]);
+    assert_eq!(time_of(&mut shards[2]), deadline(0));
+    shards.into_iter().for_each(Running::stop);
+}
+
+#[test]
+fn stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let (started, config, old) = (Instant::now(), real_config(dir.path()), every(600));
+    let (channel, stations) = Running::with_fleet(&config, old);
+    stations[0].first_told(at(0, 1));
+    channel.stop();
+    drop(stations);
+    age_anchor(dir.path(), 700);
+    let mut channel = Running::start(&config);
+    let new = with_period(old, 10, 1);
+    for fleet in [new, old, new] {
+        let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(fleet, &config, id)));
+        stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
+    }
+    assert!(time_of(&mut channel) <= deadline(13 + started.elapsed().as_secs() / 10));
+    channel.stop();
+}
+
+/// Makes it as if the channel of this folder had been dead for so much longer.
+fn age_anchor(dir: &Path, seconds: u64) {
+    let path = dir.join("clock.json");
+    let mut mark: serde_json::Value = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    let saved_at = &mut mark["anchor"]["at"]["secs_since_epoch"];
+    *saved_at = (saved_at.as_u64().unwrap() - seconds).into();
+    std::fs::write(path, mark.to_string()).unwrap();
+}
+
+#[test]
 fn an_epochs_first_run_starts_by_its_period_and_its_shift() {
     let (old, dir) = (every(3), tempfile::tempdir().unwrap());
     let mut new = with_period(old, 2, 1);
@@ -250,11 +320,7 @@ fn a_channel_that_was_dead_while_a_longer_period_began_does_not_wait_for_it_to_c
     let (channel, stations) = Running::with_stations(&config);
     stations[0].first_told(at(0, 1));
     channel.stop();
-    let path = dir.path().join("clock.json");
-    let mut mark: serde_json::Value = std::fs::read_to_string(&path).unwrap().parse().unwrap();
-    let saved_at = &mut mark["anchor"]["at"]["secs_since_epoch"];
-    *saved_at = (saved_at.as_u64().unwrap() - 900).into();
-    std::fs::write(path, mark.to_string()).unwrap();
+    age_anchor(dir.path(), 900);
     let mut channel = Running::start(&config);
     stations[0].first_told(deadline(500));
     drop(stations);

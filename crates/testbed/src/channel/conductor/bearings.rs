@@ -58,7 +58,7 @@ impl Conductor {
         let (time, air) = match previous {
             Some(old) => (
                 calendar.deadline(self.time),
-                self.air_in_new_epoch(old, fleet),
+                self.carry_air_over(old, fleet),
             ),
             None => (calendar.round_up(self.time), self.saved_air(&calendar)),
         };
@@ -81,16 +81,21 @@ impl Conductor {
 
     /// Air time goes on through a change of epoch. But if the old calendar has counted on far past the
     /// change, the new one could be hours behind the runs that stations were told, and is moved up.
-    fn air_in_new_epoch(&self, old: PublicFleet, new: PublicFleet) -> Option<Duration> {
-        let (air, calendar) = (self.running_air()?, Calendar::of(&new));
+    /// That holds for the one period, since any other would take it for more runs.
+    fn carry_air_over(&mut self, old: PublicFleet, new: PublicFleet) -> Option<Duration> {
+        let (running, calendar) = (self.running_air()?, Calendar::of(&new));
+        let air = match old.timing.period_ns == new.timing.period_ns {
+            true => running,
+            false => running.saturating_sub(std::mem::take(&mut self.moved_up)),
+        };
         let told = calendar.air_time(calendar.deadline(self.time));
         let periods = Duration::from_nanos(old.timing.period_ns + new.timing.period_ns);
         let is_played = self.peers.beats().any(|it| it.fleet == new);
-        Some(if told > air + periods && !is_played {
-            told
-        } else {
-            air
-        })
+        if told <= air + periods || is_played {
+            return Some(air);
+        }
+        (self.moved_up, self.is_lost) = (self.moved_up + (told - air), false);
+        Some(told)
     }
 
     /// A real clock goes on while its process is dead, as a radio's does. So a folder that is put
@@ -137,6 +142,17 @@ impl Conductor {
     fn reckonings(&self) -> impl Iterator<Item = Duration> {
         let seats = self.seats.iter().take_while(|_| self.is_lost);
         seats.filter_map(|seat| seat.reckoning?.unbroken_at(self.seats.now))
+    }
+
+    /// Whether over half of this shard's rovers are on the air.
+    pub(super) fn has_most_rovers(&self) -> bool {
+        let is_rover = |id: &StationId| self.relays.binary_search(id).is_err();
+        let rovers = self.seats.ids().filter(is_rover).map(|id| &self.seats[id]);
+        let (on_air, all) = (rovers.filter(|seat| !seat.is_retired))
+            .fold((0, 0), |(on_air, all), seat| {
+                (on_air + usize::from(seat.is_on_air()), all + 1)
+            });
+        2 * on_air > all
     }
 
     /// How many stations may yet ask to attach. None does, once none has come for a while.
@@ -190,13 +206,17 @@ impl Conductor {
         let (now, is_anyone_absent) = (self.seats.now, self.peers.absent().next().is_some());
         self.listens_until
             .take_if(|until| now >= *until || !is_anyone_absent);
-        let kin =
-            (self.peers.beats()).filter(|it| self.fleet.is_some_and(|own| own.id == it.fleet.id));
-        let theirs = kin
+        let own = self.running_air();
+        let kin = || {
+            (self.peers.beats()).filter(|it| self.fleet.is_some_and(|own| own.id == it.fleet.id))
+        };
+        self.is_lost &= kin().all(|it| it.is_lost || it.air.is_none());
+        // Air time may have been moved up for another period.
+        let theirs = kin()
+            .filter(|it| own.is_none() || it.fleet.timing.period_ns == calendar.0.period_ns)
             .filter_map(|it| it.air)
             .max()
             .filter(|&it| is_playable(calendar.reading_at(it)));
-        let own = self.running_air();
         let Some(air) =
             theirs.filter(|_| theirs > own && self.clock == Clock::Real && !self.is_at_hold())
         else {

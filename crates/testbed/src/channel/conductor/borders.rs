@@ -257,6 +257,7 @@ impl Conductor {
             time: self.time,
             air,
             is_manned: self.seats.iter().any(|seat| seat.is_on_air()),
+            is_lost: self.is_lost,
         });
         let limit = match self.clock {
             Clock::Virtual => self.patience,

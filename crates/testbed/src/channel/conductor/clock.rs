@@ -98,7 +98,9 @@ impl Conductor {
             _ if !self.is_ready_for_block(calendar) => return Ok(false),
             _ => {
                 self.play_block(calendar);
-                (self.phase, self.is_lost) = (Phase::Playing, false);
+                self.phase = Phase::Playing;
+                // Relays keep no time while they are off, and a few rovers decide nothing.
+                self.is_lost = self.is_lost && !self.has_most_rovers();
             }
         }
         Ok(true)

@@ -60,6 +60,7 @@ pub(crate) struct Conductor {
     pub peers: Peers,
     territory: Territory,
     spares: Vec<StationId>,
+    relays: Vec<StationId>,
     offered: Option<Offered>,
     pledges: Pledges,
     /// Other shards' frames for a block that is not in play yet.
@@ -76,8 +77,11 @@ pub(crate) struct Conductor {
     restarted: Option<Instant>,
     /// The folder's mark when it started, or the later time that stations have shown it.
     known_time: Time,
-    /// Whether the real clock found no beat in its folder, and has been neither played nor held since.
+    /// Whether the real clock found no beat in its folder, and has not since been held, played by
+    /// most rovers, or shown the time by a shard that knows it.
     is_lost: bool,
+    /// How far air time was put forward to suit the present period.
+    moved_up: Duration,
     /// Until then, it waits for the other shards to tell it the time.
     listens_until: Option<Instant>,
     /// The air time before which no station is seated.
@@ -125,6 +129,7 @@ impl Conductor {
             peers: Peers::new(config.shard, &config.shards),
             territory,
             spares: config.spares.clone(),
+            relays: config.relays.clone(),
             offered: None,
             pledges: Pledges::default(),
             early_frames: Vec::new(),
@@ -136,6 +141,7 @@ impl Conductor {
             restarted: None,
             known_time: time,
             is_lost: config.clock == Clock::Real && !config.hold,
+            moved_up: Duration::ZERO,
             listens_until: (config.clock == Clock::Real && config.shards.len() > 1)
                 .then(|| now + PEERS_ANSWER),
             silent_until: Duration::ZERO,

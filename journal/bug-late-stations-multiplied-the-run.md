@@ -1,0 +1,14 @@
+# Stations that came back late from an old epoch multiplied the real clock's run
+
+**Found by** an independent test of the stand-in and the readers, by a model.
+
+**How it showed.** A fleet and its channel were off while the period went from 9 s to 3 s. Two rovers came back 6 s before the other five, and the clock read run 88 where the calendar had 16.
+
+**Cause.** The channel plays the epoch that most stations ask for, so it went to the new one, back, and on again. Going to the longer period, it [moved air time up](bug-the-real-clock-stayed-late.md) to the run that it had told.
+The shorter period then read that time as three times as many runs.
+
+**Fix.** The channel remembers how far it moved air time, and takes that off when the period changes. A shard that is running follows only shards of its own period. I read that second case in the code, and did not play it.
+
+**Test.** `stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run`, which was written first and failed.
+
+**Cost.** After such a move, the first run of the next change of period may be late by as much. The move is not saved, so a channel that is killed between two changes of epoch can still leap.
