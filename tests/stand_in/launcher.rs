@@ -259,3 +259,37 @@ fn a_record_that_spans_epochs_with_other_lengths_of_run_passes() {
     assert_eq!(HashSet::<_>::from_iter(deadlines).len(), 2);
     bench.check("out");
 }
+
+#[test]
+fn after_an_epoch_with_another_radio_rovers_are_owed_what_that_radio_can_give() {
+    // Without relay 11, only the radio with the finer power serves every rover.
+    let bench = Workbench::generate("canyon --stations 8 --length 300");
+    bench.set_faults("0.1,,crash,11");
+    let launcher = Running::start(&bench, KEPT);
+    let owed = |out| {
+        Vec::from_iter(
+            bench
+                .lines(out, "joined")
+                .iter()
+                .map(|it| it["stations"].clone()),
+        )
+    };
+    wait_until(|| !owed("out").is_empty());
+    bench.change("\"reference\"", "\"802.15.4\"");
+    launcher.signal(Signal::STOP);
+    let first_run = owed("out").len() + 8;
+    let after = format!("--after out/fleet --first-run {first_run} --over-the-air");
+    printed(&bench, &format!("provision mesh --out epoch {after}"));
+    printed(
+        &bench,
+        "rekey out/fleet/station-0 --from epoch/announcement --catch-up",
+    );
+    launcher.signal(Signal::CONT);
+    wait_until(|| owed("out").len() > first_run + 1);
+    launcher.end(Signal::INT);
+    bench.play("simulate", "new");
+    let (played, new) = (owed("out"), owed("new"));
+    assert_ne!(played[first_run - 1], new[1]);
+    assert_eq!(played[first_run], new[1]);
+    bench.check("out");
+}

@@ -44,7 +44,10 @@ impl PlayOptions {
         scenario.runs = self.runs.unwrap_or(scenario.runs);
         scenario.class.schedule = self.schedule.unwrap_or(scenario.class.schedule);
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        Experiment::new(scenario, algorithm, seed)
+        Ok(Experiment {
+            catalog: catalog.clone(),
+            ..Experiment::new(scenario, algorithm, seed)?
+        })
     }
 }
 

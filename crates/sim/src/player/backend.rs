@@ -1,8 +1,10 @@
 //! What a scenario is played on.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use quiet_mesh_core::{
-    Ack, Decision, Fate, FleetUse, Input, Outcome, Place, Run, StationId, Time, Timing,
+    Ack, Decision, Fate, Fleet, FleetUse, Input, Outcome, Place, Run, StationId, Time, Timing,
 };
 use serde_json::{Map, Value};
 
@@ -13,6 +15,11 @@ pub trait Backend {
 
     /// Lets the clock go as far as `hold`. Returns once it has reached `until`, or after a moment.
     fn play(&mut self, until: Time, hold: Time) -> Result<Tick>;
+
+    /// The fleet that played a run, if an epoch has given it another timing than the `known` one.
+    fn retimed_fleet(&self, _known: &Timing, _run: Run) -> Option<Arc<Fleet>> {
+        None
+    }
 
     /// Reads the clock.
     fn now(&mut self) -> Result<Time>;

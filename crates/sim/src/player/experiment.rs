@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::Setup;
 use anyhow::{Result, ensure};
-use quiet_mesh_core::{Algorithm, Fleet, ScheduleKind, Timing};
+use quiet_mesh_core::{Algorithm, Catalog, Fleet, ScheduleKind, Timing};
 use quiet_mesh_scenario::Scenario;
 
 /// The fleet, mesh and keys with which the stand-in plays `scenario` from `seed`.
@@ -33,6 +33,8 @@ pub fn setup(scenario: &Scenario, algorithm: Arc<dyn Algorithm>, seed: u64) -> R
 pub struct Experiment {
     pub scenario: Scenario,
     pub setup: Setup,
+    /// The algorithms that a later epoch may run.
+    pub catalog: Catalog,
     /// The bounds of its class that the mesh breaks.
     pub outside_class: Vec<String>,
 }
@@ -41,6 +43,7 @@ impl Experiment {
     pub fn new(scenario: Scenario, algorithm: Arc<dyn Algorithm>, seed: u64) -> Result<Self> {
         Ok(Experiment {
             setup: setup(&scenario, algorithm, seed)?,
+            catalog: Catalog::default(),
             outside_class: scenario.class_warnings(),
             scenario,
         })

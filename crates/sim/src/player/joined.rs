@@ -8,7 +8,6 @@ use quiet_mesh_core::{FenceMap, Role, Run, ScheduleKind, Site, StationId};
 
 use super::Player;
 use super::backend::Backend;
-use crate::Setup;
 
 /// The faults in force at one moment of a run.
 pub(super) struct Moment {
@@ -33,7 +32,7 @@ impl<S: Backend> Player<'_, S> {
 
     /// Records who was owed a commit, and who else would be if long links could be relied on.
     pub(super) fn record_joined(&self, run: Run) {
-        let Setup { fleet, site, .. } = &self.experiment.setup;
+        let (fleet, site) = (&self.fleet, &self.experiment.setup.site);
         if let Some(map) = fleet.fence() {
             let (stations, up) = self.served(run, map);
             let mut down = Vec::from_iter(map.fence().relays.iter().map(|it| it.id));
@@ -63,7 +62,7 @@ impl<S: Backend> Player<'_, S> {
     /// of such rovers. The path may lead through any rover that was up at that moment, over links
     /// that need at most the `longest` share of the range.
     fn joined(&self, run: Run, site: Option<&Site>, longest: f64) -> Vec<StationId> {
-        let fleet = &self.experiment.setup.fleet;
+        let fleet = &self.fleet;
         let mesh = self.experiment.scenario.mesh_at(run).working();
         let on_air = |id| site.is_none_or(|it| it.is_on_ground(mesh.fix(id, run)));
         let mut links = mesh.two_way_links();
@@ -88,10 +87,7 @@ impl<S: Backend> Player<'_, S> {
     /// The rovers that were up for all of `run`, and that one piece of the fence served together
     /// with a quorum, and that piece: relays that were up and uncut for all of it.
     fn served(&self, run: Run, map: &FenceMap) -> (Vec<StationId>, Vec<StationId>) {
-        let (fleet, mesh) = (
-            &self.experiment.setup.fleet,
-            self.experiment.scenario.mesh_at(run).working(),
-        );
+        let (fleet, mesh) = (&self.fleet, self.experiment.scenario.mesh_at(run).working());
         let hearers = mesh.hearers();
         let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
         let is_uncut = |a, b| cuts.iter().all(|side| has(side, a) == has(side, b));
@@ -136,7 +132,7 @@ impl<S: Backend> Player<'_, S> {
     }
 
     fn is_up_at(&self, moment: &Moment, id: StationId) -> bool {
-        match self.experiment.setup.fleet.is_rover(id) {
+        match self.fleet.is_rover(id) {
             true => has(&moment.up, id),
             false => !has(&moment.relays_down, id),
         }

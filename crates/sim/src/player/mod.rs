@@ -21,12 +21,13 @@ mod unscripted;
 mod usage;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::Result;
 use quiet_mesh_check::RecordedEvent;
-use quiet_mesh_core::{Run, StationId, Time};
+use quiet_mesh_core::{Fleet, Run, StationId, Time};
 
 pub use backend::{Backend, InputReply, PlayTotals, RunAnswer, Tick};
 pub use board::{Scoreboard, Scores};
@@ -53,6 +54,8 @@ pub struct Player<'a, S: Backend> {
     /// What onlookers may read meanwhile.
     pub board: Scoreboard,
     experiment: &'a Experiment,
+    /// That of the last run that ended.
+    fleet: Arc<Fleet>,
     backend: &'a mut S,
     history: History,
     observer: &'a dyn Observer,
@@ -104,6 +107,7 @@ impl<'a, S: Backend> Player<'a, S> {
             runs: Vec::new(),
             unasked: Vec::new(),
             was_any_pending: false,
+            fleet: experiment.setup.fleet.clone(),
             experiment,
             backend,
             history,

@@ -16,6 +16,9 @@ impl<S: Backend> Player<'_, S> {
         self.ask_those_who_are_back()?;
         let answers = self.ask(run)?;
         self.was_any_pending = answers.iter().any(|it| matches!(it.1, RunAnswer::Pending));
+        if let Some(fleet) = self.backend.retimed_fleet(self.fleet.timing(), run) {
+            self.fleet = fleet;
+        }
         self.record_joined(run);
         self.history.flush()?;
         let rovers = self.experiment.setup.fleet.rovers();

@@ -20,6 +20,7 @@ use super::usage::ProcessUsage;
 /// prints and writes nothing, and returns the fleet as it stands at the last deadline.
 pub fn rehearse(scenario: Scenario, setup: Setup, probe: &mut dyn Probe) -> Result<Sim> {
     let experiment = Experiment {
+        catalog: Default::default(),
         scenario,
         setup,
         outside_class: Vec::new(),

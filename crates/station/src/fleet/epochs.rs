@@ -3,9 +3,10 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Catalog, StationId};
+use quiet_mesh_core::{Catalog, Fleet, Run, StationId};
 
 use super::identity::{ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
@@ -61,6 +62,12 @@ pub(crate) fn return_to(folder: &Folder, running: &Identity) {
 /// The id of the station whose folder this is.
 pub fn station_of(folder: &Folder, catalog: &Catalog) -> Result<StationId> {
     Ok(current(folder, catalog)?.id())
+}
+
+/// The fleet of the epoch that this folder is in, and its first run.
+pub fn fleet_of(folder: &Folder, catalog: &Catalog) -> Result<(Arc<Fleet>, Run)> {
+    let identity = current(folder, catalog)?;
+    Ok((identity.fleet.clone(), identity.first_run()))
 }
 
 impl<'a> Epochs<'a> {

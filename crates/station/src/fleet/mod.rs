@@ -18,7 +18,7 @@ mod taken_back;
 mod terrain;
 mod timeliness;
 
-pub use epochs::station_of;
+pub use epochs::{fleet_of, station_of};
 pub(crate) use identity::Identity;
 pub(crate) use install::signed_serial;
 pub use install::{Installed, install_announcement, install_epoch, is_replaced_in};

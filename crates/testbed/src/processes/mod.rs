@@ -12,15 +12,16 @@ mod waiters;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{self, Path};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_client::{Client, Error, RunReport, RunStatus};
-use quiet_mesh_core::{Fate, Input, Place, Role, Run, StationId, Time, Timing};
+use quiet_mesh_core::{Catalog, Fate, Fleet, Input, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
 use quiet_mesh_sim::air::{Medium, TapOptions};
-use quiet_mesh_station::{Secret, provision};
+use quiet_mesh_station::{Secret, fleet_of, provision};
 use serde_json::{Map, Value, json};
 
 use crate::cluster::ClusterSettings;
@@ -51,6 +52,7 @@ pub(crate) struct Processes<'a> {
     air: Air,
     /// Set by Ctrl-C.
     stop: &'a AtomicBool,
+    catalog: &'a Catalog,
     timing: Timing,
     clock: Clock,
     /// The seconds that a run must last, and when the latest began.
@@ -78,7 +80,7 @@ pub(crate) struct Processes<'a> {
 impl<'a> Processes<'a> {
     /// Provisions the fleet in `out`, and starts it with its clock standing before the first run.
     pub fn start(
-        experiment: &Experiment,
+        experiment: &'a Experiment,
         scenario: &Path,
         out: &Path,
         tap: TapOptions,
@@ -103,6 +105,7 @@ impl<'a> Processes<'a> {
                 Medium::loss_key(setup.seed),
             )?,
             stop,
+            catalog: &experiment.catalog,
             timing: *experiment.timing(),
             clock: settings.clock,
             pace: settings.pace,
@@ -167,6 +170,18 @@ impl<'a> Processes<'a> {
 
 impl Backend for Processes<'_> {
     type Backup = Backup;
+
+    fn retimed_fleet(&self, known: &Timing, run: Run) -> Option<Arc<Fleet>> {
+        if *known == self.timing {
+            return None;
+        }
+        let fleet = |id| fleet_of(&self.stations.folder(id), self.catalog).ok();
+        let ids = (0..).take(self.timing.stations);
+        let (fleet, first_run) = ids
+            .filter_map(fleet)
+            .find(|it| *it.0.timing() == self.timing)?;
+        (first_run <= run).then_some(fleet)
+    }
 
     fn play(&mut self, until: Time, hold: Time) -> Result<Tick> {
         let (now, reached) = self.let_clock_go(until, hold)?;
