@@ -9,3 +9,6 @@ Found in 0.4.0 by an independent test of the air, by a model: `one-weak-relay-ex
 **Test.** `entries_go_round_a_listener_that_sends_or_hears_badly`, which missed 48 memberships without the fix, and 28 with its first half alone.
 
 **Cost.** No air time. Where links are poor, more relays carry entries that others carry too.
+
+**Left.** To see what that costs we played the example `phases` with `--seed 1000 --fleets 2 --runs 4 --floor-fence --ground straight --down 0.02`. With `--loss 0.1` every rover committed. With `--loss 0.2` only 72% did,
+as against 62% in 0.4.0, nearly all for too few votes. That is open, and no longer phases were tried.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quiet_mesh_core::{Census, PhaseKind, Place, Role, Slot};
-use quiet_mesh_scenario::{FenceLayout, Post, Scenario};
+use quiet_mesh_scenario::generate::{self, CanyonRecipe};
+use quiet_mesh_scenario::{FenceLayout, Post, RadioProfile, Scenario};
 use quiet_mesh_sim::{Sim, on_frames, player};
 
 use crate::fence::{canyon, canyon_in, counted, fleet, play_until, without_spares};
@@ -168,4 +169,20 @@ fn a_fleet_in_one_camp_commits_by_any_one_cell_that_is_left_after_the_entries() 
         }
     }
     assert!(played > 10);
+}
+
+/// Its steps of power are 4 dB, so a cover seldom stands in for the one beside it.
+#[test]
+#[should_panic(expected = "no cell is whole")]
+fn known_issue_on_802_15_4_a_rover_has_a_cell_with_any_one_relay_down() {
+    let mut scenario = CanyonRecipe::new(96).generate(1).unwrap().scenario;
+    scenario.class.radio = RadioProfile::named("802.15.4").unwrap().radio;
+    scenario.lay_fence(FenceLayout::Sides).unwrap();
+    generate::scatter(&mut scenario, 1, 1);
+    let map = scenario.fence_map().unwrap().unwrap();
+    for rover in &scenario.stations[..96] {
+        assert!(map.is_served(rover.place, |_| true));
+        let is_served = |down| map.is_served(rover.place, |it| it != down);
+        assert!((0..map.shape().relays).all(is_served), "no cell is whole");
+    }
 }

@@ -352,3 +352,25 @@ fn a_few_rovers_commit_although_half_of_a_long_fence_is_down() {
     let down = counted(&mut sim, &scenario.rovers()).result["relays_down"].clone();
     assert!(down.as_array().unwrap().len() >= relays.len() / 2);
 }
+
+/// The phases have no time to make up for so many lost frames.
+#[test]
+#[should_panic(expected = "runs fall short")]
+fn known_issue_a_long_floor_commits_although_every_link_loses_a_fifth() {
+    let mut scenario = CanyonRecipe::new(800).generate(1).unwrap().scenario;
+    scenario.lay_fence(FenceLayout::Floor).unwrap();
+    let (map, mut sim) = (scenario.fence_map().unwrap().unwrap(), fleet(&scenario));
+    let down = (25..map.shape().relays).step_by(50);
+    down.for_each(|it| sim.crash(map.fence().relays[it].id));
+    let commits = |sim: &mut Sim| {
+        let run = sim.play_run(&mut ());
+        (0..800).filter_map(|id| decision(sim, id, run)).count()
+    };
+    let owed = commits(&mut sim);
+    assert!(owed > 780, "the fence is whole");
+    impair(&mut sim, &scenario, |_, _| 0.2);
+    assert!(
+        (0..6).all(|_| 100 * commits(&mut sim) >= 99 * owed),
+        "runs fall short"
+    );
+}
