@@ -63,6 +63,12 @@ pub trait Backend {
     /// Kills whatever plays the air and starts it again.
     fn restart_channel(&mut self) -> Result<()>;
 
+    /// Gives stations a moment to hear of a deadline, if the clock has not waited for them. Returns
+    /// whether it did.
+    fn await_stragglers(&mut self) -> bool {
+        false
+    }
+
     /// What the run that has just ended cost, as keys for `summary.json`.
     fn measure_run(&mut self) -> Map<String, Value>;
 

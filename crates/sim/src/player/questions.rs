@@ -14,8 +14,12 @@ impl<S: Backend> Player<'_, S> {
             self.ask(run - 1)?;
         }
         self.ask_those_who_are_back()?;
-        let answers = self.ask(run)?;
-        self.was_any_pending = answers.iter().any(|it| matches!(it.1, RunAnswer::Pending));
+        let is_pending = |it: &(_, RunAnswer)| matches!(it.1, RunAnswer::Pending);
+        let mut answers = self.ask(run)?;
+        if answers.iter().any(is_pending) && self.backend.await_stragglers() {
+            answers = self.ask(run)?;
+        }
+        self.was_any_pending = answers.iter().any(is_pending);
         if let Some(fleet) = self.backend.retimed_fleet(self.fleet.timing(), run) {
             self.fleet = fleet;
         }

@@ -282,6 +282,11 @@ impl Backend for Processes<'_> {
         self.settle()
     }
 
+    fn await_stragglers(&mut self) -> bool {
+        self.waiters.iter().for_each(Waiters::linger);
+        self.waiters.is_some()
+    }
+
     fn measure_run(&mut self) -> Map<String, Value> {
         let mut costs = Map::new();
         if let Some(waiters) = self.waiters.take() {

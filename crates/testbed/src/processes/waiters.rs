@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{self, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use quiet_mesh_client::{Client, MAX_WAIT_S, Pending, RunReport};
 use quiet_mesh_core::Run;
@@ -10,6 +10,9 @@ use serde_json::{Value, json};
 
 use super::TICK;
 use super::exchanges::Exchanges;
+
+/// How long a station that is behind the clock is waited for.
+const GRACE: Duration = Duration::from_secs(5);
 
 pub(super) struct Waiters {
     /// Dropping it sends home those who are still waiting.
@@ -45,6 +48,14 @@ impl Waiters {
             dismiss,
             arrivals,
             due,
+        }
+    }
+
+    /// Waits a while for every client to be answered.
+    pub fn linger(&self) {
+        let began = Instant::now();
+        while !self.arrivals.is_finished() && began.elapsed() < GRACE {
+            thread::sleep(TICK);
         }
     }
 
