@@ -20,10 +20,28 @@ The driver's CPU fell from 18 s to 14 s a play, measured once each. With three s
 
 One of the later three failed for a real reason: a rover that started during an epoch's first run entered that run.
 
-## What stays
+## What stayed, until 0.5.0
 
 With eight spinners the play ends, and fails. The driver needs about a third of a core, and the virtual clock waits for stations but not for clients. Making it wait
 would end the lag for good. We did not build that, since it changes the timing of a fault test.
 
 We had meant to drop either this driver or the one behind `cluster --load --chaos`. They share less than it seemed. This one needs no launcher, so it goes on over several machines and
 through a power cut, and its record must not come from the product. The other is documented and needs no Python, and now shares its handling of answers with the player.
+
+## The clock now waits
+
+On one machine, `air --wait-for` holds the clock between runs while the host has something overdue: a fault or an announcement of that run, or a client that has not dealt with the run before it.
+Nothing waits for a station. A client whose station is down, refuses or says `pending` is excused for that run. The limits, seeds, rates and judges are the same.
+
+We pinned the driver to one core with 30 spinners, on a machine whose load was over 100, and played each fleet once.
+
+| Driver | On cells | With rovers alone |
+|---|---|---|
+| Before | Failed in 146 s: 15 inputs were never counted | Passed in 212 s |
+| After | Passed in 255 s, with holds of up to 13 s | Passed in 230 s |
+
+With eight spinners the old driver passed on cells too, since the load slowed the stations as much. The limit of 400 s on a play stays, and at a load of 500 on 32 cores one took 381 s.
+
+The announcement now comes just after a run has begun. Before, it raced with that start, so this is the later of its two timings.
+
+Our first version made the clock wait for every task that it woke. A question to a paused relay would then have held it for 25 s, since the pause ends only as the clock goes on.
