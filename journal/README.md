@@ -32,6 +32,9 @@ For the reasons behind today's design, read [a fence that relays](a-fence-that-r
 | [A listener that falls silent](a-listener-that-falls-silent.md) | A rover seeks a second seat in quiet cells, and contends again after two missing echoes | Stands |
 | [Cells under shadowing](cells-under-shadowing.md) | What rough terrain would take | Record. Nothing is built |
 | [Choosing a radio](choosing-a-radio.md) | `plan` plans and plays a fleet for each radio, and recommends by a season's energy | Stands |
+| [Two attempts and an endorsement](two-attempts-and-an-endorsement.md) | Rovers endorse the motion, and a run rests on no one relay | Stands |
+| [Spares for each relay](spares-for-each-relay.md) | Two more stations at each place cover and call when a relay loses power | Stands |
+| [A relay on its radio's thread](a-relay-on-its-radios-thread.md) | Whether what a relay holds can delay its radio | Record |
 
 ## Hiding with rovers alone
 
@@ -91,6 +94,7 @@ These apply to a fleet with no fence.
 | [A note of used slots](a-note-of-used-slots.md) | An unsynced note that names the kernel's boot | Replaced by [one rule for relays](doing-without-the-note.md) |
 | [Doing without the note](doing-without-the-note.md) | A relay that restarts sits out its run, and the salt does the rest | Stands |
 | [Three defences of a nonce](three-defences-of-a-nonce.md) | The cipher, the salt and the note each cover a case of their own | In part. [The note has gone](doing-without-the-note.md) |
+| [The quorum of an epoch taken back](the-quorum-of-an-epoch-taken-back.md) | It counts only if someone holds its book | Stands |
 
 ## The station
 
@@ -125,6 +129,7 @@ These apply to a fleet with no fence.
 | [Measuring and sizing a mesh](measuring-and-sizing-a-mesh.md) | Exact depth and cut; a class with room to spare | In part. [Laying a fence](laying-a-fence.md) replaced its placing of decoys |
 | [Folders are layers](folders-are-layers.md) | Which crates there are | Stands |
 | [What the tree is made of](what-the-tree-is-made-of.md) | What two passes removed; lengths lie below the carriers; which second copies stay | Stands |
+| [The leads on planning and the stand-in](the-leads-on-planning-and-the-stand-in.md) | Which were bugs | Record |
 
 ## The audit
 
@@ -138,6 +143,7 @@ These apply to a fleet with no fence.
 | [A rival built for the fence](a-rival-built-for-the-fence.md) | Posts are placed from the geometry, and the rival knows which relays fail | Stands |
 | [An audit that calls the stations](an-audit-that-calls-the-stations.md) | The cells' draws and seats are the stations' code, played only near a post; the rival reads the polls | Stands |
 | [Four guards with no control](four-guards-with-no-control.md) | Each is needed, and a bench of late and replayed frames holds it | Record |
+| [Comparing taps slot by slot](comparing-taps-slot-by-slot.md) | A check of hiding that needs no classifier | Stands |
 
 ## Checks and milestones
 
@@ -158,58 +164,92 @@ These apply to a fleet with no fence.
 | [Checking 0.3.0 from outside](checking-0.3.0-from-outside.md) | A deputy that stalled the fleet and its four cures, announcements across an upgrade, and a model check that depends on order | Record |
 | [The first census](first-census.md) | The plainest design that did the whole job | Record |
 | [The first census on apertures](first-census-on-apertures.md) | The same, with rovers that drive | Record |
+| [Four doubts about progress](four-doubts-about-progress.md) | None was a bug | Record |
+| [The fleet of 96 on one machine](the-fleet-of-96-on-one-machine.md) | Why it misses 99% of members | Record |
+| [Tests that were eased before 0.4.0](tests-that-were-eased-before-0.4.0.md) | Which are as strict again | Record |
+| [The tests that changed in 0.4.0](tests-that-changed-in-0.4.0.md) | A second reader's verdicts | Record |
+| [The tests that changed in 0.5.0](tests-that-changed-in-0.5.0.md) | The same | Record |
 
 ## Bugs
 
-These were found in 0.3.0, or in the fixes to it. Each entry says whether its bug is still open.
+These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
+- [A backup from a second recovery lost an input that it held, and called it counted](bug-a-backup-from-a-second-recovery-lost-its-input.md)
 - [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bug-a-bad-disk-was-not-tried-again.md)
+- [A fleet in one camp lost the run when two of its cells closed](bug-a-camp-lost-both-its-seats.md)
 - [After a lost store, an input of a closed season was called counted by a run of the new one](bug-a-closed-seasons-input-named-a-new-run.md)
 - [A copy of a folder with no store counted toward a quorum beside its original](bug-a-copied-identity-was-not-noticed.md)
+- [A correction was acknowledged for a season that no further run would count](bug-a-correction-for-a-season-that-had-ended.md)
 - [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bug-a-crash-left-a-key-with-no-copy.md)
 - [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
+- [With no fence, a deaf rover took most of its neighbours' frames, and runs aborted](bug-a-deaf-rover-took-its-neighbours-frames.md)
 - [A `rekey` by root that failed barred every later epoch](bug-a-failed-rekey-as-root-barred-epochs.md)
 - [One failed sync and a restart destroyed the store](bug-a-failed-sync-and-a-restart.md)
 - [`provision` took a first run just before the book's numbers end](bug-a-first-run-near-the-last.md)
 - [An epoch that was forced with `--catch-up` split the fleet](bug-a-forced-epoch-split-the-fleet.md)
+- [A gap that opened in a loop after the naming excluded every rover behind it](bug-a-gap-in-a-loop-after-the-naming.md)
 - [After an upgrade, a fleet waited for ever for rovers that it had retired](bug-a-guessed-quorum-outlived-its-rovers.md)
 - [`check` passed breaches, and failed a sound record](bug-a-judge-that-passed-breaches.md)
 - [With no fence, a rover that missed a run never caught up a large state](bug-a-large-state-was-never-fetched.md)
 - [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
+- [A later epoch by hand gave replaced hardware the keys](bug-a-later-epoch-let-replaced-hardware-in.md)
+- [A real clock with no folder stopped listening too soon, or listened to one shard's stations](bug-a-lost-clock-heard-the-wrong-stations.md)
 - [A lost reading was sent again over a newer one](bug-a-lost-reading-overwrote-a-newer.md)
 - [A lost store took its keys and its inputs' fates with it](bug-a-lost-store-took-its-keys-and-fates.md)
+- [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
 - [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
 - [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
 - [A page that went bad under a running station made redb panic, and nobody was told](bug-a-page-that-goes-bad-while-running.md)
+- [An order with no key was still offered if its station died just after refusing it](bug-a-refused-order-was-still-offered.md)
+- [A reinstated rover was shut out by the next announcement](bug-a-reinstated-rover-was-shut-out-again.md)
+- [A relay that lost power in mid-run bared the rovers near it](bug-a-relay-that-lost-power-bared-rovers.md)
 - [A request was judged before its key was looked up, or long before its run was chosen](bug-a-repeat-did-not-get-its-first-answer.md)
 - [`submit` and `order` took the last of a repeated option, and dropped the rest](bug-a-repeated-option-dropped-an-input.md)
+- [`rekey` stopped a sound fleet with an epoch that could never commit](bug-a-replacement-that-could-not-commit.md)
 - [A run that was played twice showed where the rovers had been](bug-a-replayed-run-maps-the-rovers.md)
+- [A rover that restarted late in a run said `too-few-rovers`, with a quorum heard](bug-a-restarted-voter-said-too-few-rovers.md)
 - [A retired rover's id came back as a relay, and lost its tally](bug-a-retired-rover-came-back-as-a-relay.md)
 - [A right clock was doubted after a pause, and a step of one run was followed](bug-a-right-clock-was-doubted-and-a-wrong-one-followed.md)
 - [A run rested on five relays that were named at its start](bug-a-run-rested-on-its-committee.md)
+- [A run was lost if the roots of both its attempts died in it](bug-a-run-was-lost-with-both-its-roots.md)
 - [A station that was shut out never heard that the epoch was taken back](bug-a-shut-out-station-never-heard-of-a-take-back.md)
 - [A slow algorithm held up every client, and SIGTERM](bug-a-slow-algorithm-held-up-clients.md)
-- [A slow disk makes an outcome late, and no fix keeps every answer right](bug-a-slow-disk-makes-an-outcome-late.md)
+- [A slow disk made an outcome late](bug-a-slow-disk-makes-an-outcome-late.md)
+- [On apertures, a rover with a stale fix jams its neighbours](bug-a-stale-fix-jams-its-neighbours.md)
 - [A start did not sync a later epoch's identity, and missed an epoch that came while it started](bug-a-start-missed-its-own-folder.md)
 - [A station chose its next epoch by several rules, which disagreed](bug-a-station-chose-its-next-epoch-by-several-rules.md)
 - [A station did not start on a read-only folder, and never made a removed socket again](bug-a-station-could-lose-its-socket.md)
+- [A station that was off for two epochs by hand never got on the air](bug-a-station-two-epochs-behind-never-attached.md)
 - [`rekey` took a stopped station's last run for the present](bug-a-stopped-station-took-a-past-run.md)
 - [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
+- [Taking an epoch back dropped the inputs to its fields, and the tallies of its rovers](bug-a-take-back-dropped-inputs.md)
 - [Taking an epoch back forgot it, though stations could still begin it](bug-a-take-back-forgot-the-epoch.md)
+- [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
+- [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
+- [An order that never arrived held up every other](bug-a-weak-sender-blocked-all-orders.md)
 - [With no fence, wide readings fitted no frame and every run aborted](bug-a-wide-entry-fitted-no-frame.md)
+- [One wrong reading of the clock still erased a few keys, or a whole epoch](bug-a-wrong-reading-ended-an-epoch.md)
+- [After an upgrade from 0.1.3, `season_sum` had an input that no run had counted](bug-an-aborted-entry-counted-after-an-upgrade.md)
 - [The alarm about decoys outlived the epoch that cured it](bug-an-alarm-outlived-its-epoch.md)
 - [A run that the algorithm aborted had no reason in its report](bug-an-algorithms-abort-had-no-reason.md)
 - [The first run that `rekey` named was too early on a thinned fence](bug-an-announcement-came-too-late.md)
 - [The audit gave passes that it had not earned](bug-an-audit-that-passed-unearned.md)
+- [An epoch that was put off began all the same](bug-an-epoch-that-was-put-off-began.md)
 - [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
+- [An image of a machine sent an order again that had been delivered](bug-an-image-sent-a-delivered-order-again.md)
 - [An input that a restored store took could be dropped, and called counted](bug-an-input-after-a-restore-was-dropped.md)
 - [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
+- [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
 - [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
+- [An order was told as `expired`, and then as `withdrawn`](bug-an-order-expired-and-was-then-withdrawn.md)
+- [An upgrade and a lost store turned a commit into an abort](bug-an-upgrade-and-a-lost-store-turned-a-commit-into-an-abort.md)
+- [A fenced station of 0.3.0 did not start if its run had outgrown its period](bug-an-upgraded-fence-did-not-start.md)
 - [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
 - [A fence that was built in pieces got no report](bug-broken-fence-no-report.md)
 - [A camp with one cell, or whose listener died, lost members](bug-camps-that-run-out-of-contests.md)
 - [A change of epoch swapped nodes during a write, and lost what clients had been told](bug-change-of-epoch-swapped-nodes-during-a-write.md)
 - [The real clock lost its beat at every restart and every new period](bug-channel-lost-the-beat.md)
+- [`check` failed a sound record that spans an epoch with another length of run](bug-check-failed-a-new-length-of-run.md)
 - [`check` passed an order that was called delivered to a rover that was down](bug-check-passed-a-delivery-to-a-dead-rover.md)
 - [A motion that just fitted with no claim granted none, run after run](bug-claim-put-off-for-good.md)
 - [Clients that had hung up kept their places, and pushed live ones out](bug-clients-that-had-gone-kept-their-places.md)
@@ -219,17 +259,23 @@ These were found in 0.3.0, or in the fixes to it. Each entry says whether its bu
 - [A coordinator that had been deposed got its seat back](bug-deposed-coordinator.md)
 - [A table left out what the station could not show yet, or could not vouch for](bug-export-hid-pending-and-stale.md)
 - [A shape in another frame, or with a stray point, was taken as it stood](bug-far-and-stray-shapes.md)
+- [After a lost store, one void correction made every earlier fate unknown](bug-fates-that-an-own-entry-could-not-tell.md)
+- [Feet, a cell split in every row, and a stray last point were read as they stood](bug-feet-and-split-cells.md)
 - [Runs with too few rovers said `fetching-book` for ever](bug-fetching-book-with-no-quorum.md)
 - [Sound degrees were refused, and three small things were dropped in silence](bug-files-saved-otherwise.md)
 - [A run that was followed could count though nobody ever told its result](bug-followed-run-never-learned.md)
+- [Going back after a wrong clock put inputs in the wrong run](bug-going-back-misplaced-inputs.md)
 - [The error for a GPX file in an undeclared encoding named no cause](bug-gpx-error-named-no-cause.md)
 - [`inbox` listed an older order last, and an expired one as live](bug-inbox-order-and-age.md)
+- [Inputs that cancelled made an old image look sound, and one that had counted was called lost](bug-inputs-that-cancel-hid-an-old-image.md)
 - [Any waypoint whose name began with "new" became a relay](bug-landmark-becomes-relay.md)
+- [Stations that came back late from an old epoch multiplied the real clock's run](bug-late-stations-multiplied-the-run.md)
 - [The live page and the run reports said what was false](bug-live-page-said-what-was-false.md)
 - [Rovers that had lost their stores counted toward a quorum, and so undid committed runs](bug-lost-disks-count-toward-a-quorum.md)
 - [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
 - [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
 - [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bug-modem-line-taken-on-trust.md)
+- [The readers' new rules misread three kinds of file, and refused two that were sound](bug-new-rules-of-the-readers-overshot.md)
 - [News had no time to go round a gap in a fence that was still whole](bug-news-had-no-time-to-go-round-a-gap.md)
 - [`/v1/runs/next` blamed the clock for a full disk](bug-next-run-blamed-the-clock-for-the-disk.md)
 - [A run had no room for memos that every rover fills](bug-no-room-for-memos.md)
@@ -241,10 +287,12 @@ These were found in 0.3.0, or in the fixes to it. Each entry says whether its bu
 - [An order's status showed a commit before the deadline, and a withdrawn order opened again](bug-order-told-a-commit-early.md)
 - [Orders kept entries from the root, and a large state took hours to hand back](bug-orders-crowd-out-entries.md)
 - [Orders were not served longest waiting first, and those to a deaf rover blocked the rest](bug-orders-not-in-turn.md)
+- [A motion put orders off although it had room for them](bug-orders-waited-while-a-motion-had-room.md)
 - [`own-entry` went backward, or lacked the entry that a run had counted](bug-own-entry-went-backward.md)
 - [`--park 7` parked whichever of id 7 and the name 7 came first](bug-park-takes-wrong-rover.md)
 - [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
 - [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
+- [`check` held later epochs to what the first one's fence could serve](bug-progress-was-owed-by-the-first-epoch.md)
 - [`provision` signed a statistic of `priority` that every station refused](bug-provision-signed-what-stations-refuse.md)
 - [`provision` was silent on a fence that would not serve or hide](bug-provision-was-silent-on-a-fence-that-fails.md)
 - [Some reference systems were converted to a place far away](bug-reference-systems.md)
@@ -256,28 +304,30 @@ These were found in 0.3.0, or in the fixes to it. Each entry says whether its bu
 - [A result nested 124 deep committed, and then no page of reports could be read](bug-result-too-deep-for-a-page.md)
 - [A resumed delivery took its own receipt for the station's word](bug-resumed-delivery-trusted-its-receipt.md)
 - [The rate of frames in a hole told how many rovers were retired](bug-retired-rovers-change-the-rate.md)
+- [`plan --built` moved relays to their rounded degrees](bug-rounded-degrees-moved-a-relay.md)
 - [Run 4,294,967,295 committed with no members](bug-run-number-wraps-in-a-row.md)
 - [A cell's seats and its polls were counted apart, which showed a depot and lost votes](bug-seats-that-are-not-polled.md)
+- [Rovers on floor that was proved served were never counted](bug-served-floor-at-a-junction-was-dead.md)
 - [One message from a shard made the channel panic](bug-shard-message-killed-the-channel.md)
 - [With three shards and a partial cut, posts could record rovers without their covers](bug-shard-taped-rovers-without-covers.md)
 - [`fits_radio` was true for a radio that reaches half of the range](bug-short-radio-fits.md)
 - [Shredding the folder of one epoch wiped the history in every folder](bug-shredding-a-folder-wiped-the-history.md)
 - [`sites` outgrew the room for its state, in a fleet and in `check`](bug-sites-state-and-its-room.md)
+- [Sound outlines and grounds were refused, and one that was named by side was cut in two](bug-sound-outlines-were-refused.md)
 - [A survey's corrected metres were dropped for its stale degrees](bug-stale-degrees-win.md)
 - [`submit` could end with its input saved and no way to go on with it](bug-submit-could-not-be-followed.md)
+- [The audit passed turns that it had not played](bug-the-audit-passed-turns-that-it-had-not-played.md)
+- [On the real clock, `cluster` left out the stations whose outcomes came late](bug-the-launcher-left-out-late-outcomes.md)
+- [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
 - [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
+- [The real clock stayed late after its channel was dead, or lost its folder](bug-the-real-clock-stayed-late.md)
+- [The list of relays that are down could make a small fleet's motion too long](bug-the-relays-that-were-down-had-no-room.md)
 - [The upgrade from 0.1.3 forgot `own-entry`, misdated rows and saw false clones](bug-the-upgrade-from-0.1.3-miscounted.md)
 - [`--timeout 2` took 30 s against a paused station](bug-timeout-not-kept.md)
 - [With a surveyed ground, the turns and the run's length followed the median rover](bug-turns-that-followed-the-median-rover.md)
+- [Two rovers that were parked together were taken for kilometres](bug-two-parked-rovers-were-refused.md)
 - [A rover that slept through two runs did not recover if it woke between runs](bug-two-run-sleep.md)
+- [A card that 0.3.0 tolerated missed its vote in 0.4.0](bug-two-syncs-halved-the-time-for-each.md)
 - [After an upgrade a rover could save an abort over its own commit](bug-upgrade-turns-a-commit-into-an-abort.md)
 - [Valid GPX was refused, and half of a joined file dropped](bug-valid-gpx-refused.md)
 - [`next_run.starts_at` ignored the next epoch's timing](bug-wake-time-ignored-the-next-epoch.md)
-
-The decisions and records that came with those fixes:
-
-- [A relay hears and drafts on its radio's thread, and no post can see that](a-relay-on-its-radios-thread.md)
-- [Comparing taps slot by slot](comparing-taps-slot-by-slot.md)
-- [The tests and judges that changed in 0.4.0](tests-that-changed-in-0.4.0.md)
-- [The quorum of an epoch that was taken back counts only if someone holds its book](the-quorum-of-an-epoch-taken-back.md)
-- [Two attempts and an endorsement](two-attempts-and-an-endorsement.md)
