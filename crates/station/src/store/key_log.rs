@@ -123,3 +123,72 @@ fn last_line(path: &Path) -> io::Result<Option<(u64, Line)>> {
     file.read_exact_at(&mut line, last * LINE_LEN as u64)?;
     Ok(Some((count, line)))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use quiet_mesh_core::{Change, FORMAT_VERSION, InputNumber, Store};
+
+    use super::*;
+    use crate::{FileVolume, Folder};
+
+    /// The record of the key with this `serial`, laid out as the core does it.
+    fn key(generation: u8, serial: u64) -> (Record, Vec<u8>) {
+        let hash: [u8; 16] = blake3::hash(&serial.to_le_bytes()).as_bytes().as_chunks().0[0];
+        let record = Record::Key(generation, u64::from_le_bytes(hash.as_chunks().0[0]));
+        let number = InputNumber { session: 1, serial };
+        let keyed = (hash, [0u8; 16], Change::Add(1), 0u64, number);
+        (record, record.encode(FORMAT_VERSION, &keyed))
+    }
+
+    #[test]
+    #[ignore = "takes a minute and 600 MB of disk"]
+    fn a_million_keys_outlive_their_store_and_go_with_their_generation() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        fs::create_dir(folder.identity()).unwrap();
+        let start = |what: &str| {
+            let began = Instant::now();
+            let store = RedbStore::open(FileVolume(folder.store()), "fleet").unwrap();
+            let (store, opened) = (store.with_own_files(&folder).unwrap(), began.elapsed());
+            store.prepare().unwrap();
+            println!(
+                "{what}: opened after {opened:?}, ready after {:?}",
+                began.elapsed()
+            );
+            store
+        };
+        let take = |store: &RedbStore, generation, serials: std::ops::Range<u64>| {
+            let keys = serials.map(|serial| key(generation, serial));
+            let write = keys.chain([(Record::OwnEntry, vec![1])]).collect();
+            store.save(&write).unwrap();
+        };
+        let lines = || {
+            folder
+                .taken_keys()
+                .map(|it| last_line(&it).unwrap().map_or(0, |it| it.0))
+        };
+        let store = start("empty");
+        (0..KEYS_KEPT)
+            .step_by(1024)
+            .for_each(|at| take(&store, 0, at..at + 1024));
+        take(&store, 0, KEYS_KEPT..KEYS_KEPT + 5);
+        assert_eq!(lines(), [0, KEYS_KEPT + 5]);
+        take(&store, 1, KEYS_KEPT + 5..KEYS_KEPT + 7);
+        assert_eq!(lines(), [KEYS_KEPT + 5, 2]);
+        drop(store);
+        drop(start("kept"));
+        fs::remove_file(folder.store()).unwrap();
+        drop(start("lost"));
+        let store = start("restored");
+        assert_eq!(lines(), [KEYS_KEPT + 5, 2]);
+        for serial in [0, KEYS_KEPT / 2, KEYS_KEPT + 6] {
+            let taking = Taking::read(&key(0, serial)).unwrap();
+            let mut places = taking
+                .as_lost()
+                .map(|it| store.get(it.0).unwrap() == Some(it.1));
+            assert_eq!([places.next(), places.next()], [Some(true), Some(false)]);
+        }
+    }
+}

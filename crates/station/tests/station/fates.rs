@@ -403,3 +403,24 @@ fn a_rover_whose_store_is_lost_starts_on_a_full_disk_and_takes_no_key_twice() {
     site.play_through(2);
     assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
 }
+
+#[test]
+fn a_folder_that_is_moved_or_put_back_whole_is_no_clone() {
+    let mut site = Site::start(&rovers(4));
+    let (folder, aside) = (site.folder(0).path().to_owned(), site.path("aside"));
+    site.add(0, 5, "a");
+    site.play_through(0);
+    site.stop(0);
+    // As between file systems, `identity` is made anew each time.
+    copy_folder(&folder, &aside);
+    for last_run in [2, 4, 6] {
+        fs::remove_dir_all(&folder).unwrap();
+        copy_folder(&aside, &folder);
+        site.start_stations([0]);
+        site.play_through(last_run);
+        assert_eq!(site.census(1, last_run), (4, 5));
+        let alarms = site.status(0).alarms;
+        assert!(!alarms.iter().any(|it| it.contains("clone")), "{alarms:?}");
+        site.stop(0);
+    }
+}
