@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
-use std::mem::take;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -19,7 +18,7 @@ pub(super) type Line = [u8; LINE_LEN];
 const LINE_LEN: usize = 96;
 
 /// So many keys share a write as a store is brought up to date.
-pub(super) const KEYS_PER_WRITE: usize = 16 << 10;
+pub(super) const KEYS_PER_WRITE: usize = 32 << 10;
 
 /// The older file, and the one that grows.
 pub(super) struct KeyLog(pub [PathBuf; 2]);
@@ -42,32 +41,37 @@ impl KeyLog {
     /// Gives `store` the keys that it lacks. Returns those that only it has: a crash came between
     /// the two, or an older release took them.
     pub fn restore(&self, store: &RedbStore) -> Result<Vec<Record>> {
-        let (mut stored, mut logged, mut lacking) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let (mut stored, mut logged) = (Vec::new(), Vec::new());
         let kinds = KEYS.into_iter().chain([Record::LostKey as fn(_) -> _]);
         store.for_each(kinds, |key| {
             stored.extend(Taking::read(&key).map(|it| it.id()))
         })?;
         stored.sort_unstable();
+        let is_lacking = |it: &Taking| stored.binary_search(&it.id()).is_err();
+        let mut lacking = 0;
         self.for_each_line(|line| {
-            let Some(taking) = taking_in(line) else {
-                return Ok(());
-            };
-            logged.push(taking.id());
-            if stored.binary_search(&taking.id()).is_err() {
-                for (record, bytes) in taking.as_lost() {
-                    if !lacking.contains_key(&record) && store.saved(record)?.is_none() {
-                        lacking.insert(record, bytes);
-                        break;
-                    }
-                }
-            }
-            if lacking.len() == KEYS_PER_WRITE {
-                store.write(&Write::from_iter(take(&mut lacking)), &[])?;
+            if let Some(taking) = taking_in(line) {
+                logged.push(taking.id());
+                lacking += usize::from(is_lacking(&taking));
             }
             Ok(())
         })?;
-        if !lacking.is_empty() {
-            store.write(&Write::from_iter(lacking), &[])?;
+        // Each write takes one range of hashes, or it would touch most pages of the store.
+        let writes = lacking.div_ceil(KEYS_PER_WRITE) as u128;
+        for part in 0..writes {
+            let mut keys = BTreeMap::new();
+            self.for_each_line(|line| {
+                let is_due = (u128::from(hash_in(line)) * writes) >> u64::BITS == part;
+                let taking = is_due.then(|| taking_in(line)).flatten().filter(is_lacking);
+                for (record, bytes) in taking.iter().flat_map(Taking::as_lost) {
+                    if !keys.contains_key(&record) && store.saved(record)?.is_none() {
+                        keys.insert(record, bytes);
+                        break;
+                    }
+                }
+                Ok(())
+            })?;
+            store.write(&Write::from_iter(keys), &[])?;
         }
         drop(stored);
         logged.sort_unstable();
@@ -102,11 +106,14 @@ pub(super) fn line_of((record, bytes): &(Record, Vec<u8>)) -> Option<Line> {
     Some(std::array::from_fn(|_| content.next().unwrap_or(0)))
 }
 
+fn hash_in(line: &Line) -> u64 {
+    u64::from_le_bytes(line[1..].as_chunks().0[0])
+}
+
 /// None if a power cut has damaged the line.
-fn taking_in([generation, rest @ ..]: &Line) -> Option<Taking> {
-    let (hash, rest) = rest.split_first_chunk()?;
-    let record = Record::Key(*generation, u64::from_le_bytes(*hash));
-    let (&len, bytes) = rest.split_first()?;
+fn taking_in(line: &Line) -> Option<Taking> {
+    let (&len, bytes) = line[9..].split_first()?;
+    let record = Record::Key(line[0], hash_in(line));
     Taking::read(&(record, bytes.get(..len.into())?.to_vec()))
 }
 
