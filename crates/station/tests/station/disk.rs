@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 
 use quiet_mesh_client::{RunStatus, Submission};
 use quiet_mesh_core::{LEARNABLE_RUNS, Record, Store};
@@ -17,8 +17,8 @@ pub struct Faults {
     pub is_full: AtomicBool,
     /// A test holds this to stall every read and sync.
     pub gate: RwLock<()>,
-    /// No further write begins, as if the station had died.
-    pub takes_no_more: AtomicBool,
+    /// Only so many more writes begin, as if the station then died.
+    pub writes_left: Mutex<Option<usize>>,
     arrivals: AtomicUsize,
     syncs: AtomicUsize,
     fails_reads: AtomicBool,
@@ -50,8 +50,8 @@ impl Faults {
 
 impl Volume for Faulty<FileVolume> {
     fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
-        if self.1.takes_no_more.load(Ordering::SeqCst) {
-            return Err(ErrorKind::BrokenPipe.into());
+        if let Some(left) = &mut *self.1.writes_left.lock().unwrap() {
+            *left = left.checked_sub(1).ok_or(ErrorKind::BrokenPipe)?;
         }
         let wrap = |backend| Arc::new(Faulty(backend, self.1.clone())) as _;
         Ok(self.0.open()?.map(wrap))

@@ -1,7 +1,6 @@
 //! Orders through the client, across a restart and a lost disk.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quiet_mesh_client::{NewOrder, OrderId, OrderStatus, StationId};
@@ -143,9 +142,9 @@ fn an_order_with_no_key_stays_refused_though_its_station_dies_after_one_more_wri
         key: None,
         ..NewOrder::new("go", Some(1))
     };
+    *faults.writes_left.lock().unwrap() = Some(1);
     let stall = faults.gate.write();
     assert_eq!(problem(site.client(0).order(&order)), "not-saved");
-    faults.takes_no_more.store(true, Ordering::SeqCst);
     drop(stall);
     site.start_stations([0]);
     site.play_through(3);
