@@ -209,7 +209,7 @@ fn inputs_that_wait_for_the_disk_hold_up_no_status_and_the_disk_is_named() {
 fn a_run_takes_three_saves_of_two_syncs() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
     let before = faults.syncs.load(Ordering::SeqCst);
-    site.play_through(99);
+    (0..100).for_each(|run| site.play_through(run));
     assert_eq!(faults.syncs.load(Ordering::SeqCst) - before, 600);
 }
 
