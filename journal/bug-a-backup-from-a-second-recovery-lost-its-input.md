@@ -7,3 +7,5 @@ The 7 had joined the batch of the recovery that had ended. The own entry had tha
 had been put back. Now nothing ever joins a batch that the own entry has, which removes the condition. It costs one batch until the recovery ends.
 
 The test is `a_backup_from_the_second_of_two_recoveries_keeps_its_input`. `each_key_counts_once_through_restarts_backups_wipes_and_wrong_clocks` plays random histories of the kind.
+
+Each of these tests was seen to fail with the fixes taken out.

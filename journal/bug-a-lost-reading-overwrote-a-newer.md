@@ -22,3 +22,5 @@ Where the station cannot order the two, as after a second lost disk, it refuses 
 | Of two lost readings with one first run, the one sent again last stayed | The same test | A place was only a run | The ledger notes the first number of a reading that came again, from `taken-keys` or from the client's `receipt` | `of_two_lost_readings_of_one_run_the_later_stays_whichever_is_sent_again_first` |
 
 Two lost readings that different starts took for one run cannot be ordered, so the one that is sent again second is refused.
+
+Each of these tests was seen to fail with the fixes taken out.

@@ -15,3 +15,5 @@ The run has to lie after every row of an earlier store, and no later than any ro
 `a_rover_with_no_files_keeps_an_input_from_a_wrong_time_and_counts_it_once`, and the random histories of `each_key_counts_once_through_restarts_backups_wipes_and_wrong_clocks`.
 
 **Cost.** About 10 bytes in the own entry for each start that took inputs on a wrong clock.
+
+Each of these tests was seen to fail with the fixes taken out.

@@ -11,3 +11,5 @@ Independent tests of the clients and of the operator's tools, by models, found t
 A start also took a store that had the log's last line to have them all, which fails once a start has added an old store's keys at the end. It now compares the two in full.
 
 A store that is lost while its key still waits in memory loses that key. The alarm stands for that time.
+
+Each of these tests was seen to fail with the fixes taken out.

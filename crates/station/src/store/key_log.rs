@@ -150,7 +150,7 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "takes a minute and 600 MB of disk"]
+    #[ignore = "takes minutes, and 600 MB of disk"]
     fn a_million_keys_outlive_their_store_and_go_with_their_generation() {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::new(dir.path());
