@@ -1,7 +1,7 @@
 //! Epochs that travel on cells.
 
 use quiet_mesh_core::{Place, Role};
-use quiet_mesh_scenario::Station;
+use quiet_mesh_scenario::{FenceDuty, Station};
 use quiet_mesh_station::Folder;
 use quiet_mesh_testing::wait_until;
 use serde_json::json;
@@ -37,6 +37,15 @@ fn install_new_hardware(fleet: &mut Fleet, id: usize) {
     let [new, place] = ["next", "fleet"].map(|it| fleet.dir().join(format!("{it}/station-{id}")));
     drop(std::fs::remove_dir_all(&place));
     std::fs::rename(new, place).unwrap();
+}
+
+/// The first run that `rekey` names at station `id`, for the epoch `soon`, which has these options.
+fn earliest_first_run(fleet: &Fleet, id: usize, options: &str) -> u64 {
+    fleet.make("soon", "fleet", 3, options);
+    let line = format!("rekey fleet/station-{id} --from soon");
+    let refusal = String::from_utf8(crate::common::run(fleet.dir(), &line).stderr).unwrap();
+    let named = (refusal.split("first-run of ").nth(1)).and_then(|it| it.split(' ').next());
+    named.expect(&refusal).parse().unwrap()
 }
 
 #[test]
@@ -252,17 +261,7 @@ fn the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_wait
 
     let (west, east) = (nearest(0..100, -1e4), nearest(0..100, 1e4));
     let options = format!("--over-the-air --retire {east}");
-    fleet.make("soon", "fleet", 3, &options);
-    let refusal = crate::common::run(
-        fleet.dir(),
-        &format!("rekey fleet/station-{west} --from soon"),
-    );
-    let refusal = String::from_utf8(refusal.stderr).unwrap();
-    let named = refusal
-        .split("first-run of ")
-        .nth(1)
-        .and_then(|it| it.split(' ').next());
-    let first_run: u64 = named.expect(&refusal).parse().unwrap();
+    let first_run = earliest_first_run(&fleet, west, &options);
     fleet.erase("soon");
     fleet.make("next", "fleet", first_run, &options);
     fleet.give([west], "next");
@@ -279,4 +278,42 @@ fn the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_wait
     for id in (0..100).filter(|&id| id != east) {
         assert_eq!(fleet.result(id, first_run), result, "rover {id}");
     }
+}
+
+#[test]
+fn the_first_run_that_rekey_names_at_a_spare_is_in_time_and_an_idle_one_names_none() {
+    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
+    let spare = fleet.scenario().stations.len();
+    fleet.change_scenario(|it| {
+        let is_guard = |it: &&Station| it.duty == Some(FenceDuty::Guard);
+        let mast = it.stations.iter().find(is_guard).unwrap().clone();
+        for place in [mast.place, it.stations[0].place] {
+            let duty = Some(FenceDuty::Spare);
+            it.stations.push(Station {
+                place,
+                duty,
+                ..mast.clone()
+            });
+        }
+        it.class.stations += 2;
+        it.fit_fence().unwrap();
+    });
+    fleet.run("provision mesh --out fleet");
+    fleet.count_each();
+
+    // So many new stations make a long announcement.
+    fleet.change_scenario(|it| {
+        it.stations
+            .extend(vec![it.stations[spare + 1].clone(); 150]);
+        it.class.stations += 150;
+        it.fit_fence().unwrap();
+    });
+    let options = "--over-the-air --share-air";
+    let first_run = earliest_first_run(&fleet, spare, options);
+    fleet.make("next", "soon", first_run, options);
+    let line = format!("rekey fleet/station-{} --from next", spare + 1);
+    fleet.refuses(&line, "is idle");
+    fleet.give([spare], "next");
+    fleet.play(1..=first_run - 2);
+    wait_until(|| (0..spare).all(|id| !fleet.status(id)["next_epoch"].is_null()));
 }

@@ -14,37 +14,45 @@ const FRAMES_A_RUN: u64 = 4;
 /// The runs that the last piece takes to cross a fence, and rovers to hear that they should listen.
 const RUNS_TO_CROSS_A_FENCE: Run = 4;
 
+/// A spare hands over one frame a run, as a greeting, and that may be lost.
+const RUNS_A_GREETING: Run = 2;
+
 /// The whole runs to allow between handing station `id` of `fleet` an announcement of `len` bytes
-/// and that epoch's first run.
-pub fn runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Run {
+/// and that epoch's first run. None for an idle spare, which never speaks.
+pub fn runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Option<Run> {
     let timing = fleet.timing();
     let frames_in = |kind| {
         let phase = timing.phases().find(|it| it.kind == kind);
         let pieces = phase.map_or(0, |it| pieces_in(it.frame_len));
         needed_pieces(len).div_ceil(pieces.max(1)) as u64
     };
-    let Some(fence) = fleet.class().fence else {
+    let Some(fence) = fleet.fence() else {
         let laps = timing.slots_per_run / timing.lap_slots;
-        return runs_to_cross(fleet) + (frames_in(PhaseKind::Gossip) * LAPS_A_FRAME).div_ceil(laps);
+        let passing_on = (frames_in(PhaseKind::Gossip) * LAPS_A_FRAME).div_ceil(laps);
+        return Some(runs_to_cross(fleet) + passing_on);
     };
     let parcels = timing.phases().filter(|it| it.kind == PhaseKind::Parcels);
-    let parcels_a_run = parcels.map(|it| it.slots()).sum::<u64>() / (2 * fence.colours as u64);
+    let parcels_a_run = parcels.map(|it| it.slots()).sum::<u64>() / (2 * fence.colours() as u64);
     let handing_over = match takes_turns(fleet, id) {
         true => 0,
+        false if fence.spares().contains(id) => {
+            fence.spares().work_of(id)?;
+            frames_in(PhaseKind::Parcels) * RUNS_A_GREETING
+        }
         false => frames_in(PhaseKind::Parcels).div_ceil(parcels_a_run),
     };
     let passing_on = frames_in(PhaseKind::Gather).div_ceil(FRAMES_A_RUN);
-    handing_over.max(passing_on) + RUNS_TO_CROSS_A_FENCE
+    Some(handing_over.max(passing_on) + RUNS_TO_CROSS_A_FENCE)
 }
 
 /// The fewest with which it is still likely to reach every station. Apertures spare many frames
 /// however deep the mesh is, and one run has been enough in trials.
-pub fn least_runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Run {
-    let allowed = runs_to_spread(fleet, id, len);
-    match fleet.class().schedule {
+pub fn least_runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Option<Run> {
+    let allowed = runs_to_spread(fleet, id, len)?;
+    Some(match fleet.class().schedule {
         ScheduleKind::Apertures => allowed - runs_to_cross(fleet),
         _ => allowed,
-    }
+    })
 }
 
 /// A run is long enough for news to cross its mesh, but on deep ones few frames are spare.

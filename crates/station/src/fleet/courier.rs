@@ -28,7 +28,7 @@ impl Identity {
     /// The latest run in which this station can start to pass on an announcement of `len` bytes, for
     /// every other to have it by `first_run`.
     pub(super) fn last_run_to_spread(&self, len: u16, first_run: Run) -> Option<Run> {
-        first_run.checked_sub(least_runs_to_spread(&self.fleet, self.id(), len))
+        first_run.checked_sub(least_runs_to_spread(&self.fleet, self.id(), len)?)
     }
 
     /// Whether a run shows that most rovers or most relays are in this epoch. The others may be needed

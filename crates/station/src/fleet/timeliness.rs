@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{Catalog, Run, runs_to_spread};
 
 use super::courier::CAUGHT_UP;
@@ -49,6 +49,9 @@ pub fn check_time_to_spread(
         );
     };
     let runs = runs_to_spread(&in_force.fleet, in_force.id(), bytes.len().try_into()?);
+    let runs = runs.with_context(|| {
+        format!("this spare is idle, and passes nothing on: give the announcement to another station. {UNLESS}")
+    })?;
     let (earliest, first_run) = (next_run + runs, announced.first_run);
     ensure!(
         first_run >= earliest,
