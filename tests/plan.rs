@@ -311,3 +311,17 @@ fn plan_writes_no_folder_that_it_would_refuse() {
         "`survey_error_m` must be from 0 to 25",
     );
 }
+
+#[test]
+fn a_relay_that_the_crew_has_added_gets_its_spares() {
+    let folder = &Scratch::new();
+    printed(folder, "generate canyon --stations 20 --out planned");
+    folder.write("built.csv", "id,x_m,y_m\nnew,300,110");
+    let line = "plan planned --runs 0 --built built.csv";
+    let built = json(folder, line);
+    assert_eq!(built["fence"]["lacking_spares"], 0);
+    let enrolled = built["crew"]["enrolled"].as_array().unwrap();
+    let duties = Vec::from_iter(enrolled.iter().map(|it| &it["duty"]));
+    assert_eq!(duties[1..], ["spare", "spare"]);
+    assert!(printed(folder, line).contains("Put up 2 spares"));
+}

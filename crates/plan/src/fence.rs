@@ -76,7 +76,7 @@ pub struct CrewWork {
     pub additions: Vec<Errand>,
     /// Relays that are no longer needed.
     pub retired: Vec<StationId>,
-    /// The relays that a survey calls `new`, with the ids that they get.
+    /// The relays that a survey calls `new`, and the spares that it lacks, with the ids that they get.
     pub enrolled: Vec<Errand>,
     /// Whether the scenario as planned has the work done already. A fence as built does not.
     pub is_planned: bool,
@@ -112,6 +112,17 @@ impl CrewWork {
             }
         }
         work
+    }
+
+    /// Gives a fence as `built` its spares, and adds what that takes.
+    pub fn with_spares(mut self, built: &mut Scenario) -> Result<Self> {
+        let before = built.stations.clone();
+        built.staff_spares()?;
+        let work = CrewWork::between(&before, built);
+        self.moves.extend(work.moves);
+        self.enrolled.extend(work.additions);
+        self.retired.extend(work.retired);
+        Ok(self)
     }
 
     /// What mends a fence as `built`. A relay goes back to its place in `planned` only if it is

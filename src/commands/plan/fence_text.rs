@@ -97,12 +97,20 @@ pub(super) fn crew_lines(work: &CrewWork) -> Vec<String> {
             }
         });
     }
-    if !work.enrolled.is_empty() {
-        let all = work.enrolled.iter();
+    let is_spare = |it: &&Errand| it.duty == Some(FenceDuty::Spare);
+    let (spares, relays): (Vec<_>, Vec<_>) = work.enrolled.iter().partition(is_spare);
+    if !relays.is_empty() {
+        let all = relays.iter();
         let all = Vec::from_iter(all.filter_map(|it| Some(format!("{} at {}", it.id?, it.to))));
         lines.push(format!(
             "The survey's new relays get these ids: {}.",
             all.join(", ")
+        ));
+    }
+    if !spares.is_empty() {
+        lines.push(format!(
+            "Put up {}, which need no survey: --out writes the mast of each, in spares.csv.",
+            counted(spares.len(), "spare")
         ));
     }
     lines

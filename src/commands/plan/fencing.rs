@@ -144,7 +144,7 @@ impl Fencing {
         } else if self.built.is_some() {
             let work = CrewWork::to_mend(before, scenario)?;
             return match scenario.fit_fence() {
-                Ok(()) => Ok(work),
+                Ok(()) => work.with_spares(scenario),
                 Err(why) if why.is::<ClassError>() => Err(why),
                 Err(why) => Err(BrokenFence { why, work }.into()),
             };
