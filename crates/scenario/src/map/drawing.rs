@@ -1,5 +1,7 @@
 //! The SVG of a map.
 
+use std::collections::HashMap;
+
 use quiet_mesh_core::{Place, StationId};
 use svg::node::element::path::Data;
 use svg::node::element::{Circle, Group, Path, Rectangle, SVG, Text, Title};
@@ -15,6 +17,8 @@ const AXIS_HEIGHT: f64 = 24.0;
 const LINE_HEIGHT: f64 = 20.0;
 /// More links than this would hide the stations and swell the file, so none is drawn.
 const MAX_LINKS: usize = 40_000;
+/// A spare's dot, as a share of any other station's.
+const SPARE_SIZE: f64 = 0.6;
 const INK: &str = "#444b54";
 
 type Point = (f64, f64);
@@ -158,10 +162,19 @@ impl Map {
 
     fn draw_pins(&self, layers: &mut Layers) {
         let radius = (0.07 * self.scenario.range_m * self.strips.pixels_per_m).clamp(1.3, 5.0);
+        let mut spares_drawn = HashMap::new();
         for (id, station) in self.scenario.stations.iter().enumerate() {
             let name = station.name.as_ref().map(|it| format!(": {it}"));
             let tooltip = Title::new(format!("station {id}{}", name.unwrap_or_default()));
-            let point = self.strips.point(station.place);
+            let (mut point, mut radius) = (self.strips.point(station.place), radius);
+            if station.is_spare() {
+                // They go on either side of their relay, which they would otherwise hide.
+                let mast = [point.0, point.1].map(f64::to_bits);
+                let side = spares_drawn.entry(mast).or_insert(1.0);
+                *side *= -1.0;
+                point.0 += *side * (1.0 + SPARE_SIZE) * radius;
+                radius *= SPARE_SIZE;
+            }
             let pin = dot(point, radius, self.stations[id]).set("class", "station");
             layers.add(&[point], 0.0, pin.set("data-station", id).add(tooltip));
         }

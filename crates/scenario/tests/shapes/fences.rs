@@ -1,10 +1,11 @@
 //! Fences laid on awkward grounds, judged by the gate's own rule.
 
+use std::collections::BTreeSet;
 use std::f64::consts::TAU;
 
 use quiet_mesh_core::{Class, FenceMap, Ground, GroundPoint, Place, Role};
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
-use quiet_mesh_scenario::{FenceLayout, Scenario, Station};
+use quiet_mesh_scenario::{FenceLayout, Map, Scenario, Station};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -233,4 +234,36 @@ fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
     ]];
     let refusal = scenario.extend_fence().unwrap_err().to_string();
     assert!(refusal.contains("cut off the fence"), "{refusal}");
+}
+
+fn with_spares() -> Scenario {
+    let mut scenario = CanyonRecipe::new(200).generate(1).unwrap().scenario;
+    scenario.lay_fence(FenceLayout::Sides).unwrap();
+    scenario.staff_spares().unwrap();
+    scenario
+}
+
+#[test]
+fn no_spare_hides_its_relay_on_the_map() {
+    let scenario = with_spares();
+    let svg = Map::of(&scenario).svg();
+    let centre = |id: u16| {
+        let mark = format!(r#"data-station="{id}""#);
+        let pin = svg.split('<').find(|it| it.contains(&mark)).unwrap();
+        Vec::from_iter(["cx=", "cy="].map(|key| pin.split(' ').find(|it| it.starts_with(key))))
+    };
+    for (relay, stop) in scenario.walking_order() {
+        let mast = scenario.spares_at(stop.place).chain([relay]);
+        assert_eq!(BTreeSet::from_iter(mast.map(centre)).len(), 3);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a run is sized for the retired")]
+fn known_issue_retired_spares_lengthen_a_run() {
+    let mut scenario = with_spares();
+    scenario.relays.spares = Some(0);
+    scenario.staff_spares().unwrap();
+    let rovers = scenario.class.rovers();
+    assert!(rovers == 200, "a run is sized for the retired: {rovers}");
 }

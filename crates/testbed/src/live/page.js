@@ -63,7 +63,8 @@ function afterRun(id) {
   if (fleet.roles[id] === "relay") {
     if (!state.fence) return duringRun(id);
     if (state.fence.cut_off.includes(id)) return "relay down or cut off";
-    return state.fence.down.some((it) => it.station === id) ? "relay down" : "relay up";
+    const isDown = state.fence.down.some((it) => it.station === id) || state.fence.spares_down.includes(id);
+    return isDown ? "relay down" : "relay up";
   }
   if (!state.runs.length) return "with no run yet";
   return { true: "committed", false: "aborted", null: "silent" }[state.committed[id]];
