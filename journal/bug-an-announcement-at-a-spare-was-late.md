@@ -10,8 +10,8 @@ not by the first run that `rekey` had named.
 
 ## Fix
 
-A spare is allowed two runs for each frame, and `rekey` refuses at an idle one. `--catch-up` goes by the same allowance. The cost is a later first run: about two more
-runs for each 170 bytes, if the announcement is given to a spare.
+A spare is allowed two runs for each frame, and `rekey` refuses at an idle one. `--catch-up` goes by the same allowance. The cost is a later first run, if the announcement
+is given to a spare: those 1,505 bytes get 48 runs there, and 14 at its guard.
 
 ## Test
 
