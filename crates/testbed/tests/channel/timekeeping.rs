@@ -255,14 +255,13 @@ fn the_computers_of_a_shard_with_an_empty_folder_do_not_move_the_shards_that_kee
     stations.truncate(8);
     std::fs::remove_dir_all(&configs[2].dir).unwrap();
     configs[2].patience = Duration::from_secs(60);
-    shards.push(Running::start(&configs[2]));
-    eventually(|| (time_of(&mut shards[2]) == deadline(0)).then_some(()));
     let began = Some(Instant::now() - Duration::from_secs(1500));
     let start = |id| {
         let address = Address::of_channel(&configs[2].dir);
         Station::remembering(address, id, every(600), (deadline(0), None), began)
     };
     let _wrong = Vec::from_iter((8..STATIONS).map(start));
+    shards.push(Running::start(&configs[2]));
     shards[2].await_stations(&[8, 9, 10, 11]);
     assert_eq!(time_of(&mut shards[2]), deadline(0));
     shards.into_iter().for_each(Running::stop);

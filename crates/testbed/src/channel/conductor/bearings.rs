@@ -155,10 +155,20 @@ impl Conductor {
         2 * on_air > all
     }
 
-    /// How many stations may yet ask to attach. None does, once none has come for a while.
+    /// Whether a new station has come lately, so that more stations and shards may.
+    fn is_filling(&self) -> bool {
+        self.seats.now - self.last_newcomer < self.patience
+    }
+
+    /// Whether a shard may yet answer, which might know the time.
+    fn awaits_shards(&self) -> bool {
+        self.is_filling() && self.peers.absent().next().is_some()
+    }
+
+    /// How many stations may yet ask to attach.
     fn awaited_stations(&self) -> usize {
-        let is_filling = self.seats.now - self.last_newcomer < self.patience;
-        let is_awaited = |seat: &&Seat| is_filling && seat.latest.is_none() && !seat.is_retired;
+        let is_awaited =
+            |seat: &&Seat| self.is_filling() && seat.latest.is_none() && !seat.is_retired;
         self.seats.iter().filter(is_awaited).count()
     }
 
@@ -166,7 +176,7 @@ impl Conductor {
     /// that no one computer's clock moves the fleet.
     pub(super) fn follow_stations_clocks(&mut self, calendar: &Calendar) -> Result<()> {
         let mut airs = Vec::from_iter(self.reckonings().map(Some));
-        if airs.len() < 2 {
+        if airs.len() < 2 || self.awaits_shards() {
             return Ok(());
         }
         airs.resize(airs.len() + self.awaited_stations(), None);
@@ -264,7 +274,8 @@ impl Conductor {
     /// Whether stations may be told the time. They would take a correction for a leap.
     pub fn is_sure_of_time(&self) -> bool {
         let own = self.running_air().map(|air| air + STALL);
-        let may_leap = self.reckonings().any(|air| Some(air) > own) && self.awaited_stations() > 0;
+        let awaits_any = || self.awaited_stations() > 0 || self.awaits_shards();
+        let may_leap = self.reckonings().any(|air| Some(air) > own) && awaits_any();
         self.listens_until.is_none() && self.pace.has_come(self.silent_until) && !may_leap
     }
 
