@@ -14,7 +14,7 @@ had hidden this, since its dead relays' radios played on.
 | At the worst moment, against a rival that is told both meshes | 96.0% | 50.4% |
 | The same, with 300 runs pooled | 100% | 94% |
 
-The last row is still open. A fence of 0.4.0 has no spares until it is planned again, and `plan` and `provision` say so.
+The test that first showed it, with 7 stations of 136 off the air, now scores 50.0% on real processes. The last row is still open. A fence of 0.4.0 has no spares until it is planned again, and `plan` and `provision` say so.
 
 **Tests.** `relays_that_lose_power_change_nothing_…` compares taps of real processes, and `relays_that_lose_power_at_the_worst_moment_…` plays the audit. Each also plays the fence with no spares,
 and fails unless that leaks. `a_hole_sounds_alike_for_any_crowd_…` checks the laws for every set of survivors.
