@@ -8,8 +8,8 @@ Dots are drawn in order of id. A spare has its relay's very place and a later id
 
 ## Fix
 
-A spare's dot is smaller, and stands beside its relay's. The page also colours the spares that a run did not hear of, where their relay is up.
+A spare's dot is smaller, and stands beside its relay's. The page also colours the spares that a run did not hear of.
 
 ## Test
 
-`no_spare_hides_its_relay_on_the_map` in `crates/scenario/tests/shapes/fences.rs`. We saw it fail without the fix. The spares' colour has no test.
+`no_spare_hides_its_relay_on_the_map` in `crates/scenario/tests/shapes/fences.rs`. We saw it fail without the fix. The live page's test in Chromium waits for each spare that it kills to show as down.

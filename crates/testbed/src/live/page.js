@@ -63,7 +63,9 @@ function afterRun(id) {
   if (fleet.roles[id] === "relay") {
     if (!state.fence) return duringRun(id);
     if (state.fence.cut_off.includes(id)) return "relay down or cut off";
-    const isDown = state.fence.down.some((it) => it.station === id) || state.fence.spares_down.includes(id);
+    // Only a result names the spares of a relay that is down itself.
+    const spares = state.runs[0]?.result?.relays_down ?? state.fence.spares_down;
+    const isDown = state.fence.down.some((it) => it.station === id) || spares.includes(id);
     return isDown ? "relay down" : "relay up";
   }
   if (!state.runs.length) return "with no run yet";
