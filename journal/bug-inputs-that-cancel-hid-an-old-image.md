@@ -22,3 +22,5 @@ Comparing totals had hidden another mistake. A row from two seasons back was tak
 **Test.** `inputs_that_cancel_do_not_make_an_old_disk_look_sound`, with an old own entry and no run between. It failed before the fix.
 
 **Cost.** A run takes three saves, not two, and so six syncs. On a fence the first silence is as long as the others.
+
+The same save cures `restart-in-run-0-false-old-disk`, from an independent test of the operator's tools, by a model: a rover that had entered run 0 with no write called its sound disk old.

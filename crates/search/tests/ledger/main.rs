@@ -574,6 +574,52 @@ fn a_rover_with_no_files_keeps_an_input_from_a_wrong_time_and_counts_it_once() {
 }
 
 #[test]
+fn a_lost_correction_waits_for_the_lost_input_that_it_corrects() {
+    let mut fleet = Fleet::new();
+    let (mistake, correction) = (fleet.add(4000), fleet.add(-3960));
+    fleet.wipe(Kept);
+    fleet.play(2);
+    let resent = again(by(-3960), &correction);
+    assert!(fleet.offer(resent.clone()).unwrap_err().is_temporary());
+    fleet.offer(again(by(4000), &mistake)).unwrap();
+    fleet.offer(resent).unwrap();
+    assert_eq!(fleet.play(1), 140);
+}
+
+#[test]
+fn a_key_that_no_store_took_is_not_called_counted_after_a_lost_store() {
+    let mut fleet = Fleet::new();
+    let first_run = fleet.offer(by(5).key("real")).unwrap().first_run;
+    fleet.play(2);
+    fleet.wipe(Kept);
+    fleet.play(2);
+    let fate = |key| {
+        fleet.0[X]
+            .node
+            .fate(first_run, Some(key), &fleet.0[X].store)
+            .unwrap()
+    };
+    assert!(matches!(fate("real"), Fate::Counted { .. }));
+    assert!(matches!(fate("never sent"), Fate::Unknown { .. }));
+}
+
+#[test]
+#[should_panic(expected = "unknown")]
+fn known_issue_an_unanswered_input_that_a_lost_store_never_took_is_lost() {
+    let mut fleet = Fleet::new();
+    let unanswered = Receipt::unanswered(fleet.add(1).first_run);
+    fleet.play(1);
+    fleet.wipe(Kept);
+    fleet.play(2);
+    let Host { node, store, .. } = &fleet.0[X];
+    let tracked = node
+        .inquiry(None)
+        .track(unanswered, Some("k"), store)
+        .unwrap();
+    assert!(matches!(tracked.fate, Fate::Lost { .. }), "unknown");
+}
+
+#[test]
 fn a_reading_that_is_resumed_before_the_first_run_does_not_go_over_a_newer() {
     let mut fleet = Fleet(Sim::new(&clique(ROVERS.len())));
     let reading = priority(10).key("first");

@@ -82,7 +82,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let cause = match refusal {
             Refusal::NoTimeLock => Cause::NoTimeLock,
-            Refusal::Busy => Cause::Busy,
+            Refusal::Busy | Refusal::AwaitsInput => Cause::Busy,
             Refusal::NotSaved => Cause::NotSaved,
             Refusal::NotARover => Cause::NotARover,
             Refusal::Unsettled => Cause::Unsettled,

@@ -395,6 +395,8 @@ impl Subject {
             match self.number.map(|it| holdings.holds(self.first_run, it)) {
                 Some(Some(is_held)) => return Some(is_held),
                 None if holdings.has_none(self.first_run, latest) => return Some(false),
+                // The keys outlived the store as well, and this one is not among them.
+                None if self.is_acknowledged && self.on_disk == Some(false) => return None,
                 // An own entry may be old too, and no row shows that it has all of its last run.
                 None if self.first_run == last && Some(last) > *row_run => return None,
                 _ => {}

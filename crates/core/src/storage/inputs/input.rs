@@ -171,6 +171,11 @@ pub enum Refusal {
         /// Its value.
         total: u64,
     },
+    /// A lost correction came again before the lost input that it corrects.
+    #[error(
+        "the tally holds too little for this lost correction, until the input that it corrects has been sent again"
+    )]
+    AwaitsInput,
     /// A new epoch has no place for the station.
     #[error("no run can count the input: a new epoch shuts this station out")]
     ShutOut,
@@ -190,6 +195,9 @@ pub enum Refusal {
 impl Refusal {
     /// Whether the same input may be taken later.
     pub fn is_temporary(&self) -> bool {
-        matches!(self, Self::NoTimeLock | Self::Busy | Self::NotSaved)
+        matches!(
+            self,
+            Self::NoTimeLock | Self::Busy | Self::NotSaved | Self::AwaitsInput
+        )
     }
 }

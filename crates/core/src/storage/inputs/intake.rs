@@ -203,6 +203,10 @@ impl Intake {
                 self.check_use(&request, &staged, ledger)?;
                 let after = changed(*total, Some(request.screened.input.change));
                 if after < 0 && after < *total {
+                    let lost = request.screened.original;
+                    if lost.is_some_and(|it| first_run <= it.0 + self.runs_per_day) {
+                        return Err(Refusal::AwaitsInput);
+                    }
                     let (field, total) = (field.name.clone(), total.unsigned_abs());
                     return Err(Refusal::Underflow { field, total });
                 } else if after > field.stored_max().into() {
