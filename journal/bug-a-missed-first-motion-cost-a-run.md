@@ -4,11 +4,11 @@ It was a known issue of 0.4.0, `missed-first-motion`. It also explains the progr
 
 **Cause.** [Two copies of a new folder](bug-copies-of-a-folder.md) both own their row, so a rover that had seen no book could not change the values there. One that took an input after its first run was left out until it had held a motion.
 
-**Fix.** Such a rover names a 16-bit digest of the values that it last entered where it seemed to be heard. If the row has those, it is the rover's own, by the same comparison that the rover would make on seeing it.
+**Fix.** Such a rover names a 16-bit digest of the values that it last entered where it seemed to be heard, [and of that run](bug-a-copy-passed-by-an-earlier-tally.md). If the row has those, it is the rover's own, by the same comparison that the rover would make on seeing it.
 The digest travels as a book's lag beyond the first run, for which every entry has room already.
 
 **Test.** `a_rover_that_misses_the_motion_that_first_counts_it_is_a_member_as_soon_as_it_is_back`, on every schedule, which failed without the fix. The copies of `crates/search/tests/hand` are still told apart.
 
-**Cost.** No air time. A copy passes for the original by one chance in 65,536, as with a claim's salt. A rover that is counted, and later heard in a run that then aborts, and never holds a motion meanwhile, can still miss one run.
+**Cost.** No air time. A copy passes for the original by one chance in 65,536, as with a claim's salt. A rover that never holds a motion can still miss one run, if the last run that counted it is not the last in which it seemed to be heard.
 
 **Not taken.** A salt in each row would lengthen the first motion of 800 rovers by 1,600 bytes.

@@ -226,7 +226,8 @@ impl Account {
         let input = head.ledger.anchor().values;
         entry.values = core::array::from_fn(|field| input[field] | self.memos[field]);
         let earlier = head.ledger.first_entry(self.heard_in);
-        entry.earlier = (earlier.filter(|&it| entry.book.is_none() && *it != input)).map(token);
+        entry.earlier =
+            (earlier.filter(|it| entry.book.is_none() && it.values != input)).map(token);
         let mut bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
         let coin = mix(run, self.id.into()) & 1 == 1;
         (bundle.iter_mut()).for_each(|it| it.give_way(self.idle_run, run, coin));

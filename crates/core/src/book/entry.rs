@@ -1,6 +1,7 @@
 //! What a rover brings to a run.
 
 use super::orders::bid_field;
+use super::rows::Stamped;
 use super::{Edition, count, hash};
 use crate::algorithms::Values;
 pub(crate) use crate::fleet::lengths::room::Salt;
@@ -40,12 +41,13 @@ pub(crate) struct Entry {
     pub caveat: Option<Caveat>,
     pub values: Values,
     /// Set by a rover that has seen no book, and has entered other values before: their [`token`]. It
-    /// shows that a row with those values is its own.
+    /// shows that a row with those values, from that run, is its own.
     pub earlier: Option<Salt>,
 }
 
-pub(crate) fn token(values: &Values) -> Salt {
-    hash(&values.as_slice()) as Salt
+/// The run is part of it, since a copy may have entered the same values in another.
+pub(crate) fn token(entered: Stamped) -> Salt {
+    hash(&(entered.run, entered.values.as_slice())) as Salt
 }
 
 impl Entry {

@@ -236,8 +236,7 @@ impl Motion {
 fn may_write(fleet: &Fleet, entry: &Entry, row: Row) -> bool {
     let is_blind = entry.book.is_none() && row.stamped.run.is_some();
     let is_own = || {
-        let values = row.stamped.values;
-        entry.laid_values(fleet) == values || entry.earlier == Some(token(&values))
+        entry.laid_values(fleet) == row.stamped.values || entry.earlier == Some(token(row.stamped))
     };
     entry.caveat.is_none() && (!is_blind || is_own())
 }

@@ -61,6 +61,33 @@ fn a_new_folder_that_was_out_of_reach_keeps_what_its_copy_has_had_counted() {
     }
 }
 
+/// The original takes 100 before run 0, out of reach, and `more` before run 1, which counts its copy's 100.
+fn count_a_copy_at_the_originals_first_tally(more: u32) {
+    let (setup, mut stations) = fleet(0);
+    let mut original = [start(&setup, 0, 2, 100)];
+    play(&setup, &mut stations, 0..1, &[0]);
+    play_run(&setup, &mut original, 0);
+    stations[0].submit(0, &Input::add(100));
+    original[0].submit(0, &Input::add(more));
+    play(&setup, &mut stations, 1..2, &[100]);
+    play_run(&setup, &mut original, 1);
+    [stations[0]] = original;
+    play(&setup, &mut stations, 2..6, &[100]);
+    assert!(is_reported(&stations), "no clone is reported");
+    assert!(!stations[0].node.status().recovering);
+}
+
+#[test]
+fn a_new_folder_that_once_entered_the_same_tally_keeps_what_its_copy_has_had_counted() {
+    count_a_copy_at_the_originals_first_tally(5);
+}
+
+#[test]
+#[should_panic(expected = "no clone is reported")]
+fn known_issue_copies_of_a_new_folder_that_enter_one_tally_in_one_run_are_told_apart() {
+    count_a_copy_at_the_originals_first_tally(0);
+}
+
 #[test]
 fn a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
     let (setup, mut stations) = fleet(100);

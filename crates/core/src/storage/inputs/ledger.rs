@@ -323,10 +323,10 @@ impl Ledger {
     }
 
     /// What it entered in `run` while it had seen no book, or with no run, what it entered first.
-    pub fn first_entry(&self, run: Option<Run>) -> Option<&Values> {
+    pub fn first_entry(&self, run: Option<Run>) -> Option<Stamped> {
         let entries = &self.notes.first_entries;
-        let entry = entries.iter().rfind(|it| it.run <= run).or(entries.first());
-        entry.map(|it| &it.values)
+        let entry = entries.iter().rfind(|it| it.run <= run);
+        (entry.map(|&it| Stamped { run, ..it })).or(entries.first().copied())
     }
 
     /// Whether one of the entries that named no book has written `row`.
