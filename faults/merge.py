@@ -19,6 +19,8 @@ KINDS |= {"slow-disk": "disk", "full-disk": "disk"}
 FIRST_EPOCH: Line = {"epoch": 0, "retired": []}
 # How long a connection to a machine that has vanished stays open.
 NOTICE_S = 15
+# `rekey` allows an announcement so many runs to cross the fence.
+HEARING_RUNS = 6
 # What only `verify` reads.
 NOTICES = ("epoch", "latest", "repeat", "status", "unsettled", "unanswered-fate")
 
@@ -103,18 +105,25 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
     statuses = [it for it in lines if it["type"] == "status"]
     on_apertures = any(it["schedule"] == "apertures" for it in lines if it["type"] == "host")
     longest_link = scenario.longest_link if on_apertures else 1
+    in_fence: list[tuple[float, int]] = []
     for run in sorted(timeline.of_run.keys() - {-1}):
         epoch = epoch_of(run, epochs)
         quorum = quorum_of(len(scenario.rovers) - len(epoch["retired"]))
         # A station that missed the announcement is on its own schedule until it has heard.
         late = (it for it in statuses if not knows(it, epoch))
         unaware = {it["station"] for it in late if it["t"] > timeline.span(run - 1)[1] - 2 * skew}
-        steady = steady_in(run, timeline, air, faults, set(scenario.first_places) - unaware)
+        # That is no excuse for a relay that has been part of the fence for long enough to hear.
+        chances = Counter(relay for t, relay in in_fence if t > epoch.get("t", 0))
+        unaware = {it for it in unaware if chances[it] < HEARING_RUNS}
+        on_air = steady_in(run, timeline, air, faults, set(scenario.first_places))
+        steady = on_air - unaware
         cut = {s for it in air if it["type"] == "cut" and it["run"] == run for s in it["stations"]}
         about = end | {"run": run}
         if scenario.fence:
             owed, piece = served(scenario, run, steady, cut, quorum)
             start, deadline = timeline.span(run)
+            _, linked = served(scenario, run, on_air, cut, quorum)
+            in_fence += [(start, it) for it in linked if it not in scenario.rovers]
             lasting = (it for it in faults if it["t"] < start and it["until"] > deadline)
             down = {it["station"] for it in lasting if not it["kind"].endswith("-disk")}
             events.append(about | {"type": "joined", "stations": owed})
