@@ -19,19 +19,32 @@ fn with_spares(rovers: usize, spares: usize) -> [Scenario; 1] {
 }
 
 fn play(population: Population, deployments: &[Deployment], settings: &[&str]) -> Tournament {
+    play_with_spares(2, population, deployments, settings)
+}
+
+fn play_with_spares(
+    spares: usize,
+    population: Population,
+    deployments: &[Deployment],
+    settings: &[&str],
+) -> Tournament {
     // A law for a camp of 40 is close enough for a depot of 100.
-    let templates = fenced(if population == Depots { 800 } else { 300 });
+    let templates = with_spares(if population == Depots { 800 } else { 300 }, spares);
     let mut arena = Arena::new(&templates, deployments, 1);
-    (arena.population, arena.conditions) = (population, Conditions::parse(settings).unwrap());
+    // Only spares hide a loss of power.
+    let failures: &[_] = if spares == 0 { &["sudden=off"] } else { &[] };
+    let conditions = Conditions::parse(&[settings, failures].concat()).unwrap();
+    (arena.population, arena.conditions) = (population, conditions);
     let runs = RunCounts::new(150, if settings.is_empty() { 2000 } else { 150 });
     arena.tournament(1, runs, Recorder::default()).unwrap()
 }
 
 #[test]
 fn a_sound_fence_hides_stretches_and_depots() {
-    for population in [Stretches, Depots] {
-        let Tournament { verdict, scores } = play(population, &[Holes, Corners, Slivers], &[]);
-        assert_eq!(verdict, Finding::Pass, "{population:?}");
+    for (spares, population) in [(0, Stretches), (0, Depots), (2, Stretches), (2, Depots)] {
+        let Tournament { verdict, scores } =
+            play_with_spares(spares, population, &[Holes, Corners, Slivers], &[]);
+        assert_eq!(verdict, Finding::Pass, "{population:?}, {spares} spares");
         // Luck takes one score in a thousand this far, and a true 52% one in four.
         assert!(scores.iter().all(|it| it.worst < 0.525), "{scores:?}");
     }
