@@ -12,3 +12,6 @@ Found in 0.4.0 by an independent test of the air, by a model: `one-weak-relay-ex
 
 **Left.** To see what that costs we played the example `phases` with `--seed 1000 --fleets 2 --runs 4 --floor-fence --ground straight --down 0.02`. With `--loss 0.1` every rover committed. With `--loss 0.2` only 72% did,
 as against 62% in 0.4.0, nearly all for too few votes. That is open, and no longer phases were tried.
+
+**It came back** when the roll call changed and the test drew other losses: one run missed 19 members. The relay had heard 12 frames from three neighbours and none from the fourth, and took that for half.
+It now counts every neighbour that it knows to be up. The test is unchanged, and failed before this.

@@ -136,7 +136,8 @@ impl Round {
         let Some(name) = self.naming.standing.name.filter(|_| self.gathers()) else {
             return;
         };
-        if self.roll.hears_badly() {
+        let neighbours = self.station.relay.map(|it| self.station.map().links(it));
+        if neighbours.is_some_and(|it| self.roll.hears_badly(it)) {
             self.naming.stay_stranded();
         }
         let fleet = &self.station.fleet;

@@ -37,9 +37,10 @@ impl Roll {
         self.up.binary_search(&relay).is_ok()
     }
 
-    /// Whether it has lost most of the frames of those that it heard.
-    pub fn hears_badly(&self) -> bool {
-        2 * self.frames < self.heard.len() * ROLL_CALL_PERIODS
+    /// Whether it has lost most of the frames of its neighbours. It may know only from others that one is up.
+    pub fn hears_badly(&self, neighbours: &[usize]) -> bool {
+        let up = neighbours.iter().filter(|&&it| self.is_up(it)).count();
+        2 * self.frames < up.max(self.heard.len()) * ROLL_CALL_PERIODS
     }
 
     pub fn hear(&mut self, map: &FenceMap, from: usize, frame: &RollCall) {
