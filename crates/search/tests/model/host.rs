@@ -323,9 +323,11 @@ impl Host {
         while self.station.call(|_, _| ()).is_some()
             && let Some((write, waited)) = &mut self.station.writing
         {
-            // Any later book has been settled, and goes with an outcome.
+            // Any later book has been settled. It goes with an outcome, unless the rover gives none.
             let is_new = std::mem::replace(waited, 1) == 0;
-            if is_new && !write.iter().any(|it| matches!(it.0, Record::Outcome(_))) {
+            let is_settled = self.station.node.motion_digest().is_none()
+                || write.iter().any(|it| matches!(it.0, Record::Outcome(_)));
+            if is_new && !is_settled {
                 let motion = write.iter().find(|it| it.0 == Record::Book);
                 self.saved = motion.map(hash_of).or(self.saved);
             }
