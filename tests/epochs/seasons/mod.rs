@@ -1,7 +1,6 @@
 //! Random seasons: an operator who changes his mind, while stations die, disks fill and the mesh is cut.
 //!
-//! `SEASONS=100..120 cargo test --test epochs seasons` plays other seeds, and for twice as long.
-//! Odd ones have a fence.
+//! `SEASONS=100..120 cargo test --test epochs seasons` plays other seeds. Odd ones have a fence.
 //! With `RELEASED=PATH`, that release of the program begins each season, and the fleet is upgraded.
 
 mod clients;
@@ -20,6 +19,7 @@ use crate::fleet::ROVERS;
 
 /// These take inputs, and stay. They are a quorum, so the others can come and go.
 const STAYING: usize = 5;
+const ROUNDS: usize = 2;
 const STEPS_A_ROUND: usize = 30;
 
 /// This allows several times what it takes a split fleet to come together.
@@ -36,12 +36,12 @@ struct Season {
 
 #[test]
 fn random_seasons_have_one_result_a_run_lose_no_input_and_keep_out_whom_they_shut_out() {
-    let (seeds, rounds) = env::var("SEASONS").map_or(("0..2".into(), 1), |it| (it, 2));
+    let seeds = env::var("SEASONS").unwrap_or("0..2".into());
     let (first, end) = seeds.split_once("..").expect("a range");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         let mut season = Season::new(seed);
-        for _ in 0..rounds {
+        for _ in 0..ROUNDS {
             (0..STEPS_A_ROUND).for_each(|_| season.step());
             season.settle();
             season.judge();
