@@ -28,6 +28,8 @@ const LEAST_STEP: f64 = 0.08;
 pub(super) enum Width {
     /// The file, which must give it.
     Stated,
+    /// The same, in a folder that a program saved. A long last step in that is no slip of the hand.
+    Saved,
     /// The user, in metres.
     Given(f64),
     /// The file if it gives the floor's, or else the rovers.
@@ -54,15 +56,16 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) 
     let distances_m =
         |ground: &Ground| Vec::from_iter(rovers.clone().map(|it| ground.distance_m(it.place)));
     let with_width = |width_m: &dyn Fn(Row) -> Result<f64>| {
-        let mut lines = lines(&table, roster, width_m)?;
-        if width != Width::Stated {
+        let mut lines = lines(&table, roster, width, width_m)?;
+        let is_raw = !matches!(width, Width::Stated | Width::Saved);
+        if is_raw {
             lines
                 .iter_mut()
                 .for_each(|it| thin(it, LEAST_STEP * frame.range_m));
             lines.retain(|it| it.iter().any(|point| point.place != it[0].place));
         }
         let mut lines = joined(lines);
-        if width != Width::Stated {
+        if is_raw {
             lines.iter_mut().for_each(|it| halve_far_ends(it, roster));
         }
         let ground = Ground { lines };
@@ -115,6 +118,7 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) 
 fn lines(
     table: &Table,
     roster: &Roster,
+    width: Width,
     width_m: &dyn Fn(Row) -> Result<f64>,
 ) -> Result<Vec<Vec<GroundPoint>>> {
     let (mut lines, frame) = (Vec::new(), roster.frame);
@@ -156,7 +160,9 @@ fn lines(
         }
         lines.push(line);
     }
-    runs::check_ends(&all, &roster.stations, frame)?;
+    if width != Width::Saved {
+        runs::check_ends(&all, &roster.stations, frame)?;
+    }
     Ok(lines)
 }
 

@@ -115,7 +115,11 @@ impl Survey {
         let stations = folder.require("stations", PLACE_FORMATS)?;
         let ground = folder.find("ground", PLACE_FORMATS)?;
         let roster = settings.roster(&reader, &stations, ground.as_deref())?;
-        let ground = ground.map(|path| ground::read(&reader, &path, &roster, Width::Stated));
+        let width = match settings.is_saved() {
+            true => Width::Saved,
+            false => Width::Stated,
+        };
+        let ground = ground.map(|path| ground::read(&reader, &path, &roster, width));
         let mut scenario = settings.scenario(&roster, &stations, ground.transpose()?)?;
         for (stem, purpose) in [
             ("areas", PolygonUse::Area),

@@ -144,6 +144,11 @@ impl Settings {
         Ok(settings)
     }
 
+    /// Whether a program wrote the folder. Every release writes the version, which people need not.
+    pub(super) fn is_saved(&self) -> bool {
+        self.keys.version.is_some()
+    }
+
     fn check_limits(&self) -> Result<()> {
         let keys = &self.keys;
         if keys.version.is_some_and(|version| version != VERSION) {

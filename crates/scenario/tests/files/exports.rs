@@ -4,7 +4,7 @@ use quiet_mesh_core::Ground;
 use quiet_mesh_scenario::Survey;
 use serde_json::{Value, json};
 
-use crate::{assert_refused, folder, read, survey};
+use crate::{SETTINGS, assert_refused, folder, read, survey};
 
 /// The farthest stands 44 m from the parallel 36.1.
 const ROVERS: &str = "name,lat,lon\nr0,36.1,-112.099\nr1,36.1004,-112.098\nr2,36.0999,-112.097";
@@ -436,6 +436,22 @@ fn a_long_reach_that_was_a_line_of_its_own_is_read_again_once_it_is_joined() {
     let rows = String::from_iter(joined.lines[0].iter().map(row));
     let again = read("ground.csv", format!("x_m,y_m,width_m{rows}"));
     assert_eq!(again.ground.unwrap().length_m(), joined.length_m());
+}
+
+#[test]
+fn a_folder_that_a_release_saved_with_a_long_reach_at_its_end_is_read() {
+    // As `plan` of 0.4.0 wrote a line that it had joined to a straight one.
+    let rows = (0..40)
+        .chain([80])
+        .map(|it| format!("\n0,{},30,100", 50 * it));
+    let text = format!("line,x_m,y_m,width_m{}", String::from_iter(rows));
+    let settings = format!("version = 1\n{SETTINGS}");
+    let files = [("ground.csv", &text), ("scenario.toml", &settings)];
+    let saved = survey(&files.map(|(name, text)| (name, text.as_bytes()))).unwrap();
+    assert_eq!(saved.scenario.ground.unwrap().length_m(), 4000.0);
+    assert!(saved.warnings.concat().contains("2.0 km in one step"));
+
+    assert_refused("ground.csv", text, "looks like a stray point");
 }
 
 #[test]
