@@ -11,4 +11,7 @@ The shorter period then read that time as three times as many runs.
 
 **Test.** `stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run`, which was written first and failed.
 
-**Cost.** After such a move, the first run of the next change of period may be late by as much. The move is not saved, so a channel that is killed between two changes of epoch can still leap.
+**Cost.** After such a move, the first run of the next change of period may be late by as much.
+
+**Through a restart.** At first the move was not saved, which its author saw by reading. A channel that was restarted between the two changes read run 601 where the calendar had 11.
+The move is now kept with the anchor in `clock.json`, and an older file reads as having none. `a_channel_that_is_restarted_between_two_changes_of_period_…` was written first, and failed.

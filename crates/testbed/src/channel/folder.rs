@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 const MARK: &str = "clock.json";
 const FLEET: &str = "fleet.json";
-const MARK_BYTES: usize = 256;
+const MARK_BYTES: usize = 512;
 const MARK_VERSION: u32 = 1;
 
 /// An anchor is saved anew once the clock has parted from it by this much.
@@ -33,6 +33,9 @@ struct Mark {
 struct Anchor {
     air: Duration,
     at: SystemTime,
+    /// How much of that time was put on to suit the present period.
+    #[serde(default)]
+    moved_up: Duration,
 }
 
 impl Anchor {
@@ -89,6 +92,11 @@ impl Folder {
         self.anchor.map(Anchor::air_now)
     }
 
+    /// How much of [`Self::air`] was put on to suit the period that was played last.
+    pub fn moved_up(&self) -> Duration {
+        self.anchor.map_or(Duration::ZERO, |it| it.moved_up)
+    }
+
     /// The fleet that was played last. Without it the channel waits for a station to name one.
     pub fn fleet(&self) -> Option<PublicFleet> {
         serde_json::from_slice(&fs::read(self.path.join(FLEET)).ok()?).ok()
@@ -107,16 +115,18 @@ impl Folder {
         }
     }
 
-    /// Raises the mark to `time`, and notes the real clock's `air` time, if that runs.
-    pub fn note(&mut self, time: Time, air: Option<Duration>) -> Result<()> {
+    /// Raises the mark to `time`, and notes the real clock's `air` time, if that runs, and how far
+    /// it was `moved_up`.
+    pub fn note(&mut self, time: Time, air: Option<Duration>, moved_up: Duration) -> Result<()> {
         let is_in_step = match (air, self.air()) {
             (Some(air), Some(saved)) => air.abs_diff(saved) < DRIFT,
             (air, saved) => air == saved,
         };
         let at = SystemTime::now();
+        let anchor = air.map(|air| Anchor { air, at, moved_up });
         match is_in_step && time <= self.mark {
             true => Ok(()),
-            false => self.save(time.max(self.mark), air.map(|air| Anchor { air, at })),
+            false => self.save(time.max(self.mark), anchor),
         }
     }
 

@@ -286,6 +286,31 @@ fn stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run() {
     channel.stop();
 }
 
+#[test]
+fn a_channel_that_is_restarted_between_two_changes_of_period_does_not_multiply_the_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let (started, config, old) = (Instant::now(), real_config(dir.path()), every(600));
+    let (channel, stations) = Running::with_fleet(&config, old);
+    stations[0].first_told(at(0, 1));
+    channel.stop();
+    drop(stations);
+    age_anchor(dir.path(), 700);
+    let visit = |fleet| {
+        let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(fleet, &config, id)));
+        stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
+    };
+    let (channel, new) = (Running::start(&config), with_period(old, 10, 1));
+    visit(new);
+    visit(old);
+    channel.stop();
+    let mut channel = Running::start(&config);
+    visit(new);
+    let time = time_of(&mut channel);
+    let latest = deadline(13 + started.elapsed().as_secs() / 10);
+    assert!(time <= latest, "{time:?}");
+    channel.stop();
+}
+
 /// Makes it as if the channel of this folder had been dead for so much longer.
 fn age_anchor(dir: &Path, seconds: u64) {
     let path = dir.join("clock.json");

@@ -139,7 +139,10 @@ impl Conductor {
         let due = calendar.air_time(calendar.start(self.next_serial(calendar)));
         if standing && self.pace.has_come(due) {
             self.set_pace(None);
-            self.resolver.stage().folder.note(self.time, None)?;
+            self.resolver
+                .stage()
+                .folder
+                .note(self.time, None, self.moved_up)?;
         }
         Ok(())
     }
@@ -172,7 +175,7 @@ impl Conductor {
 
     pub(super) fn set_time(&mut self, time: Time) -> Result<()> {
         let folder = &mut self.resolver.stage().folder;
-        folder.note(time, self.pace.air_at(Instant::now()))?;
+        folder.note(time, self.pace.air_at(Instant::now()), self.moved_up)?;
         (self.time, self.phase) = (time, Phase::Reached);
         self.time_set = SystemTime::now();
         Ok(())

@@ -106,7 +106,7 @@ impl Conductor {
     pub fn new(config: &Config, folder: Folder, waker: Waker) -> Self {
         let (stations, now) = (config.mesh.stations.len(), Instant::now());
         let territory = Territory::new(config);
-        let time = folder.mark();
+        let (time, moved_up) = (folder.mark(), folder.moved_up());
         let recorder = Recorder::new(config, &territory);
         let stage = Stage {
             medium: Medium::with_loss_key(config.mesh.clone(), config.loss_key),
@@ -141,7 +141,7 @@ impl Conductor {
             restarted: None,
             known_time: time,
             is_lost: config.clock == Clock::Real && !config.hold,
-            moved_up: Duration::ZERO,
+            moved_up,
             listens_until: (config.clock == Clock::Real && config.shards.len() > 1)
                 .then(|| now + PEERS_ANSWER),
             silent_until: Duration::ZERO,
