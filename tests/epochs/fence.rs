@@ -95,6 +95,22 @@ fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
 }
 
 #[test]
+#[should_panic(expected = "only some runs carry an order")]
+fn known_issue_every_run_carries_an_order_while_an_announcement_spreads() {
+    let mut fleet = Fleet::fenced(&["census", "orders"]);
+    fleet.start("virtual");
+    fleet.play_through(1);
+    let carries_orders = |run| {
+        fleet.run(&format!("order fleet/station-0 --to 1 go-{run}"));
+        fleet.play_through(run);
+        !fleet.result(0, run)["orders"][0].is_null()
+    };
+    assert!((2..4).all(carries_orders));
+    fleet.announce(FIRST_RUN, "");
+    assert!((4..12).all(carries_orders), "only some runs carry an order");
+}
+
+#[test]
 fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
     let mut fleet = counted_fleet();
     let before = fleet.scenario().stations.len();
