@@ -17,7 +17,7 @@ use quiet_mesh_client::{Submission, Timestamp};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::{Folder, Roster};
 use quiet_mesh_testing::{eventually, wait_until};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::json;
 
 #[test]
@@ -67,6 +67,8 @@ fn an_operator_provisions_runs_kills_exports_and_rekeys() {
     kill_process(Pid::from_child(&processes[3].0), Signal::TERM).unwrap();
     assert!(processes[3].0.wait().unwrap().success());
     assert!(!dir.join("fleet/station-3/api.sock").exists());
+    let log = std::fs::read_to_string(dir.join("3.log")).unwrap();
+    assert!(log.contains("stopping on SIGTERM"), "{log}");
     printed(
         dir,
         "provision mesh --out next --after fleet --first-run 3 --retire Di",
@@ -274,4 +276,16 @@ fn a_log_that_nobody_reads_holds_up_nothing() {
     );
     kill_process(Pid::from_child(&station.0), Signal::TERM).unwrap();
     assert!(eventually(|| station.0.try_wait().unwrap()).success());
+}
+
+#[test]
+fn a_station_that_is_given_no_more_threads_plays_on() {
+    let dir = &Scratch::new();
+    let processes = start_fleet(dir);
+    printed(dir, "submit fleet/station-1 --add 5");
+    // No limit on threads binds root, so this leaves no room for another's stack of 2 MiB.
+    let current = Some((processes[1].memory("VmSize") + 1536) * 1024);
+    let (pid, maximum) = (Pid::from_child(&processes[1].0), None);
+    prlimit(Some(pid), Resource::As, Rlimit { current, maximum }).unwrap();
+    assert_eq!(play_through(dir, 1)["result"]["sum"], 5);
 }

@@ -79,10 +79,12 @@ impl Server {
 
     pub fn stop_on_signals(&self) -> Result<()> {
         let _in_runtime = self.runtime.enter();
-        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate()];
+        for (kind, name) in kinds.into_iter().zip(["SIGINT", "SIGTERM"]) {
             let (mut signal, shared) = (signal(kind)?, self.shared.clone());
             self.runtime.spawn(async move {
                 signal.recv().await;
+                log::info!("stopping on {name}");
                 shared.stop();
             });
         }

@@ -1,7 +1,7 @@
 //! How the radio's thread reaches the node, which may be busy with an algorithm for any time.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SendError, Sender, TryRecvError};
 use std::sync::{Arc, MutexGuard};
 use std::thread;
 use std::time::Duration;
@@ -159,14 +159,18 @@ impl<'a> Errands<'a> {
 }
 
 /// Does `work` on a thread that a station which stops leaves behind, since it may never end. Old
-/// keys are erased meanwhile.
-fn unless_stopped<T: Send + 'static>(
+/// keys are erased meanwhile. If the system has no thread to give, it is done on this one.
+fn unless_stopped<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
     shared: &Shared,
-    work: impl FnOnce() -> T + Send + 'static,
+    work: W,
 ) -> Option<T> {
+    let (give, given) = mpsc::sync_channel::<W>(1);
     let (reply, answer) = mpsc::sync_channel(1);
     let thread = thread::Builder::new().name("algorithm".into());
-    (thread.spawn(move || drop(reply.send(work())))).expect("a thread for the algorithm");
+    drop(thread.spawn(move || given.recv().map(|work| drop(reply.send(work())))));
+    if let Err(SendError(work)) = give.send(work) {
+        return Some(work());
+    }
     while !shared.is_stopping() {
         match answer.recv_timeout(STOP_PAUSE) {
             Err(RecvTimeoutError::Timeout) => shared.update(|state| {
