@@ -10,7 +10,7 @@
 
 **Cost.** While an algorithm runs in that way, the station neither erases old keys nor ends on a signal.
 
-**What is not shown.** The season's logs were lost, so we cannot prove that this ended its station. It did not fail again in PLAYS plays of the program without the fix.
+**What is not shown.** The season's logs were lost, so we cannot prove that this ended its station. It did not fail again in 27 plays without the fix, 12 of them crowded onto four cores, nor in 30 seasons of two rounds.
 
 Nor does this explain [the stations that ended with status 0](the-fleet-of-96-on-one-machine.md) and nothing in their logs. By reading, only SIGTERM or SIGINT does that, and other programs shared the machine and its 32,768 process ids.
 A station now logs either signal, so that the next case can be told. `an_operator_provisions_runs_…` asks for that line, and failed without it.
