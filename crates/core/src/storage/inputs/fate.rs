@@ -398,7 +398,7 @@ impl Subject {
                 // The keys outlived the store as well, and this one is not among them.
                 None if self.is_acknowledged && self.on_disk == Some(false) => return None,
                 // An own entry may be old too, and no row shows that it has all of its last run.
-                None if self.first_run == last && Some(last) > *row_run => return None,
+                _ if self.first_run == last && Some(last) > *row_run => return None,
                 _ => {}
             }
         }
@@ -430,6 +430,22 @@ mod tests {
     use crate::storage::store::encode;
     use crate::{MemoryStore, Record};
 
+    /// The fate of `receipt` on a new store, whose first outcome is that of its recovery.
+    fn after_a_lost_store(outcomes: serde_json::Value, receipt: Receipt) -> Fate {
+        let outcomes: Vec<Outcome> = serde_json::from_value(outcomes).unwrap();
+        let records = (outcomes.iter()).map(|it| encode(Record::Outcome(it.run), it));
+        let inquiry = Inquiry {
+            station: 0,
+            index: Index::default(),
+            sole_from: outcomes[0].run + 1,
+            pulled_back: Vec::new(),
+            is_recovering: false,
+            open_run: outcomes[0].run + 2,
+        };
+        let store = MemoryStore(records.collect());
+        inquiry.track(receipt, None, &store).unwrap().fate
+    }
+
     #[test]
     fn a_lost_store_leaves_an_input_of_a_closed_season_counted_in_that_season() {
         let (mut holdings, session) = (crate::Holdings::default(), 9);
@@ -445,19 +461,29 @@ mod tests {
         }, {
             "run": 7, "end_slot": 0, "counted": [0], "recovering": false, "clone_heard": false
         }]);
-        let outcomes: Vec<Outcome> = serde_json::from_value(outcomes).unwrap();
-        let records = (outcomes.iter()).map(|it| encode(Record::Outcome(it.run), it));
-        let inquiry = Inquiry {
-            station: 0,
-            index: Index::default(),
-            sole_from: 7,
-            pulled_back: Vec::new(),
-            is_recovering: false,
-            open_run: 8,
-        };
-        let store = MemoryStore(records.collect());
-        let tracked = inquiry.track(Receipt::new(1, number, None), None, &store);
-        assert_eq!(tracked.unwrap().fate, Fate::Counted { run: 2 });
+        let fate = after_a_lost_store(outcomes, Receipt::new(1, number, None));
+        assert_eq!(fate, Fate::Counted { run: 2 });
+    }
+
+    /// As when it was made from a backup of format 5, which is older than the input.
+    #[test]
+    fn an_own_entry_with_no_numbers_does_not_vouch_for_a_last_run_that_no_row_has() {
+        let mut holdings = crate::Holdings::default();
+        holdings.forget_before(4);
+        for (row_run, fate) in [(3, Fate::Counted { run: 5 }), (2, Fate::Unknown { run: 5 })] {
+            let outcomes = serde_json::json!([{
+                "run": 4, "end_slot": 0, "recovering": true, "clone_heard": false,
+                "recovery": {
+                    "since_run": 3, "restored_through": 3, "disk_was_old": true, "input": [0],
+                    "unbroken_from": 0, "vouched": { "holdings": holdings, "row_run": row_run }
+                }
+            }, {
+                "run": 5, "end_slot": 0, "counted": [0], "recovering": false, "clone_heard": false
+            }]);
+            let (session, serial) = (9, 0);
+            let receipt = Receipt::new(3, InputNumber { session, serial }, Some(0));
+            assert_eq!(after_a_lost_store(outcomes, receipt), fate);
+        }
     }
 
     #[test]
