@@ -8,6 +8,12 @@
 
 **Test.** `a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer` now also loses the store. It was seen to fail without the fix.
 
-**Cost.** At its first start after an upgrade, a rover says `no-record` for a run that it joins half way and does not commit.
+**Cost.** From an upgrade, or the loss of its own entry, until it has recovered, a rover says `no-record` for a run that it joins half way and does not commit.
 
-**Not covered,** by reading: a rover that writes in that run, as for an input, and starts again before its guard slot. Its own entry is then of this format.
+## A second start in that run
+
+**Found by** an independent test of that fix, by a model, as `upgrade-lost-state-second-start-says-aborted`. The first start writes an own entry of this format at once, so a second start said `aborted` again.
+
+**Fix.** The ledger and the own entry keep the doubt until the rover has recovered. They already had a note with that lifetime, so no format changes.
+
+**Test.** The same test starts the rover again, with the new store and without it. It was seen to fail without the fix.

@@ -15,7 +15,6 @@ use crate::account::Account;
 use crate::algorithms::shown;
 use crate::carrier::{Carrier, carrier_of};
 use crate::crypto::seal::fill;
-use crate::storage::own_entry::OwnEntry;
 use crate::storage::unproven::Unproven;
 use crate::{Fleet, Keys, Outcome, Record, Run, Slot, StationId, Store, StoreError, Time, Write};
 
@@ -114,11 +113,13 @@ impl Node {
             worked: None,
             unproven: Unproven::load(store)?,
             ended_before_boot: None,
-            may_have_lost_commit: has_run && !OwnEntry::is_of_this_format(store),
+            may_have_lost_commit: false,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
         };
-        node.account.saver.head.note_keys(node.keys.run());
+        let head = &mut node.account.saver.head;
+        head.note_keys(node.keys.run());
+        node.may_have_lost_commit = has_run && head.note_earlier_release(store);
         if let Some(run) = node.saved_at().and_then(Time::run) {
             node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);
         }

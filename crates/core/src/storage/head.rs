@@ -150,6 +150,15 @@ impl Head {
         Some(own.entered)
     }
 
+    /// Whether a release of an earlier format may have run since the rover last recovered. The next
+    /// write replaces the own entry in `store`, so the ledgers keep what that shows.
+    pub fn note_earlier_release(&mut self, store: &dyn Store) -> bool {
+        if !OwnEntry::is_of_this_format(store) {
+            self.ledgers().for_each(|it| it.notes.may_lack_entry = true);
+        }
+        self.ledgers().any(|it| it.notes.may_lack_entry)
+    }
+
     /// Takes the run of the keys at a start, unless the last write was on a clock beyond them.
     pub fn note_keys(&mut self, run: Run) {
         if self.saved_at.and_then(Time::run) <= Some(run) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{Census, Fleet, MAX_RUN_JUMP, MemoryStore, Time};
+use quiet_mesh_core::{Census, Fleet, MAX_RUN_JUMP, MemoryStore, Record, Time};
 use quiet_mesh_search::clique;
 use quiet_mesh_sim::{Host, Setup};
 
@@ -79,4 +79,10 @@ fn a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer() {
     assert_eq!(told(&stations[0]), committed);
     stations[0].store = MemoryStore::default();
     assert_eq!(told(&stations[0]), None, "a lost commit is no abort");
+    let mut station = restarted(&setup, &stations[0], 3);
+    assert!(station.advance(at(0, old.slots_per_run)));
+    station.call(|node, _| node.save_orders());
+    assert_eq!(told(&station), None, "nor at a second start");
+    (station.store.0).retain(|&record, _| record == Record::OwnEntry);
+    assert_eq!(told(&station), None, "nor once that store is lost too");
 }

@@ -18,7 +18,8 @@ pub(crate) struct Notes {
     /// Until a book shows that its row is its own: each input that a new rover has entered, from
     /// the first run that had it.
     pub first_entries: Vec<Stamped>,
-    /// Up to format 6 a rover did not save its entry first. This holds until it has recovered.
+    /// Up to format 6 a rover did not save its entry first. This holds from any start that may
+    /// follow such a release until the rover has recovered.
     pub may_lack_entry: bool,
     pub corrections: CorrectionList,
     /// For each reading whose last value took the place of a lost one: which that was.
