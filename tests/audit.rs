@@ -274,9 +274,9 @@ fn pooled_runs_give_away_chokepoints_and_crashes_only_where_they_should() {
         let gain = |key: &str| number(&row[key]["accuracy"]) - number(&row[key]["chance"]);
         [gain("chokepoint"), gain("crash"), number(&row["density"])]
     });
-    let is_learned = random[0] > 0.25 && random[1] > 0.4 && random[2] > 0.5;
+    let is_learned = random[0] > 0.35 && random[1] > 0.4 && random[2] > 0.53;
     assert!(!kept && is_learned, "{scores}");
-    assert!(spaced.iter().all(|&it| it < 0.2), "{scores}");
+    assert!(spaced.iter().all(|&it| it < 0.14), "{scores}");
 }
 
 /// Two posts that hear one station each are the cheapest source of real frames.
