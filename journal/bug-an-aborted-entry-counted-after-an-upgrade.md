@@ -9,6 +9,7 @@
 
 Two kinds of row stay as they are, since they may hold a counted tally that is on no other disk. One is from after the store's last commit, in a run of which the archive has a quorum's entries: the others may have committed it.
 The other is of a rover that may last have been counted by a release that kept no season.
+So if the last run before the upgrade aborts after its entries were heard, `season_sum` still has them. An independent test of the ledger, by a model, showed that, and it is `known_issue_an_entry_of_an_aborted_run_just_before_an_upgrade_…`.
 
 **Test.** `an_entry_of_an_aborted_run_counts_only_once_its_rover_is_back`, on stores that 0.1.3 wrote. It was seen to fail without the fix. Our first stores passed without it, since the book that the fleet took had never heard of the entry.
 

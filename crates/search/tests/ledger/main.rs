@@ -550,6 +550,19 @@ fn an_input_from_a_wrong_time_is_still_counted_once_its_store_is_lost() {
 }
 
 #[test]
+#[should_panic(expected = "unknown")]
+fn known_issue_an_input_whose_store_is_lost_on_a_wrong_clock_is_lost() {
+    let mut fleet = Fleet::new();
+    let sample = fleet.mislead(|it| {
+        let sample = it.add(7);
+        (it.0[X].store.0).retain(|&record, _| record == Record::OwnEntry);
+        sample
+    });
+    assert_eq!(fleet.play(2), 100);
+    assert!(fleet.is_lost(&sample), "unknown");
+}
+
+#[test]
 fn a_wrong_clock_after_a_lost_store_leaves_counted_inputs_counted() {
     let mut fleet = Fleet::new();
     fleet.play(2);

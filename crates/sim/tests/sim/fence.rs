@@ -128,6 +128,18 @@ fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
 }
 
 #[test]
+#[should_panic(expected = "the entry's save is cut")]
+fn known_issue_a_run_that_fills_its_period_gives_an_entry_as_long_as_any_save() {
+    let mut class = canyon(40, 2_000.0, 40).class;
+    (class.save_ms, class.period_s) = (5_000, 15);
+    let timing = Timing::of(&class);
+    assert!(
+        timing.ns_at(1) >= timing.save_ns(),
+        "the entry's save is cut"
+    );
+}
+
+#[test]
 fn a_camp_of_forty_is_counted_and_the_relays_that_are_down_are_named() {
     let scenario = canyon(40, 2_000.0, 40);
     let mut sim = fleet(&scenario);

@@ -114,6 +114,21 @@ fn an_entry_of_an_aborted_run_counts_only_once_its_rover_is_back() {
     }
 }
 
+/// Under 0.1.3, rover 0 was counted with 100. It entered 7 more in run 2, in which all heard each
+/// other, and which then aborted.
+#[test]
+#[should_panic(expected = "no run has counted it")]
+fn known_issue_an_entry_of_an_aborted_run_just_before_an_upgrade_is_not_in_season_sum() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = ("format-4-last-run-aborts", "9aea62cf4a1e0933");
+    let mut sim = load(dir.path(), stores, &["census"], (0, 3), &[]);
+    (0..6).for_each(|id| sim.restart(id).unwrap());
+    let run = sim.play_run(&mut ());
+    let decision = sim.outcome(3, run).unwrap().unwrap().decision.unwrap();
+    assert_eq!(decision.result["follows"], 1);
+    assert_eq!(decision.result["season_sum"], 100, "no run has counted it");
+}
+
 #[test]
 fn a_former_coordinator_sees_no_clone_and_no_old_disk_after_the_upgrade() {
     let dir = tempfile::tempdir().unwrap();
