@@ -12,3 +12,4 @@ mod over_the_air;
 mod seasons;
 mod taken_back;
 mod upgrade;
+mod wrong_clock;

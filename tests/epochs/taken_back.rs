@@ -252,6 +252,35 @@ fn the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept() {
 }
 
 #[test]
+fn a_rover_plays_on_with_an_order_to_one_that_only_a_taken_back_epoch_had() {
+    let mut fleet = Fleet::unprovisioned_huddle();
+    fleet.change_scenario(|it| it.algorithms = vec!["census".into(), "orders:40".into()]);
+    fleet.run("provision mesh --out fleet --unfenced");
+    fleet.count_each();
+    let scenario = fleet.scenario();
+    fleet.change_scenario(|it| {
+        it.stations.push(it.stations[7].clone());
+        it.class.stations += 1;
+    });
+    let begin = |fleet: &mut Fleet, out: &str, epoch, first_run| {
+        fleet.make(out, "fleet", first_run, "");
+        fleet.give(0..ROVERS, out);
+        fleet.start_channel("virtual");
+        (0..ROVERS).for_each(|id| fleet.await_epoch(id, epoch));
+    };
+    begin(&mut fleet, "wrong", 1, 1);
+    fleet.run(&format!("order fleet/station-3 hello --to {ROVERS}"));
+    let has_order = |run| fleet.result(3, run)["orders"][0]["text"] == "hello";
+    let run = fleet.play_until(1..9, has_order);
+
+    fleet.erase("wrong");
+    fleet.change_scenario(|it| *it = scenario);
+    begin(&mut fleet, "right", 2, run + 1);
+    fleet.play(run + 1..=run + 4);
+    assert_eq!(fleet.result(0, run + 4)["sum"], 255);
+}
+
+#[test]
 fn a_new_season_begins_though_an_earlier_one_that_was_taken_back_did() {
     let fleet = Fleet::huddled();
     fleet.make("wrong", "fleet", 10, "--over-the-air --new-season");

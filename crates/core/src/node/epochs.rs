@@ -107,6 +107,7 @@ impl Node {
         secrets: (Keys, u64),
         recent: Recent,
     ) -> Result<(), StoreError> {
+        self.account.saver.head.check_return_to(&fleet)?;
         self.succeed(fleet, secrets, recent)?;
         self.account.go_back(time);
         self.unpublished.retain(|it| it.run < time.next_run());

@@ -12,7 +12,9 @@ use crate::storage::inputs::notes::Notes;
 use crate::storage::older::{self, NoNotes, NoPulls, OlderHead};
 use crate::storage::own_entry::{Entered, OwnEntry, Writes};
 use crate::storage::store::{decode, load, load_bytes, require};
-use crate::{FORMAT_VERSION, Field, Fleet, Record, Run, StationId, Store, StoreError, Time};
+use crate::{
+    FORMAT_VERSION, Field, Fleet, Record, Run, StationId, Store, StoreError, Time, dropped_field,
+};
 
 /// The value of [`Record::Ledger`], which is part of every write.
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
@@ -67,16 +69,25 @@ impl Head {
             None => Default::default(),
         };
         head.station = station;
-        keeps_all(fleet, &head.fields)?;
+        refuse(fleet.dropped_field(&head.fields))?;
         head.adopt(fleet)?;
         Ok((head, index))
     }
 
+    /// Fails if an input is in a field that `earlier` lacks, whatever that fleet has taken back.
+    pub fn check_return_to(&self, earlier: &Fleet) -> Result<(), StoreError> {
+        refuse(dropped_field(&self.filled(), earlier.fields()))
+    }
+
+    fn filled(&self) -> Vec<Field> {
+        let fields = self.fields.iter().zip(self.ledger.totals());
+        Vec::from_iter(fields.filter(|it| it.1 != 0).map(|it| it.0.clone()))
+    }
+
     /// Takes up the fleet's fields. A station that returns to an earlier epoch may lose some, but no input.
     pub fn adopt(&mut self, fleet: &Fleet) -> Result<(), StoreError> {
-        let (fields, totals) = (fleet.fields(), self.ledger.totals());
-        let filled = self.fields.iter().zip(totals).filter(|it| it.1 != 0);
-        keeps_all(fleet, &Vec::from_iter(filled.map(|it| it.0.clone())))?;
+        refuse(fleet.dropped_field(&self.filled()))?;
+        let fields = fleet.fields();
         let places = places(&self.fields, fields);
         self.ledgers().for_each(|it| it.rearrange(&places, fields));
         self.fields = fields.to_vec();
@@ -244,11 +255,9 @@ impl Head {
     }
 }
 
-fn keeps_all(fleet: &Fleet, fields: &[Field]) -> Result<(), StoreError> {
-    fleet
-        .dropped_field(fields)
-        .map_or(Ok(()), |Field { name, .. }| {
-            let whose = format!("an algorithm with other fields, such as `{name}`");
-            Err(StoreError::Foreign(whose))
-        })
+fn refuse(dropped: Option<&Field>) -> Result<(), StoreError> {
+    dropped.map_or(Ok(()), |Field { name, .. }| {
+        let whose = format!("an algorithm with other fields, such as `{name}`");
+        Err(StoreError::Foreign(whose))
+    })
 }

@@ -204,9 +204,10 @@ impl Outbox {
         run: Run,
         book: &Book,
     ) -> Option<Bundle> {
+        // One that only another epoch had may have no row.
         let was_heard = |id| {
-            let row = book.row(id);
-            book.run() == row.stamped.run.max(row.claimed)
+            let row = fleet.is_rover(id).then(|| book.row(id));
+            row.is_some_and(|it| book.run() == it.stamped.run.max(it.claimed))
         };
         let due = self.open.iter().filter(|open| {
             let (letter, mut dispatches) = (&open.letter, book.dispatches(from));

@@ -6,7 +6,7 @@ use quiet_mesh_core::{Catalog, Keys, Run, erase_stack};
 use super::faults::Duty;
 use super::last_run::LastRun;
 use super::state::Chore;
-use super::{Notice, Shared, State};
+use super::{Notice, Shared};
 use crate::Folder;
 use crate::fleet::KeyFile;
 
@@ -54,10 +54,11 @@ impl Disk {
                     });
                 }
                 Chore::GoBack(time) => {
-                    if let Err(error) = self.go_back(shared, time) {
+                    let error = self.go_back(shared, time).err();
+                    if let Some(error) = &error {
                         log::warn!("cannot take a wrong time back: {error:#}");
                     }
-                    shared.update(State::step_back_taken);
+                    shared.update(|state| state.step_back_taken(error.map(|_| time)));
                     shared.wake_air();
                 }
                 Chore::ChangeEpoch(next) => {

@@ -102,6 +102,8 @@ struct Chores {
     is_taking_announcement: bool,
     /// A reading that shows that the later ones were wrong.
     back_to: Option<Time>,
+    /// The run before which the station last failed to go back. It tries once in a run.
+    failed_back_before: Option<Run>,
 }
 
 /// One job for the disk's thread.
@@ -318,7 +320,8 @@ impl State {
     /// borne it out, that time was a wrong clock's or an old calendar's. A short step is waited out.
     pub(super) fn weigh_step_back(&mut self, time: Time) {
         self.lose_time();
-        self.chores.back_to = self.epoch_to_go_back_to(time).map(|_| time);
+        let may_try = self.chores.failed_back_before != Some(time.next_run());
+        self.chores.back_to = (may_try && self.epoch_to_go_back_to(time).is_some()).then_some(time);
     }
 
     /// The station never goes back to this run.
@@ -358,9 +361,9 @@ impl State {
         self.chores.back_to.is_some() && self.epoch_to_go_back_to(time).is_some_and(is_same)
     }
 
-    /// Ends that chore.
-    pub(super) fn step_back_taken(&mut self) {
-        self.chores.back_to = None;
+    /// Ends that chore, which may have `failed` for that time.
+    pub(super) fn step_back_taken(&mut self, failed: Option<Time>) {
+        (self.chores.back_to, self.chores.failed_back_before) = (None, failed.map(Time::next_run));
     }
 
     /// Forgets every time after `time`, which is in the epoch of `identity`. The `secrets` are its keys

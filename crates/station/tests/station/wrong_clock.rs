@@ -195,6 +195,17 @@ fn a_rover_stays_in_an_epoch_that_a_wrong_reading_has_begun_for_an_input_that_on
 }
 
 #[test]
+fn a_rover_returns_from_an_epoch_whose_new_field_it_has_set_and_cleared() {
+    let site = site_before_an_epoch(|it| it.algorithms.push("max".into()));
+    on_another_channel(&site, 900, 900, || {
+        for input in [Submission::set("reading", 7), Submission::clear("reading")] {
+            site.client(3).submit(&input).unwrap();
+        }
+    });
+    is_back_and_changes_over(site, 5);
+}
+
+#[test]
 #[should_panic(expected = "it stays in that epoch")]
 fn known_issue_a_rover_with_an_input_to_a_new_field_returns_from_an_epoch_that_began_too_soon() {
     let mut site = site_before_an_epoch(|it| it.algorithms.push("max".into()));

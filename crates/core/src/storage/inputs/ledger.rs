@@ -283,6 +283,7 @@ impl Ledger {
         for batch in &mut self.batches {
             batch.changes = rearranged(&batch.changes, places);
         }
+        (self.batches).retain(|it| it.changes.iter().any(Option::is_some));
         for corrections in &mut self.corrections {
             corrections.dents = rearranged(&corrections.dents, places);
         }

@@ -1,0 +1,75 @@
+//! A rover whose first reading of the clock has begun epochs that the fleet still waits for.
+
+use std::fs;
+
+use quiet_mesh_core::Time;
+use quiet_mesh_testing::wait_until;
+use serde_json::json;
+
+use crate::common::process::Process;
+use crate::common::run;
+use crate::fleet::{Fleet, ROVERS};
+
+impl Fleet {
+    /// Has rover 3 begin `epoch` on a channel that is at run 900, do `act`, and go back to its own.
+    fn mislead(&mut self, epoch: u32, act: impl FnOnce(&Self)) {
+        let slot = self.status(0)["slots_per_run"].as_u64().unwrap();
+        let mark = json!({"version": 1, "resume_at": Time::At { run: 900, slot }});
+        fs::create_dir(self.dir().join("wrong-air")).unwrap();
+        fs::write(self.dir().join("wrong-air/clock.json"), mark.to_string()).unwrap();
+        let line = "channel mesh --dir wrong-air --hold --clock virtual";
+        let _channel = Process::start(self.dir(), line, "wrong-air.log");
+        self.move_rover_to("wrong-air");
+        self.await_epoch(3, epoch);
+        act(self);
+        self.move_rover_to("air");
+    }
+
+    fn move_rover_to(&mut self, channel: &str) {
+        self.stations.remove(&3);
+        let line = format!("station fleet/station-3 --channel {channel}");
+        (self.stations).insert(3, Process::start(self.dir(), &line, "3.log"));
+        wait_until(|| !run(self.dir(), "status fleet/station-3").stdout.is_empty());
+        wait_until(|| self.status(3)["radio"] != "down");
+    }
+}
+
+#[test]
+fn an_earlier_take_back_does_not_let_a_rover_return_without_its_input_to_a_new_field() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("wrong", "fleet", 2, "");
+    fleet.erase("wrong");
+    fleet.make("right", "fleet", 2, "");
+    fleet.give(0..ROVERS, "right");
+    fleet.play(1..=2);
+    fleet.change_scenario(|it| it.algorithms = vec!["census".into(), "max:ore_tally".into()]);
+    fleet.make("next", "right", 6, "");
+    fleet.give(0..ROVERS, "next");
+    fleet.mislead(3, |fleet| {
+        fleet.run("submit fleet/station-3 --field ore_tally --add 70");
+        fleet.run("submit fleet/station-3 --field tally --add 1000");
+    });
+    wait_until(|| fleet.status(3)["radio"] == "attached");
+    let run = fleet.play_until(3..20, |run| run >= 6 && fleet.result(0, run)["sum"] == 1255);
+    assert_eq!(fleet.result(0, run)["max:ore_tally"]["value"], 70);
+
+    let log = fs::read_to_string(fleet.dir().join("3.log")).unwrap();
+    let warnings = log.matches("cannot take a wrong time back").count();
+    assert!((1..=6).contains(&warnings), "{warnings} warnings");
+}
+
+#[test]
+#[should_panic(expected = "it stays in the later epoch")]
+fn known_issue_a_rover_that_began_two_epochs_too_soon_returns_to_the_first() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 3, "");
+    fleet.give(0..ROVERS, "first");
+    fleet.stations.remove(&3);
+    fleet.play(1..=3);
+    fleet.make("second", "first", 500, "--has-committed");
+    fleet.give(0..ROVERS, "second");
+    fleet.mislead(2, |_| ());
+    fleet.play(4..=9);
+    let count = &fleet.result(0, 9)["count"];
+    assert_eq!(count, ROVERS, "it stays in the later epoch");
+}
