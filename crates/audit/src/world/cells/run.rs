@@ -66,7 +66,7 @@ impl<'a> CellRun<'a> {
         let is_heard = |it: &Voice| it.range > unheard[it.station * colours + it.colour];
         let is_near =
             |&id: &usize| unheard[id * colours..][..colours].iter().min() < Some(&u16::MAX);
-        let rovers = stations - cells.map.shape().relays + cells.map.shape().parked;
+        let rovers = subject.scenario.class.rovers();
         let mut play = Play {
             run: &played,
             draws: Draws::new(&rng.random()),
@@ -255,4 +255,36 @@ fn stray_turns(cells: &Cells, pledge: &Pledge, station: usize, rng: &mut SmallRn
         }
     };
     (0..cells.map.colours()).map(voice).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use quiet_mesh_scenario::FenceLayout;
+    use quiet_mesh_scenario::generate::CanyonRecipe;
+
+    use super::*;
+    use crate::world::Conditions;
+    use crate::world::cells::shifted;
+
+    #[test]
+    fn a_few_rovers_take_a_seat_in_each_of_their_cells_and_an_idle_spare_in_none() {
+        let mut scenario = CanyonRecipe::new(12).generate(1).unwrap().scenario;
+        scenario.lay_fence(FenceLayout::Sides).unwrap();
+        scenario.staff_spares().unwrap();
+        let idle = scenario.stations.len() - 1;
+        scenario.stations[idle].place = scenario.stations[0].place;
+        scenario.fit_fence().unwrap();
+        let conditions = Conditions::parse(&["down=0", "script=off"]).unwrap();
+        let subject = Subject::new(scenario, conditions, 1, 0).unwrap();
+        let (map, mut trial) = (&subject.cells().map, subject.trial(0));
+        let holes = (0..map.shape().relays).map(|it| shifted(map.place(it), 0.5, 0.0));
+        let earshots = subject.earshots(&mut trial.mesh, &Vec::from_iter(holes));
+        let played = CellRun::play(&subject, &trial, 0, &earshots);
+        let voices = played.voices.last().unwrap();
+        assert!(voices.iter().all(|it| it.station != idle));
+        let rovers = Vec::from_iter(voices.iter().filter(|it| it.station < 12));
+        let votes = |voice: &&&Voice| voice.beats.iter().any(|word| word.0[3] != 0);
+        assert!(rovers.len() > 2 * 12);
+        assert_eq!(rovers.iter().filter(votes).count(), rovers.len());
+    }
 }
