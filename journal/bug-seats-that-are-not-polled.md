@@ -12,3 +12,8 @@ A guest who comes later gets the first number that has no poll, and goes on seek
 **Tests.** `a_fleet_in_one_depot_commits_and_each_of_its_polls_gives_one_frame`, and `a_bare_quorum_in_full_camps_with_few_cells_commits_with_everyone`.
 
 **Cost.** For 800 rovers on 30 km the votes take 608 slots where they took 136: about 40 ms more.
+
+**With spares.** `depot-shares-seat-126` demands one frame in each poll, so it fails on a fence with spares, whose polls are drawn. We played its two meshes for 40 runs each, and compared the counts of frames at each of its 15 posts.
+In the votes a post heard 372.7 frames a run with the depot and 373.5 with the camps, and one run's count has a deviation of 17. No post differed by more than 1.7 standard errors, in the votes or in the endorsements.
+As a control, a tenth taken from any one post's count gave at least 7. So the depot does not show to this rival. One shared seat would cost about one frame a run, which 40 runs cannot show:
+that rests on the test above, and on the rule that both kinds of poll share, by which nobody answers for a number past the last seat.

@@ -44,3 +44,11 @@ A fence with no spares keeps the old laws, which are shorter, so a fleet of 0.4.
 
 We first left spares out of `relays_down`, since they have no turns. A spare could then be dead for a season with nobody told, and a test that kills the roster's last relay failed.
 Spares now greet the relays in range.
+
+## Do the greetings leak?
+
+We read them against the rule that what a station holds or hears never changes what a post hears, and found no way for a rover, an input or an announcement to show.
+A greeting's slot, length and power follow from the fence alone, and no rover sends in those slots. An announcement takes the place of the second greeting, at the same length and with random bytes of its own.
+A spare that heard no roll call does not greet, but only stations of the fence speak in a roll call, so that tells no more than that the spare is down.
+
+`nor_do_they_on_a_fence_with_spares` in `tests/stand_in/hiding.rs` compares the greetings slot by slot, with a depot, retired rovers and restarts against a fence with no rovers.

@@ -64,7 +64,16 @@ fn play(scenario: &Scenario) -> (Value, Vec<Recording>) {
 
 #[test]
 fn a_depot_retired_rovers_restarts_and_a_lost_attempt_change_nothing_that_a_post_hears() {
-    let mut scenario = canyon(150, 0);
+    hides_a_depot(0);
+}
+
+#[test]
+fn nor_do_they_on_a_fence_with_spares() {
+    hides_a_depot(2);
+}
+
+fn hides_a_depot(spares: usize) {
+    let mut scenario = canyon(150, spares);
     let map = scenario.fence_map().unwrap().unwrap();
     let [root, next] = [0, 1].map(|rank| map.fence().relays[map.by_rank()[rank]].id);
     let mut depot = map.place(map.by_rank()[0]);
