@@ -177,7 +177,7 @@ impl Node {
     }
 
     /// Takes what the radio received in `slot` of the current run. Anything but a frame that was
-    /// sealed for that slot changes nothing.
+    /// sealed for that slot tells only that the radio is listening.
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
         let is_listening = self.in_step && self.playing.is_some();
         if let Some(carrier) = self.carrier.as_mut().filter(|_| is_listening) {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use dashmap::DashMap;
 use quiet_mesh_core::{
-    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Order, OrderFate, OrderId, Outcome, Record,
-    Run, Slot, StationId, Time, insecure_secret,
+    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Order, OrderFate, OrderId, Outcome,
+    PhaseKind, Record, Run, Slot, StationId, Time, insecure_secret,
 };
 use quiet_mesh_search::next_epoch;
 use quiet_mesh_sim::{Disk, WriteFault};
@@ -176,7 +176,13 @@ impl Hosts {
         let mut hosts = Vec::from_iter(hosts.iter().map(|it| Host::clone(it)));
         let (timing, block) = (self.fleet.timing(), hosts[0].block().unwrap());
         let mut frame = vec![0; block.frame_len];
-        for slot in slots(timing, self.fleet.fence().unwrap().shape().period, &block) {
+        let period = self.fleet.fence().unwrap().shape().period;
+        // Few slots are played. Noise in the others has a root draft however little it has heard.
+        let turns = (block.first_slot..block.end_slot()).step_by(period);
+        for slot in turns.filter(|_| block.kind == PhaseKind::Gather) {
+            (hosts.iter_mut()).for_each(|it| it.station.node.hear(slot, &frame));
+        }
+        for slot in slots(timing, period, &block) {
             for speaker in 0..hosts.len() {
                 hosts[speaker].station.node.frame(slot, &mut frame);
                 for (listener, host) in hosts.iter_mut().enumerate() {

@@ -1,13 +1,14 @@
 //! No relay, and no place on a fence, is needed for a run.
 
 use std::f64::consts::PI;
+use std::ops::Range;
 
 use quiet_mesh_check::joined_to_quorum;
 use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, Run, Slot, Stall, StationId};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceLayout, Link, Scenario, generate};
 use quiet_mesh_sim::air::{Medium, Reception};
-use quiet_mesh_sim::{Probe, Sim};
+use quiet_mesh_sim::{Block, Probe, Sim};
 use serde_json::json;
 
 use crate::fence::{canyon, canyon_in, counted, decision, fleet, play_until, relays};
@@ -220,6 +221,57 @@ fn a_run_commits_although_each_attempt_loses_its_root() {
         sim.step(&mut ());
     }
     counted(&mut sim, &scenario.rovers());
+}
+
+/// The root's own cell has a quorum and the roll call tells it of every relay, so it could draft
+/// alone. It knows of spares only from their greetings and from the gather.
+#[test]
+fn a_root_that_sleeps_through_the_greetings_and_the_gather_names_no_spare_that_is_up() {
+    let scenario = canyon(8, 300.0, 8);
+    let (mut sim, root) = (fleet(&scenario), central(&scenario)[0]);
+    let dead = *scenario.ids_of(Role::Relay).last().unwrap();
+    sim.crash(dead);
+    for first in [PhaseKind::Parcels, PhaseKind::Gather] {
+        for blocks in 1..=3 {
+            play_until(&mut sim, first);
+            for _ in 0..blocks {
+                sim.pause(root);
+                sim.step(&mut ());
+                sim.resume(root);
+            }
+            let down = counted(&mut sim, &scenario.rovers()).result["relays_down"].clone();
+            assert_eq!(down, json!([dead]), "{blocks} blocks from {first:?}");
+        }
+    }
+}
+
+/// Takes some slots out of one station's plans for listening.
+struct Deafened(StationId, Range<Slot>);
+
+impl Probe for Deafened {
+    fn plans(&mut self, block: Block<'_>) {
+        let listen = &mut block.plans[usize::from(self.0)].listen;
+        for (offset, slot) in (block.first_slot..).take(64 * listen.len()).enumerate() {
+            listen[offset / 64] &= !(u64::from(self.1.contains(&slot)) << (offset % 64));
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_wakes_at_any_slot_of_the_gather() {
+    let scenario = canyon(8, 300.0, 8);
+    let (mut sim, root) = (fleet(&scenario), central(&scenario)[0]);
+    let timing = *sim.fleet().timing();
+    let mut blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
+    let parcels = blocks.find(|it| it.kind == PhaseKind::Parcels).unwrap();
+    let gather = blocks.next().unwrap();
+    let wakings = gather.first_slot..gather.end_slot();
+    for woken in wakings.filter(|it| it - gather.first_slot < 30 || it % 20 == 0) {
+        let run = sim.play_run(&mut Deafened(root, parcels.first_slot..woken));
+        let result = decision(&sim, 0, run).expect("it commits").result;
+        assert_eq!(result["relays_down"], json!([]), "woken at {woken}");
+        assert_eq!(result["count"], 8, "woken at {woken}");
+    }
 }
 
 /// A relay that falls silent at a slot, which may be in the middle of a block.

@@ -23,6 +23,9 @@ const BY_NEARER: u32 = 4;
 /// At this score a thing is not sent again.
 const ENOUGH: u32 = 10;
 
+/// An item that no nearer relay takes up is sent at least so often.
+pub(super) const LEAST_SENDS: usize = (ENOUGH / BY_SELF) as usize;
+
 /// From this score on, an announcement or a missed result may have the turn.
 const SAFE: u32 = 4;
 

@@ -44,6 +44,9 @@ impl Round {
         if block.index > self.block.index || !self.opens(slot, library) {
             return None;
         }
+        if let Some(vigil) = &mut self.vigil {
+            vigil.hear(slot);
+        }
         // Where nobody has a motion, all that arrives is filler.
         self.take_over_by(slot);
         let mut frame = frame.to_vec();

@@ -20,6 +20,7 @@ mod roll;
 pub(crate) mod seats;
 mod speak;
 mod spread;
+mod vigil;
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -36,6 +37,7 @@ use self::naming::Naming;
 use self::roll::Roll;
 use self::seats::{Request, Seating, Seats, Sign};
 use self::spread::Spread;
+use self::vigil::Vigil;
 use crate::book::decision::PackedDecision;
 use crate::book::{Book, Bundle, Entry, Motion};
 use crate::carrier::{Carrier, Progress};
@@ -92,6 +94,7 @@ struct Round {
     seating: Seating,
     gather: Gather,
     lookout: Option<Lookout>,
+    vigil: Option<Vigil>,
     lessons: Lessons,
     spread: Spread,
     deputy: Option<Deputy>,
@@ -257,6 +260,7 @@ impl Carrier for Fenced {
                 spread: Spread::default(),
                 deputy: None,
                 lookout: None,
+                vigil: None,
                 lessons: Lessons::default(),
                 endorsements: count.clone(),
                 votes: count,

@@ -11,6 +11,7 @@ use super::naming::Naming;
 use super::roll::Roll;
 use super::seats::{Request, Want};
 use super::spread::{Spread, Text};
+use super::vigil::Vigil;
 use crate::wire::mix::mix;
 use crate::{Block, Cues, PhaseKind, Run, Slot};
 
@@ -48,7 +49,8 @@ impl Round {
             }
             PhaseKind::Gather => self.start_gathering(library),
             PhaseKind::Spread if before.kind == PhaseKind::Gather => {
-                self.propose(is_second_attempt, library);
+                let handed_over = self.station.fleet.timing().heard_by(before.end_slot());
+                self.propose(is_second_attempt, handed_over, library);
             }
             PhaseKind::Endorsements if self.answers(block.kind) => {
                 let id = self.station.id;
@@ -149,13 +151,18 @@ impl Round {
         let watches = !self.station.timetable().is_second_attempt(block.index);
         self.lookout = (self.station.relay.filter(|_| watches))
             .map(|relay| Lookout::new(map, relay, |it| self.roll.is_up(it), block.first_slot));
+        let is_first_root = watches && self.naming.standing.is_root();
+        self.vigil = (self.station.relay.filter(|_| is_first_root)).and_then(|relay| {
+            let up = map.links(relay).iter().filter(|&&it| self.roll.is_up(it));
+            Vigil::new(block.first_slot, map.shape().period, up.count())
+        });
         if library.edition > name.book {
             library.offer_book(fleet);
         }
         library.partial_books().for_each(|it| self.gather.carry(it));
     }
 
-    fn propose(&mut self, is_second_attempt: bool, library: &Library) {
+    fn propose(&mut self, is_second_attempt: bool, handed_over: Slot, library: &Library) {
         // A motion that one spread cannot carry is left to finish, since another would be as long.
         let shape = self.station.map().shape();
         let turns = self.station.timetable().turns_in(PhaseKind::Spread);
@@ -169,7 +176,8 @@ impl Round {
         if self.naming.standing.is_root() {
             (self.spread).propose(fleet, &text, is_second_attempt.into(), piece_len);
             let has_gap = self.gather.has(self.station.codec(self.run).gap_key());
-            if has_gap && !is_second_attempt && !is_long(&self.spread) {
+            let was_deaf = (self.vigil.take()).is_some_and(|it| it.was_deaf(handed_over));
+            if (has_gap || was_deaf) && !is_second_attempt && !is_long(&self.spread) {
                 self.spread = Spread::default();
             }
         } else if matches!(text, Text::Motion(_)) {
