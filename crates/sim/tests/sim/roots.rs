@@ -350,9 +350,19 @@ fn a_motion_of_nearly_twice_its_room_crosses_a_thinned_fence() {
     }
 }
 
-/// On a straight `floor`, a listener can be the only relay that is nearer the root than the next.
 #[test]
 fn entries_go_round_a_listener_that_sends_or_hears_badly() {
+    counts_behind_a_weak_listener(0.7, 25, 1);
+}
+
+/// It is heard too often, and hears too much, for anyone to be stranded in time.
+#[test]
+fn entries_pass_a_listener_that_loses_half_of_its_frames() {
+    counts_behind_a_weak_listener(0.5, 40, 0);
+}
+
+/// On a straight `floor`, a listener can be the only relay that is nearer the root than the next.
+fn counts_behind_a_weak_listener(loss: f64, runs: usize, percent_missed: usize) {
     let recipe = CanyonRecipe {
         length_m: 2_500.0,
         ..CanyonRecipe::new(60)
@@ -373,15 +383,15 @@ fn entries_go_round_a_listener_that_sends_or_hears_badly() {
             let (mut sim, mut missed) = (fleet(&scenario), 0);
             let is_weak = |from, to| weak == if is_deaf { to } else { from };
             impair(&mut sim, &scenario, |from, to| {
-                0.7 * f64::from(is_weak(from, to))
+                loss * f64::from(is_weak(from, to))
             });
-            for _ in 0..25 {
+            for _ in 0..runs {
                 let run = sim.play_run(&mut ());
                 let excluded = decision(&sim, owed[0], run).expect("it commits").excluded;
                 missed += owed.iter().filter(|it| excluded.contains(it)).count();
             }
             assert!(
-                100 * missed <= 25 * owed.len(),
+                100 * missed <= percent_missed * runs * owed.len(),
                 "{missed} by {weak}, {is_deaf}"
             );
         }

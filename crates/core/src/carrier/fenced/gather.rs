@@ -20,7 +20,7 @@ const BY_PEER: u32 = 1;
 const BY_SELF: u32 = 2;
 const BY_NEARER: u32 = 4;
 
-/// At this score a thing is not sent again.
+/// At this score a row is not sent again. Nor is an item, once a nearer relay has been heard to send it.
 const ENOUGH: u32 = 10;
 
 /// An item that no nearer relay takes up is sent at least so often.
@@ -37,11 +37,25 @@ pub(super) struct Gather {
     /// Items of one score go in order of their keys, which keeps those short. Each relay starts
     /// somewhere else, so that peers share the work.
     first_key: usize,
-    items: BTreeMap<usize, (Option<Entry>, u32)>,
+    items: BTreeMap<usize, Held>,
     /// By score, then in the relay's order.
     queue: BTreeSet<(u32, (bool, bool), usize)>,
     /// The blobs that it passes on, with the scores of their rows.
     cargo: BTreeMap<Label, BTreeMap<usize, u32>>,
+}
+
+#[derive(Clone, Default)]
+struct Held {
+    entry: Option<Entry>,
+    score: u32,
+    is_nearer_the_root: bool,
+}
+
+impl Held {
+    /// A poor link may have lost every frame so far, and a repeat takes only room that is left over.
+    fn is_due(&self) -> bool {
+        self.score < ENOUGH || !self.is_nearer_the_root
+    }
 }
 
 /// How a frame from a relay that is `nearer` by so many hops counts.
@@ -62,7 +76,7 @@ impl Gather {
     }
 
     pub fn items(&self) -> impl Iterator<Item = Item> {
-        self.items.iter().map(|(&key, &(entry, _))| (key, entry))
+        self.items.iter().map(|(&key, held)| (key, held.entry))
     }
 
     pub fn has(&self, key: usize) -> bool {
@@ -117,7 +131,7 @@ impl Gather {
             let due = self
                 .queue
                 .iter()
-                .map(|&(_, _, key)| (key, self.items[&key].0));
+                .map(|&(_, _, key)| (key, self.items[&key].entry));
             Load::Items(codec.fitting(due))
         })
     }
@@ -162,27 +176,31 @@ impl Gather {
             (score, label, mix(self.first_key as u64, row as u64))
         };
         let (score, label, row) = self.rows(library).min_by_key(order)?;
-        (score < self.least_item().unwrap_or(ENOUGH)).then_some((label, row))
+        (score < ENOUGH && self.least_item().is_none_or(|it| score < it)).then_some((label, row))
     }
 
     fn score(&mut self, (key, entry): Item, added: u32, may_be_new: bool) {
         // That a relay is up is short, and goes first.
         let lot = (entry.is_some(), key < self.first_key);
-        let score = match self.items.get_mut(&key) {
-            Some((held, score)) => {
-                *held = entry.max(*held);
-                if added == 0 || *score >= ENOUGH {
+        let held = match self.items.get_mut(&key) {
+            Some(held) => {
+                held.entry = entry.max(held.entry);
+                if added == 0 || !held.is_due() {
                     return;
                 }
-                self.queue.remove(&(*score, lot, key));
-                *score += added;
-                *score
+                self.queue.remove(&(held.score, lot, key));
+                held
             }
-            None if may_be_new => self.items.entry(key).or_insert((entry, added)).1,
+            None if may_be_new => self.items.entry(key).or_insert(Held {
+                entry,
+                ..Held::default()
+            }),
             None => return,
         };
-        if score < ENOUGH {
-            self.queue.insert((score, lot, key));
+        held.score += added;
+        held.is_nearer_the_root |= added == BY_NEARER;
+        if held.is_due() {
+            self.queue.insert((held.score, lot, key));
         }
     }
 }
