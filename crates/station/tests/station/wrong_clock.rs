@@ -43,6 +43,11 @@ fn on_another_channel(site: &Site, first: Run, last: Run, act: impl FnOnce()) {
         &Default::default(),
     );
     let _station = Running::start(daemon.unwrap());
+    // It leaves the air to change epoch, and the clock would not wait for it.
+    wait_until(|| {
+        let status = site.status(3);
+        status.clock.is_some() && status.next_epoch.is_none_or(|it| it.first_run > first)
+    });
     assert!(air.control.wait_attached(&[3], LONG).unwrap());
     air.control.hold_at(Time::At { run: last, slot }).unwrap();
     wait_until(|| site.status(3).last_run == Some(last) && site.status(3).clock.is_some());
@@ -174,7 +179,7 @@ fn an_epoch_that_a_wrong_reading_has_begun_waits_again() {
     ];
     for change in changes {
         let site = site_before_an_epoch(change);
-        mislead(&site, 900, 900);
+        mislead(&site, 899, 900);
         is_back_and_changes_over(site, 12);
     }
 }
