@@ -175,10 +175,12 @@ These apply to a fleet with no fence.
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
 - [A backup from a second recovery lost an input that it held, and called it counted](bug-a-backup-from-a-second-recovery-lost-its-input.md)
+- [A backup from 0.3.0 vouched for an input that it lacked](bug-a-backup-of-format-5-vouched-for-a-later-input.md)
 - [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bug-a-bad-disk-was-not-tried-again.md)
 - [A fleet in one camp lost the run when two of its cells closed](bug-a-camp-lost-both-its-seats.md)
 - [After a lost store, an input of a closed season was called counted by a run of the new one](bug-a-closed-seasons-input-named-a-new-run.md)
 - [A copy of a folder with no store counted toward a quorum beside its original](bug-a-copied-identity-was-not-noticed.md)
+- [A new folder displaced its copy's counted input, if it had once entered the same tally](bug-a-copy-passed-by-an-earlier-tally.md)
 - [A correction was acknowledged for a season that no further run would count](bug-a-correction-for-a-season-that-had-ended.md)
 - [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bug-a-crash-left-a-key-with-no-copy.md)
 - [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
@@ -194,21 +196,27 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
 - [A later epoch by hand gave replaced hardware the keys](bug-a-later-epoch-let-replaced-hardware-in.md)
 - [A real clock with no folder stopped listening too soon, or listened to one shard's stations](bug-a-lost-clock-heard-the-wrong-stations.md)
+- [A lost correction that came again before its input was refused for good](bug-a-lost-correction-came-before-its-input.md)
 - [A lost reading was sent again over a newer one](bug-a-lost-reading-overwrote-a-newer.md)
 - [A lost store took its keys and its inputs' fates with it](bug-a-lost-store-took-its-keys-and-fates.md)
+- [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
 - [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
 - [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
 - [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
 - [A page that went bad under a running station made redb panic, and nobody was told](bug-a-page-that-goes-bad-while-running.md)
+- [A root that was paused named every spare as down](bug-a-paused-root-named-every-spare.md)
 - [An order with no key was still offered if its station died just after refusing it](bug-a-refused-order-was-still-offered.md)
 - [A reinstated rover was shut out by the next announcement](bug-a-reinstated-rover-was-shut-out-again.md)
+- [A relay stopped sending entries that no nearer relay had got](bug-a-relay-gave-up-on-a-poor-link.md)
 - [A relay that lost power in mid-run bared the rovers near it](bug-a-relay-that-lost-power-bared-rovers.md)
+- [A folder that 0.4.0 had planned was refused for a stray end](bug-a-released-folder-was-refused.md)
 - [A request was judged before its key was looked up, or long before its run was chosen](bug-a-repeat-did-not-get-its-first-answer.md)
 - [`submit` and `order` took the last of a repeated option, and dropped the rest](bug-a-repeated-option-dropped-an-input.md)
 - [`rekey` stopped a sound fleet with an epoch that could never commit](bug-a-replacement-that-could-not-commit.md)
 - [A run that was played twice showed where the rovers had been](bug-a-replayed-run-maps-the-rovers.md)
 - [A rover that restarted late in a run said `too-few-rovers`, with a quorum heard](bug-a-restarted-voter-said-too-few-rovers.md)
 - [A retired rover's id came back as a relay, and lost its tally](bug-a-retired-rover-came-back-as-a-relay.md)
+- [A rover that returned to an earlier epoch dropped an input, or crashed](bug-a-return-dropped-an-input.md)
 - [A right clock was doubted after a pause, and a step of one run was followed](bug-a-right-clock-was-doubted-and-a-wrong-one-followed.md)
 - [A run rested on five relays that were named at its start](bug-a-run-rested-on-its-committee.md)
 - [A run was lost if the roots of both its attempts died in it](bug-a-run-was-lost-with-both-its-roots.md)
@@ -219,6 +227,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A start did not sync a later epoch's identity, and missed an epoch that came while it started](bug-a-start-missed-its-own-folder.md)
 - [A station chose its next epoch by several rules, which disagreed](bug-a-station-chose-its-next-epoch-by-several-rules.md)
 - [A station did not start on a read-only folder, and never made a removed socket again](bug-a-station-could-lose-its-socket.md)
+- [A station ended when the system had no thread to give](bug-a-station-ended-for-want-of-a-thread.md)
 - [A station that was off for two epochs by hand never got on the air](bug-a-station-two-epochs-behind-never-attached.md)
 - [`rekey` took a stopped station's last run for the present](bug-a-stopped-station-took-a-past-run.md)
 - [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
@@ -228,10 +237,12 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
 - [An order that never arrived held up every other](bug-a-weak-sender-blocked-all-orders.md)
 - [With no fence, wide readings fitted no frame and every run aborted](bug-a-wide-entry-fitted-no-frame.md)
+- [A station that a wrong reading took through two epochs does not return to the first](bug-a-wrong-reading-began-two-epochs.md)
 - [One wrong reading of the clock still erased a few keys, or a whole epoch](bug-a-wrong-reading-ended-an-epoch.md)
 - [After an upgrade from 0.1.3, `season_sum` had an input that no run had counted](bug-an-aborted-entry-counted-after-an-upgrade.md)
 - [The alarm about decoys outlived the epoch that cured it](bug-an-alarm-outlived-its-epoch.md)
 - [A run that the algorithm aborted had no reason in its report](bug-an-algorithms-abort-had-no-reason.md)
+- [An announcement that was given to a spare did not reach the fleet in time](bug-an-announcement-at-a-spare-was-late.md)
 - [The first run that `rekey` named was too early on a thinned fence](bug-an-announcement-came-too-late.md)
 - [The audit gave passes that it had not earned](bug-an-audit-that-passed-unearned.md)
 - [An epoch that was put off began all the same](bug-an-epoch-that-was-put-off-began.md)
@@ -242,10 +253,12 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
 - [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
 - [An order was told as `expired`, and then as `withdrawn`](bug-an-order-expired-and-was-then-withdrawn.md)
+- [An order to a rover that only a taken-back epoch had crashed its sender in every run](bug-an-order-to-a-taken-back-rover.md)
 - [An upgrade and a lost store turned a commit into an abort](bug-an-upgrade-and-a-lost-store-turned-a-commit-into-an-abort.md)
 - [A fenced station of 0.3.0 did not start if its run had outgrown its period](bug-an-upgraded-fence-did-not-start.md)
 - [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
 - [A fence that was built in pieces got no report](bug-broken-fence-no-report.md)
+- [`plan --built` gave no spares to a relay that the crew had added](bug-built-gave-no-spares.md)
 - [A camp with one cell, or whose listener died, lost members](bug-camps-that-run-out-of-contests.md)
 - [A change of epoch swapped nodes during a write, and lost what clients had been told](bug-change-of-epoch-swapped-nodes-during-a-write.md)
 - [The real clock lost its beat at every restart and every new period](bug-channel-lost-the-beat.md)
@@ -304,6 +317,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A result nested 124 deep committed, and then no page of reports could be read](bug-result-too-deep-for-a-page.md)
 - [A resumed delivery took its own receipt for the station's word](bug-resumed-delivery-trusted-its-receipt.md)
 - [The rate of frames in a hole told how many rovers were retired](bug-retired-rovers-change-the-rate.md)
+- [Retired spares lengthen a run](bug-retired-spares-lengthen-a-run.md)
 - [`plan --built` moved relays to their rounded degrees](bug-rounded-degrees-moved-a-relay.md)
 - [Run 4,294,967,295 committed with no members](bug-run-number-wraps-in-a-row.md)
 - [A cell's seats and its polls were counted apart, which showed a depot and lost votes](bug-seats-that-are-not-polled.md)
@@ -314,11 +328,14 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Shredding the folder of one epoch wiped the history in every folder](bug-shredding-a-folder-wiped-the-history.md)
 - [`sites` outgrew the room for its state, in a fleet and in `check`](bug-sites-state-and-its-room.md)
 - [Sound outlines and grounds were refused, and one that was named by side was cut in two](bug-sound-outlines-were-refused.md)
+- [Spares hid their relay on the map](bug-spares-hid-their-relay-on-the-map.md)
 - [A survey's corrected metres were dropped for its stale degrees](bug-stale-degrees-win.md)
 - [`submit` could end with its input saved and no way to go on with it](bug-submit-could-not-be-followed.md)
+- [The audit's model counted spares as rovers](bug-the-audit-counted-spares-as-rovers.md)
 - [The audit passed turns that it had not played](bug-the-audit-passed-turns-that-it-had-not-played.md)
 - [On the real clock, `cluster` left out the stations whose outcomes came late](bug-the-launcher-left-out-late-outcomes.md)
 - [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
+- [The model check took a settled book for a second motion](bug-the-model-took-a-settled-book-for-a-motion.md)
 - [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
 - [The real clock stayed late after its channel was dead, or lost its folder](bug-the-real-clock-stayed-late.md)
 - [The list of relays that are down could make a small fleet's motion too long](bug-the-relays-that-were-down-had-no-room.md)

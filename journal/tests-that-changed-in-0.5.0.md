@@ -12,10 +12,11 @@ They went by the diff, and then by each author's reasons. Unless a row says othe
 | Random seasons | One round of 30 steps for two, so no fault struck a fleet that had settled before | Two rounds |
 | `pooled_runs_give_away_chokepoints…` | 180 meshes for 60 after a failure, with the same bars. The old test did fail by luck, for 3 seeds of 16 on 0.4.0. But more meshes raise the mean gain from 0.33 to 0.45, so the bars became easy | The bars are 0.35 for 0.25, 0.53 for 0.5, and 0.14 for 0.2 |
 
-## Eased, and not restored
+## Eased, and restored later
 
-In `an_epoch_that_a_wrong_reading_has_begun_waits_again`, the rover no longer plays a run of the epoch that began too soon. With that run put back, the test hung in 3 plays of 9, while the rover was still on the wrong channel.
-The cause was not found. On real processes the same case passed 12 times of 12.
+In `an_epoch_that_a_wrong_reading_has_begun_waits_again`, the rover no longer played a run of the epoch that began too soon. With that run put back, the test hung in 3 plays of 9, while the rover was still on the wrong channel.
+On real processes the same case passed 12 times of 12. The test let the virtual clock go on while the rover was off the air to change epoch. It now waits for that change, has its run back,
+and passed 13 plays of 13. Nobody else has read this.
 
 ## The fault test's clock waits for its driver
 
