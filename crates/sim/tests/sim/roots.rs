@@ -245,6 +245,31 @@ fn a_root_that_sleeps_through_the_greetings_and_the_gather_names_no_spare_that_i
     }
 }
 
+#[test]
+fn nor_does_a_second_root_or_a_deputy_that_sleeps_through_its_own_gather() {
+    let scenario = canyon(8, 300.0, 8);
+    let roots = central(&scenario);
+    for sleepers in [&roots[1..2], &roots[1..3], &roots[1..4]] {
+        let mut sim = fleet(&scenario);
+        play_until(&mut sim, PhaseKind::Parcels);
+        sim.crash(roots[0]);
+        sleepers.iter().for_each(|&id| sim.pause(id));
+        play_until(&mut sim, PhaseKind::Naming);
+        sleepers.iter().for_each(|&id| sim.resume(id));
+        play_until(&mut sim, PhaseKind::Gather);
+        sim.tell_time_to_all();
+        sleepers.iter().for_each(|&id| sim.pause(id));
+        sim.step(&mut ());
+        sleepers.iter().for_each(|&id| sim.resume(id));
+        let run = sim.play_run(&mut ());
+        match decision(&sim, 0, run).map(|it| it.result["relays_down"].clone()) {
+            Some(down) => assert!([json!([]), json!([roots[0]])].contains(&down), "{down}"),
+            // Each deputy waits for those before it, and the spread ends.
+            None => assert!(sleepers.len() > 2),
+        }
+    }
+}
+
 /// Takes some slots out of one station's plans for listening.
 struct Deafened(StationId, Range<Slot>);
 

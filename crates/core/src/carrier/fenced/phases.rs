@@ -151,8 +151,7 @@ impl Round {
         let watches = !self.station.timetable().is_second_attempt(block.index);
         self.lookout = (self.station.relay.filter(|_| watches))
             .map(|relay| Lookout::new(map, relay, |it| self.roll.is_up(it), block.first_slot));
-        let is_first_root = watches && self.naming.standing.is_root();
-        self.vigil = (self.station.relay.filter(|_| is_first_root)).and_then(|relay| {
+        self.vigil = (self.station.relay.filter(|_| self.may_draft())).and_then(|relay| {
             let up = map.links(relay).iter().filter(|&&it| self.roll.is_up(it));
             Vigil::new(block.first_slot, map.shape().period, up.count())
         });
@@ -168,7 +167,9 @@ impl Round {
         let turns = self.station.timetable().turns_in(PhaseKind::Spread);
         let is_long = |spread: &Spread| spread.pieces() + shape.sweep / shape.period > turns;
         let drafts = self.may_draft() && self.gathers() && !is_long(&self.spread);
-        let Some(relay) = self.station.relay.filter(|_| drafts) else {
+        let was_deaf = (self.vigil.take()).is_some_and(|it| it.was_deaf(handed_over));
+        let leaves_it_to_deputies = was_deaf && is_second_attempt;
+        let Some(relay) = (self.station.relay).filter(|_| drafts && !leaves_it_to_deputies) else {
             return;
         };
         let (fleet, piece_len) = (&self.station.fleet, self.station.piece_len());
@@ -176,7 +177,6 @@ impl Round {
         if self.naming.standing.is_root() {
             (self.spread).propose(fleet, &text, is_second_attempt.into(), piece_len);
             let has_gap = self.gather.has(self.station.codec(self.run).gap_key());
-            let was_deaf = (self.vigil.take()).is_some_and(|it| it.was_deaf(handed_over));
             if (has_gap || was_deaf) && !is_second_attempt && !is_long(&self.spread) {
                 self.spread = Spread::default();
             }

@@ -1,7 +1,7 @@
-//! Notices that the first root was deaf for part of its gather, as it is after a pause.
+//! Notices that a root or a deputy was deaf for part of its gather, as it is after a pause.
 //!
 //! Its neighbours send each item only so often. What the root missed would pass for relays that are
-//! down and rovers that are absent, so it leaves the motion to the second attempt.
+//! down and rovers that are absent, so it leaves the motion to the second attempt, or to a deputy.
 
 use super::gather::LEAST_SENDS;
 use crate::Slot;
