@@ -8,3 +8,5 @@ The test is `a_lost_store_leaves_an_input_of_a_closed_season_counted_in_that_sea
 
 A rover that had lost its own entry too still named a run of the new season. Its row shows that the input was counted, but not in which season, so no run can be named. A recovery now notes from which
 run on the seasons are known, and an earlier input is `unknown`, which no client sends again. The test is `a_rover_that_has_lost_every_file_names_no_run_of_another_season`, which fails without that.
+
+**Cost.** The own entry grows by a few bytes for each closed season. A rover that has lost every file says `unknown` of an input from before the seasons that it knows.

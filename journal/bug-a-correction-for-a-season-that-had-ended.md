@@ -24,3 +24,5 @@ So it stays `lost`, with an alarm, and `known_issue_a_correction_whose_season_cl
 
 **An unanswered input whose key has expired** stays `unknown`. The promise of a sound disk is about acknowledged inputs, whose numbers never expire. This one has only its key. A disk that tells it from one that
 never came must keep something of every key for ever, and a store that never forgets a key fills any card.
+
+**Cost.** A correction in a season's last run gets `busy`, where it used to be taken.

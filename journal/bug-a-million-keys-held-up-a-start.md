@@ -16,6 +16,8 @@ Each figure is one play of the dev build, on 32 cores with a load of about 300. 
 
 **Test.** `a_million_keys_outlive_their_store_and_go_with_their_generation` prints those times, and is run with `--ignored`. It sets no limit on them.
 
+**Cost.** The log is read once for each range of hashes. With a million keys, a start that has its store took 1.3 s longer, in one play.
+
 ## Two doubts that were no bugs
 
 A folder that is moved or put back whole gets a new time for `identity`. That makes it a copy until it has caught up, but raises no alarm of a clone: `a_folder_that_is_moved_or_put_back_whole_is_no_clone`.

@@ -9,3 +9,5 @@ Found by an independent test of the tools, by a model.
 **Fix.** Only `--key`, `--receipt`, `--given`, `--wait`, `--timeout` and `--json` may.
 
 **Test.** `only_what_advice_adds_may_be_given_twice`.
+
+**Cost.** A command that repeats any other option is refused, as in 0.3.0.

@@ -19,3 +19,5 @@ An epoch that has begun and never committed is taken back as before. Stations do
 The control is `an_epoch_with_many_new_rovers_that_has_begun_and_cannot_commit_is_taken_back`.
 
 **What is left.** The fleet still stalls if the replacement gets in with `--catch-up`, or at a station that has no such commit. A test that is expected to fail shows that.
+
+**Cost.** To take back such an epoch once it has committed, the operator must carry one `--without-old-quorum` to the stations by hand.

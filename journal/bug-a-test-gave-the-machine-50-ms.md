@@ -5,3 +5,5 @@
 **Cause.** The test was wrong. Its radio's slots take no time, so the air is always behind, and gets half of `save_ms`, which was 100. The channel then rightly ends the run with filler, and the stations never build the frames that the test counts.
 
 **Fix.** The same counts are asserted on a run with 2 s for saving. The run with 100 ms is still played, and must still reach its deadline at every station. The test takes about 12 s longer.
+
+**Cost.** Those 12 s. The product did not change.

@@ -12,3 +12,5 @@ The weak one and those that it held up cannot tell which is which, and the coin 
 **Tried first.** Every order that had waited 8 runs gave way in each fourth run. That broke `the_longer_wait_has_the_greater_bid`, and rightly: it upset the order of a queue with no fault.
 
 **Test.** `an_order_that_never_arrives_holds_up_no_other_for_long`, which failed without the fix.
+
+**Cost.** No air time. A sender whose orders were due in a run that carried none may lose its place in the queue for the next.

@@ -11,3 +11,5 @@ which is idle unless the first fails. After it and the changes that landed with 
 **Test.** `the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_waiting`, which fails on 0.3.0.
 
 **What is left.** The allowance is still measured, not guaranteed: a fence whose two attempts are both full in every run spares nothing.
+
+**Cost.** Nothing of its own. The change that cured it took a run of 800 rovers on 30 km of fence from 0.41 s of air to 1.2 s.

@@ -10,3 +10,5 @@ A return to the epoch before, after a wrong clock, did the same.
 **Fix.** An addressee that is no rover of the fleet counts as not heard. The order stays open, as one to a retired rover does, and goes to the next rover with that id.
 
 **Test.** `a_rover_plays_on_with_an_order_to_one_that_only_a_taken_back_epoch_had`, seen to fail first.
+
+**Cost.** Nothing.

@@ -14,3 +14,5 @@ We first meant to send the epoch's number. That would have lengthened an entry, 
 after a few epochs that were taken back. One bit is enough: among tied epochs the order of runs is the order of books, and the others matter only while no tied one has a book.
 
 **Test.** `a_book_of_an_epoch_that_went_on_by_itself_is_older_than_any_of_a_later_one`. In the case the sum now stays 510. That the six commit at all is a bug of the installer.
+
+**Cost.** No air time, since the bits were spare. The frames changed.

@@ -11,3 +11,5 @@
 **Test.** `a_fence_that_is_built_in_pieces_still_gets_its_errands`.
 
 **Option not taken.** A whole report for the fence as it would be once mended would say "It serves all of the floor" of one that serves none.
+
+**Cost.** Nothing.

@@ -15,3 +15,7 @@ release 0.4.0 thus adds its spares, as any other `plan` does, unless `--spares 0
 ## Test
 
 `a_relay_that_the_crew_has_added_gets_its_spares` in `tests/plan.rs`. We saw it fail without the fix.
+
+## Cost
+
+The crew puts up two spares for each relay that it has added, unless `--spares 0` is given.

@@ -16,3 +16,5 @@ which also lets a folder load that is already fenced round it.
 
 **Left.** A stray *last* point looks like a long straight reach. Feet with no word of feet, and a decimal comma that splits
 the same cell of every row under a spare heading, give files that are sound as they stand. I found no rule for them that spares sound files. [They have rules now](bug-feet-and-split-cells.md).
+
+**Cost.** Some shapes that 0.3.0 read are refused. A sound one with such a dart needs a station out there.

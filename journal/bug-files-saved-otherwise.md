@@ -10,3 +10,5 @@
 **Fix.** A mark in degrees proves itself. Two spellings that differ are refused, and dropped moves get a warning.
 
 **Test.** `degrees_have_no_thousands`, `two_spellings_of_a_property_must_agree`, `a_ground_with_a_slip_or_unnamed_lines_is_refused` and `what_a_plan_cannot_keep_is_named`.
+
+**Cost.** A file with two spellings that differ is refused, where it used to be read.

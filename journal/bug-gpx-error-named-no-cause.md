@@ -9,3 +9,5 @@ Found by an independent test of the tools, by a model.
 **Fix.** Such an error says to save the file as UTF-8.
 
 **Test.** The last file of `any_valid_gpx_is_read_and_a_broken_one_is_named_by_line`.
+
+**Cost.** Nothing.

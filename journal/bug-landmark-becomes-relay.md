@@ -10,3 +10,5 @@
 survey given twice would add it twice.
 
 **Test.** `only_what_is_called_new_joins_the_fence_and_only_once`.
+
+**Cost.** A crew must name an added relay `new`, with or without a number. No other name adds one.

@@ -13,3 +13,5 @@
 **Tests.** `degrees_that_a_spreadsheet_has_rounded_move_no_relay`, `waypoints_are_the_corners_…`, `words_under_a_heading_like_…`, `a_long_reach_that_was_a_line_…` and `whole_metres_that_no_program_…`. Each was written first, and failed.
 
 **Left as it is.** Camps in bare `x,y` metres that would be one mesh as feet are refused, though 0.4.0 read them. That file is sound either way, and the error names the edit. A folder in which 0.4.0 joined such a reach was refused too, and [now opens](bug-a-released-folder-was-refused.md).
+
+**Cost.** A ground that `plan` joins to a long straight reach has one more point. A line among landmarks that neither begins nor ends at one is an error.

@@ -15,3 +15,5 @@ was computed without them.
 
 Such an entry now drops all its values and says so. It still counts toward the quorum, and its rover is excluded from that one run. Room for the longest lags beside every memo would have added 36 bits to the census's 97,
 in every run and for every rover. The test is `an_entry_with_no_room_for_its_memo_is_no_member_and_counts_toward_the_quorum`.
+
+**Cost.** A fleet with memos of its own takes their width in air. A rover whose lags and memos do not fit in an entry is excluded from one run.

@@ -17,3 +17,5 @@ its answer is an error, and no order is offered while its withdrawal waits for t
 The finder's script took the first line on stderr for the acknowledgement, and that is now the key. With one line skipped it passes.
 
 Withdrawing an order with no key [was not enough](bug-a-refused-order-was-still-offered.md). Nothing changes on the air.
+
+**Cost.** The outbox keeps one more run for each order, in store format 6. A client must send `given` back, and a struct literal of `NewOrder`, `OrderReport` or `Order` needs it.

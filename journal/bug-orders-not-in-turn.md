@@ -11,3 +11,5 @@ Found at 89fbf0b by a model that did not write the code, in an independent test 
 drop bundles. An order that a run has carried waits anew from that run. Without that, the first fix would have let one order to a deaf rover take the whole fleet's room.
 
 **Tests.** `the_longer_wait_has_the_greater_bid` and `orders_to_a_deaf_rover_block_no_others`. No frame grows.
+
+**Cost.** No air time. With 4 bits for the lot, bids that have waited equally long tie more often.

@@ -9,3 +9,5 @@
 **Fix.** Both use `find_station`, which refuses what could mean two. A scenario's own tables still mean the id, since that is how they are saved, unless the column is `name`.
 
 **Test.** `a_number_that_is_one_rover_s_id_and_another_s_name_parks_neither` and `a_number_under_name_is_a_name`.
+
+**Cost.** A number that is one station's id and another's name is refused, and must be written `id:7` or `name:7`.

@@ -15,3 +15,5 @@ definition. That makes 66. Mercator is refused as metres.
 **Wrong guess.** I expected grads and Krovak alone, and a rule on the definition's text. Most of the list is datum shifts, which no text gives away.
 
 **Left.** For some 160 codes of old datums that differed by 10 m to 1 km, PROJ stated no accuracy, as when it has no shift for the point. It is no judge there, and they are still read.
+
+**Cost.** Files in those 66 systems, in geocentric ones or in Mercator must be converted first.

@@ -9,3 +9,5 @@ The case sends a beat of the old layout, which is now refused for its version. `
 `no_request_of_a_controller_ends_the_channel` tries extreme places, cuts and holds, and found nothing. The port has no authentication, so a time that is wrong and in range is still believed.
 
 **Seen to fail.** The channel checks a beat when it reads it and again when it follows it. The first test passes with the first check taken out, and with both out the channel panics as it did. The second test fails on a planted overflow.
+
+**Cost.** Nothing.

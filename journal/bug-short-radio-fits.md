@@ -9,3 +9,5 @@
 **Fix.** It also needs the reach, where that is known. `provision` warns. It does not refuse, since the reach is a model of flat ground and the range may have been measured.
 
 **Test.** `a_radio_that_falls_short_of_the_range_does_not_fit`.
+
+**Cost.** Nothing. A script that reads `fits_radio` now gets false for such a radio.

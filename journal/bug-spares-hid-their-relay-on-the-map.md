@@ -13,3 +13,7 @@ A spare's dot is smaller, and stands beside its relay's. The page also colours t
 ## Test
 
 `no_spare_hides_its_relay_on_the_map` in `crates/scenario/tests/shapes/fences.rs`. We saw it fail without the fix. The live page's test in Chromium waits for each spare that it kills to show as down.
+
+## Cost
+
+A spare is drawn a little off its true place.

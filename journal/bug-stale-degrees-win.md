@@ -12,3 +12,5 @@ knowledge of the projection. A survey may leave the planned metres beside new de
 **Test.** `a_survey_s_correction_is_never_dropped_for_a_stale_column`, and `crates/scenario/tests/files/sources.rs`.
 
 **Option not taken.** Reading whichever source differs from the plan would need no refusal. But give the same sheet to the folder as built, and the stale one is the one that differs.
+
+**Cost.** A survey whose metres and degrees disagree is refused. A fleet that was provisioned from one must be planned again, and begin an epoch.

@@ -13,3 +13,5 @@ A start also took a store that had the log's last line to have them all, which f
 A store that is lost while its key still waits in memory loses that key. The alarm stands for that time.
 
 Each of these tests was seen to fail with the fixes taken out.
+
+**Cost.** A store files every taking of a key, in format 7, and every start compares the log with the store in full.

@@ -9,3 +9,5 @@ for a run that it does not commit, and still saves the settled book. In each cou
 one that still waits when the run closes. So no motion goes unseen.
 
 **Test.** The four cases. The planted bug "a motion that is saved before it is endorsed" is the control.
+
+**Cost.** Nothing.

@@ -7,3 +7,5 @@ A model that tested 0.4.0 read this in the code. It became likelier once spares 
 **Fix.** The root adds the list's length to the room. The spreads of a long fence have periods to spare for it, so no phase grows.
 
 **Test.** `a_few_rovers_commit_although_half_of_a_long_fence_is_down`, which failed without the fix.
+
+**Cost.** Nothing.

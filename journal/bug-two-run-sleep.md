@@ -8,3 +8,5 @@ run 1's deadline, entered run 2 with its old tally, and `season_sum` fell from 1
 **Fix.** A run whose guard slot has passed counts as missed. Such a rover is now excluded from one run, as it already was if it woke a slot later.
 
 **Test.** `a_rover_that_sleeps_through_two_runs_recovers_wherever_it_wakes`.
+
+**Cost.** A rover that wakes between runs, after it slept through two, is excluded from one run.

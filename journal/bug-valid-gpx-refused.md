@@ -9,3 +9,5 @@
 **Fix.** `xml-rs`, which that crate is built on, gives the elements, their lines and the encoding. Only points and names are taken. `gpx` still writes the crew's file.
 
 **Test.** `any_valid_gpx_is_read_and_a_broken_one_is_named_by_line`.
+
+**Cost.** Nothing. `xml-rs` was already built, for the `gpx` crate.

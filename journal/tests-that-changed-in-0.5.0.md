@@ -16,7 +16,12 @@ They went by the diff, and then by each author's reasons. Unless a row says othe
 
 In `an_epoch_that_a_wrong_reading_has_begun_waits_again`, the rover no longer played a run of the epoch that began too soon. With that run put back, the test hung in 3 plays of 9, while the rover was still on the wrong channel.
 On real processes the same case passed 12 times of 12. The test let the virtual clock go on while the rover was off the air to change epoch. It now waits for that change, has its run back,
-and passed 13 plays of 13. Nobody else has read this.
+and passed 13 plays of 13.
+
+## A second reading
+
+A second reader, a model that wrote none of them, read the four restorations (7f6d5d6, 9ad1748, adb05b6 and de9ab28) and the tests that changed with two late fixes (feca31a and 80772d5). It found no assertion eased.
+The pooled test's bar for crashes stayed at 0.4 on the larger sample, while its other bars rose.
 
 ## The fault test's clock waits for its driver
 
