@@ -59,8 +59,7 @@ fn an_earlier_take_back_does_not_let_a_rover_return_without_its_input_to_a_new_f
 }
 
 #[test]
-#[should_panic(expected = "it stays in the later epoch")]
-fn known_issue_a_rover_that_began_two_epochs_too_soon_returns_to_the_first() {
+fn a_rover_that_began_two_epochs_too_soon_returns_to_the_first() {
     let mut fleet = Fleet::huddled();
     fleet.make("first", "fleet", 3, "");
     fleet.give(0..ROVERS, "first");

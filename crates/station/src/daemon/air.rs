@@ -12,6 +12,7 @@ use quiet_mesh_core::{Plan, Run, Slot, Time, erase_stack};
 use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, Radio};
 
 use super::errands::Errands;
+use super::former::StepBack;
 use super::gate::{Gate, Silence, planning, within_run};
 use super::hearing::Hearing;
 use super::shared::Question;
@@ -21,7 +22,7 @@ use crate::fleet::Identity;
 
 const RADIO: Token = Token(1);
 
-/// Between tries of the two epochs on a channel that refuses both.
+/// Between tries of its epochs on a channel that refuses them all.
 const RETUNE_PAUSE: Duration = Duration::from_millis(200);
 
 /// The station, as its radio sees it.
@@ -107,15 +108,15 @@ impl<'a> Air<'a> {
     fn epoch_to_tune_to(&self) -> Option<Arc<Identity>> {
         let gate = self.shared.gate();
         let (current, reading) = (gate.identity(), self.reading.map(|it| it.0));
-        let wanted = match reading.map(|it| self.is_early(&gate, it)) {
+        let wanted = match reading.map(|it| self.former_at(&gate, it)) {
             _ if !self.is_tuned_to(current)
                 && gate.later_epochs().any(|it| self.is_tuned_to(it)) =>
             {
                 return None;
             }
-            Some(true) => gate.former.as_ref()?,
-            None if gate.former.as_ref().is_some_and(|it| self.is_tuned_to(it)) => return None,
-            _ => current,
+            Some(former) => self.step_towards(&gate, former.unwrap_or(current)),
+            None if gate.former.iter().any(|it| self.is_tuned_to(it)) => return None,
+            None => current,
         };
         (!self.is_tuned_to(wanted)).then(|| wanted.clone())
     }
@@ -131,9 +132,20 @@ impl<'a> Air<'a> {
         others.find(|it| !self.is_tuned_to(it)).cloned()
     }
 
-    /// Whether `reading` shows that the station has left its former epoch too soon.
-    fn is_early(&self, gate: &Gate, reading: Time) -> bool {
-        gate.former.is_some() && !gate.identity().has_begun(self.tuned.last_run_at(reading))
+    /// The epoch that `reading` falls in, if the station has left that too soon.
+    fn former_at<'g>(&self, gate: &'g Gate, reading: Time) -> Option<&'g Arc<Identity>> {
+        let has_begun = |it: &&Arc<Identity>| it.has_begun(self.tuned.last_run_at(reading));
+        let former = gate.former.iter().rfind(has_begun).or(gate.former.first());
+        former.filter(|_| !has_begun(&gate.identity()))
+    }
+
+    /// The next calendar to ask on the way to `goal`. Each tells only when its own epoch begins and ends.
+    fn step_towards<'g>(&self, gate: &'g Gate, goal: &'g Arc<Identity>) -> &'g Arc<Identity> {
+        let (from, to) = (self.tuned.fleet.epoch(), goal.fleet.epoch());
+        let between = (gate.former.iter())
+            .filter(|it| (from.min(to)..=from.max(to)).contains(&it.fleet.epoch()))
+            .filter(|it| !self.is_tuned_to(goal) && !self.is_tuned_to(it));
+        (between.min_by_key(|it| it.fleet.epoch().abs_diff(from))).unwrap_or(goal)
     }
 
     fn ask_time(&mut self, radio: &mut dyn Radio, questions: Vec<Question>) {
@@ -215,16 +227,19 @@ impl Host for Air<'_> {
                     .filter(|&over| gate.next_epoch().is_some_and(|it| it.has_begun(Some(over))))
                     .map(|over| gate.identity().deadline(over)),
             };
+            let back = |time, epoch: &Identity| StepBack {
+                time,
+                epoch: epoch.fleet.epoch(),
+            };
             let read = now.and_then(|now| match gate.advance(now, waits) {
                 Ok(()) => gate.clock.reading().map(Ok),
-                Err(BadReading::Behind(_)) => Some(Err(now)),
+                Err(BadReading::Behind(_)) => Some(Err(back(now, gate.identity()))),
                 Err(_) => None,
             });
             // Only the former epoch's calendar tells the time to go back to.
-            let is_former = gate.former.as_ref().is_some_and(|it| air.is_tuned_to(it));
-            let read = match air.is_early(gate, reading) {
-                true => is_former.then_some(Err(reading)),
-                false => read,
+            let read = match air.former_at(gate, reading) {
+                Some(former) => air.is_tuned_to(former).then(|| Err(back(reading, former))),
+                None => read,
             };
             (gate.draws.salt, read)
         });

@@ -8,6 +8,7 @@ use quiet_mesh_core::{Fountain, Pieces, Recent, Run, Time, erase_stack};
 use super::disk::{Disk, report};
 use super::draws::Draws;
 use super::faults::Duty;
+use super::former::StepBack;
 use super::gate::Gate;
 use super::{Shared, State, random_salt};
 use crate::fleet::{Identity, Outlook, ShutOut, epochs, signed_serial};
@@ -64,8 +65,8 @@ impl Disk {
         };
         let (key_file, keys) = next.open_keys()?;
         let (courier, recent) = (next.open_courier(random_salt()?)?, recent(shared));
-        let former = shared.lock().former_after(&next).map(|it| it.identity);
-        shared.gate().former.clone_from(&former);
+        let former = shared.lock().former_after(&next).map(|it| it.epochs);
+        shared.gate().former = former.clone().unwrap_or_default();
         move_gate(shared, &next);
         drop(turn);
         self.unerased_before = Some(next.fleet.epoch());
@@ -82,9 +83,9 @@ impl Disk {
         self.find_next_epoch(shared)
     }
 
-    /// Plays on from `time` as a new start would, with the keys on the disk.
-    pub(super) fn go_back(&mut self, shared: &Shared, time: Time) -> Result<()> {
-        let Some(epoch) = shared.lock().epoch_to_go_back_to(time).cloned() else {
+    /// Plays on from that time as a new start would, with the keys on the disk.
+    pub(super) fn go_back(&mut self, shared: &Shared, back: StepBack) -> Result<()> {
+        let Some(epoch) = shared.lock().epoch_to_go_back_to(back).cloned() else {
             return Ok(());
         };
         let ((key_file, keys), salt) = (epoch.open_keys()?, random_salt()?);
@@ -95,13 +96,13 @@ impl Disk {
                 gate.draws.salt == state.salt && gate.clock.now() < Some(state.identity.begins())
             };
             let mut gate = shared.gate();
-            if !state.is_going_back_to(time, &epoch) || !is_behind(&gate, state) {
+            if !state.is_going_back_to(back, &epoch) || !is_behind(&gate, state) {
                 return anyhow::Ok(false);
             }
             let (sure_run, secrets) = (state.proven_run(), (keys.clone(), salt));
-            state.go_back((time, epoch.clone()), secrets, recent, courier)?;
-            gate.go_back(draws, time, sure_run);
-            gate.former = state.former.as_ref().map(|it| it.identity.clone());
+            state.go_back((back.time, epoch.clone()), secrets, recent, courier)?;
+            gate.go_back(draws, back.time, sure_run);
+            gate.former = state.former_epochs().to_vec();
             Ok(true)
         })?;
         if has_gone_back {

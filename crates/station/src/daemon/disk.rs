@@ -36,7 +36,7 @@ impl Disk {
                     }
                     let mut erased = self.erase_keys_before(run);
                     if former.is_none() {
-                        shared.gate().former = None;
+                        shared.gate().former.clear();
                         erased = erased.and(self.erase_ended());
                     }
                     report(shared, Duty::EraseKeys, erased);
@@ -53,12 +53,12 @@ impl Disk {
                         state.announcement_taken(error.map(|it| format!("{it:#}")))
                     });
                 }
-                Chore::GoBack(time) => {
-                    let error = self.go_back(shared, time).err();
+                Chore::GoBack(back) => {
+                    let error = self.go_back(shared, back).err();
                     if let Some(error) = &error {
                         log::warn!("cannot take a wrong time back: {error:#}");
                     }
-                    shared.update(|state| state.step_back_taken(error.map(|_| time)));
+                    shared.update(|state| state.step_back_taken(error.map(|_| back.time)));
                     shared.wake_air();
                 }
                 Chore::ChangeEpoch(next) => {

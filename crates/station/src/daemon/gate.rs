@@ -53,8 +53,8 @@ pub(super) struct Gate {
     pub next: Option<Draws>,
     /// The fleet may be in this one already, if the station was off.
     pub after_next: Option<Arc<Identity>>,
-    /// The epoch that the station [may return to](super::state::Former).
-    pub former: Option<Arc<Identity>>,
+    /// The epochs that the station [may return to](super::former::Former), in order.
+    pub former: Vec<Arc<Identity>>,
     /// The first run of an announced epoch that the station is not part of.
     pub shut_out_from: Option<Run>,
     pub clock: Timekeeper,
@@ -71,7 +71,7 @@ impl Gate {
             draws,
             next: None,
             after_next: None,
-            former: None,
+            former: Vec::new(),
             shut_out_from: None,
             bad_reading: None,
             bad_fix: None,

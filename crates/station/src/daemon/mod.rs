@@ -9,6 +9,7 @@ mod disk;
 mod draws;
 mod errands;
 mod faults;
+mod former;
 mod gate;
 pub(crate) mod hearing;
 mod last_run;
@@ -38,10 +39,10 @@ use disk::Disk;
 use draws::Draws;
 use errands::Errands;
 pub(crate) use faults::Duty;
+use former::Former;
 use gate::Gate;
 pub(crate) use last_run::LastRun;
 pub(crate) use shared::Shared;
-use state::Former;
 pub(crate) use state::{Notice, State};
 use timekeeper::RunStart;
 
@@ -97,10 +98,7 @@ impl Daemon {
         }
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let keys = node.keys().clone();
-        let former = epochs::former(folder, &identity, catalog).and_then(|it| {
-            let (sure_run, identity) = (it.open_keys().ok()?.1.run(), Arc::new(it));
-            Some(Former { identity, sure_run })
-        });
+        let former = Former::of(epochs::former(folder, &identity, catalog));
         let mut state = State::new(node, salt, (identity.clone(), former), seen_through);
         state.report(Duty::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
@@ -114,7 +112,7 @@ impl Daemon {
         identity.mark_entered();
         let draws = Draws::new(identity, &keys, salt);
         let mut gate = Gate::open(draws, state.latest_known(), state.proven_run());
-        gate.former = state.former.as_ref().map(|it| it.identity.clone());
+        gate.former = state.former_epochs().to_vec();
         state.silence = gate.silence();
 
         let air_poll = Poll::new()?;

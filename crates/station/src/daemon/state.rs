@@ -12,9 +12,10 @@ use quiet_mesh_core::{
 use quiet_mesh_radio::LinkState;
 
 use super::faults::{Duty, Faults};
+use super::former::{Former, StepBack};
 use super::gate::Silence;
 use super::saves::{Save, Saves};
-use super::timekeeper::{RUNS_OF_PROOF, Reading, RunStart};
+use super::timekeeper::{Reading, RunStart};
 use crate::fleet::{Identity, ShutOut};
 
 /// The most notices that wait for a blocked API thread.
@@ -25,7 +26,7 @@ pub(crate) struct State {
     /// That of the node, and of the draws that go with it.
     pub(super) salt: u64,
     /// The keys on the disk serve no earlier run, or soon will not.
-    keys_from: Run,
+    pub(super) keys_from: Run,
     pub courier: Option<Courier>,
     /// An announcement for the courier, if the next run is at most this one once the time is known.
     pub(super) offer: Option<(Fountain, Run)>,
@@ -57,15 +58,6 @@ pub(crate) struct State {
     chores: Chores,
     notices: VecDeque<Notice>,
     has_news: bool,
-}
-
-/// An epoch that the station has left by a clock that is not proven yet. Until it is, the epoch's keys
-/// are kept, and the station can return to it.
-#[derive(Clone)]
-pub(super) struct Former {
-    pub identity: Arc<Identity>,
-    /// The clock is known to have reached this run.
-    pub sure_run: Run,
 }
 
 /// The last word of the fence that has reached the station.
@@ -101,7 +93,7 @@ struct Chores {
     announcement: Option<Pieces>,
     is_taking_announcement: bool,
     /// A reading that shows that the later ones were wrong.
-    back_to: Option<Time>,
+    back_to: Option<StepBack>,
     /// The run before which the station last failed to go back. It tries once in a run.
     failed_back_before: Option<Run>,
 }
@@ -113,7 +105,7 @@ pub(super) enum Chore {
     Reload(u64),
     TakeAnnouncement(Pieces),
     ChangeEpoch(Arc<Identity>),
-    GoBack(Time),
+    GoBack(StepBack),
 }
 
 /// What the API's thread is told, for its clients or for the log.
@@ -318,26 +310,10 @@ impl State {
 
     /// Takes a reading that is behind. If the time before it has cost no key, and the fleet has not
     /// borne it out, that time was a wrong clock's or an old calendar's. A short step is waited out.
-    pub(super) fn weigh_step_back(&mut self, time: Time) {
+    pub(super) fn weigh_step_back(&mut self, back: StepBack) {
         self.lose_time();
-        let may_try = self.chores.failed_back_before != Some(time.next_run());
-        self.chores.back_to = (may_try && self.epoch_to_go_back_to(time).is_some()).then_some(time);
-    }
-
-    /// The station never goes back to this run.
-    pub(super) fn proven_run(&self) -> Run {
-        let sure_run = self
-            .former
-            .as_ref()
-            .map_or(self.keys_from, |it| it.sure_run);
-        sure_run.max(self.node.heard_run().unwrap_or(0))
-    }
-
-    /// The epoch that the station could return to, if it began `next` now.
-    pub(super) fn former_after(&self, next: &Identity) -> Option<Former> {
-        let (identity, sure_run) = (self.identity.clone(), self.proven_run());
-        let former = self.former.clone().unwrap_or(Former { identity, sure_run });
-        Some(former).filter(|_| sure_run + 1 < next.first_run())
+        let may_try = self.chores.failed_back_before != Some(back.time.next_run());
+        self.chores.back_to = (may_try && self.epoch_to_go_back_to(back).is_some()).then_some(back);
     }
 
     /// Gives up any former epoch, if the clock is sure to have reached its last run.
@@ -346,19 +322,9 @@ impl State {
         self.chores.keys |= self.former.take_if(|_| has_ended).is_some();
     }
 
-    /// The epoch that the station is in at `time`, if it may go back to that.
-    pub(super) fn epoch_to_go_back_to(&self, time: Time) -> Option<&Arc<Identity>> {
-        let former = self.former.as_ref().map(|it| &it.identity);
-        let former = former.filter(|it| !self.identity.has_begun(it.last_run_at(time)));
-        let (epoch, latest) = (former.unwrap_or(&self.identity), self.latest_known());
-        let is_long = time.run().map(|run| run + RUNS_OF_PROOF) < latest.run();
-        let forgets_nothing = former.is_some() && time >= latest;
-        (time >= epoch.deadline(self.proven_run()) && (is_long || forgets_nothing)).then_some(epoch)
-    }
-
-    pub(super) fn is_going_back_to(&self, time: Time, epoch: &Arc<Identity>) -> bool {
+    pub(super) fn is_going_back_to(&self, back: StepBack, epoch: &Arc<Identity>) -> bool {
         let is_same = |it| Arc::ptr_eq(it, epoch);
-        self.chores.back_to.is_some() && self.epoch_to_go_back_to(time).is_some_and(is_same)
+        self.chores.back_to.is_some() && self.epoch_to_go_back_to(back).is_some_and(is_same)
     }
 
     /// Ends that chore, which may have `failed` for that time.
@@ -375,13 +341,11 @@ impl State {
         recent: Recent,
         courier: Option<Courier>,
     ) -> Result<(), StoreError> {
-        let salt = secrets.1;
+        let (keys_run, salt) = (secrets.0.run(), secrets.1);
         (self.node).go_back(time, identity.fleet.clone(), secrets, recent)?;
-        if let Some(former) = self
-            .former
-            .take_if(|it| Arc::ptr_eq(&it.identity, &identity))
-        {
-            (self.keys_from, self.courier) = (former.sure_run, courier);
+        if let Some(former) = (self.former).take_if(|_| !Arc::ptr_eq(&self.identity, &identity)) {
+            (self.keys_from, self.courier) = (former.sure_run.max(keys_run), courier);
+            self.former = former.before(&identity);
         }
         (self.last_run, self.run_start) = (identity.last_run_at(time), None);
         (self.chores.last_run, self.chores.keys_after, self.fence) = (true, None, None);
@@ -494,8 +458,8 @@ impl State {
             Some(Chore::Reload(ticket))
         } else if let Some(pieces) = self.chores.announcement.take() {
             Some(Chore::TakeAnnouncement(pieces))
-        } else if let Some(time) = self.chores.back_to {
-            Some(Chore::GoBack(time))
+        } else if let Some(back) = self.chores.back_to {
+            Some(Chore::GoBack(back))
         } else {
             let next = self.epoch_to_begin().cloned();
             self.chores.retries_epoch = false;

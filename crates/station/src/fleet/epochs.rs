@@ -43,11 +43,13 @@ pub(crate) fn current(folder: &Folder, catalog: &Catalog) -> Result<Identity> {
     Identity::load(&folder.epoch(*epoch), catalog)
 }
 
-/// The earliest epoch before `running` that the station has been in, and still has the keys of.
-pub(crate) fn former(folder: &Folder, running: &Identity, catalog: &Catalog) -> Option<Identity> {
-    let mut earlier = (numbers(folder).ok()?.into_iter()).filter(|&it| it < running.fleet.epoch());
-    let epoch = earlier.find(|&it| is_entered(folder, it) && !is_erased(folder, it))?;
-    Identity::load(&folder.epoch(epoch), catalog).ok()
+/// The epochs before `running` that the station has been in, and still has the keys of, in order.
+pub(crate) fn former(folder: &Folder, running: &Identity, catalog: &Catalog) -> Vec<Identity> {
+    (numbers(folder).unwrap_or_default().into_iter())
+        .filter(|&it| it < running.fleet.epoch())
+        .filter(|&it| is_entered(folder, it) && !is_erased(folder, it))
+        .filter_map(|it| Identity::load(&folder.epoch(it), catalog).ok())
+        .collect()
 }
 
 /// Has every epoch after `running` wait again. On a disk that fails, a start returns to it once more.

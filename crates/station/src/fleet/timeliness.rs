@@ -107,7 +107,7 @@ pub fn enter_begun_epochs(folder: &Folder, catalog: &Catalog) -> Result<()> {
         return Ok(());
     };
     let former = former(folder, in_force, catalog);
-    let (timed, next) = (former.as_ref().unwrap_or(in_force), &epochs.waiting[next]);
+    let (timed, next) = (former.first().unwrap_or(in_force), &epochs.waiting[next]);
     let run = timed.open_keys()?.1.run();
     // Keys that have not moved are as old as their installation.
     let file = if run < timed.first_run() {

@@ -1,0 +1,77 @@
+//! What a station can still take back, while its clock is not proven.
+
+use std::sync::Arc;
+
+use quiet_mesh_core::{Run, Time};
+
+use super::State;
+use super::timekeeper::RUNS_OF_PROOF;
+use crate::fleet::Identity;
+
+/// The epochs that the station has left by a clock that is not proven yet. Until it is, their keys
+/// are kept, and the station can return to any of them.
+#[derive(Clone)]
+pub(super) struct Former {
+    /// In order, and at least one.
+    pub epochs: Vec<Arc<Identity>>,
+    /// The clock is known to have reached this run.
+    pub sure_run: Run,
+}
+
+/// A reading that shows that the later ones were wrong, in the calendar of the epoch that it falls in.
+#[derive(Clone, Copy)]
+pub(super) struct StepBack {
+    pub time: Time,
+    pub epoch: u32,
+}
+
+impl Former {
+    /// At a start, the keys of the earliest are all that is sure of the time.
+    pub fn of(epochs: Vec<Identity>) -> Option<Self> {
+        let sure_run = epochs.first()?.open_keys().ok()?.1.run();
+        let epochs = epochs.into_iter().map(Arc::new).collect();
+        Some(Former { epochs, sure_run })
+    }
+
+    /// Those that are still former once the station has returned to `epoch`.
+    pub fn before(mut self, epoch: &Identity) -> Option<Self> {
+        (self.epochs).retain(|it| it.fleet.epoch() < epoch.fleet.epoch());
+        (!self.epochs.is_empty()).then_some(self)
+    }
+}
+
+impl State {
+    pub(super) fn former_epochs(&self) -> &[Arc<Identity>] {
+        self.former.as_ref().map_or(&[], |it| &it.epochs)
+    }
+
+    /// The station never goes back to this run.
+    pub(super) fn proven_run(&self) -> Run {
+        let sure_run = (self.former.as_ref()).map_or(self.keys_from, |it| it.sure_run);
+        sure_run.max(self.node.heard_run().unwrap_or(0))
+    }
+
+    /// The epochs that the station could return to, if it began `next` now.
+    pub(super) fn former_after(&self, next: &Identity) -> Option<Former> {
+        let mut epochs = self.former_epochs().to_vec();
+        epochs.push(self.identity.clone());
+        let sure_run = self.proven_run();
+        (sure_run + 1 < next.first_run()).then_some(Former { epochs, sure_run })
+    }
+
+    /// The epoch of that reading, if the station may go back to it.
+    pub(super) fn epoch_to_go_back_to(&self, back: StepBack) -> Option<&Arc<Identity>> {
+        let mut all = self.former_epochs().iter().chain([&self.identity]);
+        let epoch = all.find(|it| it.fleet.epoch() == back.epoch)?;
+        let (time, latest) = (back.time, self.latest_known());
+        let is_long = time.run().map(|run| run + RUNS_OF_PROOF) < latest.run();
+        let forgets_nothing = !Arc::ptr_eq(epoch, &self.identity) && time >= latest;
+        (time >= epoch.deadline(self.proven_run()) && (is_long || forgets_nothing)).then_some(epoch)
+    }
+
+    /// Whether an input to `field` would keep the station from returning to a former epoch.
+    pub fn is_field_unproven(&self, field: &str) -> bool {
+        let has = |epoch: &Arc<Identity>| epoch.fleet.fields().iter().any(|it| it.name == field);
+        has(&self.identity) && !self.former_epochs().iter().all(has)
+    }
+}
