@@ -17,5 +17,5 @@ only that tells the time to go back to. A running station may lose a field that 
 `a_clock_that_steps_back_means_silence_even_after_a_wipe` relied on one reading of run 5 erasing keys, and now has the clock count up to it.
 
 **Cost and limits.** After a stop of over a run, the keys that were on the disk all along stay for up to two more runs at a station that hears nobody, an ended epoch's too.
-A rover that took an input to a field of the new epoch alone stays in it, or the input would be lost. A stopped station that `rekey` misjudges, and that starts after the first run of an epoch which the others
+[Two epochs, and inputs to a new field,](bug-a-wrong-reading-began-two-epochs.md) were mended later. A stopped station that `rekey` misjudges, and that starts after the first run of an epoch which the others
 have superseded, is like one that missed that news: it joins them with the later epoch.

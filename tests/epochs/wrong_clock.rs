@@ -45,9 +45,14 @@ fn an_earlier_take_back_does_not_let_a_rover_return_without_its_input_to_a_new_f
     fleet.change_scenario(|it| it.algorithms = vec!["census".into(), "max:ore_tally".into()]);
     fleet.make("next", "right", 6, "");
     fleet.give(0..ROVERS, "next");
+    // Release 0.5.0 took such an input, as this one does if it sees no epoch to return to.
+    let former = "fleet/station-3/identity/epoch-2";
+    fleet.stations.remove(&3);
+    fleet.rename(former, "aside");
     fleet.mislead(3, |fleet| {
         fleet.run("submit fleet/station-3 --field ore_tally --add 70");
         fleet.run("submit fleet/station-3 --field tally --add 1000");
+        fleet.rename("aside", former);
     });
     wait_until(|| fleet.status(3)["radio"] == "attached");
     let run = fleet.play_until(3..20, |run| run >= 6 && fleet.result(0, run)["sum"] == 1255);
@@ -71,4 +76,30 @@ fn a_rover_that_began_two_epochs_too_soon_returns_to_the_first() {
     fleet.play(4..=9);
     let count = &fleet.result(0, 9)["count"];
     assert_eq!(count, ROVERS, "it stays in the later epoch");
+}
+
+#[test]
+fn a_rover_returns_to_the_middle_one_of_three_calendars_and_erases_the_first() {
+    for [first_s, second_s] in [[60, 6000], [6000, 60]] {
+        let mut fleet = Fleet::huddled();
+        fleet.stations.remove(&3);
+        fleet.change_scenario(|it| it.class.period_s = first_s);
+        fleet.make("first", "fleet", 4, "");
+        fleet.give(0..ROVERS, "first");
+        fleet.play_through(3);
+        fleet.await_epoch(0, 1);
+        fleet.play_through(5);
+        fleet.change_scenario(|it| it.class.period_s = second_s);
+        fleet.make("second", "first", 500, "--has-committed");
+        fleet.give(0..ROVERS, "second");
+        fleet.mislead(2, |_| ());
+        fleet.await_epoch(3, 1);
+        fleet.play_until(6..10, |run| fleet.result(0, run)["count"] == ROVERS);
+        wait_until(|| {
+            !fleet
+                .dir()
+                .join("fleet/station-3/identity/epoch-0")
+                .exists()
+        });
+    }
 }

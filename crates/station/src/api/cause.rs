@@ -81,7 +81,7 @@ pub(super) fn bad_request(message: impl ToString) -> Failure {
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let cause = match refusal {
-            Refusal::NoTimeLock => Cause::NoTimeLock,
+            Refusal::NoTimeLock | Refusal::UnprovenField => Cause::NoTimeLock,
             Refusal::Busy | Refusal::AwaitsInput => Cause::Busy,
             Refusal::NotSaved => Cause::NotSaved,
             Refusal::NotARover => Cause::NotARover,

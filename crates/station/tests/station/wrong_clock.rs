@@ -184,13 +184,23 @@ fn an_epoch_that_a_wrong_reading_has_begun_waits_again() {
     }
 }
 
+/// Has rover 3 take `inputs` in an epoch that a wrong reading has begun. It would refuse them if it
+/// saw the epoch before, but release 0.5.0 did not.
+fn submit_as_0_5_0_let(site: &Site, inputs: impl IntoIterator<Item = Submission>) {
+    let first = site.folder(3).path().join("identity/epoch-0");
+    fs::rename(&first, site.path("aside")).unwrap();
+    on_another_channel(site, 900, 900, || {
+        for input in inputs {
+            site.client(3).submit(&input).unwrap();
+        }
+    });
+    fs::rename(site.path("aside"), first).unwrap();
+}
+
 #[test]
 fn a_rover_stays_in_an_epoch_that_a_wrong_reading_has_begun_for_an_input_that_only_that_can_hold() {
     let mut site = site_before_an_epoch(|it| it.algorithms.push("max".into()));
-    let input = Submission::set("reading", 7);
-    on_another_channel(&site, 900, 900, || {
-        drop(site.client(3).submit(&input).unwrap())
-    });
+    submit_as_0_5_0_let(&site, [Submission::set("reading", 7)]);
     let daemon = site.open(&site.folder(3)).unwrap();
     site.stations.insert(3, Running::start(daemon));
     site.play_through(7);
@@ -202,27 +212,35 @@ fn a_rover_stays_in_an_epoch_that_a_wrong_reading_has_begun_for_an_input_that_on
 #[test]
 fn a_rover_returns_from_an_epoch_whose_new_field_it_has_set_and_cleared() {
     let site = site_before_an_epoch(|it| it.algorithms.push("max".into()));
-    on_another_channel(&site, 900, 900, || {
-        for input in [Submission::set("reading", 7), Submission::clear("reading")] {
-            site.client(3).submit(&input).unwrap();
-        }
-    });
+    let inputs = [Submission::set("reading", 7), Submission::clear("reading")];
+    submit_as_0_5_0_let(&site, inputs);
     is_back_and_changes_over(site, 5);
 }
 
 #[test]
-#[should_panic(expected = "it stays in that epoch")]
-fn known_issue_a_rover_with_an_input_to_a_new_field_returns_from_an_epoch_that_began_too_soon() {
-    let mut site = site_before_an_epoch(|it| it.algorithms.push("max".into()));
-    let input = Submission::set("reading", 7);
+fn an_input_to_a_new_field_waits_for_the_clock_s_proof_and_does_not_bar_the_return() {
+    let site = site_before_an_epoch(|it| it.algorithms.push("max".into()));
     on_another_channel(&site, 900, 900, || {
-        drop(site.client(3).submit(&input).unwrap())
+        let answer = site.client(3).submit(&Submission::set("reading", 7));
+        assert_eq!(problem(answer), "no-time-lock");
+        site.add(3, 7, "b");
     });
-    let daemon = site.open(&site.folder(3)).unwrap();
-    site.stations.insert(3, Running::start(daemon));
-    assert!(site.control().wait_attached(&[3], LONG).unwrap());
-    site.play_through(4);
-    assert_eq!(site.census(0, 4).0, 4, "it stays in that epoch");
+    is_back_and_changes_over(site, 12);
+}
+
+#[test]
+fn a_rover_that_slept_through_a_change_of_epoch_takes_inputs_to_a_new_field_after_one_run() {
+    let mut site = site_before_an_epoch(|it| it.algorithms.push("max".into()));
+    site.play_through(7);
+    await_epoch(&mut site, 1);
+    site.play_through(9);
+    site.start_stations([3]);
+    await_epoch(&mut site, 1);
+    site.play_through(10);
+    let input = Submission::set("reading", 7);
+    site.client(3).submit(&input).unwrap();
+    site.play_through(11);
+    assert_eq!(site.report(3, 11).result.unwrap()["max"]["value"], 7);
 }
 
 #[test]

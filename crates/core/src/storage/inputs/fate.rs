@@ -126,6 +126,7 @@ impl Inquiry {
             original,
             shut_out_from: None,
             new_season_from: None,
+            is_field_unproven: false,
             input,
         })
     }

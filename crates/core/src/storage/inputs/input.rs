@@ -118,6 +118,11 @@ pub enum Refusal {
     /// The station cannot name the first run.
     #[error("the station has no time lock yet")]
     NoTimeLock,
+    /// A wrong clock may have begun the epoch that adds the field, and the one before could not hold the input.
+    #[error(
+        "the field is new in this epoch, and the station is not yet sure of the time: send it again after the next run"
+    )]
+    UnprovenField,
     /// The disk is behind, or the input must wait for a recovery: a correction does, and it waits
     /// for a new season's first commit too.
     #[error(
@@ -197,7 +202,11 @@ impl Refusal {
     pub fn is_temporary(&self) -> bool {
         matches!(
             self,
-            Self::NoTimeLock | Self::Busy | Self::NotSaved | Self::AwaitsInput
+            Self::NoTimeLock
+                | Self::UnprovenField
+                | Self::Busy
+                | Self::NotSaved
+                | Self::AwaitsInput
         )
     }
 }

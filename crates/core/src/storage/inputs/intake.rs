@@ -37,6 +37,8 @@ pub struct Screened {
     pub(crate) shut_out_from: Option<Run>,
     /// The first run of a coming epoch that begins a season.
     pub(crate) new_season_from: Option<Run>,
+    /// Whether only a clock that is not proven says that its field is there yet.
+    pub(crate) is_field_unproven: bool,
 }
 
 impl Screened {
@@ -52,6 +54,14 @@ impl Screened {
     pub fn shut_out_from(self, run: Option<Run>) -> Self {
         Screened {
             shut_out_from: run,
+            ..self
+        }
+    }
+
+    /// Has it wait unless it is a repeat, if its field `is_unproven`.
+    pub fn await_proof(self, is_unproven: impl FnOnce(&str) -> bool) -> Self {
+        Screened {
+            is_field_unproven: is_unproven(&self.input.field),
             ..self
         }
     }
@@ -247,6 +257,7 @@ impl Intake {
             || (request.screened.new_season_from).is_some_and(|run| run <= staged.first_run);
         match input.change {
             _ if shut_out_from.is_some_and(|run| run <= staged.first_run) => Err(Refusal::ShutOut),
+            _ if request.screened.is_field_unproven => Err(Refusal::UnprovenField),
             // Neither a disk that may be old nor a season that is over can tell whether it fits.
             Change::Subtract(_) if self.sound_from.is_none() || is_season_over => {
                 Err(Refusal::Busy)

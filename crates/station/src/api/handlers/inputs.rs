@@ -28,6 +28,7 @@ impl Handlers {
             let season = state.identity.fleet.season();
             let next = state.next.as_ref().filter(|it| it.fleet.season() > season);
             let input = input.new_season_from(next.map(|it| it.first_run()));
+            let input = input.await_proof(|field| state.is_field_unproven(field));
             (state.node).submit_screened(ticket, input.shut_out_from(first_run));
         });
         let response = self.saved(ticket).await?;
