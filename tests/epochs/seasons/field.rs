@@ -205,6 +205,27 @@ impl Field {
     }
 }
 
+/// A season does not repeat, and its folder goes with the test.
+impl Drop for Field {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return;
+        }
+        for (id, station) in &mut self.fleet.stations {
+            if let Ok(Some(status)) = station.0.try_wait() {
+                println!("station {id} had ended, with {status}");
+            }
+        }
+        for name in self.ids().map(|id| id.to_string()).chain(["air".into()]) {
+            let log = std::fs::read(self.fleet.dir().join(format!("{name}.log")));
+            println!(
+                "{name}.log:\n{}",
+                String::from_utf8_lossy(&log.unwrap_or_default())
+            );
+        }
+    }
+}
+
 fn limit_files(station: &Process, current: Option<u64>) {
     let (pid, maximum) = (Pid::from_child(&station.0), None);
     prlimit(Some(pid), Resource::Fsize, Rlimit { current, maximum }).unwrap();
