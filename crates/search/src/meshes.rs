@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Census, Class, Fence, FenceMap, Fleet, OldRoster, Place, Role, ScheduleKind,
-    StationId,
+    Algorithm, Census, Class, Fence, FenceDuty, FenceMap, FenceRelay, Fleet, MAX_SPARES,
+    MAX_STATIONS, OldRoster, Place, Role, ScheduleKind, StationId,
 };
 use quiet_mesh_scenario::{Link, Measures, Mesh, generate};
 use quiet_mesh_sim::Setup;
@@ -112,6 +112,33 @@ pub fn fenced(rovers: usize, parked: usize, length_m: f64, turnaround_slots: u64
         site: None,
         seed: 0,
     }
+}
+
+/// The fenced `setup` with spares: mostly all that a place can have, and else any number at each.
+pub(crate) fn with_spares(mut setup: Setup, rng: &mut impl Rng) -> Setup {
+    let (old, least) = (
+        setup.fleet,
+        [0, MAX_SPARES][usize::from(rng.random_ratio(3, 4))],
+    );
+    let map = old.fence().expect("it is fenced");
+    let (mut fence, mut roles) = (map.fence().clone(), old.roles().to_vec());
+    for relay in &map.fence().relays {
+        for _ in 0..rng
+            .random_range(least..=MAX_SPARES)
+            .min(MAX_STATIONS - roles.len())
+        {
+            let (id, duty) = (roles.len() as StationId, FenceDuty::Spare);
+            fence.relays.push(FenceRelay { id, duty, ..*relay });
+            setup.mesh.stations.push(relay.place);
+            roles.push(Role::Relay);
+        }
+    }
+    let mut class = old.class().clone();
+    class.stations = roles.len();
+    let map = FenceMap::new(fence, map.turnaround_slots()).expect("spares leave it sound");
+    let fleet = Fleet::fenced(class, 0, roles, Arc::new(Census), map.into());
+    setup.fleet = fleet.expect("a drawn class is valid");
+    setup
 }
 
 /// `fleet` in `epoch` with these `roles`, running the census alone or with orders and a state. None

@@ -31,6 +31,9 @@ pub struct Trial {
     /// Put the rovers in a fence, whose relays fail too
     #[arg(long)]
     pub cells: bool,
+    /// Give those relays spares, which fail too
+    #[arg(long, requires = "cells")]
+    pub spares: bool,
     /// Also keep a state, and send orders, corrections and clears
     #[arg(long)]
     pub orders: bool,
@@ -53,6 +56,9 @@ impl Trial {
             true => meshes::draw_fenced(self.stations.map(usize::from), &mut rng),
             false => meshes::draw(self.stations.map(usize::from), &mut rng),
         };
+        if self.cells && self.spares {
+            setup = meshes::with_spares(setup, &mut rng);
+        }
         if self.orders {
             let roles = setup.fleet.roles().to_vec();
             setup.fleet = meshes::refit(&setup.fleet, 0, roles, true).expect("it has a rover");

@@ -9,6 +9,7 @@ const SMALL: Trial = Trial {
     runs: 10,
     epochs: false,
     cells: false,
+    spares: false,
     orders: false,
     own_entries: false,
     lasting: false,
@@ -80,6 +81,14 @@ fn small_fences_keep_it_all_while_their_relays_fail() {
     passes(Trial { cells, ..SMALL }, 100, &reached[..3]);
     (trial.cells, trial.orders, trial.epochs) = (true, true, true);
     passes(trial, 60, &reached);
+}
+
+#[test]
+fn fences_with_spares_keep_it_too() {
+    let mut trial = SMALL;
+    (trial.cells, trial.spares, trial.orders, trial.epochs) = (true, true, true, true);
+    (trial.lasting, trial.runs) = (true, 6);
+    passes(trial, 30, &["spares killed", "roots killed in mid-run"]);
 }
 
 #[test]

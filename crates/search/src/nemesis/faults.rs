@@ -42,7 +42,8 @@ impl<D: Drive> Nemesis<'_, D> {
                     .rovers()
                     .iter()
                     .filter(|_| kind == Kind::Blackout);
-                for station in Vec::from_iter(rovers.chain(self.world.relays()).copied()) {
+                let fence = self.world.relays().iter().chain(self.world.spares());
+                for station in Vec::from_iter(rovers.chain(fence).copied()) {
                     let start = end + u64::from(self.rng.random_ratio(1, 4));
                     self.fell(FaultKind::Crash, station, start);
                 }

@@ -146,7 +146,7 @@ impl<D: Drive> World<D> {
         if !self.retired().is_empty() {
             self.act(Action::NewEpoch(Vec::new()));
         }
-        for station in [self.rovers(), self.relays()].concat() {
+        for station in [self.rovers(), self.relays(), self.spares()].concat() {
             if self.dossiers[usize::from(station)].has_bad_disk {
                 self.act(Action::Disk(station, Disk::default()));
             }
@@ -202,6 +202,7 @@ impl<D: Drive> World<D> {
         (self.witness).count("whole fleet down", are_down(&self.rovers));
         self.witness.count("whole fence down", is_fence_down);
         self.witness.count("roots killed in mid-run", is_root);
+        (self.witness).count("spares killed", self.spares.contains(&station));
     }
 
     fn power_off(&mut self, station: StationId, image: D::Image, is_lost: bool) {

@@ -41,7 +41,7 @@ impl<D: Drive> World<D> {
         for station in self.stations() {
             let is_well = !self.dossiers[usize::from(station)].has_bad_disk
                 && (self.sim[station].running()).is_some_and(|node| !node.status().disk_failing);
-            let stays = new.is_rover(station) || self.relays.contains(&station);
+            let stays = new.roles()[usize::from(station)] != Role::Retired;
             if is_well && stays && new.epoch() % 2 == 1 {
                 going_on.push(station);
             } else if self.sim.power(station) != Power::Down {

@@ -40,7 +40,8 @@ impl<D: Drive> World<D> {
     /// committed it as a member.
     pub(super) fn play_owed_run(&mut self, ailing: &[StationId]) -> (Run, bool) {
         let run = self.play_run();
-        let [stations, up] = [&self.rovers, &self.relays].map(|it| without(it, ailing));
+        let fence = [self.relays(), self.spares()].concat();
+        let [stations, up] = [&self.rovers, &fence].map(|it| without(it, ailing));
         let outcome = |&id| self.sim.outcome(id, run).ok().flatten();
         let is_whole =
             (stations.iter()).all(|id| outcome(id).is_some_and(|it| it.counted.is_some()));

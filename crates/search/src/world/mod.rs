@@ -79,6 +79,7 @@ pub struct World<D: Drive = MemoryStore> {
     cuts: Vec<Vec<StationId>>,
     rovers: Vec<StationId>,
     relays: Vec<StationId>,
+    spares: Vec<StationId>,
     /// Each epoch so far, with its first run.
     epochs: Vec<(Run, Arc<Fleet>)>,
     /// The first run of the present roster, if an epoch has changed it.
@@ -116,6 +117,7 @@ impl<D: Drive> World<D> {
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
             relays: relays.collect(),
+            spares: (fleet.fence().into_iter().flat_map(|it| it.spares().ids())).collect(),
             epochs: vec![(0, fleet.clone())],
             roster_from: None,
             dossiers: stations.map(|_| Dossier::default()).collect(),
@@ -149,6 +151,11 @@ impl<D: Drive> World<D> {
     /// The stations of the fence, from its centre outward.
     pub fn relays(&self) -> &[StationId] {
         &self.relays
+    }
+
+    /// Their spares.
+    pub fn spares(&self) -> &[StationId] {
+        &self.spares
     }
 
     /// Every id on the roster.
