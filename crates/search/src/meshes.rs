@@ -114,19 +114,19 @@ pub fn fenced(rovers: usize, parked: usize, length_m: f64, turnaround_slots: u64
     }
 }
 
-/// The fenced `setup` with spares: mostly all that a place can have, and else any number at each.
-pub(crate) fn with_spares(mut setup: Setup, rng: &mut impl Rng) -> Setup {
-    let (old, least) = (
-        setup.fleet,
-        [0, MAX_SPARES][usize::from(rng.random_ratio(3, 4))],
-    );
+/// Gives a fence spares: mostly all that a place can have, and else any number at each.
+pub(crate) fn draw_spares(setup: Setup, rng: &mut impl Rng) -> Setup {
+    let least = [0, MAX_SPARES][usize::from(rng.random_ratio(3, 4))];
+    with_spares(setup, || rng.random_range(least..=MAX_SPARES))
+}
+
+/// The fenced `setup` with `count` spares at each place in turn, as far as a roster has room.
+pub fn with_spares(mut setup: Setup, mut count: impl FnMut() -> usize) -> Setup {
+    let old = setup.fleet;
     let map = old.fence().expect("it is fenced");
     let (mut fence, mut roles) = (map.fence().clone(), old.roles().to_vec());
     for relay in &map.fence().relays {
-        for _ in 0..rng
-            .random_range(least..=MAX_SPARES)
-            .min(MAX_STATIONS - roles.len())
-        {
+        for _ in 0..count().min(MAX_STATIONS - roles.len()) {
             let (id, duty) = (roles.len() as StationId, FenceDuty::Spare);
             fence.relays.push(FenceRelay { id, duty, ..*relay });
             setup.mesh.stations.push(relay.place);

@@ -57,7 +57,7 @@ impl Trial {
             false => meshes::draw(self.stations.map(usize::from), &mut rng),
         };
         if self.cells && self.spares {
-            setup = meshes::with_spares(setup, &mut rng);
+            setup = meshes::draw_spares(setup, &mut rng);
         }
         if self.orders {
             let roles = setup.fleet.roles().to_vec();

@@ -41,7 +41,7 @@ pub fn slots(timing: &Timing, period: usize, block: &Block) -> Vec<Slot> {
             let is_played = |&(_, colour, slot): &_| match slot {
                 CellSlot::Contest { round } => (colour, round) == (0, 0),
                 CellSlot::Echo => colour == 0,
-                CellSlot::DrawnPoll { .. } => unreachable!("the model's fence has no spares"),
+                CellSlot::DrawnPoll { .. } => colour == 0,
                 CellSlot::Poll { half, .. } => (colour, half) == (0, 0),
             };
             all.filter(is_played).take(ROUNDS).map(|it| it.0).collect()

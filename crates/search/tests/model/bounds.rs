@@ -1,7 +1,7 @@
 //! The bounds of one exhaustive search, as a stateright model.
 
-use quiet_mesh_core::{PhaseKind, Role, Run, StationId};
-use quiet_mesh_search::{clique, fenced, refit};
+use quiet_mesh_core::{MAX_SPARES, PhaseKind, Role, Run, StationId};
+use quiet_mesh_search::{clique, fenced, refit, with_spares};
 use quiet_mesh_sim::WriteFault;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -43,6 +43,10 @@ pub struct Bounds {
     /// Wipes and rollbacks. All are of one disk, since these fleets have one to spare.
     pub disk_losses: u8,
     pub stalls: u8,
+    /// The blocks of a gather that some relays sleep through.
+    pub lapses: u8,
+    /// Whether the fence has spares, and so the polls that go with them. They are all down.
+    pub has_spares: bool,
     /// Each is 0 or 1. With an order the fleet keeps a state too.
     pub orders: u8,
     pub swaps: u8,
@@ -103,7 +107,9 @@ impl Bounds {
         let (fleet, ids) = match self.air {
             Talks::Fence { has_copy } => {
                 let ids = (0..rovers + RELAYS as StationId).chain(has_copy.then_some(rovers - 1));
-                (fenced(self.rovers, 0, 100.0, 1).fleet, ids.collect())
+                let spares = || MAX_SPARES * usize::from(self.has_spares);
+                let setup = with_spares(fenced(self.rovers, 0, 100.0, 1), spares);
+                (setup.fleet, ids.collect())
             }
             _ => (clique(self.rovers).fleet, Vec::from_iter(0..rovers)),
         };
@@ -159,6 +165,11 @@ impl Model for Search {
             for relay in bounds.rovers..bounds.rovers + RELAYS {
                 allow(Move::Restart(relay as StationId), left.restarts > 0);
             }
+            let may_lapse =
+                left.lapses > 0 && state.phase() == Some(PhaseKind::Gather) && state.asleep == 0;
+            for relays in 1..1 << RELAYS {
+                allow(Move::Lapse(relays << bounds.rovers), may_lapse);
+            }
         }
         allow(Move::Add, left.adds > 0 && !state.is_stalled(X));
         allow(
@@ -193,6 +204,7 @@ impl Model for Search {
             Move::Add => left.adds -= 1,
             Move::Restart(_) => left.restarts -= 1,
             Move::Stall(_) => left.stalls -= 1,
+            Move::Lapse(_) => left.lapses -= 1,
             Move::Wipe(_) | Move::Rollback => {
                 left.disk_losses -= 1;
                 point.lost_disk = Some(if let Move::Wipe(id) = step { id } else { X });
@@ -213,7 +225,7 @@ impl Model for Search {
         }
         let reachable = |sight: &Sight| {
             reachable!(sight, Commit Abort CommitBesideAbort TwoProposals
-            RecoveryFromTheMesh InputLostWithADisk Delivery CommitOfANewRoster)
+            RecoveryFromTheMesh InputLostWithADisk Delivery CommitOfANewRoster Abstention)
         };
         let promises = Property::always("promises 1 to 3", |_, it: &Point| {
             it.state.history.broken.is_none()

@@ -23,6 +23,8 @@ pub enum Move {
     Talk(Group, Group),
     /// On the fence: who hears whom from now on.
     Air(Air),
+    /// These relays hear nothing in the next block, not even noise.
+    Lapse(Group),
     Add,
     /// X sends an order to its addressee.
     Order,
@@ -45,6 +47,7 @@ pub struct State {
     pub run: Run,
     pub slot: Slot,
     pub air: Air,
+    pub asleep: Group,
     backup: Option<Backup>,
     pub history: History,
     recovered_from_mesh: bool,
@@ -52,7 +55,7 @@ pub struct State {
 
 impl Hash for State {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.history, &self.backup, self.air).hash(state);
+        (&self.history, &self.backup, self.air, self.asleep).hash(state);
         self.hosts.iter().for_each(|host| host.hash.hash(state));
     }
 }
@@ -80,6 +83,7 @@ impl State {
         let mut state = State {
             hosts: (0..ids.len()).map(boot).collect(),
             air: Air::Whole,
+            asleep: 0,
             known,
             run: 0,
             slot: 0,
@@ -137,6 +141,7 @@ impl State {
             Sight::CommitOfANewRoster => {
                 self.host(X).fleet.epoch() > 0 && self.shows(Sight::Commit) && self.run > 1
             }
+            Sight::Abstention => self.is_second_attempt_from_nothing(),
             _ => self.history.shows(sight),
         }
     }
@@ -147,6 +152,7 @@ impl State {
             Move::Talk(speakers, listeners) => self.talk(speakers, listeners),
             Move::Add => self.befall(X, Befall::Add(self.history.next_amount())),
             Move::Air(air) => self.air = air,
+            Move::Lapse(relays) => self.asleep = relays,
             Move::Order => self.befall(X, Befall::Order(ADDRESSEE)),
             Move::Swap => {
                 let last = self.hosts.len() as StationId - 1;
@@ -160,6 +166,14 @@ impl State {
             Move::Unstall(id, fault) => self.befall(id, Befall::Unstall(fault)),
         }
         self.ask_everyone();
+    }
+
+    fn is_second_attempt_from_nothing(&self) -> bool {
+        let timing = self.known.fleet.timing();
+        let mut blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
+        self.phase() == Some(PhaseKind::Gather)
+            && blocks.any(|it| it.kind == PhaseKind::Spread && it.first_slot < self.slot)
+            && self.hosts.iter().all(|it| it.told.motion.is_none())
     }
 
     fn host(&self, id: StationId) -> &Host {
@@ -194,7 +208,8 @@ impl State {
         let timing = self.known.fleet.timing();
         if let Some(block) = timing.block_at(self.slot).filter(|_| self.is_fenced()) {
             self.slot = block.end_slot();
-            for (place, after) in (0..).zip(self.known.play_block(&self.hosts, self.air)) {
+            let asleep = std::mem::take(&mut self.asleep);
+            for (place, after) in (0..).zip(self.known.play_block(&self.hosts, self.air, asleep)) {
                 self.replace(place, after);
             }
             return;

@@ -25,6 +25,8 @@ pub enum Sight {
     InputLostWithADisk,
     Delivery,
     CommitOfANewRoster,
+    /// The first attempt has brought no motion.
+    Abstention,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -16,6 +16,7 @@ use quiet_mesh_search::next_epoch;
 use quiet_mesh_sim::{Disk, WriteFault};
 
 use crate::air::{Air, slots};
+use crate::fleet::Group;
 
 pub const ORDER: &str = "go";
 
@@ -168,8 +169,8 @@ impl Hosts {
     }
 
     /// Plays the block of the fence that `hosts` have advanced to.
-    pub fn play_block(&self, hosts: &[Arc<Host>], air: Air) -> Box<[After]> {
-        let key = hash_of((Vec::from_iter(hosts.iter().map(|it| it.hash)), air));
+    pub fn play_block(&self, hosts: &[Arc<Host>], air: Air, asleep: Group) -> Box<[After]> {
+        let key = hash_of((Vec::from_iter(hosts.iter().map(|it| it.hash)), air, asleep));
         if let Some(known) = self.blocks.get(&key) {
             return known.clone();
         }
@@ -177,16 +178,19 @@ impl Hosts {
         let (timing, block) = (self.fleet.timing(), hosts[0].block().unwrap());
         let mut frame = vec![0; block.frame_len];
         let period = self.fleet.fence().unwrap().shape().period;
-        // Few slots are played. Noise in the others has a root draft however little it has heard.
+        let is_awake = |place: usize| asleep >> place & 1 == 0;
+        // Few slots are played. Noise in the others has a root draft however little it has heard,
+        // unless it is asleep.
         let turns = (block.first_slot..block.end_slot()).step_by(period);
         for slot in turns.filter(|_| block.kind == PhaseKind::Gather) {
-            (hosts.iter_mut()).for_each(|it| it.station.node.hear(slot, &frame));
+            let awake = hosts.iter_mut().enumerate().filter(|it| is_awake(it.0));
+            awake.for_each(|it| it.1.station.node.hear(slot, &frame));
         }
         for slot in slots(timing, period, &block) {
             for speaker in 0..hosts.len() {
                 hosts[speaker].station.node.frame(slot, &mut frame);
                 for (listener, host) in hosts.iter_mut().enumerate() {
-                    if air.carries(speaker, listener) {
+                    if air.carries(speaker, listener) && is_awake(listener) {
                         host.station.node.hear(slot, &frame);
                     }
                 }
