@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use crate::algorithms::{Values, places, rearranged, shown};
-use crate::book::entry::{Salt, clear, token};
+use crate::book::entry::{Salt, clear};
 use crate::book::orders::bid_field;
 use crate::book::rows::Stamped;
 use crate::book::{Book, Bundle, Caveat, Entry, Motion, count};
@@ -43,8 +43,6 @@ pub(crate) struct Account {
     saved_commit: Option<Run>,
     /// The values of the memo fields. They are hints, and a restart forgets them.
     memos: Values,
-    /// The last run in which its entry may have been counted, as far as it could tell.
-    heard_in: Option<Run>,
     /// Its last commit, if it was a member and no order was carried.
     idle_run: Option<Run>,
     standing: Standing,
@@ -71,7 +69,7 @@ impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.saver, &self.book, self.caveat).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
-        (&self.saved_outbox, self.heard_in, self.idle_run).hash(state);
+        (&self.saved_outbox, self.idle_run).hash(state);
     }
 }
 
@@ -100,7 +98,6 @@ impl Account {
             outbox,
             saved_commit: head.committed,
             memos: Values::default(),
-            heard_in: None,
             idle_run: None,
             standing: match is_new {
                 true => Standing::Owner,
@@ -147,6 +144,8 @@ impl Account {
         self.saver.intake.resume(time.next_run());
         if time.run().is_some() || self.standing != Standing::Owner {
             self.doubt(time.run());
+        } else {
+            self.saver.head.lineage.birthmark = Some(mix(self.salt, self.id.into()) as Salt);
         }
     }
 
@@ -164,7 +163,6 @@ impl Account {
             saved_outbox: _,
             saved_commit: _,
             standing: _,
-            heard_in: _,
             idle_run: _,
             caveat: _,
             new_home: _,
@@ -203,7 +201,7 @@ impl Account {
             book: self.book.edition(fleet),
             caveat: self.caveat,
             values: Values::default(),
-            earlier: None,
+            birthmark: None,
         };
         if let Standing::Claimant { since } = self.standing {
             head.claim_through(since, run);
@@ -217,29 +215,23 @@ impl Account {
         // The entry is saved first. A disk that lacks it is then old, whatever its inputs add up to.
         if head.ledger.anchor().run != Some(run) {
             head.ledger.fold(count(head.committed), run);
-            if entry.book.is_none() {
-                head.ledger.note_first_entry();
-            }
             self.saver.save_entry();
             return None;
         }
         let input = head.ledger.anchor().values;
         entry.values = core::array::from_fn(|field| input[field] | self.memos[field]);
-        let earlier = head.ledger.first_entry(self.heard_in);
-        entry.earlier =
-            (earlier.filter(|it| entry.book.is_none() && it.values != input)).map(token);
+        entry.birthmark = head.lineage.birthmark;
         let mut bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
         let coin = mix(run, self.id.into()) & 1 == 1;
         (bundle.iter_mut()).for_each(|it| it.give_way(self.idle_run, run, coin));
         if let Some((field, bundle)) = bid_field(fleet).zip(bundle.as_ref()) {
             entry.values[field] = bundle.bid(fleet, run);
         }
+        // A birthmark can take the room of the memos, and the rover keeps it until it is a member.
+        if entry.birthmark.is_some() && !entry.fits(fleet.fields(), run) {
+            (entry.values, bundle) = (input, None);
+        }
         Some((entry, bundle))
-    }
-
-    /// Notes that others seem to have heard its entry of `run`. That matters until it holds a book.
-    pub fn note_heard(&mut self, run: Run) {
-        self.heard_in = self.book.run().is_none().then_some(run);
     }
 
     /// Saves the run's motion. The vote follows the sync.
@@ -249,17 +241,16 @@ impl Account {
     }
 
     /// Takes the book that a run's motion leaves, whether or not the run is known to be decided.
-    /// A relay keeps no inputs on its disk. Returns whether it is the first book of a new rover, and
-    /// has a row that a copy wrote.
+    /// A relay keeps no inputs on its disk. Returns whether it is the first to show a new rover that a
+    /// copy has written its row.
     pub fn take_book(&mut self, book: Arc<Book>) -> bool {
         if self.fleet.is_rover(self.id) {
             self.keep(Kept::Book(Book::clone(&book)));
             self.saver.head.home = self.new_home.take().or(self.saver.head.home);
         }
-        let is_first = self.book.run().is_none() && self.standing == Standing::Owner;
         (self.book, self.caveat) = (book, None);
-        let row = self.counted();
-        self.saver.head.check_first_entries(row, is_first)
+        let is_owner = self.standing == Standing::Owner;
+        (self.saver.head).check_birthmark(self.book.row(self.id), is_owner)
     }
 
     pub fn save_outbox(&mut self) {
@@ -386,6 +377,9 @@ impl Account {
         let counted = self.counted();
         match self.standing {
             Standing::Owner => {
+                // Every later book builds on this one, so no copy can write the row any more.
+                let birthmark = self.book.row(self.id).birthmark;
+                (self.saver.head.lineage.birthmark).take_if(|it| Some(*it) == birthmark);
                 let mut ledger = self.saver.head.ledger.clone();
                 ledger.still_owns(run);
                 if !self.settle(ledger, outcome) {
@@ -428,10 +422,16 @@ impl Account {
         let (mut ledger, mut recovery) =
             recovered(&self.saver.head, row, shelf::season(&self.book));
         ledger.owns_from(run + 1);
+        let head = &self.saver.head;
+        let doubtful = head.unproven_first_runs(self.book.row(self.id));
+        let stranded = head.stranded_sessions(since);
         if !self.settle(ledger, outcome) {
             return false;
         }
+        outcome.doubtful_runs.extend(doubtful);
         let head = &mut self.saver.head;
+        head.settle_stranded(&stranded, &recovery);
+        head.lineage.birthmark = None;
         if recovery.disk_was_old {
             self.outbox.doubt(row.run);
         }

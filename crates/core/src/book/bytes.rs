@@ -141,6 +141,7 @@ impl Motion {
             if row.stamped.run == self.book.run() {
                 let pairs = row.stamped.values.iter_mut().zip(entry.laid_values(fleet));
                 pairs.for_each(|(own, other)| *own ^= other);
+                row.birthmark = row.birthmark.map(|it| it ^ entry.birthmark.unwrap_or(0));
                 self.book.rows.set(*id, row);
             } else if let Ok(place) = self.claims.binary_search_by_key(id, |it| it.0) {
                 self.claims[place].1 ^= entry.claim.unwrap_or(0);

@@ -1,11 +1,10 @@
 //! What a rover brings to a run.
 
 use super::orders::bid_field;
-use super::rows::Stamped;
-use super::{Edition, count, hash};
+use super::{Edition, count};
 use crate::algorithms::Values;
 pub(crate) use crate::fleet::lengths::room::Salt;
-use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
+use crate::fleet::lengths::room::{COMMIT_LAG_BITS, SALTED_BITS, entry_room};
 use crate::wire::bits::{BitReader, BitWriter, number_len};
 use crate::{Field, FieldKind, Fleet, Run};
 
@@ -40,19 +39,13 @@ pub(crate) struct Entry {
     pub book: Option<Edition>,
     pub caveat: Option<Caveat>,
     pub values: Values,
-    /// Set by a rover that has seen no book, and has entered other values before: their [`token`]. It
-    /// shows that a row with those values, from that run, is its own.
-    pub earlier: Option<Salt>,
-}
-
-/// The run is part of it, since a copy may have entered the same values in another.
-pub(crate) fn token(entered: Stamped) -> Salt {
-    hash(&(entered.run, entered.values.as_slice())) as Salt
+    /// Set by a new rover until it has committed a book whose row has it. Two copies of a folder that
+    /// has never run both own the row, with no claim, and only this tells them apart.
+    pub birthmark: Option<Salt>,
 }
 
 impl Entry {
-    /// How far the book is behind `run`, and the commit behind the book. Both are mostly 0. A token is
-    /// a book that lags by more than every run so far.
+    /// How far the book is behind `run`, and the commit behind the book. Both are mostly 0.
     pub fn lags(&self, run: Run) -> [u32; 2] {
         let books = count(self.book.map(|it| it.run));
         let commit_lag = match self.caveat {
@@ -61,15 +54,12 @@ impl Entry {
         };
         let is_outdated = self.book.is_some_and(|it| !it.is_current);
         let mark = OUTDATED * u32::from(is_outdated);
-        let beyond = self.earlier.map(|it| run + 1 + Run::from(it));
-        let book_lag = beyond.and_then(|it| it.try_into().ok());
-        [book_lag.unwrap_or((run - books) as u32), mark | commit_lag]
+        [(run - books) as u32, mark | commit_lag]
     }
 
     /// The entry of `run` that has these [lags](Self::lags), if there can be one.
     pub fn of_lags(run: Run, lags: [u32; 2], claim: Option<Salt>, values: Values) -> Option<Self> {
-        let books = run.saturating_sub(lags[0].into());
-        let beyond = Run::from(lags[0]).checked_sub(run + 1);
+        let books = run.checked_sub(lags[0].into())?;
         let (is_current, commit_lag) = (lags[1] & OUTDATED == 0, lags[1] & !OUTDATED);
         let commits = match commit_lag {
             LONG_AGO.. => 0,
@@ -82,7 +72,7 @@ impl Entry {
             caveat: (commit_lag.checked_sub(LONG_AGO + 1))
                 .and_then(|it| CAVEATS.get(it as usize).copied()),
             values,
-            earlier: beyond.map(Salt::try_from).transpose().ok()?,
+            birthmark: None,
         })
     }
 
@@ -103,31 +93,39 @@ impl Entry {
         let [book_lag, commit_lag] = entry.lags(run);
         bits.put_number(book_lag.into(), u32::BITS);
         bits.put_number(commit_lag.into(), COMMIT_LAG_BITS);
-        bits.put(self.claim.is_some().into(), 1);
-        match self.claim {
-            Some(salt) => bits.put(salt.into(), Salt::BITS),
-            None => (fields.iter().zip(entry.values))
-                .for_each(|(field, value)| bits.put_number(value.into(), field.bits)),
+        let salt = entry.claim.or(entry.birthmark);
+        bits.put(salt.is_some().into(), 1);
+        if let Some(salt) = salt {
+            bits.put(entry.claim.is_some().into(), 1);
+            bits.put(salt.into(), Salt::BITS);
         }
+        let values = fields.iter().zip(entry.values);
+        (values.filter(|_| entry.claim.is_none()))
+            .for_each(|(field, value)| bits.put_number(value.into(), field.bits));
     }
 
     pub fn read(fields: &[Field], run: Run, bits: &mut BitReader<'_>) -> Option<Self> {
         let lags = [u32::BITS, COMMIT_LAG_BITS].map(|width| bits.take_number(width) as u32);
-        let claim = bits.take_flag().then(|| bits.take(Salt::BITS) as Salt);
+        let salt = (bits.take_flag()).then(|| (bits.take_flag(), bits.take(Salt::BITS) as Salt));
+        let [claim, birthmark] =
+            [true, false].map(|is_claim| salt.filter(|it| it.0 == is_claim).map(|it| it.1));
         let mut values = Values::default();
         for (value, field) in values.iter_mut().zip(fields).filter(|_| claim.is_none()) {
             *value = bits.take_number(field.bits) as u32;
         }
-        Entry::of_lags(run, lags, claim, values).filter(|_| !bits.is_past_end())
+        let entry = Entry::of_lags(run, lags, claim, values)?;
+        Some(Entry { birthmark, ..entry }).filter(|_| !bits.is_past_end())
+    }
+
+    /// Whether it can travel with its values.
+    pub fn fits(&self, fields: &[Field], run: Run) -> bool {
+        self.full_bits(fields, run) <= entry_room(fields)
     }
 
     fn fitted(mut self, fields: &[Field], run: Run) -> Self {
-        if self.earlier.is_some() && self.full_bits(fields, run) > entry_room(fields) {
-            self.earlier = None;
-        }
-        if self.full_bits(fields, run) > entry_room(fields) {
+        if !self.fits(fields, run) {
             (self.caveat, self.committed) = (Some(Caveat::Cramped), None);
-            self.values = Values::default();
+            (self.values, self.birthmark) = (Values::default(), None);
         }
         self
     }
@@ -137,7 +135,7 @@ impl Entry {
         let values = self.values.into_iter().zip(fields.iter().map(|it| it.bits));
         let numbers = lags.chain(values.filter(|_| self.claim.is_none()));
         let bits: u32 = numbers.map(|(it, bits)| number_len(it.into(), bits)).sum();
-        (1 + bits + self.claim.map_or(0, |_| Salt::BITS)) as usize
+        (1 + bits + self.claim.or(self.birthmark).map_or(0, |_| SALTED_BITS)) as usize
     }
 }
 

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Salt, clear, token};
+use super::entry::{Salt, clear};
 use super::orders::{self, Letter, bid_field};
 use super::rows::{Row, Stamped};
 use super::{Book, Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, count, is_current};
@@ -188,15 +188,19 @@ impl Motion {
                     rows.set(id, Row { claimed, ..row });
                 }
                 None if commits >= row.term().max(count(head.season_from))
-                    && may_write(fleet, &entry, row) =>
+                    && may_write(&entry, row) =>
                 {
                     let stamped = Stamped {
                         term: if is_brief { commits } else { row.term() },
                         run: head.run,
                         values: entry.laid_values(fleet),
                     };
-                    let claimed = None;
-                    rows.set(id, Row { stamped, claimed });
+                    let row = Row {
+                        stamped,
+                        claimed: None,
+                        birthmark: entry.birthmark,
+                    };
+                    rows.set(id, row);
                 }
                 _ => {}
             }
@@ -232,13 +236,10 @@ impl Motion {
 }
 
 /// Whether the owner of `row` may write it with this entry. Two copies of a folder that has never run
-/// both own it, so one that has seen no book changes a value only if it shows that to be its own.
-fn may_write(fleet: &Fleet, entry: &Entry, row: Row) -> bool {
-    let is_blind = entry.book.is_none() && row.stamped.run.is_some();
-    let is_own = || {
-        entry.laid_values(fleet) == row.stamped.values || entry.earlier == Some(token(row.stamped))
-    };
-    entry.caveat.is_none() && (!is_blind || is_own())
+/// both own it, so it stays with the first that is counted.
+fn may_write(entry: &Entry, row: Row) -> bool {
+    let is_own = |it| row.term() == 0 && (row.stamped.run.is_none() || row.birthmark == Some(it));
+    entry.caveat.is_none() && entry.birthmark.is_none_or(is_own)
 }
 
 /// Those of a book with `head` that follows `base`. The list ends with the run that last added to

@@ -7,12 +7,14 @@ use core::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::count;
+use super::entry::Salt;
 use super::settle::rovers;
 use crate::algorithms::{Values, by_field, places, rearranged};
 use crate::{Field, Fleet, Role, Run, StationId};
 
 /// The numbers of a row that come before its values: the term, and the [`count`]s of the stamp's
-/// run and of the claim's.
+/// run and of the claim's. A birthmark goes with term 0, and takes its place with every bit flipped,
+/// which makes it later than the stamp's run, as no term is.
 pub(super) const RUN_COLUMNS: usize = 3;
 
 /// A rover's input as it stood at the start of a run.
@@ -39,6 +41,8 @@ pub(crate) struct Row {
     pub stamped: Stamped,
     /// The run of the latest claim since then.
     pub claimed: Option<Run>,
+    /// That of the last entry that counted.
+    pub birthmark: Option<Salt>,
 }
 
 impl Row {
@@ -98,15 +102,22 @@ impl Rows {
         let numbers = &self.numbers[usize::from(id) * self.width..][..self.width];
         let values = core::array::from_fn(|at| *numbers.get(RUN_COLUMNS + at).unwrap_or(&0));
         let [term, run, claimed] = [0, 1, 2].map(|column| Run::from(numbers[column]));
+        let birthmark = Salt::try_from(!numbers[0]).ok().filter(|_| term > run);
+        let term = birthmark.map_or(term, |_| 0);
         let (run, claimed) = (run.checked_sub(1), claimed.checked_sub(1));
-        let stamped = Stamped { term, run, values };
-        Row { stamped, claimed }
+        Row {
+            stamped: Stamped { term, run, values },
+            claimed,
+            birthmark,
+        }
     }
 
-    pub fn set(&mut self, id: StationId, Row { stamped, claimed }: Row) {
+    pub fn set(&mut self, id: StationId, row: Row) {
         let all = Arc::make_mut(&mut self.numbers);
         let numbers = &mut all[usize::from(id) * self.width..][..self.width];
-        let runs = [stamped.term, count(stamped.run), count(claimed)];
+        let stamped = row.stamped;
+        let term = (row.birthmark).map_or(stamped.term, |it| (!u32::from(it)).into());
+        let runs = [term, count(stamped.run), count(row.claimed)];
         numbers[..RUN_COLUMNS].copy_from_slice(&runs.map(|run| run as u32));
         numbers[RUN_COLUMNS..].copy_from_slice(&stamped.values[..self.width - RUN_COLUMNS]);
     }

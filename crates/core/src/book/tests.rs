@@ -2,7 +2,7 @@ use alloc::sync::Arc;
 
 use super::*;
 use crate::algorithms::Values;
-use crate::fleet::lengths::room::entry_room;
+use crate::fleet::lengths::room::{entry_room, motion_room};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::mix::mix;
 use crate::{Catalog, Class, OrderId, Role};
@@ -42,7 +42,7 @@ fn entry(book: &Book, tally: u32, priority: u32) -> Entry {
         book: book.run().map(current),
         caveat: None,
         values,
-        earlier: None,
+        birthmark: None,
     }
 }
 
@@ -92,6 +92,25 @@ fn a_motion_fits_its_room_and_loses_no_member_even_with_every_value_at_its_full_
         println!("{bits} bits: {longest} of {room} bytes, and {unbounded} with no bound");
         assert!(longest <= room && (bits < 32 || unbounded > room));
         assert_eq!(fewest, most);
+    }
+}
+
+#[test]
+fn a_first_motion_with_every_birthmark_is_drafted_whatever_the_width_of_the_inputs() {
+    let fleet = fleet(&["census"]);
+    let base = Book::new(&fleet);
+    for bits in [1, 8, 12, 32] {
+        let entries = Vec::from_iter((0..ROVERS).map(|id| {
+            let mut entry = entry(&base, (mix(1, id.into()) >> (64 - bits)) as u32, 0);
+            entry.birthmark = Some(mix(2, id.into()) as u16);
+            (id, entry)
+        }));
+        let room = motion_room(ROVERS.into(), bits, 0);
+        let motion = Motion::draft(&fleet, 0, papers(&base, &entries), room).unwrap();
+        let bytes = motion.to_bytes(&fleet);
+        println!("{bits} bits: {} of {room} bytes", bytes.len());
+        let read = Motion::from_bytes(&fleet, &bytes).unwrap();
+        assert!((entries.iter()).all(|(id, it)| read.book.row(*id).birthmark == it.birthmark));
     }
 }
 
@@ -167,7 +186,8 @@ fn any_entry_reads_back_within_its_bound() {
             number(1, 31) * (seed % 2) as u32,
             number(2, 8) * (seed % 2) as u32,
         ];
-        let entry = Entry::of_lags(run, lags, claim, values).unwrap();
+        let mut entry = Entry::of_lags(run, lags, claim, values).unwrap();
+        entry.birthmark = (seed % 10 == 2 && values[2] == 0).then_some(number(0, 16) as u16);
         let mut bytes = vec![0; entry_room(fields).div_ceil(8)];
         entry.write(fields, run, &mut BitWriter::new(&mut bytes));
         assert!(entry.bits(fields, run) <= entry_room(fields));

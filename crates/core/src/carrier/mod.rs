@@ -60,9 +60,6 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Whether a quorum has voted for [`motion`](Self::motion).
     fn is_decided(&self) -> bool;
 
-    /// Whether the rover seems to have been heard, in a run that is not known to have no motion.
-    fn may_count_own_entry(&self) -> bool;
-
     /// Whether an entry under this station's id has come from someone else.
     fn has_foreign_own_entry(&self) -> bool;
 

@@ -115,6 +115,7 @@ impl Node {
             index: self.account.saver.intake.index.clone(),
             sole_from: self.account.saver.intake.sole_from,
             pulled_back: self.account.saver.head.pulled_back.clone(),
+            lineage: self.account.saver.head.lineage.clone(),
             is_recovering: self.account.is_recovering(),
             open_run: unsaved.fold(under_way, Run::min),
         }

@@ -77,9 +77,6 @@ impl Node {
         };
         let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
         let mut heard_copy = carrier.has_foreign_own_entry();
-        if carrier.may_count_own_entry() {
-            self.account.note_heard(run);
-        }
         carrier.end_run();
         let memos = settled.as_ref().map(|it| it.memos).unwrap_or_default();
         let (book, decision) = settled.map(|it| (Arc::new(it.book), it.decision)).unzip();

@@ -1,24 +1,27 @@
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::algorithms::places;
 use crate::book::count;
-use crate::book::rows::Stamped;
+use crate::book::rows::{Row, Stamped};
 use crate::storage::inputs::index::Index;
 use crate::storage::inputs::intake::Staged;
 use crate::storage::inputs::ledger::{Ledger, Season};
 use crate::storage::inputs::notes::Notes;
-use crate::storage::older::{self, NoNotes, NoPulls, OlderHead};
+use crate::storage::lineage::Lineage;
+use crate::storage::older::{self, NoLineage, NoNotes, NoPulls, Notes7, OlderHead};
 use crate::storage::own_entry::{Entered, OwnEntry, Writes};
 use crate::storage::store::{decode, load, load_bytes, require};
 use crate::{
-    FORMAT_VERSION, Field, Fleet, Record, Run, StationId, Store, StoreError, Time, dropped_field,
+    FORMAT_VERSION, Field, Fleet, Record, Recovery, Run, StationId, Store, StoreError, Time,
+    dropped_field,
 };
 
 /// The value of [`Record::Ledger`], which is part of every write.
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
-pub(crate) struct Head<N = Notes> {
+pub(crate) struct Head<N = Notes, L = Lineage> {
     pub station: StationId,
     pub fields: Vec<Field>,
     /// The clock at the last write. An earlier reading is a clock that has stepped back.
@@ -40,10 +43,11 @@ pub(crate) struct Head<N = Notes> {
     pub went_back: Vec<Time>,
     /// The sessions on a wrong clock, each with the run by which its inputs became due instead.
     pub pulled_back: Vec<(u64, Run)>,
-    /// Whether its first book showed a row that it did not write, and it has not recovered since.
+    /// Whether a book showed that a copy of its new folder wrote its row, and it has not recovered since.
     pub is_displaced: bool,
     /// Names the folder in which the rover last held a motion, on whichever store.
     pub home: Option<u64>,
+    pub lineage: L,
 }
 
 impl Head {
@@ -55,7 +59,11 @@ impl Head {
     ) -> Result<(Self, Index), StoreError> {
         let saved = match load_bytes(store, Record::Ledger)? {
             Some((5, bytes)) => Some(decode::<OlderHead>(Record::Ledger, &bytes)?.upgraded(store)?),
-            Some((6, bytes)) => Some(older::with_notes::<Head<NoNotes>, _>(
+            Some((6, bytes)) => Some(older::recast::<Head<NoNotes, NoLineage>, _>(
+                Record::Ledger,
+                &bytes,
+            )?),
+            Some((7, bytes)) => Some(older::recast::<Head<Notes7, NoLineage>, _>(
                 Record::Ledger,
                 &bytes,
             )?),
@@ -99,18 +107,50 @@ impl Head {
         entered.chain([&mut self.ledger])
     }
 
-    /// Compares `row` with what the rover entered before it had seen a book, which is all that it
-    /// has entered if it `is_new`. Returns whether that is the first sign that a copy wrote the row.
-    pub fn check_first_entries(&mut self, row: Stamped, is_new: bool) -> bool {
+    /// Returns whether `row` is the first sign that a copy of the rover's new folder has written it.
+    pub fn check_birthmark(&mut self, row: Row, is_owner: bool) -> bool {
         let ledger = self.entered.as_ref().map_or(&self.ledger, |it| &it.ledger);
-        let is_foreign = match is_new {
-            true => row.run.is_some() && !ledger.has_first_entry(row),
-            false => ledger.disowns(row),
-        };
-        if !is_foreign {
-            self.ledgers().for_each(|it| it.notes.first_entries.clear());
-        }
+        // After a restart, a later row may be the work of the disk that this one is an image of.
+        let is_known = is_owner || row.stamped.run <= ledger.anchor().run;
+        let is_foreign = self.lacks_birthmark(row) && (is_known || row.birthmark.is_some());
         is_foreign && !core::mem::replace(&mut self.is_displaced, true)
+    }
+
+    /// Whether the rover is new, and `row` was written without its birthmark.
+    fn lacks_birthmark(&self, row: Row) -> bool {
+        let own = self.lineage.birthmark;
+        own.is_some() && row.stamped.run.is_some() && row.birthmark != own
+    }
+
+    /// The first runs of a new rover's inputs that `row` may or may not hold. A copy has written it,
+    /// unless the whole folder was put back, and nothing shows which.
+    pub fn unproven_first_runs(&self, row: Row) -> Range<Run> {
+        let is_old = self.was_put_back || self.ledger.notes.may_lack_entry;
+        match self.lacks_birthmark(row) && !is_old {
+            true => self.ledger.holdings.first_runs_through(row.stamped.run),
+            false => 0..0,
+        }
+    }
+
+    /// The sessions that took inputs for a run beyond a restart after `since`, so on a wrong clock, and
+    /// whose store was lost before it could go back.
+    pub fn stranded_sessions(&self, since: Option<Run>) -> Vec<u64> {
+        let is_stranded = |&session: &u64| {
+            self.pulled_back.iter().all(|it| it.0 != session)
+                && !self.ledger.holdings.has_session(session)
+        };
+        let later = self.lineage.sessions_after(count(since));
+        later.filter(is_stranded).collect()
+    }
+
+    /// Places the inputs of the `stranded` sessions just after all that `recovery` brought back. That
+    /// takes an own entry which accounts for the row, or another store may have had them counted.
+    pub fn settle_stranded(&mut self, stranded: &[u64], recovery: &Recovery) {
+        let due = count(recovery.restored_through);
+        match recovery.vouched {
+            Some(_) => (self.pulled_back).extend(stranded.iter().map(|&it| (it, due))),
+            None => self.lineage.forget(stranded),
+        }
     }
 
     /// Takes what the own entry in `store` says, if it is later than the rest, whose book is of
@@ -120,10 +160,14 @@ impl Head {
             Ok(Some((FORMAT_VERSION, bytes))) => {
                 (decode(Record::OwnEntry, &bytes).ok()).and_then(|own| self.news_in(own))
             }
-            Ok(Some((6, bytes))) => {
-                let own =
-                    older::with_notes::<OwnEntry<NoNotes, NoPulls>, _>(Record::OwnEntry, &bytes);
-                own.ok().and_then(|own| self.news_in(own))
+            Ok(Some((format @ (6 | 7), bytes))) => {
+                let own = match format {
+                    6 => older::recast::<OwnEntry<NoNotes, NoPulls, NoLineage>, _>,
+                    _ => older::recast::<OwnEntry<Notes7, Vec<(u64, Run)>, NoLineage>, _>,
+                };
+                own(Record::OwnEntry, &bytes)
+                    .ok()
+                    .and_then(|own| self.news_in(own))
             }
             Ok(Some((format @ (4 | 5), bytes))) => {
                 older::news_in((format, &bytes), self, fleet, season)
@@ -154,6 +198,7 @@ impl Head {
         }
         own.pulled_back.retain(|it| !self.pulled_back.contains(it));
         self.pulled_back.extend(own.pulled_back);
+        self.lineage.catch_up(own.lineage);
         (self.writes, self.home) = (self.writes.max(own.writes), own.home);
         self.newest_book = self.newest_book.max(own.book);
         let places = places(&own.fields, &self.fields);
@@ -206,6 +251,7 @@ impl Head {
             home: self.home,
             entered: (self.entered.clone()).unwrap_or_else(|| self.entered_as_owner()),
             pulled_back: self.pulled_back.clone(),
+            lineage: self.lineage.clone(),
         }
     }
 
@@ -251,6 +297,7 @@ impl Head {
         }
         if let Some(number) = staged.last_number() {
             self.ledger.holdings.note(staged.first_run, number);
+            self.lineage.note(staged.first_run, number, staged.key_sum);
         }
     }
 }

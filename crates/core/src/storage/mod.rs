@@ -2,6 +2,7 @@
 
 pub(crate) mod head;
 pub(crate) mod inputs;
+pub(crate) mod lineage;
 pub(crate) mod older;
 pub(crate) mod outbox;
 pub(crate) mod outcome;

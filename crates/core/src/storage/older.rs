@@ -1,4 +1,4 @@
-//! Reads the ledger of formats 5 and 6, and the own entry of 4 to 6. The next write replaces them.
+//! Reads the ledger of formats 5 to 7, and the own entry of 4 to 7. The next write replaces them.
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -13,6 +13,7 @@ use crate::storage::head::Head;
 use crate::storage::inputs::index::{Index, Keyed, hash_name};
 use crate::storage::inputs::ledger::{Batch, Ledger, Season, values_of};
 use crate::storage::inputs::notes::Notes;
+use crate::storage::lineage::Lineage;
 use crate::storage::own_entry::Entered;
 use crate::storage::shelf;
 use crate::storage::store::{decode, require};
@@ -45,8 +46,33 @@ impl From<NoPulls> for Vec<(u64, Run)> {
     }
 }
 
-/// Reads a record of format 6, whose type is `Old`.
-pub(crate) fn with_notes<Old: Serialize + DeserializeOwned, New: DeserializeOwned>(
+/// The same for the lineage, up to format 7.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(into = "Lineage")]
+pub(crate) struct NoLineage;
+
+impl From<NoLineage> for Lineage {
+    fn from(_: NoLineage) -> Self {
+        Lineage::default()
+    }
+}
+
+/// The notes of format 7 began with what a rover had entered before it saw a book.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(into = "Notes")]
+pub(crate) struct Notes7 {
+    _first_entries: Vec<Stamped>,
+    notes: Notes,
+}
+
+impl From<Notes7> for Notes {
+    fn from(older: Notes7) -> Self {
+        older.notes
+    }
+}
+
+/// Reads a record of format 6 or 7, whose type is `Old`.
+pub(crate) fn recast<Old: Serialize + DeserializeOwned, New: DeserializeOwned>(
     record: Record,
     bytes: &[u8],
 ) -> Result<New, StoreError> {

@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::book::rows::Stamped;
 use crate::storage::inputs::ledger::{Ledger, Season};
 use crate::storage::inputs::notes::Notes;
+use crate::storage::lineage::Lineage;
 use crate::storage::store::{FORMAT_VERSION, load_bytes};
 use crate::{Field, Record, Run, StationId, Store, Time};
 
 /// The value of [`Record::OwnEntry`](crate::Record), which is part of every write.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct OwnEntry<N = Notes, P = Vec<(u64, Run)>> {
+pub(crate) struct OwnEntry<N = Notes, P = Vec<(u64, Run)>, L = Lineage> {
     pub station: StationId,
     pub fields: Vec<Field>,
     pub saved_at: Option<Time>,
@@ -25,6 +26,7 @@ pub(crate) struct OwnEntry<N = Notes, P = Vec<(u64, Run)>> {
     pub home: Option<u64>,
     pub entered: Entered<N>,
     pub pulled_back: P,
+    pub lineage: L,
 }
 
 impl OwnEntry {

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::Run;
 
 /// The version that records are written with. An older store must be upgraded.
-pub const FORMAT_VERSION: u8 = 7;
+pub const FORMAT_VERSION: u8 = 8;
 
 /// Keys are in the newest two generations. The third is being erased.
 pub const KEY_GENERATIONS: u8 = 3;
@@ -40,6 +40,8 @@ pub enum Record {
     Key(u8, u64),
     /// A key that another store of this station took, by its hash or the next free number.
     LostKey(u64),
+    /// The sum of the ids of all the keys of one session that the store has had, its own or lost.
+    KeySum(u64),
     /// Marks the input whose number has this hash as a correction.
     Correction(u64),
     /// The orders that wait for a run.
@@ -64,6 +66,7 @@ impl Record {
             Record::Key(generation, hash) => (9 + generation % KEY_GENERATIONS, hash),
             Record::Correction(hash) => (13, hash),
             Record::LostKey(hash) => (14, hash),
+            Record::KeySum(session) => (15, session),
             Record::Outbox => (17, 0),
             Record::Adopted => (18, 0),
             Record::Unproven => (19, 0),
@@ -83,7 +86,8 @@ impl Record {
     /// The first format that laid the record out as it is now, so that an upgrade can leave it.
     fn oldest_format(self) -> u8 {
         match self {
-            Record::Ledger | Record::OwnEntry | Record::Adopted | Record::Unproven => 7,
+            Record::Ledger | Record::OwnEntry => 8,
+            Record::Adopted | Record::Unproven => 7,
             Record::Outbox => 6,
             Record::Book => 5,
             _ => 4,

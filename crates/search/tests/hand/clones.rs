@@ -2,7 +2,7 @@
 
 use quiet_mesh_core::{Event, Fate, Input};
 use quiet_mesh_search::clique;
-use quiet_mesh_sim::{Host, Setup};
+use quiet_mesh_sim::{Disk, Host, Setup, WriteFault};
 
 use crate::turns::{COPY, Turns, X, Y};
 use crate::{at, frame, play_run, restarted, start};
@@ -83,9 +83,53 @@ fn a_new_folder_that_once_entered_the_same_tally_keeps_what_its_copy_has_had_cou
 }
 
 #[test]
-#[should_panic(expected = "no clone is reported")]
-fn known_issue_copies_of_a_new_folder_that_enter_one_tally_in_one_run_are_told_apart() {
+fn copies_of_a_new_folder_that_enter_one_tally_in_one_run_are_told_apart() {
     count_a_copy_at_the_originals_first_tally(0);
+}
+
+fn first_fate(station: &Host) -> Fate {
+    (station.node.fate(0, Some("first"), &station.store)).unwrap()
+}
+
+#[test]
+fn of_two_new_copies_with_equal_inputs_that_both_hear_the_commit_at_most_one_is_counted() {
+    let (setup, mut stations) = fleet(100);
+    stations.push(start(&setup, 0, 2, 100));
+    play(&setup, &mut stations, 0..3, &[100]);
+    let is_counted = |&at: &usize| matches!(first_fate(&stations[at]), Fate::Counted { .. });
+    assert!([0, 5].into_iter().filter(is_counted).count() <= 1);
+    assert!(is_reported(&stations));
+}
+
+#[test]
+fn a_new_folder_that_has_seen_its_row_empty_keeps_what_its_copy_has_had_counted_since() {
+    let (setup, mut stations) = fleet(100);
+    let mut copy = [stations[0].clone()];
+    stations[0] = start(&setup, 0, 2, 0);
+    // Its entry cannot be saved in run 0, so it only listens.
+    stations[0].disk = Disk::new(0, Some(WriteFault::Lost));
+    play(&setup, &mut stations, 0..1, &[]);
+    stations[0].disk = Disk::default();
+    play_run(&setup, &mut copy, 0);
+    std::mem::swap(&mut stations[0], &mut copy[0]);
+    play(&setup, &mut stations, 1..2, &[100]);
+    play_run(&setup, &mut copy, 1);
+    [stations[0]] = copy;
+    play(&setup, &mut stations, 2..6, &[100]);
+    assert!(is_reported(&stations) && !stations[0].node.status().recovering);
+}
+
+#[test]
+fn a_new_folder_that_was_off_while_its_copy_ran_does_not_call_its_own_input_counted() {
+    for runs_off in [1, 3] {
+        let (setup, mut stations) = fleet(100);
+        let original = start(&setup, 0, 2, 7);
+        play(&setup, &mut stations, 0..runs_off, &[100]);
+        stations[0] = restarted(&setup, &original, 3);
+        stations[0].advance(at(runs_off - 1, setup.fleet.timing().slots_per_run));
+        play(&setup, &mut stations, runs_off..runs_off + 4, &[100]);
+        assert!(matches!(first_fate(&stations[0]), Fate::Unknown { .. }));
+    }
 }
 
 #[test]

@@ -65,9 +65,13 @@ struct Client {
     fate: Option<Fate>,
 }
 
+fn sample(number: usize) -> Input {
+    by(1 << (8 + number)).key(number.to_string())
+}
+
 impl Client {
     fn new(fleet: &mut Fleet, number: usize) -> Self {
-        let input = by(1 << (8 + number)).key(number.to_string());
+        let input = sample(number);
         let receipt = fleet.offer(input.clone()).unwrap().receipt;
         let fate = None;
         Client {
@@ -75,6 +79,19 @@ impl Client {
             receipt,
             fate,
         }
+    }
+
+    /// One that has no answer, whether or not its input `arrives`.
+    fn unanswered(fleet: &mut Fleet, number: usize, arrives: bool) -> Self {
+        let client = Client {
+            input: sample(number),
+            receipt: Receipt::unanswered(fleet.next_run()),
+            fate: None,
+        };
+        if arrives {
+            fleet.offer(client.input.clone()).unwrap();
+        }
+        client
     }
 
     fn repeat(&mut self, fleet: &mut Fleet, input: Input) {
@@ -101,20 +118,34 @@ impl Client {
         }
         (self.receipt, self.fate) = (tracked.receipt, Some(tracked.fate));
         if let Some(Fate::Lost { .. }) = self.fate {
-            self.repeat(fleet, again(self.input.clone(), &self.receipt));
+            let input = match self.receipt.number {
+                Some(_) => again(self.input.clone(), &self.receipt),
+                None => self.input.clone(),
+            };
+            self.repeat(fleet, input);
         }
     }
 }
 
-/// With the files beside the identity kept, every key is counted once in the end.
 #[test]
 fn each_key_counts_once_through_restarts_backups_wipes_and_wrong_clocks() {
+    count_each_key_once(16);
+}
+
+#[test]
+fn each_key_counts_once_though_answers_never_come_and_stores_are_lost_on_a_wrong_clock() {
+    count_each_key_once(20);
+}
+
+/// With the files beside the identity kept, every key is counted once in the end. The history has so
+/// many kinds of step.
+fn count_each_key_once(kinds: i32) {
     for seed in seeds(60) {
         println!("seed {seed}");
         let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
         let (mut clients, mut backups) = (Vec::<Client>::new(), vec![MemoryStore::default()]);
         for _ in 0..40 {
-            let (step, number) = (rng.random_range(0..16), clients.len());
+            let (step, number) = (rng.random_range(0..kinds), clients.len());
             let some_client = rng.random_range(0..number.max(1));
             println!(
                 "step {step} before run {}, with {some_client} of {number}",
@@ -139,6 +170,13 @@ fn each_key_counts_once_through_restarts_backups_wipes_and_wrong_clocks() {
                     client.repeat(&mut fleet, client.input.clone());
                 }
                 12 if fleet.0.is_between_runs() => fleet.0.step(&mut ()),
+                16..19 if number < 12 => {
+                    clients.push(Client::unanswered(&mut fleet, number, rng.random()))
+                }
+                19 if number < 12 => fleet.mislead(|fleet| {
+                    clients.push(Client::new(fleet, number));
+                    fleet.lose_store(X, &backups[rng.random_range(0..backups.len())], Kept);
+                }),
                 _ => _ = fleet.play(1),
             }
         }

@@ -119,6 +119,11 @@ impl Fleet {
     }
 
     fn put_back(&mut self, id: StationId, backup: &MemoryStore, own_entry: OwnEntry) {
+        self.lose_store(id, backup, own_entry);
+        self.restart(id);
+    }
+
+    fn lose_store(&mut self, id: StationId, backup: &MemoryStore, own_entry: OwnEntry) {
         self.0.crash(id);
         let old = std::mem::replace(&mut self.0[id].store, backup.clone());
         if own_entry == Lost {
@@ -129,16 +134,19 @@ impl Fleet {
             match record.0 {
                 Record::OwnEntry => store.extend([record]),
                 // As a station does with its log of keys.
-                Record::Key(..) | Record::LostKey(_) if store.get(&record.0) != Some(&record.1) => {
-                    let taking = Taking::read(&record).unwrap();
-                    let is_place = |it: &(_, _)| store.get(&it.0).is_none_or(|own| *own == it.1);
-                    let filed = taking.as_lost().find(is_place);
-                    store.extend(filed);
+                Record::Key(..) | Record::LostKey(_)
+                    if !store.iter().any(|it| is_same_key(it, &record)) =>
+                {
+                    let (taking, mut write) =
+                        (Taking::read(&record).unwrap(), MemoryStore::default());
+                    taking
+                        .file_as_lost(&mut write, |it| Ok(store.get(&it).cloned()))
+                        .unwrap();
+                    store.extend(write.0);
                 }
                 _ => {}
             }
         }
-        self.restart(id);
     }
 
     fn wipe(&mut self, own_entry: OwnEntry) {
@@ -190,6 +198,11 @@ impl Fleet {
         self.0.order(X, order).unwrap();
         id
     }
+}
+
+fn is_same_key((record, bytes): (&Record, &Vec<u8>), other: &(Record, Vec<u8>)) -> bool {
+    let id = |key| Taking::read(key).map(|it| it.id());
+    matches!(record, Record::Key(..)) && id(&(*record, bytes.clone())) == id(other)
 }
 
 fn by(amount: i64) -> Input {
@@ -550,8 +563,7 @@ fn an_input_from_a_wrong_time_is_still_counted_once_its_store_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "unknown")]
-fn known_issue_an_input_whose_store_is_lost_on_a_wrong_clock_is_lost() {
+fn an_input_whose_store_is_lost_on_a_wrong_clock_is_lost() {
     let mut fleet = Fleet::new();
     let sample = fleet.mislead(|it| {
         let sample = it.add(7);
@@ -560,6 +572,20 @@ fn known_issue_an_input_whose_store_is_lost_on_a_wrong_clock_is_lost() {
     });
     assert_eq!(fleet.play(2), 100);
     assert!(fleet.is_lost(&sample), "unknown");
+}
+
+#[test]
+fn an_own_entry_from_a_wrong_time_does_not_call_an_input_lost_that_a_later_store_had_counted() {
+    let mut fleet = Fleet::new();
+    let (sample, mut backup) = fleet.mislead(|it| (it.add(7), it.0[X].store.clone()));
+    assert_eq!(fleet.play(2), 107);
+    backup.0.retain(|&record, _| record == Record::OwnEntry);
+    fleet.put_back(X, &backup, Old);
+    for _ in 0..2 {
+        assert_eq!(fleet.play(2), 107);
+        assert!(!fleet.is_lost(&sample));
+        fleet.wipe(Kept);
+    }
 }
 
 #[test]
@@ -617,8 +643,7 @@ fn a_key_that_no_store_took_is_not_called_counted_after_a_lost_store() {
 }
 
 #[test]
-#[should_panic(expected = "unknown")]
-fn known_issue_an_unanswered_input_that_a_lost_store_never_took_is_lost() {
+fn an_unanswered_input_that_a_lost_store_never_took_is_lost() {
     let mut fleet = Fleet::new();
     let unanswered = Receipt::unanswered(fleet.add(1).first_run);
     fleet.play(1);
@@ -630,6 +655,32 @@ fn known_issue_an_unanswered_input_that_a_lost_store_never_took_is_lost() {
         .track(unanswered, Some("k"), store)
         .unwrap();
     assert!(matches!(tracked.fate, Fate::Lost { .. }), "unknown");
+}
+
+#[test]
+fn an_unanswered_input_is_not_called_lost_if_the_log_of_keys_lacks_one() {
+    for (missing, is_lost) in [(0, true), (1, false)] {
+        let mut fleet = Fleet::new();
+        fleet.offer(by(1).key("answered")).unwrap();
+        let unanswered = Receipt::unanswered(fleet.next_run());
+        let logged = fleet.0[X].store.clone();
+        fleet.offer(by(5).key("unanswered")).unwrap();
+        fleet.play(1);
+        let is_missing = |it: &Record| matches!(it, Record::Key(..)) && !logged.0.contains_key(it);
+        (fleet.0[X].store.0).retain(|it, _| missing == 0 || !is_missing(it));
+        fleet.wipe(Kept);
+        assert_eq!(fleet.play(2), 106);
+        let Host { node, store, .. } = &fleet.0[X];
+        let fate = |key| {
+            (node
+                .inquiry(None)
+                .track(unanswered.clone(), Some(key), store))
+            .unwrap()
+            .fate
+        };
+        assert!(!matches!(fate("unanswered"), Fate::Lost { .. }));
+        assert_eq!(matches!(fate("never sent"), Fate::Lost { .. }), is_lost);
+    }
 }
 
 #[test]

@@ -1,13 +1,12 @@
 //! The keys that a rover has taken, on whichever store.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use quiet_mesh_core::{KEYS_KEPT, Record, Taking, Write};
+use quiet_mesh_core::{KEYS_KEPT, MemoryStore, Record, Taking, Write};
 
 use super::own_files::open_private;
 use super::{KEYS, RedbStore};
@@ -59,19 +58,16 @@ impl KeyLog {
         // Each write takes one range of hashes, or it would touch most pages of the store.
         let writes = lacking.div_ceil(KEYS_PER_WRITE) as u128;
         for part in 0..writes {
-            let mut keys = BTreeMap::new();
+            let mut keys = MemoryStore::default();
             self.for_each_line(|line| {
                 let is_due = (u128::from(hash_in(line)) * writes) >> u64::BITS == part;
                 let taking = is_due.then(|| taking_in(line)).flatten().filter(is_lacking);
-                for (record, bytes) in taking.iter().flat_map(Taking::as_lost) {
-                    if !keys.contains_key(&record) && store.saved(record)?.is_none() {
-                        keys.insert(record, bytes);
-                        break;
-                    }
+                if let Some(taking) = taking {
+                    taking.file_as_lost(&mut keys, |record| store.saved(record))?;
                 }
                 Ok(())
             })?;
-            store.write(&Write::from_iter(keys), &[])?;
+            store.write(&Write::from_iter(keys.0), &[])?;
         }
         drop(stored);
         logged.sort_unstable();
@@ -191,11 +187,12 @@ mod tests {
         let store = start("restored");
         assert_eq!(lines(), [KEYS_KEPT + 5, 2]);
         for serial in [0, KEYS_KEPT / 2, KEYS_KEPT + 6] {
-            let taking = Taking::read(&key(0, serial)).unwrap();
-            let mut places = taking
-                .as_lost()
-                .map(|it| store.get(it.0).unwrap() == Some(it.1));
-            assert_eq!([places.next(), places.next()], [Some(true), Some(false)]);
+            let (taking, mut more) = (Taking::read(&key(0, serial)), MemoryStore::default());
+            taking
+                .unwrap()
+                .file_as_lost(&mut more, |it| store.get(it))
+                .unwrap();
+            assert!(more.0.is_empty());
         }
     }
 }

@@ -325,13 +325,6 @@ impl Carrier for Fenced {
         self.motion().is_some() && self.round.as_ref().is_some_and(|it| it.votes.is_carried)
     }
 
-    fn may_count_own_entry(&self) -> bool {
-        self.round.as_ref().is_some_and(|it| {
-            let is_parked = it.request.is_some() && self.station.relay.is_some();
-            (is_parked || !it.seats.seats.is_empty()) && it.spread.report.is_none()
-        })
-    }
-
     fn has_foreign_own_entry(&self) -> bool {
         (self.round.as_ref()).is_some_and(|it| it.seats.has_heard_clone)
     }

@@ -113,10 +113,6 @@ impl Carrier for Gossiper {
         self.round.as_ref().is_some_and(Round::is_decided)
     }
 
-    fn may_count_own_entry(&self) -> bool {
-        self.round.as_ref().is_some_and(Round::may_count_own_entry)
-    }
-
     fn has_foreign_own_entry(&self) -> bool {
         (self.round.as_ref()).is_some_and(Round::has_foreign_own_entry)
     }

@@ -5,8 +5,15 @@ use crate::{Field, FieldKind};
 
 pub(crate) const COMMIT_LAG_BITS: u32 = 8;
 
-/// Tells the claims of two copies of a rover apart.
+/// Tells two copies of a rover apart, in a claim or as a birthmark.
 pub(crate) type Salt = u16;
+
+/// A salt, and the bit that says which of the two it is.
+pub(crate) const SALTED_BITS: u32 = Salt::BITS + 1;
+
+/// A new fleet's first motion has a birthmark in every row. With inputs of this width, it still fits
+/// twice its room.
+const LEAST_INPUT_BITS: usize = 12;
 
 /// The room for the lags of a rover that has missed a few runs.
 const SHORT_LAG_BITS: u32 = 12;
@@ -34,7 +41,7 @@ pub(crate) fn entry_room(fields: &[Field]) -> usize {
         (fields.iter().map(longest).sum(), memos().map(longest).sum());
     let long_lags = number_len(u32::MAX.into(), u32::BITS)
         + number_len((1 << COMMIT_LAG_BITS) - 1, COMMIT_LAG_BITS);
-    let without_memos = long_lags + (all - memo_bits + memos().count() as u32).max(Salt::BITS);
+    let without_memos = long_lags + (all - memo_bits + memos().count() as u32).max(SALTED_BITS);
     1 + without_memos.max(SHORT_LAG_BITS + all) as usize
 }
 
@@ -50,5 +57,6 @@ pub(crate) fn motion_room(rovers: usize, input_bits: usize, order_bytes: usize) 
         0 => 0,
         bytes => bundle_room(bytes),
     };
-    HEAD_LEN + (rovers * (input_bits + ROW_OVERHEAD_BITS)).div_ceil(8) + orders
+    let row_bits = input_bits.max(LEAST_INPUT_BITS) + ROW_OVERHEAD_BITS;
+    HEAD_LEN + (rovers * row_bits).div_ceil(8) + orders
 }

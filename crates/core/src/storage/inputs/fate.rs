@@ -11,6 +11,7 @@ use core::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::inputs::index::{Index, Keyed, correction, find_lost, hash_name};
+use crate::storage::lineage::Lineage;
 use crate::{
     Change, Decision, Input, InputNumber, Outcome, Receipt, Recovery, Run, Screened, StationId,
     Store, StoreError, Vouched,
@@ -66,6 +67,7 @@ pub struct Inquiry {
     pub(crate) index: Index,
     pub(crate) sole_from: Run,
     pub(crate) pulled_back: Vec<(u64, Run)>,
+    pub(crate) lineage: Lineage,
     pub(crate) is_recovering: bool,
     /// The first run whose outcome cannot be shown yet.
     pub(crate) open_run: Run,
@@ -82,6 +84,8 @@ struct Subject {
     on_disk: Option<bool>,
     /// The first run of an earlier attempt that the disk holds. A refused write may have landed.
     attempt: Option<Run>,
+    /// Whether its key is given, and no store is known to have taken that since its first run.
+    is_key_untaken: bool,
     sightings: BTreeMap<Run, bool>,
 }
 
@@ -182,6 +186,7 @@ impl Inquiry {
             number: receipt.number,
             is_acknowledged: receipt.number.is_some(),
             is_firsthand: receipt.is_firsthand,
+            is_key_untaken: key.is_some() && receipt.number.is_none() && on_disk.is_some(),
             sightings: receipt.sightings,
             ..Subject::new(receipt.first_run, on_disk, keyed)
         };
@@ -273,6 +278,21 @@ impl Inquiry {
         pulls.map(|it| it.1).fold(told, Run::min)
     }
 
+    /// Whether `store` is sure to have the key of each input from `first_run` on that `recovery` brought
+    /// back.
+    fn has_keys(
+        &self,
+        recovery: &Recovery,
+        first_run: Run,
+        store: &dyn Store,
+    ) -> Result<bool, StoreError> {
+        let vouched = recovery.vouched.as_ref();
+        let Some(latest) = vouched.and_then(|it| it.holdings.latest_in(first_run, Run::MAX)) else {
+            return Ok(false);
+        };
+        (latest.into_iter()).try_fold(true, |all, it| Ok(all && self.lineage.has_keys(it, store)?))
+    }
+
     fn trace(&self, subject: &mut Subject, store: &dyn Store) -> Result<Fate, StoreError> {
         let first_run = subject.first_run;
         // An input with no answer may have gone to any earlier start, so only this one can tell.
@@ -298,7 +318,10 @@ impl Inquiry {
             // The copies' inputs differ, and the mesh keeps those of only one.
             has_copy |= outcome.clone_heard && run >= first_run;
             if let Some(recovery) = &outcome.recovery {
-                held = subject.after(recovery, held);
+                held = match subject.is_key_untaken && self.has_keys(recovery, first_run, store)? {
+                    true => Some(false),
+                    false => subject.after(recovery, held),
+                };
                 knows_season &= first_run >= recovery.seasons_from;
                 if let Some(held) = held.filter(|_| !has_copy && run + 1 >= told_from) {
                     subject.sightings.insert(run + 1, held);
@@ -358,6 +381,7 @@ impl Subject {
             is_firsthand: keyed.is_none(),
             on_disk: (keyed_run == Some(first_run)).then_some(true).or(on_disk),
             attempt: keyed_run.filter(|&run| run < first_run),
+            is_key_untaken: false,
             sightings: BTreeMap::new(),
         }
     }
@@ -395,7 +419,9 @@ impl Subject {
             };
             match self.number.map(|it| holdings.holds(self.first_run, it)) {
                 Some(Some(is_held)) => return Some(is_held),
-                None if holdings.has_none(self.first_run, latest) => return Some(false),
+                None if holdings.latest_in(self.first_run, latest) == Some(Vec::new()) => {
+                    return Some(false);
+                }
                 // The keys outlived the store as well, and this one is not among them.
                 None if self.is_acknowledged && self.on_disk == Some(false) => return None,
                 // An own entry may be old too, and no row shows that it has all of its last run.
@@ -440,6 +466,7 @@ mod tests {
             index: Index::default(),
             sole_from: outcomes[0].run + 1,
             pulled_back: Vec::new(),
+            lineage: Lineage::default(),
             is_recovering: false,
             open_run: outcomes[0].run + 2,
         };
@@ -497,6 +524,7 @@ mod tests {
         for (keys_from, fate) in [(5, Fate::Lost { run: 5 }), (6, Fate::Unknown { run: 5 })] {
             let mut inquiry = Inquiry {
                 pulled_back: Vec::new(),
+                lineage: Lineage::default(),
                 station: 0,
                 index: Index::default(),
                 sole_from: 0,

@@ -2,13 +2,15 @@
 
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
+use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::book::count;
 use crate::{InputNumber, Run};
 
 /// The list is part of every write, so it forgets all but so many sessions.
-const MAX_SPANS: usize = 64;
+pub(crate) const MAX_SPANS: usize = 64;
 
 /// The numbers of the inputs in a rover's tally.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,9 +53,25 @@ impl Holdings {
         self.from
     }
 
-    /// Whether it is sure that no input with a first run in `first..=last` is held.
-    pub(crate) fn has_none(&self, first: Run, last: Run) -> bool {
-        first >= self.from && (self.spans.iter()).all(|it| it.end <= first || it.first > last)
+    /// The latest input of each session that may have one held with a first run in `first..=last`, if
+    /// the list reaches back that far.
+    pub(crate) fn latest_in(&self, first: Run, last: Run) -> Option<Vec<InputNumber>> {
+        let spans = (self.spans.iter()).filter(|it| it.end > first && it.first <= last);
+        let latest = spans.map(|it| InputNumber {
+            session: it.session,
+            serial: it.taken - 1,
+        });
+        (first >= self.from).then(|| latest.collect())
+    }
+
+    pub(crate) fn has_session(&self, session: u64) -> bool {
+        self.spans.iter().any(|it| it.session == session)
+    }
+
+    /// The stretch of runs up to `last` in which its inputs have their first runs.
+    pub(crate) fn first_runs_through(&self, last: Option<Run>) -> Range<Run> {
+        let end = self.spans.iter().map(|it| it.end).max().unwrap_or(0);
+        self.spans.first().map_or(0, |it| it.first)..end.min(count(last))
     }
 
     /// Notes that a season has closed, in which `run` was the last to count the rover.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::store::{KEY_GENERATIONS, checked, decode, encode, load, require};
 use crate::wire::mix::mix;
-use crate::{Change, InputNumber, Receipt, Record, Run, Store, StoreError};
+use crate::{Change, InputNumber, MemoryStore, Receipt, Record, Run, Store, StoreError};
 
 /// A station remembers at least so many keys, however old they are.
 pub const KEYS_KEPT: u64 = 1 << 20;
@@ -57,6 +57,14 @@ pub(crate) struct Keyed {
 }
 
 impl Keyed {
+    /// Tells it from any other time that a key was taken.
+    pub fn id(&self) -> u64 {
+        mix(
+            mix(short(self.key), self.number.session),
+            self.number.serial,
+        )
+    }
+
     /// A key that `is_here` may be left by a write that failed. Only one that was synced is kept for
     /// another store.
     pub fn receipt(self, is_here: bool) -> Receipt {
@@ -136,8 +144,7 @@ impl Taking {
 
     /// Tells it from any other.
     pub fn id(&self) -> u64 {
-        let InputNumber { session, serial } = self.0.number;
-        mix(mix(short(self.0.key), session), serial)
+        self.0.id()
     }
 
     /// Whether `store` has its input, and its key has not expired.
@@ -146,10 +153,31 @@ impl Taking {
         Ok(own.is_some_and(|it| it.number == self.0.number))
     }
 
-    /// How a store files it that has taken the place of the one that took it: in the first of these
-    /// records that is free.
-    pub fn as_lost(&self) -> impl Iterator<Item = (Record, Vec<u8>)> {
-        lost_keys(self.0.key).map(|record| encode(record, &self.0))
+    /// Adds to `write` what files it in a store that has taken the place of the one that took it, unless
+    /// it is filed already. `saved` reads that store.
+    pub fn file_as_lost(
+        &self,
+        write: &mut MemoryStore,
+        saved: impl Fn(Record) -> Result<Option<Vec<u8>>, StoreError>,
+    ) -> Result<(), StoreError> {
+        let get = |record| match write.0.get(&record) {
+            Some(bytes) => Ok(Some(bytes.clone())),
+            None => saved(record),
+        };
+        let mut places = lost_keys(self.0.key);
+        let place = loop {
+            let place = places.next().expect("they never end");
+            match get(place)?.map(|bytes| Taking::read(&(place, bytes))) {
+                Some(Some(filed)) if filed.id() == self.id() => return Ok(()),
+                Some(_) => {}
+                None => break place,
+            }
+        };
+        let record = Record::KeySum(self.0.number.session);
+        let read = |bytes: Vec<u8>| decode::<u64>(record, checked(record, &bytes)?.1);
+        let key_sum = get(record)?.map_or(Ok(0), read)?.wrapping_add(self.id());
+        (write.0).extend([encode(place, &self.0), encode(record, &key_sum)]);
+        Ok(())
     }
 }
 
@@ -180,7 +208,6 @@ pub(crate) fn hash_name(name: &str) -> NameHash {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MemoryStore;
 
     const RUNS_PER_DAY: Run = 144;
 

@@ -92,6 +92,8 @@ pub(crate) struct Staged {
     pub changes: Vec<(usize, Change, Given, Option<Resent>)>,
     keyed: Vec<Keyed>,
     pub corrections: Vec<InputNumber>,
+    /// The session's [`Record::KeySum`] after the write.
+    pub key_sum: u64,
     /// As it will be after the write.
     index: Index,
 }
@@ -102,6 +104,8 @@ pub(crate) struct Intake {
     pub index: Index,
     /// The session of the next write.
     session: u64,
+    /// The [`Record::KeySum`] of the index's session.
+    key_sum: u64,
     /// This process has had every input with this first run or a later one.
     pub sole_from: Run,
     /// The run after the last recovery, unless the station is recovering.
@@ -167,6 +171,7 @@ impl Intake {
         Intake {
             session: mix(salt, index.session.id),
             index,
+            key_sum: 0,
             sole_from: Run::MAX,
             sound_from: None,
             runs_per_day: runs_per_day(fleet),
@@ -201,6 +206,10 @@ impl Intake {
         self.index.expire(first_run, self.runs_per_day);
         let mut staged = Staged {
             first_run,
+            key_sum: match self.index.session.id == self.session {
+                true => self.key_sum,
+                false => 0,
+            },
             index: self.index.clone(),
             ..Staged::default()
         };
@@ -234,6 +243,9 @@ impl Intake {
         write.push(encode(Record::Index, &staged.index));
         let file = |keyed: &Keyed| encode(staged.index.record(keyed.key, 0), keyed);
         write.extend(staged.keyed.iter().map(file));
+        if !staged.keyed.is_empty() {
+            write.push(encode(Record::KeySum(self.session), &staged.key_sum));
+        }
         write.extend((staged.corrections.iter()).map(|it| encode(correction(*it), &())));
         (staged, write)
     }
@@ -281,7 +293,7 @@ impl Intake {
 
     /// Takes in `staged`, now that it is on the disk.
     pub fn confirm(&mut self, staged: &Staged) {
-        self.index = staged.index.clone();
+        (self.index, self.key_sum) = (staged.index.clone(), staged.key_sum);
         let excess = (self.recent.len() + staged.keyed.len()).saturating_sub(RECENT_KEYS);
         self.recent.drain(..excess);
         self.recent.extend(&staged.keyed);
@@ -384,13 +396,15 @@ impl Staged {
         }
         if let Some(key) = input.key.as_deref().map(hash_name) {
             self.index.keys += 1;
-            self.keyed.push(Keyed {
+            let keyed = Keyed {
                 key,
                 field: hash_name(&input.field),
                 change: input.change,
                 first_run: self.first_run,
                 number,
-            });
+            };
+            self.key_sum = self.key_sum.wrapping_add(keyed.id());
+            self.keyed.push(keyed);
         }
         number
     }

@@ -259,7 +259,6 @@ impl Ledger {
             corrections.batch = corrections.batch.min(due);
         }
         (self.readings.iter_mut()).for_each(|it| it.first_run = it.first_run.min(due));
-        (self.notes.first_entries).retain(|it| it.run <= last);
         self.notes.corrections.go_back(due);
         self.holdings.go_back(due)
     }
@@ -275,8 +274,7 @@ impl Ledger {
 
     /// Moves each of the new `fields` to its place. A memo is no input, so it is dropped.
     pub fn rearrange(&mut self, places: &[Option<usize>], fields: &[Field]) {
-        let first_entries = self.notes.first_entries.iter_mut();
-        for stamped in first_entries.chain([&mut self.anchor, &mut self.counted]) {
+        for stamped in [&mut self.anchor, &mut self.counted] {
             stamped.values = rearranged(&stamped.values, places);
             clear(&mut stamped.values, fields, FieldKind::Memo);
         }
@@ -313,33 +311,6 @@ impl Ledger {
         let values = values_of(self.totals_through(run)).expect("each input was checked");
         self.anchor = Stamped { term, run, values };
         self.batches.retain(|batch| Some(batch.first_run) > run);
-    }
-
-    /// Notes that the anchor is an entry which names no book.
-    pub fn note_first_entry(&mut self) {
-        let entries = &mut self.notes.first_entries;
-        if (entries.last()).is_none_or(|it| it.values != self.anchor.values) {
-            entries.push(self.anchor);
-        }
-    }
-
-    /// What it entered in `run` while it had seen no book, or with no run, what it entered first.
-    pub fn first_entry(&self, run: Option<Run>) -> Option<Stamped> {
-        let entries = &self.notes.first_entries;
-        let entry = entries.iter().rfind(|it| it.run <= run);
-        (entry.map(|&it| Stamped { run, ..it })).or(entries.first().copied())
-    }
-
-    /// Whether one of the entries that named no book has written `row`.
-    pub fn has_first_entry(&self, row: Stamped) -> bool {
-        let entered = (self.notes.first_entries.iter()).rfind(|it| it.run <= row.run);
-        entered.is_some_and(|it| it.values == row.values)
-    }
-
-    /// Whether `row` is from a time in which the rover had seen no book, and entered something else.
-    pub fn disowns(&self, row: Stamped) -> bool {
-        let is_known = row.run.is_some() && row.run <= self.anchor.run;
-        is_known && !self.notes.first_entries.is_empty() && !self.has_first_entry(row)
     }
 
     /// Drops the inputs that only a run after `last` could have counted.

@@ -6,7 +6,6 @@ use core::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 
 use crate::algorithms::by_field;
-use crate::book::rows::Stamped;
 use crate::storage::inputs::index::NameHash;
 use crate::{InputNumber, MAX_FIELDS, Run};
 
@@ -15,11 +14,8 @@ const MAX_LISTED: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Notes {
-    /// Until a book shows that its row is its own: each input that a new rover has entered, from
-    /// the first run that had it.
-    pub first_entries: Vec<Stamped>,
     /// Up to format 6 a rover did not save its entry first. This holds from any start that may
-    /// follow such a release until the rover has recovered.
+    /// follow an earlier release until the rover has recovered.
     pub may_lack_entry: bool,
     pub corrections: CorrectionList,
     /// For each reading whose last value took the place of a lost one: which that was.
@@ -49,7 +45,7 @@ pub(crate) struct CorrectionList {
 /// Numbers bear on no entry, vote or result.
 impl Hash for Notes {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.first_entries, self.may_lack_entry).hash(state);
+        self.may_lack_entry.hash(state);
     }
 }
 

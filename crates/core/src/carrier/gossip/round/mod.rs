@@ -109,10 +109,6 @@ impl Round {
         self.held_at(Stage::Decided).is_some()
     }
 
-    pub fn may_count_own_entry(&self) -> bool {
-        self.entered.is_some() && self.table.len() > 1
-    }
-
     pub fn has_foreign_own_entry(&self) -> bool {
         self.foreign_own_entry
     }

@@ -1,0 +1,80 @@
+//! What a rover knows of its own starts, on whichever store. The own entry carries it to the next.
+
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use serde::{Deserialize, Serialize};
+
+use crate::book::entry::Salt;
+use crate::storage::inputs::holdings::MAX_SPANS;
+use crate::storage::store::load;
+use crate::{InputNumber, Record, Run, Store, StoreError};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    /// What a new rover's entries have, until it has committed a book whose row has it too.
+    pub birthmark: Option<Salt>,
+    /// The latest that took an input, whether or not the ledger still holds it. Oldest first.
+    sessions: Vec<SessionNote>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct SessionNote {
+    #[serde(with = "postcard::fixint::le")]
+    id: u64,
+    /// The serial of its last input, and the first run that was told for that.
+    serial: u64,
+    first_run: Run,
+    /// The [`Record::KeySum`] of a store that has all its keys.
+    key_sum: u64,
+}
+
+/// Numbers bear on no entry, vote or result.
+impl Hash for Lineage {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.birthmark.hash(state);
+    }
+}
+
+impl Lineage {
+    /// Notes the latest input that its session has taken.
+    pub fn note(&mut self, first_run: Run, number: InputNumber, key_sum: u64) {
+        self.take(SessionNote {
+            id: number.session,
+            serial: number.serial,
+            first_run,
+            key_sum,
+        });
+    }
+
+    /// Takes what a `later` store knew.
+    pub fn catch_up(&mut self, later: Lineage) {
+        self.birthmark = later.birthmark;
+        later.sessions.into_iter().for_each(|it| self.take(it));
+    }
+
+    fn take(&mut self, note: SessionNote) {
+        let known = self.sessions.extract_if(.., |it| it.id == note.id);
+        let latest = known.filter(|it| it.serial > note.serial).last();
+        self.sessions.push(latest.unwrap_or(note));
+        let excess = self.sessions.len().saturating_sub(MAX_SPANS);
+        self.sessions.drain(..excess);
+    }
+
+    /// The sessions that took an input whose first run is after `run`.
+    pub fn sessions_after(&self, run: Run) -> impl Iterator<Item = u64> {
+        let later = self.sessions.iter().filter(move |it| it.first_run > run);
+        later.map(|it| it.id)
+    }
+
+    pub fn forget(&mut self, sessions: &[u64]) {
+        self.sessions.retain(|it| !sessions.contains(&it.id));
+    }
+
+    /// Whether `store` is sure to have every key that the session of `latest` took up to that input.
+    pub fn has_keys(&self, latest: InputNumber, store: &dyn Store) -> Result<bool, StoreError> {
+        let key_sum = load(store, Record::KeySum(latest.session))?.unwrap_or(0);
+        let mut notes = self.sessions.iter().filter(|it| it.id == latest.session);
+        Ok(notes.any(|it| it.serial >= latest.serial && it.key_sum == key_sum))
+    }
+}
