@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use crate::algorithms::{Values, places, rearranged, shown};
-use crate::book::entry::{Salt, clear};
+use crate::book::entry::{Salt, birthmark, clear};
 use crate::book::orders::bid_field;
 use crate::book::rows::Stamped;
 use crate::book::{Book, Bundle, Caveat, Entry, Motion, count};
@@ -145,7 +145,7 @@ impl Account {
         if time.run().is_some() || self.standing != Standing::Owner {
             self.doubt(time.run());
         } else {
-            self.saver.head.lineage.birthmark = Some(mix(self.salt, self.id.into()) as Salt);
+            self.saver.head.lineage.birthmark = Some(birthmark(mix(self.salt, self.id.into())));
         }
     }
 
@@ -377,9 +377,8 @@ impl Account {
         let counted = self.counted();
         match self.standing {
             Standing::Owner => {
-                // Every later book builds on this one, so no copy can write the row any more.
-                let birthmark = self.book.row(self.id).birthmark;
-                (self.saver.head.lineage.birthmark).take_if(|it| Some(*it) == birthmark);
+                // Every later book builds on one that counted it, so no copy can write the row any more.
+                (self.saver.head.lineage.birthmark).take_if(|_| outcome.counted.is_some());
                 let mut ledger = self.saver.head.ledger.clone();
                 ledger.still_owns(run);
                 if !self.settle(ledger, outcome) {
@@ -423,12 +422,11 @@ impl Account {
             recovered(&self.saver.head, row, shelf::season(&self.book));
         ledger.owns_from(run + 1);
         let head = &self.saver.head;
-        let doubtful = head.unproven_first_runs(self.book.row(self.id));
+        recovery.may_be_a_copys = head.may_be_a_copys(self.book.row(self.id));
         let stranded = head.stranded_sessions(since);
         if !self.settle(ledger, outcome) {
             return false;
         }
-        outcome.doubtful_runs.extend(doubtful);
         let head = &mut self.saver.head;
         head.settle_stranded(&stranded, &recovery);
         head.lineage.birthmark = None;

@@ -39,9 +39,14 @@ pub(crate) struct Entry {
     pub book: Option<Edition>,
     pub caveat: Option<Caveat>,
     pub values: Values,
-    /// Set by a new rover until it has committed a book whose row has it. Two copies of a folder that
+    /// Set by a new rover until it has committed a run that counts it. Two copies of a folder that
     /// has never run both own the row, with no claim, and only this tells them apart.
     pub birthmark: Option<Salt>,
+}
+
+/// A birthmark's top bit is set, so that the width of a shortened one shows.
+pub(crate) fn birthmark(random: u64) -> Salt {
+    random as Salt | 1 << (Salt::BITS - 1)
 }
 
 impl Entry {

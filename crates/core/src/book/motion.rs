@@ -12,8 +12,8 @@ use crate::basics::set::StationSet;
 use crate::wire::mix::mix;
 use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
 
-/// Claims may always lengthen a motion by its room divided by this.
-const CLAIMS_SHARE: usize = 8;
+/// Claims may always lengthen a motion by its room divided by this, and so may birthmarks.
+const SALTS_SHARE: usize = 8;
 
 /// All that a run's result and the next book follow from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,6 +65,30 @@ pub(crate) enum WhyNot {
 impl Motion {
     /// Lays the entries of `run` on their base, within `room` bytes if it can, and twice that at most.
     pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>, room: usize) -> Result<Self, WhyNot> {
+        let motion = Motion::cut_to_fit(fleet, run, papers, room)?;
+        if room == usize::MAX {
+            return Ok(motion);
+        }
+        // Nearly every row of a fleet's first motion has a birthmark, and no run is sized for that.
+        let len = |bits| motion.with_birthmarks_of(bits).to_bytes(fleet).len();
+        let room = room.max(len(1).min(room) + room / SALTS_SHARE);
+        let bits = (2..=Salt::BITS).rfind(|&bits| len(bits) <= room);
+        Ok(motion.with_birthmarks_of(bits.unwrap_or(1)))
+    }
+
+    fn with_birthmarks_of(&self, bits: u32) -> Self {
+        let mut motion = self.clone();
+        motion.book.rows.shorten_birthmarks(bits);
+        motion
+    }
+
+    /// The motion that would fit if its birthmarks took no room.
+    fn cut_to_fit(
+        fleet: &Fleet,
+        run: Run,
+        papers: Papers<'_>,
+        room: usize,
+    ) -> Result<Self, WhyNot> {
         if run >= u32::MAX.into() {
             // A row holds the count of a run in 32 bits.
             return Err(WhyNot::TooLong);
@@ -73,7 +97,7 @@ impl Motion {
         let head = papers.base.head.next(fleet, run, &entries);
         let claims = entries.iter().filter(|it| it.1.claim.is_some()).count();
         let lay = |cut, claims| Motion::lay(fleet, head, &entries, papers, cut, claims);
-        let len = |motion: &Motion| motion.to_bytes(fleet).len();
+        let len = |motion: &Motion| motion.with_birthmarks_of(1).to_bytes(fleet).len();
         let whole = lay(Cut::Nothing, claims);
         if room == usize::MAX || len(&whole) <= room {
             return Ok(whole);
@@ -88,7 +112,7 @@ impl Motion {
         if bare > room && len(&whole) <= most {
             return Ok(whole);
         }
-        let room = room.max(bare + room / CLAIMS_SHARE).min(most);
+        let room = room.max(bare + room / SALTS_SHARE).min(most);
         let fewer = core::iter::successors(Some(claims), |&it| (it > 1).then_some(it / 2));
         let mut drafts = fewer.map(|claims| {
             (
@@ -238,7 +262,7 @@ impl Motion {
 /// Whether the owner of `row` may write it with this entry. Two copies of a folder that has never run
 /// both own it, so it stays with the first that is counted.
 fn may_write(entry: &Entry, row: Row) -> bool {
-    let is_own = |it| row.term() == 0 && (row.stamped.run.is_none() || row.birthmark == Some(it));
+    let is_own = |it| row.term() == 0 && (row.stamped.run.is_none() || row.has_birthmark(it));
     entry.caveat.is_none() && entry.birthmark.is_none_or(is_own)
 }
 

@@ -41,11 +41,15 @@ pub(crate) struct Row {
     pub stamped: Stamped,
     /// The run of the latest claim since then.
     pub claimed: Option<Run>,
-    /// That of the last entry that counted.
+    /// That of the last entry that counted, or as many of its top bits as there was room for.
     pub birthmark: Option<Salt>,
 }
 
 impl Row {
+    pub fn has_birthmark(&self, whole: Salt) -> bool {
+        (self.birthmark).is_some_and(|it| whole.unbounded_shr(it.leading_zeros()) == it)
+    }
+
     /// The term of the row's owner. Only a rover that has committed the run before it, or a later
     /// one, can know whether it is that owner.
     pub fn term(&self) -> Run {
@@ -95,6 +99,16 @@ impl Rows {
             rows.set(id, row);
         }
         rows
+    }
+
+    pub fn shorten_birthmarks(&mut self, bits: u32) {
+        for id in self.ids() {
+            let mut row = self.get(id);
+            if let Some(birthmark) = &mut row.birthmark {
+                *birthmark >>= (Salt::BITS - bits).saturating_sub(birthmark.leading_zeros());
+                self.set(id, row);
+            }
+        }
     }
 
     #[inline]

@@ -2,7 +2,7 @@ use alloc::sync::Arc;
 
 use super::*;
 use crate::algorithms::Values;
-use crate::fleet::lengths::room::{entry_room, motion_room};
+use crate::fleet::lengths::room::entry_room;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::mix::mix;
 use crate::{Catalog, Class, OrderId, Role};
@@ -96,21 +96,24 @@ fn a_motion_fits_its_room_and_loses_no_member_even_with_every_value_at_its_full_
 }
 
 #[test]
-fn a_first_motion_with_every_birthmark_is_drafted_whatever_the_width_of_the_inputs() {
+fn a_first_motion_keeps_as_much_of_each_birthmark_as_it_has_room_for() {
     let fleet = fleet(&["census"]);
-    let base = Book::new(&fleet);
-    for bits in [1, 8, 12, 32] {
+    let (base, room) = (Book::new(&fleet), fleet.class().motion_room());
+    for (tally_bits, least_bits) in [(8, 16), (19, 16), (32, 8)] {
+        let birthmark = |id: StationId| entry::birthmark(mix(2, id.into()));
         let entries = Vec::from_iter((0..ROVERS).map(|id| {
-            let mut entry = entry(&base, (mix(1, id.into()) >> (64 - bits)) as u32, 0);
-            entry.birthmark = Some(mix(2, id.into()) as u16);
+            let draw = mix(1, id.into());
+            let mut entry = entry(&base, (draw >> (64 - tally_bits)) as u32, draw as u32 & 127);
+            entry.birthmark = Some(birthmark(id));
             (id, entry)
         }));
-        let room = motion_room(ROVERS.into(), bits, 0);
         let motion = Motion::draft(&fleet, 0, papers(&base, &entries), room).unwrap();
         let bytes = motion.to_bytes(&fleet);
-        println!("{bits} bits: {} of {room} bytes", bytes.len());
-        let read = Motion::from_bytes(&fleet, &bytes).unwrap();
-        assert!((entries.iter()).all(|(id, it)| read.book.row(*id).birthmark == it.birthmark));
+        assert!(bytes.len() <= room + room / 8);
+        let book = Motion::from_bytes(&fleet, &bytes).unwrap().book;
+        assert!((0..ROVERS).all(|id| book.row(id).has_birthmark(birthmark(id))));
+        let telling_bit = 1 << (16 - least_bits);
+        assert!((0..ROVERS).all(|id| !book.row(id).has_birthmark(birthmark(id) ^ telling_bit)));
     }
 }
 

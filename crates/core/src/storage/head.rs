@@ -1,5 +1,4 @@
 use alloc::vec::Vec;
-use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -119,17 +118,14 @@ impl Head {
     /// Whether the rover is new, and `row` was written without its birthmark.
     fn lacks_birthmark(&self, row: Row) -> bool {
         let own = self.lineage.birthmark;
-        own.is_some() && row.stamped.run.is_some() && row.birthmark != own
+        row.stamped.run.is_some() && own.is_some_and(|it| !row.has_birthmark(it))
     }
 
-    /// The first runs of a new rover's inputs that `row` may or may not hold. A copy has written it,
-    /// unless the whole folder was put back, and nothing shows which.
-    pub fn unproven_first_runs(&self, row: Row) -> Range<Run> {
+    /// Whether either a copy of the rover's new folder has written `row`, or the whole folder was put
+    /// back, and nothing shows which. A later term would show a claim.
+    pub fn may_be_a_copys(&self, row: Row) -> bool {
         let is_old = self.was_put_back || self.ledger.notes.may_lack_entry;
-        match self.lacks_birthmark(row) && !is_old {
-            true => self.ledger.holdings.first_runs_through(row.stamped.run),
-            false => 0..0,
-        }
+        self.lacks_birthmark(row) && row.stamped.term == 0 && !is_old
     }
 
     /// The sessions that took inputs for a run beyond a restart after `since`, so on a wrong clock, and

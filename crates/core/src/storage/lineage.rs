@@ -12,7 +12,7 @@ use crate::{InputNumber, Record, Run, Store, StoreError};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Lineage {
-    /// What a new rover's entries have, until it has committed a book whose row has it too.
+    /// What a new rover's entries have, until it has committed a run that counts it.
     pub birthmark: Option<Salt>,
     /// The latest that took an input, whether or not the ledger still holds it. Oldest first.
     sessions: Vec<SessionNote>,

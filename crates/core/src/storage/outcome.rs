@@ -61,6 +61,10 @@ pub struct Recovery {
     /// Whether that reaches back to the term of the disk's own entry.
     #[serde(default)]
     pub follows_disk: bool,
+    /// Whether the row may be the work of a copy of the station's new folder, which never had the
+    /// inputs on this disk.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub may_be_a_copys: bool,
     /// Of an input with an earlier first run, the station no longer knows the season.
     #[serde(default)]
     pub seasons_from: Run,

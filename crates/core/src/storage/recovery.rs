@@ -24,6 +24,7 @@ pub(crate) fn recovered(head: &Head, row: Stamped, season: Season) -> (Ledger, R
         disk_was_old: head.was_put_back,
         unbroken_from: None,
         follows_disk: false,
+        may_be_a_copys: false,
         seasons_from: 0,
         vouched: None,
         input: Vec::new(),

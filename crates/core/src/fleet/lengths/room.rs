@@ -11,10 +11,6 @@ pub(crate) type Salt = u16;
 /// A salt, and the bit that says which of the two it is.
 pub(crate) const SALTED_BITS: u32 = Salt::BITS + 1;
 
-/// A new fleet's first motion has a birthmark in every row. With inputs of this width, it still fits
-/// twice its room.
-const LEAST_INPUT_BITS: usize = 12;
-
 /// The room for the lags of a rover that has missed a few runs.
 const SHORT_LAG_BITS: u32 = 12;
 
@@ -57,6 +53,5 @@ pub(crate) fn motion_room(rovers: usize, input_bits: usize, order_bytes: usize) 
         0 => 0,
         bytes => bundle_room(bytes),
     };
-    let row_bits = input_bits.max(LEAST_INPUT_BITS) + ROW_OVERHEAD_BITS;
-    HEAD_LEN + (rovers * row_bits).div_ceil(8) + orders
+    HEAD_LEN + (rovers * (input_bits + ROW_OVERHEAD_BITS)).div_ceil(8) + orders
 }

@@ -402,6 +402,11 @@ impl Subject {
             let has_attempt = self.is_acknowledged && self.attempt > recovery.restored_through;
             return has_attempt.then_some(true).or(self.on_disk);
         }
+        // Once a run has counted the folder that took the input, no copy can write the row.
+        let was_counted = self.sightings.keys().any(|&run| run > 0);
+        if recovery.may_be_a_copys && self.on_disk == Some(true) && !was_counted {
+            return None;
+        }
         if let Some(Vouched {
             holdings,
             void,

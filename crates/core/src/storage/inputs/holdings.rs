@@ -2,11 +2,9 @@
 
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
-use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::count;
 use crate::{InputNumber, Run};
 
 /// The list is part of every write, so it forgets all but so many sessions.
@@ -66,12 +64,6 @@ impl Holdings {
 
     pub(crate) fn has_session(&self, session: u64) -> bool {
         self.spans.iter().any(|it| it.session == session)
-    }
-
-    /// The stretch of runs up to `last` in which its inputs have their first runs.
-    pub(crate) fn first_runs_through(&self, last: Option<Run>) -> Range<Run> {
-        let end = self.spans.iter().map(|it| it.end).max().unwrap_or(0);
-        self.spans.first().map_or(0, |it| it.first)..end.min(count(last))
     }
 
     /// Notes that a season has closed, in which `run` was the last to count the rover.
