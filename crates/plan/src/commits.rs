@@ -7,7 +7,7 @@ use indicatif::ProgressBar;
 use quiet_mesh_core::{Algorithm, Change, FieldKind, Role, Run, StationId, Timing};
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput};
 use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::player::{rehearse, setup};
+use quiet_mesh_sim::player::{rehearse_mid_season, setup};
 use quiet_mesh_sim::{Block, Probe};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -103,7 +103,7 @@ impl Trial {
             duties: vec![Duty::default(); if nth == 0 { one.stations.len() } else { 0 }],
             progress,
         };
-        let sim = rehearse(one, setup, &mut meter)?;
+        let sim = rehearse_mid_season(one, setup, &mut meter)?;
         let mut trial = Trial {
             up: up.len(),
             duties: meter.duties,

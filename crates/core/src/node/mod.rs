@@ -138,6 +138,12 @@ impl Node {
         self.account.move_into(home);
     }
 
+    /// Has a new rover enter as one that a run has counted. It is for a simulation, which has no copies.
+    #[doc(hidden)]
+    pub fn forget_birthmark(&mut self) {
+        self.account.saver.head.lineage.birthmark = None;
+    }
+
     /// Follows the radio's clock. Returns whether the station is in step, and so may go on the
     /// air: a clock behind its last reading, its disk or its keys means silence.
     pub fn advance(&mut self, time: Time) -> bool {

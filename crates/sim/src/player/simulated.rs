@@ -19,6 +19,23 @@ use super::usage::ProcessUsage;
 /// Plays the runs, inputs, faults and moves of `scenario` as `simulate` does, under `probe`. It
 /// prints and writes nothing, and returns the fleet as it stands at the last deadline.
 pub fn rehearse(scenario: Scenario, setup: Setup, probe: &mut dyn Probe) -> Result<Sim> {
+    rehearse_after(scenario, setup, probe, |_| {})
+}
+
+/// The same for a first run that stands for one in mid-season, when no rover is new.
+pub fn rehearse_mid_season(scenario: Scenario, setup: Setup, probe: &mut dyn Probe) -> Result<Sim> {
+    let rovers = scenario.rovers();
+    rehearse_after(scenario, setup, probe, |sim| {
+        (rovers.into_iter()).for_each(|id| sim[id].node.forget_birthmark());
+    })
+}
+
+fn rehearse_after(
+    scenario: Scenario,
+    setup: Setup,
+    probe: &mut dyn Probe,
+    prepare: impl FnOnce(&mut Sim),
+) -> Result<Sim> {
     let experiment = Experiment {
         catalog: Default::default(),
         scenario,
@@ -27,6 +44,7 @@ pub fn rehearse(scenario: Scenario, setup: Setup, probe: &mut dyn Probe) -> Resu
     };
     let history = History::default();
     let mut backend = Simulated::new(&experiment, probe, TapOptions::default(), PathBuf::new());
+    prepare(&mut backend.sim);
     Player::new(&experiment, &mut backend, history, &()).play(&AtomicBool::new(false))?;
     Ok(backend.sim)
 }
