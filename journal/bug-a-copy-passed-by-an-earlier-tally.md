@@ -14,8 +14,4 @@ So a copy passed whenever the two had ever had the same tally, which is likely w
 
 **Cost.** No air time. A new rover that has held no motion misses one run, as in 0.4.0, if the last run that counted it is not the last in which it seemed to be heard.
 
-## What stays open
-
-Without the input of 5, both copies enter 100 in run 2. The row then has just what the original would have written, and nothing tells the two apart. The sum is 100, and both inputs are `counted`. Release 0.4.0 does the same.
-The manual named this only for the folder's first run. A cure needs a salt in every row, which is 1,600 bytes in the first motion of 800 rovers, and was not tried.
-The test is `known_issue_copies_of_a_new_folder_that_enter_one_tally_in_one_run_are_told_apart`.
+Two copies that entered the same values in one run still passed for one. [A birthmark](bug-equal-copies-of-a-new-folder.md) has since replaced the digest.

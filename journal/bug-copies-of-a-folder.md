@@ -39,5 +39,5 @@ An original that restarted before it had seen a book forgot what it had entered,
 It only needs those entries on the disk, so the ledger and the own entry now keep them until a book bears them out. The test is `a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally`,
 which was expected to fail before, and its control is `a_new_rover_that_was_counted_and_restarts_before_its_first_book_takes_itself_for_no_copy`.
 
-Two copies that enter [the same values](bug-a-copy-passed-by-an-earlier-tally.md#what-stays-open) in a run that counts one of them are still not covered. They would need that salt, which we did not try.
+[A birthmark](bug-equal-copies-of-a-new-folder.md) has since replaced the comparison of values.
 The images above have a test in `crates/search/tests/hand/clones.rs` that is expected to fail.

@@ -19,5 +19,4 @@ Both fail without the fix. `known_issue_a_lost_store_leaves_the_fate_of_an_input
 An independent test of the clients, by a model, found two cases. In `key-never-taken-called-counted`, a key that was never sent was `counted` after a lost store, since the row's term vouched for any input of that run.
 Where the own entry has outlived the store, such a key is now `unknown`. The test is `a_key_that_no_store_took_is_not_called_counted_after_a_lost_store`.
 
-`unsaved-input-unknown-after-new-store` is open. An unanswered input whose key is not in `taken-keys` could be called `lost`, and sent again. But that file can be missing or behind while the own entry is not, and the input
-would then count twice. The own entry would first have to count the keys, which we have not tried.
+The other case has [its own entry](bug-an-untaken-input-was-unknown.md).

@@ -16,7 +16,6 @@ The run has to lie after every row of an earlier store, and no later than any ro
 
 **Cost.** About 10 bytes in the own entry for each start that took inputs on a wrong clock.
 
-**What is left.** If the store is lost before the clock is right again, the input that it took is gone, and is `unknown` rather than `lost`. An own entry that is old too would look the same for an input that was counted.
-An independent test of the ledger, by a model, showed it, and it is `known_issue_an_input_whose_store_is_lost_on_a_wrong_clock_is_lost`.
+A store that is lost before the clock is right again has [its own entry](bug-a-store-lost-on-a-wrong-clock.md).
 
-Each of the other tests was seen to fail with the fixes taken out.
+Each test was seen to fail with the fixes taken out.

@@ -71,7 +71,7 @@ impl Motion {
         }
         // Nearly every row of a fleet's first motion has a birthmark, and no run is sized for that.
         let len = |bits| motion.with_birthmarks_of(bits).to_bytes(fleet).len();
-        let room = room.max(len(1).min(room) + room / SALTS_SHARE);
+        let room = room + room / SALTS_SHARE;
         let bits = (2..=Salt::BITS).rfind(|&bits| len(bits) <= room);
         Ok(motion.with_birthmarks_of(bits.unwrap_or(1)))
     }

@@ -99,7 +99,7 @@ fn a_motion_fits_its_room_and_loses_no_member_even_with_every_value_at_its_full_
 fn a_first_motion_keeps_as_much_of_each_birthmark_as_it_has_room_for() {
     let fleet = fleet(&["census"]);
     let (base, room) = (Book::new(&fleet), fleet.class().motion_room());
-    for (tally_bits, least_bits) in [(8, 16), (19, 16), (32, 8)] {
+    for (tally_bits, least_bits) in [(8, 16), (24, 16), (32, 8)] {
         let birthmark = |id: StationId| entry::birthmark(mix(2, id.into()));
         let entries = Vec::from_iter((0..ROVERS).map(|id| {
             let draw = mix(1, id.into());
