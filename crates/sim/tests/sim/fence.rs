@@ -392,5 +392,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.0.finalize().to_hex()[..16], "e1edfd8c47b67cf8");
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "e144616c80e99408");
 }
