@@ -95,7 +95,8 @@ impl Judge {
             RecordedEvent::Fault { kind, stations } => self.fault(at, kind, &stations, false),
             RecordedEvent::Healed { kind, stations } => self.fault(at, kind, &stations, true),
             RecordedEvent::Unnoticed { station } => {
-                let loss = self.facts.station(station).disk_losses.last_mut();
+                let rover = self.facts.stations.get_mut(&station);
+                let loss = rover.and_then(|it| it.disk_losses.last_mut());
                 loss.into_iter()
                     .for_each(|it| it.may_be_noticed = it.is_wipe);
             }

@@ -311,6 +311,13 @@ fn relays_are_no_members_and_those_that_are_down_are_named() {
 }
 
 #[test]
+fn a_relay_that_loses_its_disk_does_not_become_a_rover() {
+    let story = Story::with(|it| (it.stations, it.non_rovers) = (Some(5), vec![3, 4]));
+    let unnoticed = RecordedEvent::Unnoticed { station: 3 };
+    assert_eq!(story.fault(Wipe, 3).event(unnoticed).report().rovers, 3);
+}
+
+#[test]
 fn the_last_line_says_when_runs_aborted_everywhere_and_little_was_owed() {
     let last_line = |story: Story| {
         let text = story.report().to_string();
