@@ -317,8 +317,11 @@ impl Host for Air<'_> {
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan> {
         self.catch_up_new_epoch();
         let is_this_run = self.reading.is_some_and(|(now, _)| now.run() == Some(run));
+        // No plan for a silence needs the node, which may be at the algorithm then.
+        let timing = self.tuned.fleet.timing();
+        let is_on_air = block < timing.blocks_per_run() && timing.block(block).frame_len > 0;
         let cues = match self.planning() {
-            Planning::Cued if is_this_run => self.errands.cues(),
+            Planning::Cued if is_this_run && is_on_air => self.errands.cues(),
             _ => None,
         };
         self.repeats = (cues.as_ref().filter(|it| it.block == block)).map_or(0, |it| it.repeats);

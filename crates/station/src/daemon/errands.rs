@@ -1,21 +1,18 @@
 //! How the radio's thread reaches the node, which may be busy with an algorithm for any time.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SendError, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, MutexGuard};
-use std::thread;
 use std::time::Duration;
 
 use quiet_mesh_core::{Cues, Slot, Time};
 
+use super::worker::Worker;
 use super::{Shared, State};
 
 /// How long the radio waits for the node. Any plan that hiding rests on is asked for 2 s ahead, so
 /// this makes none of those late.
 const PATIENCE: Duration = Duration::from_millis(500);
-
-/// How soon a thread that waits for the algorithm sees that the station stops.
-const STOP_PAUSE: Duration = Duration::from_millis(100);
 
 /// The most heard frames that are kept for a node that is stuck. Later ones are lost, as on the air.
 const MAX_UNHEARD: usize = 4096;
@@ -35,6 +32,7 @@ pub(super) struct Errands<'a> {
     overdue: Option<Receiver<()>>,
     /// The frames heard since the node last kept up.
     unheard: usize,
+    worker: Arc<Worker>,
 }
 
 impl<'a> Errands<'a> {
@@ -49,6 +47,7 @@ impl<'a> Errands<'a> {
             pending: pending.clone(),
             overdue: None,
             unheard: 0,
+            worker: Arc::default(),
         };
         let run = move |errand: Errand| {
             if !shared.is_stopping() {
@@ -82,10 +81,12 @@ impl<'a> Errands<'a> {
     /// As [`Self::tell`], for an errand that takes the node to `now`. Any run that this closes is
     /// worked out first, with the state unlocked, so that the algorithm holds up no client.
     pub fn tell_time(&mut self, now: Time, errand: impl FnOnce(&mut State) + Send + 'static) {
+        let worker = self.worker.clone();
+        worker.note_time(now);
         self.send(move |shared| {
             let work = shared.lock().node.work_due(now);
             if let Some(work) = work {
-                let Some(worked) = unless_stopped(shared, || work.run()) else {
+                let Some(worked) = worker.work_out(shared, work, now) else {
                     return;
                 };
                 shared.lock().node.take_work(worked);
@@ -156,31 +157,4 @@ impl<'a> Errands<'a> {
         (self.overdue).take_if(|answer| answer.try_recv() != Err(TryRecvError::Empty));
         self.overdue.is_some()
     }
-}
-
-/// Does `work` on a thread that a station which stops leaves behind, since it may never end. Old
-/// keys are erased meanwhile. If the system has no thread to give, it is done on this one.
-fn unless_stopped<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
-    shared: &Shared,
-    work: W,
-) -> Option<T> {
-    let (give, given) = mpsc::sync_channel::<W>(1);
-    let (reply, answer) = mpsc::sync_channel(1);
-    let thread = thread::Builder::new().name("algorithm".into());
-    drop(thread.spawn(move || given.recv().map(|work| drop(reply.send(work())))));
-    if let Err(SendError(work)) = give.send(work) {
-        return Some(work());
-    }
-    while !shared.is_stopping() {
-        match answer.recv_timeout(STOP_PAUSE) {
-            Err(RecvTimeoutError::Timeout) => shared.update(|state| {
-                let gate = shared.gate();
-                if gate.draws.salt == state.salt {
-                    state.erase_keys_before(gate.clock.sure_run().min(gate.draws.run()));
-                }
-            }),
-            answer => return Some(answer.expect("the algorithm's panics are contained")),
-        }
-    }
-    None
 }

@@ -18,6 +18,7 @@ mod saves;
 mod shared;
 mod state;
 mod timekeeper;
+mod worker;
 
 use std::fs::{self, File};
 use std::io::ErrorKind;

@@ -4,7 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
 use quiet_mesh_client::{RunStatus, Submission};
-use quiet_mesh_core::{Algorithm, Catalog, Field, Member, Time};
+use quiet_mesh_core::{
+    Algorithm, Catalog, Fence, FenceDuty, FenceRelay, Field, Member, PhaseKind, Place, Role, Run,
+    Time,
+};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_station::{Daemon, Folder, install_epoch};
 use serde_json::{Value, json};
@@ -69,6 +72,56 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
     let (mut quick, _) = start(Clock::Virtual);
     quick.play_through(4);
     assert_eq!(site.slots_heard(0..5), quick.slots_heard(0..5));
+}
+
+/// Whether a post hears a spare greet in any of `runs`, while the algorithm of run 0 has not ended at
+/// any station. The spare's listener has this `role`.
+fn hears_a_spare_meanwhile(role: Role, mut runs: std::ops::Range<Run>) -> bool {
+    let mut roster = roster(&[Role::Rover, role, Role::Relay]);
+    (roster.algorithms, roster.class.save_ms) = (vec!["slow".into()], 100);
+    roster.class.radio.overhead_us = 2_000;
+    let place = Place { x_m: 1.5, y_m: 0.0 };
+    let relay = |(id, duty)| FenceRelay { id, place, duty };
+    let fence = Fence {
+        relays: Vec::from([(1, FenceDuty::Listener), (2, FenceDuty::Spare)].map(relay)),
+        ..Fence::empty(100.0)
+    };
+    let mut site = Site::provision(&roster.fenced(fence).unwrap());
+    let stall = Arc::<Stall>::default();
+    let catalog = Catalog::default().with(Slow(stall.clone()));
+    let fleet = site.roster.fleet(&catalog).unwrap();
+    site.start_air(Clock::Real);
+    for id in 0..3 {
+        let daemon = Daemon::open(&site.folder(id), site.address(), &catalog);
+        site.stations.insert(id, Running::start(daemon.unwrap()));
+    }
+    site.await_time();
+    let _held = stall.gate.write();
+    let timing = fleet.timing();
+    let is_greeting = |&slot: &u64| {
+        let block = timing.block_at(slot).unwrap();
+        block.kind == PhaseKind::Parcels && block.end_slot() - slot <= 4 * timing.lap_slots
+    };
+    runs.any(|run| {
+        site.play_to(run, timing.slots_per_run);
+        wait_until(|| stall.has_begun.load(Ordering::SeqCst));
+        site.slots_heard([run]).iter().any(is_greeting)
+    })
+}
+
+/// On a busy machine a spare may be too late for some runs.
+#[test]
+fn a_spare_stays_at_work_while_the_algorithm_overruns() {
+    assert!(hears_a_spare_meanwhile(Role::Relay, 1..30));
+}
+
+#[test]
+#[should_panic(expected = "its spares rest")]
+fn known_issue_so_does_the_spare_of_a_parked_rover() {
+    assert!(
+        hears_a_spare_meanwhile(Role::Rover, 1..4),
+        "its spares rest"
+    );
 }
 
 #[test]

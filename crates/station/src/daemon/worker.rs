@@ -1,0 +1,73 @@
+//! Runs the algorithm away from the node, since it may never end.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError, SendError};
+use std::sync::{Arc, Mutex, Weak};
+use std::thread;
+use std::time::Duration;
+
+use quiet_mesh_core::{Time, Work, Worked};
+
+use super::Shared;
+
+/// How soon the wait for the algorithm sees that the station stops, or that the next run has begun.
+const PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Worker {
+    /// The run of the radio's latest reading, which the node may not have reached.
+    run: AtomicU64,
+    /// Lives as long as the last work does.
+    last_work: Mutex<Weak<()>>,
+}
+
+impl Worker {
+    pub fn note_time(&self, now: Time) {
+        self.run.store(now.run().unwrap_or(0), Ordering::Relaxed);
+    }
+
+    /// Does the `work` that is due `now` on a thread that a station which stops leaves behind. Old keys are erased
+    /// meanwhile. If the system has no thread to give, it is done on this one.
+    ///
+    /// A relay or a spare waits only until the next run begins. Spares transmit as the roll call tells
+    /// them, so the air would otherwise show that the algorithm was slow.
+    pub fn work_out(&self, shared: &Shared, work: Work, now: Time) -> Option<Worked> {
+        let forgone = work.forgone();
+        let mut last_work = self
+            .last_work
+            .lock()
+            .expect("only one thread waits for work");
+        if forgone.is_some() && last_work.strong_count() > 0 {
+            return forgone;
+        }
+        let life = Arc::new(());
+        *last_work = Arc::downgrade(&life);
+        let (give, given) = mpsc::sync_channel::<Work>(1);
+        let (reply, answer) = mpsc::sync_channel(1);
+        let thread = thread::Builder::new().name("algorithm".into());
+        drop(thread.spawn(move || {
+            let worked = given.recv().map(Work::run);
+            drop(life);
+            worked.map(|it| drop(reply.send(it)))
+        }));
+        if let Err(SendError(work)) = give.send(work) {
+            return Some(work.run());
+        }
+        while !shared.is_stopping() {
+            match answer.recv_timeout(PAUSE) {
+                Err(RecvTimeoutError::Timeout) => {}
+                answer => return Some(answer.expect("the algorithm's panics are contained")),
+            }
+            if forgone.is_some() && Some(self.run.load(Ordering::Relaxed)) > now.run() {
+                return forgone;
+            }
+            shared.update(|state| {
+                let gate = shared.gate();
+                if gate.draws.salt == state.salt {
+                    state.erase_keys_before(gate.clock.sure_run().min(gate.draws.run()));
+                }
+            });
+        }
+        None
+    }
+}

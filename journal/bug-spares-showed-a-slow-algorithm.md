@@ -1,0 +1,16 @@
+# Spares fell silent while an algorithm overran, which showed an input
+
+**Found by** an independent test of the radio, by a model, as `spares-show-a-slow-algorithm`. A post heard 771 frames a run, and 747 once a reading had made the algorithm outlast the gap between runs.
+
+**Cause.** Every station waited for the algorithm before it went on. A relay kept its schedule meanwhile, with filler. But a spare plans from the roll call, so it had no plan while it waited, and none if its relay had sent filler.
+
+**Fix.** A relay or a spare waits only until the next run begins. It then goes on as one that missed the motion, and rovers hand it the book. It starts no further work until the old one has ended.
+A spare's plan for a silence no longer asks the node, so that wait cannot make a later plan late.
+
+**Test.** `a_spare_stays_at_work_while_the_algorithm_overruns`.
+
+**Cost.** After such an overrun the relays lack the book, which costs no run where rovers are spread out, and two or three where they are all in one cell.
+
+**What stays open.** A parked rover still waits, so its own spares rest. It has voted for the motion, and to go on with an older book could undo a committed run. It is `known_issue_so_does_the_spare_of_a_parked_rover`.
+
+**Not taken.** The radio's thread could answer the roll call in the node's place, but it is given no key that seals a frame.
