@@ -2,7 +2,7 @@
 
 use std::iter::zip;
 
-use quiet_mesh_core::Slot;
+use quiet_mesh_core::{Slot, Spare, StationId};
 use quiet_mesh_scenario::{Fault, FaultKind, RadioPath};
 
 use super::Cells;
@@ -47,7 +47,21 @@ impl Lives {
                 }
             }
         }
-        // The spares of a relay that has missed the roll call rest.
+        // A spare rests if it is cut off from its relay at the roll call, or if that has missed it.
+        for cut in faults.iter().filter(|it| it.kind == FaultKind::Cut) {
+            let span = slot(cut.at, false)..cut.until.map_or(Slot::MAX, |it| slot(it, false));
+            let is_cut_off = |&(id, spare): &(StationId, Spare)| {
+                let relay = cells.map.fence().relays[spare.relay].id;
+                cut.stations.contains(&id) != cut.stations.contains(&relay)
+            };
+            for (id, _) in cells.map.spares().at_work().filter(is_cut_off) {
+                for (nth, pledge) in cells.pledges.iter().enumerate() {
+                    if span.contains(&pledge.first_slot) {
+                        (running[nth][usize::from(id)], on_air[nth][usize::from(id)]) = (0, 0);
+                    }
+                }
+            }
+        }
         for ends in running.iter_mut().chain(&mut on_air) {
             for (index, relay) in cells.map.fence().relays.iter().enumerate() {
                 if ends[usize::from(relay.id)] == 0 {
