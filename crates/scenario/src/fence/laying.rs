@@ -6,13 +6,34 @@ use quiet_mesh_core::{MAX_STATIONS, Place, Role, StationId};
 
 use super::mending::{Terrain, index};
 use super::outline::{Outline, coord, polygons};
-use super::rows::{SPACING, rows};
+use super::rows::{Pattern, SPACING, rows};
 use super::service::unserved;
 use super::walk::walking_order;
 use super::{FenceDuty, FenceLayout, Stop};
 use crate::{Scenario, Station};
 
 impl Terrain<'_> {
+    /// The whole fence that `start` begins from a layout's rows. Those are closer than usual if only
+    /// that makes it sturdy.
+    fn lay(
+        &self,
+        layout: FenceLayout,
+        start: impl Fn(Vec<Stop>) -> Vec<Stop>,
+    ) -> Result<Vec<Stop>> {
+        let scenario = self.scenario;
+        let lay = |pattern| {
+            let rows = rows(scenario, &pattern, &self.keep_out.polygons);
+            self.completed(start(rows), layout)
+        };
+        let is_sturdy = |it: &Vec<Stop>| scenario.cells_of(it).is_ok_and(|it| self.is_sturdy(&it));
+        let usual = lay(Pattern::of(layout, scenario))?;
+        if layout != FenceLayout::Sides || is_sturdy(&usual) {
+            return Ok(usual);
+        }
+        let close = lay(Pattern::close(scenario)).ok();
+        Ok(close.filter(is_sturdy).unwrap_or(usual))
+    }
+
     fn completed(&self, mut stops: Vec<Stop>, layout: FenceLayout) -> Result<Vec<Stop>> {
         self.scenario.check_room(stops.len())?;
         ensure!(
@@ -35,9 +56,7 @@ impl Scenario {
     /// ids, and stay where they are if that is within the tolerance. New relays join the roster's
     /// end in walking order, and those left over retire.
     pub fn lay_fence(&mut self, layout: FenceLayout) -> Result<()> {
-        let terrain = self.terrain()?;
-        let stops = rows(self, layout, &terrain.keep_out.polygons);
-        let stops = terrain.completed(stops, layout)?;
+        let stops = self.terrain()?.lay(layout, |rows| rows)?;
         self.put_up(stops, layout)
     }
 
@@ -53,22 +72,22 @@ impl Scenario {
         if is_whole && all.iter().all(can_stand) && self.cells_of(&all).is_ok_and(serves_all) {
             return Ok(());
         }
-        let mut stops = all;
-        stops.retain(|it| {
+        let mut standing = all;
+        standing.retain(|it| {
             can_stand(it) && terrain.floor.distance_m(it.place) <= self.relay_range_m()
         });
-        let standing = stops.clone();
         let places = index(standing.iter().map(|it| it.place).enumerate());
         // A little over half, so that a row which stands between the new one's places stays alone.
         let reach_m = 0.55 * SPACING * self.relay_range_m();
         let layout = self.relays.layout.unwrap_or_default();
-        let mut new = rows(self, layout, &terrain.keep_out.polygons);
-        new.retain(|stop| {
+        let is_open = |stop: &Stop| {
             let mut near = places.locate_within_distance(coord(stop.place), reach_m * reach_m);
             !near.any(|it| standing[it.data].duty == stop.duty)
-        });
-        stops.extend(new);
-        let stops = terrain.completed(stops, layout)?;
+        };
+        let stops = terrain.lay(layout, |rows| {
+            let new = rows.into_iter().filter(is_open);
+            standing.iter().copied().chain(new).collect()
+        })?;
         self.put_up(stops, layout)
     }
 

@@ -82,10 +82,8 @@ impl Terrain<'_> {
         let area_m2 = self.scenario.range_m.powi(2) / DRAWS;
         let count = (self.floor.area_m2() / area_m2) as usize;
         let drawn = self.floor.draw(count, &mut StdRng::seed_from_u64(0));
-        let tried = self.floor.draw(TRIED, &mut StdRng::seed_from_u64(1));
         self.patch(stops, |cells| {
-            if served_share(cells, &tried, STURDY.0) >= STURDY.1 * served_share(cells, &tried, 0.0)
-            {
+            if self.is_sturdy(cells) {
                 return Vec::new();
             }
             let needs = |&place: &Place| {
@@ -106,6 +104,11 @@ impl Terrain<'_> {
             gaps.sort_by_key(|it| Reverse(it.places.len()));
             gaps
         })
+    }
+
+    pub(super) fn is_sturdy(&self, cells: &FenceCells) -> bool {
+        let tried = self.floor.draw(TRIED, &mut StdRng::seed_from_u64(1));
+        served_share(cells, &tried, STURDY.0) >= STURDY.1 * served_share(cells, &tried, 0.0)
     }
 
     /// Adds the best relay for each gap, until no gap is left that one helps.

@@ -23,8 +23,11 @@ const STEP: f64 = 0.004;
 /// gaps of the other rows. Rows drift against each other in every bend.
 const RELAY_PRICE: f64 = 3.0;
 
+/// The spacing of [close](Pattern::close) rows, and their guards' distance from the rim, in ranges.
+const CLOSE: (f64, f64) = (0.77, 0.6);
+
 /// The distances of a layout, in metres.
-struct Pattern {
+pub(super) struct Pattern {
     /// From the rim to the outermost ring of listeners.
     first_inset_m: f64,
     /// From one ring of listeners to the next.
@@ -40,7 +43,8 @@ struct Pattern {
 }
 
 impl Pattern {
-    fn of(layout: FenceLayout, range_m: f64, relay_range_m: f64) -> Self {
+    pub(super) fn of(layout: FenceLayout, scenario: &Scenario) -> Self {
+        let (range_m, relay_range_m) = (scenario.range_m, scenario.relay_range_m());
         let on_masts = relay_range_m >= 1.5 * range_m;
         let reach = relay_range_m.min(2.0 * range_m) / range_m;
         let (first_inset, listener_spacing, outside, guard_spacing) = match (layout, on_masts) {
@@ -61,12 +65,23 @@ impl Pattern {
             least_width_m: 0.4 * range_m,
         }
     }
+
+    /// Closer rows of `sides`. A cover ends up to a step of power short of its listener, so with coarse
+    /// steps the usual rows leave no guard to stand in for another.
+    pub(super) fn close(scenario: &Scenario) -> Self {
+        let usual = Pattern::of(FenceLayout::Sides, scenario);
+        Pattern {
+            listener_spacing_m: usual.listener_spacing_m * CLOSE.0 / SPACING,
+            guard_spacing_m: usual.guard_spacing_m * CLOSE.0 / SPACING,
+            outside_m: usual.outside_m.max(CLOSE.1 * scenario.range_m),
+            ..usual
+        }
+    }
 }
 
 /// The places of a layout on a scenario's floor, clear of `keep_out`.
-pub(super) fn rows(scenario: &Scenario, layout: FenceLayout, keep_out: &MultiPolygon) -> Vec<Stop> {
+pub(super) fn rows(scenario: &Scenario, pattern: &Pattern, keep_out: &MultiPolygon) -> Vec<Stop> {
     let range_m = scenario.range_m;
-    let pattern = Pattern::of(layout, range_m, scenario.relay_range_m());
     let step_m = STEP * range_m;
     let ground = scenario.ground.as_ref().map(in_one_piece);
     let floor =

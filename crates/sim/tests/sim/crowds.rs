@@ -171,10 +171,9 @@ fn a_fleet_in_one_camp_commits_by_any_one_cell_that_is_left_after_the_entries() 
     assert!(played > 10);
 }
 
-/// Its steps of power are 4 dB, so a cover seldom stands in for the one beside it.
+/// Its steps of power are 4 dB, so in the usual rows a cover seldom stands in for the one beside it.
 #[test]
-#[should_panic(expected = "no cell is whole")]
-fn known_issue_on_802_15_4_a_rover_has_a_cell_with_any_one_relay_down() {
+fn on_802_15_4_a_rover_has_a_cell_with_any_one_relay_down() {
     let mut scenario = CanyonRecipe::new(96).generate(1).unwrap().scenario;
     scenario.class.radio = RadioProfile::named("802.15.4").unwrap().radio;
     scenario.lay_fence(FenceLayout::Sides).unwrap();
