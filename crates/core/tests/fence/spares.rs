@@ -28,7 +28,7 @@ fn speakers(spares: usize, kind: PhaseKind, crowd: usize) -> Vec<Vec<(u8, usize)
     let rule = CellRule::new(timetable, ROVERS);
     let blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
     let blocks = Vec::from_iter(blocks.filter(|it| it.kind == kind));
-    let played = (0..200).flat_map(|salt| blocks.iter().map(move |it| (salt, it)));
+    let played = (0..300).flat_map(|salt| blocks.iter().map(move |it| (salt, it)));
     let play = |(salt, block)| {
         let cell = rule.open(&draws, block, 0, salt);
         let mut callers = Vec::from_iter((0..=spares).map(|nth| cell.caller(nth as u16, nth)));
@@ -84,6 +84,54 @@ fn a_hole_sounds_alike_for_any_crowd_whichever_callers_die_and_when_unless_all_d
                 assert!(shows([all, 0]), "the control: {kind:?} {crowd}");
             }
         }
+    }
+}
+
+/// Whether a post can tell two samples of its counts of frames apart, by Kolmogorov and Smirnov's
+/// test. Luck would do so once in a million.
+fn counts_differ(a: &[usize], b: &[usize]) -> bool {
+    let below = |all: &[usize], most| all.iter().filter(|&&it| it <= most).count() as f64;
+    let gap = |&most| (below(a, most) - below(b, most)).abs() / a.len() as f64;
+    a.iter().chain(b).map(gap).fold(0.0, f64::max) > (14.5 / a.len() as f64).sqrt()
+}
+
+/// With spares a poll has no fixed number of frames. The seats' rovers speak `until` a slot.
+#[test]
+fn the_frames_of_many_polls_number_alike_for_any_crowd_even_if_it_loses_power_in_mid_poll() {
+    let counts = |polls: &[Vec<(u8, usize)>], until: usize, in_a_seat: usize| {
+        let is_heard = |(slot, &(calls, rovers)): (usize, &(u8, usize))| {
+            calls.count_ones() as usize + in_a_seat * rovers * usize::from(slot < until) == 1
+        };
+        let frames = |poll: &Vec<_>| poll.iter().enumerate().filter(|&it| is_heard(it)).count();
+        Vec::from_iter(polls.iter().map(frames))
+    };
+    for spares in [1, 2] {
+        let polls = |crowd| speakers(spares, PhaseKind::Endorsements, crowd);
+        let empty = counts(&polls(0), 0, 1);
+        for crowd in [20, ROVERS] {
+            let polls = polls(crowd);
+            for until in [1, 2, 3, 50, usize::MAX] {
+                let full = counts(&polls, until, 1);
+                assert!(!counts_differ(&empty, &full), "{spares} {crowd} {until}");
+            }
+            let shared = counts(&polls, usize::MAX, 2);
+            assert!(counts_differ(&empty, &shared), "the control: shared seats");
+        }
+    }
+}
+
+/// Why that number must vary. The listener hears a rover only in a slot that no caller takes, so a rover
+/// that loses power just after it has added a frame, and spoils none to make up for that.
+#[test]
+fn a_poll_with_a_fixed_number_of_frames_shows_a_rover_that_loses_power_in_it() {
+    let frames = |poll: &Vec<(u8, usize)>, until: usize| {
+        let speakers =
+            zip(0.., poll).map(|(slot, it)| it.0 as usize + it.1 * usize::from(slot < until));
+        speakers.filter(|&it| it == 1).count()
+    };
+    for poll in speakers(0, PhaseKind::Votes, 1) {
+        assert_eq!(frames(&poll, 0), frames(&poll, usize::MAX));
+        assert_ne!(frames(&poll, 0), frames(&poll, 1));
     }
 }
 
