@@ -24,7 +24,7 @@ It now does so only if no listener in range has it.
 
 ## Many long results
 
-An independent test of 0.4.0, by a model, kept a rover away for 30 runs with results of 1.3 KB, and it never learned the oldest 13 (`long-absence-results-never-learned`). **That is open**, with `known_issue_a_rover_learns_thirty_results_of_3_kb`.
+An independent test of 0.4.0, by a model, kept a rover away for 30 runs with results of 1.3 KB, and it never learned the oldest 13 (`long-absence-results-never-learned`). [That was mended later](bug-long-results-were-forgotten-first.md).
 
 A small fence has turns for about 1 KB of results in a run, and one result in each run grows too old to be asked for. So no order of teaching can pass on 30 that are each longer. A class does not state how long its results are, and turns for
 16 KiB would make the gather 16 times as long, and renumber the runs of fleets that are near their period. Asking beyond 32 runs needs a wider field in every entry and roll call, which lengthens runs too. Neither was built.

@@ -15,6 +15,6 @@ from how many periods it takes, so a class whose longer run would take one more 
 **Test.** `a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period`.
 
 **What is left.** A fence whose run is within half of `save_ms` of filling its period gives the entry only that half. An independent test of the ledger, by a model, saw a card with syncs of 0.4 `save_ms` left out of every run
-there, which 0.4.0 had counted. It is `known_issue_a_run_that_fills_its_period_…`.
+there, which 0.4.0 had counted. [That was mended later](bug-a-full-period-halved-the-entry-s-save.md).
 
 **Cost.** On a fence the silences take 3 s, not 1.25, and no more air time. With no fence the saves' slots are on the air, so a run takes up to 1.5 s more of it.

@@ -95,8 +95,7 @@ fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
 }
 
 #[test]
-#[should_panic(expected = "only some runs carry an order")]
-fn known_issue_every_run_carries_an_order_while_an_announcement_spreads() {
+fn every_run_carries_an_order_while_an_announcement_spreads() {
     let mut fleet = Fleet::fenced(&["census", "orders"]);
     fleet.start("virtual");
     fleet.play_through(1);

@@ -142,6 +142,14 @@ impl Timetable {
         phase.map_or(0, |it| it.slots() as usize / self.period)
     }
 
+    /// The parcels that a rover may count on in a cell, less those that an announcement needs.
+    pub(crate) fn parcels_beside_notice(&self) -> usize {
+        let parcels = self.phases.iter().find(|it| it.kind == PhaseKind::Parcels);
+        let slots = parcels.map_or(0, |it| it.slots() as usize - self.greeting_slots);
+        let [notice, parcel] = [PhaseKind::Notice, PhaseKind::Parcels].map(|it| self.body_len(it));
+        (slots / self.colours / (2 + self.spares)).saturating_sub(notice.div_ceil(parcel))
+    }
+
     /// The order in which relays take turns at `offset` in `block`, and whose turn it is there.
     pub(crate) fn turn_at(&self, block: &Block, offset: usize) -> Option<(Direction, usize)> {
         let period = offset / self.period;

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use super::lengths::fenced::timetable;
+use super::lengths::fenced::{Room, timetable};
 use super::lengths::gossip::{
     APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, state_laps, with_orders,
 };
@@ -43,31 +43,54 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// The timing of a valid class.
+    /// The timing of a valid class. A save is two syncs. Saves and phases get less time where they
+    /// would change the period, and with it the numbers of a fleet's runs.
     pub fn of(class: &Class) -> Self {
-        // A save is two syncs. It gets less time where that would change the period, and with it
-        // the numbers of a fleet's runs.
+        match class.fence {
+            Some(fence) if class.schedule == ScheduleKind::Cells => Self::of_fence(class, &fence),
+            _ => {
+                let with = |syncs| Self::gossip(class, syncs * class.save_ms).in_periods(class);
+                let [full, least] = [2, 1].map(with);
+                if full.period_ns == least.period_ns {
+                    full
+                } else {
+                    least
+                }
+            }
+        }
+    }
+
+    fn of_fence(class: &Class, fence: &FenceShape) -> Self {
         let sync = class.save_ms;
-        let least = Self::with_saves(class, [sync.div_ceil(2), sync]);
-        let mut longer = [2 * sync, sync]
-            .into_iter()
-            .map(|ms| Self::with_saves(class, [ms; 2]));
-        (longer.find(|it| it.period_ns == least.period_ns)).unwrap_or(least)
-    }
-
-    /// With so many milliseconds for the save of an entry on a fence, and for any other.
-    fn with_saves(class: &Class, ms: [u64; 2]) -> Self {
-        let mut timing = match class.fence {
-            Some(fence) if class.schedule == ScheduleKind::Cells => Self::phased(class, &fence, ms),
-            _ => Self::gossip(class, ms[1]),
+        let with = |room, ms| Self::phased(class, fence, room, ms).in_periods(class);
+        let shortest_ms = [sync.div_ceil(2), sync];
+        let shortest = with(Room::Least, shortest_ms);
+        let idle_ms = (shortest.period_ns - shortest.run_ns()) / 1_000_000;
+        let save_ms = match (shortest_ms[0] + 2 * sync + idle_ms) / 3 {
+            ms if ms >= 2 * sync => 2 * sync,
+            ms => ms.min(sync),
         };
-        let run_ns = timing.ns_at(timing.slots_per_run);
-        timing.period_ns = run_ns.next_multiple_of(class.period_s * 1_000_000_000);
-        timing
+        let [ample, least] = [Room::Ample, Room::Least].map(|it| with(it, [save_ms; 2]));
+        // Two epochs keep out of each other's way only if a period holds a run of each.
+        let fit = |it: &Self| (it.period_ns, 2 * it.run_ns() <= it.period_ns);
+        if fit(&ample) == fit(&least) {
+            ample
+        } else {
+            least
+        }
     }
 
-    fn phased(class: &Class, fence: &FenceShape, save_ms: [u64; 2]) -> Self {
-        let timetable = timetable(class, fence, save_ms);
+    fn in_periods(self, class: &Class) -> Self {
+        let period_ns = (self.run_ns()).next_multiple_of(class.period_s * 1_000_000_000);
+        Timing { period_ns, ..self }
+    }
+
+    fn run_ns(&self) -> u64 {
+        self.ns_at(self.slots_per_run)
+    }
+
+    fn phased(class: &Class, fence: &FenceShape, room: Room, save_ms: [u64; 2]) -> Self {
+        let timetable = timetable(class, fence, room, save_ms);
         let on_air = || timetable.phases.iter().filter(|it| it.frame_len > 0);
         let slots_per_run: Slot = timetable.phases.iter().map(Phase::slots).sum();
         Timing {

@@ -99,10 +99,12 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     let spared = canyon(800, 30_000.0, 1);
     let bare = without_spares(spared.clone());
     for (scenario, radio, air_s) in [
-        (&bare, "reference", 1.25),
+        (&bare, "reference", 1.5),
         (&bare, "802.15.4", 30.0),
-        (&bare, "sx1262-sf5", 105.0),
-        (&spared, "reference", 1.75),
+        (&bare, "sx1262-sf5", 125.0),
+        (&spared, "reference", 1.95),
+        (&spared, "802.15.4", 34.0),
+        (&spared, "sx1262-sf5", 160.0),
     ] {
         let mut scenario = scenario.clone();
         scenario.class.radio = RadioProfile::named(radio).unwrap().radio;
@@ -118,7 +120,7 @@ fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
     let mut class = canyon(40, 2_000.0, 40).class;
     class.save_ms = 5_000;
     assert!(Timing::of(&class).air_seconds() < 2.0);
-    for (period_s, save_s, silent_s) in [(600, 10, 30.0), (20, 5, 15.0), (15, 5, 12.5)] {
+    for (period_s, save_s, silent_s) in [(600, 10, 30.0), (20, 5, 15.0)] {
         class.period_s = period_s;
         let timing = Timing::of(&class);
         let seconds = [timing.period_ns, timing.save_ns()].map(|ns| ns / 1_000_000_000);
@@ -127,16 +129,40 @@ fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
     }
 }
 
+/// A run's number follows from the period. Release 0.5.0 took 137 s of air here.
 #[test]
-#[should_panic(expected = "the entry's save is cut")]
-fn known_issue_a_run_that_fills_its_period_gives_an_entry_as_long_as_any_save() {
+fn longer_phases_change_no_period_and_leave_room_for_another_epoch_s_run() {
+    let mut class = canyon(800, 30_000.0, 1).class;
+    class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
+    for (period_s, is_longer) in [(600, true), (200, true), (145, false), (290, false)] {
+        class.period_s = period_s;
+        let timing = Timing::of(&class);
+        assert_eq!(timing.period_ns, period_s * 1_000_000_000);
+        assert_eq!(timing.air_seconds() > 140.0, is_longer, "{period_s}");
+    }
+}
+
+/// Release 0.4.0 counted such a card, since it saved no entry.
+#[test]
+fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves() {
+    let mut class = canyon(40, 2_000.0, 40).class;
+    for (save_ms, period_s) in [(5_000, 14), (5_000, 15), (500, 2), (1_300, 4)] {
+        (class.save_ms, class.period_s) = (save_ms, period_s);
+        let timing = Timing::of(&class);
+        assert_eq!(timing.period_ns, period_s * 1_000_000_000);
+        assert_eq!(timing.ns_at(1), timing.save_ns(), "the entry's save is cut");
+        assert!(timing.save_ns() > 2 * save_ms * 410_000, "{timing:?}");
+    }
+}
+
+/// Release 0.4.0 gave each of its two saves `save_ms`.
+#[test]
+#[should_panic(expected = "three saves do not fit")]
+fn known_issue_a_run_that_fills_its_period_gives_each_save_the_time_of_one_sync() {
     let mut class = canyon(40, 2_000.0, 40).class;
     (class.save_ms, class.period_s) = (5_000, 15);
-    let timing = Timing::of(&class);
-    assert!(
-        timing.ns_at(1) >= timing.save_ns(),
-        "the entry's save is cut"
-    );
+    let save_s = Timing::of(&class).save_ns() / 1_000_000_000;
+    assert!(save_s >= 5, "three saves do not fit");
 }
 
 #[test]
@@ -392,5 +418,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.0.finalize().to_hex()[..16], "e144616c80e99408");
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "b2e597811f773a39");
 }

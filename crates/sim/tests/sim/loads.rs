@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use crate::fence::{canyon, canyon_in, decision, play_until, relays};
 use crate::fleets::{order, resolve};
+use crate::roots::impair;
 
 /// Keeps a state of the first length, and has a result of the second.
 struct Bulk(usize, usize);
@@ -239,19 +240,18 @@ fn the_newest_book_is_handed_back_first() {
     assert_eq!(members(&mut sim, &rovers), 12);
 }
 
-/// The relays have turns for about 1 KB of results in a run, and forget one in each.
+/// The relays forget one result in each run, so they must pass on one in each.
 #[test]
-#[should_panic(expected = "the oldest are lost")]
-fn known_issue_a_rover_learns_thirty_results_of_3_kb() {
-    let mut scenario = canyon(12, 1_000.0, 1);
-    let mut sim = fleet(&mut scenario, bulk(0, 3_000));
-    sim.medium().set_cuts(&[vec![0]]);
-    (0..30).for_each(|_| _ = sim.play_run(&mut ()));
-    sim.medium().set_cuts(&[]);
-    (0..32).for_each(|_| _ = sim.play_run(&mut ()));
-    assert!(has_learned(&sim, 0, 29));
-    assert!(
-        (0..30).all(|run| has_learned(&sim, 0, run)),
-        "the oldest are lost"
-    );
+fn a_rover_learns_thirty_long_results() {
+    for (result_len, loss) in [(1_300, 0.0), (3_000, 0.0), (16_000, 0.0), (16_000, 0.1)] {
+        let mut scenario = canyon(12, 1_000.0, 1);
+        let mut sim = fleet(&mut scenario, bulk(0, result_len));
+        sim.medium().set_cuts(&[vec![0]]);
+        (0..30).for_each(|_| _ = sim.play_run(&mut ()));
+        sim.medium().set_cuts(&[]);
+        impair(&mut sim, &scenario, |_, _| loss);
+        (0..32).for_each(|_| _ = sim.play_run(&mut ()));
+        let lost = Vec::from_iter((0..30).filter(|&run| !has_learned(&sim, 0, run)));
+        assert_eq!(lost, [0; 0], "of {result_len} bytes, with {loss} lost");
+    }
 }

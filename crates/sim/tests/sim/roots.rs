@@ -24,7 +24,7 @@ fn east_m(scenario: &Scenario, id: StationId) -> f64 {
 }
 
 /// Gives each link its loss, by who speaks and who hears.
-fn impair(sim: &mut Sim, scenario: &Scenario, loss: impl Fn(StationId, StationId) -> f64) {
+pub fn impair(sim: &mut Sim, scenario: &Scenario, loss: impl Fn(StationId, StationId) -> f64) {
     let mut mesh = scenario.mesh();
     let pairs = (0..).zip(mesh.hearers());
     let pairs = pairs.flat_map(|(a, all)| all.into_iter().map(move |b| (a, b)));
@@ -440,10 +440,8 @@ fn a_few_rovers_commit_although_half_of_a_long_fence_is_down() {
     assert!(down.as_array().unwrap().len() >= relays.len() / 2);
 }
 
-/// The phases have no time to make up for so many lost frames.
 #[test]
-#[should_panic(expected = "runs fall short")]
-fn known_issue_a_long_floor_commits_although_every_link_loses_a_fifth() {
+fn a_long_floor_commits_although_every_link_loses_a_fifth() {
     let mut scenario = CanyonRecipe::new(800).generate(1).unwrap().scenario;
     scenario.lay_fence(FenceLayout::Floor).unwrap();
     let (map, mut sim) = (scenario.fence_map().unwrap().unwrap(), fleet(&scenario));

@@ -78,7 +78,7 @@ impl Round {
 
     /// The missed decision that has the relay's next turn.
     pub(super) fn lesson<'a>(&self, library: &'a Library) -> Option<Lesson<'a>> {
-        let turns = self.station.timetable().turns_in(PhaseKind::Gather);
+        let turns = 2 * self.station.timetable().turns_in(PhaseKind::Gather);
         let lesson = self.lessons.next(self.run, library, turns);
         lesson.filter(|_| self.gather.spares(library))
     }
@@ -97,20 +97,32 @@ impl Round {
         }
         let (fleet, id) = (&self.station.fleet, self.station.id);
         let lacked = !self.roll.held & library.recent(self.run);
-        // An announcement's first run is fixed, so orders wait until the fence has it, and then take turns.
-        let is_announcing = self.station.has_notice && (!self.roll.has_notice || self.run % 2 == 1);
+        let has_notice = self.station.has_notice;
+        let is_urgent = has_notice && !self.roll.has_notice;
+        let orders = bundle.as_ref().map(|bundle| {
+            let bid = bundle.bid(fleet, self.run);
+            let label = Label::Orders { bid, from: id };
+            library.hold(label, bundle);
+            label
+        });
+        // An announcement's first run is fixed, so orders that leave it no room wait until the fence
+        // has it, and then take turns.
+        let room = self.station.timetable().parcels_beside_notice();
+        let must_wait = |label: &Label| {
+            let takes_parcels = has_notice && self.station.relay.is_none();
+            takes_parcels
+                && self.parcels_of(*label, library) > room
+                && (is_urgent || self.run % 2 == 1)
+        };
         let want = if library.edition > name.book {
             self.parcel = library.offer_book(fleet);
             Some(Want::Urgent)
-        } else if let Some(bundle) = bundle.as_ref().filter(|_| !is_announcing) {
-            let bid = bundle.bid(fleet, self.run);
-            library.hold(*self.parcel.insert(Label::Orders { bid, from: id }), bundle);
-            Some(Want::Orders)
-        } else if self.station.has_notice {
-            Some(if self.roll.has_notice {
-                Want::Orders
-            } else {
+        } else if orders.is_some() || has_notice {
+            self.parcel = orders.filter(|it| !must_wait(it));
+            Some(if is_urgent {
                 Want::Urgent
+            } else {
+                Want::Orders
             })
         } else if lacked != 0 {
             let first = mix(self.run, id.into()) as u32 % Recent::BITS;
@@ -131,6 +143,12 @@ impl Round {
             let parcel = self.parcel.filter(|it| !matches!(it, Label::Decision(_)));
             parcel.inspect(|&it| self.gather.carry(it));
         }
+    }
+
+    /// The parcels in which each piece of a blob goes once.
+    pub(super) fn parcels_of(&self, label: Label, library: &Library) -> usize {
+        let pieces = library.get(label).map_or(0, |it| it.pieces());
+        pieces.div_ceil(self.station.shares_a_parcel())
     }
 
     fn start_gathering(&mut self, library: &mut Library) {

@@ -39,7 +39,16 @@ impl Round {
             return !greeting.is_first;
         }
         match block.map(|it| it.kind) {
-            Some(PhaseKind::Parcels) => self.station.relay.is_none() && self.parcel.is_none(),
+            Some(PhaseKind::Parcels) if self.station.relay.is_none() => match self.parcel {
+                // Orders go first, and twice if there is room.
+                Some(label @ Label::Orders { .. }) => {
+                    let once = self.parcels_of(label, library);
+                    let room = self.station.timetable().parcels_beside_notice();
+                    block.and_then(|it| self.parcel_due(&it, slot))
+                        >= Some(room.clamp(once, 2 * once))
+                }
+                other => other.is_none(),
+            },
             Some(PhaseKind::Gather) => {
                 self.gather.spares(library) && self.lesson(library).is_none_or(|it| !it.is_awaited)
             }

@@ -32,7 +32,17 @@ const CELLS_IN_REACH: f64 = 1.8;
 /// The periods in a block of the first spread. A rover sleeps from the block after it has the motion.
 const SPREAD_BLOCK_PERIODS: usize = 2;
 
+/// How much time the phases have beyond their usual load.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Room {
+    /// That which sets a fleet's period. To change it would renumber the runs of some fleets.
+    Least,
+    /// Time for poor links, for a long result in each run, and for an announcement beside any orders.
+    Ample,
+}
+
 struct Sizes<'a> {
+    room: Room,
     class: &'a Class,
     fence: &'a FenceShape,
     rovers: usize,
@@ -44,17 +54,21 @@ struct Sizes<'a> {
 pub(crate) fn timetable(
     class: &Class,
     fence: &FenceShape,
+    room: Room,
     [entry_ms, save_ms]: [u64; 2],
 ) -> Timetable {
+    // Twice the crossing allows for a fifth of all frames lost, where relays are down too.
+    let crossing = fence.crossing * if room == Room::Ample { 2 } else { 1 };
     let sizes = Sizes {
+        room,
         class,
         fence,
         rovers: class.rovers().max(1),
-        crossing: fence.crossing.div_ceil(fence.period),
+        crossing: crossing.div_ceil(fence.period),
     };
     let (period, colours) = (fence.period, fence.colours);
     // A phase that only floods has no other slack, and the crossing deviates by about its root.
-    let slow_crossing = (fence.crossing + fence.crossing.isqrt()).div_ceil(period);
+    let slow_crossing = (crossing + crossing.isqrt()).div_ceil(period);
     let silence = |ms: u64| Phase {
         kind: PhaseKind::Silence,
         blocks: 1,
@@ -172,14 +186,22 @@ impl Sizes<'_> {
         let bundle = pieces_of_any(class.order_bytes, bundle_room(class.order_bytes));
         let state = pieces_of_any(class.state_bytes, class.state_bytes);
         let motion = pieces(class.motion_room());
-        let parcels = bundle.max(motion.div_ceil(RUNS_A_BOOK));
+        let mut parcels = bundle.max(motion.div_ceil(RUNS_A_BOOK));
         // Every rover may be beyond that one relay, each with its longest entry.
         let room = 8 * body_len - LOAD_HEADER_BITS as usize - SHAPE_BITS;
         let entries = (self.rovers).div_ceil((room / (class.entry_bits + KEY_BITS)).max(1));
         let relays = ((self.fence.relays + self.fence.spares) * KEY_BITS).div_ceil(room);
         let gather = entries + relays + 2 * bundle + sums(state) + self.crossing;
-        // The longest result must reach a rover that missed it long before the relays forget it.
-        let gather = gather.max(pieces(MAX_RESULT_LEN).div_ceil(LEARNABLE_RUNS as usize / 2));
+        // Relays forget one result in each run, so its two gathers should pass on the longest.
+        let gather = gather.max(match self.room {
+            Room::Least => pieces(MAX_RESULT_LEN).div_ceil(LEARNABLE_RUNS as usize / 2),
+            Room::Ample => sums(pieces(MAX_RESULT_LEN)).div_ceil(2),
+        });
+        let parcel_len = body_len.max(self.notice_len().div_ceil(parcels));
+        // Drawn polls have turns left over for an announcement.
+        if self.room == Room::Ample && bundle > 0 && self.fence.listener_spares == 0 {
+            parcels = parcels.max(bundle + self.notice_len().div_ceil(parcel_len));
+        }
         let spread = [
             (sums(motion) + self.crossing).div_ceil(SPREAD_BLOCK_PERIODS) + 1,
             SPREAD_BLOCK_PERIODS * self.fence.period,
@@ -188,7 +210,7 @@ impl Sizes<'_> {
             self.phase(
                 PhaseKind::Parcels,
                 [1, self.poll_slots(parcels) + greeting_slots(self.fence)],
-                body_len.max(self.notice_len().div_ceil(parcels)),
+                parcel_len,
             ),
             self.turns(PhaseKind::Gather, gather, body_len),
             self.phase(PhaseKind::Spread, spread, body_len),
