@@ -12,3 +12,6 @@ The digest travels as a book's lag beyond the first run, for which every entry h
 **Cost.** No air time. A copy passes for the original by one chance in 65,536, as with a claim's salt. A rover that never holds a motion can still miss one run, if the last run that counted it is not the last in which it seemed to be heard.
 
 **Not taken.** A salt in each row would lengthen the first motion of 800 rovers by 1,600 bytes.
+
+**Later.** Seed 910462 of the search showed that last case: a rover that was counted in run 0 was left out of the first run after the faults. Birthmarks then took the digest's place, and cured it at no further cost.
+The test is `a_rover_that_has_never_held_a_motion_is_a_member_once_the_faults_end`, whose seed fails on 0.5.0.

@@ -114,6 +114,13 @@ fn a_late_deputy_proposes_in_time_when_the_others_cannot() {
     assert!(sweep.passed(), "{sweep}");
 }
 
+/// In this history a rover is counted, misses that motion, and is then heard in runs that abort.
+#[test]
+fn a_rover_that_has_never_held_a_motion_is_a_member_once_the_faults_end() {
+    let sweep = Sweep::of::<MemoryStore>(SMALL, 910_462..910_463, || ());
+    assert!(sweep.passed(), "{sweep}");
+}
+
 #[test]
 fn the_daemons_store_keeps_them_through_torn_writes() {
     let stations = Some(4);
