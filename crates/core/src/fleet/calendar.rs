@@ -3,10 +3,12 @@
 //! A post in a hole hears a foreign frame only while nobody in the cell speaks, which shows the
 //! crowd. A station that has missed an epoch cannot know that, so the new epoch keeps out of its way.
 
+use alloc::vec::Vec;
+
 use num_integer::gcd;
 use serde::{Deserialize, Serialize};
 
-use crate::{Run, Timing};
+use crate::{PhaseKind, Run, Timing};
 
 /// Run `r` starts at `shift_ns + r * period_ns`, and lasts `run_ns`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +18,16 @@ pub struct Calendar {
     pub shift_ns: i64,
     #[serde(default)]
     run_ns: u64,
+    /// Where a run on a fence transmits, before its vote and after. Releases up to 0.5.0 kept none.
+    #[serde(default)]
+    air: Option<[Span; 2]>,
+}
+
+/// A part of each run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Span {
+    start_ns: u64,
+    ns: u64,
 }
 
 impl Calendar {
@@ -25,6 +37,7 @@ impl Calendar {
             period_ns: timing.period_ns,
             shift_ns,
             run_ns: timing.ns_at(timing.slots_per_run),
+            air: air_of(timing).try_into().ok(),
         }
     }
 
@@ -39,9 +52,27 @@ impl Calendar {
     /// This calendar, put off just until none of its runs ever overlaps one of the `others`. None if
     /// they leave no room.
     pub fn clear_of(self, others: &[Calendar]) -> Option<Self> {
+        self.clear_in(others, Self::whole_run)
+    }
+
+    /// The same, except that each may transmit in another's silences.
+    pub fn interleaved_with(self, others: &[Calendar]) -> Option<Self> {
+        self.clear_in(others, |it| it.air.unwrap_or(it.whole_run()))
+    }
+
+    fn whole_run(&self) -> [Span; 2] {
+        let (start_ns, ns) = (0, self.run_ns);
+        [Span { start_ns, ns }; 2]
+    }
+
+    fn clear_in(self, others: &[Calendar], spans: impl Fn(&Self) -> [Span; 2]) -> Option<Self> {
+        let theirs = others
+            .iter()
+            .flat_map(|it| spans(it).map(|span| (it, span)));
+        let pairs = theirs.flat_map(|other| spans(&self).map(|own| (own, other)));
         let mut later = self;
         while later.shift_ns.abs_diff(self.shift_ns) < self.period_ns {
-            let mut waits = others.iter().map(|it| later.wait_ns(it));
+            let mut waits = pairs.clone().map(|(own, other)| later.wait_ns(own, other));
             match waits.try_fold(0, |most, it| Some(it?.max(most)))? {
                 0 => return Some(later),
                 wait_ns => later.shift_ns = later.shift_ns.checked_add(wait_ns)?,
@@ -51,14 +82,30 @@ impl Calendar {
     }
 
     /// The starts of two calendars' runs come to lie apart by every multiple of their periods'
-    /// common divisor, so both runs must fit in that.
-    fn wait_ns(&self, other: &Calendar) -> Option<i64> {
+    /// common divisor, so both spans must fit in that.
+    fn wait_ns(&self, own: Span, (other, theirs): (&Calendar, Span)) -> Option<i64> {
         let cycle = gcd(self.period_ns, other.period_ns);
-        let room = cycle.checked_sub(self.run_ns + other.run_ns)?;
-        let other_ends = i128::from(other.shift_ns) + i128::from(other.run_ns);
-        let since = (i128::from(self.shift_ns) - other_ends).rem_euclid(cycle.into()) as u64;
+        let room = cycle.checked_sub(own.ns + theirs.ns)?;
+        let other_ends = i128::from(other.shift_ns) + i128::from(theirs.start_ns + theirs.ns);
+        let starts = i128::from(self.shift_ns) + i128::from(own.start_ns);
+        let since = (starts - other_ends).rem_euclid(cycle.into()) as u64;
         Some(if since <= room { 0 } else { cycle - since } as i64)
     }
+}
+
+/// The stretches between a run's silences.
+fn air_of(timing: &Timing) -> Vec<Span> {
+    let (mut air, mut now_ns) = (Vec::<Span>::new(), 0);
+    for phase in timing.phases() {
+        let (start_ns, ns) = (now_ns, phase.ns());
+        match air.last_mut() {
+            _ if phase.kind == PhaseKind::Silence => {}
+            Some(last) if last.start_ns + last.ns == start_ns => last.ns += ns,
+            _ => air.push(Span { start_ns, ns }),
+        }
+        now_ns += ns;
+    }
+    air
 }
 
 #[cfg(test)]
@@ -66,6 +113,41 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    fn sound_together(a: &Calendar, b: &Calendar) -> bool {
+        let parts = |it: Calendar| {
+            it.air.unwrap().map(|span| Calendar {
+                shift_ns: it.shift_ns + span.start_ns as i64,
+                run_ns: span.ns,
+                ..it
+            })
+        };
+        (parts(*a).iter()).any(|a| parts(*b).iter().any(|b| overlap(a, b)))
+    }
+
+    #[test]
+    fn an_interleaved_calendar_waits_just_until_it_transmits_in_the_others_silences() {
+        let rng = &mut SmallRng::seed_from_u64(2);
+        let mut draw = || Calendar {
+            period_ns: *[20, 24, 30, 40].choose(rng).unwrap(),
+            shift_ns: rng.random_range(-30..30),
+            run_ns: 20,
+            air: Some([3..8, 11..16].map(|starts| Span {
+                start_ns: rng.random_range(starts),
+                ns: rng.random_range(1..4),
+            })),
+        };
+        let (mut fitted, mut refused) = (0, 0);
+        for [old @ .., new] in (0..200).map(|_| [draw(), draw(), draw()]) {
+            let later = |shift_ns| Calendar { shift_ns, ..new };
+            let mut choices = (new.shift_ns..new.shift_ns + 40).map(later);
+            let first_clear = choices.find(|it| old.iter().all(|old| !sound_together(it, old)));
+            assert_eq!(new.interleaved_with(&old), first_clear, "{old:?} {new:?}");
+            fitted += usize::from(first_clear.is_some());
+            refused += usize::from(first_clear.is_none());
+        }
+        assert!(fitted > 30 && refused > 30, "{fitted} {refused}");
+    }
 
     fn overlap(a: &Calendar, b: &Calendar) -> bool {
         let runs = |it: Calendar| {
@@ -82,6 +164,7 @@ mod tests {
             period_ns: *[12, 20, 30, 60].choose(rng).unwrap(),
             shift_ns: rng.random_range(-30..30),
             run_ns: rng.random_range(1..5),
+            air: None,
         };
         let (mut moved, mut refused) = (0, 0);
         for [old @ .., new] in (0..300).map(|_| [draw(), draw(), draw()]) {
