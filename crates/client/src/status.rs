@@ -21,6 +21,9 @@ pub struct Status {
     pub name: Option<String>,
     /// What it is for.
     pub role: Role,
+    /// Whether it is a relay that stands by at another's place.
+    #[serde(default)]
+    pub spare: bool,
     /// The roster epoch.
     pub epoch: u32,
     /// The epoch that is installed to follow it.
