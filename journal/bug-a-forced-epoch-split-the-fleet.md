@@ -5,13 +5,14 @@ The border between the epochs crept along the fence, and under 38 of 40 rovers c
 
 **Cause.** `--catch-up` says that the others have the epoch, and nothing checked it. A station passes on the epoch that it is in, and each neighbour that hears of it changes over at once.
 
-**Fix.** If the station has just played a run with the fleet and the epoch has begun, the claim is false, and `rekey` refuses. With a run or more left, the operator may be going round
+**Fix.** If the station has just played the epoch's first run or a later one with the fleet, the claim is false, and `rekey` refuses. Before that, the operator may be going round
 all the stations, so it is taken. The station itself then decides, once it has the time: it passes the announcement on only if `rekey` would have taken it without `--catch-up`.
 On apertures one whole run is enough for a short one, as it was in the trials.
 From the first run on it withholds it until it has played a run of that epoch with most of the rovers or most of the relays.
 
 **Wrong guesses.** Release 0.4.0 decided in `rekey`, and only on a fence. A stopped station cannot tell the time there, so a relay that was forced while it was off still split a fleet of 80.
 It also waited for a decided run before it passed the epoch on. A random season, by a model, found a fleet whose quorum needed the stations that were waiting to hear: nothing committed for 100 runs.
+Up to 0.5.0 `rekey` refused from the deadline before the first run, which is nearly a period too soon: the others may well have had the epoch, and it said that they did not.
 Our first fix held apertures to the whole allowance too. The fault test, which forces an epoch on one rover with little notice, then never changed epoch.
 
 **Tests.** In `tests/epochs/taken_back.rs`, those with `forced` or `caught_up` in their names. `an_epoch_that_is_forced_on_a_stopped_relay_does_not_spread_part_of_the_way`,

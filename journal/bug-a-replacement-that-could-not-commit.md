@@ -18,6 +18,9 @@ An epoch that has begun and never committed is taken back as before. Stations do
 **Tests.** `a_fleet_is_not_given_an_epoch_that_cannot_follow_the_one_with_many_new_rovers_that_it_takes_back` and `an_abort_tells_how_many_rovers_an_earlier_roster_needs`, each seen to fail first.
 The control is `an_epoch_with_many_new_rovers_that_has_begun_and_cannot_commit_is_taken_back`.
 
-**What is left.** The fleet still stalls if the replacement gets in with `--catch-up`, or at a station that has no such commit. A test that is expected to fail shows that.
+**The ways round the check.** In 0.5.0 `--catch-up` skipped it, and a rover that had missed the runs passed it. Now `--catch-up` is refused too, and so is a rover that has only learned of a commit.
+An announcement stops the whole fleet, so `rekey` takes it only at a station that can tell: one that has just played with the fleet in another epoch, or a rover that has just heard a quorum of the replacement abort
+for want of the added rovers. A station that takes it with `--catch-up` keeps it to itself. The tests are in `tests/epochs/outnumbered.rs`, and the first was seen to fail on 0.5.0. It costs the operator a second try at another station.
 
-**Cost.** To take back such an epoch once it has committed, the operator must carry one `--without-old-quorum` to the stations by hand.
+**What is left.** The added rovers may be switched on, and commit, while the replacement spreads or waits. No check at one station can foresee that, no replacement can then commit safely, and to stay in the larger epoch
+would keep hardware that was shut out. `known_issue_an_epoch_with_many_new_rovers_first_commits_while_its_replacement_waits` shows it.

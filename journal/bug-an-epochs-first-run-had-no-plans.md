@@ -12,5 +12,5 @@ on the same radio. If the epoch is superseded after that, the roll call gets fil
 ## A late rekey
 
 In `late-rekey-plays-old-draws` the radio already held a listener's plans under the old keys, and the roll call was sealed under the new. The rule
-that a relay answers only a roll call that its present draws have planned cures that. The second half of the same test shows it. The case itself no longer sets up, since
-`rekey --catch-up` now refuses an epoch that the other stations plainly lack.
+that a relay answers only a roll call that its present draws have planned cures that. The second half of the same test shows it. The case could not be set up on 0.4.0 and 0.5.0, whose
+`rekey --catch-up` [refused a run too soon](bug-a-forced-epoch-split-the-fleet.md).

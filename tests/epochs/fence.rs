@@ -79,6 +79,55 @@ fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away(
 }
 
 #[test]
+fn an_announcement_that_supersedes_another_leaves_its_rover_before_the_others_have_confirmed() {
+    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
+    fleet.change_scenario(|it| {
+        let camp = it.stations[0].place;
+        (it.stations[..ROVERS].iter_mut()).for_each(|it| it.place = camp);
+    });
+    fleet.run("provision mesh --out fleet");
+    fleet.count_each();
+    fleet.make("wrong", "fleet", 500, "--over-the-air --new-season");
+    fleet.give([ROVERS], "wrong");
+    let has = |id, epoch: u32| fleet.status(id)["next_epoch"]["epoch"] == epoch;
+    let run = fleet.play_until(1..9, |_| has(ROVERS - 1, 1));
+    fleet.make("right", "wrong", 600, "--over-the-air");
+    fleet.give([0], "right");
+    fleet.play(run + 1..=run + 2);
+    assert!((ROVERS..fleet.stations.len()).any(|id| has(id, 2)));
+}
+
+#[test]
+fn spares_that_were_off_across_an_epoch_join_it_and_are_heard_again() {
+    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
+    fleet.change_scenario(|it| it.staff_spares().unwrap());
+    fleet.run("provision mesh --out fleet");
+    fleet.count_each();
+    let map = fleet.scenario().fence_map().unwrap().unwrap();
+    let ids = ROVERS..fleet.stations.len();
+    let spares = Vec::from_iter(
+        ids.filter(|&id| map.spares().contains(id as u16))
+            .step_by(3),
+    );
+    assert!(spares.len() > 3);
+    assert!(
+        fleet
+            .run(&format!("status fleet/station-{}", spares[0]))
+            .contains("a spare")
+    );
+    spares.iter().for_each(|id| drop(fleet.stations.remove(id)));
+    fleet.announce(FIRST_RUN, "");
+    fleet.play(1..=FIRST_RUN + 1);
+    let spares_down = |fleet: &Fleet| fleet.run("status fleet/station-0").contains("\nspares ");
+    assert!(spares_down(&fleet));
+    spares.iter().for_each(|&id| fleet.start_station(id));
+    fleet.play_until(FIRST_RUN + 2..FIRST_RUN + 14, |run| {
+        assert_eq!(fleet.result(0, run)["sum"], 255);
+        spares.iter().all(|&id| fleet.status(id)["epoch"] == 1) && !spares_down(&fleet)
+    });
+}
+
+#[test]
 fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
     let mut fleet = Fleet::fenced(&["census", "orders"]);
     fleet.start("virtual");

@@ -113,18 +113,6 @@ fn doubled_and_taken_back() -> (Fleet, u64) {
 }
 
 #[test]
-#[should_panic(expected = "the replacement never commits")]
-fn known_issue_an_epoch_with_many_new_rovers_commits_and_its_replacement_is_forced() {
-    let (mut fleet, run) = doubled_and_taken_back();
-    fleet.give(0..ROVERS, "right --catch-up");
-    fleet.stations.clear();
-    fleet.start("virtual");
-    fleet.play(run + 1..=run + 6);
-    let result = fleet.result(0, run + 6);
-    assert_eq!(result["sum"], 255, "the replacement never commits");
-}
-
-#[test]
 fn a_fleet_is_not_given_an_epoch_that_cannot_follow_the_one_with_many_new_rovers_that_it_takes_back()
  {
     let (mut fleet, run) = doubled_and_taken_back();
@@ -132,6 +120,7 @@ fn a_fleet_is_not_given_an_epoch_that_cannot_follow_the_one_with_many_new_rovers
     for id in [0, 1] {
         let line = format!("rekey fleet/station-{id} --from right");
         fleet.refuses(&line, "would never commit");
+        fleet.refuses(&format!("{line} --catch-up"), "would never commit");
     }
     fleet.play_through(run + 1);
     assert_eq!(fleet.result(0, run + 1)["count"], 2 * ROVERS - 1);
@@ -427,7 +416,7 @@ fn an_epoch_that_is_forced_on_one_relay_does_not_cut_the_fence() {
     let mut fleet = Fleet::fenced(&["census"]);
     fleet.count_each();
     fleet.play(1..=1);
-    fleet.make("now", "fleet", 2, AIR);
+    fleet.make("now", "fleet", 1, AIR);
     for id in [0, ROVERS] {
         let line = format!("rekey fleet/station-{id} --from now --catch-up");
         fleet.refuses(&line, "do not have this epoch");
@@ -439,6 +428,23 @@ fn an_epoch_that_is_forced_on_one_relay_does_not_cut_the_fence() {
     let mut others = fleet.stations.keys().filter(|&&id| id != ROVERS);
     assert!(others.all(|&id| fleet.status(id)["epoch"] == 0));
     assert!((2..=20).all(|run| fleet.result(4, run)["count"].as_u64() >= Some(7)));
+}
+
+#[test]
+fn an_epoch_that_is_forced_after_the_last_deadline_stays_at_one_relay_and_commits_if_all_get_it() {
+    let mut fleet = Fleet::fenced(&["census"]);
+    fleet.count_each();
+    fleet.make("now", "fleet", 1, AIR);
+    fleet.give([ROVERS], "now --catch-up");
+    fleet.play(1..=12);
+    assert!((1..=12).all(|run| fleet.result(4, run)["count"].as_u64() >= Some(7)));
+    let mut others = fleet.stations.keys().filter(|&&id| id != ROVERS);
+    assert!(others.all(|&id| fleet.status(id)["epoch"] == 0));
+    fleet.make("next", "now", 13, AIR);
+    fleet.give(0..fleet.stations.len(), "next --catch-up");
+    (0..fleet.stations.len()).for_each(|id| fleet.await_epoch(id, 2));
+    fleet.play(13..=13);
+    assert_eq!(fleet.result(4, 13)["sum"], 255);
 }
 
 #[test]
@@ -661,4 +667,36 @@ fn on_apertures_less_time_than_rekey_allows_is_enough_for_a_forced_epoch() {
     fleet.run("rekey fleet/station-0 --from soon --catch-up");
     fleet.play(1..=3);
     assert!((0..ROVERS).all(|id| fleet.status(id)["epoch"] == 1));
+}
+
+#[test]
+#[should_panic(expected = "the original's input is dropped")]
+fn known_issue_a_rover_whose_replacement_is_taken_back_keeps_its_uncounted_input() {
+    let mut fleet = Fleet::huddled();
+    fleet.run("steer air cut 3");
+    fleet.run("submit fleet/station-3 --add 500");
+    fleet.play(1..=1);
+    fleet.stations.remove(&3);
+    fleet.run("steer air heal");
+    fleet.make("wrong", "fleet", 6, "--over-the-air --replace 3");
+    fleet.give([0], "wrong");
+    fleet.play(2..=5);
+    fleet.rename("fleet/station-3", "original");
+    fleet.rename("wrong/station-3", "fleet/station-3");
+    fleet.start_station(3);
+    fleet.play(6..=9);
+    assert_eq!(fleet.result(0, 9)["count"], ROVERS);
+
+    fleet.stations.remove(&3);
+    fleet.erase("wrong");
+    fleet.erase("fleet/station-3");
+    fleet.rename("original", "fleet/station-3");
+    fleet.make("right", "fleet", 14, AIR);
+    fleet.give([0], "right");
+    fleet.play(10..=13);
+    fleet.give([3], "right --catch-up");
+    fleet.start_station(3);
+    let run = fleet.play_until(14..20, |run| fleet.result(0, run)["count"] == ROVERS);
+    let sum = &fleet.result(0, run)["sum"];
+    assert_eq!(sum, 755, "the original's input is dropped");
 }

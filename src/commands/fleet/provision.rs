@@ -62,6 +62,9 @@ pub struct Provision {
     /// State that the epoch of --after has committed a run, so that no earlier one counts
     #[arg(long, requires = "after")]
     has_committed: bool,
+    /// State that the epoch which this one takes back has begun, so that time goes on by its period
+    #[arg(long, requires = "after")]
+    taken_back_has_begun: bool,
     /// Go on with no quorum of the old roster. Runs that only the others saved may be undone
     #[arg(long, requires = "after", conflicts_with = "over_the_air")]
     without_old_quorum: bool,
@@ -196,6 +199,7 @@ impl Provision {
             new_season: self.new_season,
             share_air: self.share_air,
             has_committed: self.has_committed,
+            taken_back_has_begun: self.taken_back_has_begun,
         })
     }
 
@@ -232,6 +236,12 @@ impl Provision {
                 "If epoch {} has not begun, this one supersedes it: its changes then wait for run {run} too.",
                 last.epoch
             ));
+            if !self.over_the_air && last.first_run < run {
+                steps.push(format!(
+                    "So give it to every station before run {0}, or to none until then. Otherwise some begin epoch {1} and some do not.",
+                    last.first_run, last.epoch
+                ));
+            }
         }
         let came_with_last = |id| {
             roster.has_stayed_since(last.epoch, id)

@@ -4,12 +4,12 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_client::{Error, FenceReport, RunStatus};
-use quiet_mesh_core::{Catalog, Role, Run};
+use quiet_mesh_client::{Error, FenceReport, RunReport, RunStatus};
+use quiet_mesh_core::{Catalog, Role, Run, Stall};
 use quiet_mesh_station::{
-    Folder, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
-    enter_begun_epochs, epoch_that_outnumbers, install_announcement, install_epoch, is_replaced_in,
-    read_history, station_of,
+    Folder, Hazards, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
+    enter_begun_epochs, install_announcement, install_epoch, is_replaced_in, read_history,
+    station_of,
 };
 use serde_json::json;
 
@@ -38,8 +38,11 @@ impl Rekey {
         if next_run.is_none() {
             enter_begun_epochs(&folder, catalog)?;
         }
+        // The installation tells of any fault in the epoch itself.
+        let hazards = Hazards::of(&from, &folder, catalog).unwrap_or_default();
+        check_can_commit(&hazards, from.is_file() && !self.catch_up, &folder, catalog)?;
         if !self.catch_up {
-            check_can_commit(&from, &folder, catalog)?;
+            check_keeps_time(&hazards)?;
         }
         let (next, advice) = if from.is_file() {
             let next = self.install_announcement(&folder, &from, next_run, catalog);
@@ -52,6 +55,9 @@ impl Rekey {
                 Spreading::Withheld => {
                     "That is too soon for it to spread, so the station keeps it to itself: give it to every other one that lacks it"
                 }
+                Spreading::Unchecked => {
+                    "It never commits if an epoch that it takes back has, so the station keeps it to itself"
+                }
                 Spreading::Undecided => {
                     "Once the station has the time, it passes it on only if it can still reach every other"
                 }
@@ -59,6 +65,11 @@ impl Rekey {
             (next, advice.to_owned())
         } else {
             let next = install_epoch(&folder, &Folder::new(&from), catalog)?;
+            if let Some(Installed { epoch, first_run }) = hazards.puts_off {
+                eprintln!(
+                    "warning: this station will not begin epoch {epoch} now. Any that you have not reached by run {first_run} will, and the fleet is then split"
+                );
+            }
             (next, format!("Erase {} now", from.display()))
         };
         tell_station(&folder, &next)?;
@@ -83,8 +94,8 @@ impl Rekey {
     ) -> Result<(Installed, Spreading)> {
         let bytes = fs::read(file)?;
         let installed = if self.catch_up {
-            let is_with_fleet = has_played_with_fleet(folder) == Some(true);
-            catch_up(folder, &bytes, (next_run, is_with_fleet), catalog)
+            let runs = (next_run, last_run_with_fleet(folder));
+            catch_up(folder, &bytes, runs, catalog)
         } else {
             check_time_to_spread(folder, &bytes, next_run, catalog)?;
             install_announcement(folder, &bytes, catalog).map(|it| (it, Spreading::PassedOn))
@@ -119,29 +130,58 @@ impl Rekey {
     }
 }
 
-/// Fails if the epoch in `from` would stop a fleet that is well. The installation tells of any fault in it.
-fn check_can_commit(from: &Path, folder: &Folder, catalog: &Catalog) -> Result<()> {
-    let Ok(Some(Installed { epoch, first_run })) = epoch_that_outnumbers(from, folder, catalog)
-    else {
+/// Fails if the epoch in `from` would stop a fleet that is well. An announcement stops the whole of it,
+/// so one that `is_passed_on` needs a station that can tell.
+fn check_can_commit(
+    hazards: &Hazards,
+    is_passed_on: bool,
+    folder: &Folder,
+    catalog: &Catalog,
+) -> Result<()> {
+    let Some(quorum) = hazards.outnumbered_quorum else {
         return Ok(());
     };
     let client = folder.client();
-    ensure!(
-        !from.is_file() || !client.status().is_ok_and(|it| it.role == Role::Relay),
-        "a relay cannot tell whether epoch {epoch} has committed a run, after which this one never would: give it to a rover"
-    );
-    let history = match client.history(first_run) {
-        Err(Error::Unreachable { .. }) => read_history(folder, catalog, first_run)?,
-        history => history?,
+    let Some(Installed { epoch, first_run }) = hazards.taken_back else {
+        let has_played = client.status().is_ok_and(|it| it.last_run.is_some());
+        ensure!(
+            !is_passed_on || !has_played || last_run_with_fleet(folder).is_some(),
+            "this epoch never commits if one that it takes back has, and this station cannot tell, since it missed the last run: give it to one that took part"
+        );
+        return Ok(());
     };
+    let runs = match client.history(first_run) {
+        Err(Error::Unreachable { .. }) => read_history(folder, catalog, first_run)?.runs,
+        history => history?.runs,
+    };
+    let is_decided = |it: &RunReport| it.status == RunStatus::Committed || it.learned.is_some();
     ensure!(
-        history
-            .runs
-            .iter()
-            .all(|it| it.status != RunStatus::Committed),
+        !runs.iter().any(is_decided),
         "this epoch would never commit: it takes back epoch {epoch}, which has committed a run, and has too few of that one's rovers. The station stays in epoch {epoch}. Stop the rovers that it added, and carry an epoch by hand with --without-old-quorum"
     );
+    let last = runs.iter().rfind(|it| it.status != RunStatus::Pending);
+    let is_stalled = (last.and_then(|it| it.abort.as_ref()))
+        .is_some_and(|it| it.reason == Stall::TooFewRovers && it.rovers_heard >= Some(quorum));
+    ensure!(
+        !is_passed_on || is_stalled,
+        "this station cannot tell whether epoch {epoch} has committed a run, after which this one never would: give it to a rover that took part in the last run"
+    );
     Ok(())
+}
+
+/// Fails if the fleet's time would leap at the new epoch's first run.
+fn check_keeps_time(hazards: &Hazards) -> Result<()> {
+    let Some(leap_s) = hazards.leap_s else {
+        return Ok(());
+    };
+    let (seconds, side) = (leap_s.abs(), if leap_s < 0 { "early" } else { "late" });
+    let cure = match hazards.taken_back {
+        Some(_) => "has begun. Erase this epoch, and make it again with --taken-back-has-begun",
+        None => "has not begun. Erase this epoch, and make it again without --taken-back-has-begun",
+    };
+    bail!(
+        "this epoch's first run would start {seconds} s too {side}: it takes back a change of the period that {cure}. If the other stations have this epoch already, say --catch-up"
+    )
 }
 
 /// The next run to start, if the station is running and has the time. It lacks that for a moment when
@@ -156,18 +196,19 @@ fn next_run_of(folder: &Folder) -> Option<Run> {
     None
 }
 
-/// Whether a rover has committed its last run, or a relay has heard of most of the fence in it.
-fn has_played_with_fleet(folder: &Folder) -> Option<bool> {
+/// The last run, if a rover has committed it, or a relay has heard of most of the fence in it.
+fn last_run_with_fleet(folder: &Folder) -> Option<Run> {
     let client = folder.client();
     let status = client.status().ok()?;
-    Some(match status.role {
+    let is_with_fleet = match status.role {
         Role::Rover => client.run(status.last_run?).ok()?.status == RunStatus::Committed,
         _ => {
             let FenceReport { run, upkeep } = client.fence().ok()??;
             let unheard = upkeep.down.len() + upkeep.cut_off.len();
             Some(run) == status.last_run && 2 * unheard < upkeep.relays
         }
-    })
+    };
+    status.last_run.filter(|_| is_with_fleet)
 }
 
 fn tell_station(folder: &Folder, next: &Installed) -> Result<()> {

@@ -81,8 +81,8 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
         None
     }
 
-    /// Whether the station has an announcement to pass on, from the next run on.
-    fn ask_for_parcels(&mut self, _has_notice: bool) {}
+    /// What the station has to pass on of an announcement, from the next run on.
+    fn ask_for_parcels(&mut self, _news: Option<crate::News>) {}
 
     /// How far the last run got.
     fn last_report(&self) -> Option<&RunReport>;

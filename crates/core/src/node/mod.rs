@@ -202,11 +202,11 @@ impl Node {
         self.active()?.cues()
     }
 
-    /// Says whether the station has an announcement to pass on, for which a rover on cells needs
+    /// Says what the station has to pass on of an announcement, for which a rover on cells needs
     /// slots.
-    pub fn ask_for_parcels(&mut self, has_notice: bool) {
+    pub fn ask_for_parcels(&mut self, news: Option<crate::News>) {
         if let Some(carrier) = &mut self.carrier {
-            carrier.ask_for_parcels(has_notice);
+            carrier.ask_for_parcels(news);
         }
     }
 

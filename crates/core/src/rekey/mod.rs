@@ -14,6 +14,8 @@ mod roll;
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
 pub use pace::{least_runs_to_spread, runs_to_spread};
 
+use core::ops::Range;
+
 use self::fountain::Piece;
 use self::header::{Content, HEADER_LEN, Header};
 use self::inbox::Inbox;
@@ -34,6 +36,10 @@ pub struct Courier {
     of_run: Option<(Run, Cipher)>,
     /// The latest announcement that the station knows of.
     known: Serial,
+    /// The latest that a relay was heard to have.
+    in_fence: Serial,
+    /// Those of an earlier epoch that the fleet is in, and that the station lacks.
+    missed: Range<Serial>,
     current: Option<Fountain>,
     /// The same, until the fleet is seen to be in that epoch.
     withheld: Option<Fountain>,
@@ -44,10 +50,17 @@ pub struct Courier {
 struct Next {
     fountain: Fountain,
     roll: Roll,
-    /// Whether a relay was heard to have the announcement.
-    is_in_fence: bool,
     /// Whether a relay was heard to have this station on its roll.
     is_enrolled: bool,
+}
+
+/// What a station on a fence has to pass on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum News {
+    /// A relay has an announcement for the rovers to hear, or a rover has its answer to one.
+    Known,
+    /// A rover has an announcement that no relay was heard to have. They may have an earlier one.
+    Fresh,
 }
 
 /// What a slot can do for an announcement.
@@ -81,6 +94,8 @@ impl Courier {
             lasting: Cipher::new(&Key(*lasting_key)),
             of_run: None,
             known: serial,
+            in_fence: serial,
+            missed: 0..0,
             current,
             withheld: None,
             next: None,
@@ -110,13 +125,17 @@ impl Courier {
         announcement.into_iter().for_each(|it| self.pass_on(it));
     }
 
+    /// Also gathers an epoch that has begun with one of these `serials`, though a later one is known.
+    pub fn look_for(&mut self, serials: Range<Serial>) {
+        self.missed = serials;
+    }
+
     /// Passes on the announcement of the expected epoch from now on.
     pub fn pass_on(&mut self, fountain: Fountain) {
         if fountain.serial == self.known {
             self.next.get_or_insert_with(|| Next {
                 fountain,
                 roll: Roll::new(self.timing.stations),
-                is_in_fence: false,
                 is_enrolled: false,
             });
         }
@@ -137,14 +156,20 @@ impl Courier {
         Some(self.next.as_ref()?.roll.contains(id))
     }
 
-    /// Whether a relay has an announcement for the rovers to hear, or a rover has that or its answer
-    /// to hand to the fence. It is for [`Node::ask_for_parcels`](crate::Node::ask_for_parcels).
-    pub fn has_news(&self, fleet: &Fleet) -> bool {
-        self.next.as_ref().is_some_and(|next| {
-            takes_turns(fleet, self.id)
-                || !next.is_in_fence
-                || next.roll.contains(self.id) && !next.is_enrolled
-        })
+    /// What the station has to pass on. It is for [`Node::ask_for_parcels`](crate::Node::ask_for_parcels).
+    pub fn news(&self, fleet: &Fleet) -> Option<News> {
+        let next = self.next.as_ref()?;
+        if takes_turns(fleet, self.id) {
+            Some(News::Known)
+        } else if !self.is_in_fence() {
+            Some(News::Fresh)
+        } else {
+            (next.roll.contains(self.id) && !next.is_enrolled).then_some(News::Known)
+        }
+    }
+
+    fn is_in_fence(&self) -> bool {
+        self.in_fence == self.known
     }
 
     /// Writes to `frame` and returns true, if `slot` of the run that `keys` are at is given to an
@@ -183,9 +208,10 @@ impl Courier {
             let (serial, content) = (fountain.serial, Content::Pieces { len: fountain.len });
             Some(Header { serial, content })
         };
+        let is_in_fence = self.is_in_fence();
         let roll_around = match (lane, &self.next, &mut self.inbox.hearsay) {
             (Lane::Public, ..) => return pieces(self.current.as_ref()?, payload),
-            (Lane::Parcel, next, _) => next.as_ref()?.is_in_fence.then_some(self.id),
+            (Lane::Parcel, ..) => is_in_fence.then_some(self.id),
             // Half of the spare frames stay with the run, for a station that cannot say that it lags.
             (Lane::Gossip | Lane::Spread, ..) if for_run % 2 == 0 => return None,
             (_, next, Some(hearsay)) if next.is_none() || for_hearsay % 2 == 0 => {
@@ -219,9 +245,13 @@ impl Courier {
             return;
         };
         let is_from_relay = matches!(lane, Lane::Gather | Lane::Spread);
+        if is_from_relay && serial >= self.known && !matches!(content, Content::Hearsay { .. }) {
+            self.in_fence = serial;
+        }
+        let is_missed = lane == Lane::Public && self.missed.contains(&serial);
         let next = self.next.as_mut().filter(|_| serial == self.known);
         match (content, next) {
-            (Content::Pieces { len }, _) if serial > self.known => {
+            (Content::Pieces { len }, _) if serial > self.known || is_missed => {
                 (self.inbox).add_first_hand(serial, len, payload, lane == Lane::Public);
             }
             // The lasting key must let a retired rover start nothing that spreads.
@@ -229,10 +259,8 @@ impl Courier {
             (Content::Hearsay { len }, _) if serial > self.known => {
                 self.inbox.add_hearsay(serial, len, payload);
             }
-            (Content::Pieces { .. }, Some(next)) => next.is_in_fence |= is_from_relay,
             (Content::Roll { offset }, Some(next)) => {
                 next.roll.merge(offset, payload);
-                next.is_in_fence |= is_from_relay;
                 next.is_enrolled |= is_from_relay && part_contains(offset, payload, self.id);
             }
             _ => {}

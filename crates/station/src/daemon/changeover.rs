@@ -153,6 +153,7 @@ fn recent(shared: &Shared) -> Recent {
 fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut Gate) {
     if let Some(courier) = &mut state.courier {
         courier.expect(outlook.latest.0, None);
+        courier.look_for(outlook.missed);
     }
     state.offer = outlook.latest.1.map(|it| (it, outlook.offer_until));
     gate.after_next = outlook.after_next.map(Arc::new);

@@ -201,7 +201,7 @@ impl State {
         if let Some(courier) = &mut self.courier {
             let has_fleet = |it: RunReport| self.identity.has_most_of_the_fleet(&it);
             courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
-            (self.node).ask_for_parcels(courier.has_news(&self.identity.fleet));
+            (self.node).ask_for_parcels(courier.news(&self.identity.fleet));
         }
         if let (Some(courier), Time::At { slot, .. }) = (&mut self.courier, now)
             && !self.chores.is_taking_announcement

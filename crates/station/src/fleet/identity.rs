@@ -17,6 +17,7 @@ use serde_json::Value;
 use zeroize::Zeroizing;
 
 use super::announcement::Recipient;
+use super::courier::BEGUN;
 use super::roster::had_short_runs;
 use super::{KeyFile, Roster};
 use crate::folder::{create_private_file, create_private_folder, sync};
@@ -101,6 +102,7 @@ impl Identity {
         erase_stack();
         let site = extras.get(SITE).map(|it| serde_json::from_slice(it));
         card.roster.had_planned_places = extras.contains_key(PLACES);
+        card.roster.has_begun = path.join(BEGUN).exists();
         let fence = extras.get(FENCE).map(|it| serde_json::from_slice(it));
         let fence: Option<FenceFile> = fence.transpose().with_context(damaged(FENCE))?;
         let turns;

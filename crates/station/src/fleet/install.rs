@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Catalog, Role, Run, Serial, Site};
 
 use super::announcement::{Announcement, Recipient};
+use super::courier::BEGUN;
 use super::epochs::{self, Epochs};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
@@ -51,8 +52,10 @@ pub(super) fn install_marked(
     catalog: &Catalog,
 ) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
-    let (last, (mut recipient, announced)) = (epochs.last(), epochs.verify(bytes)?);
+    let (last, announced) = epochs.verify(bytes)?;
     let mut roster = announced.roster(&last.card.roster);
+    roster.has_begun = mark == Some(BEGUN);
+    let mut recipient = epochs.recipient_for(&roster, last)?;
     let installed = Installed::of(&roster);
     if epochs.holds(&announced.key_id) {
         return Ok(installed);
@@ -133,20 +136,33 @@ impl Epochs<'_> {
         self.all().any(|it| it.stays_in(later))
     }
 
-    /// Only the latest operator key counts. Its earliest epoch has the keys that open most, among those
-    /// of the hardware that is announced.
-    pub(super) fn verify(&self, bytes: &[u8]) -> Result<(Recipient, Announcement)> {
-        let (last, lineage) = (self.last(), &self.last().card.roster.lineage);
-        let recipient_of = |it: &Identity| {
-            it.open_recipient()?.context(
-                "an earlier release provisioned this station: carry one epoch to it by hand",
-            )
+    /// The announcement, and the latest epoch that has its operator's key. A key that has been replaced
+    /// counts only for an epoch that the last one was made after, and that the station lacks.
+    pub(super) fn verify(&self, bytes: &[u8]) -> Result<(&Identity, Announcement)> {
+        let last = self.last();
+        let error = match last.recipient()?.verify(bytes) {
+            Ok(announced) => return Ok((last, announced)),
+            Err(error) => error,
         };
-        let announced = recipient_of(last)?.verify(bytes)?;
-        let roster = announced.roster(&last.card.roster);
-        let is_holder = |it: &&Identity| it.card.roster.lineage == *lineage && it.stays_in(&roster);
-        let holder = self.all().find(is_holder).unwrap_or(last);
-        Ok((recipient_of(holder)?, announced))
+        let all = Vec::from_iter(self.all());
+        let signed = (all.into_iter().rev()).find_map(|it| Some((it, it.verify(bytes)?)));
+        let (signer, announced) = signed.ok_or(error)?;
+        let (roster, last) = (announced.roster(&signer.card.roster), &last.card.roster);
+        let is_lacked = self.all().all(|it| it.fleet.epoch() != roster.epoch);
+        let is_counted = last.old_quorums.iter().any(|it| it.0 == roster.epoch);
+        ensure!(
+            is_lacked && is_counted && roster.made() < last.made(),
+            "it was not signed with the operator key of epoch {}, which this station holds",
+            last.epoch
+        );
+        Ok((signer, announced))
+    }
+
+    /// The earliest epoch of a key tree has the keys that open most, among those of the hardware that
+    /// is announced.
+    fn recipient_for(&self, new: &Roster, signer: &Identity) -> Result<Recipient> {
+        let is_holder = |it: &&Identity| it.card.roster.lineage == new.lineage && it.stays_in(new);
+        self.all().find(is_holder).unwrap_or(signer).recipient()
     }
 
     /// Fails if `new` would never begin here.
@@ -185,6 +201,11 @@ impl Epochs<'_> {
 }
 
 impl Identity {
+    fn recipient(&self) -> Result<Recipient> {
+        let by_hand = "an earlier release provisioned this station: carry one epoch to it by hand";
+        self.open_recipient()?.context(by_hand)
+    }
+
     /// The announcement, if this epoch's operator has signed it.
     pub(super) fn verify(&self, bytes: &[u8]) -> Option<Announcement> {
         self.open_recipient().ok()??.verify(bytes).ok()

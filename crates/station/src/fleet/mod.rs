@@ -3,6 +3,7 @@
 mod announcement;
 mod courier;
 pub(crate) mod epochs;
+mod hazards;
 mod history;
 mod identity;
 mod install;
@@ -19,6 +20,7 @@ mod terrain;
 mod timeliness;
 
 pub use epochs::{fleet_of, station_of};
+pub use hazards::Hazards;
 pub(crate) use identity::Identity;
 pub(crate) use install::signed_serial;
 pub use install::{Installed, install_announcement, install_epoch, is_replaced_in};
@@ -29,6 +31,4 @@ pub(crate) use provision::SEEDED;
 pub use provision::{Secret, announce, provision, provision_after, random_secret};
 pub use roster::Roster;
 pub use succession::RosterChanges;
-pub use timeliness::{
-    Spreading, catch_up, check_time_to_spread, enter_begun_epochs, epoch_that_outnumbers,
-};
+pub use timeliness::{Spreading, catch_up, check_time_to_spread, enter_begun_epochs};

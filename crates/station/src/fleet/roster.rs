@@ -124,6 +124,9 @@ pub struct Roster {
     /// Whether its calendar is yet to be [fitted](Self::keep_numbers_rising) to the runs of 0.4.0.
     #[serde(skip)]
     pub(super) had_short_runs: bool,
+    /// Whether the station was told that the others have begun it, after it had been given a later one.
+    #[serde(skip)]
+    pub(super) has_begun: bool,
 }
 
 impl Roster {
@@ -164,6 +167,7 @@ impl Roster {
             operator_key_id: None,
             had_planned_places: false,
             had_short_runs: false,
+            has_begun: false,
         }
     }
 
@@ -300,6 +304,11 @@ impl Roster {
 
     pub(super) fn calendar(&self) -> Calendar {
         Calendar::new(&Timing::of(&self.class), self.shift_ns)
+    }
+
+    pub(super) fn start_ns(&self, run: Run) -> i128 {
+        let since_ns = i128::from(run) * i128::from(Timing::of(&self.class).period_ns);
+        i128::from(self.shift_ns) + since_ns
     }
 
     pub(super) fn serial(&self) -> Serial {

@@ -55,11 +55,19 @@ pub(super) fn standing(
 
 impl Roster {
     /// Whether `later` leaves this epoch to begin, rather than superseding it. It does if it says that
-    /// this one has committed, and so did every epoch of 0.1.3, which kept a queue.
+    /// this one has committed, or the operator has said that it has begun. So did every epoch of 0.1.3,
+    /// which kept a queue.
     pub(super) fn leads_to(&self, later: &Roster) -> bool {
-        let has_committed = later.oldest_that_counts() == self.epoch && !later.supersedes_oldest;
-        let is_counted_on = has_committed || later.issued_ms == 0;
+        let has_begun = self.has_begun && later.old_quorums.iter().any(|it| it.0 == self.epoch);
+        let is_counted_on =
+            later.committed_epoch() == Some(self.epoch) || has_begun || later.issued_ms == 0;
         is_counted_on && self.epoch < later.epoch && self.first_run < later.first_run
+    }
+
+    /// The latest epoch before this one that it knows to have committed.
+    pub(super) fn committed_epoch(&self) -> Option<u32> {
+        let oldest = self.old_quorums.first().map(|it| it.0);
+        oldest.filter(|_| !self.supersedes_oldest)
     }
 
     /// The earliest epoch that may have committed the run before this one's first.

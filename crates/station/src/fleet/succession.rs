@@ -27,6 +27,8 @@ pub struct RosterChanges {
     pub change_schedule: bool,
     /// Whether the last epoch has committed a run, so that no earlier one counts any more.
     pub has_committed: bool,
+    /// Whether the last epoch that is taken back has begun, so that time goes on by its period.
+    pub taken_back_has_begun: bool,
     /// Whether the epoch may commit with no quorum of any earlier roster. It can then undo runs.
     pub without_old_quorum: bool,
     /// Whether tallies and state start again.
@@ -204,6 +206,13 @@ impl Roster {
         let (was, is) = (timing(last)?, timing(self)?);
         let latest = Calendar::new(&was, last.shift_ns);
         let old = match last.old_calendar.filter(|_| !changes.has_committed) {
+            _ if changes.taken_back_has_begun => {
+                let begun = history
+                    .since(last)
+                    .filter(|it| it.roster.first_run < self.first_run);
+                let none = "no epoch that this one takes back begins before it: leave out --taken-back-has-begun";
+                begun.last().context(none)?.calendar
+            }
             Some(old) if self.first_run <= last.first_run => old,
             Some(_) => bail!(
                 "epoch {} changes the period, so the time of a later run depends on whether it begins: supersede it with a --first-run of {} or less, or wait until it has committed a run and say --has-committed",
@@ -220,9 +229,13 @@ impl Roster {
         if (self.fence.is_none() && last.fence.is_none()) || !self.is_out_of_step_with(last) {
             return Ok(());
         }
+        let clear_of = match calendar.clear_of(&[old, latest]) {
+            Some(_) => Calendar::clear_of,
+            None => Calendar::interleaved_with,
+        };
         ensure!(
-            changes.share_air || calendar.clear_of(&[old, latest]).is_some(),
-            "this epoch changes the fence or the timing, and its runs cannot keep clear of the last one's, so a station that misses it would show posts the rovers near it. The two periods, {} s and {} s, need a common divisor of at least {:.1} s. Change `period_s`, or say --share-air and see that no station stays on the old epoch",
+            changes.share_air || clear_of(calendar, &[old, latest]).is_some(),
+            "this epoch changes the fence or the timing, and its runs cannot keep clear of the last one's, so a station that misses it would show posts the rovers near it. The two periods, {} s and {} s, need a common divisor that holds the air time of both runs, and one of {:.1} s always does. Change `period_s`, or say --share-air and see that no station stays on the old epoch",
             was.period_ns / 1_000_000_000,
             is.period_ns / 1_000_000_000,
             was.deadline_seconds() + is.deadline_seconds()
@@ -231,7 +244,7 @@ impl Roster {
         let spent = std::mem::take(&mut self.spent_air);
         for &other in spent.iter().chain([&old, &latest]).rev() {
             let all = [&[other], &self.spent_air[..]].concat();
-            if let Some(clear) = (calendar.clear_of(&all)).filter(|_| !all[1..].contains(&other)) {
+            if let Some(clear) = clear_of(calendar, &all).filter(|_| !all[1..].contains(&other)) {
                 (self.shift_ns, self.spent_air) = (clear.shift_ns, all);
             }
         }

@@ -91,11 +91,13 @@ impl Roster {
         (self.rovers_since(other.epoch)).filter(|id| !other.voteless.contains(id))
     }
 
-    /// Whether this roster never commits if `epoch` has.
-    pub(super) fn cannot_follow(&self, epoch: u32) -> bool {
-        let lacks_quorum = |it: &TakenBack| self.voters_of(it).count() < it.quorum;
+    pub(super) fn takes_back(&self, epoch: u32) -> bool {
         self.taken_back.iter().any(|it| it.epoch == epoch)
-            && self.taken_back.iter().any(lacks_quorum)
+    }
+
+    /// Whether this roster never commits if an epoch that it takes back has.
+    pub(super) fn is_outnumbered(&self) -> bool {
+        (self.taken_back.iter()).any(|it| self.voters_of(it).count() < it.quorum)
     }
 
     /// What the rosters that were taken back may cost the first run, in sentences for the operator.

@@ -1,16 +1,15 @@
 //! Whether an epoch that is given to one station can reach the others before its first run.
 
 use std::fs;
-use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{Catalog, Run, runs_to_spread};
 
-use super::courier::CAUGHT_UP;
-use super::epochs::{Epochs, current, former};
+use super::Installed;
+use super::courier::{BEGUN, CAUGHT_UP};
+use super::epochs::{Epochs, former};
 use super::identity::{ENTERED, KEYS};
 use super::install::install_marked;
-use super::{Identity, Installed};
 use crate::Folder;
 
 /// What a station does with an announcement that it was given.
@@ -20,6 +19,8 @@ pub enum Spreading {
     PassedOn,
     /// It waits until it sees most of the fleet in that epoch.
     Withheld,
+    /// The same, since the epoch never commits if one that it takes back has.
+    Unchecked,
     /// It does the one or the other, once it has the time.
     Undecided,
 }
@@ -69,33 +70,34 @@ pub fn check_time_to_spread(
 }
 
 /// Installs an announcement that the other stations are said to have. `next_run` is as above. A station
-/// that has just played a run with the fleet shows that they may not.
+/// that has just played a run with the fleet, from that epoch's first on, shows that they do not.
 pub fn catch_up(
     folder: &Folder,
     bytes: &[u8],
-    (next_run, is_with_fleet): (Option<Run>, bool),
+    (next_run, run_with_fleet): (Option<Run>, Option<Run>),
     catalog: &Catalog,
 ) -> Result<(Installed, Spreading)> {
     let epochs = Epochs::lock(folder, catalog)?;
-    let (in_force, announced) = (&epochs.in_force, epochs.verify(bytes)?.1);
+    let (in_force, (signer, announced)) = (&epochs.in_force, epochs.verify(bytes)?);
     let is_new = announced.serial() > epochs.last().serial();
+    let is_disproved = run_with_fleet >= Some(announced.first_run);
     ensure!(
-        !(is_new && is_with_fleet && next_run >= Some(announced.first_run)),
+        !(is_new && is_disproved),
         "the other stations do not have this epoch: this one has just played a run with them in epoch {}, and has not heard of it. Make an epoch --after it with a later --first-run, and give it without --catch-up",
         in_force.fleet.epoch()
     );
     let until = in_force.last_run_to_spread(bytes.len().try_into()?, announced.first_run);
+    let has_begun = next_run > Some(announced.first_run) && !is_disproved;
+    let mark = is_new.then_some(CAUGHT_UP).or(has_begun.then_some(BEGUN));
     let spreading = match next_run {
         _ if !is_new && !epochs.last().is_caught_up() => Spreading::PassedOn,
+        _ if announced.roster(&signer.card.roster).is_outnumbered() => Spreading::Unchecked,
         None => Spreading::Undecided,
         Some(_) if next_run <= until => Spreading::PassedOn,
         Some(_) => Spreading::Withheld,
     };
     drop(epochs);
-    Ok((
-        install_marked(folder, bytes, is_new.then_some(CAUGHT_UP), catalog)?,
-        spreading,
-    ))
+    Ok((install_marked(folder, bytes, mark, catalog)?, spreading))
 }
 
 /// For a station that lacks the time: enters any epoch that the fleet has begun meanwhile, so that
@@ -116,32 +118,9 @@ pub fn enter_begun_epochs(folder: &Folder, catalog: &Catalog) -> Result<()> {
         KEYS
     };
     let passed = fs::metadata(timed.path.join(file))?.modified()?.elapsed();
-    let now_ns = timed.start_ns(run) + passed.unwrap_or_default().as_nanos() as i128;
-    if now_ns >= in_force.start_ns(next.first_run()) {
+    let now_ns = timed.card.roster.start_ns(run) + passed.unwrap_or_default().as_nanos() as i128;
+    if now_ns >= in_force.card.roster.start_ns(next.first_run()) {
         next.mark_entered();
     }
     Ok(())
-}
-
-impl Identity {
-    fn start_ns(&self, run: Run) -> i128 {
-        let since_ns = i128::from(run) * i128::from(self.fleet.timing().period_ns);
-        i128::from(self.card.roster.shift_ns) + since_ns
-    }
-}
-
-/// The epoch in force, if the one in `from` takes it back and has too few of its rovers to follow it.
-/// `from` is an announcement or a station's folder.
-pub fn epoch_that_outnumbers(
-    from: &Path,
-    folder: &Folder,
-    catalog: &Catalog,
-) -> Result<Option<Installed>> {
-    let epochs = Epochs::lock(folder, catalog)?;
-    let own = &epochs.in_force.card.roster;
-    let new = match from.is_file() {
-        true => epochs.verify(&fs::read(from)?)?.1.roster(own),
-        false => current(&Folder::new(from), catalog)?.card.roster,
-    };
-    Ok(new.cannot_follow(own.epoch).then(|| Installed::of(own)))
 }

@@ -67,7 +67,7 @@ struct Station {
     salt: u64,
     /// Its index in the fence, if it stands there.
     relay: Option<usize>,
-    has_notice: bool,
+    news: Option<crate::News>,
 }
 
 #[derive(Clone)]
@@ -162,7 +162,7 @@ impl Fenced {
             fleet,
             id,
             salt,
-            has_notice: false,
+            news: None,
         };
         Fenced {
             library: Library::new(&station.fleet, station.piece_len()),
@@ -358,8 +358,8 @@ impl Carrier for Fenced {
         Some(self.round.as_ref()?.cues(&self.library))
     }
 
-    fn ask_for_parcels(&mut self, has_notice: bool) {
-        self.station.has_notice = has_notice;
+    fn ask_for_parcels(&mut self, news: Option<crate::News>) {
+        self.station.news = news;
     }
 
     fn last_report(&self) -> Option<&RunReport> {

@@ -13,7 +13,7 @@ use super::seats::{Request, Want};
 use super::spread::{Spread, Text};
 use super::vigil::Vigil;
 use crate::wire::mix::mix;
-use crate::{Block, Cues, PhaseKind, Run, Slot};
+use crate::{Block, Cues, News, PhaseKind, Run, Slot};
 
 /// The last echoes say who has the parcels. One alone might be lost.
 const GRANTING_ECHOES: u64 = 2;
@@ -97,8 +97,9 @@ impl Round {
         }
         let (fleet, id) = (&self.station.fleet, self.station.id);
         let lacked = !self.roll.held & library.recent(self.run);
-        let has_notice = self.station.has_notice;
-        let is_urgent = has_notice && !self.roll.has_notice;
+        let has_notice = self.station.news.is_some();
+        let is_urgent =
+            self.station.news == Some(News::Fresh) || has_notice && !self.roll.has_notice;
         let orders = bundle.as_ref().map(|bundle| {
             let bid = bundle.bid(fleet, self.run);
             let label = Label::Orders { bid, from: id };

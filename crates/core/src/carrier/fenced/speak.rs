@@ -133,7 +133,7 @@ impl Round {
                     standing,
                     salt: self.station.salt,
                     holds: library.recent(self.run),
-                    has_notice: self.station.has_notice,
+                    has_notice: self.station.news.is_some(),
                     up: map
                         .near(relay)
                         .iter()

@@ -1,9 +1,12 @@
 //! What a running station is to expect, by what its folder holds.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, Fountain, Run, Serial};
 
 use super::epochs::Epochs;
+use super::roster::serial;
 use super::{Identity, Roster, install_announcement};
 use crate::Folder;
 
@@ -24,6 +27,8 @@ pub(crate) struct Outlook {
     pub shut_out: Option<ShutOut>,
     /// The latest epoch that the station knows of, with any announcement of one that is to come.
     pub latest: (Serial, Option<Fountain>),
+    /// The serials of an epoch that the latest knows to have committed, if the station lacks that.
+    pub missed: Range<Serial>,
     /// The station starts to pass that on only while its next run is at most this one.
     pub offer_until: Run,
 }
@@ -56,12 +61,18 @@ impl Outlook {
             _ => (last.serial(), last.fountain()?),
         };
         let offer_until = match (standing.latest, &latest.1) {
+            // No station has checked that the fleet can commit in it.
+            (Some(_), _) if last.is_caught_up() && last.card.roster.is_outnumbered() => None,
             (Some(_), Some(fountain)) if last.is_caught_up() => {
                 running.last_run_to_spread(fountain.len, last.first_run())
             }
             _ => Some(Run::MAX),
         };
         let latest = (latest.0, latest.1.filter(|_| offer_until.is_some()));
+        let is_missed = |&epoch: &u32| {
+            epoch > in_force.fleet.epoch() && epochs.all().all(|it| it.fleet.epoch() != epoch)
+        };
+        let missed = last.card.roster.committed_epoch().filter(is_missed);
         let shut_out =
             standing
                 .silent_from
@@ -91,6 +102,7 @@ impl Outlook {
             after_next: take(standing.latest),
             shut_out,
             latest,
+            missed: missed.map_or(0..0, |it| serial(it, 0)..serial(it + 1, 0)),
             offer_until: offer_until.unwrap_or(0),
         })
     }

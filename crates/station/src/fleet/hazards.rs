@@ -1,0 +1,58 @@
+//! What a new epoch may do to the fleet, as far as one station's folder shows. `provision` cannot
+//! tell, since it does not know which epochs have begun.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use quiet_mesh_core::{Catalog, Timing, quorum_of};
+
+use super::epochs::{Epochs, current};
+use super::{Identity, Installed};
+use crate::Folder;
+
+/// What `rekey` weighs before it installs an epoch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hazards {
+    /// The epoch in force, if the new one takes it back.
+    pub taken_back: Option<Installed>,
+    /// The new epoch's quorum, if it never commits once an epoch that it takes back has.
+    pub outnumbered_quorum: Option<usize>,
+    /// The seconds by which its first run is later than the station would play that run, if that is a
+    /// period or more either way, and it takes back an epoch that the station holds.
+    pub leap_s: Option<i64>,
+    /// An epoch that it supersedes, and that would have begun before it.
+    pub puts_off: Option<Installed>,
+}
+
+impl Hazards {
+    /// Those of the epoch in `from`, an announcement or a station's folder, at the station in `folder`.
+    pub fn of(from: &Path, folder: &Folder, catalog: &Catalog) -> Result<Self> {
+        let epochs = Epochs::lock(folder, catalog)?;
+        let own = &epochs.in_force.card.roster;
+        let new = match from.is_file() {
+            true => epochs.verify(&fs::read(from)?)?.1.roster(own),
+            false => current(&Folder::new(from), catalog)?.card.roster,
+        };
+        if new.made() <= epochs.last().card.roster.made() {
+            return Ok(Hazards::default());
+        }
+        let rosters = || epochs.all().map(|it| &it.card.roster);
+        let before = (rosters().skip(1).filter(|it| it.leads_to(&new)).last()).unwrap_or(own);
+        let leap_ns = new.start_ns(new.first_run) - before.start_ns(new.first_run);
+        // An epoch's runs may be put off by up to a period, to keep clear of another's.
+        let [old_ns, new_ns] = [before, &new].map(|it| Timing::of(&it.class).period_ns);
+        let is_leap = rosters().any(|it| new.takes_back(it.epoch))
+            && leap_ns.unsigned_abs() >= old_ns.max(new_ns).into();
+        let is_put_off =
+            |it: &&Identity| it.first_run() < new.first_run && !it.card.roster.leads_to(&new);
+        let next = epochs.standing().next.map(|it| &epochs.waiting[it]);
+        Ok(Hazards {
+            taken_back: new.takes_back(own.epoch).then(|| Installed::of(own)),
+            outnumbered_quorum: (new.is_outnumbered())
+                .then(|| quorum_of(new.rovers_since(new.epoch).count())),
+            leap_s: is_leap.then_some((leap_ns / 1_000_000_000) as i64),
+            puts_off: (next.filter(is_put_off)).map(|it| Installed::of(&it.card.roster)),
+        })
+    }
+}

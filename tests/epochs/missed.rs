@@ -1,0 +1,115 @@
+//! Stations that hold a later epoch, and lack the one that the fleet is in.
+
+use crate::common::run;
+use crate::fleet::{Fleet, ROVERS};
+use crate::history::AIR;
+
+/// Rover 3 was off while the fleet began `first`, and has since been given `second`, which is far off.
+fn back_with_a_later_epoch(options: &str) -> Fleet {
+    let mut fleet = Fleet::huddled();
+    fleet.stations.remove(&3);
+    fleet.make("first", "fleet", 6, AIR);
+    fleet.give([0], "first");
+    fleet.play(1..=7);
+    fleet.make("second", "first", 2000, options);
+    fleet.give(0..ROVERS, "second --catch-up");
+    fleet.start_station(3);
+    fleet.await_epoch(3, 0);
+    fleet
+}
+
+fn is_whole_and_waits_for_the_second(fleet: &Fleet, next_run: u64) {
+    fleet.play_until(next_run..next_run + 30, |run| {
+        fleet.result(0, run)["count"] == ROVERS
+    });
+    assert!((0..ROVERS).all(|id| fleet.status(id)["next_epoch"]["epoch"] == 2));
+}
+
+#[test]
+fn a_rover_that_holds_a_later_epoch_hears_the_one_that_has_committed() {
+    for options in ["--has-committed", "--has-committed --over-the-air"] {
+        is_whole_and_waits_for_the_second(&back_with_a_later_epoch(options), 8);
+    }
+}
+
+#[test]
+fn a_rover_that_holds_a_later_epoch_catches_up_with_the_one_that_has_begun() {
+    for options in ["", AIR] {
+        let mut fleet = back_with_a_later_epoch(options);
+        fleet.give([3], "first --catch-up");
+        fleet.await_epoch(3, 1);
+        fleet.stations.remove(&3);
+        fleet.start_station(3);
+        is_whole_and_waits_for_the_second(&fleet, 8);
+    }
+}
+
+#[test]
+fn a_round_by_hand_that_outlasts_a_waiting_epoch_is_warned_of_and_can_be_mended() {
+    let fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 6, AIR);
+    fleet.give([0], "first");
+    fleet.play(1..=4);
+    let said = fleet.run("provision mesh --out second --after first --first-run 2000");
+    assert!(said.contains("every station before run 6"), "{said}");
+    for id in 0..4 {
+        let line = format!("rekey fleet/station-{id} --from second");
+        let said = String::from_utf8(run(fleet.dir(), &line).stderr).unwrap();
+        assert!(said.contains("not reached by run 6"), "{said}");
+    }
+    fleet.refuses(
+        "rekey fleet/station-0 --from first --catch-up",
+        "does not come after",
+    );
+    fleet.play(5..=7);
+    assert!(fleet.result(0, 7).is_null());
+    fleet.give(4..ROVERS, "second");
+    fleet.give(0..4, "first --catch-up");
+    is_whole_and_waits_for_the_second(&fleet, 8);
+}
+
+#[test]
+fn an_epoch_that_was_put_off_in_time_is_not_caught_up_with() {
+    let fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 3, AIR);
+    fleet.make("second", "first", 2000, "");
+    fleet.give(0..ROVERS, "second");
+    fleet.play(1..=4);
+    fleet.refuses(
+        "rekey fleet/station-0 --from first --catch-up",
+        "does not come after",
+    );
+}
+
+#[test]
+fn an_operator_key_that_was_replaced_signs_no_epoch_in_the_place_of_a_missed_one() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 3, AIR);
+    fleet.make("second", "first", 2000, "--has-committed");
+    fleet.stations.remove(&3);
+    fleet.give([3], "second");
+    ["first", "second"]
+        .iter()
+        .for_each(|it| fleet.rename(it, &format!("safe/{it}")));
+    for file in ["history", "history-link"] {
+        drop(std::fs::remove_file(fleet.dir().join("fleet").join(file)));
+    }
+    fleet.make("forged", "fleet", 3, AIR);
+    let line = "rekey fleet/station-3 --from forged --catch-up";
+    fleet.refuses(line, "was not signed");
+    fleet.give([3], "safe/first --catch-up");
+}
+
+#[test]
+#[should_panic(expected = "the fleet is split")]
+fn known_issue_a_round_by_hand_that_outlasts_a_waiting_epoch_costs_no_run() {
+    let fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 3, "");
+    fleet.give(0..ROVERS, "first");
+    fleet.make("second", "first", 2000, "");
+    fleet.give(0..4, "second");
+    fleet.play(1..=4);
+    fleet.give(4..ROVERS, "second");
+    fleet.play(5..=6);
+    assert!(!fleet.result(0, 6).is_null(), "the fleet is split");
+}
