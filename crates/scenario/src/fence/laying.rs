@@ -12,9 +12,12 @@ use super::walk::walking_order;
 use super::{FenceDuty, FenceLayout, Stop};
 use crate::{Scenario, Station};
 
+/// From this step of power on, the usual rows may be too far apart.
+const COARSE_STEP_DB: f64 = 2.0;
+
 impl Terrain<'_> {
-    /// The whole fence that `start` begins from a layout's rows. Those are closer than usual if only
-    /// that makes it sturdy.
+    /// The whole fence that `start` begins from a layout's rows. With coarse steps of power, those
+    /// are closer than usual if only that makes it sturdy.
     fn lay(
         &self,
         layout: FenceLayout,
@@ -27,7 +30,8 @@ impl Terrain<'_> {
         };
         let is_sturdy = |it: &Vec<Stop>| scenario.cells_of(it).is_ok_and(|it| self.is_sturdy(&it));
         let usual = lay(Pattern::of(layout, scenario))?;
-        if layout != FenceLayout::Sides || is_sturdy(&usual) {
+        let has_fine_steps = scenario.fence_at(&[]).power_step_db < COARSE_STEP_DB;
+        if layout != FenceLayout::Sides || has_fine_steps || is_sturdy(&usual) {
             return Ok(usual);
         }
         let close = lay(Pattern::close(scenario)).ok();
