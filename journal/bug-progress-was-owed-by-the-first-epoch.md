@@ -6,12 +6,6 @@
 
 **Cause.** The launcher worked out who was owed each run from the fleet that it had provisioned. The other radio serves less floor when a relay is down.
 
-**Fix.** When the timing changes, it reads the fleet from a station's folder, and goes by that from the epoch's first run. An epoch that keeps the timing is still not noticed.
+**Fix.** When the timing changes, it reads the fleet from a station's folder, and goes by that from the epoch's first run. It now [follows every epoch](bug-check-knew-one-roster.md).
 
 **Test.** `after_an_epoch_with_another_radio_rovers_are_owed_what_that_radio_can_give`, which fails with the fix taken out. The fix costs one reading of an identity.
-
-## An epoch that retires a rover
-
-This is open. After a retirement, `check` fails a sound record on promises 2 and 3 as well as on progress, since it holds every result to the summary's rovers and their tallies.
-So it is not enough for the launcher to notice the epoch. The record needs an event for a new roster, and each rule must go by it. That was not tried.
-`known_issue_a_record_that_spans_a_retirement_passes` shows it.

@@ -293,24 +293,3 @@ fn after_an_epoch_with_another_radio_rovers_are_owed_what_that_radio_can_give() 
     assert_eq!(played[first_run], new[1]);
     bench.check("out");
 }
-
-#[test]
-#[should_panic(expected = "counted 7 members, but excluded 0 of 8 rovers")]
-fn known_issue_a_record_that_spans_a_retirement_passes() {
-    let bench = Workbench::generate("canyon --stations 8 --length 300");
-    let launcher = Running::start(&bench, KEPT);
-    let played = || bench.lines("out", "joined").len();
-    wait_until(|| played() > 0);
-    launcher.signal(Signal::STOP);
-    let first_run = played() + 8;
-    let after = format!("--after out/fleet --first-run {first_run} --over-the-air --retire 7");
-    printed(&bench, &format!("provision mesh --out epoch {after}"));
-    printed(
-        &bench,
-        "rekey out/fleet/station-0 --from epoch/announcement --catch-up",
-    );
-    launcher.signal(Signal::CONT);
-    wait_until(|| played() > first_run + 2);
-    launcher.end(Signal::INT);
-    bench.check("out");
-}

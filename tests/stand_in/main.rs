@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod epochs;
 mod faults;
 mod hiding;
 mod launcher;

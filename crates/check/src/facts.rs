@@ -2,16 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde_json::Value;
 
 use crate::{
-    ClockReading, OfferedChange, RecordedFault, Run, StationId, Summary, ToldFate, ToldOrder,
-    ToldStatus,
+    ClockReading, OfferedChange, RecordedEpoch, RecordedFault, Run, StationId, Summary, ToldFate,
+    ToldOrder, ToldStatus,
 };
 
 /// The field that `ack` lines add to.
 pub(crate) const TALLY: &str = "tally";
+
+pub(crate) const CENSUS: &str = "census";
 
 /// A committed run's member set and result, as the first station told them.
 pub(crate) struct Decision {
@@ -19,11 +22,14 @@ pub(crate) struct Decision {
     /// Ascending.
     pub excluded: Vec<StationId>,
     pub result: Value,
+    /// The run's epoch, if the record names it.
+    pub epoch: Option<Arc<RecordedEpoch>>,
 }
 
 impl Decision {
     pub fn counts(&self, rover: StationId) -> bool {
         self.excluded.binary_search(&rover).is_err()
+            && (self.epoch.as_ref()).is_none_or(|it| it.rovers.contains(&rover))
     }
 }
 
@@ -177,7 +183,9 @@ pub(crate) struct Facts {
     pub summary: Summary,
     /// The first run of each epoch that changed the length of a run, and the length from then on.
     pub lengths: BTreeMap<Run, u64>,
-    /// Every rover that the summary or the record names.
+    /// By first run. There is none at first if the summary does not tell the roster.
+    pub epochs: BTreeMap<Run, Arc<RecordedEpoch>>,
+    /// Every rover that the summary or the record names, in any epoch.
     pub stations: BTreeMap<StationId, StationFacts>,
     pub decisions: BTreeMap<Run, Decision>,
     pub inputs: Vec<Input>,
@@ -205,16 +213,53 @@ impl Facts {
         at.slot >= self.deadline(at.run.max(0) as Run).slot
     }
 
-    /// Whether `station` can be a rover, as far as the summary tells.
-    pub fn is_rover(&self, station: StationId) -> bool {
-        let on_roster = |stations| usize::from(station) < stations;
-        self.summary.stations.is_none_or(on_roster) && !self.summary.non_rovers.contains(&station)
+    pub fn begin_epoch(&mut self, epoch: RecordedEpoch) {
+        epoch.rovers.iter().for_each(|&id| _ = self.station(id));
+        self.epochs.insert(epoch.run, Arc::new(epoch));
     }
 
-    /// The number of rovers, if the summary tells it.
-    pub fn rovers(&self) -> Option<usize> {
-        let stations = self.summary.stations?;
-        Some(stations.saturating_sub(self.summary.non_rovers.len()))
+    pub fn epoch(&self, run: Run) -> Option<&Arc<RecordedEpoch>> {
+        self.epochs.range(..=run).next_back().map(|it| it.1)
+    }
+
+    /// Whether `station` can be a rover in `run`, as far as the record tells.
+    pub fn is_rover(&self, station: StationId, run: Run) -> bool {
+        match self.epoch(run) {
+            Some(epoch) => epoch.rovers.contains(&station),
+            None => !self.summary.non_rovers.contains(&station),
+        }
+    }
+
+    /// Whether it can be one in any epoch so far.
+    pub fn is_ever_rover(&self, station: StationId) -> bool {
+        (self.epochs.keys().chain([&0])).any(|&run| self.is_rover(station, run))
+    }
+
+    /// The number of rovers in `run`, if the record tells it.
+    pub fn rovers(&self, run: Run) -> Option<usize> {
+        self.epoch(run).map(|it| it.rovers.len())
+    }
+
+    /// The same, or else the number that the record names.
+    pub fn rovers_known(&self, run: Run) -> usize {
+        self.rovers(run).unwrap_or(self.stations.len())
+    }
+
+    /// The algorithms of `run`. The census goes first, since its sum settles doubts.
+    pub fn algorithms(&self, run: Run) -> Vec<&str> {
+        let names = (self.epoch(run)).map_or(&self.summary.algorithms, |it| &it.algorithms);
+        let mut names = Vec::from_iter(names.iter().map(String::as_str));
+        names.extend(names.is_empty().then_some(CENSUS));
+        names.sort_by_key(|&name| name != CENSUS);
+        names
+    }
+
+    /// The first run of the season that has `run`.
+    pub fn season_start(&self, run: Run) -> Run {
+        let season = self.epoch(run).map_or(0, |it| it.season);
+        let epochs = self.epochs.range(..=run).rev();
+        let first = epochs.take_while(|it| it.1.season == season).last();
+        first.filter(|_| season > 0).map_or(0, |it| *it.0)
     }
 
     /// How many stations lost a disk `so` in the runs from `first` on, up to the end of `last`.

@@ -37,6 +37,8 @@ pub(crate) struct Ledger<'a> {
     waiting: BTreeMap<Run, Vec<(&'a Input, Standing)>>,
     /// Each field's values from the inputs that must count. A doubtful reading widens its span.
     owed: HashMap<(StationId, &'a str), Span>,
+    /// The additions and corrections in those values, with their first runs.
+    totalled: Vec<(&'a Input, Run)>,
     /// The doubtful inputs that are due.
     pub doubts: Vec<Doubt<'a>>,
 }
@@ -54,6 +56,7 @@ impl<'a> Ledger<'a> {
         Ledger {
             waiting,
             owed: HashMap::new(),
+            totalled: Vec::new(),
             doubts: Vec::new(),
         }
     }
@@ -64,6 +67,40 @@ impl<'a> Ledger<'a> {
             let (from, inputs) = due.remove_entry();
             for (input, standing) in inputs {
                 self.take(input, standing, from);
+            }
+        }
+    }
+
+    /// Takes off the tallies what the seasons before run `start` counted. `last_told` is the last told run
+    /// that had a station as a member, and `last_untold` the last run of those seasons that counts though
+    /// nobody told it.
+    pub fn close_season(
+        &mut self,
+        start: Run,
+        last_told: impl Fn(StationId) -> Option<Run>,
+        last_untold: Option<Run>,
+    ) {
+        self.advance_to(start.saturating_sub(1));
+        let was_counted = |input: &Input, from| Some(from) <= last_told(input.station);
+        // An unanswered input that no sum has shown may have landed since.
+        self.doubts.retain(|it| {
+            let is_settled = !it.may_land_late || it.counted.is_some();
+            let is_total = it.input.change.amount().is_some();
+            !(is_total && is_settled && was_counted(it.input, it.from))
+        });
+        for (input, from) in std::mem::take(&mut self.totalled) {
+            // A correction goes on only if it corrects inputs that go on too.
+            let is_correction = matches!(input.change, OfferedChange::Subtract(_));
+            let is_in_doubt = Some(from) <= last_untold || is_correction;
+            if !was_counted(input, from) && !is_in_doubt {
+                self.totalled.push((input, from));
+                continue;
+            }
+            let span = self.owed.entry((input.station, &input.field)).or_default();
+            let amount = input.change.amount().unwrap_or_default();
+            (span.least, span.most) = (span.least - amount, span.most - amount);
+            if !was_counted(input, from) {
+                self.take(input, Standing::AtRisk(from), from);
             }
         }
     }
@@ -80,6 +117,7 @@ impl<'a> Ledger<'a> {
                 let span = self.owed.entry(field).or_default();
                 span.least += amount;
                 span.most += amount;
+                self.totalled.push((input, from));
             }
             (OfferedChange::Set(value), _, Standing::Owed(_)) => {
                 let (least, most) = (value.into(), value.into());

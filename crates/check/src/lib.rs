@@ -25,7 +25,7 @@ pub use judge::{Judge, MIN_PROGRESS};
 pub use quorum::{disks_tolerated, joined_to_quorum};
 pub use record::{
     AckLine, ClockReading, EventLine, FORMAT_VERSION, Line, OfferedChange, OutcomeLine,
-    RecordedEvent, RecordedFault, Summary, ToldFate, ToldOrder, ToldStatus,
+    RecordedEpoch, RecordedEvent, RecordedFault, Summary, ToldFate, ToldOrder, ToldStatus,
 };
 use record::{Run, StationId};
 pub use recorder::HistoryWriter;

@@ -72,10 +72,11 @@ fn untruth(
         }
         ToldOrder::Delivered { run, unconfirmed } if sent.to.is_none() => {
             let (_, next) = facts.decisions.range(run + 1..).next()?;
-            let rovers = facts.stations.keys().filter(|&&id| next.counts(id));
+            let stayed = |&&id: &&StationId| next.counts(id) && facts.is_rover(id, run);
+            let rovers = facts.stations.keys().filter(stayed);
             let unconfirmed = usize::from(unconfirmed);
             (rovers.filter(|id| missed(id, run)).count() > unconfirmed
-                || 2 * unconfirmed >= facts.stations.len())
+                || 2 * unconfirmed >= facts.rovers_known(run))
             .then_some("too many rovers lack it")
         }
         ToldOrder::Expired if sent.last_run.is_none_or(|last| last as i64 > at.run) => {

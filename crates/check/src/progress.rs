@@ -28,7 +28,7 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
     }
     let stations = facts.stations.values();
     let lost = stations.filter(|it| !it.disk_losses.is_empty()).count();
-    let tolerated = disks_tolerated(facts.stations.len());
+    let tolerated = disks_tolerated(facts.rovers_known(Run::MAX));
     if lost > tolerated && !report.breaches.is_empty() {
         report.notes.push(format!(
             "{lost} stations lost a disk; the promises allow for {tolerated} at a time"
@@ -123,7 +123,7 @@ fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
         let decision = facts.decisions.get(&run);
         for (station, own) in owed(facts, run, joined) {
             commits.count(own.committed(run));
-            if !may_be_recovering(by_run, station, own, run) {
+            if !may_be_recovering(facts, by_run, station, run) {
                 members.count(decision.is_some_and(|decision| decision.counts(station)));
             }
         }
@@ -138,9 +138,13 @@ fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
     progress
 }
 
-/// Recovery must be over once the station has stayed joined for a whole run and committed it.
-fn may_be_recovering(joined: &Joined, station: StationId, own: &StationFacts, run: Run) -> bool {
-    let Some(&restart) = own.restarts.range(..=run as i64).next_back() else {
+/// Recovery must be over once the station has stayed joined for a whole run and committed it. A new
+/// season asks as much of every rover.
+fn may_be_recovering(facts: &Facts, joined: &Joined, station: StationId, run: Run) -> bool {
+    let own = &facts.stations[&station];
+    let old_season = facts.season_start(run).checked_sub(1).map(|it| it as i64);
+    let restart = own.restarts.range(..=run as i64).next_back().copied();
+    let Some(restart) = restart.max(old_season) else {
         return false;
     };
     let first_whole_run = (restart.saturating_add(1).max(0) as Run).min(run);

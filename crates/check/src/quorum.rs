@@ -44,7 +44,7 @@ pub fn joined_to_quorum(
 /// One that may know its disk to be lost counts once it has committed since. Before that it counts only if
 /// every rover is there, or if one of them holds the run just before.
 pub(crate) fn can_commit(facts: &Facts, run: Run, joined: &[StationId]) -> bool {
-    let rovers = facts.rovers().unwrap_or(facts.stations.len());
+    let rovers = facts.rovers_known(run);
     let last_loss = |id| {
         let losses = facts.stations.get(id)?.disk_losses.iter();
         losses.map(|it| it.struck.run).rfind(|&it| it < run as i64)

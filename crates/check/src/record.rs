@@ -1,5 +1,7 @@
 //! The lines of `history.jsonl` and `events.jsonl`, and `summary.json`.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -31,7 +33,7 @@ pub struct Summary {
     pub air_seconds: f64,
     /// The share of slots in which a station is on the air.
     pub transmit_share: f64,
-    /// The roster's size. Without it, the roster is inferred from the history.
+    /// The roster's size, until a [`RecordedEvent::Epoch`]. Without it, the roster is inferred from the history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stations: Option<usize>,
     /// The roster places that are not rovers: relays, and those that are retired.
@@ -49,6 +51,24 @@ pub struct Summary {
     /// Whatever else the writer reports.
     #[serde(flatten)]
     pub extra: Map<String, Value>,
+}
+
+/// Who is in the fleet and what it computes, from one run on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RecordedEpoch {
+    /// The first run that the fleet played in it.
+    pub run: Run,
+    /// The rovers.
+    pub rovers: BTreeSet<StationId>,
+    /// The algorithms. None means the census.
+    #[serde(default)]
+    pub algorithms: Vec<String>,
+    /// The fields that are 0 until they are set, whichever algorithm reads them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub plain_fields: Vec<String>,
+    /// The season. A record begins in season 0.
+    #[serde(default)]
+    pub season: u32,
 }
 
 /// A reading of the radio's clock: every slot before this one is over. Between runs the slot stays
@@ -161,7 +181,7 @@ pub enum RecordedFault {
     Crash,
     /// It is frozen.
     Pause,
-    /// It is killed, and comes back with an empty store.
+    /// It is killed and comes back with an empty store, or its id passes to new hardware.
     Wipe,
     /// It is killed, and comes back with an older store.
     Rollback,
@@ -225,6 +245,8 @@ pub enum RecordedEvent {
         /// The deadline of every later run.
         slots_per_run: u64,
     },
+    /// The fleet has gone on to another epoch. It is recorded before any commit of that epoch.
+    Epoch(RecordedEpoch),
     /// The rovers that were up for all of a run and joined to a quorum of such rovers, recorded
     /// after its deadline. Progress is owed to these.
     Joined {

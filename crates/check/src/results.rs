@@ -5,14 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::facts::{Decision, Facts};
+use crate::facts::{CENSUS, Decision, Facts};
 use crate::ledger::Ledger;
 use crate::season::Season;
 use crate::standing::standings;
 use crate::sums::Sums;
 use crate::{Report, Rule, Run, StationId, coordinator};
-
-const CENSUS: &str = "census";
 
 /// A member's input, by field. A field that is absent has had no input.
 pub type Inputs<'a> = BTreeMap<&'a str, u64>;
@@ -51,20 +49,17 @@ struct Census {
 pub(crate) fn judge(facts: &Facts, functions: Option<&dyn Functions>, report: &mut Report) {
     let mut ledger = Ledger::new(facts, &standings(facts, report));
     let mut sums = Sums::default();
-    let mut rovers = facts.rovers();
+    let mut inferred_rovers = None;
     let fields: BTreeSet<&str> = facts.inputs.iter().map(|i| i.field.as_str()).collect();
-    let mut algorithms: Vec<&str> = facts.summary.algorithms.iter().map(|a| &**a).collect();
-    if algorithms.is_empty() {
-        algorithms.push(CENSUS);
-    }
-    // The census goes first, since its sum settles doubts.
-    algorithms.sort_by_key(|&name| name != CENSUS);
     let mut unevaluated: BTreeMap<&str, u64> = BTreeMap::new();
-    let mut season = Season::new(facts, &algorithms);
+    let mut season = Season::new(facts);
     for (&run, decision) in &facts.decisions {
+        if season.turn(run, &mut ledger) {
+            sums.close_season();
+        }
         let mut legacy = season.inherit(run, &mut ledger, report);
         ledger.advance_to(run);
-        for &name in &algorithms {
+        for name in facts.algorithms(run) {
             let result = match name {
                 CENSUS => &decision.result,
                 _ => &decision.result[name],
@@ -86,19 +81,19 @@ pub(crate) fn judge(facts: &Facts, functions: Option<&dyn Functions>, report: &m
                 }
             } else if let Ok(census) = Census::deserialize(result) {
                 let faults = [
-                    count_fault(facts, decision, &census, &mut rovers),
+                    count_fault(facts, (run, decision), &census, &mut inferred_rovers),
                     coordinator_fault(facts, &ledger, (run, decision), &census),
                 ];
                 for detail in faults.into_iter().flatten() {
                     report.breach(Rule::Exact, run, None, &detail);
                 }
                 sums.judge(facts, &mut ledger, (run, decision), census.sum, report);
-                season.judge_sum(&mut legacy, &ledger, (run, decision), census.sum, report);
+                season.judge_sum(&legacy, (run, decision), census.sum, report);
             } else {
                 report.breach(Rule::Exact, run, None, &format!("{result} is no census"));
             }
         }
-        season.bequeath(run, legacy);
+        season.bequeath(run, legacy, &ledger);
     }
     sums.finish(&ledger, report);
     season.finish(report);
@@ -115,11 +110,14 @@ fn sure_inputs<'a>(
     facts: &Facts,
     ledger: &Ledger<'_>,
     fields: &BTreeSet<&'a str>,
-    decision: &Decision,
+    decision: &'a Decision,
 ) -> Option<Vec<(StationId, Inputs<'a>)>> {
-    facts.rovers()?;
+    let plain_fields = decision.epoch.as_ref()?.plain_fields.iter();
+    let untouched = Inputs::from_iter(plain_fields.map(|it| (it.as_str(), 0)));
     let members = facts.stations.keys().filter(|&&s| decision.counts(s));
-    let mut members: Vec<_> = members.map(|&station| (station, Inputs::new())).collect();
+    let mut members: Vec<_> = members
+        .map(|&station| (station, untouched.clone()))
+        .collect();
     for &field in fields {
         let spans = ledger.spans(field);
         for (station, inputs) in &mut members {
@@ -132,15 +130,16 @@ fn sure_inputs<'a>(
     Some(members)
 }
 
-/// Without a roster in the summary, the first commit sets the number of `rovers`.
+/// Without a roster in the summary, the first commit sets the number of rovers.
 fn count_fault(
     facts: &Facts,
-    decision: &Decision,
+    (run, decision): (Run, &Decision),
     census: &Census,
-    rovers: &mut Option<usize>,
+    inferred: &mut Option<usize>,
 ) -> Option<String> {
     let (count, excluded) = (census.count as usize, decision.excluded.len());
-    let rovers = *rovers.get_or_insert((count + excluded).max(facts.stations.len()));
+    let inferred = *inferred.get_or_insert((count + excluded).max(facts.stations.len()));
+    let rovers = facts.rovers(run).unwrap_or(inferred);
     (count + excluded != rovers)
         .then(|| format!("counted {count} members, but excluded {excluded} of {rovers} rovers"))
 }
@@ -156,7 +155,7 @@ fn coordinator_fault(
     };
     let all_named = facts.stations.len() >= census.count as usize + decision.excluded.len();
     let stranger = all_named && !facts.stations.contains_key(&elected);
-    let objection = if stranger || !facts.is_rover(elected) || !decision.counts(elected) {
+    let objection = if stranger || !facts.is_rover(elected, run) || !decision.counts(elected) {
         "is no member".to_owned()
     } else if facts.joined.is_empty() || !facts.stations.contains_key(&elected) {
         // Priorities and faults are in the events, so a bare history allows any member.

@@ -24,7 +24,6 @@ pub(crate) struct Legacy<'a> {
 
 pub(crate) struct Season<'a> {
     facts: &'a Facts,
-    algorithms: &'a [&'a str],
     /// The latest run judged, and what it left.
     latest: (Option<Run>, Legacy<'a>),
     sums_within_bounds: u64,
@@ -32,14 +31,33 @@ pub(crate) struct Season<'a> {
 }
 
 impl<'a> Season<'a> {
-    pub fn new(facts: &'a Facts, algorithms: &'a [&'a str]) -> Self {
+    pub fn new(facts: &'a Facts) -> Self {
         Season {
             facts,
-            algorithms,
             latest: Default::default(),
             sums_within_bounds: 0,
             sums_missing: 0,
         }
+    }
+
+    /// Clears the tallies and the states if a season has begun since the latest run judged. Returns whether so.
+    pub fn turn(&mut self, run: Run, ledger: &mut Ledger<'_>) -> bool {
+        let (facts, start) = (self.facts, self.facts.season_start(run));
+        if start <= self.latest.0.unwrap_or(0) {
+            return false;
+        }
+        let mut last_told = HashMap::new();
+        for (&told, decision) in facts.decisions.range(..start) {
+            let members = facts.stations.keys().filter(|&&id| decision.counts(id));
+            last_told.extend(members.map(|&id| (id, told)));
+        }
+        // An untold run may itself follow any since the last that was told.
+        let followed = (facts.decisions.range(..=run)).filter_map(|it| followed(facts, *it.0));
+        let untold = followed.filter(|it| !facts.decisions.contains_key(it));
+        let last_untold = untold.max().map(|it| it.min(start - 1));
+        ledger.close_season(start, |id| last_told.get(&id).copied(), last_untold);
+        self.latest.1 = Legacy::default();
+        true
     }
 
     /// Judges which run `run` follows, and returns what that one left. The `ledger` has not passed
@@ -55,12 +73,14 @@ impl<'a> Season<'a> {
             report.breach(Rule::Follows, run, None, &fault);
         }
         let (latest, mut legacy) = std::mem::take(&mut self.latest);
+        let (algorithms, start) = (self.facts.algorithms(run), self.facts.season_start(run));
+        legacy.states.retain(|name, _| algorithms.contains(name));
         match follows {
             _ if follows == latest => return legacy,
-            None => return Legacy::default(),
+            _ if follows < Some(start) => return Legacy::default(),
             // Nobody told these runs, so any rover may have been a member of any of them.
             Some(follows) if Some(follows) > latest && follows < run => {
-                let mut next = Some(latest.map_or(0, |it| it + 1));
+                let mut next = Some(latest.map_or(0, |it| it + 1).max(start));
                 while let Some(untold) = next.filter(|&it| it <= follows) {
                     ledger.advance_to(untold);
                     for (station, span) in ledger.spans(TALLY) {
@@ -69,30 +89,26 @@ impl<'a> Season<'a> {
                     next = ledger.next_due();
                 }
             }
-            Some(_) => {
+            _ => {
                 legacy.tallies = (self.facts.stations.keys().map(|&id| (id, ANY_TALLY))).collect();
             }
         }
-        let unknown = |&name| (name, AlgorithmState::Unknown);
-        legacy.states = self.algorithms.iter().map(unknown).collect();
+        let unknown = |name| (name, AlgorithmState::Unknown);
+        legacy.states = algorithms.into_iter().map(unknown).collect();
         legacy
     }
 
-    /// Holds `season_sum` to the run's own `sum` and the tallies in `legacy`, and adds the members'.
+    /// Holds `season_sum` to the run's own `sum` and the others' tallies in `legacy`.
     pub fn judge_sum(
         &mut self,
-        legacy: &mut Legacy<'_>,
-        ledger: &Ledger<'_>,
+        legacy: &Legacy<'_>,
         (run, decision): (Run, &Decision),
         sum: u64,
         report: &mut Report,
     ) {
-        let tallies = &mut legacy.tallies;
-        tallies.retain(|&station, _| !decision.counts(station));
-        let least = i128::from(sum) + tallies.values().map(|it| it.least).sum::<i128>();
-        let most = i128::from(sum) + tallies.values().map(|it| it.most).sum::<i128>();
-        let spans = ledger.spans(TALLY).into_iter();
-        tallies.extend(spans.filter(|&(station, _)| decision.counts(station)));
+        let others = || legacy.tallies.iter().filter(|it| !decision.counts(*it.0));
+        let least = i128::from(sum) + others().map(|it| it.1.least).sum::<i128>();
+        let most = i128::from(sum) + others().map(|it| it.1.most).sum::<i128>();
         let Some(told) = decision.result.get("season_sum") else {
             self.sums_missing += 1;
             return;
@@ -111,7 +127,14 @@ impl<'a> Season<'a> {
         report.breach(Rule::Season, run, None, &detail);
     }
 
-    pub fn bequeath(&mut self, run: Run, legacy: Legacy<'a>) {
+    /// Leaves `legacy` to the next run, with the members' tallies.
+    pub fn bequeath(&mut self, run: Run, mut legacy: Legacy<'a>, ledger: &Ledger<'_>) {
+        let decision = &self.facts.decisions[&run];
+        legacy
+            .tallies
+            .retain(|&station, _| !decision.counts(station));
+        let spans = ledger.spans(TALLY).into_iter();
+        (legacy.tallies).extend(spans.filter(|&(station, _)| decision.counts(station)));
         self.latest = (Some(run), legacy);
     }
 
@@ -149,7 +172,7 @@ fn follows_fault(facts: &Facts, run: Run, follows: Option<Run>) -> Option<String
     }
     let skipped = follows.map_or(0, |follows| follows + 1)..run;
     let (&undone, _) = facts.decisions.range(skipped.clone()).next_back()?;
-    let spare = disks_tolerated(facts.stations.len());
+    let spare = disks_tolerated(facts.rovers_known(undone));
     if facts.disks_lost(undone, run, |_| true) <= spare {
         return Some(format!("follows {told}, and so undoes run {undone}"));
     }

@@ -1,7 +1,7 @@
 //! Which runs must count an input, and which may: the exact reading of promise 3.
 
 use crate::facts::{Answer, Facts, Input};
-use crate::{ClockReading, Report, Rule, Run, ToldFate};
+use crate::{ClockReading, OfferedChange, Report, Rule, Run, ToldFate};
 
 /// What the committed runs that have an input's station as a member do with the input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +65,13 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     if !at_risk && input.last_waiting.is_some_and(was_long_counted) {
         return misreported("called an input waiting after it had committed a run that counted it");
     }
+    let season_closed = |told: ClockReading| {
+        let next = counted_in.unwrap_or(told.run.max(0) as Run);
+        facts.season_start(next) > first_run
+    };
+    let is_correction = matches!(input.change, OfferedChange::Subtract(_));
     match input.fate {
+        Some((told, ToldFate::Lost)) if is_correction && season_closed(told) => Standing::Void,
         Some((_, ToldFate::Lost)) if at_risk => {
             report.lost_with_disks += 1;
             Standing::Void

@@ -60,6 +60,11 @@ impl<'a> Sums<'a> {
         report.breach(rule, run, None, &detail);
     }
 
+    /// No step leads from one season's sum to the next.
+    pub fn close_season(&mut self) {
+        self.earlier = None;
+    }
+
     pub fn finish(self, ledger: &Ledger<'_>, report: &mut Report) {
         let lost = ledger.doubts.iter().filter(|d| d.counted == Some(false));
         let lost = lost.count() as u64;

@@ -7,8 +7,8 @@ use std::collections::HashMap;
 
 use crate::facts::{Answer, Facts, Input, SentOrder};
 use crate::{
-    ClockReading, Functions, Line, RecordedEvent, RecordedFault, Report, Rule, Run, StationId,
-    Summary, Verdict, orders, progress, results,
+    ClockReading, Functions, Line, RecordedEpoch, RecordedEvent, RecordedFault, Report, Rule, Run,
+    StationId, Summary, Verdict, orders, progress, results,
 };
 
 /// The share of commits and memberships that is owed by default, in percent.
@@ -37,10 +37,13 @@ impl Judge {
             summary,
             ..Facts::default()
         };
-        for station in (0..=StationId::MAX).take(facts.summary.stations.unwrap_or(0)) {
-            if facts.is_rover(station) {
-                facts.station(station);
-            }
+        if let Some(stations) = facts.summary.stations {
+            let roster = (0..=StationId::MAX).take(stations);
+            facts.begin_epoch(RecordedEpoch {
+                rovers: roster.filter(|&id| facts.is_rover(id, 0)).collect(),
+                algorithms: facts.summary.algorithms.clone(),
+                ..RecordedEpoch::default()
+            });
         }
         Judge {
             facts,
@@ -101,6 +104,7 @@ impl Judge {
                     .for_each(|it| it.may_be_noticed = it.is_wipe);
             }
             RecordedEvent::Retimed { slots_per_run } => self.retime(at, slots_per_run),
+            RecordedEvent::Epoch(epoch) => self.facts.begin_epoch(epoch),
             RecordedEvent::Joined { run, mut stations } => {
                 stations.sort_unstable();
                 self.facts.joined.insert(run, stations);
@@ -176,7 +180,7 @@ impl Judge {
             (report.notes).push(format!("the history has {gap}, so it cannot pass"));
         }
         let has_result =
-            (facts.decisions.values()).any(|it| facts.rovers() != Some(it.excluded.len()));
+            (facts.decisions.iter()).any(|(&run, it)| facts.rovers(run) != Some(it.excluded.len()));
         let last_decided = facts.decisions.keys().next_back();
         let was_due = |it: &Input| matches!(&it.answer, Answer::Acknowledged { first_run, .. } if Some(first_run) <= last_decided);
         let has_input = has_result && facts.inputs.iter().any(was_due);
@@ -194,7 +198,7 @@ impl Judge {
     fn fault(&mut self, at: ClockReading, kind: RecordedFault, ids: &[StationId], healed: bool) {
         let is_mid_run = !self.facts.is_over(at);
         for &station in ids.iter().filter(|_| kind != RecordedFault::Cut) {
-            if self.facts.is_rover(station) {
+            if self.facts.is_ever_rover(station) {
                 let healed_at = healed.then_some(self.position);
                 (self.facts.station(station)).suffer(kind, at, is_mid_run, healed_at);
             }

@@ -31,7 +31,12 @@ impl Judge {
             let detail = format!("ended at slot {end_slot}, but the deadline is {deadline}");
             self.breach(Rule::OnTime, run, station, &detail);
         }
-        if !self.facts.is_rover(station) {
+        // A retired rover that has missed the news goes on aborting.
+        let may_tell = match status {
+            ToldStatus::Committed => self.facts.is_rover(station, run),
+            ToldStatus::Aborted => self.facts.is_ever_rover(station),
+        };
+        if !may_tell {
             let detail = "told an outcome, but is no rover";
             return self.breach(Rule::WellFormed, run, station, detail);
         }
@@ -66,7 +71,11 @@ impl Judge {
         excluded.sort_unstable();
         let Some(first) = self.facts.decisions.get(&run) else {
             let distinct = excluded.is_sorted_by(|a, b| a < b);
-            if !distinct || !excluded.iter().all(|&rover| self.facts.is_rover(rover)) {
+            if !distinct
+                || !excluded
+                    .iter()
+                    .all(|&rover| self.facts.is_rover(rover, run))
+            {
                 let detail = "excluded a station twice, or one that is no rover";
                 self.breach(Rule::WellFormed, run, by, detail);
             }
@@ -75,6 +84,7 @@ impl Judge {
                 told_by: by,
                 excluded,
                 result,
+                epoch: self.facts.epoch(run).cloned(),
             };
             self.facts.decisions.insert(run, decision);
             return;
@@ -104,6 +114,9 @@ impl Judge {
     /// A station called `run` pending at or after its deadline. Once a fault has ended, it has the
     /// next run in which to find the time and save what it could not.
     pub(super) fn pending(&mut self, at: ClockReading, station: StationId, run: Run) {
+        if !self.facts.is_rover(station, run) {
+            return;
+        }
         let own = self.facts.station(station);
         if !own.was_sound((run as i64).max(at.run.saturating_sub(1))..=i64::MAX) {
             // It needs no clock to know that a run before its last is over.
@@ -125,7 +138,11 @@ impl Judge {
     pub(super) fn judge_runs_told(&mut self) {
         let (facts, report) = (&self.facts, &mut self.report);
         let played = (facts.summary.runs).max(self.clock.run.saturating_add(1).max(0) as Run);
-        for (&station, own) in facts.stations.iter().filter(|it| facts.is_rover(*it.0)) {
+        for (&station, own) in facts
+            .stations
+            .iter()
+            .filter(|it| facts.is_ever_rover(*it.0))
+        {
             let mut breach = |rule, run, detail| report.breach(rule, run, Some(station), detail);
             let around = |run: Run| (run as i64).saturating_sub(1)..=(run as i64).saturating_add(1);
             for (&run, _) in own.outcomes.range(played..) {
@@ -139,7 +156,11 @@ impl Judge {
                 );
             }
             // Progress holds the joined to theirs.
-            for (&run, joined) in &facts.joined {
+            for (&run, joined) in facts
+                .joined
+                .iter()
+                .filter(|it| facts.is_rover(station, *it.0))
+            {
                 let is_joined = joined.binary_search(&station).is_ok();
                 let could_tell = own.was_sound(around(run)) && own.kept_disk_since(run);
                 if !own.outcomes.contains_key(&run) && !is_joined && could_tell {

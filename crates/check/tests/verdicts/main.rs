@@ -1,5 +1,6 @@
 //! Small histories with one flaw each, beside the sound history that they differ from.
 
+mod epochs;
 mod folders;
 mod lapses;
 mod story;

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use quiet_mesh_core::{
-    Ack, Decision, Fate, Fleet, FleetUse, Input, Outcome, Place, Run, StationId, Time, Timing,
+    Ack, Decision, Fate, FleetUse, Input, Outcome, Place, Run, StationId, Time, Timing,
 };
 use serde_json::{Map, Value};
+
+use super::epochs::Epoch;
 
 /// A fleet and its air, with the clock standing before the first run.
 pub trait Backend {
@@ -16,9 +18,9 @@ pub trait Backend {
     /// Lets the clock go as far as `hold`. Returns once it has reached `until`, or after a moment.
     fn play(&mut self, until: Time, hold: Time) -> Result<Tick>;
 
-    /// The fleet that played a run, if an epoch has given it another timing than the `known` one.
-    fn retimed_fleet(&self, _known: &Timing, _run: Run) -> Option<Arc<Fleet>> {
-        None
+    /// The epoch that each station is in, where an operator can have changed it.
+    fn epochs(&mut self, stations: &[StationId]) -> Vec<Option<Arc<Epoch>>> {
+        vec![None; stations.len()]
     }
 
     /// Reads the clock.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::Power;
-use quiet_mesh_core::{StationId, Time};
+use quiet_mesh_core::{Fleet, StationId, Time};
 
 use super::backend::RunAnswer;
 use super::report::RunSummary;
@@ -17,6 +17,8 @@ pub struct Scoreboard(Arc<Mutex<Scores>>);
 #[derive(Clone)]
 pub struct Scores {
     pub time: Time,
+    /// In its latest epoch.
+    pub fleet: Arc<Fleet>,
     pub power: Vec<Power>,
     pub cuts: Vec<Vec<StationId>>,
     /// Whether each station committed the latest run, if it told an outcome.
@@ -26,9 +28,11 @@ pub struct Scores {
 }
 
 impl Scoreboard {
-    pub fn new(stations: usize) -> Self {
+    pub fn new(fleet: Arc<Fleet>) -> Self {
+        let stations = fleet.roles().len();
         Scoreboard(Arc::new(Mutex::new(Scores {
             time: Time::BeforeFirstRun,
+            fleet,
             power: vec![Power::Up; stations],
             cuts: Vec::new(),
             committed: vec![None; stations],

@@ -1,5 +1,7 @@
 //! Strikes and heals faults, which may overlap on one station.
 
+use std::sync::Arc;
+
 use crate::Power;
 use anyhow::Result;
 use quiet_mesh_check::RecordedFault;
@@ -8,6 +10,7 @@ use quiet_mesh_scenario::FaultKind;
 
 use super::Player;
 use super::backend::Backend;
+use super::epochs::Epoch;
 
 /// What has been done to one station.
 pub(super) struct Condition {
@@ -16,21 +19,30 @@ pub(super) struct Condition {
     deaths: u32,
     pauses: u32,
     pub lost_disk: bool,
+    /// The latest epoch in which it is known to have played.
+    pub epoch: Arc<Epoch>,
+    /// The epoch in which the hardware in its folder joined.
+    pub hardware: u32,
+    /// Whether the fleet goes by other hardware under its id.
+    pub is_stranger: bool,
 }
 
 impl Condition {
-    pub fn new(role: Role) -> Self {
+    pub fn new(role: Role, epoch: Arc<Epoch>) -> Self {
         let retired = role == Role::Retired;
         Condition {
             power: if retired { Power::Down } else { Power::Up },
             deaths: retired.into(),
             pauses: 0,
             lost_disk: false,
+            epoch,
+            hardware: 0,
+            is_stranger: false,
         }
     }
 
     pub fn is_up(&self) -> bool {
-        self.power == Power::Up
+        self.power == Power::Up && !self.is_stranger
     }
 
     /// A dead station stays dead until every fault on it has ended.
@@ -138,7 +150,12 @@ impl<S: Backend> Player<'_, S> {
         match (std::mem::replace(&mut condition.power, due), due) {
             (before, _) if before == due => Ok(()),
             (_, Power::Down) => self.backend.kill(station),
-            (Power::Down, _) => self.backend.restart(station),
+            (Power::Down, _) => {
+                if let Some(held) = self.backend.epochs(&[station]).remove(0) {
+                    self.follow_hardware(station, &held);
+                }
+                self.backend.restart(station)
+            }
             _ => self.backend.set_paused(station, due == Power::Paused),
         }
     }

@@ -32,13 +32,16 @@ impl<S: Backend> Player<'_, S> {
 
     /// Records who was owed a commit, and who else would be if long links could be relied on.
     pub(super) fn record_joined(&self, run: Run) {
-        let (fleet, site) = (&self.fleet, &self.experiment.setup.site);
+        let (fleet, site) = (self.fleet(), &self.experiment.setup.site);
         if let Some(map) = fleet.fence() {
             let (stations, up) = self.served(run, map);
             let mut down = Vec::from_iter(map.fence().relays.iter().map(|it| it.id));
             down.extend(map.spares().at_work().map(|it| it.0));
             down.sort_unstable();
-            down.retain(|&id| self.moments.iter().all(|it| !self.is_up_at(it, id)));
+            // An operator may run new hardware elsewhere.
+            let is_ours =
+                |id| (self.conditions.get(usize::from(id))).is_some_and(|it| !it.is_stranger);
+            down.retain(|&id| is_ours(id) && self.moments.iter().all(|it| !self.is_up_at(it, id)));
             self.history.event(RecordedEvent::Relays { run, up, down });
             return self.history.event(RecordedEvent::Joined { run, stations });
         }
@@ -62,7 +65,7 @@ impl<S: Backend> Player<'_, S> {
     /// of such rovers. The path may lead through any rover that was up at that moment, over links
     /// that need at most the `longest` share of the range.
     fn joined(&self, run: Run, site: Option<&Site>, longest: f64) -> Vec<StationId> {
-        let fleet = &self.fleet;
+        let fleet = self.fleet();
         let mesh = self.experiment.scenario.mesh_at(run).working();
         let on_air = |id| site.is_none_or(|it| it.is_on_ground(mesh.fix(id, run)));
         let mut links = mesh.two_way_links();
@@ -70,6 +73,7 @@ impl<S: Backend> Player<'_, S> {
 
         let mut joined = self.experiment.scenario.rovers();
         for Moment { up, cuts, .. } in &self.moments {
+            let up = &Vec::from_iter(up.iter().copied().filter(|&id| fleet.is_rover(id)));
             let uncut = |&(a, b): &_| cuts.iter().all(|side| has(side, a) == has(side, b));
             let part = joined_to_quorum(
                 fleet.rovers(),
@@ -78,7 +82,7 @@ impl<S: Backend> Player<'_, S> {
             );
             joined.retain(|&id| has(&part, id) && on_air(id));
         }
-        if self.air_lost || joined.len() < fleet.quorum() {
+        if self.air_lost || !self.is_quorum(&joined) {
             joined.clear();
         }
         joined
@@ -87,11 +91,14 @@ impl<S: Backend> Player<'_, S> {
     /// The rovers that were up for all of `run`, and that one piece of the fence served together
     /// with a quorum, and that piece: relays that were up and uncut for all of it.
     fn served(&self, run: Run, map: &FenceMap) -> (Vec<StationId>, Vec<StationId>) {
-        let (fleet, mesh) = (&self.fleet, self.experiment.scenario.mesh_at(run).working());
+        let (fleet, mesh) = (
+            self.fleet(),
+            self.experiment.scenario.mesh_at(run).working(),
+        );
         let hearers = mesh.hearers();
         let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
         let is_uncut = |a, b| cuts.iter().all(|side| has(side, a) == has(side, b));
-        let hears = |a: StationId, b| has(&hearers[usize::from(a)], b);
+        let hears = |a: StationId, b| hearers.get(usize::from(a)).is_some_and(|it| has(it, b));
         let are_linked = |a, b| hears(a, b) && hears(b, a) && is_uncut(a, b);
         let stayed_up = |id| self.moments.iter().all(|it| self.is_up_at(it, id));
         let ids = Vec::from_iter(map.fence().relays.iter().map(|relay| relay.id));
@@ -105,7 +112,9 @@ impl<S: Backend> Player<'_, S> {
             }
         }
         let mut served: BTreeMap<usize, BTreeSet<StationId>> = BTreeMap::new();
-        for rover in self.experiment.scenario.rovers() {
+        let mut rovers = self.experiment.scenario.rovers();
+        rovers.retain(|&id| fleet.is_rover(id));
+        for rover in rovers {
             let fix = mesh.fix(rover, run);
             let is_known = |relay: usize| is_up[relay] && is_uncut(rover, ids[relay]);
             let mut relays = map.listeners_for(fix);
@@ -118,7 +127,8 @@ impl<S: Backend> Player<'_, S> {
             }
         }
         let most = served.into_iter().max_by_key(|it| it.1.len());
-        let quorum = most.filter(|it| it.1.len() >= fleet.quorum() && !self.air_lost);
+        let most = most.map(|(piece, rovers)| (piece, Vec::from_iter(rovers)));
+        let quorum = most.filter(|it| self.is_quorum(&it.1) && !self.air_lost);
         quorum.map_or_else(Default::default, |(piece, rovers)| {
             let relays = (0..ids.len()).filter(|&it| pieces.find(it) == piece);
             let spares = |relay: usize| {
@@ -127,14 +137,14 @@ impl<S: Backend> Player<'_, S> {
                 spares.filter(move |&it| stayed_up(it) && are_linked(it, id))
             };
             let up = BTreeSet::from_iter(relays.flat_map(|it| spares(it).chain([ids[it]])));
-            (Vec::from_iter(rovers), Vec::from_iter(up))
+            (rovers, Vec::from_iter(up))
         })
     }
 
     fn is_up_at(&self, moment: &Moment, id: StationId) -> bool {
-        match self.fleet.is_rover(id) {
+        match self.fleet().is_rover(id) {
             true => has(&moment.up, id),
-            false => !has(&moment.relays_down, id),
+            false => usize::from(id) < self.conditions.len() && !has(&moment.relays_down, id),
         }
     }
 }

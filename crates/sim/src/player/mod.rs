@@ -7,6 +7,7 @@
 mod backend;
 mod board;
 mod chaos;
+mod epochs;
 mod experiment;
 mod faults;
 mod history;
@@ -20,18 +21,20 @@ mod simulated;
 mod unscripted;
 mod usage;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::Result;
 use quiet_mesh_check::RecordedEvent;
-use quiet_mesh_core::{Fleet, Run, StationId, Time};
+use quiet_mesh_core::{Run, StationId, Time};
+use quiet_mesh_scenario::Station;
 
 pub use backend::{Backend, InputReply, PlayTotals, RunAnswer, Tick};
 pub use board::{Scoreboard, Scores};
 pub use chaos::Chaos;
+pub use epochs::Epoch;
 pub use experiment::{Experiment, setup};
 use faults::Condition;
 pub use history::{History, Offer};
@@ -54,8 +57,8 @@ pub struct Player<'a, S: Backend> {
     /// What onlookers may read meanwhile.
     pub board: Scoreboard,
     experiment: &'a Experiment,
-    /// That of the last run that ended.
-    fleet: Arc<Fleet>,
+    /// By the first run that the fleet played in each.
+    epochs: BTreeMap<Run, Arc<Epoch>>,
     backend: &'a mut S,
     history: History,
     observer: &'a dyn Observer,
@@ -89,16 +92,17 @@ impl<'a, S: Backend> Player<'a, S> {
         history: History,
         observer: &'a dyn Observer,
     ) -> Self {
-        let stations = &experiment.scenario.stations;
+        let (stations, epoch) = (&experiment.scenario.stations, Epoch::first(experiment));
+        let condition = |it: &Station| Condition::new(it.role, epoch.clone());
         Player {
             chaos: None,
             requests: None,
-            board: Scoreboard::new(stations.len()),
+            board: Scoreboard::new(epoch.fleet.clone()),
             injected: Vec::new(),
             air_lost: false,
             script: Script::new(*experiment.timing(), &experiment.scenario.faults),
             now: Time::BeforeFirstRun,
-            conditions: stations.iter().map(|it| Condition::new(it.role)).collect(),
+            conditions: stations.iter().map(condition).collect(),
             queues: stations.iter().map(|_| Queue::default()).collect(),
             backups: HashMap::new(),
             cuts: Vec::new(),
@@ -107,7 +111,7 @@ impl<'a, S: Backend> Player<'a, S> {
             runs: Vec::new(),
             unasked: Vec::new(),
             was_any_pending: false,
-            fleet: experiment.setup.fleet.clone(),
+            epochs: BTreeMap::from([(0, epoch)]),
             experiment,
             backend,
             history,
@@ -210,9 +214,15 @@ impl<'a, S: Backend> Player<'a, S> {
 
     /// The rovers that can be asked.
     fn rovers_up(&self) -> Vec<StationId> {
-        let mut rovers = self.experiment.scenario.rovers();
-        rovers.retain(|&rover| self.conditions[usize::from(rover)].is_up());
-        rovers
+        self.rovers_of(Run::MAX, true)
+    }
+
+    /// Those of the rovers of `run` that are `up` now, or that are not.
+    fn rovers_of(&self, run: Run, up: bool) -> Vec<StationId> {
+        let fleet = &self.epoch(run).fleet;
+        let stations = (0..).zip(&self.conditions);
+        let rovers = stations.filter(|(id, it)| fleet.is_rover(*id) && it.is_up() == up);
+        rovers.map(|it| it.0).collect()
     }
 }
 

@@ -20,12 +20,9 @@ impl<S: Backend> Player<'_, S> {
             answers = self.ask(run)?;
         }
         self.was_any_pending = answers.iter().any(is_pending);
-        if let Some(fleet) = self.backend.retimed_fleet(self.fleet.timing(), run) {
-            self.fleet = fleet;
-        }
         self.record_joined(run);
         self.history.flush()?;
-        let rovers = self.experiment.setup.fleet.rovers();
+        let rovers = self.fleet().rovers();
         let report = RunSummary {
             costs: self.backend.measure_run(),
             ..RunSummary::new(run, rovers, &answers, self.run_started.elapsed())
@@ -33,9 +30,7 @@ impl<S: Backend> Player<'_, S> {
         self.board.lock().post(&report, &answers);
         self.observer.run_ended(&report)?;
         if report.committed == 0 {
-            let mut down = self.experiment.scenario.rovers();
-            down.retain(|&id| !self.conditions[usize::from(id)].is_up());
-            self.unasked.push((run, down));
+            self.unasked.push((run, self.rovers_of(run, false)));
         }
         self.runs.push(report);
         Ok(())
@@ -92,10 +87,19 @@ impl<S: Backend> Player<'_, S> {
     }
 
     pub(super) fn ask(&mut self, run: Run) -> Result<Vec<(StationId, RunAnswer)>> {
-        let (rovers, asked) = (self.rovers_up(), self.now);
+        let (rovers, asked) = (self.rovers_of(run, true), self.now);
         let answers = self.backend.ask(run, &rovers)?;
         self.read_clock()?;
-        let answers: Vec<_> = rovers.into_iter().zip(answers).collect();
+        let mut answers: Vec<_> = rovers.into_iter().zip(answers).collect();
+        if run == self.runs.len() as Run {
+            self.follow_epoch(run, &answers);
+            // What a station says once it is shut out matters only if it claims a commit.
+            let rovers = self.rovers_up();
+            answers.retain(|(id, told)| {
+                rovers.binary_search(id).is_ok()
+                    || told.outcome().is_some_and(|it| it.decision.is_some())
+            });
+        }
         for (station, told) in &answers {
             if let RunAnswer::Silent(why) = told {
                 self.observer

@@ -43,7 +43,7 @@ impl RunSummary {
             run,
             committed,
             aborted: told - committed,
-            silent: rovers - told,
+            silent: rovers.saturating_sub(told),
             excluded: decision.map(|decision| decision.excluded.clone()),
             result: decision.map(|decision| decision.result.clone()),
             wall_seconds: took.as_millis() as f64 / 1e3,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Catalog, Fleet, Run, StationId};
+use quiet_mesh_core::{Catalog, Fleet, StationId};
 
 use super::identity::{ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
@@ -34,13 +34,17 @@ pub(super) struct Epochs<'a> {
 
 /// The epoch in force: the latest that the station has entered, or else its earliest.
 pub(crate) fn current(folder: &Folder, catalog: &Catalog) -> Result<Identity> {
+    Identity::load(&folder.epoch(epoch_of(folder)?), catalog)
+}
+
+/// The number of the epoch that this folder is in.
+pub fn epoch_of(folder: &Folder) -> Result<u32> {
     folder.check()?;
     let all = numbers(folder)?;
     let entered = all.iter().rfind(|&&it| is_entered(folder, it));
     let kept = all.iter().find(|&&it| !is_erased(folder, it));
-    let epoch = entered.max(kept).or(all.last());
-    let epoch = epoch.with_context(|| format!("{} is empty", folder.identity().display()))?;
-    Identity::load(&folder.epoch(*epoch), catalog)
+    let epoch = entered.max(kept).or(all.last()).copied();
+    epoch.with_context(|| format!("{} is empty", folder.identity().display()))
 }
 
 /// The epochs before `running` that the station has been in, and still has the keys of, in order.
@@ -66,10 +70,10 @@ pub fn station_of(folder: &Folder, catalog: &Catalog) -> Result<StationId> {
     Ok(current(folder, catalog)?.id())
 }
 
-/// The fleet of the epoch that this folder is in, and its first run.
-pub fn fleet_of(folder: &Folder, catalog: &Catalog) -> Result<(Arc<Fleet>, Run)> {
+/// The fleet of the epoch that this folder is in, and its roster.
+pub fn fleet_of(folder: &Folder, catalog: &Catalog) -> Result<(Arc<Fleet>, Roster)> {
     let identity = current(folder, catalog)?;
-    Ok((identity.fleet.clone(), identity.first_run()))
+    Ok((identity.fleet, identity.card.roster))
 }
 
 impl<'a> Epochs<'a> {

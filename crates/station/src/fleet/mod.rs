@@ -19,7 +19,7 @@ mod taken_back;
 mod terrain;
 mod timeliness;
 
-pub use epochs::{fleet_of, station_of};
+pub use epochs::{epoch_of, fleet_of, station_of};
 pub use hazards::Hazards;
 pub(crate) use identity::Identity;
 pub(crate) use install::signed_serial;

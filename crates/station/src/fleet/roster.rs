@@ -59,7 +59,7 @@ pub struct Roster {
     pub algorithms: Vec<String>,
     /// The fields that an algorithm added since would make optional. They stay as stores hold them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) plain_fields: Vec<String>,
+    pub plain_fields: Vec<String>,
     /// The fields that only an epoch which was taken back has used. They keep their inputs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub kept_fields: Vec<Field>,
@@ -74,7 +74,7 @@ pub struct Roster {
     pub fence: Option<Fence>,
     /// The epoch in which each station's hardware joined, unless that was the first.
     #[serde(default)]
-    pub(crate) joined: BTreeMap<StationId, u32>,
+    pub joined: BTreeMap<StationId, u32>,
     /// The earlier epochs that may have committed the latest run, each with its quorum.
     #[serde(default)]
     pub(crate) old_quorums: Vec<(u32, usize)>,

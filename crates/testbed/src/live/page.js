@@ -153,7 +153,7 @@ function showRuns({ runs }) {
     value?.constructor === Object ? Object.entries(value).map(([key, it]) => `${key} ${text(it)}`).join(", ") : text(value);
   const outcome = (run) => {
     if (!run.committed) return run.aborted ? "aborted" : "no answer";
-    return run.excluded.length === fleet.rovers ? "committed with no members" : result(run.result);
+    return run.excluded.length === run.committed + run.aborted + run.silent ? "committed with no members" : result(run.result);
   };
   const row = (run) => [
     run.run,

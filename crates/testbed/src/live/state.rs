@@ -1,12 +1,11 @@
 //! What the live page shows.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::body::Bytes;
 use quiet_mesh_client::{Client, FenceReport, Status};
-use quiet_mesh_core::{FenceMap, Place, Run, StationId, Time, Timing};
+use quiet_mesh_core::{Fleet, Place, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::Control;
 use quiet_mesh_scenario::{Map, Scenario};
 use quiet_mesh_sim::Power;
@@ -36,14 +35,14 @@ pub(super) struct Watcher {
     timing: Timing,
     scenario: Scenario,
     apertures: Option<OpenApertures>,
-    fence: Option<Arc<FenceMap>>,
     /// What the last run told of the fence, and the corners of the floor that is not served.
     report: Option<(FenceReport, Vec<Place>)>,
     /// The run in which each station was last seen to have voted.
     voted: Vec<Option<Run>>,
     /// The maps of this run and of the last, each after so many moves, and their event.
     drawn: Option<([usize; 2], [Map; 2], Bytes)>,
-    fixed: Value,
+    /// The epoch of that event.
+    epoch: u32,
 }
 
 impl Watcher {
@@ -55,20 +54,24 @@ impl Watcher {
             timing: *experiment.timing(),
             scenario: scenario.clone(),
             apertures: OpenApertures::of(&experiment.setup),
-            fence: fleet.fence().cloned(),
             report: None,
             voted: vec![None; scenario.stations.len()],
             drawn: None,
-            fixed: json!({
-                "rovers": fleet.rovers(),
-                "quorum": fleet.quorum(),
-                "schedule": scenario.class.schedule,
-                "has_fence": fleet.fence().is_some(),
-                "roles": scenario.roles(),
-                "names": Vec::from_iter(scenario.stations.iter().map(|it| &it.name)),
-                "post_ids": Vec::from_iter(scenario.posts.iter().map(|post| post.id)),
-            }),
+            epoch: fleet.epoch(),
         }
+    }
+
+    fn describe(&self, fleet: &Fleet) -> Value {
+        let scenario = &self.scenario;
+        json!({
+            "rovers": fleet.rovers(),
+            "quorum": fleet.quorum(),
+            "schedule": fleet.class().schedule,
+            "has_fence": fleet.fence().is_some(),
+            "roles": fleet.roles()[..scenario.stations.len()],
+            "names": Vec::from_iter(scenario.stations.iter().map(|it| &it.name)),
+            "post_ids": Vec::from_iter(scenario.posts.iter().map(|post| post.id)),
+        })
     }
 
     pub fn view(&mut self, is_last: bool) -> View {
@@ -84,6 +87,7 @@ impl Watcher {
             (Time::At { run, slot }, _) => (run, slot.min(timing.slots_per_run)),
         };
         let mut up = self.scenario.rovers();
+        up.retain(|&id| scores.fleet.is_rover(id));
         up.retain(|&id| scores.power[usize::from(id)] == Power::Up && !is_last);
         let mut stations = Vec::from_iter(scores.power.iter().map(|power| match power {
             Power::Up => json!({}),
@@ -108,7 +112,8 @@ impl Watcher {
 
         let runs = [run, scores.runs.front().map_or(run, |last| last.run)];
         let moves = runs.map(|run| self.scenario.moves.partition_point(|step| step.run <= run));
-        let drawn = self.drawn.take().filter(|it| it.0 == moves);
+        let epoch = std::mem::replace(&mut self.epoch, scores.fleet.epoch());
+        let drawn = (self.drawn.take()).filter(|it| it.0 == moves && epoch == self.epoch);
         let drawn = drawn.unwrap_or_else(|| {
             let maps = runs.map(|run| self.map(run));
             let svgs = [
@@ -118,7 +123,10 @@ impl Watcher {
             (
                 moves,
                 maps,
-                event("map", &json!({ "svgs": svgs, "fleet": self.fixed })),
+                event(
+                    "map",
+                    &json!({ "svgs": svgs, "fleet": self.describe(&scores.fleet) }),
+                ),
             )
         });
         let (_, maps, map_event) = self.drawn.insert(drawn);
@@ -179,7 +187,7 @@ impl Watcher {
     /// Takes the relays that are down from the last result, or after an abort from a rover. What an
     /// earlier run told is dropped.
     fn follow_fence(&mut self, scores: &Scores, up: &[StationId]) {
-        let Some((fence, last)) = self.fence.as_ref().zip(scores.runs.front()) else {
+        let Some((fence, last)) = scores.fleet.fence().zip(scores.runs.front()) else {
             return;
         };
         if self.report.as_ref().is_some_and(|it| it.0.run >= last.run) {

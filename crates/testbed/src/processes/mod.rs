@@ -9,7 +9,7 @@ mod program;
 mod stations;
 mod waiters;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{self, Path};
 use std::sync::Arc;
@@ -18,10 +18,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_client::{Client, Error, RunReport, RunStatus};
-use quiet_mesh_core::{Catalog, Fate, Fleet, Input, Place, Role, Run, StationId, Time, Timing};
+use quiet_mesh_core::{Catalog, Fate, Input, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
 use quiet_mesh_sim::air::{Medium, TapOptions};
-use quiet_mesh_station::{Secret, fleet_of, provision};
+use quiet_mesh_station::{Secret, epoch_of, fleet_of, provision};
 use serde_json::{Map, Value, json};
 
 use crate::cluster::ClusterSettings;
@@ -32,7 +32,7 @@ pub(crate) use exchanges::ask_all;
 pub(crate) use load::Load;
 use program::Program;
 use quiet_mesh_sim::player::{
-    Backend, Experiment, InputReply, PlayTotals, ProcessUsage, RunAnswer, Tick,
+    Backend, Epoch, Experiment, InputReply, PlayTotals, ProcessUsage, RunAnswer, Tick,
 };
 use stations::{Backup, Stations};
 use waiters::{Waiters, spread};
@@ -53,6 +53,8 @@ pub(crate) struct Processes<'a> {
     /// Set by Ctrl-C.
     stop: &'a AtomicBool,
     catalog: &'a Catalog,
+    /// Those that any station has been in, by number.
+    epochs: BTreeMap<u32, Arc<Epoch>>,
     timing: Timing,
     clock: Clock,
     /// The seconds that a run must last, and when the latest began.
@@ -106,6 +108,7 @@ impl<'a> Processes<'a> {
             )?,
             stop,
             catalog: &experiment.catalog,
+            epochs: BTreeMap::new(),
             timing: *experiment.timing(),
             clock: settings.clock,
             pace: settings.pace,
@@ -153,6 +156,24 @@ impl<'a> Processes<'a> {
         }
     }
 
+    /// A folder cannot always be read while its station changes over.
+    fn epoch(&mut self, id: StationId) -> Option<Arc<Epoch>> {
+        let folder = self.stations.folder(id);
+        if let Some(known) = self.epochs.get(&epoch_of(&folder).ok()?) {
+            return Some(known.clone());
+        }
+        let (fleet, roster) = fleet_of(&folder, self.catalog).ok()?;
+        let epoch = Arc::new(Epoch {
+            fleet,
+            first_run: roster.first_run,
+            algorithms: roster.algorithms,
+            plain_fields: roster.plain_fields,
+            joined: roster.joined,
+        });
+        self.epochs.insert(roster.epoch, epoch.clone());
+        Some(epoch)
+    }
+
     fn note_frozen(&mut self, suspects: &[StationId]) {
         let is_frozen = |&id: &StationId| self.stations.is_up(id) && self.stations.is_still(id);
         self.frozen = suspects.iter().copied().filter(is_frozen).collect();
@@ -171,16 +192,8 @@ impl<'a> Processes<'a> {
 impl Backend for Processes<'_> {
     type Backup = Backup;
 
-    fn retimed_fleet(&self, known: &Timing, run: Run) -> Option<Arc<Fleet>> {
-        if *known == self.timing {
-            return None;
-        }
-        let fleet = |id| fleet_of(&self.stations.folder(id), self.catalog).ok();
-        let ids = (0..).take(self.timing.stations);
-        let (fleet, first_run) = ids
-            .filter_map(fleet)
-            .find(|it| *it.0.timing() == self.timing)?;
-        (first_run <= run).then_some(fleet)
+    fn epochs(&mut self, stations: &[StationId]) -> Vec<Option<Arc<Epoch>>> {
+        stations.iter().map(|&id| self.epoch(id)).collect()
     }
 
     fn play(&mut self, until: Time, hold: Time) -> Result<Tick> {

@@ -17,7 +17,7 @@ use quiet_mesh_sim::player::ProcessUsage;
 pub(super) struct Stations {
     program: Program,
     out: PathBuf,
-    /// By id. A dead station has none.
+    /// By id. A dead station has none, and one that an epoch has added has no place.
     children: Vec<Option<Child>>,
     paused: Vec<bool>,
     /// What the dead have cost.
@@ -55,7 +55,7 @@ impl Stations {
     }
 
     pub fn is_up(&self, id: StationId) -> bool {
-        self.children[usize::from(id)].is_some() && !self.paused[usize::from(id)]
+        matches!(self.children.get(usize::from(id)), Some(Some(_))) && !self.paused[usize::from(id)]
     }
 
     /// Starts them side by side, from a pool whose threads last as long as this process.
@@ -95,7 +95,7 @@ impl Stations {
 
     /// How the station ended, if it has though nobody killed it.
     pub fn exit(&mut self, id: StationId) -> Option<Exit> {
-        let exit = self.children[usize::from(id)].as_mut()?.exit()?;
+        let exit = self.children.get_mut(usize::from(id))?.as_mut()?.exit()?;
         self.children[usize::from(id)] = None;
         Some(exit)
     }

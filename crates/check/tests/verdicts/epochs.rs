@@ -1,0 +1,89 @@
+//! Records whose roster, algorithms or season change.
+
+use quiet_mesh_check::*;
+use serde_json::Value;
+
+use crate::story::*;
+
+fn epoch(story: Story, rovers: &[StationId], season: u32) -> Story {
+    let epoch = RecordedEpoch {
+        run: story.next_run(),
+        rovers: rovers.iter().copied().collect(),
+        season,
+        ..RecordedEpoch::default()
+    };
+    story.event(RecordedEvent::Epoch(epoch))
+}
+
+/// Plays a run that `rovers` were owed, and commit.
+fn play(mut story: Story, rovers: &[StationId], excluded: &[StationId], sums: [u64; 2]) -> Story {
+    let run = story.next_run();
+    let mut members = rovers.iter().filter(|it| !excluded.contains(it));
+    let mut result = season(&[], sums, run.checked_sub(1));
+    result["count"] = members.clone().count().into();
+    result["coordinator"] = members.next().map_or(Value::Null, |&it| it.into());
+    story.clock = ClockReading::at(run, DEADLINE);
+    for &rover in rovers {
+        story = story.outcome(commit(rover, run, excluded, result.clone()));
+    }
+    story.joined(run, rovers)
+}
+
+/// Run 0 has counted 10 at rover 0 and 5 at rover 2, which has taken 3 more since.
+fn begun() -> Story {
+    play(Story::new().add(0, 10).add(2, 5), &ALL, &[], [15, 15]).add(2, 3)
+}
+
+#[test]
+fn a_retired_rover_leaves_its_counted_tally_in_the_season_s_sum_alone() {
+    let retired = |sums| play(epoch(begun(), &[0, 1], 0), &[0, 1], &[], sums);
+    assert!(retired([10, 15]).report().passed);
+    retired([15, 15]).breaks(&[Rule::Exact, Rule::Season]);
+    retired([10, 10]).breaks(&[Rule::Season]);
+    retired([10, 18]).breaks(&[Rule::Season]);
+    retired([10, 15]).outcome(abort(2, 1)).breaks(&[]);
+    let commits = commit(2, 1, &[], Value::Null);
+    retired([10, 15])
+        .outcome(commits)
+        .breaks(&[Rule::WellFormed]);
+}
+
+#[test]
+fn an_added_rover_is_counted_and_owed_from_its_epoch_on() {
+    let added = || epoch(begun(), &[0, 1, 2, 3], 0).add(3, 4);
+    assert!(play(added(), &[0, 1, 2, 3], &[], [22, 22]).report().passed);
+    play(added(), &[0, 1, 2, 3], &[], [18, 18]).breaks(&[Rule::Counted]);
+    let report = play(added(), &ALL, &[], [22, 22]).report();
+    assert_eq!(
+        Vec::from_iter(report.breach_counts.into_keys()),
+        [Rule::Ends, Rule::Exact]
+    );
+}
+
+#[test]
+fn a_new_season_has_only_the_inputs_that_no_run_had_counted() {
+    let opened = || play(epoch(begun(), &ALL, 1), &ALL, &ALL, [0, 0]);
+    assert!(play(opened(), &ALL, &[], [3, 3]).report().passed);
+    play(opened(), &ALL, &[], [18, 18]).breaks(&[Rule::Exact]);
+    play(opened(), &ALL, &[], [0, 0]).breaks(&[Rule::Counted]);
+    play(epoch(begun(), &ALL, 1), &ALL, &ALL, [0, 15]).breaks(&[Rule::Season]);
+    assert!(!play(opened(), &ALL, &ALL, [0, 0]).report().passed);
+}
+
+#[test]
+fn a_correction_can_be_lost_only_with_its_season() {
+    let lost = |season, sums: [[u64; 2]; 2]| {
+        let taken = RecordedEvent::Taken {
+            offer: 3,
+            first_run: 1,
+        };
+        let story = begun()
+            .offer(2, "tally", OfferedChange::Subtract(4))
+            .event(taken);
+        let story = play(story, &ALL, &[2], [10, 15]);
+        let story = play(epoch(story, &ALL, season), &ALL, &ALL, sums[0]);
+        play(story, &ALL, &[], sums[1]).fate(3, ToldFate::Lost)
+    };
+    lost(1, [[0, 0], [3, 3]]).breaks(&[]);
+    lost(0, [[0, 15], [14, 14]]).breaks(&[Rule::Reported]);
+}

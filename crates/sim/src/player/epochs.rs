@@ -1,0 +1,134 @@
+//! Follows the epochs that an operator gives to a running fleet.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quiet_mesh_check::{RecordedEpoch, RecordedEvent, RecordedFault};
+use quiet_mesh_core::{Fleet, Role, Run, StationId};
+
+use super::Player;
+use super::backend::{Backend, RunAnswer};
+use super::experiment::Experiment;
+
+/// One epoch, as a station's folder has it.
+pub struct Epoch {
+    pub fleet: Arc<Fleet>,
+    pub first_run: Run,
+    pub algorithms: Vec<String>,
+    pub plain_fields: Vec<String>,
+    /// The epoch in which each station's hardware joined, unless that was the first.
+    pub joined: BTreeMap<StationId, u32>,
+}
+
+impl Epoch {
+    pub(super) fn first(experiment: &Experiment) -> Arc<Self> {
+        Arc::new(Epoch {
+            fleet: experiment.setup.fleet.clone(),
+            first_run: 0,
+            algorithms: experiment.scenario.algorithms.clone(),
+            plain_fields: Vec::new(),
+            joined: BTreeMap::new(),
+        })
+    }
+
+    fn hardware(&self, id: StationId) -> u32 {
+        self.joined.get(&id).copied().unwrap_or(0)
+    }
+}
+
+impl<S: Backend> Player<'_, S> {
+    /// The epoch in which the fleet played `run`, or plays now.
+    pub(super) fn epoch(&self, run: Run) -> &Arc<Epoch> {
+        let latest = self.epochs.range(..=run).next_back();
+        latest.expect("the first epoch is from run 0").1
+    }
+
+    pub(super) fn fleet(&self) -> &Fleet {
+        &self.epoch(Run::MAX).fleet
+    }
+
+    /// Finds the epoch of the latest `run`. Only one epoch can commit it, whoever has missed the
+    /// news, so that is the one. With no commit, it is that of most of the rovers that answered.
+    pub(super) fn follow_epoch(&mut self, run: Run, answers: &[(StationId, RunAnswer)]) {
+        let stations = Vec::from_iter((0..).take(self.conditions.len()));
+        let held = self.backend.epochs(&stations);
+        for (condition, held) in self.conditions.iter_mut().zip(&held) {
+            // A station changes over at the deadline before an epoch's first run.
+            if let Some(held) = held.as_ref().filter(|it| it.first_run <= run) {
+                condition.epoch = held.clone();
+            }
+        }
+        let mut support = BTreeMap::new();
+        for (id, told) in answers {
+            let epoch = &self.conditions[usize::from(*id)].epoch;
+            let ((commits, rovers), _) =
+                (support.entry(epoch.fleet.epoch())).or_insert(((0, 0), epoch));
+            *commits += usize::from(told.outcome().is_some_and(|it| it.decision.is_some()));
+            *rovers += 1;
+        }
+        let found = support.into_values().max_by_key(|it| it.0);
+        // Those that have missed an epoch do not take the fleet back, unless they commit.
+        let known = self.fleet().epoch();
+        let is_news = |((commits, _), it): &(_, &Arc<Epoch>)| {
+            it.fleet.epoch() > known || it.fleet.epoch() < known && *commits > 0
+        };
+        if let Some((_, epoch)) = found.filter(is_news) {
+            self.begin_epoch(run, epoch.clone());
+        }
+        for (id, held) in stations.into_iter().zip(held) {
+            held.inspect(|held| self.follow_hardware(id, held));
+        }
+    }
+
+    fn begin_epoch(&mut self, run: Run, epoch: Arc<Epoch>) {
+        let (fleet, ids) = (&epoch.fleet, (0..).take(epoch.fleet.roles().len()));
+        self.history.event(RecordedEvent::Epoch(RecordedEpoch {
+            run,
+            rovers: ids.filter(|&id| fleet.is_rover(id)).collect(),
+            algorithms: epoch.algorithms.clone(),
+            plain_fields: epoch.plain_fields.clone(),
+            season: fleet.season(),
+        }));
+        let note = format!("run {run} is in epoch {}", fleet.epoch());
+        self.observer.note(&note);
+        self.board.lock().fleet = fleet.clone();
+        self.epochs.insert(run, epoch);
+    }
+
+    /// To clients, an id that passes to other hardware has lost its disk. That lasts for as long as its
+    /// folder, which is in the epoch `held`, is not the hardware that the fleet goes by.
+    pub(super) fn follow_hardware(&mut self, id: StationId, held: &Epoch) {
+        let (epoch, hardware) = (self.epoch(Run::MAX).clone(), held.hardware(id));
+        let condition = &mut self.conditions[usize::from(id)];
+        let is_new = std::mem::replace(&mut condition.hardware, hardware) != hardware;
+        let is_stranger = match epoch.fleet.roles()[usize::from(id)] {
+            Role::Retired => is_new || condition.is_stranger,
+            _ => hardware != epoch.hardware(id),
+        };
+        let was_stranger = std::mem::replace(&mut condition.is_stranger, is_stranger);
+        if !is_new && is_stranger == was_stranger {
+            return;
+        }
+        condition.lost_disk = true;
+        if !was_stranger {
+            self.history.fault(RecordedFault::Wipe, &[id], false);
+        }
+        if !is_stranger {
+            self.history.fault(RecordedFault::Wipe, &[id], true);
+        }
+        self.note_moment();
+    }
+
+    /// Whether these `rovers`, in ascending order, can commit the latest run. Until an epoch has
+    /// committed one, they must also be a quorum of each roster before it.
+    pub(super) fn is_quorum(&self, rovers: &[StationId]) -> bool {
+        let committed = self.runs.iter().rfind(|it| it.committed > 0);
+        let proven = committed.map_or(0, |it| self.epoch(it.run).fleet.epoch());
+        let mut old_rosters = self.fleet().old_rosters().iter();
+        rovers.len() >= self.fleet().quorum()
+            && old_rosters.all(|old| {
+                let voters = rovers.iter().filter(|it| old.voters.contains(it));
+                old.epoch < proven || voters.count() >= old.quorum
+            })
+    }
+}

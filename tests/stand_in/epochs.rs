@@ -1,0 +1,117 @@
+//! Records of a cluster whose operator changes the roster, the algorithms or the season.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::common::{json, printed};
+use crate::running::{Running, wait_until};
+use crate::workbench::Workbench;
+
+/// Eight rovers and their fence, with clients that add all the time.
+struct Kept {
+    launcher: Running,
+    bench: Workbench,
+    latest: String,
+}
+
+impl Kept {
+    fn start() -> Self {
+        let bench = Workbench::generate("canyon --stations 8 --length 300");
+        let line = "cluster mesh --out out --keep-running --pace 0.2 --load 40";
+        let kept = Kept {
+            launcher: Running::start(&bench, line),
+            bench,
+            latest: "out/fleet".to_owned(),
+        };
+        kept.play_past(1);
+        kept
+    }
+
+    fn played(&self) -> usize {
+        self.bench.lines("out", "joined").len()
+    }
+
+    fn play_past(&self, run: usize) {
+        wait_until(|| self.played() > run);
+    }
+
+    /// Announces an epoch, and returns its first run.
+    fn announce(&mut self, changes: &str) -> usize {
+        // The clock stands while the launcher does, at the end of the run.
+        self.launcher.signal(Signal::STOP);
+        let first_run = self.played() + 8;
+        let out = format!("epoch-{first_run}");
+        let after = format!("--after {} --first-run {first_run}", self.latest);
+        let provision = format!("provision mesh --out {out} {after} --over-the-air {changes}");
+        printed(&self.bench, &provision);
+        let rekey = format!("rekey out/fleet/station-0 --from {out}/announcement --catch-up");
+        printed(&self.bench, &rekey);
+        self.launcher.signal(Signal::CONT);
+        self.latest = out;
+        first_run
+    }
+
+    /// Puts the latest epoch's new hardware in the place of a station's old.
+    fn install(&self, id: u16) {
+        printed(&self.bench, &format!("fault out crash {id}"));
+        let folder = self.bench.join(format!("out/fleet/station-{id}"));
+        fs::remove_dir_all(&folder).unwrap();
+        let new = format!("{}/station-{id}", self.latest);
+        fs::rename(self.bench.join(new), folder).unwrap();
+        printed(&self.bench, "fault out heal");
+    }
+
+    /// Ends the cluster, has `check` pass its record, and returns the last run's result and who was owed it.
+    #[track_caller]
+    fn check(self) -> (Value, Value) {
+        self.launcher.end(Signal::INT);
+        let report = json(&self.bench, "check out");
+        assert_eq!(report["verdict"], "held", "{report}");
+        assert!(
+            !report["notes"].to_string().contains("agreement only"),
+            "{report}"
+        );
+        let owed = self.bench.lines("out", "joined").pop().unwrap();
+        let outcome = self.bench.lines("out", "outcome").pop().unwrap();
+        (outcome["result"].clone(), owed["stations"].clone())
+    }
+}
+
+#[test]
+fn a_record_that_spans_a_retirement_passes() {
+    let mut kept = Kept::start();
+    let first_run = kept.announce("--retire 7");
+    kept.play_past(first_run + 2);
+    let (result, owed) = kept.check();
+    assert_eq!(owed, json!([0, 1, 2, 3, 4, 5, 6]));
+    assert!(result["season_sum"].as_u64() > result["sum"].as_u64());
+}
+
+#[test]
+fn new_hardware_is_owed_runs_once_the_cluster_runs_it_in_its_epoch() {
+    let mut kept = Kept::start();
+    let first_run = kept.announce("--retire 7 --replace 5 --replace 6");
+    kept.install(5);
+    kept.play_past(first_run + 2);
+    kept.install(6);
+    kept.play_past(kept.played() + 3);
+    let first_run = kept.announce("--reinstate 7");
+    kept.install(7);
+    kept.play_past(first_run + 4);
+    let (result, owed) = kept.check();
+    assert_eq!(owed, json!([0, 1, 2, 3, 4, 5, 6, 7]));
+    assert_eq!(result["count"], 8);
+}
+
+#[test]
+fn a_record_that_spans_a_new_season_with_more_algorithms_passes() {
+    let mut kept = Kept::start();
+    let more = r#"["census", "top:2", "min:priority", "mean"]"#;
+    kept.bench.change(r#"["census"]"#, more);
+    let first_run = kept.announce("--new-season");
+    kept.play_past(first_run + 3);
+    let (result, _) = kept.check();
+    assert_eq!(result["min:priority"], json!({"station": 0, "value": 0}));
+}
