@@ -9,7 +9,7 @@ use crate::common::{json, printed};
 use crate::running::{Running, wait_until};
 use crate::workbench::Workbench;
 
-/// Eight rovers and their fence, with clients that add all the time.
+/// A few rovers and their fence, with clients that add all the time.
 struct Kept {
     launcher: Running,
     bench: Workbench,
@@ -18,7 +18,11 @@ struct Kept {
 
 impl Kept {
     fn start() -> Self {
-        let bench = Workbench::generate("canyon --stations 8 --length 300");
+        Kept::on("canyon --stations 8 --length 300")
+    }
+
+    fn on(mesh: &str) -> Self {
+        let bench = Workbench::generate(mesh);
         let line = "cluster mesh --out out --keep-running --pace 0.2 --load 40";
         let kept = Kept {
             launcher: Running::start(&bench, line),
@@ -114,4 +118,21 @@ fn a_record_that_spans_a_new_season_with_more_algorithms_passes() {
     kept.play_past(first_run + 3);
     let (result, _) = kept.check();
     assert_eq!(result["min:priority"], json!({"station": 0, "value": 0}));
+}
+
+#[test]
+fn a_rover_that_the_cluster_does_not_run_owes_it_no_outcome() {
+    let mut kept = Kept::on("canyon --stations 12 --length 300 --degree 6");
+    let stations = kept.bench.read("mesh/stations.csv");
+    let retired = stations
+        .lines()
+        .skip(1)
+        .position(|it| it.contains("retired"));
+    let id = retired.unwrap();
+    let row = stations.lines().nth(id + 1).unwrap();
+    let stations = stations.replace(row, &row.replace("retired", "rover"));
+    kept.bench.write("mesh/stations.csv", &stations);
+    let first_run = kept.announce(&format!("--reinstate {id}"));
+    kept.play_past(first_run + 2);
+    assert!(!kept.check().1.as_array().unwrap().contains(&id.into()));
 }

@@ -82,13 +82,23 @@ impl<S: Backend> Player<'_, S> {
 
     fn begin_epoch(&mut self, run: Run, epoch: Arc<Epoch>) {
         let (fleet, ids) = (&epoch.fleet, (0..).take(epoch.fleet.roles().len()));
+        let rovers = Vec::from_iter(ids.filter(|&id| fleet.is_rover(id)));
         self.history.event(RecordedEvent::Epoch(RecordedEpoch {
             run,
-            rovers: ids.filter(|&id| fleet.is_rover(id)).collect(),
+            rovers: rovers.iter().copied().collect(),
             algorithms: epoch.algorithms.clone(),
             plain_fields: epoch.plain_fields.clone(),
             season: fleet.season(),
         }));
+        // A rover that the scenario lacks has no process here, so to these clients it is down.
+        let known = self.experiment.scenario.rovers();
+        let is_new = |&id: &StationId| {
+            !known.contains(&id) && !self.epochs.values().any(|it| it.fleet.is_rover(id))
+        };
+        let added = Vec::from_iter(rovers.into_iter().filter(is_new));
+        if !added.is_empty() {
+            self.history.fault(RecordedFault::Crash, &added, false);
+        }
         let note = format!("run {run} is in epoch {}", fleet.epoch());
         self.observer.note(&note);
         self.board.lock().fleet = fleet.clone();

@@ -36,6 +36,9 @@ struct Anchor {
     /// How much of that time was put on to suit the present period.
     #[serde(default)]
     moved_up: Duration,
+    /// Whether the clock was lost, so that this is only the least that the time can be.
+    #[serde(default)]
+    is_guess: bool,
 }
 
 impl Anchor {
@@ -97,6 +100,11 @@ impl Folder {
         self.anchor.map_or(Duration::ZERO, |it| it.moved_up)
     }
 
+    /// Whether [`Self::air`] is that of a clock which was lost.
+    pub fn is_guess(&self) -> bool {
+        self.anchor.is_some_and(|it| it.is_guess)
+    }
+
     /// The fleet that was played last. Without it the channel waits for a station to name one.
     pub fn fleet(&self) -> Option<PublicFleet> {
         serde_json::from_slice(&fs::read(self.path.join(FLEET)).ok()?).ok()
@@ -115,15 +123,26 @@ impl Folder {
         }
     }
 
-    /// Raises the mark to `time`, and notes the real clock's `air` time, if that runs, and how far
-    /// it was `moved_up`.
-    pub fn note(&mut self, time: Time, air: Option<Duration>, moved_up: Duration) -> Result<()> {
+    /// Raises the mark to `time`, and notes the real clock's `air` time, if that runs, how far
+    /// it was `moved_up`, and whether it is a guess.
+    pub fn note(
+        &mut self,
+        time: Time,
+        air: Option<Duration>,
+        moved_up: Duration,
+        is_guess: bool,
+    ) -> Result<()> {
         let is_in_step = match (air, self.air()) {
-            (Some(air), Some(saved)) => air.abs_diff(saved) < DRIFT,
+            (Some(air), Some(saved)) => air.abs_diff(saved) < DRIFT && is_guess == self.is_guess(),
             (air, saved) => air == saved,
         };
         let at = SystemTime::now();
-        let anchor = air.map(|air| Anchor { air, at, moved_up });
+        let anchor = air.map(|air| Anchor {
+            air,
+            at,
+            moved_up,
+            is_guess,
+        });
         match is_in_step && time <= self.mark {
             true => Ok(()),
             false => self.save(time.max(self.mark), anchor),

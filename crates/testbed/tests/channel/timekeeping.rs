@@ -247,6 +247,32 @@ fn a_lost_clock_that_too_few_have_played_still_goes_by_the_others_computers() {
 }
 
 #[test]
+fn a_restart_leaves_a_clock_lost_until_most_rovers_have_played() {
+    for (playing, is_lost) in [(8, true), (10, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (started, mut config) = (Instant::now(), real_config(dir.path()));
+        config.patience = Duration::from_millis(300);
+        config.relays = (0..7).collect();
+        let mut channel = Running::start(&config);
+        let start = |id, began| {
+            let address = Address::of_channel(dir.path());
+            Station::remembering(address, id, every(2), (deadline(0), None), began)
+        };
+        let early = Vec::from_iter((0..playing).map(|id| start(id, None)));
+        channel.await_stations(&Vec::from_iter(0..playing));
+        let run = time_of(&mut channel).next_run();
+        early[0].first_told(at(run, 2));
+        channel.stop();
+        let mut channel = Running::start(&config);
+        let began = Some(started - Duration::from_secs(1000));
+        let _late = Vec::from_iter((playing..STATIONS).map(|id| start(id, began)));
+        channel.await_stations(&everyone());
+        assert_eq!(time_of(&mut channel) >= deadline(499), is_lost);
+        channel.stop();
+    }
+}
+
+#[test]
 fn the_computers_of_a_shard_with_an_empty_folder_do_not_move_the_shards_that_keep_time() {
     let dir = tempfile::tempdir().unwrap();
     let (mut configs, mut shards, mut stations) = shards::start(dir.path(), every(600), real);

@@ -64,6 +64,9 @@ impl Conductor {
         };
         // An early run would show the changeover to the posts.
         let air = air.filter(|_| previous.or(saved).is_none_or(|it| it.id == fleet.id));
+        if air.is_some() && previous.is_none() {
+            self.is_lost &= self.resolver.stage().folder.is_guess();
+        }
         self.set_pace(air);
         self.skip_to(time)?;
         if saved != Some(fleet) {
@@ -73,7 +76,7 @@ impl Conductor {
         if air.is_none() {
             self.mustering |= previous.is_some() || self.hold.is_none();
         } else if previous.is_none() {
-            (self.mustering, self.is_lost) = (false, false);
+            self.mustering = false;
             self.keep_deadline_back(&calendar);
         }
         self.skip_what_is_past(&calendar)

@@ -142,7 +142,7 @@ impl Conductor {
             self.resolver
                 .stage()
                 .folder
-                .note(self.time, None, self.moved_up)?;
+                .note(self.time, None, self.moved_up, self.is_lost)?;
         }
         Ok(())
     }
@@ -175,7 +175,12 @@ impl Conductor {
 
     pub(super) fn set_time(&mut self, time: Time) -> Result<()> {
         let folder = &mut self.resolver.stage().folder;
-        folder.note(time, self.pace.air_at(Instant::now()), self.moved_up)?;
+        folder.note(
+            time,
+            self.pace.air_at(Instant::now()),
+            self.moved_up,
+            self.is_lost,
+        )?;
         (self.time, self.phase) = (time, Phase::Reached);
         self.time_set = SystemTime::now();
         Ok(())

@@ -77,8 +77,8 @@ pub(crate) struct Conductor {
     restarted: Option<Instant>,
     /// The folder's mark when it started, or the later time that stations have shown it.
     known_time: Time,
-    /// Whether the real clock found no beat in its folder, and has not since been held, played by
-    /// most rovers, or shown the time by a shard that knows it.
+    /// Whether the real clock found no beat in its folder but a guess, and has not since been held,
+    /// played by most rovers, or shown the time by a shard that knows it.
     is_lost: bool,
     /// How far air time was put forward to suit the present period.
     moved_up: Duration,
