@@ -19,6 +19,8 @@ pub(super) struct Cursor {
     /// The first of the runs with no result that have left those bits since the last with one.
     /// However long ago a station voted for a run, it learns it once a committed run follows it.
     unproven_from: Option<Run>,
+    /// Whether a client named `next` as a run's number, and has been told of no run since.
+    is_asked_for: bool,
 }
 
 const WINDOW: Run = u64::BITS as Run;
@@ -39,7 +41,20 @@ impl Cursor {
             next,
             open: 0,
             unproven_from: None,
+            is_asked_for: false,
         }
+    }
+
+    /// Returns to `next` from a wrong clock. The runs that went by meanwhile may yet be learned, and
+    /// the bits no longer say which those are, so every run is open that the station did not commit.
+    fn go_back(&mut self, next: Run, records: &Records) -> Result<(), StoreError> {
+        let unproven_from = self.unproven_from.filter(|it| it + WINDOW < next);
+        let mut open = 0;
+        for run in next.saturating_sub(WINDOW)..next {
+            open = open << 1 | u64::from(records.report(run)?.status != RunStatus::Committed);
+        }
+        (self.next, self.open, self.unproven_from) = (next, open, unproven_from);
+        Ok(())
     }
 
     /// Moves past `run`, and past any before it that the station has no record of.
@@ -52,13 +67,13 @@ impl Cursor {
             self.open = self.open << 1 | 1;
         }
         (self.next, self.open) = (run + 1, self.open ^ u64::from(has_result));
+        self.is_asked_for = false;
     }
 
     /// The next report that is news, in one step of the cursor.
     fn step(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
-        // A client that asked for a later run has been told of none.
-        if let Some(run) = records.taken_back(self.next).filter(|_| self.open != 0) {
-            *self = Cursor::at(run);
+        if let Some(run) = records.taken_back(self.next).filter(|_| !self.is_asked_for) {
+            self.go_back(run, records)?;
         }
         for age in (0..self.next.min(WINDOW)).rev() {
             if self.open >> age & 1 == 1 {
@@ -97,6 +112,9 @@ impl Cursor {
 
 impl Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_asked_for {
+            return write!(f, "{}", self.next);
+        }
         write!(f, "{}-{:x}", self.next, self.open)?;
         (self.unproven_from).map_or(Ok(()), |run| write!(f, "-{run}"))
     }
@@ -112,6 +130,7 @@ impl FromStr for Cursor {
             next: parts.next().unwrap_or_default().parse()?,
             open: u64::from_str_radix(parts.next().unwrap_or("0"), 16)?,
             unproven_from: parts.next().map(str::parse).transpose()?,
+            is_asked_for: !text.contains('-'),
         })
     }
 }

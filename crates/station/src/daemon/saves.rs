@@ -9,12 +9,12 @@ use quiet_mesh_client::AbortReport;
 use quiet_mesh_core::{Record, Run, Stall, Write};
 
 use super::{Shared, State};
-use crate::store::RunNote;
+use crate::store::{Notes, RunNote};
 
 /// What the store is asked to do. Its end is reported to whoever began it, and to nobody else.
 pub(super) enum Save {
-    /// The node's write, and a note for each of its outcomes.
-    Write(Write, Vec<(Run, RunNote)>),
+    /// The node's write, and what goes with it.
+    Write(Write, Notes),
     /// Another try at a store that has failed, for which the node has nothing to write.
     Probe,
 }
@@ -96,7 +96,12 @@ impl State {
             Record::Outcome(run) => Some((run, self.saves.notes.get(&run)?.clone())),
             _ => None,
         });
-        let notes = notes.collect();
+        let has_gone_back = self.node.went_back_to().is_some();
+        let notes = Notes {
+            runs: notes.collect(),
+            taken_back_from: (self.node.saved_at().filter(|_| has_gone_back))
+                .map(|it| it.next_run()),
+        };
         Save::Write(write, notes)
     }
 

@@ -16,7 +16,7 @@ use std::sync::{Mutex, OnceLock, RwLock};
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use quiet_mesh_client::AbortReport;
-use quiet_mesh_core::{KEY_GENERATIONS, Receipt, Record, Run, Store, StoreError, Write};
+use quiet_mesh_core::{KEY_GENERATIONS, Outcome, Receipt, Record, Run, Store, StoreError, Write};
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,15 @@ pub(crate) struct RunNote {
     pub started_at: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub abort: Option<AbortReport>,
+}
+
+/// What a station saves with a write of the core's.
+#[derive(Default)]
+pub(crate) struct Notes {
+    /// One for each of its outcomes.
+    pub runs: Vec<(Run, RunNote)>,
+    /// If the station has been on a wrong clock, the next run to start. Any abort from there on was told on that.
+    pub taken_back_from: Option<Run>,
 }
 
 struct Writer {
@@ -170,27 +179,29 @@ impl RedbStore {
 
     /// [`Store::put`] for a store that other threads read meanwhile. One thread writes at a time.
     pub fn save(&self, write: &Write) -> Result<(), StoreError> {
-        self.save_noted(write, &[])
+        self.save_noted(write, &Notes::default())
     }
 
-    pub(crate) fn save_noted(
-        &self,
-        write: &Write,
-        notes: &[(Run, RunNote)],
-    ) -> Result<(), StoreError> {
+    pub(crate) fn save_noted(&self, write: &Write, notes: &Notes) -> Result<(), StoreError> {
         if self.lacks_keys.load(SeqCst) {
             self.prepare().inspect_err(|fault| self.report(fault))?;
         }
         self.write(write, notes)
     }
 
-    fn write(&self, write: &Write, notes: &[(Run, RunNote)]) -> Result<(), StoreError> {
+    fn write(&self, write: &Write, notes: &Notes) -> Result<(), StoreError> {
+        let taken_back =
+            (notes.taken_back_from).map_or(Ok(Vec::new()), |it| self.aborts_from(it))?;
         self.change(|table| {
+            for &run in &taken_back {
+                table.remove(Record::Outcome(run).key())?;
+                table.remove((NOTES, run))?;
+            }
             let is_apart = |record| record == Record::OwnEntry && self.own_files.is_some();
             for (record, bytes) in write.iter().filter(|it| !is_apart(it.0)) {
                 table.insert(record.key(), &**bytes)?;
             }
-            for (run, note) in notes {
+            for (run, note) in &notes.runs {
                 table.insert((NOTES, *run), &*serde_json::to_vec(note)?)?;
             }
             // Faster than keys arrive, and never so many that a write is slow.
@@ -205,6 +216,17 @@ impl RedbStore {
         })?;
         self.own_files.iter().for_each(|files| files.note(write));
         Ok(())
+    }
+
+    /// The runs from `first` on that are saved as aborted.
+    fn aborts_from(&self, mut first: Run) -> Result<Vec<Run>, StoreError> {
+        let mut aborts = Vec::new();
+        while let Some(run) = self.first_run(Record::Outcome, first)? {
+            let outcome = Outcome::load(run, self)?;
+            aborts.extend(outcome.filter(|it| it.decision.is_none()).map(|it| it.run));
+            first = run + 1;
+        }
+        Ok(aborts)
     }
 
     /// Saves what opening has repaired or upgraded, which takes several syncs, and the keys of a lost

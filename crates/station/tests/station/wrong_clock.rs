@@ -6,7 +6,7 @@ use quiet_mesh_client::{Fate, RunStatus, Submission};
 use quiet_mesh_core::{Run, Time};
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Daemon, Folder, Roster, enter_begun_epochs};
+use quiet_mesh_station::{Daemon, Folder, Roster, enter_begun_epochs, read_history};
 
 use crate::epochs::{await_epoch, install, provision_next};
 use crate::events::Stream;
@@ -71,6 +71,47 @@ fn a_first_reading_that_is_far_ahead_erases_no_key_and_loses_no_input() {
     assert_eq!(Stream::of(&site, 3, "901-1").through(3), [2, 3]);
     wait_until(|| holds_keys_of(&site.folder(3), 1) == [false; 2]);
     assert!(site.offer(3, 7, Some("b")).unwrap().repeat);
+}
+
+#[test]
+fn a_stream_that_has_only_the_wrong_time_goes_back_unless_its_client_asked_for_that_run() {
+    let mut site = counted_site();
+    mislead(&site, 899, 900);
+    site.start_stations([3]);
+    let mut asked = Stream::of(&site, 3, "4");
+    site.play_through(2);
+    assert_eq!(Stream::of(&site, 3, "901-0").through(2), [2]);
+    site.play_through(4);
+    assert_eq!(asked.through(4), [4]);
+}
+
+#[test]
+fn a_stream_tells_the_runs_that_went_by_while_the_clock_was_wrong() {
+    let mut site = counted_site();
+    mislead(&site, 899, 900);
+    site.play_through(3);
+    site.start_stations([3]);
+    site.play_through(8);
+    let mut told = Stream::of(&site, 3, "901-ffffffffffffffff").through(8);
+    told.sort_by_key(serde_json::Value::as_u64);
+    assert_eq!(told, Vec::from_iter(2..=8));
+}
+
+#[test]
+fn the_outcomes_of_runs_that_are_taken_back_leave_the_store() {
+    let mut site = counted_site();
+    mislead(&site, 7, 8);
+    site.start_stations([3]);
+    site.play_through(3);
+    site.stop(3);
+    let history = read_history(&site.folder(3), &Default::default(), 0).unwrap();
+    assert_eq!(
+        Vec::from_iter(history.runs.iter().map(|it| it.run)),
+        [0, 1, 2, 3]
+    );
+    site.play_through(9);
+    site.start_stations([3]);
+    assert_eq!(site.report(3, 8).status, RunStatus::NoRecord);
 }
 
 #[test]
