@@ -1,13 +1,18 @@
-# A restart made a lost clock sure of its guess
+# A lost clock took its own guess for the time
 
 **Found by** an independent test of the radio, by a model.
 
-**How it showed.** A fleet was restored from after run 1 of 12, and the channel's folder was lost. The relays came up, the channel was restarted, and then the rovers came. Runs 3 to 6, which had committed with sum 1,000, committed again with 0.
+A fleet was restored from after run 1, and the channel's folder was lost. The relays came up first, so the [lost clock](bug-a-lost-clock-heard-the-wrong-stations.md) played from run 2. In both cases below
+it then stayed there when the rovers came, and runs that had committed with sum 1,000 committed again with 0.
 
-**Cause.** A [lost clock](bug-a-lost-clock-heard-the-wrong-stations.md) saved its time in `clock.json` like any other, and knew that it was lost only in memory. After a restart it asked no station.
+| Trigger | Cause | Fix |
+|---|---|---|
+| The channel was restarted meanwhile | It saved its time in `clock.json` like any other, and knew that it was lost only in memory | The file says whether its time is a guess, and from which run that has been played |
+| The same | The relays came back with the time that the guess had given them, and outvoted the rovers | A station that has played on the guess and agrees with it has no vote |
+| A shard had one rover, which came up with the relays | That was most of the shard's rovers, so it told the others that the time was known | A shard's beat has its count of rovers on the air, and it takes over half of the whole roster's |
 
-**Fix.** `clock.json` says whether its time is a guess. A clock that starts from one is still lost.
+**Tests.** `a_restart_leaves_a_clock_lost_until_most_rovers_have_played` and `a_shard_whose_only_rover_has_played_…`. Each was seen to fail without its fix.
 
-**Test.** `a_restart_leaves_a_clock_lost_until_most_rovers_have_played`, which was seen to fail without the fix.
+**Wrong guess.** The first row's fix passed its test and not the case, since the toy stations did not time the runs that they played. They do now.
 
-**Cost.** One more sync, when the clock is found. A file of 0.5.0 is taken to know the time.
+**Cost.** The channel's protocol is 7. A `clock.json` of 0.5.0 is taken to know the time.

@@ -11,7 +11,7 @@ use crate::Planning;
 use crate::control::Clock;
 
 /// The version of this protocol.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
 
 /// The limit on a message that carries no plan and no frame.
 pub const MAX_SMALL_MESSAGE: usize = 1024;

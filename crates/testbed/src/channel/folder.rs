@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use mio::net::UnixListener;
-use quiet_mesh_core::Time;
+use quiet_mesh_core::{Run, Time};
 use quiet_mesh_radio::{PublicFleet, with_short_path};
 use serde::{Deserialize, Serialize};
 
@@ -36,9 +36,14 @@ struct Anchor {
     /// How much of that time was put on to suit the present period.
     #[serde(default)]
     moved_up: Duration,
-    /// Whether the clock was lost, so that this is only the least that the time can be.
-    #[serde(default)]
-    is_guess: bool,
+    guess: Option<Guess>,
+}
+
+/// The time of a clock that is lost, which is only the least that the true time can be.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Guess {
+    /// The first run that it has played to any station.
+    pub played_from: Option<Run>,
 }
 
 impl Anchor {
@@ -100,9 +105,9 @@ impl Folder {
         self.anchor.map_or(Duration::ZERO, |it| it.moved_up)
     }
 
-    /// Whether [`Self::air`] is that of a clock which was lost.
-    pub fn is_guess(&self) -> bool {
-        self.anchor.is_some_and(|it| it.is_guess)
+    /// Set if [`Self::air`] is that of a clock which was lost.
+    pub fn guess(&self) -> Option<Guess> {
+        self.anchor?.guess
     }
 
     /// The fleet that was played last. Without it the channel waits for a station to name one.
@@ -130,10 +135,10 @@ impl Folder {
         time: Time,
         air: Option<Duration>,
         moved_up: Duration,
-        is_guess: bool,
+        guess: Option<Guess>,
     ) -> Result<()> {
         let is_in_step = match (air, self.air()) {
-            (Some(air), Some(saved)) => air.abs_diff(saved) < DRIFT && is_guess == self.is_guess(),
+            (Some(air), Some(saved)) => air.abs_diff(saved) < DRIFT && guess == self.guess(),
             (air, saved) => air == saved,
         };
         let at = SystemTime::now();
@@ -141,7 +146,7 @@ impl Folder {
             air,
             at,
             moved_up,
-            is_guess,
+            guess,
         });
         match is_in_step && time <= self.mark {
             true => Ok(()),

@@ -50,6 +50,8 @@ pub(crate) struct Beat {
     pub is_manned: bool,
     /// Whether its real clock may yet leap to what its stations reckon.
     pub is_lost: bool,
+    /// While it is, how many of its rovers are on the air.
+    pub rovers_on_air: u16,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -18,14 +18,7 @@ pub fn start(
     fleet: PublicFleet,
     adjust: impl Fn(&mut Config),
 ) -> (Vec<Config>, Vec<Running>, Vec<Station>) {
-    let folder = |shard| dir.join(format!("shard-{shard}"));
-    let of_shard = |shard| Config {
-        shards: (0..SHARDS).map(|it| Address::Unix(folder(it))).collect(),
-        shard,
-        ..config(&folder(shard))
-    };
-    let mut configs = Vec::from_iter((0..SHARDS).map(of_shard));
-    configs.iter_mut().for_each(adjust);
+    let configs = configs(dir, adjust);
     let mut shards = Vec::from_iter(configs.iter().map(Running::start));
     let start = |id| station_of(fleet, &configs[usize::from(id / 4)], id);
     let stations = (0..STATIONS).map(start).collect();
@@ -195,4 +188,16 @@ fn posts_hear_no_cells_while_their_shard_lacks_covers_that_another_counts_on() {
         assert_eq!(rows.iter().any(is_in_cells), !is_cut);
         assert!(!rows.iter().all(is_in_cells));
     }
+}
+
+pub fn configs(dir: &Path, adjust: impl Fn(&mut Config)) -> Vec<Config> {
+    let folder = |shard| dir.join(format!("shard-{shard}"));
+    let of_shard = |shard| Config {
+        shards: (0..SHARDS).map(|it| Address::Unix(folder(it))).collect(),
+        shard,
+        ..config(&folder(shard))
+    };
+    let mut configs = Vec::from_iter((0..SHARDS).map(of_shard));
+    configs.iter_mut().for_each(adjust);
+    configs
 }

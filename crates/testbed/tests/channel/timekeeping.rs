@@ -264,12 +264,36 @@ fn a_restart_leaves_a_clock_lost_until_most_rovers_have_played() {
         early[0].first_told(at(run, 2));
         channel.stop();
         let mut channel = Running::start(&config);
+        channel.await_stations(&Vec::from_iter(0..playing));
         let began = Some(started - Duration::from_secs(1000));
         let _late = Vec::from_iter((playing..STATIONS).map(|id| start(id, began)));
         channel.await_stations(&everyone());
         assert_eq!(time_of(&mut channel) >= deadline(499), is_lost);
         channel.stop();
     }
+}
+
+#[test]
+fn a_shard_whose_only_rover_has_played_does_not_vouch_for_a_lost_clock() {
+    let dir = tempfile::tempdir().unwrap();
+    let adjust = |config: &mut Config| {
+        real(config);
+        (config.patience, config.relays) = (Duration::from_millis(300), (0..7).collect());
+    };
+    let configs = shards::configs(dir.path(), adjust);
+    let mut shards = Vec::from_iter(configs.iter().map(Running::start));
+    let start = |id: StationId, began| {
+        let address = Address::of_channel(&configs[usize::from(id / 4)].dir);
+        Station::remembering(address, id, every(2), (deadline(0), None), began)
+    };
+    let early = Vec::from_iter((0..8).map(|id| start(id, None)));
+    shards[1].await_stations(&[7]);
+    early[7].first_told(at(time_of(&mut shards[1]).next_run() + 1, 1));
+    let began = Some(Instant::now() - Duration::from_secs(1000));
+    let _late = Vec::from_iter((8..STATIONS).map(|id| start(id, began)));
+    shards[2].await_stations(&[8, 9, 10, 11]);
+    assert!(time_of(&mut shards[2]) >= deadline(499));
+    shards.into_iter().for_each(Running::stop);
 }
 
 #[test]
@@ -480,8 +504,11 @@ fn a_shards_message_that_is_out_of_range_closes_only_its_connection() {
         let mut peer = UnixStream::connect(configs[0].dir.join(Address::SOCKET)).unwrap();
         let mut bytes = Vec::new();
         wire::encode(&FromStation::Shard(wire::VERSION, 2, 3), &mut bytes);
-        // A beat: its fleet, its reading, its air time, and whether it has stations.
-        wire::encode(&(0u8, fleet, at(0, 1), Some(air), true), &mut bytes);
+        // A beat: its fleet, its reading, its air time, whether it has stations and is lost, and its rovers.
+        wire::encode(
+            &(0u8, fleet, at(0, 1), Some(air), true, false, 0u16),
+            &mut bytes,
+        );
         peer.write_all(&bytes).unwrap();
         peer.set_read_timeout(Some(LONG)).unwrap();
         let _ = peer.read_to_end(&mut bytes);

@@ -270,7 +270,12 @@ impl Host for &Shared {
     }
 
     fn began(&self) -> Option<(Run, Duration)> {
-        Some((0, self.first_start?.elapsed()))
+        let told = self.told_at.lock().unwrap();
+        let seen = told.iter().rev().find_map(|&(time, at)| match time {
+            Time::At { run, slot: 0 } => Some((run, at.elapsed())),
+            _ => None,
+        });
+        self.first_start.map(|it| (0, it.elapsed())).or(seen)
     }
 
     fn settle(&mut self) {

@@ -41,6 +41,7 @@ impl Conductor {
             self.adopt(hello.fleet)?;
         }
         let calendar = Calendar::of(&hello.fleet);
+        self.drop_echo(hello, &calendar);
         self.catch_up_with(hello.latest, &calendar)?;
         self.follow_stations_clocks(&calendar)?;
         Ok(Ok(match self.is_sure_of_time() {

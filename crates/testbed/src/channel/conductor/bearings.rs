@@ -65,7 +65,7 @@ impl Conductor {
         // An early run would show the changeover to the posts.
         let air = air.filter(|_| previous.or(saved).is_none_or(|it| it.id == fleet.id));
         if air.is_some() && previous.is_none() {
-            self.is_lost &= self.resolver.stage().folder.is_guess();
+            self.guess = self.guess.and(self.resolver.stage().folder.guess());
         }
         self.set_pace(air);
         self.skip_to(time)?;
@@ -97,7 +97,7 @@ impl Conductor {
         if told <= air + periods || is_played {
             return Some(air);
         }
-        (self.moved_up, self.is_lost) = (self.moved_up + (told - air), false);
+        (self.moved_up, self.guess) = (self.moved_up + (told - air), None);
         Some(told)
     }
 
@@ -143,19 +143,32 @@ impl Conductor {
 
     /// What each station reckons the air time to be, while the clock is lost.
     fn reckonings(&self) -> impl Iterator<Item = Duration> {
-        let seats = self.seats.iter().take_while(|_| self.is_lost);
+        let seats = self.seats.iter().take_while(|_| self.guess.is_some());
         seats.filter_map(|seat| seat.reckoning?.unbroken_at(self.seats.now))
     }
 
-    /// Whether over half of this shard's rovers are on the air.
-    pub(super) fn has_most_rovers(&self) -> bool {
+    /// A station that has only the guess to go by must not outvote those that know better.
+    pub(super) fn drop_echo(&mut self, hello: &Hello, calendar: &Calendar) {
+        let played_from = self.guess.and_then(|it| it.played_from);
+        let has_played = played_from.is_some() && hello.began.map(|it| it.0) >= played_from;
+        let slack = Duration::from_nanos(calendar.0.period_ns / 2);
+        let (now, most) = (self.seats.now, self.running_air().map(|air| air + slack));
+        let reckoning = &mut self.seats[hello.station].reckoning;
+        reckoning.take_if(|it| has_played && it.unbroken_at(now) < most);
+    }
+
+    /// How many of this shard's rovers are on the air.
+    pub(super) fn rovers_on_air(&self) -> usize {
         let is_rover = |id: &StationId| self.relays.binary_search(id).is_err();
         let rovers = self.seats.ids().filter(is_rover).map(|id| &self.seats[id]);
-        let (on_air, all) = (rovers.filter(|seat| !seat.is_retired))
-            .fold((0, 0), |(on_air, all), seat| {
-                (on_air + usize::from(seat.is_on_air()), all + 1)
-            });
-        2 * on_air > all
+        rovers.filter(|it| !it.is_retired && it.is_on_air()).count()
+    }
+
+    /// Whether over half of the rovers are on the air, here or at another shard.
+    pub(super) fn has_most_rovers(&self) -> bool {
+        let kin = self.peers.beats().filter(|it| Some(it.fleet) == self.fleet);
+        let elsewhere: usize = kin.map(|it| usize::from(it.rovers_on_air)).sum();
+        2 * (self.rovers_on_air() + elsewhere) > self.rovers
     }
 
     /// Whether a new station has come lately, so that more stations and shards may.
@@ -223,7 +236,8 @@ impl Conductor {
         let kin = || {
             (self.peers.beats()).filter(|it| self.fleet.is_some_and(|own| own.id == it.fleet.id))
         };
-        self.is_lost &= kin().all(|it| it.is_lost || it.air.is_none());
+        let is_known = kin().any(|it| !it.is_lost && it.air.is_some());
+        self.guess.take_if(|_| is_known);
         // Air time may have been moved up for another period.
         let theirs = kin()
             .filter(|it| own.is_none() || it.fleet.timing.period_ns == calendar.0.period_ns)

@@ -252,12 +252,15 @@ impl Conductor {
     /// Tells the other shards that this one is alive, and gives up on those that do not.
     pub(super) fn keep_in_touch(&mut self) {
         let air = self.running_air();
+        // Only a clock that is lost asks, and the count takes a look at every seat.
+        let rovers_on_air = self.guess.map_or(0, |_| self.rovers_on_air() as u16);
         self.peers.beat(self.seats.now, || Beat {
             fleet: self.fleet.expect("a fleet plays"),
             time: self.time,
             air,
             is_manned: self.seats.iter().any(|seat| seat.is_on_air()),
-            is_lost: self.is_lost,
+            is_lost: self.guess.is_some(),
+            rovers_on_air,
         });
         let limit = match self.clock {
             Clock::Virtual => self.patience,

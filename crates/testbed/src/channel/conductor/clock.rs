@@ -8,6 +8,7 @@ use quiet_mesh_radio::control::Clock;
 
 use super::{Conductor, Phase};
 use crate::channel::calendar::Calendar;
+use crate::channel::folder::Guess;
 use crate::channel::pace::{BLOCK_LEAD, PLAN_LEAD, Pace};
 use crate::channel::seats::Seat;
 
@@ -21,7 +22,7 @@ impl Conductor {
     /// Sets where the clock is to stand. A controller's word also ends the wait for the roster.
     pub fn set_hold(&mut self, hold: Option<Time>) {
         self.hold = hold;
-        self.is_lost &= hold.is_none();
+        self.guess.take_if(|_| hold.is_some());
         self.mustering = false;
     }
 
@@ -100,7 +101,7 @@ impl Conductor {
                 self.play_block(calendar);
                 self.phase = Phase::Playing;
                 // Relays keep no time while they are off, and a few rovers decide nothing.
-                self.is_lost = self.is_lost && !self.has_most_rovers();
+                self.guess = self.guess.filter(|_| !self.has_most_rovers());
             }
         }
         Ok(true)
@@ -142,7 +143,7 @@ impl Conductor {
             self.resolver
                 .stage()
                 .folder
-                .note(self.time, None, self.moved_up, self.is_lost)?;
+                .note(self.time, None, self.moved_up, self.guess)?;
         }
         Ok(())
     }
@@ -174,12 +175,17 @@ impl Conductor {
     }
 
     pub(super) fn set_time(&mut self, time: Time) -> Result<()> {
+        let is_in_run = self.calendar().is_some_and(|it| !it.is_idle(time));
+        if let Some(guess) = self.guess.filter(|_| is_in_run && self.is_manned()) {
+            let played_from = guess.played_from.or(time.run());
+            self.guess = Some(Guess { played_from });
+        }
         let folder = &mut self.resolver.stage().folder;
         folder.note(
             time,
             self.pace.air_at(Instant::now()),
             self.moved_up,
-            self.is_lost,
+            self.guess,
         )?;
         (self.time, self.phase) = (time, Phase::Reached);
         self.time_set = SystemTime::now();

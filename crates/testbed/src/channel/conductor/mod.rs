@@ -23,7 +23,7 @@ use crate::channel::Config;
 use crate::channel::admission::Refusals;
 use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::flow::Flow;
-use crate::channel::folder::Folder;
+use crate::channel::folder::{Folder, Guess};
 use crate::channel::pace::Pace;
 use crate::channel::peers::Peers;
 use crate::channel::recorder::Recorder;
@@ -61,6 +61,8 @@ pub(crate) struct Conductor {
     territory: Territory,
     spares: Vec<StationId>,
     relays: Vec<StationId>,
+    /// How many the whole roster has.
+    rovers: usize,
     offered: Option<Offered>,
     pledges: Pledges,
     /// Other shards' frames for a block that is not in play yet.
@@ -77,9 +79,9 @@ pub(crate) struct Conductor {
     restarted: Option<Instant>,
     /// The folder's mark when it started, or the later time that stations have shown it.
     known_time: Time,
-    /// Whether the real clock found no beat in its folder but a guess, and has not since been held,
-    /// played by most rovers, or shown the time by a shard that knows it.
-    is_lost: bool,
+    /// Set if the real clock is lost: it found no beat in its folder but a guess, and has not since been
+    /// held, played by most rovers, or shown the time by a shard that knows it.
+    guess: Option<Guess>,
     /// How far air time was put forward to suit the present period.
     moved_up: Duration,
     /// Until then, it waits for the other shards to tell it the time.
@@ -130,6 +132,9 @@ impl Conductor {
             territory,
             spares: config.spares.clone(),
             relays: config.relays.clone(),
+            rovers: ((0..).take(stations))
+                .filter(|id| !config.relays.contains(id) && !config.retired.contains(id))
+                .count(),
             offered: None,
             pledges: Pledges::default(),
             early_frames: Vec::new(),
@@ -140,7 +145,7 @@ impl Conductor {
             mustering: true,
             restarted: None,
             known_time: time,
-            is_lost: config.clock == Clock::Real && !config.hold,
+            guess: (config.clock == Clock::Real && !config.hold).then(Guess::default),
             moved_up,
             listens_until: (config.clock == Clock::Real && config.shards.len() > 1)
                 .then(|| now + PEERS_ANSWER),
