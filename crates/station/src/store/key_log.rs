@@ -67,7 +67,7 @@ impl KeyLog {
                 }
                 Ok(())
             })?;
-            store.write(&Write::from_iter(keys.0), &[])?;
+            store.write(&Write::from_iter(keys.0), &Default::default())?;
         }
         drop(stored);
         logged.sort_unstable();
