@@ -144,7 +144,8 @@ fn known_to_most(seats: &Seats, is_deserted: bool) -> Time {
 }
 
 /// Whether more stations want `rival` than the fleet that is `playing`. So neither one stray station
-/// nor the retired rovers of an earlier epoch can keep a fleet off the channel.
+/// nor the retired rovers of an earlier epoch can keep a fleet off the channel. Rovers count first, if
+/// there are two, since an epoch can retire all of a fence but leaves a quorum of them.
 fn outnumbers(rival: PublicFleet, playing: Playing, seats: &Seats) -> bool {
     let wants = |seat: &Seat| match seat.wish {
         _ if seat.is_on_air() => playing.fleet,
@@ -154,11 +155,9 @@ fn outnumbers(rival: PublicFleet, playing: Playing, seats: &Seats) -> bool {
             .filter(|_| playing.expects_return && seat.is_missing()),
     };
     let support = |fleet| {
-        seats
-            .iter()
-            .filter_map(wants)
-            .filter(|&it| Some(it) == fleet)
-            .count()
+        let all = || (seats.iter()).filter(|it| wants(it).is_some_and(|it| Some(it) == fleet));
+        let rovers = all().filter(|it| it.is_rover).count();
+        (Some(rovers).filter(|&it| it > 1), all().count())
     };
     support(Some(rival)) > support(playing.fleet)
 }

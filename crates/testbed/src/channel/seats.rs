@@ -7,6 +7,7 @@ use quiet_mesh_core::{Place, StationId, Time};
 use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
+use crate::channel::Config;
 use crate::channel::calendar::Serial;
 use crate::channel::pace::Pace;
 use crate::channel::territory::Territory;
@@ -54,6 +55,8 @@ pub(crate) struct Seat {
     pub planning: Planning,
     /// Whether the scenario has no station under this id, though a later epoch may.
     pub is_retired: bool,
+    /// Whether the scenario has a rover under it.
+    pub is_rover: bool,
     /// The process that attached last.
     pub boot: Option<u64>,
     /// Whether that process had been attached before, here or to an earlier channel.
@@ -146,9 +149,10 @@ pub(crate) struct Seats {
 }
 
 impl Seats {
-    pub fn new(territory: &Territory, retired: &[StationId]) -> Self {
+    pub fn new(territory: &Territory, config: &Config) -> Self {
         let seat = |id| Seat {
-            is_retired: retired.contains(&(id as StationId)),
+            is_retired: config.retired.contains(&id),
+            is_rover: !config.retired.contains(&id) && !config.relays.contains(&id),
             ..Seat::default()
         };
         let stations = territory.of_station.len();
@@ -156,7 +160,7 @@ impl Seats {
             own: (0..stations as StationId)
                 .filter(|&id| territory.has(id))
                 .collect(),
-            seats: (0..stations).map(seat).collect(),
+            seats: (0..stations as StationId).map(seat).collect(),
             to_flush: Vec::new(),
             now: Instant::now(),
         }
@@ -165,6 +169,11 @@ impl Seats {
     /// The stations of all shards.
     pub fn roster(&self) -> StationId {
         self.seats.len() as StationId
+    }
+
+    /// The rovers of all shards.
+    pub fn rovers(&self) -> usize {
+        self.seats.iter().filter(|it| it.is_rover).count()
     }
 
     /// This shard's own.

@@ -119,6 +119,23 @@ fn a_new_epoch_takes_over_from_fewer_stations_at_the_next_run() {
 }
 
 #[test]
+fn retired_relays_do_not_keep_the_rovers_off_the_channel() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = config(dir.path());
+    config.relays = (3..STATIONS).collect();
+    let (mut channel, mut retired) = Running::with_stations(&config);
+    retired.drain(..3);
+    let rovers = [0, 1, 2].map(|id| station_of(epoch(2), &config, id));
+    channel.await_stations(&[0, 1, 2]);
+    for relay in &retired {
+        assert!(eventually(|| relay.refusal()).contains("epoch"));
+    }
+    channel.play_to(at(0, 1));
+    assert_eq!(rovers[0].toy().times.last(), Some(&at(0, 1)));
+    channel.stop();
+}
+
+#[test]
 fn the_first_to_change_epoch_wait_for_the_rest_and_one_left_alone_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let (mut channel, mut stations) = Running::with_stations(&config(dir.path()));

@@ -406,6 +406,31 @@ fn a_channel_that_was_dead_while_a_longer_period_began_does_not_wait_for_it_to_c
 }
 
 #[test]
+fn a_clock_that_was_moved_up_for_one_period_starts_the_next_no_sooner_than_it_is_due() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = real_config(dir.path());
+    let (channel, stations) = Running::with_stations(&config);
+    stations[0].first_told(at(0, 1));
+    channel.stop();
+    age_anchor(dir.path(), 900);
+    let mut channel = Running::start(&config);
+    stations[0].first_told(deadline(500));
+    drop(stations);
+    let (started, long) = (Instant::now(), with_period(toy_fleet(), 6, 2));
+    let start = |fleet| Vec::from_iter((0..STATIONS).map(|id| station_of(fleet, &config, id)));
+    let stations = start(long);
+    stations[0].first_told(deadline(500));
+    let run = time_of(&mut channel).next_run();
+    stations[0].first_told(deadline(run));
+    drop(stations);
+    // Runs take a second, so 5 s of rest come before that run, and 6 s later the next.
+    let stations = start(with_period(long, 2, run + 1));
+    let (_, when) = stations[0].first_told(at(run + 1, 0));
+    assert!(when - started >= Duration::from_millis(10_900));
+    channel.stop();
+}
+
+#[test]
 fn a_shard_that_was_dead_while_a_longer_period_began_reads_what_the_others_do() {
     let dir = tempfile::tempdir().unwrap();
     let (configs, mut shards, stations) = shards::start(dir.path(), toy_fleet(), real);

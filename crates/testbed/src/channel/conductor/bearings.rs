@@ -84,10 +84,12 @@ impl Conductor {
 
     /// Air time goes on through a change of epoch. But if the old calendar has counted on far past the
     /// change, the new one could be hours behind the runs that stations were told, and is moved up.
-    /// That holds for the one period, since any other would take it for more runs.
+    /// Another period would take that for more runs, unless it goes on from the calendar that was moved up.
     fn carry_air_over(&mut self, old: PublicFleet, new: PublicFleet) -> Option<Duration> {
         let (running, calendar) = (self.running_air()?, Calendar::of(&new));
-        let air = match old.timing.period_ns == new.timing.period_ns {
+        let start = (self.time.run()).map_or(self.time, |run| Time::At { run, slot: 0 });
+        let goes_on = running.saturating_sub(self.moved_up) < calendar.air_time(start);
+        let air = match goes_on || old.timing.period_ns == new.timing.period_ns {
             true => running,
             false => running.saturating_sub(std::mem::take(&mut self.moved_up)),
         };
@@ -159,16 +161,15 @@ impl Conductor {
 
     /// How many of this shard's rovers are on the air.
     pub(super) fn rovers_on_air(&self) -> usize {
-        let is_rover = |id: &StationId| self.relays.binary_search(id).is_err();
-        let rovers = self.seats.ids().filter(is_rover).map(|id| &self.seats[id]);
-        rovers.filter(|it| !it.is_retired && it.is_on_air()).count()
+        let rovers = self.seats.iter().filter(|it| it.is_rover);
+        rovers.filter(|it| it.is_on_air()).count()
     }
 
     /// Whether over half of the rovers are on the air, here or at another shard.
     pub(super) fn has_most_rovers(&self) -> bool {
         let kin = self.peers.beats().filter(|it| Some(it.fleet) == self.fleet);
         let elsewhere: usize = kin.map(|it| usize::from(it.rovers_on_air)).sum();
-        2 * (self.rovers_on_air() + elsewhere) > self.rovers
+        2 * (self.rovers_on_air() + elsewhere) > self.seats.rovers()
     }
 
     /// Whether a new station has come lately, so that more stations and shards may.

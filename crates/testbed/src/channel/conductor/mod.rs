@@ -60,9 +60,6 @@ pub(crate) struct Conductor {
     pub peers: Peers,
     territory: Territory,
     spares: Vec<StationId>,
-    relays: Vec<StationId>,
-    /// How many the whole roster has.
-    rovers: usize,
     offered: Option<Offered>,
     pledges: Pledges,
     /// Other shards' frames for a block that is not in play yet.
@@ -123,7 +120,7 @@ impl Conductor {
             time,
             time_set: SystemTime::now(),
             hold: config.hold.then_some(Time::BeforeFirstRun),
-            seats: Seats::new(&territory, &config.retired),
+            seats: Seats::new(&territory, config),
             flow: Flow::new(stations),
             resolver: Resolver::new(stage, waker),
             recorder,
@@ -131,10 +128,6 @@ impl Conductor {
             peers: Peers::new(config.shard, &config.shards),
             territory,
             spares: config.spares.clone(),
-            relays: config.relays.clone(),
-            rovers: ((0..).take(stations))
-                .filter(|id| !config.relays.contains(id) && !config.retired.contains(id))
-                .count(),
             offered: None,
             pledges: Pledges::default(),
             early_frames: Vec::new(),
