@@ -86,7 +86,10 @@ pub struct CarriedOrder {
     pub text: String,
     /// The first run that could have carried it. Results from before 0.2.0 lack it.
     pub given: Option<Run>,
-    /// The last run that could.
+    /// How many orders its sender took before it with the same `given`.
+    #[serde(default)]
+    pub place: u32,
+    /// The last run that could carry it.
     pub last_run: Option<Run>,
     /// In an inbox, the runs that have ended since it was given.
     pub age: Option<Run>,
@@ -117,6 +120,7 @@ impl CarriedOrder {
         CarriedOrder {
             run: 0,
             given: None,
+            place: 0,
             last_run: None,
             stale: false,
             ..self.clone().aged(None)
@@ -222,7 +226,7 @@ impl Client {
             Err(Error::Refused(_)) => (self.status()?.last_run, true),
             Err(error) => return Err(error),
         };
-        orders.sort_by_key(|order| order.given.unwrap_or(order.run));
+        orders.sort_by_key(|order| (order.given.unwrap_or(order.run), order.place));
         let mut seen = HashSet::new();
         orders.retain(|order| seen.insert(order.identity()));
         let aged = |order: CarriedOrder| CarriedOrder {

@@ -20,8 +20,8 @@ use crate::storage::shelf::{self, Kept};
 use crate::storage::store::{encode, load};
 use crate::wire::mix::mix;
 use crate::{
-    Decision, FieldKind, Fleet, MemoryStore, Outcome, Record, Run, StationId, Store, StoreError,
-    Time,
+    Decision, FieldKind, Fleet, MemoryStore, Order, OrderRefusal, Outcome, Record, Run, StationId,
+    Store, StoreError, Time,
 };
 
 #[derive(Clone)]
@@ -253,6 +253,30 @@ impl Account {
         (self.saver.head).check_birthmark(self.book.row(self.id), is_owner)
     }
 
+    /// Takes an order that no run before `first_run` can carry. That is None with no clock.
+    pub fn order(&mut self, order: Order, first_run: Option<Run>) -> Result<(), OrderRefusal> {
+        let runs = (first_run, self.proven_runs(first_run.unwrap_or(0)));
+        if (self.outbox).take(
+            &self.fleet,
+            self.id,
+            order,
+            runs,
+            &mut self.saver.head.lineage,
+        )? {
+            self.save_outbox();
+        }
+        Ok(())
+    }
+
+    /// How many runs are sure to have started, if the clock says `runs`. An owner has followed it with no
+    /// jump since a commit. Any other reading may be taken back, as far as the newest book.
+    fn proven_runs(&self, runs: Run) -> Run {
+        match self.standing {
+            Standing::Owner => runs,
+            Standing::Claimant { .. } => runs.min(count(self.saver.head.newest_book)),
+        }
+    }
+
     pub fn save_outbox(&mut self) {
         self.saver.save_record(encode(Record::Outbox, &self.outbox));
     }
@@ -269,6 +293,24 @@ impl Account {
 
     /// Saves the outcome of `run`, and returns it. Call [`take_book`](Self::take_book) first.
     pub fn close(&mut self, run: Run, decided: Option<Decided>, heard_copy: bool) -> Closed {
+        let outbox = self.outbox.clone();
+        let closed = self.end(run, decided, heard_copy);
+        if let Some(last) = self.proven_runs(run + 1).checked_sub(1) {
+            self.outbox.expire(last);
+        }
+        if self.outbox != outbox {
+            self.outbox.veil(run, &outbox);
+            self.save_outbox();
+        }
+        closed
+    }
+
+    /// The same for a run that the clock has jumped over, and may yet come back to. No order expires.
+    pub fn skip(&mut self, run: Run) {
+        self.end(run, None, false);
+    }
+
+    fn end(&mut self, run: Run, decided: Option<Decided>, heard_copy: bool) -> Closed {
         let mut outcome = Outcome {
             run,
             end_slot: self.fleet.timing().slots_per_run,
@@ -289,15 +331,9 @@ impl Account {
         if outcome.clone_heard {
             self.doubt(Some(run));
         }
-        let outbox = self.outbox.clone();
         let overflows = decided.is_some_and(|decided| !self.commit(decided, &mut outcome));
         if self.standing == Standing::Owner {
             self.saver.head.owned_through = Some(run);
-        }
-        self.outbox.expire(run);
-        if self.outbox != outbox {
-            self.outbox.veil(run, &outbox);
-            self.save_outbox();
         }
         if outcome.counted.is_some() || outcome.recovery.is_some() {
             outcome.fields = (self.fleet.fields().iter().map(|it| it.name.clone())).collect();

@@ -33,11 +33,45 @@ const PARTS: usize = 1 << SIZE_BITS;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Letter {
     pub id: OrderId,
-    /// The first run that could carry it.
-    pub given: Run,
+    pub given: Moment,
     pub last_run: Option<Run>,
     pub to: Option<StationId>,
     pub text: String,
+}
+
+/// When an order was given. It travels as one number, which for a sender's first in a period is the run.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(from = "u64", into = "u64")]
+pub(crate) struct Moment {
+    /// The first run that could carry it.
+    pub run: Run,
+    /// How many orders its sender took before it for that run.
+    pub place: u32,
+}
+
+impl Moment {
+    /// A greater place would take a byte more than a letter has room for.
+    const LAST_PLACE: u32 = 1023;
+
+    pub fn next(self) -> Self {
+        let place = Self::LAST_PLACE.min(self.place + 1);
+        Moment { place, ..self }
+    }
+}
+
+impl From<u64> for Moment {
+    fn from(number: u64) -> Self {
+        let (run, place) = ((number as u32).into(), (number >> u32::BITS) as u32);
+        Moment { run, place }
+    }
+}
+
+impl From<Moment> for u64 {
+    fn from(Moment { run, place }: Moment) -> Self {
+        u64::from(place) << u32::BITS | run.min(u32::MAX.into())
+    }
 }
 
 /// One station's orders in one run.

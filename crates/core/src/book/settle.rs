@@ -15,8 +15,12 @@ impl Motion {
     pub fn settle(&self, fleet: &Fleet) -> (Book, Option<Decision>) {
         let (mut book, run) = (self.book.clone(), self.run());
         let shown = self.letters.iter().map(|(from, it)| {
-            let (id, to, text, given, last_run) = (it.id, it.to, &it.text, it.given, it.last_run);
-            json!({"id": id, "from": from, "to": to, "text": text, "given": given, "last_run": last_run})
+            let (id, to, text, given, last_run) = (it.id, it.to, &it.text, it.given.run, it.last_run);
+            let mut order = json!({"id": id, "from": from, "to": to, "text": text, "given": given, "last_run": last_run});
+            if it.given.place > 0 {
+                order["place"] = it.given.place.into();
+            }
+            order
         });
         let mut context = RunContext {
             follows: self.follows,

@@ -151,7 +151,7 @@ fn two_orders_with_one_bid_make_motions_with_different_digests() {
     let bundle = |number: u32| {
         let letters = vec![orders::Letter {
             id: OrderId::of_key("a"),
-            given: 0,
+            given: Default::default(),
             last_run: None,
             to: None,
             text: format!("go to {number:05}"),
@@ -307,7 +307,7 @@ fn a_motion_that_fits_without_old_receipts_carries_new_orders() {
     }));
     let letter = orders::Letter {
         id: OrderId::of_key("go"),
-        given: 0,
+        given: Default::default(),
         last_run: None,
         to: None,
         text: "go".into(),
@@ -330,7 +330,7 @@ fn the_longer_wait_has_the_greater_bid() {
     let bid = |wait: Run| {
         let letter = orders::Letter {
             id: OrderId::of_key(&format!("{wait}")),
-            given: 0,
+            given: Default::default(),
             last_run: None,
             to: None,
             text: "go".into(),

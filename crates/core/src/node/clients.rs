@@ -35,10 +35,7 @@ impl Node {
     /// Offers an order. It is acknowledged once it has a [fate](Self::order_fate).
     pub fn order(&mut self, order: Order) -> Result<(), OrderRefusal> {
         let first_run = self.now.filter(|_| self.in_step).map(Time::next_run);
-        if (self.account.outbox).take(&self.fleet, self.id, order, first_run)? {
-            self.account.save_outbox();
-        }
-        Ok(())
+        self.account.order(order, first_run)
     }
 
     /// Asks for a write. An [`Event::OrdersSaved`] follows if the disk works.

@@ -15,7 +15,7 @@ impl Node {
             let missed = before.next_run()..run + Run::from(slot >= self.fleet.timing().guard_slot);
             let recent = run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2);
             for run in missed.start.max(recent)..run {
-                self.account.close(run, None, false);
+                self.account.skip(run);
             }
             // Two runs are enough for a copy, or for the machine that this is a snapshot of, to be counted.
             if missed.end - missed.start >= 2 {

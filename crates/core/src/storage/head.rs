@@ -1,4 +1,5 @@
 use alloc::vec::Vec;
+use core::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
@@ -7,8 +8,8 @@ use crate::book::count;
 use crate::book::rows::{Row, Stamped};
 use crate::storage::inputs::index::Index;
 use crate::storage::inputs::intake::Staged;
-use crate::storage::inputs::ledger::{Ledger, Season};
-use crate::storage::inputs::notes::Notes;
+use crate::storage::inputs::ledger::{Given, Ledger, Season};
+use crate::storage::inputs::notes::{Notes, Origin};
 use crate::storage::lineage::Lineage;
 use crate::storage::older::{self, NoLineage, NoNotes, NoPulls, Notes7, OlderHead};
 use crate::storage::own_entry::{Entered, OwnEntry, Writes};
@@ -283,10 +284,29 @@ impl Head {
         self.ledger.is_foreign(stamped, self.owned_through)
     }
 
+    /// Whether a lost reading is sure not to have been given before the `last` of its field.
+    pub fn may_follow(&self, (given, own): (Given, Origin), last: (Given, Option<Origin>)) -> bool {
+        let (last_given, Some(last)) = last else {
+            return given >= last.0;
+        };
+        let numbers = own
+            .number
+            .zip(last.number)
+            .filter(|_| given.first_run == last_given.first_run);
+        let holds = |number| self.ledger.holdings.holds(given.first_run, number) == Some(true);
+        // One that has outlived its store came before any that has not.
+        let is_earlier = own.key == last.key || last.number.is_some_and(holds);
+        let by_number = numbers.and_then(|(own, last)| self.lineage.compare(own, last));
+        by_number.map_or(
+            given > last_given || given == last_given && is_earlier,
+            Ordering::is_ge,
+        )
+    }
+
     pub fn apply(&mut self, staged: &Staged) {
-        for &(field, change, given, resent) in &staged.changes {
+        for &(field, change, given, origin) in &staged.changes {
             self.ledger.push(staged.first_run, field, change, given);
-            self.ledger.notes.resent[field] = resent;
+            self.ledger.notes.origins[field] = origin;
         }
         for &number in &staged.corrections {
             (self.ledger.notes.corrections).note(staged.first_run, number);

@@ -1,14 +1,17 @@
 //! What a rover knows of its own starts, on whichever store. The own entry carries it to the next.
 
 use alloc::vec::Vec;
+use core::cmp::Ordering;
 use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
 use crate::book::entry::Salt;
+use crate::book::orders::Moment;
 use crate::storage::inputs::holdings::MAX_SPANS;
+use crate::storage::outbox::MAX_WAITING;
 use crate::storage::store::load;
-use crate::{InputNumber, Record, Run, Store, StoreError};
+use crate::{InputNumber, OrderId, Record, Run, Store, StoreError};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Lineage {
@@ -16,6 +19,8 @@ pub(crate) struct Lineage {
     pub birthmark: Option<Salt>,
     /// The latest that took an input, whether or not the ledger still holds it. Oldest first.
     sessions: Vec<SessionNote>,
+    /// The latest orders, so that one which is sent again keeps its place. Oldest first.
+    orders: Vec<(OrderId, Moment)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,6 +56,22 @@ impl Lineage {
     pub fn catch_up(&mut self, later: Lineage) {
         self.birthmark = later.birthmark;
         later.sessions.into_iter().for_each(|it| self.take(it));
+        (later.orders.into_iter()).for_each(|(id, given)| self.note_order(id, given));
+    }
+
+    /// When the order with `id` was given, if `run` was the first that could carry it.
+    pub fn moment(&self, id: OrderId, run: Run) -> Moment {
+        let mut of_run = self.orders.iter().filter(|it| it.1.run == run);
+        let next = of_run.clone().map(|it| it.1.next()).max();
+        let known = of_run.find(|it| it.0 == id).map(|it| it.1);
+        known.or(next).unwrap_or(Moment { run, place: 0 })
+    }
+
+    pub fn note_order(&mut self, id: OrderId, given: Moment) {
+        self.orders.retain(|it| it.0 != id);
+        self.orders.push((id, given));
+        let excess = self.orders.len().saturating_sub(MAX_WAITING);
+        self.orders.drain(..excess);
     }
 
     fn take(&mut self, note: SessionNote) {
@@ -59,6 +80,15 @@ impl Lineage {
         self.sessions.push(latest.unwrap_or(note));
         let excess = self.sessions.len().saturating_sub(MAX_SPANS);
         self.sessions.drain(..excess);
+    }
+
+    /// The order in which two inputs were taken, if it is known.
+    pub fn compare(&self, one: InputNumber, other: InputNumber) -> Option<Ordering> {
+        let place = |of: InputNumber| self.sessions.iter().position(|it| it.id == of.session);
+        match one.session == other.session {
+            true => Some(one.serial.cmp(&other.serial)),
+            false => Some(place(one)?.cmp(&place(other)?)),
+        }
     }
 
     /// The sessions that took an input whose first run is after `run`.

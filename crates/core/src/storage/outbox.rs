@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::book::orders::{Dispatch, Letter};
 use crate::book::{Book, Bundle};
+use crate::storage::lineage::Lineage;
 use crate::storage::store::{decode, load, load_bytes};
 use crate::{Fleet, OrderId, Record, Run, StationId, Store, StoreError};
 
 /// The most orders that wait at one station.
-const MAX_WAITING: usize = 64;
+pub(crate) const MAX_WAITING: usize = 64;
 
 /// The most orders whose fate a station remembers once they no longer wait.
 const MAX_ENDED: usize = 1024;
@@ -129,17 +130,21 @@ impl Outbox {
     }
 
     /// Takes an order of station `from`, unless it has been taken before. Returns whether it is new.
+    /// Whatever the clock reads, the runs before `proven` have started.
     pub fn take(
         &mut self,
         fleet: &Fleet,
         from: StationId,
         order: Order,
-        first_run: Option<Run>,
+        (first_run, proven): (Option<Run>, Run),
+        lineage: &mut Lineage,
     ) -> Result<bool, OrderRefusal> {
         let taken = first_run.unwrap_or(0);
+        let given = order.given.map_or(taken, |given| given.min(taken));
+        let (id, given) = (order.id, lineage.moment(order.id, given));
         let letter = Letter {
-            id: order.id,
-            given: order.given.map_or(taken, |given| given.min(taken)),
+            id,
+            given,
             last_run: order.last_run.map(|run| run.min(u32::MAX.into())),
             to: order.to,
             text: order.text,
@@ -151,14 +156,14 @@ impl Outbox {
             Some(first) if first.is_of(&letter) => return Ok(false),
             Some(_) => return Err(OrderRefusal::KeyReused),
             // A lost disk may have had it carried in time, and its receipt may yet come.
-            None if is_past(&letter, taken) && !is_past(&letter, letter.given) => {
+            None if is_past(&letter, taken.min(proven)) && !is_past(&letter, given.run) => {
                 self.remember(Summary::new(&letter, OrderFate::Expired));
             }
             None if most == 0 => return Err(OrderRefusal::NoRoom),
             None if let Some(id) = stranger => return Err(OrderRefusal::NotARover(id)),
             None if len > most => return Err(OrderRefusal::TooLong { len, most }),
             None if first_run.is_none() => return Err(OrderRefusal::NoTimeLock),
-            None if is_past(&letter, taken) => return Err(OrderRefusal::TooLate(taken)),
+            None if is_past(&letter, given.run) => return Err(OrderRefusal::TooLate(taken)),
             None if self.open.len() >= MAX_WAITING => return Err(OrderRefusal::Busy),
             None => self.open.push_back(Open {
                 letter,
@@ -166,6 +171,7 @@ impl Outbox {
                 carried: None,
             }),
         }
+        lineage.note_order(id, given);
         Ok(true)
     }
 
@@ -248,7 +254,7 @@ impl Outbox {
     /// Has no order and no fate wait for a run after this one.
     pub fn offer_from(&mut self, run: Run) {
         for Open { letter, taken, .. } in &mut self.open {
-            (letter.given, *taken) = (letter.given.min(run), run.min(*taken));
+            (letter.given.run, *taken) = (letter.given.run.min(run), run.min(*taken));
         }
         if self.veil.0 >= run {
             self.veil.1.clear();
@@ -317,7 +323,7 @@ impl Summary {
             id: letter.id,
             content: letter.content(),
             fate,
-            span: Some((letter.given, letter.last_run)),
+            span: Some((letter.given.run, letter.last_run)),
         }
     }
 
@@ -329,7 +335,7 @@ impl Summary {
 impl OlderOutbox {
     fn upgraded(self) -> Outbox {
         let open = self.open.into_iter().map(|(letter, carried)| Open {
-            taken: letter.given,
+            taken: letter.given.run,
             letter,
             carried,
         });

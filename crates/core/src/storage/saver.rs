@@ -208,8 +208,7 @@ impl Saver {
         (self.retry, self.head.saved_at) = (false, Some(now));
         self.head.writes.0 += 1;
         let (mut head, requests) = (self.head.clone(), self.requests.drain(..));
-        let (staged, mut write) =
-            (self.intake).stage(requests, now.next_run(), (&head.ledger, &head.fields));
+        let (staged, mut write) = (self.intake).stage(requests, now.next_run(), &head);
         head.apply(&staged);
         write.push(encode(Record::Ledger, &head));
         write.push(encode(Record::OwnEntry, &head.own_entry()));

@@ -187,16 +187,18 @@ impl Fleet {
     }
 
     fn order(&mut self) -> OrderId {
-        let id = OrderId::of_key("go");
-        let order = Order {
-            id,
-            to: Some(5),
-            text: "go".into(),
-            last_run: None,
-            given: None,
-        };
-        self.0.order(X, order).unwrap();
-        id
+        self.0.order(X, order("go")).unwrap();
+        OrderId::of_key("go")
+    }
+}
+
+fn order(text: &str) -> Order {
+    Order {
+        id: OrderId::of_key(text),
+        to: Some(5),
+        text: text.into(),
+        last_run: None,
+        given: None,
     }
 }
 
@@ -425,6 +427,7 @@ fn a_client_that_was_away_for_several_lost_stores_hears_what_became_of_its_input
 fn known_issue_a_lost_store_leaves_the_fate_of_an_input_from_many_starts_ago() {
     let mut fleet = Fleet::new();
     let oldest = fleet.add(1);
+    fleet.play(1);
     for _ in 0..64 {
         fleet.restart(X);
         fleet.add(1);
@@ -623,6 +626,98 @@ fn a_lost_correction_waits_for_the_lost_input_that_it_corrects() {
     fleet.offer(again(by(4000), &mistake)).unwrap();
     fleet.offer(resent).unwrap();
     assert_eq!(fleet.play(1), 140);
+}
+
+#[test]
+fn a_lost_correction_waits_for_its_input_however_long_the_rover_was_off() {
+    let mut fleet = Fleet::new();
+    let (_, correction) = (fleet.add(4000), fleet.add(-3960));
+    fleet.0.crash(X);
+    fleet.play(150);
+    fleet.wipe(Kept);
+    fleet.play(2);
+    assert_eq!(
+        fleet.offer(again(by(-3960), &correction)),
+        Err(Refusal::AwaitsInput)
+    );
+}
+
+#[test]
+fn a_key_that_a_lost_store_took_is_refused_with_another_amount() {
+    for runs_between in [0, 2] {
+        let mut fleet = Fleet::new();
+        fleet.offer(by(5).key("k")).unwrap();
+        fleet.wipe(Kept);
+        (0..runs_between).for_each(|_| _ = fleet.play(1));
+        assert_eq!(fleet.offer(by(9).key("k")), Err(Refusal::KeyReused));
+        assert!(!fleet.offer(by(5).key("k")).unwrap().repeat);
+        assert_eq!(fleet.play(2), 105);
+    }
+}
+
+#[test]
+fn a_wrong_clock_expires_no_order() {
+    for is_sent_again in [false, true] {
+        let mut fleet = Fleet::new();
+        let order = Order {
+            last_run: Some(100),
+            given: Some(1),
+            ..order("go")
+        };
+        if !is_sent_again {
+            fleet.0.order(X, order.clone()).unwrap();
+        }
+        fleet.mislead(|it| {
+            it.0[X].call(|node, _| node.order(order.clone())).unwrap();
+            for slot in [0, it.0.fleet().timing().slots_per_run] {
+                assert!(it.0[X].advance(Time::At { run: 901, slot }));
+            }
+        });
+        fleet.play(4);
+        let fate = fleet.0[X].node.order_fate(order.id);
+        assert!(
+            matches!(fate, Some(OrderFate::Delivered { .. })),
+            "{fate:?}"
+        );
+    }
+}
+
+#[test]
+fn a_lost_reading_goes_over_an_earlier_one_of_its_run_whichever_start_took_that() {
+    for is_earlier_lost in [false, true] {
+        let mut fleet = Fleet::new();
+        fleet.restart(X);
+        let earlier = fleet.offer(priority(4)).unwrap().receipt;
+        let backup = fleet.0[X].store.clone();
+        fleet.restart(X);
+        let later = fleet.offer(priority(9)).unwrap().receipt;
+        match is_earlier_lost {
+            true => fleet.wipe(Kept),
+            false => fleet.put_back(X, &backup, Kept),
+        }
+        fleet.play(2);
+        if is_earlier_lost {
+            fleet
+                .offer(again(priority(4).key("earlier"), &earlier))
+                .unwrap();
+        }
+        assert!(fleet.is_lost(&later));
+        assert_eq!(
+            fleet.offer(again(priority(9).key("later"), &later)).err(),
+            None
+        );
+    }
+}
+
+#[test]
+fn a_lost_store_leaves_the_fates_of_the_last_64_starts_though_an_earlier_one_shares_their_run() {
+    let mut fleet = Fleet::new();
+    fleet.add(1);
+    let receipts = Vec::from_iter((0..64).map(|_| (fleet.restart(X), fleet.add(1)).1));
+    fleet.play(2);
+    fleet.wipe(Kept);
+    assert_eq!(fleet.play(2), 165);
+    assert!(receipts.iter().all(|it| fleet.is_counted(it)));
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl Journal {
             .algorithm_failed
             .map(|run| format!("the algorithm failed on the inputs of run {run}, which aborted"));
         let loss = self.loss.map(|run| {
-            format!("the disk was wiped or rolled back before run {run}: any input that no run had counted is lost until its client sends it again")
+            format!("the disk was wiped or rolled back before run {run}, or this is new hardware under an id that had run: any input that no run had counted is lost until its client sends it again")
         });
         let void = self.voided.map(|run| {
             format!("a correction was dropped in run {run}: the tally that it corrects was closed before a run counted it")

@@ -16,6 +16,9 @@ pub(super) type Line = [u8; LINE_LEN];
 
 const LINE_LEN: usize = 96;
 
+/// In the place of a generation, for a key that an earlier store took.
+const LOST: u8 = u8::MAX;
+
 /// So many keys share a write as a store is brought up to date.
 pub(super) const KEYS_PER_WRITE: usize = 32 << 10;
 
@@ -29,7 +32,7 @@ impl KeyLog {
             return Ok(());
         };
         let (mut count, last) = last_line(newer)?.unwrap_or((0, *first));
-        if count >= KEYS_KEPT && last[0] != first[0] {
+        if count >= KEYS_KEPT && last[0] != first[0] && last[0].max(first[0]) != LOST {
             fs::rename(newer, older)?;
             count = 0;
         }
@@ -38,11 +41,11 @@ impl KeyLog {
     }
 
     /// Gives `store` the keys that it lacks. Returns those that only it has: a crash came between
-    /// the two, or an older release took them.
+    /// the two, an older release took them, or the log was lost.
     pub fn restore(&self, store: &RedbStore) -> Result<Vec<Record>> {
         let (mut stored, mut logged) = (Vec::new(), Vec::new());
         let kinds = KEYS.into_iter().chain([Record::LostKey as fn(_) -> _]);
-        store.for_each(kinds, |key| {
+        store.for_each(kinds.clone(), |key| {
             stored.extend(Taking::read(&key).map(|it| it.id()))
         })?;
         stored.sort_unstable();
@@ -72,7 +75,7 @@ impl KeyLog {
         drop(stored);
         logged.sort_unstable();
         let mut unlogged = Vec::new();
-        store.for_each(KEYS, |key| {
+        store.for_each(kinds, |key| {
             if Taking::read(&key).is_some_and(|it| logged.binary_search(&it.id()).is_err()) {
                 unlogged.push(key.0);
             }
@@ -94,8 +97,10 @@ impl KeyLog {
 }
 
 pub(super) fn line_of((record, bytes): &(Record, Vec<u8>)) -> Option<Line> {
-    let Record::Key(generation, hash) = *record else {
-        return None;
+    let (generation, hash) = match *record {
+        Record::Key(generation, hash) => (generation, hash),
+        Record::LostKey(hash) => (LOST, hash),
+        _ => return None,
     };
     let head = [generation].into_iter().chain(hash.to_le_bytes());
     let mut content = head.chain([bytes.len() as u8]).chain(bytes.iter().copied());
@@ -109,7 +114,10 @@ fn hash_in(line: &Line) -> u64 {
 /// None if a power cut has damaged the line.
 fn taking_in(line: &Line) -> Option<Taking> {
     let (&len, bytes) = line[9..].split_first()?;
-    let record = Record::Key(line[0], hash_in(line));
+    let record = match line[0] {
+        LOST => Record::LostKey(hash_in(line)),
+        generation => Record::Key(generation, hash_in(line)),
+    };
     Taking::read(&(record, bytes.get(..len.into())?.to_vec()))
 }
 

@@ -77,8 +77,9 @@ impl OwnFiles {
         for records in self.keys.restore(store)?.chunks(KEYS_PER_WRITE) {
             let mut keys = Write::new();
             for &record in records {
-                let key = (record, store.get(record)?.unwrap_or_default());
-                if Taking::read(&key).map_or(Ok(false), |it| it.is_held(store))? {
+                let key = (record, store.saved(record)?.unwrap_or_default());
+                let is_held = || Taking::read(&key).map_or(Ok(false), |it| it.is_held(store));
+                if matches!(record, Record::LostKey(_)) || is_held()? {
                     keys.push(key);
                 }
             }

@@ -377,6 +377,22 @@ fn known_issue_a_key_that_every_file_has_lost_counts_once() {
 }
 
 #[test]
+fn a_log_that_is_lost_gets_back_the_keys_of_an_earlier_store_too() {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 5, "k");
+    site.play_through(0);
+    lose_store(&mut site);
+    site.play_through(2);
+    site.stop(0);
+    fs::remove_file(site.folder(0).path().join("identity/taken-keys")).unwrap();
+    site.start_stations([0]);
+    site.play_through(4);
+    lose_store(&mut site);
+    site.play_through(6);
+    assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
+}
+
+#[test]
 fn a_key_that_the_log_could_not_take_is_added_once_it_can() {
     let mut site = Site::start(&rovers(4));
     let log = site.folder(0).path().join("identity/taken-keys");

@@ -117,6 +117,31 @@ fn an_inbox_is_in_the_order_of_giving_through_a_wipe_and_admits_that_it_has_no_c
 }
 
 #[test]
+fn an_inbox_has_a_rovers_orders_of_one_period_as_they_were_given_however_they_are_sent_again() {
+    let mut site = Site::start(&with_orders(rovers(7)));
+    let mut orders = ["go", "stop", "return"].map(|text| NewOrder::new(text, Some(1)));
+    let mut send = |site: &Site, at: usize| {
+        (site
+            .client(0)
+            .advance_order(&mut orders[at], Duration::ZERO))
+        .unwrap();
+    };
+    (0..2).for_each(|at| send(&site, at));
+    site.stop(0);
+    std::fs::remove_file(site.folder(0).store()).unwrap();
+    site.start_stations([0]);
+    send(&site, 2);
+    site.play_through(1);
+    [1, 0].into_iter().for_each(|at| send(&site, at));
+    site.play_through(3);
+    let inbox = site.client(1).inbox(0).unwrap().into_iter();
+    assert_eq!(
+        Vec::from_iter(inbox.map(|it| it.text)),
+        ["go", "stop", "return"]
+    );
+}
+
+#[test]
 fn an_order_with_no_key_that_was_not_saved_in_time_is_never_carried() {
     let mut site = Site::start(&with_orders(rovers(4)));
     let faults = Arc::<Faults>::default();

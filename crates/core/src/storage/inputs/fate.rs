@@ -125,6 +125,7 @@ impl Inquiry {
         let original = known.min_by_key(|it| it.0);
         Ok(Screened {
             earlier,
+            latest: takings.first().copied(),
             keys_seen: self.index.keys,
             is_undecided,
             original,

@@ -88,7 +88,10 @@ impl Holdings {
                 end,
             }),
         }
-        while self.spans.len() > MAX_SPANS {
+        // To forget a span is to forget its runs, so it stays while it shares one with the latest.
+        while let Some(excess @ 1..) = self.spans.len().checked_sub(MAX_SPANS)
+            && (self.spans[0].end <= self.spans[excess].first || excess > MAX_SPANS)
+        {
             self.from = self.from.max(self.spans.remove(0).end);
         }
     }

@@ -5,9 +5,10 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
+use crate::storage::head::Head;
 use crate::storage::inputs::index::{Index, Keyed, Session, correction, hash_name};
-use crate::storage::inputs::ledger::{Given, Ledger, changed};
-use crate::storage::inputs::notes::Resent;
+use crate::storage::inputs::ledger::{Given, changed};
+use crate::storage::inputs::notes::Origin;
 use crate::storage::store::encode;
 use crate::wire::mix::mix;
 use crate::{
@@ -27,6 +28,8 @@ const DAY_NS: u64 = 86_400 * 1_000_000_000;
 pub struct Screened {
     pub(crate) input: Input,
     pub(crate) earlier: Option<Keyed>,
+    /// The last input with its key on any store, even if that one is lost.
+    pub(crate) latest: Option<Keyed>,
     /// How many keys the disk had taken by then.
     pub(crate) keys_seen: u64,
     /// Whether that one may be lost, and its fate must be known first.
@@ -42,12 +45,12 @@ pub struct Screened {
 }
 
 impl Screened {
-    fn resent(&self) -> Option<(Given, Resent)> {
+    fn resent(&self) -> Option<(Given, Origin)> {
         let ((run, number), key) = (
             self.original?,
             hash_name(self.input.key.as_deref().unwrap_or("")),
         );
-        Some((Given::in_run(run), Resent { key, number }))
+        Some((Given::in_run(run), Origin { key, number }))
     }
 
     /// Has it refused unless it is a repeat, or a run before `run` can count it.
@@ -89,7 +92,7 @@ pub(crate) struct Request {
 pub(crate) struct Staged {
     pub first_run: Run,
     pub answers: Vec<(u64, Result<Ack, Refusal>)>,
-    pub changes: Vec<(usize, Change, Given, Option<Resent>)>,
+    pub changes: Vec<(usize, Change, Given, Option<Origin>)>,
     keyed: Vec<Keyed>,
     pub corrections: Vec<InputNumber>,
     /// The session's [`Record::KeySum`] after the write.
@@ -201,8 +204,9 @@ impl Intake {
         &mut self,
         requests: impl IntoIterator<Item = Request>,
         first_run: Run,
-        (ledger, fields): (&Ledger, &[Field]),
+        head: &Head,
     ) -> (Staged, Write) {
+        let (ledger, fields) = (&head.ledger, &head.fields);
         self.index.expire(first_run, self.runs_per_day);
         let mut staged = Staged {
             first_run,
@@ -219,11 +223,11 @@ impl Intake {
         for request in requests {
             let (field, total) = (&fields[request.field], &mut totals[request.field]);
             let answer = self.repeat(&request.screened, &staged).unwrap_or_else(|| {
-                self.check_use(&request, &staged, ledger)?;
+                self.check_use(&request, &staged, head)?;
                 let after = changed(*total, Some(request.screened.input.change));
                 if after < 0 && after < *total {
-                    let lost = request.screened.original;
-                    if lost.is_some_and(|it| first_run <= it.0 + self.runs_per_day) {
+                    // It fitted once, and its input's client may be away for any time.
+                    if request.screened.original.is_some() {
                         return Err(Refusal::AwaitsInput);
                     }
                     let (field, total) = (field.name.clone(), total.unsigned_abs());
@@ -251,20 +255,16 @@ impl Intake {
     }
 
     /// Refuses a new input that no run should count.
-    fn check_use(
-        &self,
-        request: &Request,
-        staged: &Staged,
-        ledger: &Ledger,
-    ) -> Result<(), Refusal> {
+    fn check_use(&self, request: &Request, staged: &Staged, head: &Head) -> Result<(), Refusal> {
+        let ledger = &head.ledger;
         let (input, shut_out_from) = (&request.screened.input, request.screened.shut_out_from);
         let (season, lost) = (ledger.season(), request.screened.resent());
         let in_ledger = (
             ledger.last_given(request.field),
-            ledger.notes.resent[request.field],
+            ledger.notes.origins[request.field],
         );
         let last = staged.changes.iter().rfind(|it| it.0 == request.field);
-        let (last_given, last_resent) = last.map_or(in_ledger, |it| (it.2, it.3));
+        let (last_given, last_origin) = last.map_or(in_ledger, |it| (it.2, it.3));
         let is_season_over = season.number < self.season
             || (request.screened.new_season_from).is_some_and(|run| run <= staged.first_run);
         match input.change {
@@ -279,10 +279,7 @@ impl Intake {
             }
             Change::Set(_) | Change::Clear => match lost {
                 Some(_) if self.sound_from.is_none() => Err(Refusal::Busy),
-                Some((given, _)) if given < last_given => Err(Refusal::Superseded),
-                Some((given, own))
-                    if given == last_given && last_resent.is_some_and(|it| !own.may_follow(it)) =>
-                {
+                Some(own) if !head.may_follow(own, (last_given, last_origin)) => {
                     Err(Refusal::Superseded)
                 }
                 _ => Ok(()),
@@ -330,12 +327,13 @@ impl Intake {
         };
         let mut newer = self.recent.range(seen..).chain(&staged.keyed);
         let newer = newer.find(|it| it.key == key);
-        match newer.or(screened.earlier.as_ref()) {
-            Some(first)
-                if (first.field, first.change) != (hash_name(&input.field), input.change) =>
-            {
-                Some(Err(Refusal::KeyReused))
-            }
+        let first = newer.or(screened.earlier.as_ref());
+        let is_other =
+            |it: &Keyed| (it.field, it.change) != (hash_name(&input.field), input.change);
+        if first.or(screened.latest.as_ref()).is_some_and(is_other) {
+            return Some(Err(Refusal::KeyReused));
+        }
+        match first {
             Some(_) if screened.is_undecided && newer.is_none() => {
                 Some(Err(match input.unanswered {
                     Some(_) if input.replaces.is_none() => Refusal::Unsettled,
@@ -389,8 +387,25 @@ impl Staged {
             after_restart,
         };
         let is_reading = input.change.kind() == FieldKind::Reading;
-        let (given, resent) = request.screened.resent().filter(|_| is_reading).unzip();
-        (self.changes).push((request.field, input.change, given.unwrap_or(now), resent));
+        let key = hash_name(input.key.as_deref().unwrap_or(""));
+        let fresh = (
+            now,
+            Origin {
+                key,
+                number: Some(number),
+            },
+        );
+        let (given, origin) = request
+            .screened
+            .resent()
+            .filter(|_| is_reading)
+            .unwrap_or(fresh);
+        (self.changes).push((
+            request.field,
+            input.change,
+            given,
+            is_reading.then_some(origin),
+        ));
         if let Change::Subtract(_) = input.change {
             self.corrections.push(number);
         }

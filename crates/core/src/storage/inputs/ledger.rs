@@ -286,7 +286,7 @@ impl Ledger {
             corrections.dents = rearranged(&corrections.dents, places);
         }
         self.readings = rearranged(&self.readings, places);
-        self.notes.resent = rearranged(&self.notes.resent, places);
+        self.notes.origins = rearranged(&self.notes.origins, places);
     }
 
     /// Notes that the rover has committed `run` as the owner of its row, which a motion that is short
@@ -391,7 +391,7 @@ impl Ledger {
         for field in 0..MAX_FIELDS {
             if base.batches.iter().any(|it| it.changes[field].is_some()) {
                 base.readings[field] = self.readings[field];
-                base.notes.resent[field] = self.notes.resent[field];
+                base.notes.origins[field] = self.notes.origins[field];
             }
         }
         let kept = Holdings::default().joined(count(dropped), &self.holdings);

@@ -18,17 +18,17 @@ pub(crate) struct Notes {
     /// follow an earlier release until the rover has recovered.
     pub may_lack_entry: bool,
     pub corrections: CorrectionList,
-    /// For each reading whose last value took the place of a lost one: which that was.
+    /// For each reading: the input that gave its last value, or the lost one whose place that took.
     #[serde(with = "by_field")]
-    pub resent: [Option<Resent>; MAX_FIELDS],
+    pub origins: [Option<Origin>; MAX_FIELDS],
     /// The run of the keys with which the rover last started on a right clock. No store that came
     /// before this one has entered a run beyond the next.
     pub keys_run: Run,
 }
 
-/// A reading that has been sent again.
+/// Names a reading as it was first sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Resent {
+pub(crate) struct Origin {
     pub key: NameHash,
     /// The number that it had at first, if that is known.
     pub number: Option<InputNumber>,
@@ -46,16 +46,6 @@ pub(crate) struct CorrectionList {
 impl Hash for Notes {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.may_lack_entry.hash(state);
-    }
-}
-
-impl Resent {
-    /// Whether it is sure not to have been given before `other`, which has the same first run.
-    pub fn may_follow(self, other: Resent) -> bool {
-        let is_later = |(own, other): (InputNumber, InputNumber)| {
-            own.session == other.session && own.serial > other.serial
-        };
-        self.key == other.key || self.number.zip(other.number).is_some_and(is_later)
     }
 }
 
