@@ -249,8 +249,15 @@ impl Account {
             self.saver.head.home = self.new_home.take().or(self.saver.head.home);
         }
         (self.book, self.caveat) = (book, None);
+        let (row, left) = (self.book.row(self.id), self.left_row());
+        if self.standing == Standing::Owner
+            && left.is_some()
+            && row.term() > count(self.saver.head.committed)
+        {
+            self.doubt(self.book.run());
+        }
         let is_owner = self.standing == Standing::Owner;
-        (self.saver.head).check_birthmark(self.book.row(self.id), is_owner)
+        left.is_none() && self.saver.head.check_birthmark(row, is_owner)
     }
 
     /// Takes an order that no run before `first_run` can carry. That is None with no clock.
@@ -365,6 +372,11 @@ impl Account {
         stamped
     }
 
+    /// The row as this hardware left it, if other hardware has had its id since.
+    fn left_row(&self) -> Option<Stamped> {
+        self.book.left_by(&self.fleet, self.id)
+    }
+
     /// Whether the row in `motion` is the work of another start than any that came before this one.
     fn shows_copy(&self, motion: &Motion) -> bool {
         let (head, run, counted) = (&self.saver.head, Some(motion.run()), self.counted());
@@ -426,7 +438,8 @@ impl Account {
                 if Some(run) > since && motion.claim(self.id).is_some() =>
             {
                 // The rover itself has been a member of no run after `since`.
-                outcome.clone_heard = counted.run > since || self.saver.head.shows_copy(counted);
+                let own = self.left_row().unwrap_or(counted);
+                outcome.clone_heard = own.run > since || self.saver.head.shows_copy(own);
                 return self.recover(since, outcome);
             }
             Standing::Claimant { .. } => {}
@@ -437,7 +450,8 @@ impl Account {
     /// Takes `ledger` as the run of `outcome` leaves it. Returns false if it would not fit.
     fn settle(&mut self, mut ledger: Ledger, outcome: &mut Outcome) -> bool {
         let (fields, season) = (self.fleet.fields(), shelf::season(&self.book));
-        let Some(settled) = ledger.settle((outcome.run, season), self.counted(), fields) else {
+        let rows = [self.left_row().unwrap_or(self.counted()), self.counted()];
+        let Some(settled) = ledger.settle((outcome.run, season), rows, fields) else {
             return false;
         };
         if !self.saver.has_room_for_staged(ledger.totals()) {
@@ -453,12 +467,13 @@ impl Account {
     /// Lays the ledger's changes on the row that the run of `outcome` has granted to this rover.
     /// Returns false if they do not fit.
     fn recover(&mut self, since: Option<Run>, outcome: &mut Outcome) -> bool {
-        let (run, row) = (outcome.run, self.counted());
+        let (run, latest) = (outcome.run, self.counted());
+        let row = self.left_row().unwrap_or(latest);
         let (mut ledger, mut recovery) =
             recovered(&self.saver.head, row, shelf::season(&self.book));
         ledger.owns_from(run + 1);
         let head = &self.saver.head;
-        recovery.may_be_a_copys = head.may_be_a_copys(self.book.row(self.id));
+        recovery.may_be_a_copys = row == latest && head.may_be_a_copys(self.book.row(self.id));
         let stranded = head.stranded_sessions(since);
         if !self.settle(ledger, outcome) {
             return false;
@@ -473,6 +488,7 @@ impl Account {
         self.standing = Standing::Owner;
         self.saver.intake.sound_from = Some(run + 1);
         recovery.since_run = since;
+        recovery.replaced_through = latest.run.filter(|_| latest.run > row.run);
         recovery.input = shown(self.fleet.fields(), self.input()).collect();
         outcome.recovery = Some(recovery.into());
         true

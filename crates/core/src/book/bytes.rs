@@ -26,7 +26,7 @@ impl Book {
         Book::unpack(fleet, bytes).map(|(book, (), _)| book)
     }
 
-    /// Postcard has the head, the states, the dispatches, the adopted runs, `more` and any strays. The rows'
+    /// Postcard has the head, the states, the dispatches, the adopted runs, the handovers, `more` and any strays. The rows'
     /// columns and the `extra` ones follow as bits, with each run as its age.
     fn pack(&self, fleet: &Fleet, more: &impl Serialize, extra: &[Vec<u32>]) -> Vec<u8> {
         let state = |name| self.states.get(name).map_or(&[][..], Vec::as_slice);
@@ -35,7 +35,14 @@ impl Book {
         let by_epoch = self.adopted_runs.chunk_by(|a, b| a.epoch == b.epoch);
         let ages: Ages =
             Vec::from_iter(by_epoch.map(|it| (it[0].epoch, it.iter().map(age).collect())));
-        let parts = (self.head, states, &self.dispatches, ages, more);
+        let parts = (
+            self.head,
+            states,
+            &self.dispatches,
+            ages,
+            &self.handovers,
+            more,
+        );
         let mut bytes = postcard::to_allocvec(&parts).expect("plain data");
         let strays = self.rows.strays(fleet);
         if fleet.has_taken_back() {
@@ -62,7 +69,8 @@ impl Book {
         bytes: &'a [u8],
     ) -> Option<(Self, T, BitReader<'a>)> {
         let (parts, rest) = postcard::take_from_bytes(bytes).ok()?;
-        let (head, states, dispatches, ages, more): (Head, Vec<Vec<u8>>, _, Ages, T) = parts;
+        let (head, states, dispatches, ages, handovers, more): (Head, Vec<Vec<u8>>, _, Ages, _, T) =
+            parts;
         let adopted_runs = ages.into_iter().flat_map(|(epoch, ages)| {
             let runs = ages.into_iter().map(|age| count(head.run).checked_sub(age));
             runs.map(move |run| Some(Page { epoch, run: run? }))
@@ -87,6 +95,7 @@ impl Book {
             rows,
             states,
             dispatches,
+            handovers,
             adopted_runs: adopted_runs.collect::<Option<_>>()?,
         };
         Some((book, more, bits))

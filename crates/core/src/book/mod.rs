@@ -7,6 +7,7 @@
 mod bytes;
 pub(crate) mod decision;
 pub(crate) mod entry;
+mod handovers;
 mod motion;
 pub(crate) mod order_id;
 pub(crate) mod orders;
@@ -23,10 +24,12 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::entry::{Caveat, Entry};
+use self::handovers::Handover;
 pub(crate) use self::motion::{Motion, Papers, WhyNot};
 pub(crate) use self::orders::Bundle;
 use self::orders::Dispatch;
 use self::rows::{Row, Rows};
+use crate::algorithms::{places, rearranged};
 use crate::{Field, Fleet, Run, StationId};
 
 /// Names a motion or a table.
@@ -61,6 +64,9 @@ pub(crate) struct Book {
     /// has a record of its own.
     #[serde(skip)]
     pub adopted_runs: Vec<Page>,
+    /// Oldest first. They have a record of their own too.
+    #[serde(skip)]
+    pub handovers: Vec<Handover>,
 }
 
 /// The most runs that a book lists as adopted.
@@ -99,6 +105,10 @@ impl Book {
     /// The same book with the roster and fields of `fleet`, given the `fields` that it had.
     pub fn adopted(mut self, fields: &[Field], fleet: &Fleet) -> Self {
         self.rows = self.rows.adopted(fields, fleet);
+        let places = places(fields, fleet.fields());
+        for Handover { left, .. } in &mut self.handovers {
+            left.values = rearranged(&left.values, &places);
+        }
         self
     }
 

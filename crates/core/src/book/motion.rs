@@ -44,7 +44,7 @@ pub(crate) struct Papers<'a> {
 #[derive(Clone, Copy, PartialEq)]
 enum Cut {
     Nothing,
-    /// How long members have owned their rows, and all but the newest receipts.
+    /// How long members have owned their rows, the handovers, and all but the newest receipts.
     Past,
     /// New orders too, if there are such receipts. They then wait a run.
     Orders,
@@ -242,7 +242,11 @@ impl Motion {
             states: states.collect(),
             dispatches: base.dispatches.clone(),
             adopted_runs: adopted_runs(fleet, base, head, entries),
+            handovers: Vec::new(),
         };
+        if !is_brief {
+            book.hand_over(fleet, base, entries);
+        }
         orders::confirm(fleet, &mut book.dispatches, entries);
         let mut letters = letters(fleet, &book, papers);
         if is_brief {

@@ -12,7 +12,7 @@ pub(crate) mod phase;
 pub(crate) mod timetable;
 pub(crate) mod timing;
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -36,6 +36,7 @@ pub struct Fleet {
     needs: Needs,
     old_rosters: Vec<past::OldRoster>,
     taken_back: Option<Vec<past::OldRoster>>,
+    joined: BTreeMap<StationId, u32>,
     season: u32,
     fence: Option<Arc<FenceMap>>,
     fingerprint: [u8; 32],
@@ -158,6 +159,7 @@ impl Fleet {
             fields,
             old_rosters: Vec::new(),
             taken_back: None,
+            joined: BTreeMap::new(),
             season: 0,
             commons: None,
             fence,

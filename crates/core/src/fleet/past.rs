@@ -1,5 +1,6 @@
 //! What an epoch owes to those before it.
 
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -42,6 +43,18 @@ impl Fleet {
             taken_back: Some(rosters),
             ..Arc::unwrap_or_clone(self)
         })
+    }
+
+    /// The same fleet with the epoch in which each station's hardware `joined`, unless that was the first.
+    pub fn with_hardware(self: Arc<Self>, joined: BTreeMap<StationId, u32>) -> Arc<Self> {
+        Arc::new(Fleet {
+            joined,
+            ..Arc::unwrap_or_clone(self)
+        })
+    }
+
+    pub(crate) fn joined(&self, id: StationId) -> u32 {
+        self.joined.get(&id).copied().unwrap_or(0)
     }
 
     pub(crate) fn has_taken_back(&self) -> bool {

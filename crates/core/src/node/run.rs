@@ -124,9 +124,12 @@ impl Node {
         if self.unproven.is_empty() {
             return;
         }
-        for (run, decision) in self.unproven.prove(&self.fleet, decided) {
-            (self.carrier.iter_mut()).for_each(|it| it.hold_decision(run, &decision));
-            self.learn(run, decision);
+        let proven = self.unproven.prove(&self.fleet, decided);
+        for (run, decision) in &proven {
+            (self.carrier.iter_mut()).for_each(|it| it.hold_decision(*run, decision));
+        }
+        if self.fleet.is_rover(self.id) {
+            self.account.saver.save_proven(proven);
         }
         self.save_unproven();
     }
@@ -134,7 +137,7 @@ impl Node {
     /// A relay keeps no result on its disk.
     fn save_unproven(&mut self) {
         if self.fleet.is_rover(self.id) {
-            self.account.saver.save_record(self.unproven.record());
+            (self.unproven.records().into_iter()).for_each(|it| self.account.saver.save_record(it));
         }
     }
 

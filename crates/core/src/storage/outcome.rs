@@ -65,6 +65,9 @@ pub struct Recovery {
     /// inputs on this disk.
     #[serde(default, skip_serializing_if = "core::ops::Not::not")]
     pub may_be_a_copys: bool,
+    /// If other hardware has had the station's id: the last run that counted that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_through: Option<Run>,
     /// Of an input with an earlier first run, the station no longer knows the season.
     #[serde(default)]
     pub seasons_from: Run,

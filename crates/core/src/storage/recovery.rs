@@ -25,6 +25,7 @@ pub(crate) fn recovered(head: &Head, row: Stamped, season: Season) -> (Ledger, R
         unbroken_from: None,
         follows_disk: false,
         may_be_a_copys: false,
+        replaced_through: None,
         seasons_from: 0,
         vouched: None,
         input: Vec::new(),

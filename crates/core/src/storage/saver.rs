@@ -143,6 +143,11 @@ impl Saver {
         }
     }
 
+    /// Saves however many results one commit has proven. Nobody else need know them.
+    pub fn save_proven(&mut self, proven: Vec<(Run, Decision)>) {
+        self.waiting.learned.extend(proven);
+    }
+
     /// Saves a record of which only the latest value matters.
     pub fn save_record(&mut self, (record, bytes): (Record, Vec<u8>)) {
         self.waiting.records.insert(record, bytes);

@@ -23,10 +23,11 @@ impl Kept {
     }
 }
 
-pub(crate) fn records(fleet: &Fleet, kept: &Kept) -> [(Record, Vec<u8>); 2] {
+pub(crate) fn records(fleet: &Fleet, kept: &Kept) -> [(Record, Vec<u8>); 3] {
     [
         encode(Record::Book, &(fleet.fields(), kept)),
         encode(Record::Adopted, &kept.book().adopted_runs),
+        encode(Record::Handovers, &kept.book().handovers),
     ]
 }
 
@@ -52,9 +53,12 @@ pub(crate) fn load_book(
     if !is_saved {
         return Ok(Book::new(fleet));
     }
-    let mut book = match require::<(Vec<Field>, Kept)>(store, Record::Book)? {
-        (fields, Kept::Book(book)) => book.adopted(&fields, fleet),
-        (fields, Kept::Motion(mut motion)) => {
+    let (fields, mut kept) = require::<(Vec<Field>, Kept)>(store, Record::Book)?;
+    let (Kept::Book(book) | Kept::Motion(Motion { book, .. })) = &mut kept;
+    book.handovers = load(store, Record::Handovers)?.unwrap_or_default();
+    let mut book = match kept {
+        Kept::Book(book) => book.adopted(&fields, fleet),
+        Kept::Motion(mut motion) => {
             motion.book = motion.book.adopted(&fields, fleet);
             motion.settle(fleet).0
         }

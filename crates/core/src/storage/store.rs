@@ -48,8 +48,12 @@ pub enum Record {
     Outbox,
     /// The runs that the book builds on, though they were not known to have committed.
     Adopted,
-    /// The results of the runs that the station saved and did not commit, since its last commit.
+    /// The runs that the station saved and did not commit, since its last commit.
     Unproven,
+    /// The result of one of those, by its place among them.
+    Held(u64),
+    /// The rows that the book keeps for hardware that has been replaced.
+    Handovers,
 }
 
 impl Record {
@@ -70,6 +74,8 @@ impl Record {
             Record::Outbox => (17, 0),
             Record::Adopted => (18, 0),
             Record::Unproven => (19, 0),
+            Record::Handovers => (20, 0),
+            Record::Held(place) => (21, place),
         }
     }
 
@@ -86,8 +92,8 @@ impl Record {
     /// The first format that laid the record out as it is now, so that an upgrade can leave it.
     fn oldest_format(self) -> u8 {
         match self {
-            Record::Ledger | Record::OwnEntry => 8,
-            Record::Adopted | Record::Unproven => 7,
+            Record::Ledger | Record::OwnEntry | Record::Unproven => 8,
+            Record::Adopted => 7,
             Record::Outbox => 6,
             Record::Book => 5,
             _ => 4,

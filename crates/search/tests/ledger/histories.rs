@@ -7,7 +7,7 @@ use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Fleet, Kept, X, again, by};
+use crate::{Fleet, Kept, Lost, Old, X, again, by};
 
 fn seeds(usual: u64) -> Range<u64> {
     0..std::env::var("HISTORIES").map_or(usual, |it| it.parse().unwrap())
@@ -56,6 +56,58 @@ fn the_seasons_add_up_to_the_inputs_that_are_called_counted() {
         assert_eq!(sums.values().sum::<u64>(), counted as u64, "seed {seed}");
     }
     assert!(void > 0);
+}
+
+/// X's id goes to other hardware and comes back, and neither loses a disk.
+#[test]
+fn the_seasons_add_up_to_the_inputs_of_both_machines_when_a_replacement_is_taken_back() {
+    for seed in seeds(60) {
+        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
+        let (mut sums, mut counted) = (BTreeMap::from([(0, 100)]), 100);
+        let mut work = |fleet: &mut Fleet, settles: bool| {
+            let mut inputs = Vec::new();
+            for _ in 0..12 {
+                let amount = 30 * rng.random_range(-2..=3);
+                match rng.random_range(0..12) {
+                    0..5 => inputs.extend(fleet.offer(by(amount)).map(|it| (amount, it.receipt))),
+                    5 => fleet.cut_off(rng.random()),
+                    6 => fleet.restart(X),
+                    7 if seed % 2 == 0 => fleet.new_season(),
+                    8 => {
+                        fleet.0.step(&mut ());
+                        fleet.restart(X);
+                        sums.insert(fleet.0.fleet().season(), fleet.play(1));
+                    }
+                    _ => _ = sums.insert(fleet.0.fleet().season(), fleet.play(1)),
+                }
+            }
+            fleet.cut_off(false);
+            if settles {
+                sums.insert(fleet.0.fleet().season(), fleet.play(4));
+            }
+            inputs
+        };
+        let mut tally = |fleet: &Fleet, inputs: &[(i64, Receipt)]| {
+            for (amount, receipt) in inputs {
+                match fleet.fate(receipt) {
+                    Fate::Counted { .. } => counted += amount,
+                    Fate::Lost { .. } if *amount < 0 => {}
+                    fate => panic!("seed {seed}: {amount} with {receipt} is {fate:?}"),
+                }
+            }
+        };
+        let before = work(&mut fleet, false);
+        let original = fleet.0[X].store.clone();
+        fleet.replace(true);
+        fleet.wipe(Lost);
+        let others = work(&mut fleet, true);
+        tally(&fleet, &others);
+        fleet.replace(false);
+        fleet.put_back(X, &original, Old);
+        let after = work(&mut fleet, true);
+        tally(&fleet, &[before, after].concat());
+        assert_eq!(sums.values().sum::<u64>(), counted as u64, "seed {seed}");
+    }
 }
 
 /// A client of one input, with the receipt of its last acknowledgement.

@@ -29,14 +29,15 @@ enum OwnEntry {
 }
 use OwnEntry::{Kept, Lost, Old};
 
-struct Fleet(Sim);
+/// With the epoch in which X's hardware joined, if it is not the first.
+struct Fleet(Sim, Option<u32>);
 
 impl Fleet {
     /// With X counted at 100.
     fn new() -> Self {
         let mut setup = clique(ROVERS.len());
         setup.fleet = refit(&setup.fleet, 0, setup.fleet.roles().to_vec(), true).unwrap();
-        let mut fleet = Fleet(Sim::new(&setup));
+        let mut fleet = Fleet(Sim::new(&setup), None);
         fleet.add(100);
         assert_eq!(fleet.play(1), 100);
         fleet
@@ -94,11 +95,23 @@ impl Fleet {
     }
 
     fn new_season(&mut self) {
+        self.new_epoch(self.0.fleet().season() + 1);
+    }
+
+    fn new_epoch(&mut self, season: u32) {
         let old = self.0.fleet().clone();
         let new = next_epoch(&[&old], old.roles().to_vec()).unwrap();
         let rosters = new.old_rosters().to_vec();
-        self.0.begin_epoch(new.following(rosters, old.season() + 1));
+        let joined = self.1.map(|epoch| (X, epoch)).into_iter().collect();
+        self.0
+            .begin_epoch(new.following(rosters, season).with_hardware(joined));
         ROVERS.for_each(|id| self.0.succeed(id).unwrap());
+    }
+
+    /// Begins an epoch in which X has other hardware, or its own again.
+    fn replace(&mut self, is_replaced: bool) {
+        self.1 = is_replaced.then_some(self.0.fleet().epoch() + 1);
+        self.new_epoch(self.0.fleet().season());
     }
 
     fn restart(&mut self, id: StationId) {
@@ -668,7 +681,7 @@ fn a_wrong_clock_expires_no_order() {
             fleet.0.order(X, order.clone()).unwrap();
         }
         fleet.mislead(|it| {
-            it.0[X].call(|node, _| node.order(order.clone())).unwrap();
+            it.0[X].call(|node, _| node.order(order.clone()).unwrap());
             for slot in [0, it.0.fleet().timing().slots_per_run] {
                 assert!(it.0[X].advance(Time::At { run: 901, slot }));
             }
@@ -718,6 +731,56 @@ fn a_lost_store_leaves_the_fates_of_the_last_64_starts_though_an_earlier_one_sha
     fleet.wipe(Kept);
     assert_eq!(fleet.play(2), 165);
     assert!(receipts.iter().all(|it| fleet.is_counted(it)));
+}
+
+#[test]
+fn hardware_that_is_back_after_another_had_its_id_has_each_input_counted_once() {
+    for (was_heard, has_season) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut fleet = Fleet::new();
+        let entered = fleet.add(500);
+        fleet.cut_off(!was_heard);
+        fleet.0.step(&mut ());
+        fleet.0.crash(X);
+        fleet.play(1);
+        fleet.restart(X);
+        let waiting = fleet.add(20);
+        let original = fleet.0[X].store.clone();
+        fleet.cut_off(false);
+        fleet.replace(true);
+        fleet.wipe(Lost);
+        let other = fleet.add(3);
+        let before = fleet.play(3);
+        assert_eq!(before, if was_heard { 603 } else { 103 });
+        fleet.0.crash(X);
+        fleet.replace(false);
+        if has_season {
+            fleet.new_season();
+        }
+        let sum = 623 - before * u64::from(has_season);
+        fleet.put_back(X, &original, Old);
+        assert!(!fleet.recover().disk_was_old);
+        fleet.restart(X);
+        assert_eq!(fleet.play(2), sum);
+        assert!(fleet.is_counted(&entered) && fleet.is_counted(&waiting));
+        assert!(!fleet.is_lost(&other));
+        fleet.put_back(X, &original, Old);
+        assert_eq!(fleet.play(2), sum);
+    }
+}
+
+#[test]
+fn a_resumed_input_that_is_lost_is_sent_again_after_a_second_lost_store() {
+    let (mut fleet, input) = (Fleet::new(), by(5).key("k"));
+    let receipt = fleet.offer(input.clone()).unwrap().receipt;
+    for amount in [1, 2] {
+        fleet.wipe(Kept);
+        fleet.offer(by(amount).key(amount.to_string())).unwrap();
+        fleet.play(3);
+    }
+    let unanswered = Receipt::unanswered(receipt.first_run + 1);
+    let Host { node, store, .. } = &fleet.0[X];
+    let tracked = node.inquiry(None).track(unanswered, Some("k"), store);
+    assert!(matches!(tracked.unwrap().fate, Fate::Lost { .. }));
 }
 
 #[test]
@@ -780,7 +843,7 @@ fn an_unanswered_input_is_not_called_lost_if_the_log_of_keys_lacks_one() {
 
 #[test]
 fn a_reading_that_is_resumed_before_the_first_run_does_not_go_over_a_newer() {
-    let mut fleet = Fleet(Sim::new(&clique(ROVERS.len())));
+    let mut fleet = Fleet(Sim::new(&clique(ROVERS.len())), None);
     let reading = priority(10).key("first");
     let receipt = fleet.offer(reading.clone()).unwrap().receipt;
     fleet.wipe(Lost);

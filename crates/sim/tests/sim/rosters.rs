@@ -144,6 +144,18 @@ fn a_run_that_nobody_committed_is_learned_once_it_is_followed_whatever_comes_bet
     }
 }
 
+#[test]
+fn each_of_three_hundred_runs_that_nobody_committed_is_learned_once_they_are_followed() {
+    let mut sim = Sim::new(&clique(0, 6));
+    play(&mut sim);
+    let runs = Vec::from_iter((0..300).map(|_| abort_after_the_motion(&mut sim)));
+    play(&mut sim);
+    assert!(
+        runs.iter()
+            .all(|&run| !learned_by_any(&sim, run).is_empty())
+    );
+}
+
 /// Every rover saves a run's motion, and loses power before the deadline.
 fn cut_short(sim: &mut Sim) -> Run {
     play_until_decided(sim);

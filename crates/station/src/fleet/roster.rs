@@ -271,6 +271,7 @@ impl Roster {
         };
         let taken_back = self.taken_back.iter().map(taken_back).collect();
         let fleet = fleet?.following(old_rosters, self.season);
+        let fleet = fleet.with_hardware(self.joined.clone());
         Ok(match self.has_taken_back {
             true => fleet.taking_back(taken_back),
             false => fleet,

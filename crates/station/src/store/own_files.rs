@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use quiet_mesh_core::{Record, Store, Taking, Write};
+use quiet_mesh_core::{Record, Taking, Write};
 
 use super::key_log::{KEYS_PER_WRITE, KeyLog, Line, line_of};
 use super::{NO_PANIC, RedbStore};

@@ -398,6 +398,9 @@ impl Subject {
         let restarted_before = recovery.since_run.map_or(0, |run| run + 1);
         if restarted_before < self.first_run {
             return before;
+        } else if self.on_disk != Some(true) && Some(self.first_run) <= recovery.replaced_through {
+            // The other hardware may have taken it.
+            return None;
         } else if recovery.restored_through < Some(self.first_run) {
             // It is above the high-water mark, so only the disk can have it.
             let has_attempt = self.is_acknowledged && self.attempt > recovery.restored_through;

@@ -400,21 +400,26 @@ impl Ledger {
         *self = base;
     }
 
-    /// Takes what `run`, which has committed in `season`, shows: that `row` was the last entry to
-    /// count. None if a tally no longer fits, which leaves the ledger unfit for use.
+    /// Takes what `run`, which has committed in `season`, shows: that `row` was this hardware's last
+    /// entry to count, and `latest` that of any. None if a tally no longer fits, which leaves the ledger unfit for use.
     pub fn settle(
         &mut self,
         (run, season): (Run, Season),
-        row: Stamped,
+        [row, latest]: [Stamped; 2],
         fields: &[Field],
     ) -> Option<Settled> {
+        let is_tally = |at: usize| fields.get(at).is_some_and(|it| it.kind == FieldKind::Tally);
+        let was_replaced = latest.run > row.run.max(self.counted.run);
+        if was_replaced {
+            values_of(self.totals_through(Some(run)))?;
+            self.fold(run + 1, run);
+        }
         if row.run > self.counted.run && season.of(row).number >= self.season.number {
             self.counted = Stamped { term: 0, ..row };
             self.corrections.retain(|it| Some(it.batch) > row.run);
         }
         let (mut anchor, mut settled) = (self.anchor.values.map(i64::from), Settled::default());
         if self.season.number < season.number {
-            let is_tally = |at: usize| fields.get(at).is_some_and(|it| it.kind == FieldKind::Tally);
             let closed: Totals = from_fn(|at| match is_tally(at) {
                 true => core::mem::take(&mut self.counted.values[at]).into(),
                 false => 0,
@@ -424,6 +429,21 @@ impl Ledger {
             (self.season.number, self.season.from) = (season.number, Some(run));
             settled.closed_through = self.counted.run;
             self.holdings.close_through(self.counted.run);
+        }
+        if was_replaced {
+            let is_closed = |at| is_tally(at) && season.of(latest).number < season.number;
+            let values = from_fn(|at| latest.values[at] * u32::from(!is_closed(at)));
+            let before = core::mem::replace(&mut self.counted, Stamped { values, ..latest }).values;
+            // It takes what the other hardware changed, except a reading that it has yet to have counted.
+            let change = from_fn(
+                |at| match is_tally(at) || anchor[at] == i64::from(before[at]) {
+                    true => i64::from(values[at]) - i64::from(before[at]),
+                    false => 0,
+                },
+            );
+            anchor = from_fn(|at| anchor[at] + change[at]);
+            self.shift_floors(change);
+            self.holdings.forget_before(count(latest.run));
         }
         settled.void = self.void_corrections(&mut anchor)?;
         // Older formats kept no note of a correction once it had been entered.
