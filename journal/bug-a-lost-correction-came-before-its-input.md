@@ -5,4 +5,4 @@ An independent test of the clients, by a model, found it (`lost-correction-refus
 A correction that replaces a lost one, and does not fit, now gets `busy` for a day from its first run. If its input never comes again, its client waits that long for the refusal.
 The test is `a_lost_correction_waits_for_the_lost_input_that_it_corrects`.
 
-**Cost.** A resent correction that can never fit is refused after a day, not at once.
+The limit of a day [has since gone](bug-a-lost-correction-waited-only-a-day.md).

@@ -9,6 +9,8 @@
 **What is left.** Each start draws its own session, so each start that took an input needs a span, and the list is part of every write. It keeps 64. Inputs before those are judged by the row's term, and can be `unknown`.
 Merging old spans would call an input `counted` that an unnoticed rollback took.
 
+The list used to forget the last run of the span that it dropped, and with it any of the 64 that shared that run. A span now stays while it shares one. That is `a_lost_store_leaves_the_fates_of_the_last_64_starts_…`, which failed before.
+
 **Tests.** `a_lost_store_leaves_a_void_correction_lost_and_every_other_input_counted`, and `the_seasons_add_up_to_the_inputs_that_are_called_counted`, which used to leave out corrections where it lost stores.
 Both fail without the fix. `known_issue_a_lost_store_leaves_the_fate_of_an_input_from_many_starts_ago` is the rest.
 

@@ -32,7 +32,7 @@ A model that read that fix named two cases, and the tests for them showed two mo
 The tests are two more cases of the first test above, `a_run_of_another_epoch_with_the_same_number_is_not_taken_for_the_one_that_was_followed`, and
 `a_rover_that_misses_the_first_commit_after_a_night_still_learns_what_that_followed`. Each test failed without the fix.
 
-It costs 3 bytes more in a motion that lists any run, and the two records change with format 7. The record of results grows by one for each run that is saved and not committed, and is written whole, until the next commit.
+It costs 3 bytes more in a motion that lists any run, and the two records change with format 7. [Each result is written once](bug-unproven-results-grew-every-write.md).
 A holder that is away for the 32 runs after that commit, or misses over 32 such runs in a row, learns nothing, as for any [missed result](../docs/algorithms.md#a-missed-result). A list with no bound would have let a motion outgrow its room for good.
 
 Our first list named the run itself, and a rover that had restarted in that run then learned its result before the deadline. The search found that in 3 seeds of 300.
