@@ -8,7 +8,7 @@ use core::ops::Deref;
 use serde::Serialize;
 
 use super::links::Links;
-use super::turns::{Direction, FoundTurns, Turns};
+use super::turns::{Direction, FoundTurns, Turns, is_clear_at};
 use super::{Fence, FenceCells, FenceError, FenceShape};
 use crate::{Role, StationId};
 
@@ -107,6 +107,11 @@ impl FenceMap {
     /// The relays that `relay` hears in their turns, and that hear it in its own, ascending.
     pub fn links(&self, relay: usize) -> &[usize] {
         &self.turns.clear[relay]
+    }
+
+    /// Whether `relay`, having heard `other`, is heard by it too. Turns may collide one way.
+    pub fn can_answer(&self, relay: usize, other: usize) -> bool {
+        is_clear_at(&self.links, &self.turns.outward, other, relay)
     }
 
     /// Its hops from the centre.

@@ -144,10 +144,7 @@ impl Turns {
         turnaround: usize,
     ) -> Option<Turns> {
         let relays = 0..outward.len();
-        let hears = |at: usize, from: usize| {
-            let mut others = links.possible[at].iter().chain([&at]);
-            others.all(|&it| it == from || outward[it] != outward[from])
-        };
+        let hears = |at, from| is_clear_at(links, &outward, at, from);
         let (mut clear, mut added) = (links.sure.clone(), 0);
         for (at, clear) in clear.iter_mut().enumerate() {
             clear.retain(|&it| hears(at, it));
@@ -176,6 +173,12 @@ impl Turns {
             Direction::Inward => (self.sweep - 1 + self.period - self.outward[relay]) % self.period,
         }
     }
+}
+
+/// Whether no other relay that `at` may hear, nor `at` itself, has the turn of `from`.
+pub(super) fn is_clear_at(links: &Links, turns: &[usize], at: usize, from: usize) -> bool {
+    let mut others = links.possible[at].iter().chain([&at]);
+    others.all(|&it| it == from || turns[it] != turns[from])
 }
 
 /// When a relay with this `turn` can pass on what it has `heard`.

@@ -146,20 +146,25 @@ impl Round {
     ) -> Option<()> {
         let (fleet, map) = (&self.station.fleet, self.station.map());
         let (codec, from) = (self.station.codec(self.run), map.index_of(sign.id)?);
+        // A relay's entries go back the way that the name came, so that way must carry both.
+        let leads_back = (self.station.relay).is_none_or(|it| map.can_answer(it, from));
         match block.kind {
             PhaseKind::Naming if self.is_naming() => {
-                self.naming.hear(map, from, Standing::read(bits));
+                let standing = Standing::read(bits);
+                if leads_back || standing.is_greeting {
+                    self.naming.hear(map, from, standing);
+                }
             }
             PhaseKind::RollCall if self.roll.block == Some(block.index) => {
                 let frame = RollCall::read(bits, map.near(from).len());
                 self.roll.hear(map, from, &frame);
-                if self.is_naming() {
+                if self.is_naming() && leads_back {
                     self.naming.hear(map, from, frame.standing);
                 }
             }
             PhaseKind::Gather => {
                 let (nearer, load) = codec.take_load(bits, self.naming.standing)?;
-                if nearer > 0 {
+                if nearer > 0 && leads_back {
                     (self.naming).hear_nearer(block.first_slot, slot, map.shape().period as Slot);
                 }
                 let lookout = self.lookout.take_if(|it| it.sees_gap(map, from, slot));
