@@ -18,6 +18,9 @@ use crate::wire::bits::{BitReader, BitWriter, width_of};
 use crate::wire::blob::{Combination, GENERATION, Gap, Share};
 use crate::wire::mix::mix;
 
+/// How much nearer a sender counts as if it has another root: further than any that has the same.
+pub(super) const OF_ANOTHER_ROOT: i8 = i8::MIN;
+
 pub(super) struct RollCall {
     pub standing: Standing,
     /// That of the sender's start, and so of its draws.
@@ -127,13 +130,16 @@ impl Codec<'_> {
         }
     }
 
-    /// The load, and how much nearer to the root than this station its sender is. One that has
-    /// another root counts as further.
+    /// The load, and how much nearer to the root than this station its sender is.
     pub fn take_load(&self, bits: &mut BitReader, own: Standing) -> Option<(i8, Load)> {
         let has_own_root = bits.take(ID_BITS) == own.root();
         let nearer = (own.hops as u8).wrapping_sub(bits.take(NEARNESS_BITS) as u8);
         let nearer = (nearer << (8 - NEARNESS_BITS)) as i8 >> (8 - NEARNESS_BITS);
-        let nearer = if has_own_root { nearer } else { -1 };
+        let nearer = if has_own_root {
+            nearer
+        } else {
+            OF_ANOTHER_ROOT
+        };
         if bits.take_flag() {
             let (kind, number, from) = (bits.take(2), bits.take(u32::BITS), bits.take(ID_BITS));
             let label = match kind {

@@ -1,7 +1,7 @@
 //! What a station makes of a frame.
 
 use super::Round;
-use super::frames::{Load, RollCall};
+use super::frames::{Load, OF_ANOTHER_ROOT, RollCall};
 use super::items::spare_key;
 use super::library::{Label, Library};
 use super::naming::Standing;
@@ -171,7 +171,11 @@ impl Round {
                 if lookout.is_some_and(|it| it.has_way_round(map)) {
                     self.gather.add((codec.gap_key(), None));
                 }
-                self.hear_load(nearer, load, library);
+                // A piece that only overhears another's entries would draft a second motion of them.
+                let is_lesson = matches!(load, Load::Share(Label::Decision(_), _));
+                if leads_back || nearer != OF_ANOTHER_ROOT || is_lesson {
+                    self.hear_load(nearer, load, library);
+                }
             }
             PhaseKind::Spread if self.is_spreading() => {
                 let (proposal, gap, share) = codec.take_spread(bits)?;
