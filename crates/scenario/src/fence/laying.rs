@@ -48,6 +48,7 @@ impl Terrain<'_> {
         if layout == FenceLayout::Sides {
             self.reinforce(&mut stops)?;
         }
+        self.brace(&mut stops);
         Ok(stops)
     }
 }

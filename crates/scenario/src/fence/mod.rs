@@ -1,5 +1,6 @@
 //! A scenario's fence: the stations that stand in it, and where they should stand.
 
+mod bracing;
 mod failures;
 mod laying;
 mod mending;

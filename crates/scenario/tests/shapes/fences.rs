@@ -85,6 +85,18 @@ fn all_of_any_floor_is_served() {
 }
 
 #[test]
+fn no_one_relay_joins_two_parts_of_a_fence() {
+    for length_m in [900.0, 1200.0, 1350.0, 1500.0] {
+        let stretch = |from_m: f64| line([(from_m, 0.0), (from_m + length_m, 0.0)]);
+        let bare = on(vec![stretch(0.0), stretch(length_m + 1e3)]);
+        for layout in [FenceLayout::Sides, FenceLayout::Floor] {
+            let map = fenced(bare.clone(), layout).fence_map().unwrap().unwrap();
+            assert_eq!(map.upkeep(&[]).weak, [], "{length_m} m, {layout:?}");
+        }
+    }
+}
+
+#[test]
 fn the_exact_check_finds_what_sampling_finds() {
     let whole = fenced(on(vec![line([(0.0, 0.0), (2e3, 0.0)])]), FenceLayout::Floor);
     let mut with_gaps = 0;

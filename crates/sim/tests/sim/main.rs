@@ -6,6 +6,7 @@ mod census;
 mod crowds;
 mod fence;
 mod fleets;
+mod gaps;
 mod healing;
 mod junction;
 mod learned;
