@@ -16,7 +16,7 @@ and it has not just played with the fleet. It then goes through both. A replaced
 **Options that lost.** A station could join any superseded epoch that it hears has begun. But one station that missed the news would then draw the others into an epoch that was put off, such as a new season.
 `rekey` could refuse to supersede by hand. But it cannot know how long a round will take, and that is the only way to put off an epoch that went by hand.
 
-**Tests.** `tests/epochs/missed.rs`. The first three were seen to fail on 0.5.0, and the others are their controls.
+**Tests.** `tests/epochs/missed.rs`. The first three were seen to fail on 0.5.0, and the next two are their controls.
 
 **Cost and limit.** It costs nothing. A round that is too slow still splits the fleet, until the stations that it reached first have caught up or the later epoch begins.
 No station can do better: it cannot tell a round that was finished in time from one that was not. `known_issue_a_round_by_hand_that_outlasts_a_waiting_epoch_costs_no_run` shows it.

@@ -25,7 +25,8 @@ half of the unused leaves, and refuses to go over the air to hardware whose leaf
 
 **Tests.** `tests/epochs/history.rs`, with real folders of 0.3.0, and `tests/epochs/taken_back.rs`.
 Three cases require in their set-up that the replacement has the erased epoch's number: away-during-take-back, taken-back-field-bars-rover and new-season-does-nothing.
-They can no longer be set up as written. With that number raised by one they pass.
+They can no longer be set up as written. With that number raised by one they pass, and a number that is given twice was their cause. The suite holds the same promises in
+`a_rover_that_was_away_leaves_an_epoch_that_was_taken_back_and_its_field`, `an_input_to_a_field_that_only_a_taken_back_epoch_had_is_kept` and `a_new_season_begins_though_an_earlier_one_that_was_taken_back_did`.
 
 **Cost.** The folder of `--after` must be writable. Numbers have gaps. The announcement has layout 3, which is 2 bytes longer, and more for each epoch taken back.
 [Fields and rows](bug-a-take-back-dropped-inputs.md) were dropped with their epoch until 0.5.0.

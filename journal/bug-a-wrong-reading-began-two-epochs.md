@@ -17,4 +17,7 @@ across a change of epoch would miss two more runs. To take the input and set it 
 `an_input_to_a_new_field_waits_for_the_clock_s_proof_and_does_not_bar_the_return`, each seen to fail without the fix. `a_rover_that_slept_through_a_change_of_epoch_takes_inputs_to_a_new_field_after_one_run` bounds the cost.
 Three tests hold a rover that has such an input to keeping it. They now hide the earlier epoch while it takes the input, which leaves its folder as 0.5.0 would.
 
+**A second fault.** One of those three then hung now and then. A return that had failed in a run barred any other in that run, also the step back within the epoch that had begun by then, which cost one more run.
+It now bars another only until the next deadline, and the test waits for the rover to attach, so that it always meets the fault.
+
 **Cost.** A rover that was off across an epoch that adds a field refuses inputs to that field until it has heard one run, or has been on through two starts of a run. Its other fields take inputs at once.

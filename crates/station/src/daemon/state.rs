@@ -94,8 +94,9 @@ struct Chores {
     is_taking_announcement: bool,
     /// A reading that shows that the later ones were wrong.
     back_to: Option<StepBack>,
-    /// The run before which the station last failed to go back. It tries once in a run.
-    failed_back_before: Option<Run>,
+    /// The reading that the station last failed to go back to. It tries again at each deadline, which
+    /// is in time for the next run.
+    failed_back_to: Option<Time>,
 }
 
 /// One job for the disk's thread.
@@ -312,8 +313,11 @@ impl State {
     /// borne it out, that time was a wrong clock's or an old calendar's. A short step is waited out.
     pub(super) fn weigh_step_back(&mut self, back: StepBack) {
         self.lose_time();
-        let may_try = self.chores.failed_back_before != Some(back.time.next_run());
-        self.chores.back_to = (may_try && self.epoch_to_go_back_to(back).is_some()).then_some(back);
+        let may_try = |epoch: &Arc<Identity>| {
+            let failed = self.chores.failed_back_to;
+            failed.is_none_or(|it| epoch.last_run_at(it) != epoch.last_run_at(back.time))
+        };
+        self.chores.back_to = (self.epoch_to_go_back_to(back).is_some_and(may_try)).then_some(back);
     }
 
     /// Gives up any former epoch, if the clock is sure to have reached its last run.
@@ -329,7 +333,7 @@ impl State {
 
     /// Ends that chore, which may have `failed` for that time.
     pub(super) fn step_back_taken(&mut self, failed: Option<Time>) {
-        (self.chores.back_to, self.chores.failed_back_before) = (None, failed.map(Time::next_run));
+        (self.chores.back_to, self.chores.failed_back_to) = (None, failed);
     }
 
     /// Forgets every time after `time`, which is in the epoch of `identity`. The `secrets` are its keys

@@ -244,6 +244,7 @@ fn a_rover_stays_in_an_epoch_that_a_wrong_reading_has_begun_for_an_input_that_on
     submit_as_0_5_0_let(&site, [Submission::set("reading", 7)]);
     let daemon = site.open(&site.folder(3)).unwrap();
     site.stations.insert(3, Running::start(daemon));
+    assert!(site.control().wait_attached(&[3], LONG).unwrap());
     site.play_through(7);
     wait_until(|| (0..4).all(|id| site.status(id).epoch == 1 && site.status(id).clock.is_some()));
     site.play_through(9);
