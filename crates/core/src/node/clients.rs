@@ -113,6 +113,7 @@ impl Node {
             sole_from: self.account.saver.intake.sole_from,
             pulled_back: self.account.saver.head.pulled_back.clone(),
             lineage: self.account.saver.head.lineage.clone(),
+            season_from: self.account.saver.head.ledger.season().from,
             is_recovering: self.account.is_recovering(),
             open_run: unsaved.fold(under_way, Run::min),
         }

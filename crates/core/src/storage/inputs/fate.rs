@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::inputs::index::{Index, Keyed, correction, find_lost, hash_name};
 use crate::storage::lineage::Lineage;
+use crate::storage::store::load_bytes;
 use crate::{
-    Change, Decision, Input, InputNumber, Outcome, Receipt, Recovery, Run, Screened, StationId,
-    Store, StoreError, Vouched,
+    Change, Decision, Input, InputNumber, Outcome, Receipt, Record, Recovery, Run, Screened,
+    StationId, Store, StoreError, Vouched,
 };
 
 /// What has become of an acknowledged input.
@@ -68,6 +69,8 @@ pub struct Inquiry {
     pub(crate) sole_from: Run,
     pub(crate) pulled_back: Vec<(u64, Run)>,
     pub(crate) lineage: Lineage,
+    /// The run in which the station entered its season.
+    pub(crate) season_from: Option<Run>,
     pub(crate) is_recovering: bool,
     /// The first run whose outcome cannot be shown yet.
     pub(crate) open_run: Run,
@@ -301,7 +304,7 @@ impl Inquiry {
             true => ((subject.on_disk != Some(false)).then_some(true), first_run),
             false => (subject.on_disk, first_run.max(self.sole_from)),
         };
-        let (mut has_copy, mut excluded_from) = (false, Vec::new());
+        let (mut has_copy, mut excluded_from, mut member_of) = (false, Vec::new(), None);
         // Without it, no run can be named that is sure to have counted the input.
         let mut knows_season = true;
         let mut from = first_run.saturating_sub(1);
@@ -312,8 +315,10 @@ impl Inquiry {
                 None => Decision::learned(run, store)?,
                 own => own,
             };
-            if run >= first_run && decision.is_some_and(|it| it.excluded.contains(&self.station)) {
-                excluded_from.push(run);
+            match decision.filter(|_| run >= first_run) {
+                Some(it) if it.excluded.contains(&self.station) => excluded_from.push(run),
+                Some(_) => member_of = Some(run),
+                None => {}
             }
             let Some(outcome) = outcome else { continue };
             // The copies' inputs differ, and the mesh keeps those of only one.
@@ -337,11 +342,19 @@ impl Inquiry {
                     return Ok(Fate::Lost { run });
                 }
             }
+            // Format 5 did not note the last run of the old season to count the station.
+            let mut closed_through = outcome.closed_through;
+            if Some(run) == self.season_from
+                && run > first_run
+                && matches!(load_bytes(store, Record::Outcome(run))?, Some((..6, _)))
+            {
+                closed_through = member_of;
+                knows_season &= member_of.is_some() || (first_run..=run).eq(excluded_from.clone());
+            }
             // No result of the new season has it, so the old season's last one must be named.
             let vouched = outcome.recovery.as_ref().and_then(|it| it.vouched.as_ref());
             let closed_earlier = vouched.and_then(|it| it.holdings.closed_through(first_run));
-            if let Some(run) =
-                (closed_earlier.or(outcome.closed_through)).filter(|&run| run >= first_run)
+            if let Some(run) = (closed_earlier.or(closed_through)).filter(|&run| run >= first_run)
                 && held == Some(true)
                 && !has_copy
                 && knows_season
@@ -463,8 +476,8 @@ impl Subject {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::MemoryStore;
     use crate::storage::store::encode;
-    use crate::{MemoryStore, Record};
 
     /// The fate of `receipt` on a new store, whose first outcome is that of its recovery.
     fn after_a_lost_store(outcomes: serde_json::Value, receipt: Receipt) -> Fate {
@@ -476,6 +489,7 @@ mod tests {
             sole_from: outcomes[0].run + 1,
             pulled_back: Vec::new(),
             lineage: Lineage::default(),
+            season_from: None,
             is_recovering: false,
             open_run: outcomes[0].run + 2,
         };
@@ -500,6 +514,45 @@ mod tests {
         }]);
         let fate = after_a_lost_store(outcomes, Receipt::new(1, number, None));
         assert_eq!(fate, Fate::Counted { run: 2 });
+    }
+
+    /// The station missed run 1, entered a new season in run 2, and was a member of run 3.
+    #[test]
+    fn an_input_of_a_season_that_format_5_closed_is_not_called_counted_in_the_next() {
+        let decision = |excluded: &[u16]| serde_json::json!({ "excluded": excluded, "result": 0 });
+        let outcome = |run: Run, excluded: &[u16]| {
+            let counted = excluded.is_empty().then_some([0]);
+            let outcome = serde_json::json!({
+                "run": run, "end_slot": 0, "decision": decision(excluded), "counted": counted,
+                "recovering": false, "clone_heard": false
+            });
+            (
+                Record::Outcome(run),
+                Record::Outcome(run).encode(5, &outcome),
+            )
+        };
+        for (learned, fate) in [
+            (Some(decision(&[])), Fate::Counted { run: 1 }),
+            (Some(decision(&[0])), Fate::Counted { run: 3 }),
+            (None, Fate::Unknown { run: 3 }),
+        ] {
+            let mut store = MemoryStore([outcome(2, &[0]), outcome(3, &[])].into());
+            (store.0).extend(learned.map(|it| encode(Record::Learned(1), &it)));
+            let mut inquiry = Inquiry {
+                station: 0,
+                index: Index::default(),
+                sole_from: 9,
+                pulled_back: Vec::new(),
+                lineage: Lineage::default(),
+                season_from: Some(2),
+                is_recovering: false,
+                open_run: 4,
+            };
+            inquiry.index.session.taken = 1;
+            let (session, serial) = (0, 0);
+            let receipt = Receipt::new(1, InputNumber { session, serial }, Some(0));
+            assert_eq!(inquiry.track(receipt, None, &store).unwrap().fate, fate);
+        }
     }
 
     /// As when it was made from a backup of format 5, which is older than the input.
@@ -534,6 +587,7 @@ mod tests {
             let mut inquiry = Inquiry {
                 pulled_back: Vec::new(),
                 lineage: Lineage::default(),
+                season_from: None,
                 station: 0,
                 index: Index::default(),
                 sole_from: 0,
