@@ -88,6 +88,9 @@ pub struct Vouched {
     pub void: Vec<(Run, InputNumber)>,
     /// The last run that the mesh knows to have counted the station.
     pub row_run: Option<Run>,
+    /// The term of that row. Format 7 lacks it.
+    #[serde(default)]
+    pub row_term: Option<Run>,
 }
 
 impl Recovery {

@@ -38,6 +38,7 @@ pub(crate) fn recovered(head: &Head, row: Stamped, season: Season) -> (Ledger, R
             void: base.notes.corrections.void().to_vec(),
             holdings: base.holdings.clone(),
             row_run: row.run,
+            row_term: Some(row.term),
         });
         ledger.rebase(base);
     } else if head.is_displaced || !ledger.has_entered(row, season) {

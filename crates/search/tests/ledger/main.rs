@@ -784,6 +784,24 @@ fn a_resumed_input_that_is_lost_is_sent_again_after_a_second_lost_store() {
 }
 
 #[test]
+fn a_recovery_that_no_client_saw_hides_no_fate_that_the_row_tells() {
+    let mut fleet = Fleet::new();
+    let mut lost = fleet.add(5);
+    fleet.wipe(Kept);
+    let mut counted = fleet.add(7);
+    fleet.recover();
+    for receipt in [&mut lost, &mut counted] {
+        assert!(matches!(fleet.track(receipt), Fate::Waiting { .. }));
+    }
+    fleet.play(1);
+    fleet.wipe(Lost);
+    fleet.recover();
+    fleet.wipe(Kept);
+    assert_eq!(fleet.play(2), 107);
+    assert!(fleet.is_lost(&lost) && fleet.is_counted(&counted));
+}
+
+#[test]
 fn a_key_that_no_store_took_is_not_called_counted_after_a_lost_store() {
     let mut fleet = Fleet::new();
     let first_run = fleet.offer(by(5).key("real")).unwrap().first_run;

@@ -428,6 +428,7 @@ impl Subject {
             holdings,
             void,
             row_run,
+            row_term,
         }) = &recovery.vouched
         {
             if self.is_among(void) == Some(true) {
@@ -448,6 +449,13 @@ impl Subject {
                 None if self.is_acknowledged && self.on_disk == Some(false) => return None,
                 // An own entry may be old too, and no row shows that it has all of its last run.
                 _ if self.first_run == last && Some(last) > *row_run => return None,
+                // The own entry goes on from the row, perhaps through a recovery that no client saw.
+                Some(None)
+                    if Some(self.first_run) <= *row_run
+                        && let Some(&held) = row_term.and_then(|it| self.sightings.get(&it)) =>
+                {
+                    return Some(held);
+                }
                 _ => {}
             }
         }
