@@ -133,7 +133,7 @@ impl CrewWork {
             .fence()
             .map(quiet_mesh_core::FenceCells::new)
             .transpose()?;
-        let unserved = fence.map_or(Vec::new(), |it| built.unserved(&it));
+        let unserved = fence.map_or(Vec::new(), |it| built.gated_out(&it));
         let pairs = || {
             planned
                 .iter()

@@ -3,7 +3,7 @@
 use std::f64::consts::SQRT_2;
 
 use geo::Coord;
-use quiet_mesh_core::{FenceCells, Place, Run, StationId};
+use quiet_mesh_core::{Direction, Fence, FenceCells, FenceMap, Place, Run, StationId};
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -53,25 +53,58 @@ pub(super) fn needed_at(cells: &FenceCells, place: Place) -> Vec<usize> {
 /// Cuts the floor into squares until the gate's own rule proves each one served, for every fix
 /// that a rover in it could have, and returns those for which it fails.
 pub(super) fn unserved(cells: &FenceCells, floor: &Outline) -> Vec<Unserved> {
-    floor.bounds().map_or(Vec::new(), |bounds| {
-        let side_m = bounds.width().max(bounds.height()) + 2.0 * cells.fence().fix_error_m;
-        unserved_in(cells, floor, place(bounds.center()), side_m)
+    unproved(cells.fence(), floor, &|centre, radius_m| {
+        serves(cells, centre, radius_m, |_| true)
     })
 }
 
-fn unserved_in(cells: &FenceCells, floor: &Outline, centre: Place, side_m: f64) -> Vec<Unserved> {
-    let (fence, radius_m) = (cells.fence(), side_m / SQRT_2);
+/// Whether every place within `radius_m` of `centre` hears some one relay in its turn, with no other
+/// in the way. The motion and the decision come only in turns.
+fn hears_a_turn(map: &FenceMap, centre: Place, radius_m: f64) -> bool {
+    let (fence, turn) = (map.fence(), |it| map.turn(it, Direction::Outward));
+    let slack_m = radius_m + fence.survey_error_m;
+    let within = |margin_m: f64| {
+        move |&&it: &&usize| map.place(it).distance(centre) <= fence.relay_range_m + margin_m
+    };
+    let Some(&any) = map.within_reach(centre).first() else {
+        return false;
+    };
+    let near = map.near(any);
+    near.iter().filter(within(-slack_m)).any(|&relay| {
+        let mut heard = near.iter().filter(within(slack_m));
+        heard.all(|&it| it == relay || turn(it) != turn(relay))
+    })
+}
+
+/// Whether something surely holds for every place within a radius of a centre.
+type Proof<'a> = dyn Fn(Place, f64) -> bool + Sync + 'a;
+
+fn unproved(fence: &Fence, floor: &Outline, holds: &Proof) -> Vec<Unserved> {
+    floor.bounds().map_or(Vec::new(), |bounds| {
+        let side_m = bounds.width().max(bounds.height()) + 2.0 * fence.fix_error_m;
+        unproved_in(fence, floor, holds, place(bounds.center()), side_m)
+    })
+}
+
+fn unproved_in(
+    fence: &Fence,
+    floor: &Outline,
+    holds: &Proof,
+    centre: Place,
+    side_m: f64,
+) -> Vec<Unserved> {
+    let radius_m = side_m / SQRT_2;
     let nearest = floor.nearest(centre);
     let Some(place) = nearest.filter(|it| it.distance(centre) <= radius_m + fence.fix_error_m)
     else {
         return Vec::new();
     };
     let side = side_m / fence.range_m;
-    if side < 0.5 && serves(cells, centre, radius_m, |_| true) {
+    if side < 0.5 && holds(centre, radius_m) {
         return Vec::new();
     }
     let is_fix = place.distance(centre) <= fence.fix_error_m;
-    if side < FINEST || (side < PATCH && is_fix && !serves(cells, centre, 0.0, |_| true)) {
+    if side < FINEST || (side < PATCH && is_fix && !holds(centre, 0.0)) {
         let area_m2 = side_m * side_m;
         return vec![Unserved {
             place: centre,
@@ -81,15 +114,22 @@ fn unserved_in(cells: &FenceCells, floor: &Outline, centre: Place, side_m: f64) 
     let quarters = [(-1.0, -1.0), (-1.0, 1.0), (1.0, -1.0), (1.0, 1.0)].into_par_iter();
     let quarter = |toward: (f64, f64)| {
         let middle = coord(centre) + Coord::from(toward) * side_m / 4.0;
-        unserved_in(cells, floor, outline::place(middle), side_m / 2.0)
+        unproved_in(fence, floor, holds, outline::place(middle), side_m / 2.0)
     };
     quarters.flat_map_iter(quarter).collect()
 }
 
 impl Scenario {
-    /// The floor that `cells` do not serve with all relays up. Nothing is sampled: an empty
-    /// list proves that a rover may speak from anywhere on the floor, whatever its fix's error.
-    pub fn unserved(&self, cells: &FenceCells) -> Vec<Unserved> {
+    /// The floor that a fence does not serve with all relays up. Nothing is sampled: an empty list
+    /// proves that a rover may speak from anywhere on the floor, whatever its fix's error, and hears a turn there.
+    pub fn unserved(&self, map: &FenceMap) -> Vec<Unserved> {
+        unproved(map.fence(), &self.floor(), &|centre, radius_m| {
+            serves(map, centre, radius_m, |_| true) && hears_a_turn(map, centre, radius_m)
+        })
+    }
+
+    /// The floor from which a rover may not speak, for a fence that may be in pieces and so have no turns.
+    pub fn gated_out(&self, cells: &FenceCells) -> Vec<Unserved> {
         unserved(cells, &self.floor())
     }
 
@@ -115,5 +155,36 @@ impl Scenario {
     /// Places drawn evenly from the floor, or none if there is no floor.
     pub fn draw_from_floor(&self, count: usize, rng: &mut impl Rng) -> Vec<Place> {
         self.floor().draw(count, rng)
+    }
+}
+
+#[test]
+fn a_place_between_two_relays_that_share_a_turn_hears_neither() {
+    let mut scenario = Scenario::new(crate::generate::class(1), 250.0, [Place::default()]);
+    // Two rows that are joined at one end, and too far apart to hear each other.
+    let row = |y_m| {
+        (0..40).map(move |nth| Place {
+            x_m: 240.0 * f64::from(nth),
+            y_m,
+        })
+    };
+    let join = Place {
+        x_m: 0.0,
+        y_m: 240.0,
+    };
+    let places = Vec::from_iter(row(0.0).chain(row(480.0)).chain([join]));
+    scenario.add_stations(quiet_mesh_core::Role::Relay, &places);
+    scenario.fit_fence().unwrap();
+    let map = scenario.fence_map().unwrap().unwrap();
+    let turn = |it| map.turn(it, Direction::Outward);
+    let shares = Vec::from_iter((2..40).map(|nth| turn(nth) == turn(nth + 40)));
+    assert!(shares.contains(&true));
+    for (nth, shares) in (2..).zip(shares) {
+        let between = Place {
+            y_m: 240.0,
+            ..places[nth]
+        };
+        assert_eq!(hears_a_turn(&map, between, 1.0), !shares);
+        assert!(hears_a_turn(&map, places[nth], 1.0));
     }
 }
