@@ -14,3 +14,5 @@
 
 Nor does this explain [the stations that ended with status 0](the-fleet-of-96-on-one-machine.md) and nothing in their logs. By reading, only SIGTERM or SIGINT does that, and other programs shared the machine and its 32,768 process ids.
 A station now logs either signal, so that the next case can be told. `an_operator_provisions_runs_…` asks for that line, and failed without it.
+
+A second reading agreed. Every loop of the daemon ends only once it is told to stop, a thread that fails or panics gives status 2, and only the two signals tell it to stop. Status 0 is the right answer to those, so this is no bug of the station's.
