@@ -451,8 +451,8 @@ fn a_survey_is_taken_to_be_as_rough_as_a_fix_unless_its_error_is_stated() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");
     let error_m = |from: &str, options: &str, out: &str| {
-        let built = format!("--built planned/relays.gpx {options} --out {out}");
-        printed(folder, &format!("plan {from} --runs 0 {built}"));
+        let built = format!("--built planned/relays.gpx --out {out} {options}");
+        printed(folder, format!("plan {from} --runs 0 {built}").trim());
         load(folder, out).fence().unwrap().survey_error_m
     };
     assert_eq!(error_m("planned", "", "rough"), 5.0);
