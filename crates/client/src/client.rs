@@ -146,6 +146,13 @@ impl Client {
         self.get_waiting("/v1/runs/next?", wait)?.finish()
     }
 
+    /// Waits a few seconds, and at most `wait`, for `run`, which was the [next](Self::next_run). If the
+    /// station has gone back since from a wrong clock, it reports the run that is the next now.
+    pub fn follow_next_run(&self, run: Run, wait: Duration) -> Result<RunReport, Error> {
+        let run = (self.next_run(Duration::ZERO)).map_or(run, |next| next.run.min(run));
+        self.wait_for_run(run, wait.min(Duration::from_secs(5)))
+    }
+
     /// One page of the station's records, from run `from` on.
     pub fn page(&self, from: Run) -> Result<RunPage, Error> {
         self.get(&format!("/v1/runs?from={from}"))?.finish()

@@ -84,11 +84,16 @@ impl Account {
     ) -> Result<Self, StoreError> {
         let (mut head, index) = Head::load(&fleet, id, store)?;
         let book = shelf::load_book(&fleet, head.has_book, store)?;
+        let saved_returns = head.went_back.len();
         let is_put_back = head.catch_up(&fleet, shelf::season(&book), store);
         let mut intake = Intake::new(&fleet, index, salt);
         let is_new = !has_run && head.saved_at.is_none() && !is_put_back;
         intake.sound_from = is_new.then_some(0);
-        let outbox = Outbox::load(store)?;
+        let mut outbox = Outbox::load(store)?;
+        for time in &head.went_back[saved_returns..] {
+            outbox.go_back(time.next_run(), 0, &mut head.lineage);
+        }
+        let taken_back_from = head.taken_back_from(fleet.timing(), saved_returns);
         let is_gone = has_run && store.get(Record::Book)?.is_none();
         let mut account = Account {
             caveat: (is_gone || head.newest_book > book.run()).then_some(Caveat::Behind),
@@ -108,6 +113,7 @@ impl Account {
             salt,
             saver: Saver::new(head, intake),
         };
+        account.saver.take_back_from(taken_back_from);
         // A later store may have withdrawn any of them.
         if is_put_back {
             account.outbox.doubt(Some(Run::MAX));
@@ -141,6 +147,7 @@ impl Account {
     /// Takes the first reading of the clock. Once runs have started, even a folder that has never
     /// run may be the copy of one that has.
     pub fn lock_time(&mut self, time: Time) {
+        self.saver.head.note_return(time, self.fleet.timing());
         self.saver.intake.resume(time.next_run());
         if time.run().is_some() || self.standing != Standing::Owner {
             self.doubt(time.run());
@@ -177,8 +184,26 @@ impl Account {
 
     /// Forgets that the clock has been past `time`.
     pub fn go_back(&mut self, time: Time) {
-        self.saver.go_back(time);
-        self.outbox.offer_from(time.next_run());
+        // Every field is named, so that a new one cannot keep the wrong time unnoticed.
+        let Account {
+            fleet,
+            saver,
+            outbox,
+            // The next write, and the next reading, renew these.
+            saved_outbox: _,
+            standing: _,
+            // No clock moves these, though a motion may.
+            id: _,
+            salt: _,
+            book: _,
+            caveat: _,
+            new_home: _,
+            saved_commit: _,
+            memos: _,
+            idle_run: _,
+        } = self;
+        let due = saver.go_back(time, fleet.timing().first_open_run(time));
+        outbox.go_back(time.next_run(), due, &mut saver.head.lineage);
         self.save_outbox();
     }
 
@@ -276,11 +301,15 @@ impl Account {
     }
 
     /// How many runs are sure to have started, if the clock says `runs`. An owner has followed it with no
-    /// jump since a commit. Any other reading may be taken back, as far as the newest book.
+    /// jump since a commit. Any other reading may be taken back, as far as the newest book or the
+    /// driver's proof.
     fn proven_runs(&self, runs: Run) -> Run {
         match self.standing {
             Standing::Owner => runs,
-            Standing::Claimant { .. } => runs.min(count(self.saver.head.newest_book)),
+            Standing::Claimant { .. } => {
+                let sure_run = self.saver.intake.sure_run;
+                runs.min(count(self.saver.head.newest_book.max(sure_run)))
+            }
         }
     }
 

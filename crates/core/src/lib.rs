@@ -57,7 +57,7 @@ pub use fleet::phase::{Block, Phase, PhaseKind};
 pub use fleet::timetable::{CellSlot, Timetable};
 pub use fleet::timing::Timing;
 pub use fleet::{Fleet, FleetError, quorum_of};
-pub use node::epochs::Recent;
+pub use node::epochs::{Recent, taken_back_from};
 pub use node::status::{Event, NodeStatus};
 pub use node::work::{Work, Worked};
 pub use node::{Boot, Node};

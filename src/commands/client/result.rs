@@ -102,7 +102,10 @@ impl Outcomes {
             eprintln!("waiting for the deadline of run {run}");
         }
         while report.status == RunStatus::Pending && !limit.left().is_zero() {
-            report = limit.persist(|| client.wait_for_run(run, limit.left()))?;
+            report = limit.persist(|| match self.run {
+                Some(run) => client.wait_for_run(run, limit.left()),
+                None => client.follow_next_run(report.run, limit.left()),
+            })?;
         }
         Ok(report)
     }

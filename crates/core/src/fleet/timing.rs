@@ -4,7 +4,9 @@ use super::lengths::fenced::{Room, timetable};
 use super::lengths::gossip::{
     APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, state_laps, with_orders,
 };
-use crate::{Block, Class, FenceShape, Phase, PhaseKind, ScheduleKind, Slot, TAG_LEN, Timetable};
+use crate::{
+    Block, Class, FenceShape, Phase, PhaseKind, Run, ScheduleKind, Slot, TAG_LEN, Time, Timetable,
+};
 
 const BLOCK_LAPS: u64 = 8;
 
@@ -186,6 +188,14 @@ impl Timing {
     /// The block that holds `slot`. None from the deadline on.
     pub fn block_at(&self, slot: Slot) -> Option<Block> {
         self.find_block(|first, phase| (slot - first.first_slot) / phase.block_slots)
+    }
+
+    /// The first run whose outcome is not decided by `time`.
+    pub(crate) fn first_open_run(&self, time: Time) -> Run {
+        match time {
+            Time::At { run, slot } if slot < self.guard_slot => run,
+            _ => time.next_run(),
+        }
     }
 
     /// The bytes in a frame of `slot`, or 0 where there is none.

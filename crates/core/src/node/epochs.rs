@@ -5,8 +5,9 @@ use alloc::vec::Vec;
 use core::ops::RangeInclusive;
 
 use super::Node;
+use crate::account::Account;
 use crate::carrier::carrier_of;
-use crate::{Decision, Fleet, Keys, LEARNABLE_RUNS, Run, Store, StoreError, Time};
+use crate::{Decision, Fleet, Keys, LEARNABLE_RUNS, Run, StationId, Store, StoreError, Time};
 
 /// The decisions that a station passes on to those who missed them.
 pub struct Recent {
@@ -22,6 +23,15 @@ impl Recent {
         }
         Ok(())
     }
+}
+
+/// [`Node::taken_back_from`], for station `id` while it is stopped.
+pub fn taken_back_from(
+    fleet: Arc<Fleet>,
+    id: StationId,
+    store: &dyn Store,
+) -> Result<Option<Run>, StoreError> {
+    Account::load(fleet, id, 0, true, store).map(|it| it.saver.taken_back_from())
 }
 
 impl Node {
@@ -96,6 +106,12 @@ impl Node {
         self.account.book.run().max(playing)
     }
 
+    /// Says that the clock is proven to have reached `run`, though the station may have held no motion
+    /// of it. Orders and keys expire on no other reading that follows a start or a jump.
+    pub fn prove_clock(&mut self, run: Run) {
+        self.account.saver.intake.sure_run = Some(run);
+    }
+
     /// Forgets that the clock has been past `time`, which is after [`heard_run`](Self::heard_run).
     /// Inputs and orders that were to wait for a later run are due in the next. It then recovers as
     /// after a restart, with the `fleet` and `secrets` of that time. It fails, and changes nothing, if
@@ -109,15 +125,46 @@ impl Node {
     ) -> Result<(), StoreError> {
         self.account.saver.head.check_return_to(&fleet)?;
         self.succeed(fleet, secrets, recent)?;
-        self.account.go_back(time);
-        self.unpublished.retain(|it| it.run < time.next_run());
-        (self.now, self.motion_saved) = (None, None);
+        // Every field is named, so that a new one cannot keep the wrong time unnoticed.
+        let Node {
+            fleet,
+            now,
+            account,
+            motion_saved,
+            is_motion_early,
+            worked,
+            ended_before_boot,
+            may_have_lost_commit,
+            unpublished,
+            // These are as good as new.
+            keys: _,
+            salt: _,
+            in_step: _,
+            carrier: _,
+            playing: _,
+            // No clock moves these.
+            id: _,
+            unproven: _,
+            events: _,
+        } = self;
+        account.go_back(time);
+        let first = fleet.timing().first_open_run(time);
+        unpublished.retain(|it| it.run < first);
+        ended_before_boot.take_if(|&mut run| run >= first);
+        *may_have_lost_commit = account.saver.head.ledger.notes.may_lack_entry;
+        (*now, *motion_saved, *is_motion_early, *worked) = (None, None, false, None);
         Ok(())
     }
 
-    /// The time that the station last [went back](Self::go_back) to.
-    pub fn went_back_to(&self) -> Option<Time> {
-        self.account.saver.head.went_back.last().copied()
+    /// Each time that the station has [gone back](Self::go_back) to, on whichever store.
+    pub fn returns(&self) -> &[Time] {
+        &self.account.saver.head.went_back
+    }
+
+    /// The store may hold aborts from this run on that a wrong clock has left. They must not be told, and
+    /// the driver erases them with each [write](Self::poll_write), ahead of that write's own outcomes.
+    pub fn taken_back_from(&self) -> Option<Run> {
+        self.account.saver.taken_back_from()
     }
 
     pub(super) fn load_carrier(&mut self, mut recent: Recent) {

@@ -120,7 +120,8 @@ impl Node {
         let head = &mut node.account.saver.head;
         head.note_keys(node.keys.run());
         node.may_have_lost_commit = has_run && head.note_earlier_release(store);
-        if let Some(run) = node.saved_at().and_then(Time::run) {
+        let is_kept = |&run: &Run| node.taken_back_from().is_none_or(|first| run < first);
+        if let Some(run) = node.saved_at().and_then(Time::run).filter(is_kept) {
             node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);
         }
         if let Some(motion) = Unproven::interrupted(&node.fleet, store)? {

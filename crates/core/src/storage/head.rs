@@ -16,7 +16,7 @@ use crate::storage::own_entry::{Entered, OwnEntry, Writes};
 use crate::storage::store::{decode, load, load_bytes, require};
 use crate::{
     FORMAT_VERSION, Field, Fleet, Record, Recovery, Run, StationId, Store, StoreError, Time,
-    dropped_field,
+    Timing, dropped_field,
 };
 
 /// The value of [`Record::Ledger`], which is part of every write.
@@ -48,6 +48,9 @@ pub(crate) struct Head<N = Notes, L = Lineage> {
     /// Names the folder in which the rover last held a motion, on whichever store.
     pub home: Option<u64>,
     pub lineage: L,
+    /// The clock at the last write of a store that is lost, until this start has read its own.
+    #[serde(skip)]
+    pub lost_at: Option<Time>,
 }
 
 impl Head {
@@ -196,6 +199,7 @@ impl Head {
         own.pulled_back.retain(|it| !self.pulled_back.contains(it));
         self.pulled_back.extend(own.pulled_back);
         self.lineage.catch_up(own.lineage);
+        self.lost_at = own.saved_at;
         (self.writes, self.home) = (self.writes.max(own.writes), own.home);
         self.newest_book = self.newest_book.max(own.book);
         let places = places(&own.fields, &self.fields);
@@ -225,16 +229,65 @@ impl Head {
         // After any row of an earlier store, but as early as can be, so that any row which a later
         // store has entered takes their place.
         let open_run = (self.entered.as_ref()).map_or(Some(self.open_run()), |it| it.open_run);
-        let by_keys = Some(self.ledger.notes.keys_run + 1).filter(|&it| it <= next_run);
-        let first_free = |it: &mut Ledger| it.first_free_run(open_run.max(by_keys), next_run);
+        let bounds = [open_run, Some(self.ledger.notes.keys_run + 1)];
+        let free_from = bounds
+            .into_iter()
+            .flatten()
+            .filter(|&it| it <= next_run)
+            .max();
+        let first_free = |it: &mut Ledger| it.first_free_run(free_from, next_run);
         let due = self.ledgers().map(first_free).fold(0, Run::max);
-        self.saved_at = self.saved_at.min(Some(time));
-        self.owned_through = self.owned_through.min(time.run());
-        self.went_back.push(time);
-        (self.entered.iter_mut()).for_each(|it| drop(it.ledger.go_back(next_run, due)));
-        let sessions = self.ledger.go_back(next_run, due).into_iter();
-        self.pulled_back.extend(sessions.map(|it| (it, due)));
+        // Every field is named, so that a new one cannot keep the wrong time unnoticed.
+        let Head {
+            saved_at,
+            ledger,
+            owned_through,
+            entered,
+            went_back,
+            pulled_back,
+            lost_at,
+            // It keeps the first runs as they were told.
+            lineage: _,
+            // No clock moves these, though a motion may.
+            station: _,
+            fields: _,
+            committed: _,
+            has_book: _,
+            newest_book: _,
+            writes: _,
+            was_put_back: _,
+            is_displaced: _,
+            home: _,
+        } = self;
+        (*saved_at, *lost_at) = (Some(time).min(*saved_at), None);
+        *owned_through = time.run().min(*owned_through);
+        went_back.push(time);
+        (entered.iter_mut()).for_each(|it| drop(it.ledger.go_back(next_run, due)));
+        pulled_back.extend(
+            ledger
+                .go_back(next_run, due)
+                .into_iter()
+                .map(|it| (it, due)),
+        );
         due
+    }
+
+    /// Notes a first reading that shows a lost store's clock to have been wrong. A backup of that
+    /// store must go back too.
+    pub fn note_return(&mut self, time: Time, timing: &Timing) {
+        let lost_run = self.lost_at.take().and_then(Time::run);
+        if self.newest_book < Some(timing.first_open_run(time)) && time.run() < lost_run {
+            self.went_back.push(time);
+        }
+    }
+
+    /// The first run whose abort a wrong clock may have left in the store, which knew of the first
+    /// `saved_returns`. Release 0.5.0 erased none.
+    pub fn taken_back_from(&self, timing: &Timing, saved_returns: usize) -> Option<Run> {
+        let unsaved = self.went_back[saved_returns..].iter();
+        let unreached = self.saved_at.filter(|_| saved_returns > 0);
+        let firsts = unsaved.map(|&time| timing.first_open_run(time));
+        firsts.chain(unreached.map(Time::next_run)).min()
     }
 
     pub fn own_entry(&self) -> OwnEntry {

@@ -251,13 +251,22 @@ impl Outbox {
         self.end(OrderFate::Expired, |it| is_past(&it.letter, run));
     }
 
-    /// Has no order and no fate wait for a run after this one.
-    pub fn offer_from(&mut self, run: Run) {
-        for Open { letter, taken, .. } in &mut self.open {
-            (letter.given.run, *taken) = (letter.given.run.min(run), run.min(*taken));
+    /// Has no order and no fate wait for a run after `next_run`. If this disk is old, a later one may
+    /// have offered its orders from run `due` on.
+    pub fn go_back(&mut self, next_run: Run, due: Run, lineage: &mut Lineage) {
+        let Outbox { open, ended, veil } = self;
+        for Open { letter, taken, .. } in open {
+            *taken = due.min(*taken);
+            if letter.given.run > next_run {
+                letter.given = lineage.moment(letter.id, next_run);
+                lineage.note_order(letter.id, letter.given);
+            }
         }
-        if self.veil.0 >= run {
-            self.veil.1.clear();
+        for (given, _) in ended.iter_mut().flat_map(|it| &mut it.span) {
+            *given = next_run.min(*given);
+        }
+        if veil.0 >= next_run {
+            veil.1.clear();
         }
     }
 

@@ -35,6 +35,8 @@ pub(crate) struct Cargo {
     pub vote: Option<Run>,
     /// The latest run among the outcomes that was decided.
     pub commit: Option<Run>,
+    /// The first run whose abort it erases.
+    taken_back_from: Option<Run>,
     pub outcomes: VecDeque<Outcome>,
     pub learned: Vec<(Run, Decision)>,
     pub records: BTreeMap<Record, Vec<u8>>,
@@ -74,17 +76,41 @@ impl Saver {
         Ok(())
     }
 
-    /// Has nothing wait for a run after the one that follows `time`.
-    pub fn go_back(&mut self, time: Time) {
-        let (next_run, due) = (time.next_run(), self.head.go_back(time));
-        self.waiting.outcomes.retain(|it| it.run < next_run);
-        if let Some((staged, cargo)) = &mut self.in_flight {
+    /// Has nothing wait for a run after the one that follows `time`, and forgets the outcomes from run
+    /// `first` on. Returns the run by which every input is due now.
+    pub fn go_back(&mut self, time: Time, first: Run) -> Run {
+        // Every field is named, so that a new one cannot keep the wrong time unnoticed.
+        let Saver {
+            head,
+            intake,
+            waiting,
+            in_flight,
+            requests: _,
+            failed: _,
+            retry: _,
+        } = self;
+        let due = head.go_back(time);
+        (intake.sole_from, intake.sure_run) = (Run::MAX, None);
+        waiting.outcomes.retain(|it| it.run < first);
+        if let Some((staged, cargo)) = in_flight {
             let number = staged.last_number().filter(|_| staged.first_run > due);
-            (self.head.pulled_back).extend(number.map(|it| (it.session, due)));
+            (head.pulled_back).extend(number.map(|it| (it.session, due)));
             staged.first_run = staged.first_run.min(due);
-            cargo.outcomes.retain(|it| it.run < next_run);
+            cargo.outcomes.retain(|it| it.run < first);
         }
+        self.take_back_from(Some(first));
         self.save_ledger();
+        due
+    }
+
+    /// Has the next write erase the store's aborts from this run on.
+    pub fn take_back_from(&mut self, first: Option<Run>) {
+        let waiting = &mut self.waiting.taken_back_from;
+        *waiting = waiting.iter().copied().chain(first).min();
+    }
+
+    pub fn taken_back_from(&self) -> Option<Run> {
+        self.cargoes().filter_map(|it| it.taken_back_from).min()
     }
 
     pub fn request(&mut self, request: Request) -> Result<(), Refusal> {
@@ -240,6 +266,7 @@ impl Saver {
             self.waiting.entry |= newer.entry;
             self.waiting.vote = self.waiting.vote.max(newer.vote);
             self.waiting.records.extend(newer.records);
+            self.take_back_from(newer.taken_back_from);
             for outcome in newer.outcomes {
                 self.save_outcome(outcome);
             }

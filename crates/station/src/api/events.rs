@@ -8,7 +8,7 @@ use quiet_mesh_client::{CarriedOrder, RunReport, RunStatus};
 use quiet_mesh_core::{LEARNABLE_RUNS, Run, StoreError};
 use serde::Serialize;
 
-use super::records::Records;
+use super::records::{Bearings, Records, count};
 
 /// How far a client has been told. It is each event's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +21,8 @@ pub(super) struct Cursor {
     unproven_from: Option<Run>,
     /// Whether a client named `next` as a run's number, and has been told of no run since.
     is_asked_for: bool,
+    /// While the clock has not proven the runs before `next`: how often the station had gone back.
+    returns: Option<usize>,
 }
 
 const WINDOW: Run = u64::BITS as Run;
@@ -36,13 +38,22 @@ pub(super) struct Events {
 }
 
 impl Cursor {
-    pub fn at(next: Run) -> Self {
-        Cursor {
-            next,
+    /// At the next run to end.
+    pub fn now(records: &Records) -> Self {
+        let bearings = records.bearings(0, None);
+        let mut cursor = Cursor {
+            next: count(records.last_run()),
             open: 0,
             unproven_from: None,
             is_asked_for: false,
-        }
+            returns: None,
+        };
+        cursor.note(&bearings);
+        cursor
+    }
+
+    fn note(&mut self, bearings: &Bearings) {
+        self.returns = (self.next > bearings.proven_run + 1).then_some(bearings.returns);
     }
 
     /// Returns to `next` from a wrong clock. The runs that went by meanwhile may yet be learned, and
@@ -72,9 +83,16 @@ impl Cursor {
 
     /// The next report that is news, in one step of the cursor.
     fn step(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
-        if let Some(run) = records.taken_back(self.next).filter(|_| !self.is_asked_for) {
+        let bearings = records.bearings(self.next, self.returns);
+        if let Some(run) = bearings.back_to.filter(|_| !self.is_asked_for) {
             self.go_back(run, records)?;
         }
+        let news = self.take_news(records)?;
+        self.note(&bearings);
+        Ok(news)
+    }
+
+    fn take_news(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
         for age in (0..self.next.min(WINDOW)).rev() {
             if self.open >> age & 1 == 1 {
                 let report = records.report(self.next - 1 - age)?;
@@ -116,7 +134,8 @@ impl Display for Cursor {
             return write!(f, "{}", self.next);
         }
         write!(f, "{}-{:x}", self.next, self.open)?;
-        (self.unproven_from).map_or(Ok(()), |run| write!(f, "-{run}"))
+        (self.unproven_from).map_or(Ok(()), |run| write!(f, "-{run}"))?;
+        (self.returns).map_or(Ok(()), |count| write!(f, ".{count}"))
     }
 }
 
@@ -125,12 +144,14 @@ impl FromStr for Cursor {
 
     /// An event's id, or a run's number.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut parts = text.splitn(3, '-');
+        let (place, returns) = text.split_once('.').unzip();
+        let mut parts = place.unwrap_or(text).splitn(3, '-');
         Ok(Cursor {
             next: parts.next().unwrap_or_default().parse()?,
             open: u64::from_str_radix(parts.next().unwrap_or("0"), 16)?,
             unproven_from: parts.next().map(str::parse).transpose()?,
-            is_asked_for: !text.contains('-'),
+            is_asked_for: !text.contains(['-', '.']),
+            returns: returns.map(str::parse).transpose()?,
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use log::{error, info, warn};
 use quiet_mesh_client::{RadioState, Status};
-use quiet_mesh_core::{Event, Outcome, Recovery, Run};
+use quiet_mesh_core::{Event, Outcome, Recovery, Run, Time};
 
 /// One abort, or two, may be bad luck.
 const ALARMING_ABORTS: u64 = 3;
@@ -68,6 +68,13 @@ impl Journal {
             Event::AlgorithmFailed(run) => self.algorithm_failed = Some(run),
             Event::KeysAdvanced | Event::OrdersSaved => {}
         }
+    }
+
+    /// The runs that a wrong clock has aborted are pending again.
+    pub fn go_back(&mut self, time: Time) {
+        let next_run = time.next_run();
+        warn!("the clock was wrong, so the station has gone back to before run {next_run}");
+        self.aborts = None;
     }
 
     pub fn note_loss(&mut self, run: Run) {

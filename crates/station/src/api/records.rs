@@ -22,6 +22,15 @@ pub(super) struct Records<'a> {
     identity: Arc<Identity>,
 }
 
+/// How far the station's time can be relied on.
+pub(super) struct Bearings {
+    /// The first run that is played again, of those that a client has been told of.
+    pub back_to: Option<Run>,
+    /// How often the station has gone back.
+    pub returns: usize,
+    pub proven_run: Run,
+}
+
 impl<'a> Records<'a> {
     pub fn of(shared: &'a Shared) -> Self {
         Records {
@@ -34,8 +43,9 @@ impl<'a> Records<'a> {
     pub fn report(&self, run: Run) -> Result<RunReport, StoreError> {
         let (state, station) = (self.shared.lock(), self.identity.id());
         if is_settled(&state, run) {
+            let taken_back_from = state.node.taken_back_from();
             drop(state);
-            return saved_report(self.store, &self.identity, run);
+            return saved_report(self.store, &self.identity, run, taken_back_from);
         }
         let abort = (state.node.unsaved_abort(run)).filter(|_| Some(run) <= state.last_run);
         let Some((outcome, learned)) = abort else {
@@ -55,12 +65,21 @@ impl<'a> Records<'a> {
         (self.store.next_run(from)?.map(|run| self.report(run))).transpose()
     }
 
-    /// If the runs before `next` were told on a wrong clock, the first that is to be played again.
-    pub fn taken_back(&self, next: Run) -> Option<Run> {
+    /// What a client that has been told of the runs before `next` must know of a wrong clock. The
+    /// station had gone back `seen` times when it last told that client of a time that was not proven.
+    pub fn bearings(&self, next: Run, seen: Option<usize>) -> Bearings {
         let state = self.shared.lock();
-        let is_ahead = state.in_step && next > state.last_run.map_or(0, |run| run + 1);
-        (state.node.went_back_to().filter(|_| is_ahead))
-            .map(|time| self.identity.last_run_at(time).map_or(0, |run| run + 1))
+        let (returns, present) = (state.node.returns(), count(state.last_run));
+        let is_ahead = state.in_step && next > present;
+        // A new epoch takes back even a time that was proven.
+        let seen = seen.unwrap_or(returns.len().saturating_sub(is_ahead.into()));
+        let earliest = returns.iter().skip(seen).min();
+        let back_to = earliest.map(|&time| count(self.identity.last_run_at(time)));
+        Bearings {
+            back_to: (back_to.or(is_ahead.then_some(present))).filter(|&run| run < next),
+            returns: returns.len(),
+            proven_run: state.proven_run(),
+        }
     }
 
     pub fn last_run(&self) -> Option<Run> {
@@ -131,22 +150,31 @@ impl<'a> Records<'a> {
     }
 }
 
-/// What `store` holds of a run that is over.
+/// What `store` holds of a run that is over, less any abort that is taken back.
 pub(super) fn saved_report(
     store: &RedbStore,
     identity: &Identity,
     run: Run,
+    taken_back_from: Option<Run>,
 ) -> Result<RunReport, StoreError> {
-    let mut report = match Outcome::load(run, store)? {
+    let is_taken_back = taken_back_from.is_some_and(|first| run >= first);
+    let outcome = Outcome::load(run, store)?.filter(|it| it.decision.is_some() || !is_taken_back);
+    let note = outcome.as_ref().map(|_| store.last_note(run..=run));
+    let (_, note) = note.transpose()?.flatten().unwrap_or_default();
+    let mut report = match outcome {
         Some(outcome) => RunReport::of(identity.id(), outcome, identity.fleet.fields()),
         None => RunReport::without_outcome(identity.id(), run, RunStatus::NoRecord),
     };
     if report.status != RunStatus::Committed {
         report.learned = Decision::learned(run, store)?;
     }
-    let (_, note) = store.last_note(run..=run)?.unwrap_or_default();
     (report.started_at, report.abort) = (note.started_at, note.abort);
     Ok(report)
+}
+
+/// How many runs there are up to the `last`.
+pub(super) fn count(last: Option<Run>) -> Run {
+    last.map_or(0, |run| run + 1)
 }
 
 /// Whether the store has the last word on `run`.

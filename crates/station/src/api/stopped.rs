@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use quiet_mesh_client::{RunHistory, RunReport, RunStatus};
-use quiet_mesh_core::{Catalog, Run, Store};
+use quiet_mesh_core::{Catalog, Run, Store, taken_back_from};
 
 use super::records::saved_report;
 use super::status::roster;
@@ -15,15 +15,19 @@ pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<Run
     let identity = epochs::current(folder, catalog)?;
     let store = RedbStore::open(FileVolume(folder.store()), identity.fleet_id());
     let store = store.map_err(|error| folder.unusable_store(error))?;
+    let store = store.with_own_files(folder)?;
+    // A store that no station would start from still gives its results.
+    let taken_back = taken_back_from(identity.fleet.clone(), identity.id(), &store).unwrap_or(None);
     let (_, noted) = LastRun::open(folder.last_run(), identity.fleet_id());
     let (mut runs, mut next) = (Vec::new(), store.next_run(from)?);
     while let Some(run) = next {
         next = store.next_run(run + 1)?;
-        // An outcome is saved before its deadline, and may not be shown until then.
-        runs.push(match next.is_some() || Some(run) <= noted {
-            true => saved_report(&store, &identity, run)?,
-            false => RunReport::without_outcome(identity.id(), run, RunStatus::Pending),
-        });
+        runs.push(saved_report(&store, &identity, run, taken_back)?);
+    }
+    runs.retain(|it| it.status != RunStatus::NoRecord || it.learned.is_some());
+    // An outcome is saved before its deadline, and may not be shown until then.
+    if let Some(last) = runs.last_mut().filter(|it| Some(it.run) > noted) {
+        *last = RunReport::without_outcome(identity.id(), last.run, RunStatus::Pending);
     }
     let ended = runs.iter().rfind(|it| it.status != RunStatus::Pending);
     Ok(RunHistory {

@@ -46,7 +46,7 @@ impl State {
     }
 
     /// The station never goes back to this run.
-    pub(super) fn proven_run(&self) -> Run {
+    pub fn proven_run(&self) -> Run {
         let sure_run = (self.former.as_ref()).map_or(self.keys_from, |it| it.sure_run);
         sure_run.max(self.node.heard_run().unwrap_or(0))
     }

@@ -103,7 +103,8 @@ impl Daemon {
         let mut state = State::new(node, salt, (identity.clone(), former), seen_through);
         state.report(Duty::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
-        let last_note = store.last_note(0..=Run::MAX).ok().flatten();
+        let last = (state.node.taken_back_from()).map_or(Run::MAX, |run| run.saturating_sub(1));
+        let last_note = store.last_note(0..=last).ok().flatten();
         state.run_start = last_note.and_then(|(run, note)| {
             let (at, is_timed) = (note.started_at?, true);
             Some(RunStart { run, at, is_timed })

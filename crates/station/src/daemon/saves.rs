@@ -59,6 +59,11 @@ impl Saves {
         self.taken() > allowed || self.late_until > last_run
     }
 
+    /// Has no alarm wait for a run after `next_run`.
+    pub(super) fn go_back(&mut self, next_run: Run) {
+        self.late_until = self.late_until.min(Some(next_run));
+    }
+
     /// That of an outcome which is not saved yet.
     pub fn note(&self, run: Run) -> Option<&RunNote> {
         self.notes.get(&run)
@@ -96,11 +101,9 @@ impl State {
             Record::Outcome(run) => Some((run, self.saves.notes.get(&run)?.clone())),
             _ => None,
         });
-        let has_gone_back = self.node.went_back_to().is_some();
         let notes = Notes {
             runs: notes.collect(),
-            taken_back_from: (self.node.saved_at().filter(|_| has_gone_back))
-                .map(|it| it.next_run()),
+            taken_back_from: self.node.taken_back_from(),
         };
         Save::Write(write, notes)
     }

@@ -116,6 +116,8 @@ pub(crate) enum Notice {
     Deadline,
     /// The answer to [`State::reload`].
     Reloaded(u64, Result<(), String>),
+    /// The station has taken back every later time.
+    WentBack(Time),
     /// Something that the status shows has changed.
     Changed,
 }
@@ -179,6 +181,7 @@ impl State {
     /// Follows a reading of the clock, as far as this epoch goes.
     pub(super) fn advance(&mut self, reading: Reading) {
         let now = reading.time;
+        self.node.prove_clock(reading.sure_run);
         let over = self.identity.last_run_at(now);
         if self.next.as_ref().is_some_and(|next| next.has_begun(over)) {
             self.pass_deadline(over);
@@ -347,14 +350,46 @@ impl State {
     ) -> Result<(), StoreError> {
         let (keys_run, salt) = (secrets.0.run(), secrets.1);
         (self.node).go_back(time, identity.fleet.clone(), secrets, recent)?;
-        if let Some(former) = (self.former).take_if(|_| !Arc::ptr_eq(&self.identity, &identity)) {
-            (self.keys_from, self.courier) = (former.sure_run.max(keys_run), courier);
-            self.former = former.before(&identity);
+        // Every field is named, so that a new one cannot keep the wrong time unnoticed.
+        let State {
+            salt: own_salt,
+            keys_from,
+            courier: own_courier,
+            identity: own_identity,
+            former,
+            last_run,
+            run_start,
+            fence,
+            saves,
+            chores,
+            node: _,
+            // The folder is read again for these.
+            offer: _,
+            next: _,
+            shut_out: _,
+            // The radio's thread renews these.
+            silence: _,
+            doubts_fix: _,
+            in_step: _,
+            // No clock moves these.
+            announcement_error: _,
+            link: _,
+            clock_waits: _,
+            has_lost_store: _,
+            faults: _,
+            counts: _,
+            notices: _,
+            has_news: _,
+        } = self;
+        if let Some(left) = former.take_if(|_| !Arc::ptr_eq(own_identity, &identity)) {
+            (*keys_from, *own_courier) = (left.sure_run.max(keys_run), courier);
+            *former = left.before(&identity);
         }
-        (self.last_run, self.run_start) = (identity.last_run_at(time), None);
-        (self.chores.last_run, self.chores.keys_after, self.fence) = (true, None, None);
-        (self.identity, self.salt, self.chores.keys) = (identity, salt, true);
-        self.tell(Notice::Changed);
+        (*last_run, *run_start, *fence) = (identity.last_run_at(time), None, None);
+        (chores.last_run, chores.keys, chores.keys_after) = (true, true, None);
+        saves.go_back(time.next_run());
+        (*own_identity, *own_salt) = (identity, salt);
+        self.tell(Notice::WentBack(time));
         Ok(())
     }
 

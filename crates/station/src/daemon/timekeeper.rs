@@ -289,15 +289,18 @@ impl Timekeeper {
         Ok(())
     }
 
-    /// Takes a reading of `run` that is followed.
+    /// Takes a reading of `run` that is followed. A second leap proves nothing of the first.
     fn prove(&mut self, run: Run, is_in_pace: bool) {
-        let proven = self.unproven.take_if(|first| run >= *first + RUNS_OF_PROOF);
-        self.sure_run = self.sure_run.max(proven.unwrap_or(0));
-        let step = proven.map_or(SURE_STEP, |_| RUNS_OF_PROOF);
-        if self.unproven.is_none() && (is_in_pace || run <= self.sure_run + step) {
+        let counts_on_from = |before: Run| is_in_pace || run <= before + SURE_STEP;
+        self.unproven = match self.unproven {
+            None if counts_on_from(self.sure_run) => None,
+            Some(first) if self.latest.run().is_some_and(counts_on_from) => {
+                (run < first + RUNS_OF_PROOF).then_some(first)
+            }
+            _ => Some(run),
+        };
+        if self.unproven.is_none() {
             self.sure_run = self.sure_run.max(run);
-        } else {
-            self.unproven.get_or_insert(run);
         }
     }
 

@@ -82,7 +82,7 @@ pub(crate) struct RunNote {
 pub(crate) struct Notes {
     /// One for each of its outcomes.
     pub runs: Vec<(Run, RunNote)>,
-    /// If the station has been on a wrong clock, the next run to start. Any abort from there on was told on that.
+    /// Any abort from this run on was saved on a wrong clock.
     pub taken_back_from: Option<Run>,
 }
 

@@ -11,7 +11,7 @@ use crate::orders::with_orders;
 
 pub struct Stream {
     lines: Lines<BufReader<UnixStream>>,
-    last_id: String,
+    pub last_id: String,
 }
 
 impl Stream {

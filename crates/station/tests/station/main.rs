@@ -20,3 +20,5 @@ mod slow_algorithm;
 mod store;
 mod upgrade;
 mod wrong_clock;
+mod wrong_clock_traces;
+mod wrong_clock_twins;

@@ -15,7 +15,7 @@ use crate::identity::holds_keys_of;
 use crate::script::Script;
 
 /// Four rovers that have counted 5 for rover 3 in runs 0 and 1. That one is stopped.
-fn counted_site() -> Site {
+pub fn counted_site() -> Site {
     let mut site = Site::start(&rovers(4));
     site.add(3, 5, "a");
     site.play_through(1);
@@ -25,7 +25,7 @@ fn counted_site() -> Site {
 
 /// Has rover 3 follow another channel from the deadline of run `first` to that of `last`, and take
 /// an input of 7 there.
-fn mislead(site: &Site, first: Run, last: Run) {
+pub fn mislead(site: &Site, first: Run, last: Run) {
     on_another_channel(site, first, last, || {
         assert_eq!(site.add(3, 7, "b"), last + 1)
     });
@@ -52,6 +52,45 @@ fn on_another_channel(site: &Site, first: Run, last: Run, act: impl FnOnce()) {
     air.control.hold_at(Time::At { run: last, slot }).unwrap();
     wait_until(|| site.status(3).last_run == Some(last) && site.status(3).clock.is_some());
     act();
+}
+
+/// Has rover 3 find the channel in the folder `name` when it next attaches, if it is [`start_linked`].
+pub fn link_to(site: &Site, name: &str) {
+    std::os::unix::fs::symlink(site.path(name), site.path("new-link")).unwrap();
+    fs::rename(site.path("new-link"), site.path("link")).unwrap();
+}
+
+/// Starts rover 3, unless it is running.
+pub fn start_linked(site: &mut Site) {
+    let (folder, address) = (site.folder(3), Address::of_channel(&site.path("link")));
+    let open = || Daemon::open(&folder, address, &Default::default()).unwrap();
+    (site.stations.entry(3)).or_insert_with(|| Running::start(open()));
+}
+
+/// Has rover 3 see `run` end on a new channel, with no restart if it is running. It leaves the `former`
+/// one, or else the site's.
+pub fn wrong_air(site: &mut Site, run: Run, former: Option<Air>) -> Air {
+    let name = (0..).map(|it| format!("wrong-{it}"));
+    let name = name.into_iter().find(|it| !site.path(it).exists()).unwrap();
+    let (dir, slot) = (site.path(&name), site.timing().slots_per_run);
+    let mark = serde_json::json!({"version": 1, "resume_at": Time::At { run, slot: 0 }});
+    fs::create_dir(&dir).unwrap();
+    fs::write(dir.join("clock.json"), mark.to_string()).unwrap();
+    let mut air = Air::start(&dir, 4, Clock::Virtual);
+    link_to(site, &name);
+    if former.is_none() && site.stations.contains_key(&3) {
+        site.start_air(Clock::Virtual);
+        assert!(site.control().wait_attached(&[0, 1, 2], LONG).unwrap());
+    }
+    drop(former);
+    start_linked(site);
+    assert!(air.control.wait_attached(&[3], LONG).unwrap());
+    let clock = || site.status(3).clock.map(Time::from);
+    wait_until(|| clock().and_then(Time::run) == Some(run));
+    air.control.hold_at(Time::At { run, slot }).unwrap();
+    wait_until(|| clock() == Some(Time::At { run, slot }));
+    site.client(3).wait_for_run(run, LONG).unwrap();
+    air
 }
 
 #[test]

@@ -5,6 +5,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
+use crate::book::count;
 use crate::storage::head::Head;
 use crate::storage::inputs::index::{Index, Keyed, Session, correction, hash_name};
 use crate::storage::inputs::ledger::{Given, changed};
@@ -113,6 +114,8 @@ pub(crate) struct Intake {
     pub sole_from: Run,
     /// The run after the last recovery, unless the station is recovering.
     pub sound_from: Option<Run>,
+    /// The driver has proven that the clock has reached this run.
+    pub sure_run: Option<Run>,
     runs_per_day: Run,
     season: u32,
     recent: VecDeque<Keyed>,
@@ -177,6 +180,7 @@ impl Intake {
             key_sum: 0,
             sole_from: Run::MAX,
             sound_from: None,
+            sure_run: None,
             runs_per_day: runs_per_day(fleet),
             season: fleet.season(),
             recent: VecDeque::new(),
@@ -207,7 +211,10 @@ impl Intake {
         head: &Head,
     ) -> (Staged, Write) {
         let (ledger, fields) = (&head.ledger, &head.fields);
-        self.index.expire(first_run, self.runs_per_day);
+        // A wrong clock must not make a day of it. One that has jumped leaves a station recovering.
+        if self.sound_from.is_some() || first_run <= count(self.sure_run) {
+            self.index.expire(first_run, self.runs_per_day);
+        }
         let mut staged = Staged {
             first_run,
             key_sum: match self.index.session.id == self.session {
@@ -433,5 +440,31 @@ fn overflow(field: &Field) -> Refusal {
     Refusal::Overflow {
         field: field.name.clone(),
         max: field.max(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::KEYS_KEPT;
+
+    #[test]
+    fn no_key_expires_on_a_clock_that_is_not_proven() {
+        let keys_from = [3, 900].map(|sure_run| {
+            let mut intake = Intake {
+                index: Index::default(),
+                session: 0,
+                key_sum: 0,
+                sole_from: 0,
+                sound_from: None,
+                sure_run: Some(sure_run),
+                runs_per_day: 144,
+                season: 0,
+                recent: VecDeque::new(),
+            };
+            intake.index.keys = KEYS_KEPT;
+            intake.stage([], 901, &Head::default()).0.index.keys_from
+        });
+        assert_eq!(keys_from, [0, 1]);
     }
 }

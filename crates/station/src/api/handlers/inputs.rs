@@ -1,6 +1,6 @@
 //! Inputs, and what has become of them.
 
-use quiet_mesh_core::{Fate, Input, Refusal, Tracked};
+use quiet_mesh_core::{Fate, Input, Refusal, Run, Tracked};
 
 use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
@@ -8,7 +8,7 @@ use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
 
 impl Handlers {
-    pub(super) async fn submit(&self, input: Input) -> Answer {
+    pub(super) async fn submit(&self, mut input: Input) -> Answer {
         let (ticket, has_key) = (self.new_ticket()?, input.key.is_some());
         self.check_store()?;
         // Otherwise each repeat would replace the one before it, and all would count.
@@ -21,6 +21,10 @@ impl Handlers {
                 )),
                 false => Refusal::NoTimeLock.into(),
             });
+        }
+        // A station that knows of its wrong clock has the keys that it took then, too.
+        if self.shared.lock().node.returns().is_empty() {
+            input.unanswered = input.unanswered.map(|run| self.unless_ahead(run));
         }
         let input = self.read(|records| records.screen(input))?;
         self.shared.update(|state| {
@@ -36,6 +40,16 @@ impl Handlers {
             true => response.with_header(FATE_KEY, None),
             false => response,
         })
+    }
+
+    /// `run` was the next before an attempt that got no answer. If it is ahead, the clock was wrong
+    /// then, and the attempt may have come before any run.
+    fn unless_ahead(&self, run: Run) -> Run {
+        let now = self.shared.lock().node.status().time;
+        match now.is_some_and(|it| run > it.next_run()) {
+            true => 0,
+            false => run,
+        }
     }
 
     /// A station that is shut out says why, and may never have the time again.
@@ -57,7 +71,13 @@ impl Handlers {
         };
         match (query.receipt, query.first_run) {
             (Some(receipt), None) => {
-                let look = || self.read(|records| records.track(receipt.clone(), key));
+                let look = || {
+                    let mut receipt = receipt.clone();
+                    if receipt.number.is_none() {
+                        receipt.first_run = self.unless_ahead(receipt.first_run);
+                    }
+                    self.read(|records| records.track(receipt, key))
+                };
                 let has_news = |it: &Tracked| has_news(&it.fate) || it.receipt != receipt;
                 let tracked = self.watch(query.wait, look, has_news).await?;
                 if tracked.receipt.number.is_some() {

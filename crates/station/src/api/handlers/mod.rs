@@ -94,8 +94,8 @@ impl Handlers {
                 self.saved_order(id, OrderStatus::is_open).await
             }
             Call::Events(from) => {
-                let next = self.shared.lock().last_run.map_or(0, |run| run + 1);
-                Ok(Response::events(from.unwrap_or(Cursor::at(next))))
+                let now = || Cursor::now(&Records::of(&self.shared));
+                Ok(Response::events(from.unwrap_or_else(now)))
             }
             Call::Page(query) => Ok(Response::json(&self.read(|it| it.page(query.from))?)),
             Call::Status => Ok(Response::json(&self.status())),
@@ -251,6 +251,10 @@ impl Handlers {
                 let answer = found.map(|()| Response::json(&self.status()));
                 let refuse = |reason| Cause::BadEpoch.because(reason);
                 self.reply(ticket, answer.map_err(refuse));
+                return true;
+            }
+            Notice::WentBack(time) => {
+                self.journal.borrow_mut().go_back(time);
                 return true;
             }
             Notice::Event(_) | Notice::Deadline | Notice::Changed => return true,

@@ -1,5 +1,6 @@
 //! Which run a client means, and its report.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use quiet_mesh_client::RunStatus;
@@ -18,8 +19,12 @@ const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
 impl Handlers {
     pub(super) async fn run(&self, which: WhichRun, wait: Duration) -> Answer {
         let is_current = matches!(which, WhichRun::Number(_)) || self.catch_up().await;
-        let run = self.number(which, is_current)?;
-        let look = || self.read(|records| records.report(run));
+        let run = Cell::new(self.number(which, is_current)?);
+        let look = || {
+            // A station that goes back after a wrong clock has another next run.
+            run.update(|run| self.number(which, true).map_or(run, |now| now.min(run)));
+            self.read(|records| records.report(run.get()))
+        };
         let report = self.watch(wait, look, |report| report.status != RunStatus::Pending);
         let mut report = report.await?;
         report.stale = which == WhichRun::Latest && !is_current;

@@ -1,0 +1,220 @@
+//! What a wrong clock must not leave behind, once the station has the right one.
+
+use std::fs;
+use std::thread;
+use std::time::Duration;
+
+use quiet_mesh_client::{Delivery, Fate, NewOrder, OrderStatus, RunStatus, Submission};
+use quiet_mesh_station::read_history;
+
+use crate::events::Stream;
+use crate::fixture::*;
+use crate::identity::holds_keys_of;
+use crate::orders::with_orders;
+use crate::wrong_clock::{counted_site, link_to, mislead, start_linked, wrong_air};
+
+/// [`counted_site`], with rover 3 running again.
+fn linked_site() -> Site {
+    let mut site = counted_site();
+    link_to(&site, "air");
+    start_linked(&mut site);
+    site.await_time();
+    site
+}
+
+fn back_up(site: &Site) {
+    site.folder(3).back_up(&site.path("backup")).unwrap();
+}
+
+#[test]
+fn a_second_wrong_reading_does_not_prove_the_first() {
+    let mut site = counted_site();
+    for run in [400, 800] {
+        let _air = wrong_air(&mut site, run, None);
+        site.stop(3);
+    }
+    assert_eq!(holds_keys_of(&site.folder(3), 1), [true; 2]);
+    site.start_stations([3]);
+    site.play_through(3);
+    assert_eq!(site.census(3, 3), (4, 5));
+}
+
+#[test]
+fn a_rover_plays_the_run_that_it_saw_end_on_a_wrong_clock() {
+    let mut site = counted_site();
+    mislead(&site, 7, 8);
+    site.start_stations([3]);
+    site.play_through(8);
+    assert_eq!(site.census(3, 8), (4, 12));
+}
+
+#[test]
+fn no_backup_brings_back_an_abort_of_a_wrong_clock() {
+    for (is_from_wrong_time, loses_state) in [(false, false), (true, false), (true, true)] {
+        let mut site = counted_site();
+        mislead(&site, 7, 8);
+        back_up(&site);
+        if loses_state {
+            fs::remove_dir_all(site.folder(3).store().parent().unwrap()).unwrap();
+        }
+        site.start_stations([3]);
+        site.play_through(3);
+        if !is_from_wrong_time {
+            site.stop(3);
+            back_up(&site);
+            site.start_stations([3]);
+        }
+        site.play_through(9);
+        assert_eq!(site.report(3, 8).status, RunStatus::Committed);
+        site.stop(3);
+        fs::copy(site.path("backup"), site.folder(3).store()).unwrap();
+        let export = read_history(&site.folder(3), &Default::default(), 4).unwrap();
+        assert_eq!(export.runs, []);
+        for run in [9, 11] {
+            site.start_stations([3]);
+            assert_eq!(site.report(3, 8).status, RunStatus::NoRecord);
+            site.play_through(run + 1);
+        }
+    }
+}
+
+#[test]
+fn a_store_from_a_leap_with_no_restart_that_is_put_back_counts_nothing_twice() {
+    let mut site = linked_site();
+    site.play_through(3);
+    let air = wrong_air(&mut site, 50, None);
+    site.add(3, 7, "b");
+    site.stop(3);
+    drop(air);
+    back_up(&site);
+    site.start_stations([3]);
+    site.play_through(6);
+    site.stop(3);
+    site.folder(3).roll_back(&site.path("backup")).unwrap();
+    site.start_stations([3]);
+    site.play_through(8);
+    assert_eq!([6, 8].map(|run| site.census(0, run)), [(4, 12); 2]);
+}
+
+#[test]
+fn a_store_from_the_wrong_time_that_is_put_back_sends_no_withdrawn_order() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    site.play_through(1);
+    site.stop(3);
+    let air = wrong_air(&mut site, 900, None);
+    let order = site.client(3).order(&NewOrder::new("go", Some(1)));
+    let id = order.unwrap().id;
+    site.stop(3);
+    drop(air);
+    back_up(&site);
+    site.start_stations([3]);
+    site.client(3).withdraw(id).unwrap();
+    site.play_through(4);
+    site.stop(3);
+    site.folder(3).roll_back(&site.path("backup")).unwrap();
+    site.start_stations([3]);
+    site.play_through(8);
+    assert_eq!(site.client(1).inbox(0).unwrap(), []);
+    let report = site.client(3).wait_for_order(id, Duration::ZERO).unwrap();
+    assert_eq!(report.status, OrderStatus::Unknown);
+}
+
+#[test]
+fn an_input_with_no_answer_on_a_wrong_clock_counts_once_though_the_disk_is_lost() {
+    for loses_own_files in [false, true] {
+        let mut site = counted_site();
+        mislead(&site, 899, 900);
+        site.start_stations([3]);
+        site.play_through(3);
+        site.stop(3);
+        match loses_own_files {
+            true => site.folder(3).wipe().unwrap(),
+            false => fs::remove_file(site.folder(3).store()).unwrap(),
+        }
+        site.start_stations([3]);
+        let mut input = Submission::add(7);
+        input.key = Some("b".into());
+        let mut delivery = Delivery::new(input);
+        delivery.unanswered(901);
+        for run in 4..9 {
+            (site.client(3).advance(&mut delivery, Duration::ZERO)).unwrap();
+            site.play_through(run);
+        }
+        assert_eq!(site.census(3, 8), (4, 12));
+        assert!(delivery.is_over(), "{delivery:?}");
+        assert!(loses_own_files || matches!(delivery.fate(), Some(Fate::Counted { .. })));
+    }
+}
+
+#[test]
+fn a_wait_for_the_next_run_goes_back_with_the_station_and_no_alarm_stays() {
+    let mut site = linked_site();
+    let (air, client) = (wrong_air(&mut site, 50, None), site.client(3));
+    await_alarm(&client, "has aborted here");
+    let waiting = thread::spawn(move || client.next_run(LONG).unwrap());
+    // A request that came later would pass too.
+    thread::sleep(Duration::from_millis(300));
+    link_to(&site, "air");
+    drop(air);
+    wait_until(|| site.status(3).last_run == Some(1));
+    site.await_time();
+    let followed = site.client(3).follow_next_run(51, Duration::ZERO);
+    assert_eq!(followed.unwrap().run, 2);
+    assert!(site.status(3).alarms.iter().all(|it| !it.contains("abort")));
+    let mut run = 2;
+    while !waiting.is_finished() && run < 20 {
+        site.play_through(run);
+        run += 1;
+    }
+    assert!(waiting.join().unwrap().run < 20);
+}
+
+#[test]
+fn a_stream_from_the_wrong_time_misses_nothing_though_it_resumes_after_that_time() {
+    let mut site = counted_site();
+    let air = wrong_air(&mut site, 70, None);
+    let mut stream = Stream::of(&site, 3, "2");
+    assert_eq!(stream.through(70), [70]);
+    site.stop(3);
+    drop(air);
+    site.start_stations([3]);
+    site.play_through(72);
+    let mut told = Stream::of(&site, 3, &stream.last_id).through(72);
+    told.sort_by_key(serde_json::Value::as_u64);
+    assert_eq!(told, Vec::from_iter(2..=72));
+}
+
+#[test]
+fn a_return_that_fails_in_mid_run_is_tried_again_in_time_for_the_next() {
+    let mut site = linked_site();
+    let air = wrong_air(&mut site, 50, None);
+    site.play_to(2, site.timing().block_slots);
+    let keys = site.folder(3).path().join("identity/epoch-0/keys");
+    fs::rename(&keys, site.path("keys")).unwrap();
+    link_to(&site, "air");
+    drop(air);
+    await_alarm(&site.client(3), "behind");
+    assert!(site.control().wait_attached(&[3], LONG).unwrap());
+    site.play_to(2, 2 * site.timing().block_slots);
+    fs::rename(site.path("keys"), keys).unwrap();
+    site.play_through(4);
+    assert_eq!(site.census(0, 4), (4, 5));
+}
+
+#[test]
+fn an_order_expires_at_a_rover_that_hears_nobody_once_its_clock_is_proven() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    let mut order = NewOrder::new("go", Some(1));
+    order.last_run = Some(4);
+    let id = site.client(3).order(&order).unwrap().id;
+    site.stop(3);
+    site.play_through(9);
+    site.stations.clear();
+    site.start_stations([3]);
+    let statuses = [10, 11].map(|run| {
+        site.play_through(run);
+        let report = site.client(3).wait_for_order(id, Duration::ZERO);
+        report.unwrap().status
+    });
+    assert_eq!(statuses, [OrderStatus::Waiting, OrderStatus::Expired]);
+}
