@@ -52,3 +52,8 @@ A greeting's slot, length and power follow from the fence alone, and no rover se
 A spare that heard no roll call does not greet, but only stations of the fence speak in a roll call, so that tells no more than that the spare is down.
 
 `nor_do_they_on_a_fence_with_spares` in `tests/stand_in/hiding.rs` compares the greetings slot by slot, with a depot, retired rovers and restarts against a fence with no rovers.
+
+## Can pooled runs be cured?
+
+We found no way. A rover cannot know that the stations which hide it have failed since its last word from them. So if any k stations can bare a hole, a rival gets proof there in one run of 20^k, and enough runs show it.
+Stations at other masts could join a cell's callers, but that only raises k, and needs a gate that holds with any one mast gone. It was not built.
