@@ -19,6 +19,6 @@ We tried 16 such pairs, on this floor and a winding one. Steps of other sizes we
 
 **A wrong turn.** At first any radio could get the closer rows. A short fence has frail ends, so most small fleets then got a quarter more relays, which they did not need.
 
-**Test.** `on_802_15_4_a_rover_has_a_cell_with_any_one_relay_down`, which was an expected failure before.
+**Test.** `on_802_15_4_a_rover_has_a_cell_with_any_one_relay_down`, which was an expected failure before. The fault test then counted every member, with spares.
 
 **Cost.** A quarter more relays on such radios, and 2% more air on this floor. A fence that stands is not changed until it is laid again.
