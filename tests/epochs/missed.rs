@@ -113,3 +113,15 @@ fn known_issue_a_round_by_hand_that_outlasts_a_waiting_epoch_costs_no_run() {
     fleet.play(5..=6);
     assert!(!fleet.result(0, 6).is_null(), "the fleet is split");
 }
+
+#[test]
+#[should_panic(expected = "it never hears the epoch in force")]
+fn known_issue_a_rover_that_holds_a_later_epoch_hears_the_one_that_has_begun() {
+    let fleet = back_with_a_later_epoch(AIR);
+    fleet.play(8..=37);
+    assert_eq!(
+        fleet.status(3)["epoch"],
+        1,
+        "it never hears the epoch in force"
+    );
+}

@@ -670,8 +670,7 @@ fn on_apertures_less_time_than_rekey_allows_is_enough_for_a_forced_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "the original's input is dropped")]
-fn known_issue_a_rover_whose_replacement_is_taken_back_keeps_its_uncounted_input() {
+fn a_rover_whose_replacement_is_taken_back_keeps_its_uncounted_input() {
     let mut fleet = Fleet::huddled();
     fleet.run("steer air cut 3");
     fleet.run("submit fleet/station-3 --add 500");
