@@ -774,8 +774,9 @@ fn a_resumed_input_that_is_lost_is_sent_again_after_a_second_lost_store() {
     let receipt = fleet.offer(input.clone()).unwrap().receipt;
     for amount in [1, 2] {
         fleet.wipe(Kept);
+        fleet.play(2);
         fleet.offer(by(amount).key(amount.to_string())).unwrap();
-        fleet.play(3);
+        fleet.play(1);
     }
     let unanswered = Receipt::unanswered(receipt.first_run + 1);
     let Host { node, store, .. } = &fleet.0[X];
