@@ -124,11 +124,17 @@ fn a_new_folder_that_was_off_while_its_copy_ran_does_not_call_its_own_input_coun
     for runs_off in [1, 3] {
         let (setup, mut stations) = fleet(100);
         let original = start(&setup, 0, 2, 7);
+        let receipt = original.events.iter().find_map(|it| match it {
+            Event::Answer { answer, .. } => Some(answer.clone().unwrap().receipt),
+            _ => None,
+        });
         play(&setup, &mut stations, 0..runs_off, &[100]);
         stations[0] = restarted(&setup, &original, 3);
         stations[0].advance(at(runs_off - 1, setup.fleet.timing().slots_per_run));
         play(&setup, &mut stations, runs_off..runs_off + 4, &[100]);
-        assert!(matches!(first_fate(&stations[0]), Fate::Unknown { .. }));
+        let Host { node, store, .. } = &stations[0];
+        let tracked = node.inquiry(None).track(receipt.unwrap(), None, store);
+        assert!(matches!(tracked.unwrap().fate, Fate::Unknown { .. }));
     }
 }
 
