@@ -19,7 +19,7 @@ and the carriers' guess at whether an entry was heard. In the last case the copy
 `a_new_folder_that_was_off_while_its_copy_ran_…`. Each fails without the fix.
 
 **Cost.** Frames 15 and store format 8. No run is longer. A new rover's entry has 17 bits more, and so has each row of a fleet's first motion, for which rovers listen about 15% longer. An order waits for its rover's first commit if its bid does not fit beside the birthmark.
-Two copies draw the same birthmark by one chance in 32,768, or at worst one in 128 if every tally of a first census on a fence is at its full width.
+Two copies draw the same birthmark by one chance in 32,768, or at worst one in 128 if every tally of a first census on a fence is at its full width. A first motion that is over an eighth beyond its room without birthmarks tells no copies apart.
 A rover of 0.5.0 that is upgraded before it has seen any book has no birthmark, so it is not told from a copy that was counted meanwhile.
 
 **Tried and failed.** With whole birthmarks in every case, the first motion of a class that is short of room did not cross the fence, and a fleet that restarted after run 0 needed a run more to recover.

@@ -803,6 +803,20 @@ fn a_recovery_that_no_client_saw_hides_no_fate_that_the_row_tells() {
 }
 
 #[test]
+#[should_panic(expected = "dropped")]
+fn known_issue_hardware_that_is_back_by_a_second_replacement_keeps_its_inputs() {
+    let mut fleet = Fleet::new();
+    fleet.add(500);
+    let original = fleet.0[X].store.clone();
+    fleet.replace(true);
+    fleet.wipe(Lost);
+    fleet.play(3);
+    fleet.replace(true);
+    fleet.put_back(X, &original, Old);
+    assert_eq!(fleet.play(2), 600, "dropped");
+}
+
+#[test]
 fn a_key_that_no_store_took_is_not_called_counted_after_a_lost_store() {
     let mut fleet = Fleet::new();
     let first_run = fleet.offer(by(5).key("real")).unwrap().first_run;
