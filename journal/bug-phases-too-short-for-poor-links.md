@@ -17,6 +17,6 @@ We played `phases --floor-fence --ground straight --loss 0.2 --down 0.02 --fleet
 
 **Tests.** `a_long_floor_commits_although_every_link_loses_a_fifth`, which was an expected failure before, and `longer_phases_change_no_period_and_leave_room_for_another_epoch_s_run`.
 
-**Cost.** For 800 rovers on 30 km of `sides`, air goes from 1.67 s to 1.90 s, and from 137 s to 154 s on `sx1262-sf5`.
+**Cost.** For 800 rovers on 30 km of `sides`, air goes from 1.67 s to 1.90 s. Slow radios [keep the old lengths](bug-longer-phases-overlapped-the-next-epoch.md).
 
 **Left.** In the two runs that were still lost, the motion had reached only part of the fence. We did not find why.

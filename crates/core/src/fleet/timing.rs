@@ -75,7 +75,10 @@ impl Timing {
         let [ample, least] = [Room::Ample, Room::Least].map(|it| with(it, [save_ms; 2]));
         // Two epochs keep out of each other's way only if a period holds a run of each.
         let fit = |it: &Self| (it.period_ns, 2 * it.run_ns() <= it.period_ns);
-        if fit(&ample) == fit(&least) {
+        // An earlier release put the next epoch's run at the deadline of the least, so only two
+        // silences lie between their frames.
+        let is_clear = ample.run_ns() <= least.run_ns() + 2 * least.save_ns();
+        if is_clear && fit(&ample) == fit(&least) {
             ample
         } else {
             least

@@ -101,10 +101,10 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     for (scenario, radio, air_s) in [
         (&bare, "reference", 1.5),
         (&bare, "802.15.4", 30.0),
-        (&bare, "sx1262-sf5", 125.0),
+        (&bare, "sx1262-sf5", 105.0),
         (&spared, "reference", 1.95),
-        (&spared, "802.15.4", 34.0),
-        (&spared, "sx1262-sf5", 160.0),
+        (&spared, "802.15.4", 30.0),
+        (&spared, "sx1262-sf5", 140.0),
     ] {
         let mut scenario = scenario.clone();
         scenario.class.radio = RadioProfile::named(radio).unwrap().radio;
@@ -129,16 +129,33 @@ fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
     }
 }
 
-/// A run's number follows from the period. Release 0.5.0 took 137 s of air here.
+/// A run's number follows from the period. Release 0.5.0 took 1.69 s of air here.
 #[test]
 fn longer_phases_change_no_period_and_leave_room_for_another_epoch_s_run() {
     let mut class = canyon(800, 30_000.0, 1).class;
-    class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
-    for (period_s, is_longer) in [(600, true), (200, true), (145, false), (290, false)] {
+    class.save_ms = 520;
+    for (period_s, is_longer) in [(600, true), (7, true), (5, false), (10, false)] {
         class.period_s = period_s;
         let timing = Timing::of(&class);
         assert_eq!(timing.period_ns, period_s * 1_000_000_000);
-        assert_eq!(timing.air_seconds() > 140.0, is_longer, "{period_s}");
+        assert_eq!(timing.air_seconds() > 1.75, is_longer, "{period_s}");
+    }
+}
+
+/// Release 0.5.0 began the next epoch's run at its own deadline. These are its air times.
+#[test]
+fn longer_phases_end_before_the_frames_of_an_epoch_that_an_earlier_release_placed() {
+    let mut class = canyon(800, 30_000.0, 1).class;
+    for (radio, save_ms, released_s) in [
+        ("reference", 500, 1.69),
+        ("reference", 50, 1.69),
+        ("lr2021", 500, 5.68),
+        ("sx1262-sf5", 500, 137.5),
+    ] {
+        (class.radio, class.save_ms) = (RadioProfile::named(radio).unwrap().radio, save_ms);
+        let silences_s = 4.0 * save_ms as f64 / 1e3;
+        let air_s = Timing::of(&class).air_seconds();
+        assert!(air_s <= released_s + silences_s, "{radio}: {air_s}");
     }
 }
 

@@ -255,3 +255,16 @@ fn a_rover_learns_thirty_long_results() {
         assert_eq!(lost, [0; 0], "of {result_len} bytes, with {loss} lost");
     }
 }
+
+#[test]
+#[should_panic(expected = "the oldest are lost")]
+fn known_issue_on_a_slow_radio_a_rover_learns_thirty_long_results() {
+    let mut scenario = canyon(12, 1_000.0, 1);
+    scenario.class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
+    let mut sim = fleet(&mut scenario, bulk(0, 8_000));
+    sim.medium().set_cuts(&[vec![0]]);
+    (0..30).for_each(|_| _ = sim.play_run(&mut ()));
+    sim.medium().set_cuts(&[]);
+    (0..3).for_each(|_| _ = sim.play_run(&mut ()));
+    assert!(has_learned(&sim, 0, 0), "the oldest are lost");
+}
