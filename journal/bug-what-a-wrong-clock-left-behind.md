@@ -7,8 +7,7 @@
 | A rover told run 12 as committed, and as aborted once a backup was put back | The backup held the abort of a wrong clock | The node names the first run whose abort is taken back. No answer or export shows such an abort, and the next write erases it. A store that is put back learns of later returns from the own entry, which also notes a return that a lost store never made |
 | Wrong first readings of run 400 and then 800 erased the keys up to 400 | Any later reading counted as a clock that had kept time | Only a reading that follows on from the last one counts. Another leap begins the proof again |
 | A rover sat out the real run that it had seen end on a wrong clock | It remembered that the run had ended before its start | Going back forgets that |
-| After a leap with no restart, a store from the wrong time that was put back with no own entry counted an input twice | The store had "ended" the runs that it leapt over, so the input became due after the row that held it | A run beyond the right time bounds nothing |
-| Such a store delivered a withdrawn order | The order looked newer than anything that a later store could have done | Orders become due as early as inputs do |
+| A store from the wrong time, put back with no own entry, delivered a withdrawn order | The order looked newer than anything that a later store could have done | Orders become due as early as inputs do |
 | An order from the wrong time kept its `given`, if it had ended or came back with a backup | Only a running station's open orders were moved | All are. An open one takes its place after the others of its new run |
 | An input whose answer was lost on a wrong clock waited for that run after a lost store, and counted twice after a wipe | The client's `unanswered` named a run far ahead | One that is ahead of the clock stands for run 0 |
 | `result --wait` and `/v1/runs/next` waited for the wrong run, and an alarm named it | They chose the run once | They go back with the station |
@@ -22,7 +21,8 @@ every field, so a new field does not compile until someone has said what a wrong
 **Tests.** `wrong_clock_traces.rs`, and `no_key_expires_on_a_clock_that_is_not_proven`. In `wrong_clock_twins.rs` two fleets play one seeded history of inputs, orders, restarts, backups and lost stores. One rover spends its absences on wrong clocks
 and its twin is off, and they must tell the same runs, sums, orders, events and exports.
 
-**Wrong guess.** The twins were first held to the same sum in every run. But an own entry may keep an uncounted input for one of them that the other's client has to send again, so those inputs are compared only at the end.
+**Wrong guesses.** By reading, a store that had leapt with no restart could count an input twice when put back, and af81fba changed the bound on when inputs become due. The test for that passes either way, since a start with no own entry drops that bound, so the change is undone.
+The twins were first held to the same sum in every run. But an own entry may keep an uncounted input for one of them that the other's client has to send again, so those inputs are compared only at the end.
 
 **Cost.** A station that hears no motion, is never up through two starts of a run, and is off for over a run between its starts now keeps its keys. Before, each start proved the one before.
 `result --wait` with no run asks again every 5 s. It costs no air time and no sync.

@@ -149,7 +149,11 @@ impl Client {
     /// Waits a few seconds, and at most `wait`, for `run`, which was the [next](Self::next_run). If the
     /// station has gone back since from a wrong clock, it reports the run that is the next now.
     pub fn follow_next_run(&self, run: Run, wait: Duration) -> Result<RunReport, Error> {
-        let run = (self.next_run(Duration::ZERO)).map_or(run, |next| next.run.min(run));
+        let run = match self.next_run(Duration::ZERO) {
+            // A station with no clock still tells a run by its number.
+            Err(Error::Refused(_)) => run,
+            next => next?.run.min(run),
+        };
         self.wait_for_run(run, wait.min(Duration::from_secs(5)))
     }
 

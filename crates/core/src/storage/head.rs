@@ -229,13 +229,8 @@ impl Head {
         // After any row of an earlier store, but as early as can be, so that any row which a later
         // store has entered takes their place.
         let open_run = (self.entered.as_ref()).map_or(Some(self.open_run()), |it| it.open_run);
-        let bounds = [open_run, Some(self.ledger.notes.keys_run + 1)];
-        let free_from = bounds
-            .into_iter()
-            .flatten()
-            .filter(|&it| it <= next_run)
-            .max();
-        let first_free = |it: &mut Ledger| it.first_free_run(free_from, next_run);
+        let by_keys = Some(self.ledger.notes.keys_run + 1).filter(|&it| it <= next_run);
+        let first_free = |it: &mut Ledger| it.first_free_run(open_run.max(by_keys), next_run);
         let due = self.ledgers().map(first_free).fold(0, Run::max);
         // Every field is named, so that a new one cannot keep the wrong time unnoticed.
         let Head {

@@ -121,7 +121,7 @@ fn a_store_from_the_wrong_time_that_is_put_back_sends_no_withdrawn_order() {
 
 #[test]
 fn an_input_with_no_answer_on_a_wrong_clock_counts_once_though_the_disk_is_lost() {
-    for loses_own_files in [false, true] {
+    for loses_own_files in [true, false] {
         let mut site = counted_site();
         mislead(&site, 899, 900);
         site.start_stations([3]);
