@@ -4,6 +4,7 @@ use std::f64::consts::PI;
 use std::ops::Range;
 
 use quiet_mesh_check::joined_to_quorum;
+use quiet_mesh_core::FenceDuty::Guard;
 use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, Run, Slot, Stall, StationId};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceLayout, Link, Scenario, generate};
@@ -11,7 +12,9 @@ use quiet_mesh_sim::air::{Medium, Reception};
 use quiet_mesh_sim::{Block, Probe, Sim};
 use serde_json::json;
 
-use crate::fence::{canyon, canyon_in, counted, decision, fleet, play_until, relays};
+use crate::fence::{
+    canyon, canyon_in, counted, decision, fleet, play_until, relays, without_spares,
+};
 
 /// From the first root outward.
 fn central(scenario: &Scenario) -> Vec<StationId> {
@@ -326,6 +329,61 @@ fn a_run_commits_whenever_the_second_root_falls_silent_too() {
             let members = |id| Some(decision(&sim, id, run)?.result["count"].clone());
             let all = (scenario.rovers().into_iter()).all(|id| members(id) == Some(json!(150)));
             assert!(all, "on {layout:?}, from slot {slot}");
+        }
+    }
+}
+
+/// Whether any rover still listened for a motion in the last spread.
+#[derive(Default)]
+struct LastSpread(bool);
+
+impl Probe for LastSpread {
+    fn plans(&mut self, block: Block<'_>) {
+        if block.layout.kind == PhaseKind::Spread {
+            let rovers = block.nodes.iter().zip(block.in_fence).filter(|it| !it.1);
+            let mut cues = rovers.filter_map(|it| (*it.0)?.cues());
+            self.0 = cues.any(|it| it.listens);
+        }
+    }
+}
+
+#[test]
+fn a_guard_that_loses_half_of_its_frames_takes_that_for_no_gap() {
+    let scenario = without_spares(canyon_in(FenceLayout::Floor, 150, 3_000.0, 1));
+    let is_guard = |id: &StationId| scenario.stations[usize::from(*id)].duty == Some(Guard);
+    let weak = central(&scenario)
+        .into_iter()
+        .filter(is_guard)
+        .nth(4)
+        .unwrap();
+    let mut sim = fleet(&scenario);
+    impair(&mut sim, &scenario, |_, to| 0.5 * f64::from(to == weak));
+    let is_late = |_: &u32| {
+        let mut last_spread = LastSpread::default();
+        sim.play_run(&mut last_spread);
+        last_spread.0
+    };
+    let late = (0..40).filter(is_late).count();
+    assert!(late <= 2, "{late} runs took the second attempt");
+}
+
+#[test]
+fn a_deputy_that_loses_half_of_its_frames_splits_no_run() {
+    let scenario = without_spares(canyon_in(FenceLayout::Floor, 150, 3_000.0, 1));
+    let (map, roots) = (scenario.fence_map().unwrap().unwrap(), central(&scenario));
+    let deputies = map.links(map.by_rank()[1]).iter();
+    let deputies = deputies.map(|&it| map.fence().relays[it].id);
+    for weak in deputies.filter(|&it| it != roots[0]) {
+        let mut sim = fleet(&scenario);
+        impair(&mut sim, &scenario, |_, to| 0.5 * f64::from(to == weak));
+        for _ in 0..30 {
+            play_until(&mut sim, PhaseKind::Gather);
+            sim.crash(roots[0]);
+            let run = sim.play_run(&mut ());
+            let commits = scenario.rovers().into_iter();
+            let commits = commits.filter_map(|id| decision(&sim, id, run));
+            assert_eq!(commits.count(), 150, "relay {weak}, run {run}");
+            sim.restart(roots[0]).unwrap();
         }
     }
 }

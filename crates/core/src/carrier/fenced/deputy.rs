@@ -8,7 +8,7 @@ use super::spread::Text;
 use crate::Slot;
 
 /// Each deputy waits so many periods longer than the one before it. One frame may be lost.
-const PATIENCE_PERIODS: usize = 2;
+pub(super) const PATIENCE_PERIODS: usize = 2;
 
 #[derive(Clone)]
 pub(super) struct Deputy {
@@ -19,11 +19,18 @@ pub(super) struct Deputy {
 }
 
 impl Deputy {
-    /// One that lets so many `seniors` go first, in a spread that begins at `first_slot`.
-    pub fn new(draft: Text, seniors: usize, period: usize, first_slot: Slot) -> Self {
+    /// One that lets so many `seniors` go first, in a spread that begins at `first_slot`. It takes
+    /// so many `periods` of silence for the root's end.
+    pub fn new(
+        draft: Text,
+        seniors: usize,
+        periods: usize,
+        period: usize,
+        first_slot: Slot,
+    ) -> Self {
         Deputy {
             draft,
-            patience: ((1 + seniors) * PATIENCE_PERIODS * period) as Slot,
+            patience: ((periods + seniors * PATIENCE_PERIODS) * period) as Slot,
             last_news: first_slot,
         }
     }

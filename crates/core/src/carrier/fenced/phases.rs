@@ -1,7 +1,7 @@
 //! What a station does as each block begins.
 
 use super::Round;
-use super::deputy::Deputy;
+use super::deputy::{Deputy, PATIENCE_PERIODS};
 use super::draft::draft;
 use super::gather::Gather;
 use super::lessons::Lesson;
@@ -169,7 +169,7 @@ impl Round {
         let (map, block) = (self.station.map(), self.block);
         let watches = !self.station.timetable().is_second_attempt(block.index);
         self.lookout = (self.station.relay.filter(|_| watches))
-            .map(|relay| Lookout::new(map, relay, |it| self.roll.is_up(it), block.first_slot));
+            .map(|relay| Lookout::new(map, relay, &self.roll, block.first_slot));
         self.vigil = (self.station.relay.filter(|_| self.may_draft())).and_then(|relay| {
             let up = map.links(relay).iter().filter(|&&it| self.roll.is_up(it));
             Vigil::new(block.first_slot, map.shape().period, up.count())
@@ -201,7 +201,8 @@ impl Round {
             }
         } else if matches!(text, Text::Motion(_)) {
             let seniors = self.naming.seniors(self.station.map(), relay);
-            let deputy = Deputy::new(text, seniors, shape.period, self.block.first_slot);
+            let periods = (self.roll).patience(self.station.map().links(relay), PATIENCE_PERIODS);
+            let deputy = Deputy::new(text, seniors, periods, shape.period, self.block.first_slot);
             self.deputy = Some(deputy);
         }
     }
