@@ -357,7 +357,9 @@ fn a_guard_that_loses_half_of_its_frames_takes_that_for_no_gap() {
         .nth(4)
         .unwrap();
     let mut sim = fleet(&scenario);
-    impair(&mut sim, &scenario, |_, to| 0.5 * f64::from(to == weak));
+    impair(&mut sim, &scenario, |a, b| {
+        0.5 * f64::from([a, b].contains(&weak))
+    });
     let is_late = |_: &u32| {
         let mut last_spread = LastSpread::default();
         sim.play_run(&mut last_spread);
@@ -367,24 +369,26 @@ fn a_guard_that_loses_half_of_its_frames_takes_that_for_no_gap() {
     assert!(late <= 2, "{late} runs took the second attempt");
 }
 
+/// A deputy that took over from it would lack some entries, and spread a second motion.
 #[test]
-fn a_deputy_that_loses_half_of_its_frames_splits_no_run() {
-    let scenario = without_spares(canyon_in(FenceLayout::Floor, 150, 3_000.0, 1));
-    let (map, roots) = (scenario.fence_map().unwrap().unwrap(), central(&scenario));
-    let deputies = map.links(map.by_rank()[1]).iter();
-    let deputies = deputies.map(|&it| map.fence().relays[it].id);
-    for weak in deputies.filter(|&it| it != roots[0]) {
-        let mut sim = fleet(&scenario);
-        impair(&mut sim, &scenario, |_, to| 0.5 * f64::from(to == weak));
-        for _ in 0..30 {
-            play_until(&mut sim, PhaseKind::Gather);
-            sim.crash(roots[0]);
-            let run = sim.play_run(&mut ());
-            let commits = scenario.rovers().into_iter();
-            let commits = commits.filter_map(|id| decision(&sim, id, run));
-            assert_eq!(commits.count(), 150, "relay {weak}, run {run}");
-            sim.restart(roots[0]).unwrap();
-        }
+fn a_second_root_that_loses_half_of_its_frames_splits_no_run() {
+    let recipe = CanyonRecipe {
+        length_m: 11_250.0,
+        ..CanyonRecipe::new(300)
+    };
+    let mut scenario = Scenario::new(generate::class(300), 250.0, vec![Place::default(); 300]);
+    scenario.set_ground(Some(recipe.ground()));
+    scenario.lay_fence(FenceLayout::Floor).unwrap();
+    generate::scatter(&mut scenario, 1, 1);
+    let (mut sim, weak) = (fleet(&scenario), central(&scenario)[1]);
+    (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+    impair(&mut sim, &scenario, |a, b| {
+        0.5 * f64::from([a, b].contains(&weak))
+    });
+    for _ in 0..20 {
+        let run = sim.play_run(&mut ());
+        let commits = (0..300).filter_map(|id| decision(&sim, id, run));
+        assert_eq!(commits.count(), 300, "run {run}");
     }
 }
 

@@ -146,6 +146,10 @@ impl Round {
     ) -> Option<()> {
         let (fleet, map) = (&self.station.fleet, self.station.map());
         let (codec, from) = (self.station.codec(self.run), map.index_of(sign.id)?);
+        let all_speak = [PhaseKind::Naming, PhaseKind::RollCall, PhaseKind::Gather];
+        if self.station.relay.is_some() && all_speak.contains(&block.kind) {
+            self.silences.hear(from, block, slot, map.shape().period);
+        }
         // A relay's entries go back the way that the name came, so that way must carry both.
         let leads_back = (self.station.relay).is_none_or(|it| map.can_answer(it, from));
         match block.kind {
@@ -167,7 +171,9 @@ impl Round {
                 if nearer > 0 && leads_back {
                     (self.naming).hear_nearer(block.first_slot, slot, map.shape().period as Slot);
                 }
-                let lookout = self.lookout.take_if(|it| it.sees_gap(map, from, slot));
+                let lookout = self
+                    .lookout
+                    .take_if(|it| it.sees_gap(map, &self.silences, from, slot));
                 if lookout.is_some_and(|it| it.has_way_round(map)) {
                     self.gather.add((codec.gap_key(), None));
                 }

@@ -5,7 +5,7 @@
 
 use alloc::vec::Vec;
 
-use super::roll::Roll;
+use super::silences::Silences;
 use crate::{FenceMap, Slot};
 
 /// A neighbour is taken to have failed after so many silent periods. A few frames may be lost.
@@ -22,25 +22,27 @@ pub(super) struct Lookout {
     relay: usize,
     /// The neighbours that answered the roll call, and when each was last heard.
     heard: Vec<(usize, Slot)>,
-    patience: Slot,
 }
 
 impl Lookout {
-    pub fn new(map: &FenceMap, relay: usize, roll: &Roll, slot: Slot) -> Self {
-        let up = map.links(relay).iter().filter(|&&it| roll.is_up(it));
+    pub fn new(map: &FenceMap, relay: usize, is_up: impl Fn(usize) -> bool, slot: Slot) -> Self {
+        let up = map.links(relay).iter().filter(|&&it| is_up(it));
         let heard = up.map(|&it| (it, slot)).collect();
-        let patience = roll.patience(map.links(relay), SILENT_PERIODS) * map.shape().period;
-        Lookout {
-            relay,
-            heard,
-            patience: patience as Slot,
-        }
+        Lookout { relay, heard }
     }
 
     /// Notes a frame, and returns whether a gap has opened beside the relay.
-    pub fn sees_gap(&mut self, map: &FenceMap, from: usize, slot: Slot) -> bool {
+    pub fn sees_gap(
+        &mut self,
+        map: &FenceMap,
+        silences: &Silences,
+        from: usize,
+        slot: Slot,
+    ) -> bool {
         (self.heard.iter_mut().filter(|it| it.0 == from)).for_each(|it| it.1 = slot);
-        let live = self.heard.iter().filter(|it| it.1 + self.patience > slot);
+        let patience =
+            |relay| (silences.patience(relay, SILENT_PERIODS) * map.shape().period) as Slot;
+        let live = self.heard.iter().filter(|it| it.1 + patience(it.0) > slot);
         let (live, links) = (live.count(), map.links(self.relay).len());
         live < self.heard.len() && (links - live) * MISSING_ONE_IN >= links
     }

@@ -18,6 +18,7 @@ mod naming;
 mod phases;
 mod roll;
 pub(crate) mod seats;
+mod silences;
 mod speak;
 mod spread;
 mod vigil;
@@ -36,6 +37,7 @@ use self::lookout::Lookout;
 use self::naming::Naming;
 use self::roll::Roll;
 use self::seats::{Request, Seating, Seats, Sign};
+use self::silences::Silences;
 use self::spread::Spread;
 use self::vigil::Vigil;
 use crate::book::decision::PackedDecision;
@@ -93,6 +95,7 @@ struct Round {
     seats: Seats,
     seating: Seating,
     gather: Gather,
+    silences: Silences,
     lookout: Option<Lookout>,
     vigil: Option<Vigil>,
     lessons: Lessons,
@@ -259,6 +262,7 @@ impl Carrier for Fenced {
                 gather: Gather::new(mix(run, station.id.into()) as usize % station.fleet.rovers()),
                 spread: Spread::default(),
                 deputy: None,
+                silences: Silences::default(),
                 lookout: None,
                 vigil: None,
                 lessons: Lessons::default(),

@@ -164,10 +164,14 @@ impl Naming {
         }
     }
 
+    pub fn root(&self, map: &FenceMap) -> Option<usize> {
+        let rank = usize::from(self.standing.name?.root_rank);
+        map.by_rank().get(rank).copied()
+    }
+
     /// How many of the root's other neighbours have greeted this `relay`, and are nearer the centre.
     pub fn seniors(&self, map: &FenceMap, relay: usize) -> usize {
-        let root = (self.standing.name).and_then(|it| map.by_rank().get(usize::from(it.root_rank)));
-        let neighbours = root.into_iter().flat_map(|&it| map.links(it));
+        let neighbours = self.root(map).into_iter().flat_map(|it| map.links(it));
         (neighbours.filter(|&&it| map.rank(it) < map.rank(relay) && self.greeted.contains(&it)))
             .count()
     }

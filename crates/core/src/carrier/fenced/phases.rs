@@ -169,7 +169,7 @@ impl Round {
         let (map, block) = (self.station.map(), self.block);
         let watches = !self.station.timetable().is_second_attempt(block.index);
         self.lookout = (self.station.relay.filter(|_| watches))
-            .map(|relay| Lookout::new(map, relay, &self.roll, block.first_slot));
+            .map(|relay| Lookout::new(map, relay, |it| self.roll.is_up(it), block.first_slot));
         self.vigil = (self.station.relay.filter(|_| self.may_draft())).and_then(|relay| {
             let up = map.links(relay).iter().filter(|&&it| self.roll.is_up(it));
             Vigil::new(block.first_slot, map.shape().period, up.count())
@@ -199,9 +199,10 @@ impl Round {
             if (has_gap || was_deaf) && !is_second_attempt && !is_long(&self.spread) {
                 self.spread = Spread::default();
             }
-        } else if matches!(text, Text::Motion(_)) {
+        } else if let (Text::Motion(_), Some(root)) = (&text, self.naming.root(self.station.map()))
+        {
             let seniors = self.naming.seniors(self.station.map(), relay);
-            let periods = (self.roll).patience(self.station.map().links(relay), PATIENCE_PERIODS);
+            let periods = self.silences.patience(root, PATIENCE_PERIODS);
             let deputy = Deputy::new(text, seniors, periods, shape.period, self.block.first_slot);
             self.deputy = Some(deputy);
         }

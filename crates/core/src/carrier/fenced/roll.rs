@@ -7,12 +7,6 @@ use super::library::Recent;
 use crate::FenceMap;
 use crate::fleet::timetable::ROLL_CALL_PERIODS;
 
-/// A relay that lost this share of a roll call's frames or less hears well. The last period is cut short.
-const USUAL_LOSS: f64 = 0.125;
-
-/// No relay waits longer than one that lost this share.
-const WORST_LOSS: f64 = 0.99;
-
 #[derive(Clone, Default)]
 pub(super) struct Roll {
     /// The roll call's block.
@@ -26,8 +20,7 @@ pub(super) struct Roll {
     pub lacked: Recent,
     /// Whether a relay in range has an announcement to pass on.
     pub has_notice: bool,
-    /// The sender of each frame.
-    senders: Vec<usize>,
+    frames: usize,
 }
 
 impl Roll {
@@ -47,20 +40,11 @@ impl Roll {
     /// Whether it has lost most of the frames of its neighbours. It may know only from others that one is up.
     pub fn hears_badly(&self, neighbours: &[usize]) -> bool {
         let up = neighbours.iter().filter(|&&it| self.is_up(it)).count();
-        2 * self.senders.len() < up.max(self.heard.len()) * ROLL_CALL_PERIODS
-    }
-
-    /// The periods of silence that prove as much to this relay as `periods` do to one that hears well.
-    pub fn patience(&self, neighbours: &[usize], periods: usize) -> usize {
-        let up = neighbours.iter().filter(|&&it| self.is_up(it)).count();
-        let frames = self.senders.iter().filter(|it| neighbours.contains(it));
-        let loss = 1.0 - frames.count() as f64 / (up * ROLL_CALL_PERIODS).max(1) as f64;
-        let factor = libm::log(USUAL_LOSS) / libm::log(loss.clamp(USUAL_LOSS, WORST_LOSS));
-        libm::round(factor * periods as f64) as usize
+        2 * self.frames < up.max(self.heard.len()) * ROLL_CALL_PERIODS
     }
 
     pub fn hear(&mut self, map: &FenceMap, from: usize, frame: &RollCall) {
-        self.senders.push(from);
+        self.frames += 1;
         insert(&mut self.heard, (from, frame.salt));
         let reported = map.near(from).iter().zip(&frame.up);
         (reported.filter(|it| *it.1)).for_each(|(&relay, _)| insert(&mut self.up, relay));
