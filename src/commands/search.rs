@@ -79,9 +79,15 @@ impl Search {
         let stations = it.stations.map(|count| format!(" --stations {count}"));
         let (runs, stations) = (it.runs, stations.unwrap_or_default());
         let store = ["", " --store redb"][usize::from(self.store == StoreKind::Redb)];
-        let flags = [" --epochs", " --cells", " --orders"].into_iter();
-        let flags = flags.zip([it.epochs, it.cells, it.orders]);
-        let flags = String::from_iter(flags.filter(|it| it.1).map(|it| it.0));
+        let flags = [
+            (it.epochs, " --epochs"),
+            (it.cells, " --cells"),
+            (it.spares, " --spares"),
+            (it.orders, " --orders"),
+            (it.own_entries, " --own-entries"),
+            (it.lasting, " --lasting"),
+        ];
+        let flags = String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));
         format!("quiet-mesh search --replay {seed} --runs {runs}{stations}{store}{flags}")
     }
 }
@@ -95,4 +101,27 @@ fn replay<D: Drive>(trial: Trial) -> anyhow::Result<bool> {
     }
     writeln!(out, "{}", if failures.is_empty() { "PASS" } else { "FAIL" })?;
     Ok(failures.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::Search;
+
+    #[test]
+    fn the_command_to_replay_a_seed_keeps_every_flag_of_its_trial() {
+        let flags = quiet_mesh_search::Trial::augment_args(Command::new("trial"));
+        let flags = flags
+            .get_arguments()
+            .filter(|it| !it.get_action().takes_values());
+        let flags = Vec::from_iter(flags.map(|it| format!("--{}", it.get_long().unwrap())));
+        let command = Search::augment_args(Command::new("search")).no_binary_name(true);
+        let search = Search::from_arg_matches(&command.get_matches_from(&flags)).unwrap();
+        let line = search.replay_command(1);
+        assert!(
+            flags.len() >= 6 && flags.iter().all(|it| line.contains(it)),
+            "{line}"
+        );
+    }
 }
