@@ -1,6 +1,7 @@
 //! One rover's inputs through new seasons, and through stores that are lost or put back.
 
 mod histories;
+mod late_wipes;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
