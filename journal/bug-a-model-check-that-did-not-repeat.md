@@ -43,4 +43,4 @@ Three older ones were not found. The first two have guards now, and the third a 
 When the committee went, no planted bug named the fence's model check any more. `a_fence_with_one_cut` now has to find a motion that no quorum endorses, and does.
 
 All 40 were played, in five batches, and each was found by every tool that is now named for it. That was on the code of a353adb, or shortly before it. The search had 400 or 1,000 seeds,
-and only the first batch played the controls with no bug. The quorum that spares no disk was planted by hand for its new case. The script has not been run whole, nor on later code.
+and only the first batch played the controls with no bug. The quorum that spares no disk was planted by hand for its new case. [All were played again](checking-the-checks.md#the-planted-bugs) on 0.5.0.

@@ -21,7 +21,7 @@ The checks of [0.2.0](checking-0.2.0-from-outside.md) and [0.3.0](checking-0.3.0
 
 ## What the judges still excuse
 
-These were read, and not changed.
+These were read, and not changed. [Each was played later](checking-the-checks.md#tests-that-had-been-eased), and hid nothing.
 
 - `merge` allows the clocks 0.1 s, in CI too. The 0.15 s was for one play on machines whose clocks were shown to differ by more.
 - A rover on cells is owed a run only if at most one relay in its range is down. The promise goes by its gate, which is wider.
