@@ -27,4 +27,6 @@ The twins were first held to the same sum in every run. But an own entry may kee
 **Cost.** A station that hears no motion, is never up through two starts of a run, and is off for over a run between its starts now keeps its keys. Before, each start proved the one before.
 `result --wait` with no run asks again every 5 s. It costs no air time and no sync.
 
-**What no station can tell.** With no own entry, a store from the wrong time that is put back after the true clock has passed that time looks like that of a station which saw the run abort and was then off. That is outside [the assumption](../docs/promises.md#what-the-promises-assume) of a right clock.
+**Still open.** With no own entry, a store from the wrong time that is put back after the true clock has passed that time is the same as that of a station which was off, saw the run abort, took an input, and was off again.
+So it tells the abort, and lays the input on a row that may hold it already. Saving no abort until the clock is proven would cure the first, but a rover on a right clock would then forget aborts that it had told. That was not tried.
+That is outside [the assumption](../docs/promises.md#what-the-promises-assume) of a right clock.

@@ -218,3 +218,35 @@ fn an_order_expires_at_a_rover_that_hears_nobody_once_its_clock_is_proven() {
     });
     assert_eq!(statuses, [OrderStatus::Waiting, OrderStatus::Expired]);
 }
+
+/// Rover 3 takes 7 for run 9 on a wrong clock, and is up through the real run `last`. After run 9 the
+/// store of that time is put back, with no own entry.
+fn put_back_once_the_wrong_time_has_passed(last: u64) -> Site {
+    let mut site = counted_site();
+    mislead(&site, 7, 8);
+    back_up(&site);
+    site.start_stations([3]);
+    site.play_through(last);
+    site.stop(3);
+    site.play_through(9);
+    site.folder(3).roll_back(&site.path("backup")).unwrap();
+    site.start_stations([3]);
+    site
+}
+
+#[test]
+#[should_panic(expected = "a commit is told as an abort")]
+fn known_issue_a_store_from_a_wrong_time_that_has_passed_keeps_its_abort() {
+    let status = put_back_once_the_wrong_time_has_passed(8)
+        .report(3, 8)
+        .status;
+    assert_ne!(status, RunStatus::Aborted, "a commit is told as an abort");
+}
+
+#[test]
+#[should_panic(expected = "an input counts twice")]
+fn known_issue_a_store_from_a_wrong_time_that_has_passed_counts_an_input_twice() {
+    let mut site = put_back_once_the_wrong_time_has_passed(3);
+    site.play_through(11);
+    assert_ne!(site.census(3, 11), (4, 19), "an input counts twice");
+}
