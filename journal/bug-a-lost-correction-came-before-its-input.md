@@ -6,3 +6,5 @@ A correction that replaces a lost one, and does not fit, now gets `busy` for a d
 The test is `a_lost_correction_waits_for_the_lost_input_that_it_corrects`.
 
 The limit of a day [has since gone](bug-a-lost-correction-waited-only-a-day.md).
+
+**Cost.** Such a correction waits, where it was refused at once.

@@ -4,7 +4,7 @@ A model played all of this on 32 cores, at a load of 60 to 280, on the code of 0
 
 ## The planted bugs
 
-All 51 and the controls were played, with 2,000 seeds, in seven parts that `WORDS` picked. In the end every tool that the script names for a bug found it. Eleven are new, and come from the worst bugs of 0.4.0 and 0.5.0.
+All 51 and the controls were played, with 2,000 seeds, in seven parts that `WORDS` picked. The controls and three bugs were on somewhat later code. In the end every tool that the script names for a bug found it. Eleven are new, and come from the worst bugs of 0.4.0 and 0.5.0.
 
 | New bug | Found by |
 |---|---|
@@ -25,7 +25,7 @@ Nine more parts of the fixes in da77dbd, 31c7431, cd3e4c1, df61d21, 3f552e3 and 
 ## The search and the model check
 
 No seed had ever played spares, which every new fence has. With `--spares`, 2,600 seeds from 700,000 passed, 600 of them on later code.
-Of 8,000 seeds with `--own-entries` and no spares, four failed. In one, a lost input was `unknown`, which is fixed. Three gave a wrong sum, and are open.
+Of 8,000 seeds with `--own-entries` and no spares, most of them on later code, four failed. The three that we replayed fail on 0.5.0 too. In one, a lost input was `unknown`, which is [fixed](bug-an-unseen-recovery-hid-a-fate.md). Three gave a wrong sum, and are open.
 
 We read one of those: `search --own-entries --stations 4 --replay 832049`. A write fails but lands, a backup is taken, and the key is taken again. The backup then comes back beside the own entry, which has the second taking.
 The client's repeat finds the first, is told `lost`, and counts twice. The search keeps the own entry without `taken-keys`, which a station would have too, so this may not happen on processes. That was not tried.
