@@ -10,3 +10,6 @@ Only what a frame says changes: the rover speaks in the same slots either way.
 **Test.** `every_run_carries_an_order_while_an_announcement_spreads`, which was an expected failure before.
 
 **Cost.** With orders and no spares, the parcels may take a turn or two more. Where a run is [cut short](bug-phases-too-short-for-poor-links.md), orders that fill them still take turns with an announcement.
+
+**A regression.** At first the orders went even while the fence lacked the announcement, which could leave that one parcel a run. An independent test of the fixes, by a model, saw a long one miss its first run, as `orders-starve-an-announcement`.
+Until the fence has it, orders now go only if they leave it five parcels a run, which is more than `rekey` counts on. That has no test of its own yet.

@@ -29,8 +29,8 @@ impl Worker {
     /// Does the `work` that is due `now` on a thread that a station which stops leaves behind. Old keys are erased
     /// meanwhile. If the system has no thread to give, it is done on this one.
     ///
-    /// A relay or a spare waits only until the next run begins. Spares transmit as the roll call tells
-    /// them, so the air would otherwise show that the algorithm was slow.
+    /// A relay or a spare waits only until the next run or epoch begins. Spares transmit as the roll
+    /// call tells them, so the air would otherwise show that the algorithm was slow.
     pub fn work_out(&self, shared: &Shared, work: Work, now: Time) -> Option<Worked> {
         let forgone = work.forgone();
         let mut last_work = self
@@ -58,15 +58,18 @@ impl Worker {
                 Err(RecvTimeoutError::Timeout) => {}
                 answer => return Some(answer.expect("the algorithm's panics are contained")),
             }
-            if forgone.is_some() && Some(self.run.load(Ordering::Relaxed)) > now.run() {
-                return forgone;
-            }
-            shared.update(|state| {
+            let has_epoch_ended = shared.update(|state| {
                 let gate = shared.gate();
-                if gate.draws.salt == state.salt {
+                let is_in_epoch = gate.draws.salt == state.salt;
+                if is_in_epoch {
                     state.erase_keys_before(gate.clock.sure_run().min(gate.draws.run()));
                 }
+                !state.clock_waits && (!is_in_epoch || gate.begun_epoch().is_some())
             });
+            let has_run_begun = Some(self.run.load(Ordering::Relaxed)) > now.run();
+            if forgone.is_some() && (has_run_begun || has_epoch_ended) {
+                return forgone;
+            }
         }
         None
     }

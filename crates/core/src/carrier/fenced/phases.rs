@@ -18,6 +18,9 @@ use crate::{Block, Cues, News, PhaseKind, Run, Slot};
 /// The last echoes say who has the parcels. One alone might be lost.
 const GRANTING_ECHOES: u64 = 2;
 
+/// The further parcels that an announcement needs, to enter the fence as fast as `rekey` allows for.
+const URGENT_PARCELS: usize = 4;
+
 impl Round {
     /// A station that was paused may skip any blocks.
     pub(super) fn advance(&mut self, block: Block, library: &mut Library) {
@@ -111,9 +114,12 @@ impl Round {
         let room = self.station.timetable().parcels_beside_notice();
         let must_wait = |label: &Label| {
             let takes_parcels = has_notice && self.station.relay.is_none();
+            let once = self.parcels_of(*label, library);
             takes_parcels
-                && self.parcels_of(*label, library) > room
-                && (is_urgent || self.run % 2 == 1)
+                && match is_urgent {
+                    true => 2 * once + URGENT_PARCELS > room,
+                    false => once > room && self.run % 2 == 1,
+                }
         };
         let want = if library.edition > name.book {
             self.parcel = library.offer_book(fleet);
