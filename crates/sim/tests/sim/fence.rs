@@ -116,6 +116,17 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
 }
 
 #[test]
+fn a_run_that_is_cut_short_takes_no_more_air_than_in_0_5_0() {
+    let spared = canyon(800, 30_000.0, 1);
+    for (mut scenario, air_s) in [(without_spares(spared.clone()), 1.25), (spared, 1.75)] {
+        // Two such silences leave no room for the longer phases.
+        scenario.class.save_ms = 50;
+        let timing = Timing::of(&scenario.class);
+        assert!(timing.air_seconds() <= air_s, "{timing:?}");
+    }
+}
+
+#[test]
 fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
     let mut class = canyon(40, 2_000.0, 40).class;
     class.save_ms = 5_000;
@@ -168,7 +179,8 @@ fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves()
         let timing = Timing::of(&class);
         assert_eq!(timing.period_ns, period_s * 1_000_000_000);
         assert_eq!(timing.ns_at(1), timing.save_ns(), "the entry's save is cut");
-        assert!(timing.save_ns() > 2 * save_ms * 410_000, "{timing:?}");
+        let least_ns = save_ms * 5 / 6 * 1_000_000;
+        assert!(timing.save_ns() >= least_ns, "{timing:?}");
     }
 }
 

@@ -243,7 +243,7 @@ fn the_newest_book_is_handed_back_first() {
 /// The relays forget one result in each run, so they must pass on one in each.
 #[test]
 fn a_rover_learns_thirty_long_results() {
-    for (result_len, loss) in [(3_000, 0.0), (16_000, 0.1)] {
+    for (result_len, loss) in [(1_300, 0.0), (3_000, 0.0), (16_000, 0.0), (16_000, 0.1)] {
         let mut scenario = canyon(12, 1_000.0, 1);
         let mut sim = fleet(&mut scenario, bulk(0, result_len));
         sim.medium().set_cuts(&[vec![0]]);
