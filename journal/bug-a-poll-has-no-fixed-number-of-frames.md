@@ -1,7 +1,7 @@
 # With spares, a poll has no fixed number of frames
 
-The case `depot-shares-seat-126` demands that every post in a hole hears equally many frames in a poll. It passed on 0.4.0, and has failed since [spares](spares-for-each-relay.md) came, whose polls are drawn.
-A model took it up. The case's rule now fits both of its meshes, so it names neither.
+**Found by** a model that played the case `depot-shares-seat-126` again. It demands that every post in a hole hears equally many frames in a poll. It passed on 0.4.0, and has failed since [spares](spares-for-each-relay.md) came, whose polls are drawn.
+The case's rule now fits both of its meshes, so it names neither.
 
 ## A post learns nothing from the number
 
@@ -38,6 +38,6 @@ We had expected none to exist, but some do, for three callers:
 Either would pass the case, with about twice the slots for each seat or more. Both would show a rover that loses power, which drawn polls do not, so we built neither.
 
 **Tests.** `the_frames_of_many_polls_number_alike_for_any_crowd_even_if_it_loses_power_in_mid_poll` compares the distributions over 300 polls, with shared seats as its control.
-`a_poll_with_a_fixed_number_of_frames_shows_a_rover_that_loses_power_in_it` shows the leak of the old law.
+`a_poll_with_a_fixed_number_of_frames_shows_a_rover_that_loses_power_in_it` shows the leak of the old law, which is open as `known_issue_with_no_spares_a_poll_…`.
 
 **Cost.** Nothing changed.

@@ -31,7 +31,7 @@ We read one of those: `search --own-entries --stations 4 --replay 832049`. A wri
 The client's repeat finds the first, is told `lost`, and counts twice. The search keeps the own entry without `taken-keys`, which a station would have too, so this may not happen on processes. That was not tried.
 
 The model check now has relays that sleep through a gather, and the polls of a fence with spares. The new deep case has 872,619 states, and takes about 190 CPU seconds.
-The eight quick cases met the same counts of states in two plays. At 92bfc61 all 25 cases passed, with 18.1 million states.
+The eight quick cases met the same counts of states in two plays. With these changes on top of 173e0b3, all 25 cases passed, with 18.1 million states.
 
 ## Two cores
 

@@ -136,6 +136,18 @@ fn a_poll_with_a_fixed_number_of_frames_shows_a_rover_that_loses_power_in_it() {
 }
 
 #[test]
+#[should_panic(expected = "the rover shows")]
+fn known_issue_with_no_spares_a_poll_hides_a_rover_that_loses_power_between_its_slots() {
+    let frames = |crowd| {
+        let poll = speakers(0, PhaseKind::Votes, crowd).remove(0);
+        let speakers =
+            zip(0.., poll).map(|(slot, it)| it.0 as usize + it.1 * usize::from(slot < 1));
+        speakers.filter(|&it| it == 1).count()
+    };
+    assert_eq!(frames(1), frames(0), "the rover shows");
+}
+
+#[test]
 fn every_seat_has_a_slot_to_itself_in_each_poll() {
     for poll in speakers(2, PhaseKind::Votes, 40) {
         assert!(poll.iter().all(|it| it.1 <= 1));

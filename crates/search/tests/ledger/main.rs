@@ -817,6 +817,44 @@ fn known_issue_hardware_that_is_back_by_a_second_replacement_keeps_its_inputs() 
     assert_eq!(fleet.play(2), 600, "dropped");
 }
 
+/// The sum once a 500 has gone with its store to new hardware, and the old has come back with it too.
+fn sum_after_both_machines_had_one_store(misses_its_first_entry: bool) -> u64 {
+    let start_in = |fleet: &mut Fleet, home| {
+        let (epoch, salt) = (fleet.0.fleet().clone(), fleet.salt());
+        fleet.0[X].restart(&epoch, salt).unwrap();
+        fleet.0[X].node.move_into(home);
+        fleet.0.tell_time(X);
+    };
+    let mut fleet = Fleet::new();
+    start_in(&mut fleet, 1);
+    fleet.play(2);
+    fleet.add(500);
+    let original = fleet.0[X].store.clone();
+    fleet.replace(true);
+    fleet.lose_store(X, &original, Lost);
+    if misses_its_first_entry {
+        fleet.0.step(&mut ());
+    }
+    start_in(&mut fleet, 2);
+    assert_eq!(fleet.play(4), 600);
+    fleet.replace(false);
+    fleet.lose_store(X, &original, Old);
+    start_in(&mut fleet, 1);
+    fleet.play(3)
+}
+
+#[test]
+fn an_input_on_a_store_that_both_machines_had_counts_once() {
+    assert_eq!(sum_after_both_machines_had_one_store(false), 600);
+}
+
+#[test]
+#[should_panic(expected = "counted twice")]
+fn known_issue_a_store_that_both_machines_had_counts_once_though_the_new_one_is_heard_late() {
+    let sum = sum_after_both_machines_had_one_store(true);
+    assert_eq!(sum, 600, "counted twice");
+}
+
 #[test]
 fn a_key_that_no_store_took_is_not_called_counted_after_a_lost_store() {
     let mut fleet = Fleet::new();
