@@ -133,10 +133,10 @@ impl Head {
     }
 
     /// The sessions that took inputs for a run beyond a restart after `since`, so on a wrong clock, and
-    /// whose store was lost before it could go back.
+    /// whose store was lost before it could go back that far.
     pub fn stranded_sessions(&self, since: Option<Run>) -> Vec<u64> {
         let is_stranded = |&session: &u64| {
-            self.pulled_back.iter().all(|it| it.0 != session)
+            (self.pulled_back.iter()).all(|it| it.0 != session || it.1 > count(since))
                 && !self.ledger.holdings.has_session(session)
         };
         let later = self.lineage.sessions_after(count(since));

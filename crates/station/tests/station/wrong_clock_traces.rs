@@ -40,6 +40,28 @@ fn a_second_wrong_reading_does_not_prove_the_first() {
 }
 
 #[test]
+fn an_input_whose_store_is_lost_after_a_return_to_another_wrong_time_is_lost() {
+    for second in [200, 20] {
+        let mut site = counted_site();
+        let air = wrong_air(&mut site, 400, None);
+        let mut delivery = Delivery::new(Submission::add(7));
+        (site.client(3).advance(&mut delivery, Duration::ZERO)).unwrap();
+        site.stop(3);
+        drop(air);
+        let air = wrong_air(&mut site, second, None);
+        site.stop(3);
+        drop(air);
+        fs::remove_file(site.folder(3).store()).unwrap();
+        site.start_stations([3]);
+        for run in 2..9 {
+            site.play_through(run);
+            (site.client(3).advance(&mut delivery, Duration::ZERO)).unwrap();
+        }
+        assert_eq!(site.census(3, 8), (4, 12), "{delivery:?}");
+    }
+}
+
+#[test]
 fn a_rover_plays_the_run_that_it_saw_end_on_a_wrong_clock() {
     let mut site = counted_site();
     mislead(&site, 7, 8);
