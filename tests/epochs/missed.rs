@@ -45,6 +45,25 @@ fn a_rover_that_holds_a_later_epoch_catches_up_with_the_one_that_has_begun() {
 }
 
 #[test]
+fn a_rover_that_holds_the_take_back_of_the_epoch_in_force_catches_up_with_that_epoch() {
+    for options in ["", AIR] {
+        let mut fleet = Fleet::huddled();
+        fleet.stations.remove(&3);
+        fleet.make("first", "fleet", 6, AIR);
+        fleet.give([0], "first");
+        fleet.play(1..=7);
+        fleet.rename("first/announcement", "missed");
+        fleet.erase("first");
+        fleet.make("second", "fleet", 2000, options);
+        fleet.give(0..ROVERS, "second --catch-up");
+        fleet.start_station(3);
+        fleet.await_epoch(3, 0);
+        fleet.give([3], "missed --catch-up");
+        is_whole_and_waits_for_the_second(&fleet, 8);
+    }
+}
+
+#[test]
 fn a_round_by_hand_that_outlasts_a_waiting_epoch_is_warned_of_and_can_be_mended() {
     let fleet = Fleet::huddled();
     fleet.make("first", "fleet", 6, AIR);

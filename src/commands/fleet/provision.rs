@@ -62,9 +62,9 @@ pub struct Provision {
     /// State that the epoch of --after has committed a run, so that no earlier one counts
     #[arg(long, requires = "after")]
     has_committed: bool,
-    /// State that the epoch which this one takes back has begun, so that time goes on by its period
-    #[arg(long, requires = "after")]
-    taken_back_has_begun: bool,
+    /// State that this epoch, which is taken back, is in force, so that time goes on by its period
+    #[arg(long, requires = "after", value_name = "EPOCH")]
+    taken_back_has_begun: Option<u32>,
     /// Go on with no quorum of the old roster. Runs that only the others saved may be undone
     #[arg(long, requires = "after", conflicts_with = "over_the_air")]
     without_old_quorum: bool,

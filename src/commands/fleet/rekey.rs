@@ -176,7 +176,9 @@ fn check_keeps_time(hazards: &Hazards) -> Result<()> {
     };
     let (seconds, side) = (leap_s.abs(), if leap_s < 0 { "early" } else { "late" });
     let cure = match hazards.taken_back {
-        Some(_) => "has begun. Erase this epoch, and make it again with --taken-back-has-begun",
+        Some(Installed { epoch, .. }) => &format!(
+            "has begun. Erase this epoch, and make it again with --taken-back-has-begun {epoch}"
+        ),
         None => "has not begun. Erase this epoch, and make it again without --taken-back-has-begun",
     };
     bail!(

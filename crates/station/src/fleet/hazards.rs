@@ -18,8 +18,8 @@ pub struct Hazards {
     pub taken_back: Option<Installed>,
     /// The new epoch's quorum, if it never commits once an epoch that it takes back has.
     pub outnumbered_quorum: Option<usize>,
-    /// The seconds by which its first run is later than the station would play that run, if that is a
-    /// period or more either way, and it takes back an epoch that the station holds.
+    /// The seconds by which its first run is later than the station would play that run, if it takes
+    /// back an epoch that the station holds, and is a period off or cuts into the run before.
     pub leap_s: Option<i64>,
     /// An epoch that it supersedes, and that would have begun before it.
     pub puts_off: Option<Installed>,
@@ -40,10 +40,12 @@ impl Hazards {
         let rosters = || epochs.all().map(|it| &it.card.roster);
         let before = (rosters().skip(1).filter(|it| it.leads_to(&new)).last()).unwrap_or(own);
         let leap_ns = new.start_ns(new.first_run) - before.start_ns(new.first_run);
+        let [was, is] = [before, &new].map(|it| Timing::of(&it.class));
         // An epoch's runs may be put off by up to a period, to keep clear of another's.
-        let [old_ns, new_ns] = [before, &new].map(|it| Timing::of(&it.class).period_ns);
-        let is_leap = rosters().any(|it| new.takes_back(it.epoch))
-            && leap_ns.unsigned_abs() >= old_ns.max(new_ns).into();
+        let is_far = leap_ns.unsigned_abs() >= was.period_ns.max(is.period_ns).into();
+        let idle_ns = was.period_ns - was.ns_at(was.slots_per_run);
+        let cuts_in = was.period_ns != is.period_ns && -leap_ns > idle_ns.into();
+        let is_leap = rosters().any(|it| new.takes_back(it.epoch)) && (is_far || cuts_in);
         let is_put_off =
             |it: &&Identity| it.first_run() < new.first_run && !it.card.roster.leads_to(&new);
         let next = epochs.standing().next.map(|it| &epochs.waiting[it]);
@@ -51,7 +53,7 @@ impl Hazards {
             taken_back: new.takes_back(own.epoch).then(|| Installed::of(own)),
             outnumbered_quorum: (new.is_outnumbered())
                 .then(|| quorum_of(new.rovers_since(new.epoch).count())),
-            leap_s: is_leap.then_some((leap_ns / 1_000_000_000) as i64),
+            leap_s: is_leap.then_some(leap_ns.div_euclid(1_000_000_000) as i64),
             puts_off: (next.filter(is_put_off)).map(|it| Installed::of(&it.card.roster)),
         })
     }

@@ -137,7 +137,7 @@ impl Epochs<'_> {
     }
 
     /// The announcement, and the latest epoch that has its operator's key. A key that has been replaced
-    /// counts only for an epoch that the last one was made after, and that the station lacks.
+    /// counts only for an epoch that the last one may follow, and that the station lacks.
     pub(super) fn verify(&self, bytes: &[u8]) -> Result<(&Identity, Announcement)> {
         let last = self.last();
         let error = match last.recipient()?.verify(bytes) {
@@ -149,9 +149,8 @@ impl Epochs<'_> {
         let (signer, announced) = signed.ok_or(error)?;
         let (roster, last) = (announced.roster(&signer.card.roster), &last.card.roster);
         let is_lacked = self.all().all(|it| it.fleet.epoch() != roster.epoch);
-        let is_counted = last.old_quorums.iter().any(|it| it.0 == roster.epoch);
         ensure!(
-            is_lacked && is_counted && roster.made() < last.made(),
+            is_lacked && last.may_follow(roster.epoch) && roster.made() < last.made(),
             "it was not signed with the operator key of epoch {}, which this station holds",
             last.epoch
         );

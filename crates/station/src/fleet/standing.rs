@@ -58,10 +58,15 @@ impl Roster {
     /// this one has committed, or the operator has said that it has begun. So did every epoch of 0.1.3,
     /// which kept a queue.
     pub(super) fn leads_to(&self, later: &Roster) -> bool {
-        let has_begun = self.has_begun && later.old_quorums.iter().any(|it| it.0 == self.epoch);
+        let has_begun = self.has_begun && later.may_follow(self.epoch);
         let is_counted_on =
             later.committed_epoch() == Some(self.epoch) || has_begun || later.issued_ms == 0;
         is_counted_on && self.epoch < later.epoch && self.first_run < later.first_run
+    }
+
+    /// Whether this epoch allows for the fleet being in `epoch` until it begins.
+    pub(super) fn may_follow(&self, epoch: u32) -> bool {
+        self.old_quorums.iter().any(|it| it.0 == epoch) || self.takes_back(epoch)
     }
 
     /// The latest epoch before this one that it knows to have committed.

@@ -27,8 +27,8 @@ pub struct RosterChanges {
     pub change_schedule: bool,
     /// Whether the last epoch has committed a run, so that no earlier one counts any more.
     pub has_committed: bool,
-    /// Whether the last epoch that is taken back has begun, so that time goes on by its period.
-    pub taken_back_has_begun: bool,
+    /// The epoch in force, if that is one which is taken back. Time goes on by its period.
+    pub taken_back_has_begun: Option<u32>,
     /// Whether the epoch may commit with no quorum of any earlier roster. It can then undo runs.
     pub without_old_quorum: bool,
     /// Whether tallies and state start again.
@@ -206,12 +206,13 @@ impl Roster {
         let (was, is) = (timing(last)?, timing(self)?);
         let latest = Calendar::new(&was, last.shift_ns);
         let old = match last.old_calendar.filter(|_| !changes.has_committed) {
-            _ if changes.taken_back_has_begun => {
-                let begun = history
-                    .since(last)
-                    .filter(|it| it.roster.first_run < self.first_run);
-                let none = "no epoch that this one takes back begins before it: leave out --taken-back-has-begun";
-                begun.last().context(none)?.calendar
+            _ if let Some(epoch) = changes.taken_back_has_begun => {
+                let begun = (history.since(last))
+                    .find(|it| it.roster.epoch == epoch && it.roster.first_run < self.first_run);
+                let begun = begun.with_context(|| {
+                    format!("--taken-back-has-begun: this epoch takes back no epoch {epoch} that begins before it")
+                });
+                begun?.calendar
             }
             Some(old) if self.first_run <= last.first_run => old,
             Some(_) => bail!(
