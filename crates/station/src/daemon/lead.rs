@@ -2,6 +2,7 @@
 //!
 //! A reading may be late, since it waited while the station was paused or names a block that began
 //! long ago. It is never early. So only two readings that kept pace with each other tell the lead.
+//! Even those may have waited equally long, so the ceiling stays above what earlier ones have shown.
 
 /// Readings that are closer than this may both have waited in one buffer.
 const LEAST_SPAN: i128 = 200_000_000;
@@ -16,6 +17,8 @@ const DRIFT: i128 = 1000;
 pub(super) struct Lead {
     /// The most that it can have been at `uptime`.
     ceiling: i128,
+    /// The least that it was then, unless the radio's clock has stood still.
+    floor: Option<i128>,
     uptime: i128,
     /// What a recent reading gave, and the uptime then.
     candidate: Option<(i128, i128)>,
@@ -27,6 +30,7 @@ impl Lead {
     pub fn new(bound: i128, uptime: i128) -> Self {
         Lead {
             ceiling: bound - uptime,
+            floor: None,
             uptime,
             candidate: None,
             agreed: None,
@@ -36,6 +40,11 @@ impl Lead {
     /// For a clock that may have stepped on by `step` since.
     pub fn loosened(self, step: i128) -> Self {
         Lead::new(self.bound(self.uptime) + step, self.uptime)
+    }
+
+    /// For a clock that has stepped back, whose earlier readings may have been wrong.
+    pub fn forget_floor(&mut self) {
+        self.floor = None;
     }
 
     /// The most that the radio's clock can read at `uptime`.
@@ -50,13 +59,14 @@ impl Lead {
 
     /// Takes a `reading` that is believed.
     pub fn note(&mut self, reading: i128, uptime: i128) {
-        (self.ceiling, self.uptime) = (self.bound(uptime) - uptime, uptime);
-        let lead = reading - uptime;
+        let (lead, drift) = (reading - uptime, (uptime - self.uptime) / DRIFT);
+        let floor = self.floor.map_or(lead, |it| lead.max(it - drift));
+        (self.ceiling, self.floor, self.uptime) = (self.ceiling + drift, Some(floor), uptime);
         let (earlier, then) = *self.candidate.get_or_insert((lead, uptime));
         let (jitter, span) = ((lead - earlier).abs(), uptime - then);
         if span >= LEAST_SPAN && jitter < MOST_JITTER.min(span / 2) {
             let agreed = lead.max(earlier);
-            (self.agreed, self.ceiling) = (Some(agreed), self.ceiling.min(agreed));
+            (self.agreed, self.ceiling) = (Some(agreed), self.ceiling.min(agreed.max(floor)));
         }
         if span >= LEAST_SPAN || jitter >= MOST_JITTER {
             self.candidate = Some((lead, uptime));

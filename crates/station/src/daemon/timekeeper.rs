@@ -193,6 +193,7 @@ impl Timekeeper {
     pub fn read(&mut self, now: Time, keys_run: Run, pace: Pace) -> Result<(), BadReading> {
         self.is_current = false;
         if now < self.latest {
+            self.lead.iter_mut().for_each(Lead::forget_floor);
             return Err(BadReading::Behind(self.latest.run().unwrap_or(0)));
         }
         if let Time::At { run, slot } = now {
@@ -390,6 +391,29 @@ mod tests {
         assert!((1899..1960).contains(&ago), "{ago}");
         assert!(clock.read(4, clock.0.calendar.timing.slots_per_run, 99));
         assert_eq!(clock.0.sure_run(), 4);
+    }
+
+    #[test]
+    fn readings_that_all_waited_as_long_do_not_make_a_timely_one_a_leap() {
+        let mut clock = Real::after_run_0();
+        let deadline = clock.0.calendar.timing.slots_per_run;
+        for (run, slot) in [(1, 0), (1, deadline), (2, 0), (2, deadline)] {
+            assert!(clock.read(run, slot, 200));
+        }
+        assert!(!clock.read(3, 0, -200));
+        assert!(clock.read(3, 0, 0));
+        assert_eq!(clock.0.sure_run(), 3);
+    }
+
+    #[test]
+    fn a_clock_that_was_ahead_and_has_stepped_back_is_doubted_if_it_leaps_again() {
+        let mut clock = Real::after_run_0();
+        let deadline = clock.0.calendar.timing.slots_per_run;
+        assert!(!clock.read(0, 0, 500));
+        for (run, slot) in [(1, 0), (1, deadline), (2, 0), (2, deadline)] {
+            assert!(clock.read(run, slot, 500));
+        }
+        assert!(!clock.read(3, 0, 0));
     }
 
     #[test]
