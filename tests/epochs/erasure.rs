@@ -138,3 +138,17 @@ fn after_a_changeover_its_memory_holds_nothing_that_opens_the_announcement() {
     let ended = fleet.dir().join("fleet/station-0/identity/epoch-0");
     assert!(!ended.exists());
 }
+
+#[test]
+fn a_station_that_plans_no_more_runs_keeps_no_schedule_of_its_last() {
+    let mut fleet = Fleet::provision("one-speaker");
+    let chain = (0..3).fold(chains(&fleet, 0)[0], |key, _| derive(&key, "next run"));
+    let draws = blake3::derive_key("quiet-mesh schedule draws", &derive(&chain, "schedule"));
+    fleet.start("virtual");
+    fleet.run("provision mesh --out next --after fleet --over-the-air --first-run 4 --retire 0");
+    fleet.run("rekey fleet/station-1 --from next");
+    (0..3).for_each(|run| fleet.play_through(run));
+    assert!(holds(&capture(&fleet, 3, &[]), &draws));
+    (3..5).for_each(|run| fleet.play_through(run));
+    capture(&fleet, 5, &[draws]);
+}

@@ -88,6 +88,12 @@ impl Planner {
         self.0.start_run(schedule_key);
     }
 
+    /// Erases the key of the run that was started, and what was worked out from it.
+    pub fn end_run(&mut self) {
+        self.0.draws = None;
+        self.0.schedule.start_run();
+    }
+
     /// Whether this fix lets the station go on the air. Apertures and cells ask for one.
     pub fn is_on_ground(&self, fix: Option<Place>) -> bool {
         self.0.schedule.is_on_ground(fix)

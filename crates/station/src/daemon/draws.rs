@@ -41,6 +41,10 @@ impl Draws {
 
     pub fn advance_to(&mut self, run: Run) {
         self.keys.advance_to(run);
+        // A station that is silent or shut out plans no run that would replace the last one's key.
+        if (self.planned_run.take_if(|it| *it < self.keys.run())).is_some() {
+            self.planner.end_run();
+        }
         self.roll_calls.retain(|it| it.0 >= self.keys.run());
     }
 
