@@ -12,4 +12,5 @@ Only what a frame says changes: the rover speaks in the same slots either way.
 **Cost.** With orders and no spares, the parcels may take a turn or two more. Where a run is [cut short](bug-phases-too-short-for-poor-links.md), orders that fill them still take turns with an announcement.
 
 **A regression.** At first the orders went even while the fence lacked the announcement, which could leave that one parcel a run. An independent test of the fixes, by a model, saw a long one miss its first run, as `orders-starve-an-announcement`.
-Until the fence has it, orders now go only if they leave it five parcels a run, which is more than `rekey` counts on. That has no test of its own yet.
+Until the fence has it, orders now go only if they leave it five parcels a run, which is more than `rekey` counts on. Its test is `a_long_announcement_is_in_time_although_its_rover_has_long_orders_waiting`.
+A first version of that test passed without the fix, since its run was cut short, and there the orders had always waited.

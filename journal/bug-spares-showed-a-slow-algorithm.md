@@ -16,4 +16,4 @@ A spare's plan for a silence no longer asks the node, so that wait cannot make a
 **Not taken.** The radio's thread could answer the roll call in the node's place, but it is given no key that seals a frame.
 
 **At a change of epoch** that wait was still too long, since the change has syncs of its own to do before the next run. An independent test of the fixes, by a model, showed it as `spares-show-a-slow-algorithm-at-an-epoch`.
-The wait now ends with the epoch. That has no test of its own yet.
+The wait now ends with the epoch. Its test is `relays_and_spares_change_epoch_between_runs_while_the_algorithm_overruns`.

@@ -143,6 +143,42 @@ fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
     wait_until(|| (ROVERS..fleet.stations.len()).any(has_it));
 }
 
+/// With no spares, this radio's parcels hold little more than the longest orders.
+#[test]
+fn a_long_announcement_is_in_time_although_its_rover_has_long_orders_waiting() {
+    let mut fleet = Fleet::provision("one-speaker");
+    for folder in ["fleet", "mesh"] {
+        fleet.erase(folder);
+    }
+    fleet.run("generate canyon --stations 100 --length 1500 --faults 0 --fence floor --spares 0 --out drawn");
+    fleet.run("plan drawn --radio 802.15.4 --spares 0 --runs 0 --out mesh");
+    fleet.change_scenario(|it| {
+        it.algorithms.push("orders".into());
+        // A run that is cut short has no room for both, so its orders always wait.
+        (it.class.period_s, it.class.save_ms) = (3_600, 10_000);
+    });
+    fleet.run("provision mesh --out fleet");
+    let (lost, staying): (Vec<_>, Vec<_>) =
+        (0..fleet.scenario().stations.len()).partition(|id| *id < 100 && id % 5 % 2 == 1);
+    fleet.start_channel("virtual");
+    staying.iter().for_each(|&id| fleet.start_station(id));
+    fleet.play(0..=1);
+    let mut noise = blake3::Hasher::new().finalize_xof();
+    for _ in 0..20 {
+        let mut bytes = [0; 250];
+        noise.fill(&mut bytes);
+        fleet.run(&format!("order fleet/station-0 {}", hex::encode(bytes)));
+    }
+    let lost = Vec::from_iter(lost.iter().map(usize::to_string)).join(" ");
+    let options = format!("--over-the-air --retire {lost}");
+    let first_run = earliest_first_run(&fleet, 0, &options);
+    fleet.erase("soon");
+    fleet.make("next", "fleet", first_run, &options);
+    fleet.give([0], "next");
+    let has_it = |&id: &usize| !fleet.status(id)["next_epoch"].is_null();
+    fleet.play_until(2..first_run - 1, |_| staying.iter().all(has_it));
+}
+
 #[test]
 fn every_run_carries_an_order_while_an_announcement_spreads() {
     let mut fleet = Fleet::fenced(&["census", "orders"]);

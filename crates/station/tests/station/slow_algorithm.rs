@@ -74,9 +74,8 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
     assert_eq!(site.slots_heard(0..5), quick.slots_heard(0..5));
 }
 
-/// Whether a post hears a spare greet in any of `runs`, while the algorithm of run 0 has not ended at
-/// any station. The spare's listener has this `role`.
-fn hears_a_spare_meanwhile(role: Role, mut runs: std::ops::Range<Run>) -> bool {
+/// A rover, a listener of this `role` and its spare, with what stalls the algorithm of all three.
+fn start_fence(role: Role) -> (Site, Arc<Stall>, Catalog) {
     let mut roster = roster(&[Role::Rover, role, Role::Relay]);
     (roster.algorithms, roster.class.save_ms) = (vec!["slow".into()], 100);
     roster.class.radio.overhead_us = 2_000;
@@ -89,13 +88,20 @@ fn hears_a_spare_meanwhile(role: Role, mut runs: std::ops::Range<Run>) -> bool {
     let mut site = Site::provision(&roster.fenced(fence).unwrap());
     let stall = Arc::<Stall>::default();
     let catalog = Catalog::default().with(Slow(stall.clone()));
-    let fleet = site.roster.fleet(&catalog).unwrap();
     site.start_air(Clock::Real);
     for id in 0..3 {
         let daemon = Daemon::open(&site.folder(id), site.address(), &catalog);
         site.stations.insert(id, Running::start(daemon.unwrap()));
     }
     site.await_time();
+    (site, stall, catalog)
+}
+
+/// Whether a post hears a spare greet in any of `runs`, while the algorithm of run 0 has not ended at
+/// any station. The spare's listener has this `role`.
+fn hears_a_spare_meanwhile(role: Role, mut runs: std::ops::Range<Run>) -> bool {
+    let (mut site, stall, catalog) = start_fence(role);
+    let fleet = site.roster.fleet(&catalog).unwrap();
     let _held = stall.gate.write();
     let timing = fleet.timing();
     let is_greeting = |&slot: &u64| {
@@ -113,6 +119,26 @@ fn hears_a_spare_meanwhile(role: Role, mut runs: std::ops::Range<Run>) -> bool {
 #[test]
 fn a_spare_stays_at_work_while_the_algorithm_overruns() {
     assert!(hears_a_spare_meanwhile(Role::Relay, 1..30));
+}
+
+/// The change has syncs of its own, for which the next run's first silence is too short.
+#[test]
+fn relays_and_spares_change_epoch_between_runs_while_the_algorithm_overruns() {
+    let (mut site, stall, catalog) = start_fence(Role::Relay);
+    let mut next = site.roster.clone();
+    next.first_run = 1;
+    let next = next.after(&site.roster, &Default::default()).unwrap();
+    let out = site.provision_in("epoch-1", &next, 2).unwrap();
+    for id in 0..3 {
+        install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
+        site.client(id).reload().unwrap();
+    }
+    let _held = stall.gate.write();
+    let deadline = site.roster.fleet(&catalog).unwrap().timing().slots_per_run;
+    site.play_to(0, deadline);
+    wait_until(|| stall.has_begun.load(Ordering::SeqCst));
+    wait_until(|| [1, 2].iter().all(|&id| site.status(id).epoch == 1));
+    assert_eq!(site.status(0).epoch, 0, "a rover waits for its algorithm");
 }
 
 #[test]
