@@ -4,7 +4,7 @@
 
 **Cause.** Release 0.5.0 began an epoch's run at the deadline of the last one's. [The longer phases](bug-phases-too-short-for-poor-links.md) stretched both, and left the new one where it was. We had seen that hazard, and wrongly taken it for rare.
 
-**Fix.** Two silences lie between those runs' frames, so a run gets the longer phases only if they add no more than that.
+**Fix.** Two silences lie between those runs' frames, so a run gets the longer phases only if they add no more than that. That was [still too much](bug-longer-phases-outran-a-noted-deadline.md).
 
 **Test.** `longer_phases_end_before_the_frames_of_an_epoch_that_an_earlier_release_placed`.
 

@@ -10,6 +10,10 @@ use crate::{
 
 const BLOCK_LAPS: u64 = 8;
 
+/// A slower radio may be at 868 MHz, where a station may transmit for only this share of an hour.
+const LEAST_WIDE_BAND_BITS_PER_S: u64 = 1_000_000;
+const NARROW_BAND_DUTY: f64 = 0.01;
+
 /// The sizes and times of a run. They depend on the [`Class`] alone, so they hide nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timing {
@@ -75,10 +79,12 @@ impl Timing {
         let [ample, least] = [Room::Ample, Room::Least].map(|it| with(it, [save_ms; 2]));
         // Two epochs keep out of each other's way only if a period holds a run of each.
         let fit = |it: &Self| (it.period_ns, 2 * it.run_ns() <= it.period_ns);
-        // An earlier release put the next epoch's run at the deadline of the least, so only two
-        // silences lie between their frames.
-        let is_clear = ample.run_ns() <= least.run_ns() + 2 * least.save_ns();
-        if is_clear && fit(&ample) == fit(&least) {
+        // An earlier release noted the deadline of the least, and other epochs may transmit from there.
+        let is_clear = ample.ns_at(ample.guard_slot) <= least.run_ns();
+        // An upgrade must not take a relay over its band's limit.
+        let is_allowed = class.radio.bits_per_s >= LEAST_WIDE_BAND_BITS_PER_S
+            || ample.air_seconds() <= NARROW_BAND_DUTY * class.period_s.min(3_600) as f64;
+        if is_clear && is_allowed && fit(&ample) == fit(&least) {
             ample
         } else {
             least

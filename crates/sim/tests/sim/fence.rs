@@ -170,6 +170,37 @@ fn longer_phases_end_before_the_frames_of_an_epoch_that_an_earlier_release_place
     }
 }
 
+/// Release 0.5.0 noted that deadline for every later epoch, which may have a shorter silence or none.
+#[test]
+fn the_frames_of_longer_phases_end_by_the_deadline_of_an_earlier_release() {
+    let mut class = canyon(800, 30_000.0, 1).class;
+    for (radio, save_ms, released_s) in [
+        ("reference", 500, 1.69),
+        ("reference", 80, 1.69),
+        ("lr2021", 500, 5.68),
+    ] {
+        (class.radio, class.save_ms) = (RadioProfile::named(radio).unwrap().radio, save_ms);
+        let (timing, silences_s) = (Timing::of(&class), 6.0 * save_ms as f64 / 1e3);
+        let ends_s = timing.ns_at(timing.guard_slot) as f64 / 1e9;
+        assert!(ends_s <= released_s + silences_s, "{radio}: {ends_s}");
+    }
+}
+
+/// Europe allows 1% of an hour at 868 MHz, and a relay of such a fleet may be just within that.
+#[test]
+fn a_slow_radio_gets_longer_phases_only_if_its_whole_air_is_within_the_duty_limit() {
+    let mut class = canyon_in(FenceLayout::Floor, 8, 300.0, 1).class;
+    class.radio = RadioProfile::named("halow").unwrap().radio;
+    let air_s = |period_s, save_ms| {
+        let mut class = class.clone();
+        (class.period_s, class.save_ms) = (period_s, save_ms);
+        Timing::of(&class).air_seconds()
+    };
+    let cut_short_s = air_s(60, 1);
+    assert_eq!(air_s(60, 2_000), cut_short_s);
+    assert!(air_s(600, 2_000) > cut_short_s);
+}
+
 /// Release 0.4.0 counted such a card, since it saved no entry.
 #[test]
 fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves() {
