@@ -8,7 +8,10 @@ The next timely reading was then over it. The station fell silent and kept its k
 
 **Fix.** A reading is never early, so each is a floor for the lead. The ceiling stays above that floor, which sinks only as fast as clocks drift, and is forgotten when the clock steps back.
 
-**Tests.** `readings_that_all_waited_as_long_do_not_make_a_timely_one_a_leap`, and as its control `a_clock_that_was_ahead_and_has_stepped_back_is_doubted_if_it_leaps_again`. The test that found it is unchanged.
+**Tests.** `readings_that_all_waited_as_long_do_not_make_a_timely_one_a_leap`, and as its control `a_clock_that_was_ahead_and_has_stepped_back_is_doubted_if_it_leaps_again`.
+
+The test that found it had a fault of its own, which showed when its station was paused. It tried the dump on the first frame of each run, and that is filler if its speaker is late.
+Its control then failed, and its other checks proved nothing. It now takes the first frame that the run's true key opens.
 
 **Cost.** A clock that has stood still, and then steps on by no more than it lost, is believed at once.
 

@@ -6,7 +6,10 @@ use std::os::unix::fs::FileExt;
 use aes_gcm_siv::aead::{AeadInPlace, KeyInit};
 use aes_gcm_siv::{Aes128GcmSiv, Nonce};
 use memchr::memmem;
+use quiet_mesh_core::{Catalog, Keys, Seal};
+use quiet_mesh_station::Roster;
 use quiet_mesh_testing::wait_until;
+use serde_json::json;
 
 use crate::fleet::Fleet;
 
@@ -70,6 +73,18 @@ fn opened(dump: &[u8], frames: &[(u64, Vec<u8>)]) -> Vec<bool> {
     opened
 }
 
+/// With its slot. A station that is late sends filler, which no key would open.
+fn first_sealed_frame(fleet: &Fleet, [schedule, seal]: [Key; 2], run: u64) -> (u64, Vec<u8>) {
+    let keys = json!({"run": 0, "schedule": schedule, "seal": seal});
+    let mut keys: Keys = serde_json::from_value(keys).unwrap();
+    keys.advance_to(run);
+    let roster = Roster::load(&fleet.dir().join("fleet")).unwrap();
+    let seal = Seal::new(&roster.fleet(&Catalog::default()).unwrap(), &keys).unwrap();
+    let mut heard = (fleet.tap(run).into_iter()).map(|(slot, _, frame)| (slot, frame));
+    let sealed = heard.find(|(slot, frame)| seal.open(*slot, &mut frame.clone()).is_some());
+    sealed.expect("a post heard a sealed frame")
+}
+
 /// Stops early in `run`, and returns station 0's memory once it has dropped the `old` keys.
 fn capture(fleet: &Fleet, run: u64, old: &[Key]) -> Vec<u8> {
     fleet.run(&format!("steer air hold {run} --slot 1 --wait"));
@@ -87,7 +102,8 @@ fn a_stations_memory_holds_this_runs_keys_and_no_earlier_ones() {
     // Other threads handle the keys under each clock.
     for (schedule, clock) in [("one-speaker", "real"), ("apertures", "virtual")] {
         let mut fleet = Fleet::provision(schedule);
-        let (mut current, mut old) = (chains(&fleet, 0), Vec::new());
+        let first = chains(&fleet, 0);
+        let (mut current, mut old) = (first, Vec::new());
         for _ in 0..RUN {
             let [schedule, seal] = current;
             old.extend([
@@ -103,12 +119,7 @@ fn a_stations_memory_holds_this_runs_keys_and_no_earlier_ones() {
         assert!(current.iter().all(|key| holds(&dump, key)));
 
         fleet.play_through(RUN);
-        let first_frame = |run| {
-            let mut heard = fleet.tap(run).into_iter();
-            let (slot, _, frame) = heard.find(|(_, post, _)| post == "0").unwrap();
-            (slot, frame)
-        };
-        let frames: Vec<_> = (0..=RUN).map(first_frame).collect();
+        let frames = Vec::from_iter((0..=RUN).map(|run| first_sealed_frame(&fleet, first, run)));
         assert_eq!(opened(&dump, &frames), [false, false, false, true]);
     }
 }
