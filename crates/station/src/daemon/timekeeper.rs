@@ -133,7 +133,10 @@ impl Timekeeper {
         let loosen = |lead: Lead| {
             // A radio may begin another calendar with no wait for its first run.
             let periods_ns = self.calendar.timing.period_ns + calendar.timing.period_ns;
-            lead.loosened(periods_ns.into())
+            // It may also count on from a run that was believed, which a longer period has later.
+            let seen = self.latest.run().filter(|&run| run >= keys_run);
+            let later_ns = seen.map_or(0, |it| calendar.ns_at(it, 0) - self.calendar.ns_at(it, 0));
+            lead.loosened(i128::from(periods_ns) + later_ns.max(0))
         };
         Timekeeper {
             lead: (self.lead).map(|it| {
@@ -423,6 +426,20 @@ mod tests {
         let mut clock = Real(old.succeed(old.calendar, latest, 0));
         assert!(!clock.read(900, 0, -899 * 600));
         assert!(clock.read(1, 0, 0));
+    }
+
+    #[test]
+    fn a_longer_period_goes_on_from_a_run_that_was_believed_under_the_shorter() {
+        for (run, is_believed) in [(9, true), (12, false)] {
+            let mut old = Real::after_run_0();
+            assert!(old.read(8, 0, 0));
+            let (mut longer, pace) = (old.0.calendar, old.pace(8, 0, 1));
+            longer.shift_ns -= 3 * longer.timing.period_ns as i64;
+            longer.timing.period_ns *= 4;
+            let mut keeper = old.0.succeed(longer, Time::At { run: 0, slot: 0 }, 1);
+            let read = keeper.read(Time::At { run, slot: 0 }, 1, pace);
+            assert_eq!(read.is_ok(), is_believed, "run {run}");
+        }
     }
 
     #[test]
