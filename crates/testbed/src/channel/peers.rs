@@ -52,6 +52,10 @@ pub(crate) struct Beat {
     pub is_lost: bool,
     /// While it is, how many of its rovers are on the air.
     pub rovers_on_air: u16,
+    /// While it is, how many of its stations reckon an air time, and the latest that over half of those reach.
+    pub reckoned: Option<(u16, Duration)>,
+    /// While it is, whether more of its stations may yet ask to attach.
+    pub awaits_stations: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,7 +70,8 @@ impl Message {
         match self {
             Message::Beat(beat) => {
                 let reading = |air| Calendar::of(&beat.fleet).reading_at(air);
-                is_sane(&beat.fleet.timing) && beat.air.map(reading).is_none_or(is_playable)
+                let airs = beat.air.into_iter().chain(beat.reckoned.map(|it| it.1));
+                is_sane(&beat.fleet.timing) && airs.map(reading).all(is_playable)
             }
             Message::Offer(Offer { start: time, .. }) | Message::Frame(time, ..) => {
                 is_playable(*time)

@@ -297,6 +297,31 @@ fn a_shard_whose_only_rover_has_played_does_not_vouch_for_a_lost_clock() {
 }
 
 #[test]
+fn shards_with_one_rover_each_find_a_lost_time_together() {
+    for (knowing, is_found) in [(3, true), (2, true), (1, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let adjust = |config: &mut Config| {
+            real(config);
+            config.relays = (0..STATIONS).filter(|id| id % 4 > 0).collect();
+        };
+        let configs = shards::configs(dir.path(), adjust);
+        let mut shards = Vec::from_iter(configs.iter().map(Running::start));
+        let began = Instant::now() - Duration::from_secs(1000);
+        let start = |id: StationId| {
+            let address = Address::of_channel(&configs[usize::from(id / 4)].dir);
+            let began = (id.is_multiple_of(4) && id / 4 < knowing).then_some(began);
+            Station::remembering(address, id, every(2), (deadline(0), None), began)
+        };
+        let stations = Vec::from_iter((0..STATIONS).map(start));
+        for rover in stations.iter().step_by(4) {
+            assert_eq!(rover.first_told(deadline(4)).0 >= deadline(499), is_found);
+        }
+        assert_eq!(time_of(&mut shards[2]) >= deadline(499), is_found);
+        shards.into_iter().for_each(Running::stop);
+    }
+}
+
+#[test]
 fn the_computers_of_a_shard_with_an_empty_folder_do_not_move_the_shards_that_keep_time() {
     let dir = tempfile::tempdir().unwrap();
     let (mut configs, mut shards, mut stations) = shards::start(dir.path(), every(600), real);
@@ -529,9 +554,20 @@ fn a_shards_message_that_is_out_of_range_closes_only_its_connection() {
         let mut peer = UnixStream::connect(configs[0].dir.join(Address::SOCKET)).unwrap();
         let mut bytes = Vec::new();
         wire::encode(&FromStation::Shard(wire::VERSION, 2, 3), &mut bytes);
-        // A beat: its fleet, its reading, its air time, whether it has stations and is lost, and its rovers.
+        // A beat: its fleet, its reading, its air time, whether it has stations and is lost, its rovers,
+        // and that it reckons and awaits nothing.
         wire::encode(
-            &(0u8, fleet, at(0, 1), Some(air), true, false, 0u16),
+            &(
+                0u8,
+                fleet,
+                at(0, 1),
+                Some(air),
+                true,
+                false,
+                0u16,
+                None::<()>,
+                false,
+            ),
             &mut bytes,
         );
         peer.write_all(&bytes).unwrap();

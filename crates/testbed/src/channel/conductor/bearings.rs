@@ -1,5 +1,6 @@
 //! How the channel finds its fleet and its time: in its folder, from stations, and from other shards.
 
+use std::iter::repeat_n;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,6 +14,7 @@ use crate::channel::admission::is_sane;
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::is_playable;
 use crate::channel::pace::{Pace, STALL};
+use crate::channel::peers::Beat;
 use crate::channel::seats::Seat;
 
 /// The most runs that are skipped on the word of one computer's clock.
@@ -149,6 +151,23 @@ impl Conductor {
         seats.filter_map(|seat| seat.reckoning?.unbroken_at(self.seats.now))
     }
 
+    /// The same in short, for the other shards.
+    pub(super) fn reckoned(&self) -> Option<(u16, Duration)> {
+        let airs = Vec::from_iter(self.reckonings());
+        let (count, air) = (airs.len() as u16, reached_by_most(airs)?);
+        is_playable(self.calendar()?.reading_at(air)).then_some((count, air))
+    }
+
+    /// The beats of the shards that play the same epoch.
+    fn kin(&self) -> impl Iterator<Item = &Beat> {
+        self.peers.beats().filter(|it| Some(it.fleet) == self.fleet)
+    }
+
+    /// Whether one station alone reckons a time here, and needs another shard's to bear it out.
+    pub(super) fn has_lone_reckoning(&self) -> bool {
+        self.reckonings().take(2).count() == 1
+    }
+
     /// A station that has only the guess to go by must not outvote those that know better.
     pub(super) fn drop_echo(&mut self, hello: &Hello, calendar: &Calendar) {
         let played_from = self.guess.and_then(|it| it.played_from);
@@ -167,8 +186,7 @@ impl Conductor {
 
     /// Whether over half of the rovers are on the air, here or at another shard.
     pub(super) fn has_most_rovers(&self) -> bool {
-        let kin = self.peers.beats().filter(|it| Some(it.fleet) == self.fleet);
-        let elsewhere: usize = kin.map(|it| usize::from(it.rovers_on_air)).sum();
+        let elsewhere: usize = self.kin().map(|it| usize::from(it.rovers_on_air)).sum();
         2 * (self.rovers_on_air() + elsewhere) > self.seats.rovers()
     }
 
@@ -180,10 +198,11 @@ impl Conductor {
     /// Whether a shard may yet answer, which might know the time.
     fn awaits_shards(&self) -> bool {
         self.is_filling() && self.peers.absent().next().is_some()
+            || self.has_lone_reckoning() && self.kin().any(|it| it.awaits_stations)
     }
 
     /// How many stations may yet ask to attach.
-    fn awaited_stations(&self) -> usize {
+    pub(super) fn awaited_stations(&self) -> usize {
         let is_awaited =
             |seat: &&Seat| self.is_filling() && seat.latest.is_none() && !seat.is_retired;
         self.seats.iter().filter(is_awaited).count()
@@ -193,12 +212,15 @@ impl Conductor {
     /// that no one computer's clock moves the fleet.
     pub(super) fn follow_stations_clocks(&mut self, calendar: &Calendar) -> Result<()> {
         let mut airs = Vec::from_iter(self.reckonings().map(Some));
+        if self.has_lone_reckoning() {
+            let theirs = self.kin().filter_map(|it| it.reckoned);
+            airs.extend(theirs.flat_map(|(count, air)| repeat_n(Some(air), count.into())));
+        }
         if airs.len() < 2 || self.awaits_shards() {
             return Ok(());
         }
         airs.resize(airs.len() + self.awaited_stations(), None);
-        let middle = (airs.len() - 1) / 2;
-        let air = *airs.select_nth_unstable(middle).1;
+        let air = reached_by_most(airs).flatten();
         if air > self.running_air() {
             self.set_pace(air);
             self.mustering = false;
@@ -348,4 +370,10 @@ impl Conductor {
         }
         Ok(())
     }
+}
+
+/// The greatest value that over half of these reach.
+fn reached_by_most<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(middle).1)
 }

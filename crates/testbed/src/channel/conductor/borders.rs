@@ -254,6 +254,8 @@ impl Conductor {
         let air = self.running_air();
         // Only a clock that is lost asks, and the count takes a look at every seat.
         let rovers_on_air = self.guess.map_or(0, |_| self.rovers_on_air() as u16);
+        let awaits_stations = self.guess.is_some() && self.awaited_stations() > 0;
+        let reckoned = self.reckoned();
         self.peers.beat(self.seats.now, || Beat {
             fleet: self.fleet.expect("a fleet plays"),
             time: self.time,
@@ -261,6 +263,8 @@ impl Conductor {
             is_manned: self.seats.iter().any(|seat| seat.is_on_air()),
             is_lost: self.guess.is_some(),
             rovers_on_air,
+            reckoned,
+            awaits_stations,
         });
         let limit = match self.clock {
             Clock::Virtual => self.patience,

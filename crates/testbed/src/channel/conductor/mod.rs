@@ -165,6 +165,9 @@ impl Conductor {
             return Ok(Duration::MAX);
         };
         self.follow_peers_clock(&calendar)?;
+        if self.has_lone_reckoning() {
+            self.follow_stations_clocks(&calendar)?;
+        }
         self.audit_debts(&calendar);
         self.keep_in_touch();
         self.carry_frames(&calendar)?;
