@@ -208,6 +208,9 @@ fn strike(one: &mut Scenario, role: Role, share: f64, rng: &mut StdRng) -> Vec<S
     let own = one.faults.iter().filter(|it| it.kind != FaultKind::Cut);
     let mut struck: BTreeSet<StationId> = own.flat_map(|it| it.stations.clone()).collect();
     let mut up = one.ids_of(role);
+    if role == Role::Relay {
+        strike_early(one, &up, share);
+    }
     let spared = up.len() - (share * up.len() as f64).round() as usize;
     up.retain(|id| !struck.contains(id));
     for (nth, &id) in up
@@ -228,12 +231,56 @@ fn strike(one: &mut Scenario, role: Role, share: f64, rng: &mut StdRng) -> Vec<S
     up
 }
 
+/// Brings forward the scenario's own faults of `relays`, until half of them, or of a `share`, come before
+/// the run. Only a relay that misses the roll call silences the rovers near it.
+fn strike_early(one: &mut Scenario, relays: &[StationId], share: f64) {
+    let struck = |by: f64| {
+        let own = one
+            .faults
+            .iter()
+            .filter(|it| it.kind != FaultKind::Cut && it.at <= by);
+        let own = BTreeSet::from_iter(own.flat_map(|it| it.stations.clone()));
+        BTreeSet::from_iter(relays.iter().copied().filter(|it| own.contains(it)))
+    };
+    let (early, all) = (struck(0.0), struck(1.0));
+    let due = all
+        .len()
+        .min((share * relays.len() as f64).round() as usize)
+        .div_ceil(2);
+    // Evenly, since guards and listeners have the ids before the spares'.
+    let late = Vec::from_iter(all.difference(&early).copied());
+    let lacking = due.saturating_sub(early.len());
+    one.faults.extend((0..lacking).map(|nth| Fault {
+        at: 0.0,
+        until: None,
+        kind: FaultKind::Crash,
+        stations: vec![late[nth * late.len() / lacking]],
+    }));
+}
+
 #[cfg(test)]
 mod tests {
     use quiet_mesh_core::ScheduleKind;
     use quiet_mesh_scenario::generate;
 
     use super::*;
+
+    #[test]
+    fn half_of_the_relays_that_fail_miss_the_roll_call_whatever_the_scenario_s_own_faults() {
+        for own in [0, 4, 10] {
+            let mut one = generate::ladder(200, 0);
+            one.stations.iter_mut().for_each(|it| it.role = Role::Relay);
+            one.faults = Vec::from_iter((0..own).map(|id| Fault {
+                at: 0.5,
+                until: Some(0.6),
+                kind: FaultKind::Pause,
+                stations: vec![id],
+            }));
+            let up = strike(&mut one, Role::Relay, 0.05, &mut StdRng::seed_from_u64(0));
+            let early = one.faults.iter().filter(|it| it.at == 0.0).count();
+            assert_eq!((up.len(), early), (190, 5), "{own} of its own");
+        }
+    }
 
     #[test]
     fn a_large_fleet_plays_few_runs_however_short_they_are() {
