@@ -459,3 +459,24 @@ fn a_survey_is_taken_to_be_as_rough_as_a_fix_unless_its_error_is_stated() {
     assert_eq!(error_m("planned", "--survey-error 0", "exact"), 0.0);
     assert_eq!(error_m("exact", "", "again"), 0.0);
 }
+
+#[test]
+fn a_fence_that_a_rough_survey_leaves_frail_gets_advice_that_works() {
+    let folder = &Scratch::new();
+    printed(folder, "generate canyon --stations 60 --out mesh");
+    folder.says("plan mesh --runs 0 --out planned", &["These figures"]);
+    let built = |from: &str| format!("plan {from} --runs 0 --built {from}/relays.csv");
+    let advice = "--fence sides --survey-error 5";
+    let words = printed(folder, &built("planned"));
+    assert!(
+        Vec::from_iter(words.split_whitespace())
+            .join(" ")
+            .contains(advice)
+    );
+    printed(
+        folder,
+        &format!("plan planned --runs 0 {advice} --out close"),
+    );
+    let down = &json(folder, &built("close"))["fence"]["with_relays_down"][1];
+    assert!(down["served_share"].as_f64().unwrap() > 0.99, "{down}");
+}

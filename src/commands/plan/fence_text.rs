@@ -2,10 +2,13 @@
 
 use quiet_mesh_core::{MAX_SPARES, ScheduleKind};
 use quiet_mesh_plan::{CrewWork, Errand, FenceOption, PlanReport, StationCost};
-use quiet_mesh_scenario::FenceDuty;
+use quiet_mesh_scenario::{FenceDuty, FenceLayout};
 
 use super::figures::{self, MAX_LISTED, duration, figure, list, name, percent};
 use crate::commands::terminal::counted;
+
+/// The share of its floor that `sides` should serve with 5% of its relays down.
+const STURDY_SHARE: f64 = 0.99;
 
 pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     let Some(fence) = &report.fence else {
@@ -54,6 +57,19 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
             100.0 * it.break_chance
         )
     }));
+    let [_, worst] = fence.with_relays_down;
+    let is_frail = worst.served_share < STURDY_SHARE * fence.served_share.unwrap_or(1.0);
+    let (error_m, is_built) = (fence.survey_error_m, !report.crew.is_planned);
+    if is_built && is_frail && error_m > 0.0 && fence.layout == Some(FenceLayout::Sides) {
+        lines.push(format!(
+            "That is under 99%. A finer survey serves more, and so does a fence that is laid for this one: --fence sides --survey-error {error_m}."
+        ));
+    } else if !is_built && error_m == 0.0 {
+        lines.push(
+            "These figures are for an exact survey. To lay the fence for a real one, give its bound now, with --fence and --survey-error."
+                .to_owned(),
+        );
+    }
     lines.push(format!(
         "The crew walks {} km, puts each relay within {:.0} m of its place, and surveys it there. Rovers are hidden only once --built has that survey, and if no place in it is over {} m out (--survey-error).",
         figure(fence.walk_m / 1e3),

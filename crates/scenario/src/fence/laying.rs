@@ -16,8 +16,8 @@ use crate::{Scenario, Station};
 const COARSE_STEP_DB: f64 = 2.0;
 
 impl Terrain<'_> {
-    /// The whole fence that `start` begins from a layout's rows. With coarse steps of power, those
-    /// are closer than usual if only that makes it sturdy.
+    /// The whole fence that `start` begins from a layout's rows. With coarse steps of power or
+    /// a rough survey, those are closer than usual if only that makes it sturdy.
     fn lay(
         &self,
         layout: FenceLayout,
@@ -30,8 +30,9 @@ impl Terrain<'_> {
         };
         let is_sturdy = |it: &Vec<Stop>| scenario.cells_of(it).is_ok_and(|it| self.is_sturdy(&it));
         let usual = lay(Pattern::of(layout, scenario))?;
-        let has_fine_steps = scenario.fence_at(&[]).power_step_db < COARSE_STEP_DB;
-        if layout != FenceLayout::Sides || has_fine_steps || is_sturdy(&usual) {
+        let bare = scenario.fence_at(&[]);
+        let is_exact = bare.power_step_db < COARSE_STEP_DB && bare.survey_error_m == 0.0;
+        if layout != FenceLayout::Sides || is_exact || is_sturdy(&usual) {
             return Ok(usual);
         }
         let close = lay(Pattern::close(scenario)).ok();
@@ -96,11 +97,18 @@ impl Scenario {
         self.put_up(stops, layout)
     }
 
-    /// The relays to add to the fence as it stands, so that it is whole and serves the floor.
+    /// The relays to add to the fence as it stands, so that it serves the floor and no one relay holds it together.
     pub fn missing_relays(&self) -> Result<Vec<Stop>> {
         let mut stops: Vec<Stop> = self.stops().into_iter().map(|it| it.1).collect();
         let standing = stops.len();
-        self.terrain()?.mend(&mut stops)?;
+        let terrain = self.terrain()?;
+        terrain.mend(&mut stops)?;
+        let mended = stops.len();
+        terrain.brace(&mut stops);
+        if stops.len() > mended {
+            // A new guard can change the colours.
+            terrain.mend(&mut stops)?;
+        }
         Ok(stops.split_off(standing))
     }
 

@@ -221,6 +221,50 @@ fn a_fence_built_within_its_tolerance_needs_nothing_more() {
     assert!(built.resilience(&map, 0.05, 2_000).break_chance < 0.02);
 }
 
+/// 5.6 km of `sides` that is laid for one error of the survey, and surveyed to 5 m where it was built.
+fn roughly_surveyed(laid_for_m: f64, seed: u64) -> Scenario {
+    let mut bare = on(winding(150, |_| ()).ground().lines);
+    bare.relays.survey_error_m = Some(laid_for_m);
+    let mut built = fenced(bare, FenceLayout::Sides);
+    let (off_m, rng) = (built.tolerance_m(), &mut StdRng::seed_from_u64(seed));
+    for Station { place, .. } in &mut built.stations {
+        let (north, east) = rng.random_range(0.0..TAU).sin_cos();
+        *place = at(place.x_m + off_m * east, place.y_m + off_m * north);
+    }
+    built.relays.survey_error_m = Some(5.0);
+    for stop in built.missing_relays().unwrap() {
+        let mut relay = built.stations[1].clone();
+        (relay.place, relay.duty) = (stop.place, Some(stop.duty));
+        built.stations.push(relay);
+    }
+    built
+}
+
+fn assert_sturdy(built: &Scenario) {
+    let found = built.resilience(&built.fence_map().unwrap().unwrap(), 0.05, 2_000);
+    let is_sturdy = found.served_share > 0.99 && found.break_chance < 0.01;
+    assert!(is_sturdy, "the fence is frail: {found:?}");
+}
+
+#[test]
+fn a_crew_is_asked_for_a_guard_where_a_survey_leaves_one_relay_to_join_two_parts() {
+    for seed in 0..16 {
+        let map = roughly_surveyed(0.0, seed).fence_map().unwrap().unwrap();
+        assert_eq!(map.upkeep(&[]).weak, [], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_fence_that_is_laid_for_a_rough_survey_is_sturdy_as_built() {
+    assert_sturdy(&roughly_surveyed(5.0, 0));
+}
+
+#[test]
+#[should_panic(expected = "the fence is frail")]
+fn known_issue_a_fence_that_is_laid_for_an_exact_survey_bears_a_rough_one() {
+    assert_sturdy(&roughly_surveyed(0.0, 0));
+}
+
 #[test]
 fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
     let mut scenario = fenced(on(vec![line([(0.0, 0.0), (3e3, 0.0)])]), FenceLayout::Sides);
