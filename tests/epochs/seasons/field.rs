@@ -127,9 +127,9 @@ impl Field {
         self.must(&format!("steer air hold {} --wait", self.run));
     }
 
-    /// That of the last run, at rover 0.
-    pub fn result(&self) -> Value {
-        self.client(0)
+    /// That of the last run, at rover `id`.
+    pub fn result(&self, id: usize) -> Value {
+        self.client(id)
             .run(self.run)
             .unwrap()
             .result

@@ -56,7 +56,7 @@ impl Season {
         let is_start = |run| (run == 0 || has_no_members(run)) && are_exact(&counted, &held, run);
         assert!(starts.any(is_start), "{held:?} do not hold {counted:?}");
         let sum = held.iter().filter(|it| it.0.1 == "tally").map(|it| it.1);
-        assert_eq!(self.field.result()["season_sum"], sum.sum::<u32>());
+        assert_eq!(self.field.result(0)["season_sum"], sum.sum::<u32>());
     }
 
     fn judge_orders(&self, reports: &[RunReport]) {

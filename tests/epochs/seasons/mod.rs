@@ -118,13 +118,15 @@ impl Season {
     }
 
     /// Plays until a run from `first_run` on counts every rover of the last epoch, and no client waits.
+    /// The judge reads that run at each staying rover, and one may abort a run that counts it.
     fn await_all(&mut self, first_run: u64) {
         let rovers = ROVERS - self.operator.retired().len();
         let latest = self.field.run + RUNS_TO_SETTLE;
         loop {
             self.play();
             let (field, waiting) = (&self.field, self.clients.waiting());
-            if field.run >= first_run && field.result()["count"] == rovers && waiting.is_empty() {
+            let counts_all = |id| field.result(id)["count"] == rovers;
+            if field.run >= first_run && (0..STAYING).all(counts_all) && waiting.is_empty() {
                 return;
             }
             assert!(field.run < latest, "{waiting:#?}\n{}", field.statuses());
