@@ -23,7 +23,5 @@ No station can do better: it cannot tell a round that was finished in time from 
 
 ## What stays open
 
-Without `--has-committed` a station still does not hear the missed epoch, for the reason under the options that lost. A random season on a new seed, 7323, stalled on that. A rover was left in an epoch that had been taken back,
-and `rekey` took the next announcement there, though the rover heard only 2 of 17 relays. It neither passed that on nor heard the fleet's epoch again, and changed over alone.
-Two cures are left to try. `rekey` could refuse an announcement at a station that does not hear the fleet. And a station whose own epoch is taken back could join any that the later one counts.
-`known_issue_a_rover_that_holds_a_later_epoch_hears_the_one_that_has_begun` shows it.
+Without `--has-committed` a station still does not hear the missed epoch, for the reason under the options that lost. `known_issue_a_rover_that_holds_a_later_epoch_hears_the_one_that_has_begun` shows it.
+`rekey` [gives such a station no announcement to pass on](bug-an-announcement-entered-at-a-stranded-rover.md).

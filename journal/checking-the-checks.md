@@ -25,10 +25,7 @@ Nine more parts of the fixes in da77dbd, 31c7431, cd3e4c1, df61d21, 3f552e3 and 
 ## The search and the model check
 
 No seed had ever played spares, which every new fence has. With `--spares`, 2,600 seeds from 700,000 passed, 600 of them on later code.
-Of 8,000 seeds with `--own-entries` and no spares, most of them on later code, four failed. The three that we replayed fail on 0.5.0 too. In one, a lost input was `unknown`, which is [fixed](bug-an-unseen-recovery-hid-a-fate.md). Three gave a wrong sum, and are open.
-
-We read one of those: `search --own-entries --stations 4 --replay 832049`. A write fails but lands, a backup is taken, and the key is taken again. The backup then comes back beside the own entry, which has the second taking.
-The client's repeat finds the first, is told `lost`, and counts twice. The search keeps the own entry without `taken-keys`, which a station would have too, so this may not happen on processes. That was not tried.
+Of 8,000 seeds with `--own-entries` and no spares, most of them on later code, four failed. The three that we replayed fail on 0.5.0 too. In one, a lost input was `unknown`, which is [fixed](bug-an-unseen-recovery-hid-a-fate.md). Three gave a wrong sum. We read two of those, which had [one cause](bug-an-own-entry-with-no-log-hid-a-twin.md).
 
 The model check now has relays that sleep through a gather, and the polls of a fence with spares. The new deep case has 872,619 states, and takes about 190 CPU seconds.
 The eight quick cases met the same counts of states in two plays. With these changes on top of 173e0b3, all 25 cases passed, with 18.1 million states.

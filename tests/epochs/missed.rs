@@ -88,6 +88,50 @@ fn a_round_by_hand_that_outlasts_a_waiting_epoch_is_warned_of_and_can_be_mended(
 }
 
 #[test]
+fn an_announcement_enters_the_mesh_at_no_rover_that_has_yet_to_hear_the_fleet_s_epoch() {
+    let fleet = Fleet::huddled();
+    fleet.run("steer air cut 3");
+    fleet.make("first", "fleet", 6, AIR);
+    fleet.give([0], "first");
+    fleet.play(1..=7);
+    fleet.make("second", "first", 2000, AIR);
+    fleet.refuses("rekey fleet/station-3 --from second", "lacks epoch 1");
+    fleet.run("steer air heal");
+    fleet.give([0], "second");
+    all_hear_the_second(&fleet);
+}
+
+#[test]
+fn an_announcement_enters_the_mesh_at_no_rover_that_is_silent() {
+    let mut fleet = Fleet::fenced(&["census"]);
+    fleet.count_each();
+    fleet.run("steer air cut 3");
+    fleet.play(1..=2);
+    fleet.make("first", "fleet", 2000, AIR);
+    fleet.refuses("rekey fleet/station-3 --from first", "is silent");
+    fleet.run("steer air heal");
+    fleet.play(3..=4);
+    fleet.give([3], "first");
+    fleet.play_until(5..35, |_| fleet.status(0)["next_epoch"]["epoch"] == 1);
+}
+
+#[test]
+fn a_rover_that_is_with_the_fleet_takes_the_successor_of_an_epoch_that_none_was_given() {
+    let fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 2, AIR);
+    fleet.play(1..=7);
+    fleet.make("second", "first", 2000, AIR);
+    fleet.give([3], "second");
+    all_hear_the_second(&fleet);
+}
+
+fn all_hear_the_second(fleet: &Fleet) {
+    let has_it = |id| fleet.status(id)["next_epoch"]["epoch"] == 2;
+    let run = fleet.play_until(8..38, |_| (0..ROVERS).all(has_it));
+    is_whole_and_waits_for_the_second(fleet, run + 1);
+}
+
+#[test]
 fn an_epoch_that_was_put_off_in_time_is_not_caught_up_with() {
     let fleet = Fleet::huddled();
     fleet.make("first", "fleet", 3, AIR);

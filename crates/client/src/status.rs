@@ -24,6 +24,9 @@ pub struct Status {
     /// Whether it is a relay that stands by at another's place.
     #[serde(default)]
     pub spare: bool,
+    /// Whether it is off the air, though its radio has a clock. An alarm says why.
+    #[serde(default)]
+    pub silent: bool,
     /// The roster epoch.
     pub epoch: u32,
     /// The epoch that is installed to follow it.

@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_client::{Error, FenceReport, RunReport, RunStatus};
+use quiet_mesh_client::{Client, Error, FenceReport, RunReport, RunStatus};
 use quiet_mesh_core::{Catalog, Role, Run, Stall};
 use quiet_mesh_station::{
     Folder, Hazards, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
@@ -45,7 +45,7 @@ impl Rekey {
             check_keeps_time(&hazards)?;
         }
         let (next, advice) = if from.is_file() {
-            let next = self.install_announcement(&folder, &from, next_run, catalog);
+            let next = self.install_announcement(&folder, &from, next_run, &hazards, catalog);
             let (next, spreading) =
                 next.with_context(|| format!("cannot install {}", from.display()))?;
             let advice = match spreading {
@@ -90,6 +90,7 @@ impl Rekey {
         folder: &Folder,
         file: &Path,
         next_run: Option<Run>,
+        hazards: &Hazards,
         catalog: &Catalog,
     ) -> Result<(Installed, Spreading)> {
         let bytes = fs::read(file)?;
@@ -98,6 +99,7 @@ impl Rekey {
             catch_up(folder, &bytes, runs, catalog)
         } else {
             check_time_to_spread(folder, &bytes, next_run, catalog)?;
+            check_can_pass_on(hazards, folder)?;
             install_announcement(folder, &bytes, catalog).map(|it| (it, Spreading::PassedOn))
         };
         // A station that it shuts out must learn that too.
@@ -186,6 +188,31 @@ fn check_keeps_time(hazards: &Hazards) -> Result<()> {
     )
 }
 
+/// Fails if the station is silent, or may be in another epoch than the fleet. It would change over
+/// alone, and no longer listen for the fleet's epoch.
+fn check_can_pass_on(hazards: &Hazards, folder: &Folder) -> Result<()> {
+    const CURE: &str = "so the announcement may reach no other: give it to one that took part in the last run. If the other stations have this epoch already, say --catch-up";
+    let client = folder.client();
+    let Some((run, status)) = (client.status().ok()).and_then(|it| Some((it.last_run?, it))) else {
+        return Ok(());
+    };
+    if let Some(epoch) = hazards.lacked {
+        let has_most_rovers = client.run(run).is_ok_and(|report| {
+            let heard = report.abort.and_then(|it| it.rovers_heard);
+            report.status == RunStatus::Committed || heard.is_some_and(|it| 2 * it > status.rovers)
+        });
+        ensure!(
+            has_most_rovers || has_most_relays(&client, run),
+            "this station lacks epoch {epoch}, and did not hear most of the fleet in run {run}, {CURE}"
+        );
+    }
+    ensure!(
+        !(hazards.is_new && status.silent),
+        "this station is silent, {CURE}"
+    );
+    Ok(())
+}
+
 /// The next run to start, if the station is running and has the time. It lacks that for a moment when
 /// it starts or changes over.
 fn next_run_of(folder: &Folder) -> Option<Run> {
@@ -202,15 +229,18 @@ fn next_run_of(folder: &Folder) -> Option<Run> {
 fn last_run_with_fleet(folder: &Folder) -> Option<Run> {
     let client = folder.client();
     let status = client.status().ok()?;
-    let is_with_fleet = match status.role {
-        Role::Rover => client.run(status.last_run?).ok()?.status == RunStatus::Committed,
-        _ => {
-            let FenceReport { run, upkeep } = client.fence().ok()??;
-            let unheard = upkeep.down.len() + upkeep.cut_off.len();
-            Some(run) == status.last_run && 2 * unheard < upkeep.relays
-        }
-    };
-    status.last_run.filter(|_| is_with_fleet)
+    status.last_run.filter(|&run| match status.role {
+        Role::Rover => (client.run(run)).is_ok_and(|it| it.status == RunStatus::Committed),
+        _ => has_most_relays(&client, run),
+    })
+}
+
+/// Whether the station has heard of most of a fence in `last_run`.
+fn has_most_relays(client: &Client, last_run: Run) -> bool {
+    let report = client.fence().ok().flatten();
+    report.is_some_and(|FenceReport { run, upkeep }| {
+        run == last_run && 2 * (upkeep.down.len() + upkeep.cut_off.len()) < upkeep.relays
+    })
 }
 
 fn tell_station(folder: &Folder, next: &Installed) -> Result<()> {

@@ -58,7 +58,7 @@ impl Season {
             clients.submit(&field, id, &mut rng);
         }
         field.play();
-        operator.announce_calmly(&field);
+        assert!(operator.announce_calmly(&field).is_some());
         field.play();
         field.upgrade();
         Season {
@@ -109,19 +109,25 @@ impl Season {
         // `rekey` takes none that another would begin too soon before.
         (0..operator::MOST_NOTICE).for_each(|_| self.play());
         if let Some(first_run) = self.operator.visit_all(&self.field) {
-            self.await_all(first_run);
+            self.await_all(first_run, self.field.run + RUNS_TO_SETTLE);
         }
-        let first_run = self.operator.announce_calmly(&self.field);
-        self.await_all(first_run);
+        let latest = self.field.run + RUNS_TO_SETTLE;
+        let first_run = loop {
+            match self.operator.announce_calmly(&self.field) {
+                Some(first_run) => break first_run,
+                None => assert!(self.field.run < latest, "{}", self.field.statuses()),
+            }
+            self.play();
+        };
+        self.await_all(first_run, latest);
         self.operator.has_seen_commit();
         self.has_restored = false;
     }
 
     /// Plays until a run from `first_run` on counts every rover of the last epoch, and no client waits.
     /// The judge reads that run at each staying rover, and one may abort a run that counts it.
-    fn await_all(&mut self, first_run: u64) {
+    fn await_all(&mut self, first_run: u64, latest: u64) {
         let rovers = ROVERS - self.operator.retired().len();
-        let latest = self.field.run + RUNS_TO_SETTLE;
         loop {
             self.play();
             let (field, waiting) = (&self.field, self.clients.waiting());

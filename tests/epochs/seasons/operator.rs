@@ -222,14 +222,21 @@ impl Operator {
         Some(first_run)
     }
 
-    /// Has one rover pass on an epoch that changes nothing. Returns its first run.
-    pub fn announce_calmly(&mut self, field: &Field) -> u64 {
+    /// Has one rover pass on an epoch that changes nothing. Returns its first run, unless none can.
+    pub fn announce_calmly(&mut self, field: &Field) -> Option<u64> {
         let (next, first_run) = (self.last().clone(), field.run + MOST_NOTICE + 2);
         if !self.make(field, next.clone(), first_run, "--over-the-air") {
             self.has_seen_commit();
             assert!(self.make(field, next, first_run, "--over-the-air"));
         }
-        field.must(&self.rekey(0, ""));
-        first_run
+        // One that is silent, or has yet to hear the fleet's epoch, sends the operator to another.
+        let takes_it = |id| {
+            let output = field.attempt(&self.rekey(id, ""));
+            let is_behind = String::from_utf8_lossy(&output.stderr).contains("reach no other");
+            let is_taken = output.status.success();
+            assert!(is_taken || is_behind, "{output:?}\n{}", field.statuses());
+            is_taken
+        };
+        (0..STAYING).any(takes_it).then_some(first_run)
     }
 }

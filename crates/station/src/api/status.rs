@@ -27,6 +27,7 @@ pub(super) fn of(state: &State) -> Status {
         name: identity.card.name.clone(),
         role: fleet.roles()[usize::from(identity.id())],
         spare: (fleet.fence()).is_some_and(|it| it.spares().contains(identity.id())),
+        silent: state.silence.is_some(),
         epoch: fleet.epoch(),
         next_epoch: state.next.as_ref().map(|next| next_epoch(state, next)),
         season: fleet.season(),

@@ -14,6 +14,8 @@ use crate::Folder;
 /// What `rekey` weighs before it installs an epoch.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Hazards {
+    /// Whether it was made after every epoch that the station holds. If not, it has no hazard.
+    pub is_new: bool,
     /// The epoch in force, if the new one takes it back.
     pub taken_back: Option<Installed>,
     /// The new epoch's quorum, if it never commits once an epoch that it takes back has.
@@ -23,6 +25,8 @@ pub struct Hazards {
     pub leap_s: Option<i64>,
     /// An epoch that it supersedes, and that would have begun before it.
     pub puts_off: Option<Installed>,
+    /// The last epoch that the fleet may be in until it begins, if the station knows of none so late.
+    pub lacked: Option<u32>,
 }
 
 impl Hazards {
@@ -49,12 +53,18 @@ impl Hazards {
         let is_put_off =
             |it: &&Identity| it.first_run() < new.first_run && !it.card.roster.leads_to(&new);
         let next = epochs.standing().next.map(|it| &epochs.waiting[it]);
+        let known = || rosters().chain(epochs.refused());
+        let is_lacked = |&epoch: &u32| known().all(|it| it.epoch < epoch);
+        let earlier = (new.old_quorums.iter().map(|it| it.0))
+            .chain((new.taken_back.iter().filter(|it| !it.is_guess)).map(|it| it.epoch));
         Ok(Hazards {
+            is_new: true,
             taken_back: new.takes_back(own.epoch).then(|| Installed::of(own)),
             outnumbered_quorum: (new.is_outnumbered())
                 .then(|| quorum_of(new.rovers_since(new.epoch).count())),
             leap_s: is_leap.then_some(leap_ns.div_euclid(1_000_000_000) as i64),
             puts_off: (next.filter(is_put_off)).map(|it| Installed::of(&it.card.roster)),
+            lacked: earlier.filter(is_lacked).max(),
         })
     }
 }
