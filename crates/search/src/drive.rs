@@ -1,6 +1,6 @@
 //! What the search needs of a station's store.
 
-use quiet_mesh_core::{MemoryStore, Store, StoreError};
+use quiet_mesh_core::{MemoryStore, Record, Store, StoreError};
 
 /// A store that can be backed up, put back, and lose power.
 pub trait Drive: Store + Send + Sized {
@@ -18,6 +18,9 @@ pub trait Drive: Store + Send + Sized {
 
     /// Whether the disk holds part of a write that it has not synced.
     fn is_torn(&self) -> bool;
+
+    /// Each [`Record::Key`] that it holds.
+    fn own_keys(&self) -> Result<Vec<Record>, StoreError>;
 }
 
 impl Drive for MemoryStore {
@@ -36,5 +39,10 @@ impl Drive for MemoryStore {
 
     fn is_torn(&self) -> bool {
         false
+    }
+
+    fn own_keys(&self) -> Result<Vec<Record>, StoreError> {
+        let all = self.0.keys().copied();
+        Ok(all.filter(|it| matches!(it, Record::Key(..))).collect())
     }
 }

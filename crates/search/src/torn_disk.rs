@@ -196,4 +196,8 @@ impl Drive for Redb {
     fn is_torn(&self) -> bool {
         !self.disk.surface().unsynced.is_empty()
     }
+
+    fn own_keys(&self) -> Result<Vec<Record>, StoreError> {
+        self.store.keys()
+    }
 }

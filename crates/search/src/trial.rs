@@ -37,7 +37,7 @@ pub struct Trial {
     /// Also keep a state, and send orders, corrections and clears
     #[arg(long)]
     pub orders: bool,
-    /// Let a rover's `identity/own-entry` outlive most of its wipes and rollbacks
+    /// Let a rover's `identity/own-entry` and `taken-keys` outlive most of its wipes and rollbacks
     #[arg(long)]
     pub own_entries: bool,
     /// After the faults, leave some stations deaf, mute or dead, and ask for progress all the same

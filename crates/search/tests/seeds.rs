@@ -68,6 +68,19 @@ fn they_keep_them_when_own_entries_outlive_stores() {
     passes(trial, 100, &["own entries that outlived a store"]);
 }
 
+/// Each counts a key twice if the own entry outlives a store and the log of keys does not.
+#[test]
+fn a_key_that_two_stores_took_counts_once() {
+    let mut four = SMALL;
+    (four.own_entries, four.stations) = (true, Some(4));
+    let mut changing = SMALL;
+    (changing.own_entries, changing.orders, changing.epochs) = (true, true, true);
+    for (trial, seed) in [(four, 832_049), (changing, 820_839)] {
+        let sweep = Sweep::of::<MemoryStore>(trial, seed..seed + 1, || ());
+        assert!(sweep.passed(), "{sweep}");
+    }
+}
+
 #[test]
 fn small_fences_keep_it_all_while_their_relays_fail() {
     let reached = [

@@ -14,7 +14,8 @@ use crate::Drive;
 const FLOOD_KEYS: usize = 4097;
 
 impl<D: Drive> World<D> {
-    /// From now on, a rover's own entry outlives this `share` of its wipes and rollbacks.
+    /// From now on, a rover's own entry and its log of keys outlive this `share` of its wipes and
+    /// rollbacks.
     pub fn keep_own_entries(&mut self, share: f64) {
         self.own_entries_kept = Some(share);
     }
@@ -221,9 +222,16 @@ impl<D: Drive> World<D> {
             .filter(|_| is_kept)
             .map(|it| vec![(Record::OwnEntry, it)]);
         (self.witness).count("own entries that outlived a store", own_entry.is_some());
+        let (old, dossier) = (
+            &self.sim[station].store,
+            &mut self.dossiers[usize::from(station)],
+        );
         let open = || {
             let mut store = D::open(image)?;
             own_entry.iter().try_for_each(|write| store.put(write))?;
+            if is_kept {
+                dossier.key_log.hand_over(old, &mut store)?;
+            }
             Ok::<_, StoreError>(store)
         };
         match open() {

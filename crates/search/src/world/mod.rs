@@ -7,6 +7,7 @@ mod clients;
 mod duties;
 mod epochs;
 mod ether;
+mod key_log;
 mod lasting;
 mod senders;
 mod witness;
@@ -25,6 +26,7 @@ use serde_json::Value;
 
 pub use self::action::Action;
 pub use self::clients::Manner;
+use self::key_log::KeyLog;
 pub use self::witness::Coverage;
 use self::{clients::Client, duties::Duties, ether::Ether, senders::Sender, witness::Witness};
 use crate::{Drive, keeps_state};
@@ -59,6 +61,7 @@ impl TrialReport {
 #[derive(Default)]
 struct Dossier<Image> {
     backups: Vec<(Image, Keys)>,
+    key_log: KeyLog,
     /// The faults that its next start heals.
     ailments: Vec<RecordedFault>,
     has_bad_disk: bool,
@@ -97,7 +100,7 @@ pub struct World<D: Drive = MemoryStore> {
     ether: Ether,
     witness: Witness,
     rng: SmallRng,
-    /// The share of lost stores that leave the own entry behind, unless none do.
+    /// The share of lost stores that leave the own entry and the keys behind, unless none do.
     own_entries_kept: Option<f64>,
 }
 
