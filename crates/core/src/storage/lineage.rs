@@ -107,4 +107,10 @@ impl Lineage {
         let mut notes = self.sessions.iter().filter(|it| it.id == latest.session);
         Ok(notes.any(|it| it.serial >= latest.serial && it.key_sum == key_sum))
     }
+
+    /// Whether `store` is known to have other keys of `session` than it took.
+    pub fn lacks_keys(&self, session: u64, store: &dyn Store) -> Result<bool, StoreError> {
+        let key_sum = load(store, Record::KeySum(session))?.unwrap_or(0);
+        Ok((self.sessions.iter()).any(|it| it.id == session && it.key_sum != key_sum))
+    }
 }

@@ -376,6 +376,81 @@ fn known_issue_a_key_that_every_file_has_lost_counts_once() {
     assert_eq!(site.census(1, 3), (4, 5), "counted twice");
 }
 
+/// Two stores take one key for run 1, and a backup has the first taking. Returns the second's receipt.
+fn take_a_key_on_two_stores(site: &mut Site) -> Receipt {
+    site.play_through(0);
+    site.add(0, 5, "k");
+    site.back_up();
+    lose_store(site);
+    let again = site.offer(0, 5, Some("k")).unwrap();
+    assert!(!again.repeat);
+    again.receipt
+}
+
+/// Replaces station 0's store with any `backup`, beside its own entry.
+fn replace_store(site: &mut Site, backup: Option<&str>, keeps_log: bool) {
+    site.stop(0);
+    let folder = site.folder(0);
+    fs::remove_file(folder.store()).unwrap();
+    if let Some(name) = backup {
+        fs::copy(site.path(name), folder.store()).unwrap();
+    }
+    if !keeps_log {
+        fs::remove_file(folder.path().join("identity/taken-keys")).unwrap();
+    }
+    site.start_stations([0]);
+}
+
+fn assert_counts_once(site: &mut Site, mut delivery: Delivery, keeps_log: bool) {
+    for run in 2..=6 {
+        attend(site, &mut delivery);
+        site.play_through(run);
+    }
+    assert_eq!(site.census(1, 6), (4, 5), "counted twice");
+    match keeps_log {
+        true => assert!(matches!(delivery.fate(), Some(Fate::Counted { .. }))),
+        false => assert!(matches!(delivery.fate(), Some(Fate::Unknown { .. }))),
+    }
+}
+
+fn repeat_a_key_at_the_store_that_took_it_first(keeps_log: bool) {
+    let mut site = Site::start(&rovers(4));
+    take_a_key_on_two_stores(&mut site);
+    site.play_through(1);
+    replace_store(&mut site, Some("backup"), keeps_log);
+    assert_counts_once(
+        &mut site,
+        Delivery::new(Submission::add(5).key("k")),
+        keeps_log,
+    );
+}
+
+fn track_a_key_whose_first_taking_came_back(keeps_log: bool) {
+    let mut site = Site::start(&rovers(4));
+    let receipt = take_a_key_on_two_stores(&mut site);
+    site.restart_from_backup();
+    site.add(0, 0, "so that it has an own entry");
+    site.play_through(1);
+    replace_store(&mut site, None, keeps_log);
+    assert_counts_once(
+        &mut site,
+        Delivery::resume(Submission::add(5).key("k"), receipt),
+        keeps_log,
+    );
+}
+
+#[test]
+fn a_key_that_two_stores_took_counts_once_whichever_comes_back() {
+    repeat_a_key_at_the_store_that_took_it_first(true);
+    track_a_key_whose_first_taking_came_back(true);
+}
+
+#[test]
+fn an_input_is_not_called_lost_if_an_own_entry_with_no_log_may_have_its_twin() {
+    repeat_a_key_at_the_store_that_took_it_first(false);
+    track_a_key_whose_first_taking_came_back(false);
+}
+
 #[test]
 fn a_log_that_is_lost_gets_back_the_keys_of_an_earlier_store_too() {
     let mut site = Site::start(&rovers(4));

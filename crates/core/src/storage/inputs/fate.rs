@@ -162,7 +162,36 @@ impl Inquiry {
                 }
             }
         }
+        if let (Fate::Lost { run }, Some(_)) = (&tracked.fate, key)
+            && self.may_hide_a_twin(first_run.saturating_sub(1), *run, store)?
+        {
+            tracked.fate = Fate::Unknown { run: *run };
+        }
         Ok(tracked)
+    }
+
+    /// Whether a recovery up to run `last` has brought back inputs from run `first` on without their
+    /// keys, as when the own entry outlives the log. One may be another taking of any key.
+    fn may_hide_a_twin(
+        &self,
+        first: Run,
+        last: Run,
+        store: &dyn Store,
+    ) -> Result<bool, StoreError> {
+        let mut from = first;
+        while let Some(run) = store.next_run(from)?.filter(|&run| run <= last) {
+            from = run + 1;
+            let vouched = Outcome::load(run, store)?.and_then(|it| it.recovery?.vouched);
+            for session in vouched
+                .iter()
+                .flat_map(|it| it.holdings.sessions_from(first))
+            {
+                if self.lineage.lacks_keys(session, store)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn track_one(

@@ -62,6 +62,12 @@ impl Holdings {
         (first >= self.from).then(|| latest.collect())
     }
 
+    /// Each listed session that may have an input held with a first run from `first` on.
+    pub(crate) fn sessions_from(&self, first: Run) -> impl Iterator<Item = u64> {
+        let spans = self.spans.iter().filter(move |it| it.end > first);
+        spans.map(|it| it.session)
+    }
+
     pub(crate) fn has_session(&self, session: u64) -> bool {
         self.spans.iter().any(|it| it.session == session)
     }
