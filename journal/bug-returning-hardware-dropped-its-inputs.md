@@ -14,7 +14,6 @@
 
 **What is left.** A motion that is cut for length drops the copies, since many replacements must not stall a small fleet. Earlier hardware that returns by a second `--replace` is new hardware by the roster.
 To go by its ledger instead would count its inputs again each time that an image of its disk was put back. In both cases the inputs are dropped and `unknown`, as before.
-New hardware that runs on the earlier one's store counts those inputs itself. Its entry says that its folder is a copy, which drops the kept row, but only until it has held a motion.
-A first start in mid-run is enough for that, and the returning hardware then counts those inputs again. That is `known_issue_a_store_that_both_machines_had_…`.
+The copy is also dropped once the new hardware [has that store](bug-an-inherited-store-counted-twice.md), or [is asked about one of those inputs](bug-a-lost-input-came-back-with-its-hardware.md).
 
 **Not taken.** A column with the earlier hardware's last run would not have been enough, since its ledger has folded the later inputs into one tally. Calling them `lost` would have relied on clients to send again what a sound disk holds.

@@ -9,11 +9,12 @@ use crate::algorithms::{Values, places, rearranged, shown};
 use crate::book::entry::{Salt, birthmark, clear};
 use crate::book::orders::bid_field;
 use crate::book::rows::Stamped;
-use crate::book::{Book, Bundle, Caveat, Entry, Motion, count};
+use crate::book::{Book, Bundle, Caveat, Entry, Handover, Motion, count};
 use crate::storage::head::Head;
 use crate::storage::inputs::intake::Intake;
 use crate::storage::inputs::ledger::{Ledger, values_of};
 use crate::storage::outbox::Outbox;
+use crate::storage::predecessor::Predecessor;
 use crate::storage::recovery::recovered;
 use crate::storage::saver::{Saved, Saver};
 use crate::storage::shelf::{self, Kept};
@@ -36,6 +37,8 @@ pub(crate) struct Account {
     caveat: Option<Caveat>,
     /// Its folder's name, until it holds a motion there.
     new_home: Option<u64>,
+    /// Any that the book waits for, as far as the rover's last commit shows.
+    pub predecessor: Option<Predecessor>,
     /// With every change made, and as the disk has it.
     pub outbox: Outbox,
     pub saved_outbox: Outbox,
@@ -69,7 +72,7 @@ impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.saver, &self.book, self.caveat).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
-        (&self.saved_outbox, self.idle_run).hash(state);
+        (&self.saved_outbox, self.idle_run, &self.predecessor).hash(state);
     }
 }
 
@@ -95,7 +98,10 @@ impl Account {
         }
         let taken_back_from = head.taken_back_from(fleet.timing(), saved_returns);
         let is_gone = has_run && store.get(Record::Book)?.is_none();
+        let may_be_awaited = book.awaits_earlier_hardware(&fleet, id)
+            || fleet.joined(id) > 0 && book.run() != head.committed;
         let mut account = Account {
+            predecessor: may_be_awaited.then(Predecessor::default),
             caveat: (is_gone || head.newest_book > book.run()).then_some(Caveat::Behind),
             new_home: None,
             book: Arc::new(book),
@@ -173,6 +179,7 @@ impl Account {
             idle_run: _,
             caveat: _,
             new_home: _,
+            predecessor: _,
         } = self;
         saver.adopt(&next)?;
         let places = places(fleet.fields(), next.fields());
@@ -198,6 +205,7 @@ impl Account {
             book: _,
             caveat: _,
             new_home: _,
+            predecessor: _,
             saved_commit: _,
             memos: _,
             idle_run: _,
@@ -242,6 +250,12 @@ impl Account {
             head.ledger.fold(count(head.committed), run);
             self.saver.save_entry();
             return None;
+        }
+        // No run may count what the earlier hardware could bring back, as when its store is here.
+        let has_its_store = head.lineage.hardware < fleet.joined(self.id);
+        if (self.predecessor.as_ref()).is_some_and(|it| has_its_store || it.is_given_up()) {
+            (entry.caveat, entry.committed) = (entry.caveat.or(Some(Caveat::Heir)), None);
+            return Some((entry, None));
         }
         let input = head.ledger.anchor().values;
         entry.values = core::array::from_fn(|field| input[field] | self.memos[field]);
@@ -401,9 +415,15 @@ impl Account {
         stamped
     }
 
-    /// The row as this hardware left it, if other hardware has had its id since.
+    /// When other hardware took its id, if it is back. The other's store needs nothing added to it.
+    fn handover(&self) -> Option<Handover> {
+        let is_own_store = self.saver.head.lineage.hardware <= self.fleet.joined(self.id);
+        (self.book.undone_handover(&self.fleet, self.id)).filter(|_| is_own_store)
+    }
+
+    /// The row as this hardware left it then.
     fn left_row(&self) -> Option<Stamped> {
-        self.book.left_by(&self.fleet, self.id)
+        self.handover().map(|it| it.left)
     }
 
     /// Whether the row in `motion` is the work of another start than any that came before this one.
@@ -439,6 +459,8 @@ impl Account {
         // fails on a run with no members would keep a restarted fleet excluded for good.
         self.saver.head.committed = Some(run);
         self.saver.save_commit(run);
+        let is_awaited = self.book.awaits_earlier_hardware(&fleet, self.id);
+        self.predecessor = is_awaited.then(|| self.predecessor.take().unwrap_or_default());
         self.outbox.settle(self.book.dispatches(self.id));
         let is_idle = bid_field(&fleet).is_some() && motion.leaves_orders_room();
         self.idle_run = self.counted().run.filter(|&it| it == run && is_idle);
@@ -480,6 +502,7 @@ impl Account {
     fn settle(&mut self, mut ledger: Ledger, outcome: &mut Outcome) -> bool {
         let (fields, season) = (self.fleet.fields(), shelf::season(&self.book));
         let rows = [self.left_row().unwrap_or(self.counted()), self.counted()];
+        let rows = (rows, self.handover().map_or(0, |it| it.run));
         let Some(settled) = ledger.settle((outcome.run, season), rows, fields) else {
             return false;
         };
@@ -510,6 +533,7 @@ impl Account {
         let head = &mut self.saver.head;
         head.settle_stranded(&stranded, &recovery);
         head.lineage.birthmark = None;
+        head.lineage.hardware = head.lineage.hardware.min(self.fleet.joined(self.id));
         if recovery.disk_was_old {
             self.outbox.doubt(row.run);
         }

@@ -15,7 +15,12 @@ const OUTDATED: u32 = 1 << (COMMIT_LAG_BITS - 1);
 /// stand for the [`CAVEATS`].
 const LONG_AGO: u32 = OUTDATED - 1 - CAVEATS.len() as u32;
 
-const CAVEATS: [Caveat; 3] = [Caveat::Behind, Caveat::Copied, Caveat::Cramped];
+const CAVEATS: [Caveat; 4] = [
+    Caveat::Behind,
+    Caveat::Copied,
+    Caveat::Cramped,
+    Caveat::Heir,
+];
 
 /// Why an entry counts for less than another. It then names no commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,6 +31,9 @@ pub(crate) enum Caveat {
     Copied,
     /// Its values did not fit beside the lags of a very old book, so it has none and is no member.
     Cramped,
+    /// It answers for the uncounted inputs of the hardware that it has replaced, so the book must
+    /// stop waiting for those. It has no values, and is no member.
+    Heir,
 }
 
 /// Where two copies of a rover both enter, a carrier keeps the greater entry.

@@ -77,7 +77,11 @@ impl Head {
                 return Err(StoreError::Foreign(format!("station {}", head.station)));
             }
             Some(head) => (head, require(store, Record::Index)?),
-            None => Default::default(),
+            None => {
+                let mut head = Self::default();
+                head.lineage.hardware = fleet.joined(station);
+                (head, Index::default())
+            }
         };
         head.station = station;
         refuse(fleet.dropped_field(&head.fields))?;

@@ -17,6 +17,8 @@ use crate::{InputNumber, OrderId, Record, Run, Store, StoreError};
 pub(crate) struct Lineage {
     /// What a new rover's entries have, until it has committed a run that counts it.
     pub birthmark: Option<Salt>,
+    /// The epoch in which the hardware joined that began this ledger. A store can be moved to other.
+    pub hardware: u32,
     /// The latest that took an input, whether or not the ledger still holds it. Oldest first.
     sessions: Vec<SessionNote>,
     /// The latest orders, so that one which is sent again keeps its place. Oldest first.
@@ -37,7 +39,7 @@ struct SessionNote {
 /// Numbers bear on no entry, vote or result.
 impl Hash for Lineage {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.birthmark.hash(state);
+        (self.birthmark, self.hardware).hash(state);
     }
 }
 
@@ -55,6 +57,7 @@ impl Lineage {
     /// Takes what a `later` store knew.
     pub fn catch_up(&mut self, later: Lineage) {
         self.birthmark = later.birthmark;
+        self.hardware = self.hardware.min(later.hardware);
         later.sessions.into_iter().for_each(|it| self.take(it));
         (later.orders.into_iter()).for_each(|(id, given)| self.note_order(id, given));
     }
@@ -89,6 +92,10 @@ impl Lineage {
             true => Some(one.serial.cmp(&other.serial)),
             false => Some(place(one)?.cmp(&place(other)?)),
         }
+    }
+
+    pub fn has_session(&self, session: u64) -> bool {
+        self.sessions.iter().any(|it| it.id == session)
     }
 
     /// The sessions that took an input whose first run is after `run`.

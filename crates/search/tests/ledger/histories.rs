@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt};
+use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt, Record};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -107,6 +107,85 @@ fn the_seasons_add_up_to_the_inputs_of_both_machines_when_a_replacement_is_taken
         let after = work(&mut fleet, true);
         tally(&fleet, &[before, after].concat());
         assert_eq!(sums.values().sum::<u64>(), counted as u64, "seed {seed}");
+    }
+}
+
+/// X's id goes back and forth between machines, which lose their stores or are given each other's.
+/// Each input is one digit of the sum, in base 4.
+#[test]
+fn no_input_counts_twice_or_against_its_fate_whichever_machine_and_store_has_the_id() {
+    let without_own_entry = |mut store: MemoryStore| {
+        store.0.remove(&Record::OwnEntry);
+        store
+    };
+    for seed in seeds(40) {
+        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
+        let (mut inputs, mut counted, mut lost) = (Vec::<Receipt>::new(), 0, 0);
+        // The machines that can come back, each with the epoch in which it joined.
+        let mut earlier = Vec::<(Option<u32>, MemoryStore)>::new();
+        for step in 0..70 {
+            let kind = if step < 64 {
+                rng.random_range(0..20)
+            } else {
+                19
+            };
+            println!("seed {seed}: {kind} before run {}", fleet.next_run());
+            match kind {
+                0..3 if inputs.len() < 11 => inputs.push(fleet.add(256 << (2 * inputs.len()))),
+                3 => fleet.cut_off(rng.random()),
+                4 => fleet.restart(X),
+                5 => fleet.wipe(Kept),
+                6 => (0..rng.random_range(0..200)).for_each(|_| _ = fleet.0.step(&mut ())),
+                7 | 8 => {
+                    fleet.play(1);
+                    fleet.0.crash(X);
+                    earlier.push((fleet.1, fleet.0[X].store.clone()));
+                    let store = match rng.random_ratio(1, 4) {
+                        true => without_own_entry(fleet.0[X].store.clone()),
+                        false => MemoryStore::default(),
+                    };
+                    fleet.replace(true);
+                    fleet.put_back(X, &store, Lost);
+                }
+                9 if seed % 2 == 0 && !earlier.is_empty() => {
+                    let store = earlier[rng.random_range(0..earlier.len())].1.clone();
+                    fleet.put_back(X, &without_own_entry(store), Kept);
+                }
+                10 | 11 if !earlier.is_empty() => {
+                    fleet.play(1);
+                    fleet.0.crash(X);
+                    let later = without_own_entry(fleet.0[X].store.clone());
+                    let (joined, store) = earlier.pop().unwrap();
+                    fleet.1 = joined;
+                    fleet.new_epoch(0);
+                    fleet.lose_store(X, &store, Old);
+                    if seed % 4 == 0 && rng.random() {
+                        fleet.lose_store(X, &later, Kept);
+                    }
+                    fleet.restart(X);
+                }
+                _ => {
+                    if step >= 64 {
+                        fleet.cut_off(false);
+                    }
+                    let sum = fleet.play(1) - 100;
+                    assert_eq!(sum & !0x5555_5500, 0, "seed {seed}: counted twice");
+                    assert_eq!((sum & counted, sum & lost), (counted, 0), "seed {seed}");
+                    counted = sum;
+                    let asks = step >= 68 || seed % 3 != 0 && rng.random_ratio(1, 3);
+                    for (at, receipt) in inputs.iter_mut().enumerate().filter(|_| asks) {
+                        let digit = 256 << (2 * at);
+                        match fleet.track(receipt) {
+                            Fate::Counted { .. } => assert_ne!(sum & digit, 0, "seed {seed}: {at}"),
+                            Fate::Lost { .. } => lost |= digit,
+                            Fate::Waiting { .. } => assert!(step < 69, "seed {seed}: {at} waits"),
+                            Fate::Unknown { .. } => {}
+                        }
+                    }
+                    assert_eq!(sum & lost, 0, "seed {seed}: counted, and called lost");
+                }
+            }
+        }
     }
 }
 

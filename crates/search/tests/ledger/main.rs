@@ -2,6 +2,7 @@
 
 mod histories;
 mod late_wipes;
+mod replacements;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
@@ -849,8 +850,7 @@ fn an_input_on_a_store_that_both_machines_had_counts_once() {
 }
 
 #[test]
-#[should_panic(expected = "counted twice")]
-fn known_issue_a_store_that_both_machines_had_counts_once_though_the_new_one_is_heard_late() {
+fn a_store_that_both_machines_had_counts_once_though_the_new_one_is_heard_late() {
     let sum = sum_after_both_machines_had_one_store(true);
     assert_eq!(sum, 600, "counted twice");
 }

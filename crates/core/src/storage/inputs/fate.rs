@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::inputs::index::{Index, Keyed, correction, find_lost, hash_name};
 use crate::storage::lineage::Lineage;
+use crate::storage::predecessor::Predecessor;
 use crate::storage::store::load_bytes;
 use crate::{
     Change, Decision, Input, InputNumber, Outcome, Receipt, Record, Recovery, Run, Screened,
@@ -71,6 +72,7 @@ pub struct Inquiry {
     pub(crate) lineage: Lineage,
     /// The run in which the station entered its season.
     pub(crate) season_from: Option<Run>,
+    pub(crate) predecessor: Option<Predecessor>,
     pub(crate) is_recovering: bool,
     /// The first run whose outcome cannot be shown yet.
     pub(crate) open_run: Run,
@@ -319,14 +321,35 @@ impl Inquiry {
         first_run: Run,
         store: &dyn Store,
     ) -> Result<bool, StoreError> {
-        let vouched = recovery.vouched.as_ref();
+        // Other hardware has had keys of its own.
+        let vouched =
+            (recovery.vouched.as_ref()).filter(|_| Some(first_run) > recovery.replaced_through);
         let Some(latest) = vouched.and_then(|it| it.holdings.latest_in(first_run, Run::MAX)) else {
             return Ok(false);
         };
         (latest.into_iter()).try_fold(true, |all, it| Ok(all && self.lineage.has_keys(it, store)?))
     }
 
+    /// The fate by this station's records, unless earlier hardware may yet bring the input back.
     fn trace(&self, subject: &mut Subject, store: &dyn Store) -> Result<Fate, StoreError> {
+        let sightings = subject.sightings.clone();
+        let fate = self.trace_records(subject, store)?;
+        let is_own = subject.on_disk == Some(true)
+            || (subject.number).is_some_and(|it| self.lineage.has_session(it.session));
+        match (&fate, &self.predecessor) {
+            (Fate::Lost { .. }, Some(predecessor)) if !is_own => {
+                predecessor.give_up();
+                subject.sightings = sightings;
+                Ok(Fate::Waiting {
+                    excluded_from: Vec::new(),
+                    recovering: true,
+                })
+            }
+            _ => Ok(fate),
+        }
+    }
+
+    fn trace_records(&self, subject: &mut Subject, store: &dyn Store) -> Result<Fate, StoreError> {
         let first_run = subject.first_run;
         // An input with no answer may have gone to any earlier start, so only this one can tell.
         let (mut held, told_from) = match subject.is_acknowledged {
@@ -438,9 +461,12 @@ impl Subject {
     /// Whether the station holds the input after `recovery`, if that can be told.
     fn after(&self, recovery: &Recovery, before: Option<bool>) -> Option<bool> {
         let restarted_before = recovery.since_run.map_or(0, |run| run + 1);
+        let listed = (recovery.vouched.as_ref().zip(self.number))
+            .and_then(|(it, number)| it.holdings.holds(self.first_run, number));
+        let is_own = self.on_disk == Some(true) || listed == Some(true);
         if restarted_before < self.first_run {
             return before;
-        } else if self.on_disk != Some(true) && Some(self.first_run) <= recovery.replaced_through {
+        } else if !is_own && Some(self.first_run) <= recovery.replaced_through {
             // The other hardware may have taken it.
             return None;
         } else if recovery.restored_through < Some(self.first_run) {
@@ -527,6 +553,7 @@ mod tests {
             pulled_back: Vec::new(),
             lineage: Lineage::default(),
             season_from: None,
+            predecessor: None,
             is_recovering: false,
             open_run: outcomes[0].run + 2,
         };
@@ -582,6 +609,7 @@ mod tests {
                 pulled_back: Vec::new(),
                 lineage: Lineage::default(),
                 season_from: Some(2),
+                predecessor: None,
                 is_recovering: false,
                 open_run: 4,
             };
@@ -628,6 +656,7 @@ mod tests {
                 station: 0,
                 index: Index::default(),
                 sole_from: 0,
+                predecessor: None,
                 is_recovering: false,
                 open_run: 9,
             };

@@ -401,11 +401,12 @@ impl Ledger {
     }
 
     /// Takes what `run`, which has committed in `season`, shows: that `row` was this hardware's last
-    /// entry to count, and `latest` that of any. None if a tally no longer fits, which leaves the ledger unfit for use.
+    /// entry to count, and `latest` that of any, which has had the id since the run `handed_over`. None
+    /// if a tally no longer fits, which leaves the ledger unfit for use.
     pub fn settle(
         &mut self,
         (run, season): (Run, Season),
-        [row, latest]: [Stamped; 2],
+        ([row, latest], handed_over): ([Stamped; 2], Run),
         fields: &[Field],
     ) -> Option<Settled> {
         let is_tally = |at: usize| fields.get(at).is_some_and(|it| it.kind == FieldKind::Tally);
@@ -434,13 +435,17 @@ impl Ledger {
             let is_closed = |at| is_tally(at) && season.of(latest).number < season.number;
             let values = from_fn(|at| latest.values[at] * u32::from(!is_closed(at)));
             let before = core::mem::replace(&mut self.counted, Stamped { values, ..latest }).values;
-            // It takes what the other hardware changed, except a reading that it has yet to have counted.
-            let change = from_fn(
-                |at| match is_tally(at) || anchor[at] == i64::from(before[at]) {
-                    true => i64::from(values[at]) - i64::from(before[at]),
-                    false => 0,
-                },
-            );
+            // It takes what the other hardware changed, except a reading that it has been given since.
+            let mut change = Totals::default();
+            for at in (0..MAX_FIELDS).filter(|&at| values[at] != before[at]) {
+                if is_tally(at) {
+                    change[at] = i64::from(values[at]) - i64::from(before[at]);
+                } else if self.readings[at].first_run <= handed_over {
+                    anchor[at] = values[at].into();
+                    self.readings[at] = Given::in_run(latest.run.unwrap_or(0));
+                    self.notes.origins[at] = None;
+                }
+            }
             anchor = from_fn(|at| anchor[at] + change[at]);
             self.shift_floors(change);
             self.holdings.forget_before(count(latest.run));
