@@ -6,8 +6,10 @@
 
 **Cause.** The kept row was dropped by an entry which said that its folder was a copy. That ends with the first motion held, heard or not, and is never said if the own entry is later than the store.
 
-**Fix.** A ledger notes the epoch in which the hardware that began it joined, and the own entry carries that on. A rover with an earlier machine's ledger enters no values until it has committed a run that has dropped the kept row. One with a later machine's ledger recovers to the row as it is.
+**Fix.** A ledger notes the epoch in which the hardware that began it joined, and the own entry carries that on. A rover with an earlier machine's ledger says so in one bit of its claim's salt, and enters no values until it has committed a run that has dropped the kept row. One with a later machine's ledger recovers to the row as it is.
 
 **Tests.** `a_store_that_both_machines_have_run_on_counts_once` and `hardware_that_is_back_on_its_replacement_s_store_counts_that_once`. Both fail without the fix.
 
-**Cost.** New hardware on the old store is excluded from one more run. One byte in the ledger, and in the own entry.
+**Cost.** Hardware that joined after the first epoch has 15 random bits in its salt. One byte in the ledger, and in the own entry.
+
+**Tried.** Saying so only after the recovery excluded a reinstated rover from a second run, which `shorter_runs_and_a_reinstated_rover_cost_one_run_and_no_tally` caught.

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use crate::algorithms::{Values, places, rearranged, shown};
-use crate::book::entry::{Salt, birthmark, clear};
+use crate::book::entry::{HEIRS_CLAIM, Salt, birthmark, clear};
 use crate::book::orders::bid_field;
 use crate::book::rows::Stamped;
 use crate::book::{Book, Bundle, Caveat, Entry, Handover, Motion, count};
@@ -226,7 +226,7 @@ impl Account {
         if !self.saver.is_settled_through(run) {
             return None;
         }
-        let fleet = &*self.fleet;
+        let (fleet, has_its_store) = (&*self.fleet, self.has_earlier_store());
         let head = &mut self.saver.head;
         let mut entry = Entry {
             claim: None,
@@ -252,7 +252,6 @@ impl Account {
             return None;
         }
         // No run may count what the earlier hardware could bring back, as when its store is here.
-        let has_its_store = head.lineage.hardware < fleet.joined(self.id);
         if (self.predecessor.as_ref()).is_some_and(|it| has_its_store || it.is_given_up()) {
             (entry.caveat, entry.committed) = (entry.caveat.or(Some(Caveat::Heir)), None);
             return Some((entry, None));
@@ -397,7 +396,17 @@ impl Account {
     }
 
     fn claim(&self, run: Run) -> Salt {
-        mix(self.salt, run) as Salt
+        let salt = mix(self.salt, run) as Salt;
+        match self.fleet.joined(self.id) {
+            0 => salt,
+            _ if self.has_earlier_store() => salt | HEIRS_CLAIM,
+            _ => salt & !HEIRS_CLAIM,
+        }
+    }
+
+    /// Whether its ledger was begun by hardware that it has replaced.
+    fn has_earlier_store(&self) -> bool {
+        self.saver.head.lineage.hardware < self.fleet.joined(self.id)
     }
 
     fn keep(&mut self, kept: Kept) {

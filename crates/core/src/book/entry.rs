@@ -22,6 +22,10 @@ const CAVEATS: [Caveat; 4] = [
     Caveat::Heir,
 ];
 
+/// In the claim of hardware that joined after the first epoch, this bit stands for [`Caveat::Heir`].
+/// Such a claim often has another caveat.
+pub(crate) const HEIRS_CLAIM: Salt = 1;
+
 /// Why an entry counts for less than another. It then names no commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Caveat {
@@ -58,6 +62,11 @@ pub(crate) fn birthmark(random: u64) -> Salt {
 }
 
 impl Entry {
+    /// Whether its rover, which joined after the first epoch, is an [heir](Caveat::Heir).
+    pub fn is_heirs(&self) -> bool {
+        self.caveat == Some(Caveat::Heir) || self.claim.is_some_and(|it| it & HEIRS_CLAIM != 0)
+    }
+
     /// How far the book is behind `run`, and the commit behind the book. Both are mostly 0.
     pub fn lags(&self, run: Run) -> [u32; 2] {
         let books = count(self.book.map(|it| it.run));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::entry::clear;
 use super::rows::Stamped;
 use super::settle::rovers;
-use super::{Book, Caveat, Entry};
+use super::{Book, Entry};
 use crate::{FieldKind, Fleet, Run, StationId};
 
 const MOST_HANDOVERS: usize = 64;
@@ -61,8 +61,7 @@ impl Book {
         }
         // It ends in the motion that counts the earlier hardware's inputs, so none does so twice, or
         // once the later hardware answers for them.
-        let is_heir =
-            |id| (entries.iter()).any(|it| it.0 == id && it.1.caveat == Some(Caveat::Heir));
+        let is_heir = |id| (entries.iter()).any(|it| it.0 == id && it.1.is_heirs());
         handovers.retain(|it| match it.is_undone(fleet) {
             true => !fleet.is_rover(it.id) || self.row(it.id).stamped.run != self.run(),
             false => !is_heir(it.id),
