@@ -135,7 +135,7 @@ fn no_input_counts_twice_or_against_its_fate_whichever_machine_and_store_has_the
                 3 => fleet.cut_off(rng.random()),
                 4 => fleet.restart(X),
                 5 => fleet.wipe(Kept),
-                6 => (0..rng.random_range(0..200)).for_each(|_| _ = fleet.0.step(&mut ())),
+                6 => (0..rng.random_range(0..200)).for_each(|_| fleet.0.step(&mut ())),
                 7 | 8 => {
                     fleet.play(1);
                     fleet.0.crash(X);
