@@ -13,6 +13,13 @@ Each passed in its one play.
 | `a_run_that_fills_its_period_shares_…` | It let a save have 0.82 of `save_ms`, though the docs say five sixths | Five sixths, to the millisecond |
 | `the_main_job_fits…` | Once its limits had risen, nothing held a run that is cut short to the old ones | `a_run_that_is_cut_short_takes_no_more_air_…` has 1.25 s and 1.75 s |
 
+## Eased, and not restored
+
+`search --own-entries` used to keep a rover's own entry without its `taken-keys`, and now keeps both. That is the usual loss of a store, but the old case can happen too, and no seed plays it now. Two cases on stations do.
+
+We played `they_keep_them_when_own_entries_outlive_stores` the old way. Of its 100 seeds 7 failed, since a fate was `unknown`. With [the fix for a hidden twin](bug-an-own-entry-with-no-log-hid-a-twin.md) undone, all passed.
+So the old test was not wrong. That fix gives up those answers to prevent a key that counts twice, which 3 seeds of 8,000 may have shown. The known issues have this `unknown`, and the promises' list does not allow it.
+
 ## Promises that say less
 
 | Change | Verdict |
@@ -32,6 +39,7 @@ Each passed in its one play.
 | `an_epoch_that_is_forced_on_one_relay…` | The epoch that must be refused begins a run sooner | `rekey` now takes the old case. A new test holds that to not splitting the fleet |
 | The known issue of an input to a new field, on a wrong clock | Its test now expects a refusal | The rover returns, at the cost of that refusal. Three older tests hide the earlier epoch to get such an input in, and assert what they did |
 | `check` and the player, after an `epoch` event | A new season excuses membership as a restart does, and leaves an uncounted correction in doubt. A new epoch is owed a run only with the old quorums | Records with no such event are judged as before. The manual has the rules for seasons and quorums, and such records used to fail though they were sound |
+| Random seasons' operator | If `rekey` says that a rover can reach no other, it tries the next, or waits a run | That refusal is [the fix](bug-an-announcement-entered-at-a-stranded-rover.md), and seed 7323 needs both changes. Any other refusal fails, and the limit of 80 runs is the same |
 | `plan`'s trial runs | Their rovers have no birthmarks | They stand for mid-season. So `plan` does not play a fleet's first run, whose motion is longer |
 
 ## Eased a little, and left
@@ -40,6 +48,13 @@ Each passed in its one play.
 |---|---|
 | `plant-bugs` | It plays its controls only if `WORDS` is left out or names them. A search ends once it has found its bug, and a known issue's test no longer counts as a finder |
 | The ignored test of a million keys | It asks that three keys are filed, and no longer that each is filed only once. It was not played after the change |
+
+## The old test was wrong
+
+| Test | Why |
+|---|---|
+| Random seasons' last run | The judge read it at five rovers, but the driver waited for one, and a rover may abort a run that counts it. It now waits for all five, within the same 80 runs |
+| `a_stations_memory_holds_this_runs_keys_…` | It tried the dump on each run's first frame, which can be filler that no key opens. It now takes one that was sealed, and asserts the same |
 
 ## Known issues that left the list
 
@@ -50,6 +65,7 @@ Each passed in its one play.
 | A record that spans a retirement | Its test now has load, and asks more |
 | Thirty long results, an entry's save, and a replacement that cannot commit | Each is fixed in part, and has a narrower row and test |
 | A missed first motion, and floor that hears no turn | They had no test. The first has one now, and `plan` checks for the second |
+| Shards with one rover each, and a moved-up clock | Each is fixed, with a test |
 | An abort beside a killed channel, and stations that ended with status 0 | Closed with no fix, as [overload](an-abort-beside-a-killed-channel.md) and [a signal](bug-a-station-ended-for-want-of-a-thread.md). Neither first case could be examined |
 
 Each `known_issue_` test has a row, and each row of the tables has a test or a case. The list at the end of that page has none.
@@ -65,6 +81,7 @@ Each `known_issue_` test has a row, and each row of the tables has a test or a c
 | `a_rover_stays_in_an_epoch_…` | It waits for the rover to attach, so that it always meets the fault that had made it hang. That fault was fixed |
 | `a_shards_message_that_is_out_of_range_…` | Its message was too short to reach the check of range, and is now whole |
 | The channel's toy stations | They time the runs that they see begin, as real ones do |
+| `plan`'s trial runs | Half of the relays that fail miss the roll call, also where the scenario has its own faults |
 | The polls of `fence/spares.rs` | 300 runs for 200 |
 | The audit | It no longer counts on a spare that is moved, deaf or cut off |
 | The search and the model check | They also play spares, and roots that sleep. Older seeds draw the same faults |
