@@ -169,6 +169,10 @@ These apply to a fleet with no fence.
 | [Tests that were eased before 0.4.0](tests-that-were-eased-before-0.4.0.md) | Which are as strict again | Record |
 | [The tests that changed in 0.4.0](tests-that-changed-in-0.4.0.md) | A second reader's verdicts | Record |
 | [The tests that changed in 0.5.0](tests-that-changed-in-0.5.0.md) | The same | Record |
+| [The tests that changed in 0.6.0](tests-that-changed-in-0.6.0.md) | The same | Record |
+| [Checking the checks](checking-the-checks.md) | Which tool finds each planted bug, and a rare failure that was not found | Record |
+| [What the ledger cannot promise](what-the-ledger-cannot-promise.md) | Why its remaining limits have no fix | Record |
+| [An abort beside a killed channel](an-abort-beside-a-killed-channel.md) | Overload explains it | Record |
 
 ## Bugs
 
@@ -187,24 +191,35 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [With no fence, a deaf rover took most of its neighbours' frames, and runs aborted](bug-a-deaf-rover-took-its-neighbours-frames.md)
 - [A `rekey` by root that failed barred every later epoch](bug-a-failed-rekey-as-root-barred-epochs.md)
 - [One failed sync and a restart destroyed the store](bug-a-failed-sync-and-a-restart.md)
+- [A fence was laid for an exact survey, and built with a rough one](bug-a-fence-was-laid-for-an-exact-survey.md)
 - [`provision` took a first run just before the book's numbers end](bug-a-first-run-near-the-last.md)
 - [An epoch that was forced with `--catch-up` split the fleet](bug-a-forced-epoch-split-the-fleet.md)
+- [A run that filled its period gave the entry half the time of any other save](bug-a-full-period-halved-the-entry-s-save.md)
 - [A gap that opened in a loop after the naming excluded every rover behind it](bug-a-gap-in-a-loop-after-the-naming.md)
 - [After an upgrade, a fleet waited for ever for rovers that it had retired](bug-a-guessed-quorum-outlived-its-rovers.md)
 - [`check` passed breaches, and failed a sound record](bug-a-judge-that-passed-breaches.md)
 - [With no fence, a rover that missed a run never caught up a large state](bug-a-large-state-was-never-fetched.md)
 - [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
+- [A station that held a later epoch could not join the one that the fleet was in](bug-a-later-epoch-barred-the-one-in-force.md)
 - [A later epoch by hand gave replaced hardware the keys](bug-a-later-epoch-let-replaced-hardware-in.md)
+- [A lost reading was refused as `superseded` by an earlier one](bug-a-later-reading-was-superseded.md)
 - [A real clock with no folder stopped listening too soon, or listened to one shard's stations](bug-a-lost-clock-heard-the-wrong-stations.md)
+- [A lost clock took its own guess for the time](bug-a-lost-clock-saved-its-guess.md)
 - [A lost correction that came again before its input was refused for good](bug-a-lost-correction-came-before-its-input.md)
+- [A lost correction was refused for good if its rover had been off for a day](bug-a-lost-correction-waited-only-a-day.md)
+- [An input that a replacement had called lost came back, and counted twice](bug-a-lost-input-came-back-with-its-hardware.md)
+- [After a lost store, a known key was taken with another amount](bug-a-lost-key-took-another-amount.md)
+- [A lost `taken-keys` did not get back the keys of earlier stores](bug-a-lost-log-lost-earlier-stores-keys.md)
 - [A lost reading was sent again over a newer one](bug-a-lost-reading-overwrote-a-newer.md)
 - [A lost store took its keys and its inputs' fates with it](bug-a-lost-store-took-its-keys-and-fates.md)
 - [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
 - [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
 - [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
 - [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
+- [A link that worked one way swallowed a stretch's entries](bug-a-one-way-link-swallowed-entries.md)
 - [A page that went bad under a running station made redb panic, and nobody was told](bug-a-page-that-goes-bad-while-running.md)
 - [A root that was paused named every spare as down](bug-a-paused-root-named-every-spare.md)
+- [With spares, a poll has no fixed number of frames](bug-a-poll-has-no-fixed-number-of-frames.md)
 - [An order with no key was still offered if its station died just after refusing it](bug-a-refused-order-was-still-offered.md)
 - [A reinstated rover was shut out by the next announcement](bug-a-reinstated-rover-was-shut-out-again.md)
 - [A relay stopped sending entries that no nearer relay had got](bug-a-relay-gave-up-on-a-poor-link.md)
@@ -215,12 +230,17 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`rekey` stopped a sound fleet with an epoch that could never commit](bug-a-replacement-that-could-not-commit.md)
 - [A run that was played twice showed where the rovers had been](bug-a-replayed-run-maps-the-rovers.md)
 - [A rover that restarted late in a run said `too-few-rovers`, with a quorum heard](bug-a-restarted-voter-said-too-few-rovers.md)
+- [`submit --receipt` gave up on a lost input if the store had been lost twice](bug-a-resumed-input-was-dropped-after-two-lost-stores.md)
 - [A retired rover's id came back as a relay, and lost its tally](bug-a-retired-rover-came-back-as-a-relay.md)
 - [A rover that returned to an earlier epoch dropped an input, or crashed](bug-a-return-dropped-an-input.md)
 - [A right clock was doubted after a pause, and a step of one run was followed](bug-a-right-clock-was-doubted-and-a-wrong-one-followed.md)
 - [A run rested on five relays that were named at its start](bug-a-run-rested-on-its-committee.md)
 - [A run was lost if the roots of both its attempts died in it](bug-a-run-was-lost-with-both-its-roots.md)
+- [An input of a season that 0.3.0 closed was called `counted` by a run of the next](bug-a-season-that-0.3.0-closed.md)
+- [An input was `unknown` if its store was lost after a return to another wrong time](bug-a-second-wrong-clock-left-a-fate-unknown.md)
+- [A fence with a short period could no longer change its timing](bug-a-short-period-had-no-room-for-an-epoch.md)
 - [A station that was shut out never heard that the epoch was taken back](bug-a-shut-out-station-never-heard-of-a-take-back.md)
+- [A station that planned no more runs kept its last schedule's key](bug-a-silent-station-kept-its-last-schedule.md)
 - [A slow algorithm held up every client, and SIGTERM](bug-a-slow-algorithm-held-up-clients.md)
 - [A slow disk made an outcome late](bug-a-slow-disk-makes-an-outcome-late.md)
 - [On apertures, a rover with a stale fix jams its neighbours](bug-a-stale-fix-jams-its-neighbours.md)
@@ -230,31 +250,45 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A station ended when the system had no thread to give](bug-a-station-ended-for-want-of-a-thread.md)
 - [A station that was off for two epochs by hand never got on the air](bug-a-station-two-epochs-behind-never-attached.md)
 - [`rekey` took a stopped station's last run for the present](bug-a-stopped-station-took-a-past-run.md)
+- [An input was `unknown` if its store was lost before a wrong clock was right again](bug-a-store-lost-on-a-wrong-clock.md)
 - [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
+- [An announcement that superseded another did not leave its rover](bug-a-superseding-announcement-stayed-at-its-rover.md)
+- [`plan --built` took a survey for exact](bug-a-survey-was-taken-for-exact.md)
+- [The take-back of a longer period could start inside the run before it](bug-a-take-back-cut-into-the-run-before.md)
 - [Taking an epoch back dropped the inputs to its fields, and the tallies of its rovers](bug-a-take-back-dropped-inputs.md)
+- [The take-back that `rekey` asked for was refused too](bug-a-take-back-followed-a-refused-epoch.md)
 - [Taking an epoch back forgot it, though stations could still begin it](bug-a-take-back-forgot-the-epoch.md)
 - [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
+- [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
 - [An order that never arrived held up every other](bug-a-weak-sender-blocked-all-orders.md)
 - [With no fence, wide readings fitted no frame and every run aborted](bug-a-wide-entry-fitted-no-frame.md)
-- [A station that a wrong reading took through two epochs does not return to the first](bug-a-wrong-reading-began-two-epochs.md)
+- [One run on a wrong clock expired every order that had a last run](bug-a-wrong-clock-expired-orders.md)
+- [Events and exports kept to a wrong clock that the station had taken back](bug-a-wrong-clock-outlived-its-going-back.md)
+- [A station could not return from two epochs, or from one whose new field had an input](bug-a-wrong-reading-began-two-epochs.md)
 - [One wrong reading of the clock still erased a few keys, or a whole epoch](bug-a-wrong-reading-ended-an-epoch.md)
 - [After an upgrade from 0.1.3, `season_sum` had an input that no run had counted](bug-an-aborted-entry-counted-after-an-upgrade.md)
 - [The alarm about decoys outlived the epoch that cured it](bug-an-alarm-outlived-its-epoch.md)
 - [A run that the algorithm aborted had no reason in its report](bug-an-algorithms-abort-had-no-reason.md)
 - [An announcement that was given to a spare did not reach the fleet in time](bug-an-announcement-at-a-spare-was-late.md)
 - [The first run that `rekey` named was too early on a thinned fence](bug-an-announcement-came-too-late.md)
+- [`rekey` had a rover pass on an announcement, though it could reach no other station](bug-an-announcement-entered-at-a-stranded-rover.md)
 - [The audit gave passes that it had not earned](bug-an-audit-that-passed-unearned.md)
 - [An epoch that was put off began all the same](bug-an-epoch-that-was-put-off-began.md)
 - [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
 - [An image of a machine sent an order again that had been delivered](bug-an-image-sent-a-delivered-order-again.md)
+- [A store that two machines ran on counted its inputs twice](bug-an-inherited-store-counted-twice.md)
 - [An input that a restored store took could be dropped, and called counted](bug-an-input-after-a-restore-was-dropped.md)
 - [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
 - [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
 - [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
 - [An order was told as `expired`, and then as `withdrawn`](bug-an-order-expired-and-was-then-withdrawn.md)
 - [An order to a rover that only a taken-back epoch had crashed its sender in every run](bug-an-order-to-a-taken-back-rover.md)
+- [A key counted twice if the own entry outlived `taken-keys`](bug-an-own-entry-with-no-log-hid-a-twin.md)
+- [A recovery that no client saw made a waiting client's input `unknown`](bug-an-unseen-recovery-hid-a-fate.md)
+- [After a lost store, an unanswered input that it never took was `unknown`](bug-an-untaken-input-was-unknown.md)
 - [An upgrade and a lost store turned a commit into an abort](bug-an-upgrade-and-a-lost-store-turned-a-commit-into-an-abort.md)
+- [An upgrade took relays over Europe's duty limit](bug-an-upgrade-crossed-a-duty-limit.md)
 - [A fenced station of 0.3.0 did not start if its run had outgrown its period](bug-an-upgraded-fence-did-not-start.md)
 - [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
 - [A fence that was built in pieces got no report](bug-broken-fence-no-report.md)
@@ -263,13 +297,16 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A change of epoch swapped nodes during a write, and lost what clients had been told](bug-change-of-epoch-swapped-nodes-during-a-write.md)
 - [The real clock lost its beat at every restart and every new period](bug-channel-lost-the-beat.md)
 - [`check` failed a sound record that spans an epoch with another length of run](bug-check-failed-a-new-length-of-run.md)
+- [`check` called sound results wrong after an epoch](bug-check-knew-one-roster.md)
 - [`check` passed an order that was called delivered to a rover that was down](bug-check-passed-a-delivery-to-a-dead-rover.md)
 - [A motion that just fitted with no claim granted none, run after run](bug-claim-put-off-for-good.md)
 - [Clients that had hung up kept their places, and pushed live ones out](bug-clients-that-had-gone-kept-their-places.md)
 - [`cluster` hung on a stopped station, and Ctrl-C could leave out a run that had ended](bug-cluster-did-not-end-with-a-whole-record.md)
+- [On `802.15.4`, one relay that was down left rovers with no cell](bug-coarse-steps-left-no-spare-guard.md)
 - [Copies of a folder could give a run two results, or displace a counted tally unreported](bug-copies-of-a-folder.md)
 - [An outline that crossed itself was turned inside out](bug-crossed-outlines.md)
 - [A coordinator that had been deposed got its seat back](bug-deposed-coordinator.md)
+- [Two copies of a new folder that entered equal values passed for one](bug-equal-copies-of-a-new-folder.md)
 - [A table left out what the station could not show yet, or could not vouch for](bug-export-hid-pending-and-stale.md)
 - [A shape in another frame, or with a stray point, was taken as it stood](bug-far-and-stray-shapes.md)
 - [After a lost store, one void correction made every earlier fate unknown](bug-fates-that-an-own-entry-could-not-tell.md)
@@ -279,18 +316,25 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A run that was followed could count though nobody ever told its result](bug-followed-run-never-learned.md)
 - [Going back after a wrong clock put inputs in the wrong run](bug-going-back-misplaced-inputs.md)
 - [The error for a GPX file in an undeclared encoding named no cause](bug-gpx-error-named-no-cause.md)
+- [One relay that was down silenced rovers on the quorum's side](bug-guards-beyond-a-break-were-unknown.md)
 - [`inbox` listed an older order last, and an expired one as live](bug-inbox-order-and-age.md)
 - [Inputs that cancelled made an old image look sound, and one that had counted was called lost](bug-inputs-that-cancel-hid-an-old-image.md)
 - [Any waypoint whose name began with "new" became a relay](bug-landmark-becomes-relay.md)
+- [Late readings made a right clock seem to leap](bug-late-readings-made-a-right-clock-leap.md)
 - [Stations that came back late from an old epoch multiplied the real clock's run](bug-late-stations-multiplied-the-run.md)
 - [The live page and the run reports said what was false](bug-live-page-said-what-was-false.md)
+- [A rover that was long away never learned the oldest of many long results](bug-long-results-were-forgotten-first.md)
+- [Longer phases outran the deadline that 0.5.0 had noted](bug-longer-phases-outran-a-noted-deadline.md)
+- [Longer phases ran into the air of an epoch that 0.5.0 had placed](bug-longer-phases-overlapped-the-next-epoch.md)
 - [Rovers that had lost their stores counted toward a quorum, and so undid committed runs](bug-lost-disks-count-toward-a-quorum.md)
 - [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
 - [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
 - [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bug-modem-line-taken-on-trust.md)
+- [New hardware that took over a row said that its disk had been wiped](bug-new-hardware-was-called-wiped.md)
 - [The readers' new rules misread three kinds of file, and refused two that were sound](bug-new-rules-of-the-readers-overshot.md)
 - [News had no time to go round a gap in a fence that was still whole](bug-news-had-no-time-to-go-round-a-gap.md)
 - [`/v1/runs/next` blamed the clock for a full disk](bug-next-run-blamed-the-clock-for-the-disk.md)
+- [A rover could not catch up with the epoch in force once it held that epoch's take-back](bug-no-catching-up-with-a-taken-back-epoch.md)
 - [A run had no room for memos that every rover fills](bug-no-room-for-memos.md)
 - [`result` said of an old census that it had no members, once rovers were retired](bug-old-result-judged-by-todays-roster.md)
 - [One relay that failed after the naming kept every entry beyond it from the root](bug-one-relay-dams-the-gather.md)
@@ -300,9 +344,12 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An order's status showed a commit before the deadline, and a withdrawn order opened again](bug-order-told-a-commit-early.md)
 - [Orders kept entries from the root, and a large state took hours to hand back](bug-orders-crowd-out-entries.md)
 - [Orders were not served longest waiting first, and those to a deaf rover blocked the rest](bug-orders-not-in-turn.md)
+- [`inbox` listed a rover's orders of one period in the wrong order](bug-orders-of-one-period-had-no-order.md)
+- [Orders went in every other run while an announcement spread](bug-orders-waited-for-an-announcement.md)
 - [A motion put orders off although it had room for them](bug-orders-waited-while-a-motion-had-room.md)
 - [`own-entry` went backward, or lacked the entry that a run had counted](bug-own-entry-went-backward.md)
 - [`--park 7` parked whichever of id 7 and the name 7 came first](bug-park-takes-wrong-rover.md)
+- [A long `floor` with a fifth of its frames lost aborted half of its runs](bug-phases-too-short-for-poor-links.md)
 - [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
 - [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
 - [`check` held later epochs to what the first one's fence could serve](bug-progress-was-owed-by-the-first-epoch.md)
@@ -316,23 +363,34 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A restored majority had the channel play committed runs again, and a channel with no folder could stay behind for ever](bug-restored-majority-played-runs-again.md)
 - [A result nested 124 deep committed, and then no page of reports could be read](bug-result-too-deep-for-a-page.md)
 - [A resumed delivery took its own receipt for the station's word](bug-resumed-delivery-trusted-its-receipt.md)
+- [Retired relays kept the rovers off the channel](bug-retired-relays-held-the-channel.md)
 - [The rate of frames in a hole told how many rovers were retired](bug-retired-rovers-change-the-rate.md)
 - [Retired spares lengthen a run](bug-retired-spares-lengthen-a-run.md)
+- [Hardware that came back with no store called a counted input lost](bug-returning-hardware-called-a-counted-input-lost.md)
+- [Hardware that came back chose the wrong one of two readings](bug-returning-hardware-chose-the-wrong-reading.md)
+- [When a `--replace` was taken back, the earlier hardware dropped the inputs on its sound disk](bug-returning-hardware-dropped-its-inputs.md)
 - [`plan --built` moved relays to their rounded degrees](bug-rounded-degrees-moved-a-relay.md)
 - [Run 4,294,967,295 committed with no members](bug-run-number-wraps-in-a-row.md)
 - [A cell's seats and its polls were counted apart, which showed a depot and lost votes](bug-seats-that-are-not-polled.md)
 - [Rovers on floor that was proved served were never counted](bug-served-floor-at-a-junction-was-dead.md)
 - [One message from a shard made the channel panic](bug-shard-message-killed-the-channel.md)
 - [With three shards and a partial cut, posts could record rovers without their covers](bug-shard-taped-rovers-without-covers.md)
+- [Shards with one rover each did not find a lost time](bug-shards-with-one-rover-each-stayed-lost.md)
 - [`fits_radio` was true for a radio that reaches half of the range](bug-short-radio-fits.md)
 - [Shredding the folder of one epoch wiped the history in every folder](bug-shredding-a-folder-wiped-the-history.md)
 - [`sites` outgrew the room for its state, in a fleet and in `check`](bug-sites-state-and-its-room.md)
 - [Sound outlines and grounds were refused, and one that was named by side was cut in two](bug-sound-outlines-were-refused.md)
 - [Spares hid their relay on the map](bug-spares-hid-their-relay-on-the-map.md)
+- [Spares fell silent while an algorithm overran, which showed an input](bug-spares-showed-a-slow-algorithm.md)
 - [A survey's corrected metres were dropped for its stale degrees](bug-stale-degrees-win.md)
+- [Stations doubted a clock that had been moved up for a longer period](bug-stations-doubted-a-moved-up-clock.md)
 - [`submit` could end with its input saved and no way to go on with it](bug-submit-could-not-be-followed.md)
+- [Taking back a change of the period made the fleet's time leap](bug-taking-back-a-period-made-time-leap.md)
+- [The audit counted on spares that could not be at work](bug-the-audit-counted-on-silent-spares.md)
 - [The audit's model counted spares as rovers](bug-the-audit-counted-spares-as-rovers.md)
 - [The audit passed turns that it had not played](bug-the-audit-passed-turns-that-it-had-not-played.md)
+- [The command that `search` gave to replay a seed played another history](bug-the-command-to-replay-lost-its-flags.md)
+- [`check` took a relay that had lost its disk for a rover](bug-the-judge-took-a-wiped-relay-for-a-rover.md)
 - [On the real clock, `cluster` left out the stations whose outcomes came late](bug-the-launcher-left-out-late-outcomes.md)
 - [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
 - [The model check took a settled book for a second motion](bug-the-model-took-a-settled-book-for-a-motion.md)
@@ -345,6 +403,9 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Two rovers that were parked together were taken for kilometres](bug-two-parked-rovers-were-refused.md)
 - [A rover that slept through two runs did not recover if it woke between runs](bug-two-run-sleep.md)
 - [A card that 0.3.0 tolerated missed its vote in 0.4.0](bug-two-syncs-halved-the-time-for-each.md)
+- [A rover that no run had counted dropped its inputs when its replacement was taken back](bug-uncounted-hardware-dropped-its-inputs.md)
+- [While no run committed, each write grew, and results beyond 256 were never learned](bug-unproven-results-grew-every-write.md)
 - [After an upgrade a rover could save an abort over its own commit](bug-upgrade-turns-a-commit-into-an-abort.md)
 - [Valid GPX was refused, and half of a joined file dropped](bug-valid-gpx-refused.md)
 - [`next_run.starts_at` ignored the next epoch's timing](bug-wake-time-ignored-the-next-epoch.md)
+- [Going back undid a chosen list of things, and the rest kept the wrong time](bug-what-a-wrong-clock-left-behind.md)
