@@ -24,7 +24,9 @@ So the old test was not wrong. That fix gives up those answers to prevent a key 
 
 | Change | Verdict |
 |---|---|
-| An input can count twice if two machines have had its store | **Weaker, and a new bug,** which came with [the fix for returning hardware](bug-returning-hardware-dropped-its-inputs.md). It had no test. In the simulator, a first start in mid-run gave a sum of 1,100 for 600, and one between runs gave 600. It is now a known issue |
+| An input could count twice if two machines had had its store | For a while the promise excused this new bug, which came with [the fix for returning hardware](bug-returning-hardware-dropped-its-inputs.md). It had no test. In the simulator, a first start in mid-run gave a sum of 1,100 for 600, and one between runs gave 600. It is [fixed](bug-an-inherited-store-counted-twice.md), that test passes unchanged, and the excuse is gone |
+| Replaced hardware that comes back late can call an input on a sound disk `unknown` | **Weaker.** Release 0.5.0 promised otherwise, and did not keep that. It is only fixed in part, and stays a known issue with its test |
+| Hardware that joined after the first epoch has a salt of 15 bits for 16 | Weaker, as the cost of the fix for an inherited store. Two such copies claim alike twice as often |
 | An input on an image from before its rover's first commit can be `unknown` | Weaker, as the cost of [birthmarks](bug-equal-copies-of-a-new-folder.md). The old answer could be a false `counted` |
 | A failed write or a long pause counts as one of the 64 starts | Weaker in words. It states a limit that 0.5.0 had too |
 | With no spares, a rover that loses power in mid-poll shows | A leak that 0.5.0 had too, and that promise 4 forbids. Only the threat model named it. It is now a known issue |
