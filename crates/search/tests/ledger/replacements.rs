@@ -1,6 +1,6 @@
 //! X's id goes to other hardware, and that epoch is taken back.
 
-use quiet_mesh_core::{Fate, MemoryStore, Receipt, Record};
+use quiet_mesh_core::{Fate, MemoryStore, Receipt, Record, Time};
 use quiet_mesh_search::{clique, refit};
 use quiet_mesh_sim::Sim;
 
@@ -165,4 +165,87 @@ fn hardware_that_no_run_had_counted_is_back_with_its_inputs() {
     fleet.take_back(&original);
     assert_eq!(fleet.play(3), 503);
     assert!(fleet.is_counted(&receipt));
+}
+
+#[test]
+#[should_panic(expected = "the older reading is back")]
+fn known_issue_of_two_readings_during_a_replacement_the_later_stays() {
+    let mut fleet = Fleet::new();
+    let mut earlier = fleet.0[X].clone();
+    fleet.swap_hardware();
+    let run = fleet.0.play_run(&mut ());
+    // The earlier hardware is still up, and knows nothing of the epoch.
+    let slot = fleet.0.fleet().timing().slots_per_run;
+    earlier.advance(Time::At { run, slot });
+    assert!(earlier.submit(0, &priority(6)));
+    fleet.play(2);
+    fleet.offer(priority(9)).unwrap();
+    fleet.play(2);
+    assert_eq!(fleet.counted_priority(), 9);
+    fleet.take_back(&earlier.store);
+    fleet.play(3);
+    assert_eq!(fleet.counted_priority(), 9, "the older reading is back");
+}
+
+#[test]
+#[should_panic(expected = "the older reading is back")]
+fn known_issue_a_replacement_s_reading_stays_though_it_equals_the_row_s() {
+    let mut fleet = Fleet::new();
+    fleet.offer(priority(5)).unwrap();
+    fleet.play(1);
+    fleet.offer(priority(6)).unwrap();
+    let original = fleet.swap_hardware();
+    fleet.play(2);
+    fleet.offer(priority(5)).unwrap();
+    fleet.play(2);
+    assert_eq!(fleet.counted_priority(), 5);
+    fleet.take_back(&original);
+    fleet.play(3);
+    assert_eq!(fleet.counted_priority(), 5, "the older reading is back");
+}
+
+#[test]
+#[should_panic(expected = "its fate is Unknown")]
+fn known_issue_a_store_that_is_lost_after_the_return_leaves_earlier_inputs_counted() {
+    let mut fleet = Fleet::new();
+    let receipt = fleet.add(500);
+    let original = fleet.swap_hardware();
+    fleet.play(3);
+    fleet.take_back(&original);
+    assert_eq!(fleet.play(3), 600);
+    assert!(fleet.is_counted(&receipt));
+    fleet.wipe(Kept);
+    assert_eq!(fleet.play(3), 600);
+    let fate = fleet.fate(&receipt);
+    assert!(matches!(fate, Fate::Counted { .. }), "its fate is {fate:?}");
+}
+
+/// The sum once X has been replaced twice, so many runs apart, and each is taken back in turn.
+fn sum_after_two_replacements(runs_between: usize) -> u64 {
+    let mut fleet = Fleet::new();
+    fleet.add(500);
+    let first = fleet.swap_hardware();
+    let joined = fleet.1;
+    (0..runs_between).for_each(|_| _ = fleet.play(1));
+    let second = fleet.swap_hardware();
+    fleet.play(3);
+    fleet.0.crash(X);
+    fleet.1 = joined;
+    fleet.new_epoch(0);
+    fleet.put_back(X, &second, Old);
+    assert_eq!(fleet.play(3), 100);
+    fleet.take_back(&first);
+    fleet.play(3)
+}
+
+#[test]
+fn hardware_is_back_with_its_inputs_after_two_replacements() {
+    assert_eq!(sum_after_two_replacements(1), 600);
+}
+
+#[test]
+#[should_panic(expected = "the first machine's input is dropped")]
+fn known_issue_two_replacements_with_no_run_between_keep_a_row_each() {
+    let sum = sum_after_two_replacements(0);
+    assert_eq!(sum, 600, "the first machine's input is dropped");
 }
