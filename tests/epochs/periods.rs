@@ -2,7 +2,8 @@
 
 use quiet_mesh_core::{PhaseKind, Timing};
 
-use crate::fleet::Fleet;
+use crate::common::run;
+use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
 impl Fleet {
@@ -106,4 +107,69 @@ fn a_fence_whose_periods_hold_no_two_runs_transmits_in_the_old_epoch_s_silences(
                 .all(|it| it.end <= new.start || new.end <= it.start)
         );
     }
+}
+
+/// By how much the first run of a take-back starts before the frames of the run before end. The
+/// epoch that it takes back has begun, and had the same period. A run takes about 1.6 s.
+fn cut_by_a_take_back_ns(period_s: u64) -> i64 {
+    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
+    fleet.change_scenario(|it| (it.class.period_s, it.class.save_ms) = (period_s, 200));
+    fleet.run("provision mesh --out fleet");
+    fleet.change_scenario(|it| it.class.save_ms = 198);
+    fleet.make("wrong", "fleet", 1, "");
+    fleet.run("rekey fleet/station-0 --from wrong");
+    fleet.start_channel("virtual");
+    fleet.start_station(0);
+    fleet.play_through(0);
+    fleet.await_epoch(0, 1);
+    let timing = Timing::of(&fleet.roster("wrong").class);
+    let end_ns = fleet.start_ns("wrong", 19) + timing.ns_at(timing.guard_slot) as i64;
+    fleet.erase("wrong");
+    fleet.change_scenario(|it| it.class.save_ms = 200);
+    fleet.make("right", "fleet", 20, "");
+    fleet.run("rekey fleet/station-0 --from right");
+    end_ns - fleet.start_ns("right", 20)
+}
+
+#[test]
+fn a_take_back_whose_period_holds_two_runs_keeps_clear_of_the_run_before() {
+    assert!(cut_by_a_take_back_ns(4) <= 0);
+}
+
+#[test]
+#[should_panic(expected = "it cuts into the run before")]
+fn known_issue_a_take_back_with_the_same_period_keeps_clear_of_the_run_before() {
+    let cut_ns = cut_by_a_take_back_ns(2);
+    assert!(cut_ns <= 0, "it cuts into the run before by {cut_ns} ns");
+}
+
+/// What `rekey` says at station 3 of the take-back of an epoch that has begun.
+fn refusal_of_a_true_take_back(is_stopped_before_it: bool) -> Option<String> {
+    let mut fleet = Fleet::huddled();
+    fleet.change_scenario(|it| it.class.period_s = 1200);
+    fleet.make("wrong", "fleet", 4, "");
+    fleet.give(0..ROVERS, "wrong");
+    if is_stopped_before_it {
+        fleet.stations.remove(&3);
+    }
+    fleet.play(1..=5);
+    (fleet.stations.keys()).for_each(|&id| fleet.await_epoch(id, 1));
+    fleet.stations.remove(&3);
+    fleet.erase("wrong");
+    fleet.change_scenario(|it| it.class.period_s = 600);
+    fleet.make("right", "fleet", 20, "--taken-back-has-begun 1");
+    fleet.give([0], "right");
+    let output = run(fleet.dir(), "rekey fleet/station-3 --from right");
+    (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn a_station_that_was_stopped_in_an_epoch_accepts_its_take_back() {
+    assert_eq!(refusal_of_a_true_take_back(false), None);
+}
+
+#[test]
+#[should_panic(expected = "a change of the period that has not begun")]
+fn known_issue_a_station_that_was_stopped_before_an_epoch_accepts_its_take_back() {
+    assert_eq!(refusal_of_a_true_take_back(true), None);
 }
