@@ -249,7 +249,9 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A station did not start on a read-only folder, and never made a removed socket again](bug-a-station-could-lose-its-socket.md)
 - [A station ended when the system had no thread to give](bug-a-station-ended-for-want-of-a-thread.md)
 - [A station that was off for two epochs by hand never got on the air](bug-a-station-two-epochs-behind-never-attached.md)
+- [On the virtual clock, a stopped station refuses a true take-back](bug-a-stopped-station-refused-a-true-take-back.md)
 - [`rekey` took a stopped station's last run for the present](bug-a-stopped-station-took-a-past-run.md)
+- [A store that is lost after its hardware came back leaves counted inputs `unknown`](bug-a-store-lost-after-the-return-forgets-fates.md)
 - [An input was `unknown` if its store was lost before a wrong clock was right again](bug-a-store-lost-on-a-wrong-clock.md)
 - [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
 - [An announcement that superseded another did not leave its rover](bug-a-superseding-announcement-stayed-at-its-rover.md)
@@ -258,6 +260,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Taking an epoch back dropped the inputs to its fields, and the tallies of its rovers](bug-a-take-back-dropped-inputs.md)
 - [The take-back that `rekey` asked for was refused too](bug-a-take-back-followed-a-refused-epoch.md)
 - [Taking an epoch back forgot it, though stations could still begin it](bug-a-take-back-forgot-the-epoch.md)
+- [A take-back with the same period can start inside the run before it](bug-a-take-back-with-the-same-period-cuts-in.md)
 - [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
 - [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
@@ -321,6 +324,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Inputs that cancelled made an old image look sound, and one that had counted was called lost](bug-inputs-that-cancel-hid-an-old-image.md)
 - [Any waypoint whose name began with "new" became a relay](bug-landmark-becomes-relay.md)
 - [Late readings made a right clock seem to leap](bug-late-readings-made-a-right-clock-leap.md)
+- [A station whose readings have all been late doubts the first timely one](bug-late-readings-since-the-start.md)
 - [Stations that came back late from an old epoch multiplied the real clock's run](bug-late-stations-multiplied-the-run.md)
 - [The live page and the run reports said what was false](bug-live-page-said-what-was-false.md)
 - [A rover that was long away never learned the oldest of many long results](bug-long-results-were-forgotten-first.md)
@@ -369,6 +373,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Hardware that came back with no store called a counted input lost](bug-returning-hardware-called-a-counted-input-lost.md)
 - [Hardware that came back chose the wrong one of two readings](bug-returning-hardware-chose-the-wrong-reading.md)
 - [When a `--replace` was taken back, the earlier hardware dropped the inputs on its sound disk](bug-returning-hardware-dropped-its-inputs.md)
+- [Hardware that comes back can revive an older reading](bug-returning-hardware-revives-an-older-reading.md)
 - [`plan --built` moved relays to their rounded degrees](bug-rounded-degrees-moved-a-relay.md)
 - [Run 4,294,967,295 committed with no members](bug-run-number-wraps-in-a-row.md)
 - [A cell's seats and its polls were counted apart, which showed a depot and lost votes](bug-seats-that-are-not-polled.md)
@@ -401,6 +406,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`--timeout 2` took 30 s against a paused station](bug-timeout-not-kept.md)
 - [With a surveyed ground, the turns and the run's length followed the median rover](bug-turns-that-followed-the-median-rover.md)
 - [Two rovers that were parked together were taken for kilometres](bug-two-parked-rovers-were-refused.md)
+- [Two replacements with no run between them share one kept row](bug-two-replacements-shared-one-kept-row.md)
 - [A rover that slept through two runs did not recover if it woke between runs](bug-two-run-sleep.md)
 - [A card that 0.3.0 tolerated missed its vote in 0.4.0](bug-two-syncs-halved-the-time-for-each.md)
 - [A rover that no run had counted dropped its inputs when its replacement was taken back](bug-uncounted-hardware-dropped-its-inputs.md)
