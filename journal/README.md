@@ -334,6 +334,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
 - [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
 - [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bug-modem-line-taken-on-trust.md)
+- [New hardware says `waiting` of a lost input until a run after the first question](bug-new-hardware-says-waiting-once-more.md)
 - [New hardware that took over a row said that its disk had been wiped](bug-new-hardware-was-called-wiped.md)
 - [The readers' new rules misread three kinds of file, and refused two that were sound](bug-new-rules-of-the-readers-overshot.md)
 - [News had no time to go round a gap in a fence that was still whole](bug-news-had-no-time-to-go-round-a-gap.md)
