@@ -16,7 +16,21 @@ All but the third test were seen to fail without their fix.
 
 **Cost.** The closer rows take about a quarter more relays. "Commits" can be lower for a fence whose scenario has faults.
 
-## What stays open
+## The defaults
 
-With no `--survey-error`, `plan` still lays the usual rows, so the two defaults together give the frail fence. `known_issue_a_fence_that_is_laid_for_an_exact_survey_…` shows it.
-Adding relays to those rows reached only 98.1%, as above. The cure is to lay every fence for 5 m. That was not tried: it costs a quarter more relays in fleets whose survey is good too, and every figure in the manual is for the usual rows.
+With no `--survey-error`, `plan` still laid the usual rows, so the two defaults together gave the frail fence. Adding relays to those rows reached only 98.1%, as above.
+
+**Fix.** Whenever `plan` lays a whole fence, it allows for the error that `--built` assumes, unless a bound is stated. A fence that stands keeps its places and its bound.
+`generate` and the demo are as they were: their places are exact, and nobody builds them.
+
+I guessed that this one line would do. A sweep of 7.5 km grounds, with each relay built 6 m from its place, showed four more ways to miss:
+
+| Ground | As built, with 5% down | Cause | Fix | Test |
+|---|---|---|---|---|
+| An ordinary canyon | 97% served | The default | As above | `a_fence_that_is_planned_and_built_with_the_defaults_…` |
+| A floor 200 m wide | Breaks in 2.2% of draws, and 0.04% as planned | The usual rows passed as sturdy. But links of 238 m, built within their tolerance, are longer than the 240 m that the survey proves | Rows leave room for the survey's error too | `a_rough_survey_proves_the_links_…` |
+| Steps of power of 4 dB | 98.4% served | The closer rows fell short, so `plan` went back to the usual ones | It tries two still closer spacings, and keeps the sturdiest | `a_fence_with_coarse_steps_of_power_and_…` |
+| `--fence floor`, with the 2% down that it is to bear | 97% served | Only `sides` had closer rows | Both have | `a_fence_down_the_middle_bears_…` |
+| Hairpins, in one draw of eight | 98.9% served, and 99.5% as planned | Probably a change of colours, which a few metres can cause | `--built` asks for more relays, if they bring it back to 99% | `a_crew_is_asked_for_the_relays_that_make_…` |
+
+**Cost.** A fence takes [about a quarter more relays](../docs/planning.md#what-it-takes), and its run is longer. `plan` lays up to four fences where it laid one, so it is slower, above all where polygons to keep out of leave none of them sturdy.

@@ -42,7 +42,10 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
         folder,
         &format!("{canyon} --moves 1 --camps 40 --seed 1 --out camps"),
     );
-    let plan = json(folder, "plan bare --runs 4 --refit --out fenced");
+    let plan = json(
+        folder,
+        "plan bare --runs 4 --refit --survey-error 0 --out fenced",
+    );
     assert_eq!(
         (
             &plan["fence"]["served_share"],
@@ -458,6 +461,23 @@ fn a_survey_is_taken_to_be_as_rough_as_a_fix_unless_its_error_is_stated() {
     assert_eq!(error_m("planned", "", "rough"), 5.0);
     assert_eq!(error_m("planned", "--survey-error 0", "exact"), 0.0);
     assert_eq!(error_m("exact", "", "again"), 0.0);
+}
+
+#[test]
+fn a_fence_that_is_planned_and_built_with_the_defaults_is_sturdy() {
+    let folder = &Scratch::new();
+    let canyon = "generate canyon --stations 60 --winding";
+    printed(folder, &format!("{canyon} --fence none --out bare"));
+    printed(folder, "plan bare --runs 0 --out planned");
+    let built = json(folder, "plan planned --runs 0 --built planned/relays.csv");
+    let down = &built["fence"]["with_relays_down"][1];
+    assert!(down["served_share"].as_f64().unwrap() > 0.99, "{down}");
+    assert_eq!(built["crew"]["additions"], json!([]));
+
+    // A fence that stands keeps its places and its bound.
+    printed(folder, &format!("{canyon} --out exact"));
+    printed(folder, "plan exact --runs 0 --out again");
+    assert_eq!(load(folder, "again").fence(), load(folder, "exact").fence());
 }
 
 #[test]

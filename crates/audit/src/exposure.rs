@@ -184,6 +184,7 @@ fn fenced(scenario: &Scenario) -> Option<Scenario> {
     }
     let error_m = fenced.impairments.position_error_m;
     fenced.relays.fix_error_m = Some(error_m.max(fenced.fix_error_m()));
+    fenced.allow_for_survey();
     fenced.lay_fence(FenceLayout::Sides).ok()?;
     fenced.staff_spares().ok()?;
     Some(fenced)

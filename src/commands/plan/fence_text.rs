@@ -66,7 +66,7 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
         ));
     } else if !is_built && error_m == 0.0 {
         lines.push(
-            "These figures are for an exact survey. To lay the fence for a real one, give its bound now, with --fence and --survey-error."
+            "These figures are for an exact survey. Before you build the fence, lay it for a real one: give --fence, and --survey-error if the folder states 0."
                 .to_owned(),
         );
     }

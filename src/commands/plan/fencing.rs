@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use quiet_mesh_core::{ClassError, Fence, Role, ScheduleKind, find_station};
+use quiet_mesh_core::{ClassError, Role, ScheduleKind, find_station};
 use quiet_mesh_plan::CrewWork;
 use quiet_mesh_scenario::{FenceLayout, PolygonUse, Scenario, Station, Survey};
 
@@ -26,7 +26,7 @@ pub(super) struct Fencing {
     /// The most that a rover's fix can be out [default: the scenario's, or a fiftieth of the range]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     fix_error: Option<f64>,
-    /// The most that a relay's surveyed place can be out [default: the scenario's, or with --built a fiftieth of the range]
+    /// The most that a relay's surveyed place can be out [default: the scenario's, or for a new fence and with --built a fiftieth of the range]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     survey_error: Option<f64>,
     /// Polygons of floor that the rovers work, such as camps, beside the folder's: GeoJSON, GPX, or corners as CSV
@@ -106,12 +106,10 @@ impl Fencing {
         wishes: Wishes,
     ) -> Result<CrewWork> {
         self.spares.apply(scenario);
-        // No survey is exact, and one by a handheld receiver is no better than a rover's fix.
-        let usual_m = (self.built.as_ref()).map(|_| Fence::empty(scenario.range_m).fix_error_m);
         let relays = &mut scenario.relays;
         relays.relay_range_m = self.relay_range.or(relays.relay_range_m);
         relays.fix_error_m = self.fix_error.or(relays.fix_error_m);
-        relays.survey_error_m = self.survey_error.or(relays.survey_error_m).or(usual_m);
+        relays.survey_error_m = self.survey_error.or(relays.survey_error_m);
         scenario.check_settings()?;
         let stands = scenario.has_fence();
         let alone = wishes.schedule.filter(|&it| it != ScheduleKind::Cells);
@@ -144,6 +142,7 @@ impl Fencing {
         if !is_needed && !is_default {
             go_alone(scenario, alone)?;
         } else if self.built.is_some() {
+            scenario.allow_for_survey();
             let work = CrewWork::to_mend(before, scenario)?;
             return match scenario.fit_fence() {
                 Ok(()) => work.with_spares(scenario),
@@ -174,6 +173,7 @@ impl Fencing {
         if is_kept && self.park.is_empty() {
             return scenario.extend_fence();
         }
+        scenario.allow_for_survey();
         let layout = self.fence.and_then(FenceChoice::layout);
         scenario.lay_fence(layout.or(scenario.relays.layout).unwrap_or_default())
     }

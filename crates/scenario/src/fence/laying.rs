@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use geo::Buffer;
 use quiet_mesh_core::{MAX_STATIONS, Place, Role, StationId};
 
-use super::mending::{Terrain, index};
+use super::mending::{STURDY, Terrain, index};
 use super::outline::{Outline, coord, polygons};
 use super::rows::{Pattern, SPACING, rows};
 use super::service::unserved;
@@ -14,10 +14,12 @@ use crate::{Scenario, Station};
 
 /// From this step of power on, the usual rows may be too far apart.
 const COARSE_STEP_DB: f64 = 2.0;
+/// A fence is laid a little sturdier than this, so that it is seldom under it as built.
+const STURDY_AS_BUILT: f64 = 0.99;
 
 impl Terrain<'_> {
     /// The whole fence that `start` begins from a layout's rows. With coarse steps of power or
-    /// a rough survey, those are closer than usual if only that makes it sturdy.
+    /// a rough survey, those are as close as it takes to make it sturdy, or the sturdiest.
     fn lay(
         &self,
         layout: FenceLayout,
@@ -25,18 +27,27 @@ impl Terrain<'_> {
     ) -> Result<Vec<Stop>> {
         let scenario = self.scenario;
         let lay = |pattern| {
-            let rows = rows(scenario, &pattern, &self.keep_out.polygons);
+            let rows = rows(scenario, pattern, &self.keep_out.polygons);
             self.completed(start(rows), layout)
         };
-        let is_sturdy = |it: &Vec<Stop>| scenario.cells_of(it).is_ok_and(|it| self.is_sturdy(&it));
-        let usual = lay(Pattern::of(layout, scenario))?;
+        let patterns = Pattern::ever_closer(layout, scenario);
+        let usual = lay(&patterns[0])?;
         let bare = scenario.fence_at(&[]);
-        let is_exact = bare.power_step_db < COARSE_STEP_DB && bare.survey_error_m == 0.0;
-        if layout != FenceLayout::Sides || is_exact || is_sturdy(&usual) {
+        if bare.power_step_db < COARSE_STEP_DB && bare.survey_error_m == 0.0 {
             return Ok(usual);
         }
-        let close = lay(Pattern::close(scenario)).ok();
-        Ok(close.filter(is_sturdy).unwrap_or(usual))
+        let mut best = (self.sturdiness(&scenario.cells_of(&usual)?, layout), usual);
+        for pattern in &patterns[1..] {
+            if best.0 >= STURDY {
+                break;
+            }
+            let Ok(closer) = lay(pattern) else { continue };
+            let sturdiness = self.sturdiness(&scenario.cells_of(&closer)?, layout);
+            if sturdiness > best.0 {
+                best = (sturdiness, closer);
+            }
+        }
+        Ok(best.1)
     }
 
     fn completed(&self, mut stops: Vec<Stop>, layout: FenceLayout) -> Result<Vec<Stop>> {
@@ -51,6 +62,21 @@ impl Terrain<'_> {
         }
         self.brace(&mut stops);
         Ok(stops)
+    }
+
+    /// The same fence with the relays that make it sturdy, if it is frail and any do. A few metres
+    /// can change its colours, and with them which guards stand in for each other.
+    fn shored_up(&self, stops: &[Stop]) -> Option<Vec<Stop>> {
+        let is_sturdy = |stops: &[Stop]| {
+            let cells = self.scenario.cells_of(stops);
+            cells.is_ok_and(|it| self.sturdiness(&it, FenceLayout::Sides) >= STURDY_AS_BUILT)
+        };
+        if is_sturdy(stops) {
+            return None;
+        }
+        let mut more = self.completed(stops.to_vec(), FenceLayout::Sides).ok()?;
+        self.mend(&mut more).ok()?;
+        is_sturdy(&more).then_some(more)
     }
 }
 
@@ -98,6 +124,7 @@ impl Scenario {
     }
 
     /// The relays to add to the fence as it stands, so that it serves the floor and no one relay holds it together.
+    /// On `sides` with a real survey, also those that make it sturdy.
     pub fn missing_relays(&self) -> Result<Vec<Stop>> {
         let mut stops: Vec<Stop> = self.stops().into_iter().map(|it| it.1).collect();
         let standing = stops.len();
@@ -108,6 +135,10 @@ impl Scenario {
         if stops.len() > mended {
             // A new guard can change the colours.
             terrain.mend(&mut stops)?;
+        }
+        let is_rough = self.relays.survey_error_m.is_some_and(|it| it > 0.0);
+        if is_rough && self.relays.layout == Some(FenceLayout::Sides) {
+            stops = terrain.shored_up(&stops).unwrap_or(stops);
         }
         Ok(stops.split_off(standing))
     }

@@ -16,15 +16,15 @@ use super::failures::{parts, served_share};
 use super::outline::{Outline, coord, place};
 use super::rows::{CROWD, SPACING};
 use super::service::{needed_at, serves, unserved};
-use super::{FenceDuty, Stop, Unserved};
+use super::{FenceDuty, FenceLayout, Stop, Unserved};
 use crate::Scenario;
 
 /// Each round adds a relay to every gap that is far from the others.
 const MAX_ROUNDS: usize = 16;
 /// The most places of one gap at which a new relay is judged.
 const JUDGED: usize = 100;
-/// With this share of its relays down, a sturdy fence still serves this share of its floor.
-const STURDY: (f64, f64) = (0.05, 0.993);
+/// A sturdy fence keeps this share of its floor with as many relays down as its layout bears.
+pub(super) const STURDY: f64 = 0.993;
 /// The places at which that is measured.
 const TRIED: usize = 100_000;
 /// The floor that may hang on one relay of a sturdy fence, in square ranges.
@@ -83,7 +83,7 @@ impl Terrain<'_> {
         let count = (self.floor.area_m2() / area_m2) as usize;
         let drawn = self.floor.draw(count, &mut StdRng::seed_from_u64(0));
         self.patch(stops, |cells| {
-            if self.is_sturdy(cells) {
+            if self.sturdiness(cells, FenceLayout::Sides) >= STURDY {
                 return Vec::new();
             }
             let needs = |&place: &Place| {
@@ -106,9 +106,15 @@ impl Terrain<'_> {
         })
     }
 
-    pub(super) fn is_sturdy(&self, cells: &FenceCells) -> bool {
+    /// The share of the served floor that is left with as many relays down as the layout bears.
+    pub(super) fn sturdiness(&self, cells: &FenceCells, layout: FenceLayout) -> f64 {
+        let down_share = match layout {
+            FenceLayout::Sides => 0.05,
+            FenceLayout::Floor => 0.02,
+        };
         let tried = self.floor.draw(TRIED, &mut StdRng::seed_from_u64(1));
-        served_share(cells, &tried, STURDY.0) >= STURDY.1 * served_share(cells, &tried, 0.0)
+        let served = |down_share| served_share(cells, &tried, down_share);
+        1.0 - (served(0.0) - served(down_share)) / served(0.0).max(f64::MIN_POSITIVE)
     }
 
     /// Adds the best relay for each gap, until no gap is left that one helps.

@@ -130,6 +130,13 @@ impl Scenario {
         (self.relays.fix_error_m).unwrap_or(Fence::empty(self.range_m).fix_error_m)
     }
 
+    /// Allows for a real survey of the relays' places, unless a bound is stated. No survey is exact,
+    /// and one by a handheld receiver is no better than a rover's fix.
+    pub fn allow_for_survey(&mut self) {
+        let usual_m = Fence::empty(self.range_m).fix_error_m;
+        self.relays.survey_error_m.get_or_insert(usual_m);
+    }
+
     /// How far from its place the crew may put a relay, with every link along a row kept.
     pub fn tolerance_m(&self) -> f64 {
         (1.0 - rows::SPACING) * self.range_m / 2.0

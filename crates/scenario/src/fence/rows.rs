@@ -23,10 +23,13 @@ const STEP: f64 = 0.004;
 /// gaps of the other rows. Rows drift against each other in every bend.
 const RELAY_PRICE: f64 = 3.0;
 
-/// The spacing of [close](Pattern::close) rows, and their guards' distance from the rim, in ranges.
-const CLOSE: (f64, f64) = (0.77, 0.6);
+/// The spacings of [closer](Pattern::ever_closer) rows, in the terms of [`SPACING`].
+const CLOSER: [f64; 3] = [0.77, 0.7, 0.63];
+/// Their guards' least distance from the rim, in ranges.
+const CLOSER_OUTSIDE: f64 = 0.6;
 
 /// The distances of a layout, in metres.
+#[derive(Clone, Copy)]
 pub(super) struct Pattern {
     /// From the rim to the outermost ring of listeners.
     first_inset_m: f64,
@@ -43,7 +46,7 @@ pub(super) struct Pattern {
 }
 
 impl Pattern {
-    pub(super) fn of(layout: FenceLayout, scenario: &Scenario) -> Self {
+    fn usual(layout: FenceLayout, scenario: &Scenario) -> Self {
         let (range_m, relay_range_m) = (scenario.range_m, scenario.relay_range_m());
         let on_masts = relay_range_m >= 1.5 * range_m;
         let reach = relay_range_m.min(2.0 * range_m) / range_m;
@@ -66,16 +69,25 @@ impl Pattern {
         }
     }
 
-    /// Closer rows of `sides`. A cover ends up to a step of power short of its listener, so with coarse
-    /// steps the usual rows leave no guard to stand in for another.
-    pub(super) fn close(scenario: &Scenario) -> Self {
-        let usual = Pattern::of(FenceLayout::Sides, scenario);
-        Pattern {
-            listener_spacing_m: usual.listener_spacing_m * CLOSE.0 / SPACING,
-            guard_spacing_m: usual.guard_spacing_m * CLOSE.0 / SPACING,
-            outside_m: usual.outside_m.max(CLOSE.1 * scenario.range_m),
+    /// A layout's usual rows, and then closer ones. A cover ends short of its listener by the survey's
+    /// error and up to a step of power, so the usual rows may leave no guard to stand in for another.
+    pub(super) fn ever_closer(layout: FenceLayout, scenario: &Scenario) -> Vec<Self> {
+        let (usual, range_m) = (Pattern::usual(layout, scenario), scenario.range_m);
+        let closer = CLOSER.map(|spacing| Pattern {
+            listener_spacing_m: usual.listener_spacing_m * spacing / SPACING,
+            guard_spacing_m: usual.guard_spacing_m * spacing / SPACING,
+            outside_m: usual.outside_m.max(CLOSER_OUTSIDE * range_m),
             ..usual
-        }
+        });
+        // The survey must prove each link of a row, wherever in their tolerance its ends are built.
+        let longest_m = SPACING * range_m + (scenario.relay_range_m() - range_m)
+            - 2.0 * scenario.relays.survey_error_m.unwrap_or(0.0);
+        let provable = |it: Pattern| Pattern {
+            listener_spacing_m: it.listener_spacing_m.min(longest_m),
+            guard_spacing_m: it.guard_spacing_m.min(longest_m),
+            ..it
+        };
+        [usual].into_iter().chain(closer).map(provable).collect()
     }
 }
 

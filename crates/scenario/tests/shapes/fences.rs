@@ -225,7 +225,11 @@ fn a_fence_built_within_its_tolerance_needs_nothing_more() {
 fn roughly_surveyed(laid_for_m: f64, seed: u64) -> Scenario {
     let mut bare = on(winding(150, |_| ()).ground().lines);
     bare.relays.survey_error_m = Some(laid_for_m);
-    let mut built = fenced(bare, FenceLayout::Sides);
+    built(fenced(bare, FenceLayout::Sides), seed)
+}
+
+/// A fence with each relay at the edge of its tolerance, surveyed to 5 m, and with the relays that it then lacks.
+fn built(mut built: Scenario, seed: u64) -> Scenario {
     let (off_m, rng) = (built.tolerance_m(), &mut StdRng::seed_from_u64(seed));
     for Station { place, .. } in &mut built.stations {
         let (north, east) = rng.random_range(0.0..TAU).sin_cos();
@@ -259,10 +263,39 @@ fn a_fence_that_is_laid_for_a_rough_survey_is_sturdy_as_built() {
     assert_sturdy(&roughly_surveyed(5.0, 0));
 }
 
+/// 7.5 km of canyon whose fence is to be surveyed as usual.
+fn to_be_surveyed(change: impl FnOnce(&mut CanyonRecipe)) -> Scenario {
+    let mut recipe = winding(200, change);
+    recipe.ground_seed = 41;
+    let mut bare = on(recipe.ground().lines);
+    bare.allow_for_survey();
+    bare
+}
+
 #[test]
-#[should_panic(expected = "the fence is frail")]
-fn known_issue_a_fence_that_is_laid_for_an_exact_survey_bears_a_rough_one() {
-    assert_sturdy(&roughly_surveyed(0.0, 0));
+fn a_rough_survey_proves_the_links_of_a_wide_floor_s_rows() {
+    let laid = fenced(to_be_surveyed(|it| it.floor_m = 200.0), FenceLayout::Sides);
+    (0..4).for_each(|seed| assert_sturdy(&built(laid.clone(), seed)));
+}
+
+#[test]
+fn a_fence_with_coarse_steps_of_power_and_a_rough_survey_is_sturdy() {
+    let mut bare = to_be_surveyed(|_| ());
+    bare.impairments.power_step_db = 4.0;
+    assert_sturdy(&built(fenced(bare, FenceLayout::Sides), 0));
+}
+
+#[test]
+fn a_fence_down_the_middle_bears_two_in_a_hundred_down_with_a_rough_survey() {
+    let built = built(fenced(to_be_surveyed(|_| ()), FenceLayout::Floor), 0);
+    let found = built.resilience(&built.fence_map().unwrap().unwrap(), 0.02, 2_000);
+    assert!(found.served_share > 0.99, "the fence is frail: {found:?}");
+}
+
+#[test]
+fn a_crew_is_asked_for_the_relays_that_make_a_fence_sturdy_again() {
+    let laid = fenced(to_be_surveyed(|it| it.hairpins = true), FenceLayout::Sides);
+    assert_sturdy(&built(laid, 3));
 }
 
 #[test]
