@@ -11,4 +11,4 @@
 **Test.** `a_take_back_is_refused_if_it_would_start_before_the_deadline_of_the_run_before`, seen to fail without the fix.
 
 **Cost and limit.** It costs nothing. With equal periods, only a whole period is refused. A fence whose run takes over half of its period may have no other calendar that keeps clear of both epochs,
-so a refusal could leave only `--share-air`, which is worse than one lost run. [That case is open](bug-a-take-back-with-the-same-period-cuts-in.md).
+so a refusal could leave only `--share-air`, which is worse than one lost run. [That case has a fix of its own](bug-a-take-back-with-the-same-period-cuts-in.md).

@@ -15,6 +15,6 @@ Its control then failed, and its other checks proved nothing. It now takes the f
 
 **Cost.** A clock that has stood still, and then steps on by no more than it lost, is believed at once.
 
-**Left.** A station whose readings have all been late since its start has no better floor, and still doubts the first timely one for two runs.
+**Left.** A station whose readings have all been late since its start has no better floor. [That has a fix of its own](bug-late-readings-since-the-start.md).
 
 **Wrong guesses.** We suspected the algorithm's thread, and copies of keys in the unused bytes of moved values. No dump showed either.

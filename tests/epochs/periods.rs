@@ -1,6 +1,7 @@
 //! Epochs that change the period, or take such a change back.
 
 use quiet_mesh_core::{PhaseKind, Timing};
+use quiet_mesh_testing::wait_until;
 
 use crate::common::run;
 use crate::fleet::{Fleet, ROVERS};
@@ -109,9 +110,9 @@ fn a_fence_whose_periods_hold_no_two_runs_transmits_in_the_old_epoch_s_silences(
     }
 }
 
-/// By how much the first run of a take-back starts before the frames of the run before end. The
-/// epoch that it takes back has begun, and had the same period. A run takes about 1.6 s.
-fn cut_by_a_take_back_ns(period_s: u64) -> i64 {
+/// Station 0 is in epoch 1, which has the same period as epoch 0 and is erased. Returns when its run 19
+/// ends. A run takes about 1.6 s.
+fn in_an_erased_part_of(period_s: u64) -> (Fleet, i64) {
     let mut fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.change_scenario(|it| (it.class.period_s, it.class.save_ms) = (period_s, 200));
     fleet.run("provision mesh --out fleet");
@@ -123,53 +124,76 @@ fn cut_by_a_take_back_ns(period_s: u64) -> i64 {
     fleet.play_through(0);
     fleet.await_epoch(0, 1);
     let timing = Timing::of(&fleet.roster("wrong").class);
-    let end_ns = fleet.start_ns("wrong", 19) + timing.ns_at(timing.guard_slot) as i64;
+    let end_ns = fleet.start_ns("wrong", 19) + timing.ns_at(timing.slots_per_run) as i64;
     fleet.erase("wrong");
     fleet.change_scenario(|it| it.class.save_ms = 200);
-    fleet.make("right", "fleet", 20, "");
-    fleet.run("rekey fleet/station-0 --from right");
-    end_ns - fleet.start_ns("right", 20)
+    (fleet, end_ns)
 }
 
 #[test]
 fn a_take_back_whose_period_holds_two_runs_keeps_clear_of_the_run_before() {
-    assert!(cut_by_a_take_back_ns(4) <= 0);
+    let (fleet, end_ns) = in_an_erased_part_of(4);
+    fleet.make("right", "fleet", 20, "");
+    fleet.run("rekey fleet/station-0 --from right");
+    assert!(end_ns <= fleet.start_ns("right", 20));
 }
 
 #[test]
-#[should_panic(expected = "it cuts into the run before")]
-fn known_issue_a_take_back_with_the_same_period_keeps_clear_of_the_run_before() {
-    let cut_ns = cut_by_a_take_back_ns(2);
-    assert!(cut_ns <= 0, "it cuts into the run before by {cut_ns} ns");
+fn a_take_back_with_the_same_period_keeps_clear_of_the_run_before() {
+    let (fleet, end_ns) = in_an_erased_part_of(2);
+    let cure = "--taken-back-has-begun 1";
+    fleet.make("inside", "fleet", 20, "");
+    assert!(fleet.start_ns("inside", 20) < end_ns);
+    fleet.refuses("rekey fleet/station-0 --from inside", cure);
+    fleet.erase("inside");
+    fleet.make("right", "fleet", 20, cure);
+    fleet.run("rekey fleet/station-0 --from right");
+    assert!(end_ns <= fleet.start_ns("right", 20));
+    // So it is as clear of epoch 1's frames as epoch 0 was.
+    assert_eq!(fleet.start_ns("right", 20), fleet.start_ns("fleet", 21));
 }
 
-/// What `rekey` says at station 3 of the take-back of an epoch that has begun.
-fn refusal_of_a_true_take_back(is_stopped_before_it: bool) -> Option<String> {
+/// Every station was given an epoch that doubles the period from run 4, and station 3 was stopped after
+/// run `stopped_after`. The others have played `last_run`. Its take-back says that it has begun.
+fn before_a_take_back(stopped_after: u64, last_run: u64) -> Fleet {
     let mut fleet = Fleet::huddled();
     fleet.change_scenario(|it| it.class.period_s = 1200);
     fleet.make("wrong", "fleet", 4, "");
     fleet.give(0..ROVERS, "wrong");
-    if is_stopped_before_it {
-        fleet.stations.remove(&3);
+    for run in 0..=last_run {
+        fleet.play_through(run);
+        (fleet.stations.keys()).for_each(|&id| fleet.await_epoch(id, (run >= 3).into()));
+        if run == stopped_after {
+            fleet.stations.remove(&3);
+        }
     }
-    fleet.play(1..=5);
-    (fleet.stations.keys()).for_each(|&id| fleet.await_epoch(id, 1));
-    fleet.stations.remove(&3);
     fleet.erase("wrong");
     fleet.change_scenario(|it| it.class.period_s = 600);
     fleet.make("right", "fleet", 20, "--taken-back-has-begun 1");
-    fleet.give([0], "right");
-    let output = run(fleet.dir(), "rekey fleet/station-3 --from right");
-    (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+    fleet
 }
 
 #[test]
-fn a_station_that_was_stopped_in_an_epoch_accepts_its_take_back() {
-    assert_eq!(refusal_of_a_true_take_back(false), None);
+fn a_station_that_was_stopped_in_an_epoch_or_before_it_accepts_its_take_back_and_goes_through_both()
+{
+    for stopped_after in [5, 0] {
+        let mut fleet = before_a_take_back(stopped_after, 5);
+        fleet.give(0..ROVERS, "right");
+        fleet.start_station(3);
+        fleet.await_epoch(3, 1);
+        fleet.play_until(6..12, |run| fleet.result(0, run)["count"] == ROVERS);
+        assert_eq!(fleet.status(3)["next_epoch"]["epoch"], 2);
+    }
 }
 
 #[test]
-#[should_panic(expected = "a change of the period that has not begun")]
-fn known_issue_a_station_that_was_stopped_before_an_epoch_accepts_its_take_back() {
-    assert_eq!(refusal_of_a_true_take_back(true), None);
+fn a_stopped_station_that_was_falsely_told_that_an_epoch_has_begun_does_not_stay_in_it() {
+    let mut fleet = before_a_take_back(0, 1);
+    fleet.refuses("rekey fleet/station-0 --from right", "has not begun");
+    let said = run(fleet.dir(), "rekey fleet/station-3 --from right").stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains("takes your word that epoch 1"), "{said}");
+    fleet.start_station(3);
+    fleet.await_epoch(3, 0);
+    wait_until(|| fleet.status(3)["next_epoch"]["epoch"] == 2);
 }

@@ -33,6 +33,7 @@ struct ChannelRadio {
 /// The station's side of the protocol, apart from the socket.
 struct Session {
     hello: Hello,
+    greeted_at: Instant,
     state: LinkState,
     /// Frames that the radio is too slow to have passed on yet.
     heard: VecDeque<(Slot, Vec<u8>)>,
@@ -67,6 +68,7 @@ impl Driver for Address {
                     decided: None,
                     began: None,
                 },
+                greeted_at: Instant::now(),
                 state: LinkState::Connecting,
                 heard: VecDeque::new(),
                 listening: None,
@@ -91,6 +93,7 @@ impl ChannelRadio {
                 self.session.hello.began = host.began();
                 self.session.hello.planning = host.planning();
                 self.session.heard.clear();
+                self.session.greeted_at = Instant::now();
                 let hello = FromStation::Hello(wire::VERSION, self.session.hello.into());
                 wire::encode(&hello, &mut connection.output);
                 vacant.insert(connection)
@@ -175,7 +178,10 @@ impl Session {
                 ToStation::Refused(reason) => {
                     return Err(LinkState::Refused(reason.replace(char::is_control, " ")));
                 }
-                ToStation::Welcome(clock) => host.clock(clock == Clock::Virtual),
+                ToStation::Welcome(clock) => {
+                    host.delay(self.greeted_at.elapsed());
+                    host.clock(clock == Clock::Virtual);
+                }
                 ToStation::Time(_) if output.len() > unsent => break,
                 ToStation::Time(now) => {
                     (self.state, self.hello.returning) = (LinkState::Attached, true);

@@ -37,6 +37,10 @@ pub trait Host {
     /// call waits for the disk, and none for long for the protocol.
     fn clock(&mut self, _waits: bool) {}
 
+    /// Says that a clock at the far end of a line took this long to answer, so that its readings may be
+    /// as late.
+    fn delay(&mut self, _round_trip: Duration) {}
+
     /// The clock may stand at its last reading, and has asked whether all before that is done.
     fn settle(&mut self) {}
 

@@ -8,8 +8,8 @@ use quiet_mesh_client::{Client, Error, FenceReport, RunReport, RunStatus};
 use quiet_mesh_core::{Catalog, Role, Run, Stall};
 use quiet_mesh_station::{
     Folder, Hazards, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
-    enter_begun_epochs, install_announcement, install_epoch, is_replaced_in, read_history,
-    station_of,
+    enter_begun_epochs, enter_on_trust, install_announcement, install_epoch, is_replaced_in,
+    read_history, station_of,
 };
 use serde_json::json;
 
@@ -39,10 +39,23 @@ impl Rekey {
             enter_begun_epochs(&folder, catalog)?;
         }
         // The installation tells of any fault in the epoch itself.
-        let hazards = Hazards::of(&from, &folder, catalog).unwrap_or_default();
+        let weigh = || Hazards::of(&from, &folder, catalog).unwrap_or_default();
+        let mut hazards = weigh();
+        // Its computer's clock does not show that an epoch has not begun: the radio's may run faster.
+        if let (None, Some(epoch), Some(leap_s)) = (next_run, hazards.timed_by, hazards.leap_s) {
+            eprintln!(
+                "warning: this station lacks the time, and takes your word that epoch {epoch} has begun. If it has not, the new epoch starts {}",
+                too_far(leap_s)
+            );
+            enter_on_trust(&folder, epoch, catalog)?;
+            hazards = Hazards {
+                leap_s: None,
+                ..weigh()
+            };
+        }
         check_can_commit(&hazards, from.is_file() && !self.catch_up, &folder, catalog)?;
         if !self.catch_up {
-            check_keeps_time(&hazards)?;
+            check_keeps_time(&hazards, next_run.is_some())?;
         }
         let (next, advice) = if from.is_file() {
             let next = self.install_announcement(&folder, &from, next_run, &hazards, catalog);
@@ -172,11 +185,14 @@ fn check_can_commit(
 }
 
 /// Fails if the fleet's time would leap at the new epoch's first run.
-fn check_keeps_time(hazards: &Hazards) -> Result<()> {
+fn check_keeps_time(hazards: &Hazards, has_time: bool) -> Result<()> {
     let Some(leap_s) = hazards.leap_s else {
         return Ok(());
     };
-    let (seconds, side) = (leap_s.abs(), if leap_s < 0 { "early" } else { "late" });
+    let source = match has_time {
+        true => "",
+        false => "as far as a station that lacks the time can tell, ",
+    };
     let cure = match hazards.taken_back {
         Some(Installed { epoch, .. }) => &format!(
             "has begun. Erase this epoch, and make it again with --taken-back-has-begun {epoch}"
@@ -184,8 +200,14 @@ fn check_keeps_time(hazards: &Hazards) -> Result<()> {
         None => "has not begun. Erase this epoch, and make it again without --taken-back-has-begun",
     };
     bail!(
-        "this epoch's first run would start {seconds} s too {side}: it takes back a change of the period that {cure}. If the other stations have this epoch already, say --catch-up"
+        "{source}this epoch's first run would start {}: it takes back a change of the runs' times that {cure}. If the other stations have this epoch already, say --catch-up",
+        too_far(leap_s)
     )
+}
+
+fn too_far(leap_s: i64) -> String {
+    let side = if leap_s < 0 { "early" } else { "late" };
+    format!("{} s too {side}", leap_s.abs())
 }
 
 /// Fails if the station is silent, or may be in another epoch than the fleet. It would change over

@@ -49,6 +49,20 @@ impl Calendar {
         Some(Calendar::new(timing, shift_ns.try_into().ok()?))
     }
 
+    /// Whether runs start as often in `other`.
+    pub fn has_period_of(&self, other: &Calendar) -> bool {
+        self.period_ns == other.period_ns
+    }
+
+    /// This calendar, moved by whole periods so that each run is the first to start once the run before
+    /// has ended in `other`, which has the same period.
+    pub fn in_turn_with(self, other: &Calendar) -> Self {
+        let period_ns = self.period_ns as i64;
+        let earliest = other.shift_ns - period_ns + other.run_ns as i64;
+        let shift_ns = earliest + (self.shift_ns - earliest).rem_euclid(period_ns);
+        Calendar { shift_ns, ..self }
+    }
+
     /// This calendar, put off just until none of its runs ever overlaps one of the `others`. None if
     /// they leave no room.
     pub fn clear_of(self, others: &[Calendar]) -> Option<Self> {

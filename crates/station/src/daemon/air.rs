@@ -293,6 +293,10 @@ impl Host for Air<'_> {
         self.errands.tell(move |state| state.clock_waits = waits);
     }
 
+    fn delay(&mut self, round_trip: Duration) {
+        self.shared.gate().delay = round_trip;
+    }
+
     fn settle(&mut self) {
         self.errands.flush();
     }

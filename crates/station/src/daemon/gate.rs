@@ -2,6 +2,7 @@
 //! which the rover is silent, as it may be at any moment.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quiet_mesh_core::{Block, Cues, PhaseKind, Plan, Run, Slot, Time};
 use quiet_mesh_radio::{Fix, Planning};
@@ -58,6 +59,8 @@ pub(super) struct Gate {
     /// The first run of an announced epoch that the station is not part of.
     pub shut_out_from: Option<Run>,
     pub clock: Timekeeper,
+    /// How long the radio's clock last took to answer.
+    pub delay: Duration,
     bad_reading: Option<BadReading>,
     bad_fix: Option<Silence>,
 }
@@ -73,6 +76,7 @@ impl Gate {
             after_next: None,
             former: Vec::new(),
             shut_out_from: None,
+            delay: Duration::ZERO,
             bad_reading: None,
             bad_fix: None,
         }
@@ -111,7 +115,8 @@ impl Gate {
 
     /// Takes a reading, unless it is not believed.
     pub fn advance(&mut self, now: Time, clock_waits: bool) -> Result<(), BadReading> {
-        let read = (self.clock).read(now, self.draws.run(), Pace::now(clock_waits));
+        let pace = Pace::now(clock_waits).delayed(self.delay);
+        let read = self.clock.read(now, self.draws.run(), pace);
         self.bad_reading = read.err();
         if self.is_in_epoch() {
             self.draws.advance_to(now.run().unwrap_or(0));

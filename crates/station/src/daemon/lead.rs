@@ -2,7 +2,8 @@
 //!
 //! A reading may be late, since it waited while the station was paused or names a block that began
 //! long ago. It is never early. So only two readings that kept pace with each other tell the lead.
-//! Even those may have waited equally long, so the ceiling stays above what earlier ones have shown.
+//! Even those may have waited equally long, so the ceiling stays above what earlier ones have shown,
+//! and allows for the time that the line took to answer.
 
 /// Readings that are closer than this may both have waited in one buffer.
 const LEAST_SPAN: i128 = 200_000_000;
@@ -57,8 +58,8 @@ impl Lead {
         self.agreed.map(|lead| uptime + lead)
     }
 
-    /// Takes a `reading` that is believed.
-    pub fn note(&mut self, reading: i128, uptime: i128) {
+    /// Takes a `reading` that is believed, over a line with that `delay`.
+    pub fn note(&mut self, reading: i128, delay: i128, uptime: i128) {
         let (lead, drift) = (reading - uptime, (uptime - self.uptime) / DRIFT);
         let floor = self.floor.map_or(lead, |it| lead.max(it - drift));
         (self.ceiling, self.floor, self.uptime) = (self.ceiling + drift, Some(floor), uptime);
@@ -66,7 +67,8 @@ impl Lead {
         let (jitter, span) = ((lead - earlier).abs(), uptime - then);
         if span >= LEAST_SPAN && jitter < MOST_JITTER.min(span / 2) {
             let agreed = lead.max(earlier);
-            (self.agreed, self.ceiling) = (Some(agreed), self.ceiling.min(agreed.max(floor)));
+            self.ceiling = self.ceiling.min(floor.max(agreed + delay));
+            self.agreed = Some(agreed);
         }
         if span >= LEAST_SPAN || jitter >= MOST_JITTER {
             self.candidate = Some((lead, uptime));

@@ -45,6 +45,8 @@ pub(super) struct Pace {
     uptime: Duration,
     /// A virtual clock may run at any speed while it is not heard.
     is_virtual: bool,
+    /// The line may have held every reading up for this long.
+    delay: Duration,
 }
 
 impl Pace {
@@ -52,7 +54,15 @@ impl Pace {
         let uptime = clock_gettime(ClockId::Boottime)
             .try_into()
             .unwrap_or_default();
-        Pace { uptime, is_virtual }
+        Pace {
+            uptime,
+            is_virtual,
+            ..Pace::default()
+        }
+    }
+
+    pub fn delayed(self, delay: Duration) -> Self {
+        Pace { delay, ..self }
     }
 
     fn ns(self) -> i128 {
@@ -310,6 +320,9 @@ impl Timekeeper {
 
     fn note_pace(&mut self, now: Time, keys_run: Run, pace: Pace) {
         let (calendar, uptime) = (&self.calendar, pace.ns());
+        // To believe a step of more than this could cost more runs than to doubt it.
+        let most_ns = RUNS_OF_PROOF * calendar.timing.period_ns;
+        let delay_ns = pace.delay.as_nanos().min(most_ns.into()) as i128;
         self.heard_at = pace.is_virtual.then_some(pace.uptime);
         match now {
             _ if pace.is_virtual => self.lead = None,
@@ -317,10 +330,15 @@ impl Timekeeper {
                 // A reading stands until the next is due.
                 let next = calendar.timing.block_at(slot).map(|it| it.end_slot());
                 let bound = next.map_or(calendar.ns_at(run + 1, 0), |it| calendar.ns_at(run, it));
-                let lead = self.lead.get_or_insert(Lead::new(bound, uptime));
-                lead.note(calendar.ns_at(run, slot), uptime);
+                let lead = self.lead.get_or_insert(Lead::new(bound + delay_ns, uptime));
+                lead.note(calendar.ns_at(run, slot), delay_ns, uptime);
             }
-            _ => self.lead = Some(Lead::new(calendar.ns_at(keys_run + 1, 0), uptime)),
+            _ => {
+                self.lead = Some(Lead::new(
+                    calendar.ns_at(keys_run + 1, 0) + delay_ns,
+                    uptime,
+                ))
+            }
         }
     }
 }
@@ -362,7 +380,7 @@ mod tests {
             let ns = self.0.calendar.ns_at(run, slot) as i64 + (late_s + 5000) * 1_000_000_000;
             Pace {
                 uptime: Duration::from_nanos(ns as u64),
-                is_virtual: false,
+                ..Pace::default()
             }
         }
 
@@ -409,20 +427,25 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a right clock is doubted")]
-    fn known_issue_a_timely_reading_is_believed_after_late_ones_since_the_start() {
-        let is_believed_after = |late_s| {
+    fn a_timely_reading_is_believed_after_ones_that_were_as_late_as_the_line_was_slow() {
+        let is_believed_after = |late_s, delay_s| {
             let mut class = Class::new(3, 1, 2, 3);
             class.period_s = 8;
             let mut clock = Real(keeper_at(Timing::of(&class), Time::BeforeFirstRun));
             let deadline = clock.0.calendar.timing.slots_per_run;
             for (run, slot) in [(0, 0), (0, deadline), (1, 0), (1, deadline)] {
-                assert!(clock.read(run, slot, late_s));
+                let pace = (clock.pace(run, slot, late_s)).delayed(Duration::from_secs(delay_s));
+                assert!(clock.0.read(Time::At { run, slot }, 0, pace).is_ok());
             }
-            clock.read(2, 0, 0)
+            clock.read(2 + late_s as Run / 8, 0, 0)
         };
-        assert!(is_believed_after(1));
-        assert!(is_believed_after(3), "a right clock is doubted");
+        for (late_s, delay_s) in [(1, 0), (3, 3), (15, 15)] {
+            assert!(is_believed_after(late_s, delay_s), "{late_s} s");
+        }
+        // These are steps of the clock.
+        for (late_s, delay_s) in [(3, 0), (6, 3), (20, 1000)] {
+            assert!(!is_believed_after(late_s, delay_s), "{late_s} s");
+        }
     }
 
     #[test]
@@ -473,7 +496,7 @@ mod tests {
             let uptime = Duration::from_nanos(periods * timing.period_ns);
             let pace = Pace {
                 uptime,
-                is_virtual: false,
+                ..Pace::default()
             };
             keeper.lose_time();
             let read = keeper.read(Time::At { run, slot: 0 }, 0, pace);

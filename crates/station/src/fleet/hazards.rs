@@ -8,7 +8,7 @@ use anyhow::Result;
 use quiet_mesh_core::{Catalog, Timing, quorum_of};
 
 use super::epochs::{Epochs, current};
-use super::{Identity, Installed};
+use super::{Identity, Installed, Roster};
 use crate::Folder;
 
 /// What `rekey` weighs before it installs an epoch.
@@ -23,6 +23,8 @@ pub struct Hazards {
     /// The seconds by which its first run is later than the station would play that run, if it takes
     /// back an epoch that the station holds, and is a period off or cuts into the run before.
     pub leap_s: Option<i64>,
+    /// The waiting epoch that it takes back, if there is no such leap once that has begun.
+    pub timed_by: Option<u32>,
     /// An epoch that it supersedes, and that would have begun before it.
     pub puts_off: Option<Installed>,
     /// The last epoch that the fleet may be in until it begins, if the station knows of none so late.
@@ -43,13 +45,11 @@ impl Hazards {
         }
         let rosters = || epochs.all().map(|it| &it.card.roster);
         let before = (rosters().skip(1).filter(|it| it.leads_to(&new)).last()).unwrap_or(own);
-        let leap_ns = new.start_ns(new.first_run) - before.start_ns(new.first_run);
-        let [was, is] = [before, &new].map(|it| Timing::of(&it.class));
-        // An epoch's runs may be put off by up to a period, to keep clear of another's.
-        let is_far = leap_ns.unsigned_abs() >= was.period_ns.max(is.period_ns).into();
-        let idle_ns = was.period_ns - was.ns_at(was.slots_per_run);
-        let cuts_in = was.period_ns != is.period_ns && -leap_ns > idle_ns.into();
-        let is_leap = rosters().any(|it| new.takes_back(it.epoch)) && (is_far || cuts_in);
+        let leap_s =
+            leap_between(before, &new).filter(|_| rosters().any(|it| new.takes_back(it.epoch)));
+        let is_timed_by =
+            |it: &&Roster| new.takes_back(it.epoch) && leap_between(it, &new).is_none();
+        let timed_by = leap_s.and(rosters().skip(1).find(is_timed_by));
         let is_put_off =
             |it: &&Identity| it.first_run() < new.first_run && !it.card.roster.leads_to(&new);
         let next = epochs.standing().next.map(|it| &epochs.waiting[it]);
@@ -62,9 +62,21 @@ impl Hazards {
             taken_back: new.takes_back(own.epoch).then(|| Installed::of(own)),
             outnumbered_quorum: (new.is_outnumbered())
                 .then(|| quorum_of(new.rovers_since(new.epoch).count())),
-            leap_s: is_leap.then_some(leap_ns.div_euclid(1_000_000_000) as i64),
+            leap_s,
+            timed_by: timed_by.map(|it| it.epoch),
             puts_off: (next.filter(is_put_off)).map(|it| Installed::of(&it.card.roster)),
             lacked: earlier.filter(is_lacked).max(),
         })
     }
+}
+
+/// The seconds by which `new` starts its first run later than `before` would, if that is a period off or
+/// cuts into the run before.
+fn leap_between(before: &Roster, new: &Roster) -> Option<i64> {
+    let leap_ns = new.start_ns(new.first_run) - before.start_ns(new.first_run);
+    let [was, is] = [before, new].map(|it| Timing::of(&it.class));
+    // An epoch's runs may be put off by up to a period, to keep clear of another's.
+    let is_far = leap_ns >= was.period_ns.max(is.period_ns).into();
+    let cuts_in = -leap_ns > (was.period_ns - was.ns_at(was.slots_per_run)).into();
+    (is_far || cuts_in).then_some(leap_ns.div_euclid(1_000_000_000) as i64)
 }

@@ -31,4 +31,6 @@ pub(crate) use provision::SEEDED;
 pub use provision::{Secret, announce, provision, provision_after, random_secret};
 pub use roster::Roster;
 pub use succession::RosterChanges;
-pub use timeliness::{Spreading, catch_up, check_time_to_spread, enter_begun_epochs};
+pub use timeliness::{
+    Spreading, catch_up, check_time_to_spread, enter_begun_epochs, enter_on_trust,
+};

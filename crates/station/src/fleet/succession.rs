@@ -199,21 +199,23 @@ impl Roster {
         last: &Roster,
         changes: &RosterChanges,
     ) -> Result<()> {
-        let timing = |roster: &Roster| -> Result<_> {
+        for roster in [last, self] {
             roster.class.validate().context("the class is not valid")?;
-            Ok(Timing::of(&roster.class))
-        };
-        let (was, is) = (timing(last)?, timing(self)?);
-        let latest = Calendar::new(&was, last.shift_ns);
+        }
+        let begun = changes.taken_back_has_begun.map(|epoch| {
+            let begun = (history.since(last))
+                .find(|it| it.roster.epoch == epoch && it.roster.first_run < self.first_run);
+            begun.map(|it| it.calendar).with_context(|| {
+                format!("--taken-back-has-begun: this epoch takes back no epoch {epoch} that begins before it")
+            })
+        });
+        let (begun, latest) = (begun.transpose()?, last.calendar());
+        // With one period, the last epoch's part of it may be the only one that is clear of the begun one's.
+        let in_turn =
+            begun.filter(|it| it.has_period_of(&latest) && it.has_period_of(&self.calendar()));
         let old = match last.old_calendar.filter(|_| !changes.has_committed) {
-            _ if let Some(epoch) = changes.taken_back_has_begun => {
-                let begun = (history.since(last))
-                    .find(|it| it.roster.epoch == epoch && it.roster.first_run < self.first_run);
-                let begun = begun.with_context(|| {
-                    format!("--taken-back-has-begun: this epoch takes back no epoch {epoch} that begins before it")
-                });
-                begun?.calendar
-            }
+            _ if in_turn.is_some() => latest,
+            _ if let Some(begun) = begun => begun,
             Some(old) if self.first_run <= last.first_run => old,
             Some(_) => bail!(
                 "epoch {} changes the period, so the time of a later run depends on whether it begins: supersede it with a --first-run of {} or less, or wait until it has committed a run and say --has-committed",
@@ -222,14 +224,24 @@ impl Roster {
             ),
             None => latest,
         };
-        let calendar = old.continued(&is, self.first_run);
+        let calendar = old.continued(&Timing::of(&self.class), self.first_run);
         let calendar = calendar.context("the first run is centuries away")?;
         self.old_calendar = (calendar.shift_ns != old.shift_ns).then_some(old);
         self.shift_ns = calendar.shift_ns;
         self.spent_air = [last.spent_air.clone(), history.air_unknown_to(last)].concat();
-        if (self.fence.is_none() && last.fence.is_none()) || !self.is_out_of_step_with(last) {
-            return Ok(());
+        if (self.fence.is_some() || last.fence.is_some()) && self.is_out_of_step_with(last) {
+            self.keep_clear(old, last, changes)?;
         }
+        if let Some(begun) = in_turn {
+            self.shift_ns = self.calendar().in_turn_with(&begun).shift_ns;
+        }
+        Ok(())
+    }
+
+    /// Puts the runs off to a part of the period that neither `old` nor any earlier epoch has used.
+    fn keep_clear(&mut self, old: Calendar, last: &Roster, changes: &RosterChanges) -> Result<()> {
+        let (calendar, latest) = (self.calendar(), last.calendar());
+        let [was, is] = [last, self].map(|it| Timing::of(&it.class));
         let clear_of = match calendar.clear_of(&[old, latest]) {
             Some(_) => Calendar::clear_of,
             None => Calendar::interleaved_with,

@@ -1,9 +1,11 @@
 //! A station on a scripted radio, whose clock does what no sound channel's would.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::thread::sleep;
+use std::time::Duration;
 
 use quiet_mesh_client::RunStatus;
-use quiet_mesh_core::{MAX_RUN_JUMP, Run, Time};
+use quiet_mesh_core::{MAX_RUN_JUMP, Run, Time, Timing};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
 use quiet_mesh_station::Folder;
@@ -138,4 +140,32 @@ fn the_latest_run_is_flagged_unless_the_radio_confirms_the_time() {
         ToStation::Time(start(9)),
     ];
     assert_eq!(latest(&woken), (8, false));
+}
+
+#[test]
+fn a_timely_reading_is_believed_after_a_line_was_slow_since_the_start() {
+    let mut roster = rovers(3);
+    roster.class.period_s = 4;
+    let timing = Timing::of(&roster.class);
+    assert_eq!(timing.period_ns, 4_000_000_000);
+    let (_site, script) = Script::start(&roster);
+    let mut radio = script.attach(&[]);
+    assert!(radio.read(&mut [0; 4096]).unwrap() > 0);
+    // All that the radio says is 3 s late, until the start of run 2.
+    sleep(Duration::from_secs(3));
+    let welcome = encoded(&[ToStation::Welcome(Clock::Real)]);
+    radio.write_all(&welcome).unwrap();
+    let mut plays = |run| {
+        let (block, place) = (0, Default::default());
+        let time = ToStation::Time(Time::At { run, slot: 0 });
+        let messages = encoded(&[time, ToStation::AskPlan { run, block, place }]);
+        radio.write_all(&messages).unwrap();
+        answers(&mut radio, 1).unwrap()[0]
+    };
+    assert!(plays(0));
+    sleep(Duration::from_secs(4));
+    assert!(plays(1));
+    sleep(Duration::from_secs(1));
+    assert!(plays(2), "a right clock is doubted");
+    assert!(!plays(9), "a leap is believed");
 }
