@@ -9,11 +9,12 @@ Plays in which the first run started within the last silence, or later, lost not
 **Cause.** The take-back had the timing of the epoch that it follows, so `keep_time` gave it that epoch's calendar. `Hazards::of` looked for a cut only where the two periods differ.
 With `--taken-back-has-begun`, `provision` looked for a part of the period that neither epoch has used, and there was none.
 
-**Fix.** `rekey` refuses every cut, and names `--taken-back-has-begun`. Where the period stays the same, that option now keeps the part of the period that the take-back has without it, and moves the run numbers by whole periods until no run cuts in.
-No schedule depends on a run's number, so the air is shared as before.
+**Fix.** If the first run could start inside a run of an epoch that is taken back, `provision` puts every run off by one whole period. The take-back keeps its part of the period, and no schedule depends on a run's number, so the air is shared as before.
+`--taken-back-has-begun` now gives the same calendar, and `rekey` refuses a cut whatever the periods are.
 
-**Test.** `a_take_back_with_the_same_period_keeps_clear_of_the_run_before`, seen to fail without the fix. Its control is `a_take_back_whose_period_holds_two_runs_keeps_clear_of_the_run_before`.
+**Test.** `a_take_back_with_the_same_period_keeps_clear_of_the_run_before`. Without the fix its first run was seen to start inside the run before. Its control is `a_take_back_whose_period_holds_two_runs_keeps_clear_of_the_run_before`.
 
-**Cost.** Such a take-back waits for up to one period before its first run. A station that has missed both epochs then has other run numbers, so it needs `--catch-up`, as `provision` says.
+**Cost.** On a fence whose run takes over half of its period, such a take-back waits for up to one period before its first run. A station that has missed both epochs then has other run numbers, so it needs `--catch-up`, as `provision` says.
 
-**An option that lost.** `provision` could always move the numbers. But it does not know whether the epoch has begun, and every station that was away would pay that cost for nothing.
+**An attempt that lost.** At first only `--taken-back-has-begun` moved the runs, and `rekey` refused the cut without it. That spared the cost where the epoch had not begun.
+But it refused take-backs that follow the manual, such as that of an added rover in `the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept`.

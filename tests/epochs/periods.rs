@@ -118,7 +118,7 @@ fn in_an_erased_part_of(period_s: u64) -> (Fleet, i64) {
     fleet.run("provision mesh --out fleet");
     fleet.change_scenario(|it| it.class.save_ms = 198);
     fleet.make("wrong", "fleet", 1, "");
-    fleet.run("rekey fleet/station-0 --from wrong");
+    fleet.give([0, 1], "wrong");
     fleet.start_channel("virtual");
     fleet.start_station(0);
     fleet.play_through(0);
@@ -136,21 +136,20 @@ fn a_take_back_whose_period_holds_two_runs_keeps_clear_of_the_run_before() {
     fleet.make("right", "fleet", 20, "");
     fleet.run("rekey fleet/station-0 --from right");
     assert!(end_ns <= fleet.start_ns("right", 20));
+    assert_eq!(fleet.start_ns("right", 20), fleet.start_ns("fleet", 20));
 }
 
 #[test]
 fn a_take_back_with_the_same_period_keeps_clear_of_the_run_before() {
-    let (fleet, end_ns) = in_an_erased_part_of(2);
-    let cure = "--taken-back-has-begun 1";
-    fleet.make("inside", "fleet", 20, "");
-    assert!(fleet.start_ns("inside", 20) < end_ns);
-    fleet.refuses("rekey fleet/station-0 --from inside", cure);
-    fleet.erase("inside");
-    fleet.make("right", "fleet", 20, cure);
-    fleet.run("rekey fleet/station-0 --from right");
-    assert!(end_ns <= fleet.start_ns("right", 20));
-    // So it is as clear of epoch 1's frames as epoch 0 was.
-    assert_eq!(fleet.start_ns("right", 20), fleet.start_ns("fleet", 21));
+    for options in ["", "--taken-back-has-begun 1"] {
+        let (fleet, end_ns) = in_an_erased_part_of(2);
+        fleet.make("right", "fleet", 20, options);
+        assert!(end_ns <= fleet.start_ns("right", 20));
+        // So it is as clear of epoch 1's frames as epoch 0 was.
+        assert_eq!(fleet.start_ns("right", 20), fleet.start_ns("fleet", 21));
+        // Station 1 holds epoch 1, and has not begun it.
+        fleet.give([0, 1], "right");
+    }
 }
 
 /// Every station was given an epoch that doubles the period from run 4, and station 3 was stopped after

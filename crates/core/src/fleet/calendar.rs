@@ -54,6 +54,11 @@ impl Calendar {
         self.period_ns == other.period_ns
     }
 
+    /// Whether each run starts within a period of the same run in `other`.
+    pub fn is_near(&self, other: &Calendar) -> bool {
+        self.shift_ns.abs_diff(other.shift_ns) < self.period_ns
+    }
+
     /// This calendar, moved by whole periods so that each run is the first to start once the run before
     /// has ended in `other`, which has the same period.
     pub fn in_turn_with(self, other: &Calendar) -> Self {

@@ -11,8 +11,8 @@ use super::faults::Duty;
 use super::former::StepBack;
 use super::gate::Gate;
 use super::{Shared, State, random_salt};
-use crate::fleet::{Identity, Outlook, ShutOut, epochs, signed_serial};
-use crate::{Folder, install_announcement};
+use crate::Folder;
+use crate::fleet::{Identity, Outlook, ShutOut, epochs, install_heard, signed_serial};
 
 impl Disk {
     /// Pieces that give nothing are no fault: others follow.
@@ -29,10 +29,11 @@ impl Disk {
                 courier.expect(serial, fountain);
             }
         }
-        let installed = install_announcement(&self.folder, &bytes, &self.catalog);
+        let company = shared.lock().company;
+        let installed = install_heard(&self.folder, &bytes, company, &self.catalog);
         self.find_next_epoch(shared)?;
         match installed.map_err(|error| error.downcast::<ShutOut>()) {
-            Ok(_) => Ok(()),
+            Ok(()) => Ok(()),
             Err(Ok(shut_out)) => {
                 // A disk that could not keep it must not keep the station on the air.
                 let mut state = shared.lock();

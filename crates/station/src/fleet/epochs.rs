@@ -8,12 +8,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use quiet_mesh_core::{Catalog, Fleet, StationId};
 
+use super::courier::missed_mark;
 use super::identity::{ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
 use super::standing::{Standing, standing};
 use super::{Identity, Roster};
 use crate::Folder;
-use crate::folder::{absent_is_fine, create_private_folder, give_to_owner_of, sync};
+use crate::folder::{
+    absent_is_fine, create_private_file, create_private_folder, give_to_owner_of, sync,
+};
 
 /// Starts the name of a folder in which an epoch lies while it is being copied in.
 const INCOMING: &str = "incoming";
@@ -131,10 +134,11 @@ impl<'a> Epochs<'a> {
         standing(in_force.id(), &in_force.card.roster, &waiting, refused)
     }
 
-    /// Has `write` make an epoch, puts it in its place once it is whole on the disk, and erases any
+    /// Has `write` make the epoch of `roster`, puts it in its place once it is whole on the disk, and erases any
     /// that it supersedes.
     pub fn install(
         &self,
+        roster: &Roster,
         catalog: &Catalog,
         write: impl FnOnce(&Path) -> io::Result<()>,
     ) -> Result<()> {
@@ -147,6 +151,7 @@ impl<'a> Epochs<'a> {
             create_private_folder(&incoming)
                 .and_then(|()| give_to_owner_of(&home, &incoming))
                 .and_then(|()| write(&incoming))
+                .and_then(|()| self.mark_missed(roster, &incoming))
                 .and_then(|()| give_to_owner_of(&home, &incoming))
                 .with_context(cannot)?;
             let new = Identity::load(&incoming, catalog)?;
@@ -154,6 +159,14 @@ impl<'a> Epochs<'a> {
             self.put_in_place(&new).with_context(cannot)
         };
         install().inspect_err(|_| erase_incoming(self.folder))
+    }
+
+    /// Notes in `path` which of the epochs before `new` the station has never held.
+    fn mark_missed(&self, new: &Roster, path: &Path) -> io::Result<()> {
+        let last = self.last();
+        let is_missed = |&epoch: &u32| epoch > last.fleet.epoch() || last.has_missed(epoch);
+        (new.old_quorums.iter().map(|it| it.0).filter(is_missed))
+            .try_for_each(|it| create_private_file(&path.join(missed_mark(it)), &[]).map(drop))
     }
 
     fn put_in_place(&self, new: &Identity) -> Result<()> {

@@ -75,8 +75,10 @@ impl Hazards {
 fn leap_between(before: &Roster, new: &Roster) -> Option<i64> {
     let leap_ns = new.start_ns(new.first_run) - before.start_ns(new.first_run);
     let [was, is] = [before, new].map(|it| Timing::of(&it.class));
-    // An epoch's runs may be put off by up to a period, to keep clear of another's.
-    let is_far = leap_ns >= was.period_ns.max(is.period_ns).into();
+    // An epoch's runs may be put off by up to a period, to keep clear of another's. With the same
+    // period they may wait for one more, in case an epoch that is taken back has begun.
+    let periods = 1 + u64::from(was.period_ns == is.period_ns);
+    let is_far = leap_ns >= (periods * was.period_ns.max(is.period_ns)).into();
     let cuts_in = -leap_ns > (was.period_ns - was.ns_at(was.slots_per_run)).into();
     (is_far || cuts_in).then_some(leap_ns.div_euclid(1_000_000_000) as i64)
 }

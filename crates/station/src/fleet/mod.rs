@@ -1,6 +1,7 @@
 //! What a fleet is provisioned with, and how that lies in its stations' folders.
 
 mod announcement;
+mod company;
 mod courier;
 pub(crate) mod epochs;
 mod hazards;
@@ -19,11 +20,12 @@ mod taken_back;
 mod terrain;
 mod timeliness;
 
+pub(crate) use company::Company;
 pub use epochs::{epoch_of, fleet_of, station_of};
 pub use hazards::Hazards;
 pub(crate) use identity::Identity;
-pub(crate) use install::signed_serial;
 pub use install::{Installed, install_announcement, install_epoch, is_replaced_in};
+pub(crate) use install::{install_heard, signed_serial};
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
 pub(crate) use outlook::{Outlook, ShutOut};

@@ -41,8 +41,7 @@ pub(super) fn standing(
     let is_reinstated = latest.is_some()
         && !last.has_stayed_since(in_force.epoch, id)
         && last.oldest_that_counts() > in_force.epoch;
-    let is_counted = |it: &Roster| last.old_quorums.iter().any(|old| old.0 == it.epoch);
-    let refused = refused.filter(|it| latest.is_none() || is_counted(it));
+    let refused = refused.filter(|it| latest.is_none() || last.includes(it.epoch));
     Standing {
         next: step.or(latest),
         latest,
@@ -66,7 +65,12 @@ impl Roster {
 
     /// Whether this epoch allows for the fleet being in `epoch` until it begins.
     pub(super) fn may_follow(&self, epoch: u32) -> bool {
-        self.old_quorums.iter().any(|it| it.0 == epoch) || self.takes_back(epoch)
+        self.includes(epoch) || self.takes_back(epoch)
+    }
+
+    /// The same, if it keeps that one's changes.
+    pub(super) fn includes(&self, epoch: u32) -> bool {
+        self.old_quorums.iter().any(|it| it.0 == epoch)
     }
 
     /// The latest epoch before this one that it knows to have committed.

@@ -211,8 +211,9 @@ impl Roster {
         });
         let (begun, latest) = (begun.transpose()?, last.calendar());
         // With one period, the last epoch's part of it may be the only one that is clear of the begun one's.
-        let in_turn =
-            begun.filter(|it| it.has_period_of(&latest) && it.has_period_of(&self.calendar()));
+        let own = self.calendar();
+        let keeps_period = |it: &Calendar| it.has_period_of(&latest) && it.has_period_of(&own);
+        let in_turn = begun.filter(keeps_period);
         let old = match last.old_calendar.filter(|_| !changes.has_committed) {
             _ if in_turn.is_some() => latest,
             _ if let Some(begun) = begun => begun,
@@ -232,9 +233,13 @@ impl Roster {
         if (self.fence.is_some() || last.fence.is_some()) && self.is_out_of_step_with(last) {
             self.keep_clear(old, last, changes)?;
         }
-        if let Some(begun) = in_turn {
-            self.shift_ns = self.calendar().in_turn_with(&begun).shift_ns;
-        }
+        // The first run waits for the run before, in any epoch that is taken back and may have begun.
+        let own = self.calendar();
+        let may_begin = (history.since(last)).filter(|it| it.roster.first_run < self.first_run);
+        let near =
+            (may_begin.map(|it| it.calendar)).filter(|it| keeps_period(it) && it.is_near(&own));
+        let shift_ns = |other: Calendar| own.in_turn_with(&other).shift_ns;
+        self.shift_ns = in_turn.map_or(near.map(shift_ns).fold(own.shift_ns, i64::max), shift_ns);
         Ok(())
     }
 
