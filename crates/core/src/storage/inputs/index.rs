@@ -26,7 +26,7 @@ pub(crate) struct Index {
     pub keys_from: Run,
 }
 
-/// The inputs of one start, up to any failed write or long pause. Each earlier one is a
+/// The inputs of one start, up to any failed write, long pause or new generation of keys. Each earlier one is a
 /// [`Record::Session`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Session {
@@ -119,9 +119,12 @@ impl Index {
     }
 
     /// Lets the older generation go, once the newer alone has a day's keys and [`KEYS_KEPT`].
-    pub fn expire(&mut self, next_run: Run, runs_per_day: Run) {
+    /// Returns whether it does.
+    pub fn expire(&mut self, next_run: Run, runs_per_day: Run) -> bool {
         let newer = self.generation;
-        if self.keys - newer.keys_before >= KEYS_KEPT && next_run > newer.first_run + runs_per_day {
+        let is_full =
+            self.keys - newer.keys_before >= KEYS_KEPT && next_run > newer.first_run + runs_per_day;
+        if is_full {
             self.keys_from = self.keys_from.max(newer.first_run + 1);
             self.generation = Generation {
                 number: (newer.number + 1) % KEY_GENERATIONS,
@@ -129,6 +132,7 @@ impl Index {
                 keys_before: self.keys,
             };
         }
+        is_full
     }
 }
 

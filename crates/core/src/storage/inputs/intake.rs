@@ -212,8 +212,10 @@ impl Intake {
     ) -> (Staged, Write) {
         let (ledger, fields) = (&head.ledger, &head.fields);
         // A wrong clock must not make a day of it. One that has jumped leaves a station recovering.
-        if self.sound_from.is_some() || first_run <= count(self.sure_run) {
-            self.index.expire(first_run, self.runs_per_day);
+        let is_proven = self.sound_from.is_some() || first_run <= count(self.sure_run);
+        if is_proven && self.index.expire(first_run, self.runs_per_day) {
+            // One sum covers a session's keys, so they must expire together.
+            self.abandon_session();
         }
         let mut staged = Staged {
             first_run,
@@ -448,23 +450,40 @@ mod tests {
     use super::*;
     use crate::KEYS_KEPT;
 
+    fn sure_of(run: Run) -> Intake {
+        Intake {
+            index: Index::default(),
+            session: 0,
+            key_sum: 0,
+            sole_from: 0,
+            sound_from: None,
+            sure_run: Some(run),
+            runs_per_day: 144,
+            season: 0,
+            recent: VecDeque::new(),
+        }
+    }
+
     #[test]
     fn no_key_expires_on_a_clock_that_is_not_proven() {
         let keys_from = [3, 900].map(|sure_run| {
-            let mut intake = Intake {
-                index: Index::default(),
-                session: 0,
-                key_sum: 0,
-                sole_from: 0,
-                sound_from: None,
-                sure_run: Some(sure_run),
-                runs_per_day: 144,
-                season: 0,
-                recent: VecDeque::new(),
-            };
+            let mut intake = sure_of(sure_run);
             intake.index.keys = KEYS_KEPT;
             intake.stage([], 901, &Head::default()).0.index.keys_from
         });
         assert_eq!(keys_from, [0, 1]);
+    }
+
+    /// Otherwise a log that has dropped a session's oldest keys would pass for one that was lost.
+    #[test]
+    fn no_session_s_key_sum_spans_two_generations_of_keys() {
+        let sums = [KEYS_KEPT - 1, KEYS_KEPT].map(|keys| {
+            let mut intake = sure_of(900);
+            (intake.index.keys, intake.key_sum) = (keys, 7);
+            (intake.index.session.id, intake.session) = (1, 1);
+            let staged = intake.stage([], 901, &Head::default()).0;
+            (staged.index.session.id == 1, staged.key_sum)
+        });
+        assert_eq!(sums, [(true, 7), (false, 0)]);
     }
 }
