@@ -534,7 +534,8 @@ impl Account {
             recovered(&self.saver.head, row, shelf::season(&self.book));
         ledger.owns_from(run + 1);
         let head = &self.saver.head;
-        recovery.may_be_a_copys = row == latest && head.may_be_a_copys(self.book.row(self.id));
+        recovery.may_be_a_copys =
+            row == latest && head.may_be_a_copys(self.book.row(self.id), &recovery);
         let stranded = head.stranded_sessions(since);
         if !self.settle(ledger, outcome) {
             return false;

@@ -15,6 +15,9 @@ use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
 /// Claims may always lengthen a motion by its room divided by this, and so may birthmarks.
 const SALTS_SHARE: usize = 8;
 
+/// Birthmarks get more room than that if they would otherwise be shorter than this.
+const LEAST_BIRTHMARK_BITS: u32 = 8;
+
 /// All that a run's result and the next book follow from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Motion {
@@ -71,7 +74,7 @@ impl Motion {
         }
         // Nearly every row of a fleet's first motion has a birthmark, and no run is sized for that.
         let len = |bits| motion.with_birthmarks_of(bits).to_bytes(fleet).len();
-        let room = room + room / SALTS_SHARE;
+        let room = len(LEAST_BIRTHMARK_BITS).clamp(room + room / SALTS_SHARE, 2 * room);
         let bits = (2..=Salt::BITS).rfind(|&bits| len(bits) <= room);
         Ok(motion.with_birthmarks_of(bits.unwrap_or(1)))
     }

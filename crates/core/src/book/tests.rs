@@ -118,6 +118,25 @@ fn a_first_motion_keeps_as_much_of_each_birthmark_as_it_has_room_for() {
 }
 
 #[test]
+fn a_first_motion_that_is_over_its_room_still_tells_copies_apart() {
+    let fleet = fleet(&["census"]);
+    let base = Book::new(&fleet);
+    let birthmark = |id: StationId| entry::birthmark(mix(2, id.into()));
+    let draft = |has_birthmarks: bool, room| {
+        let entries = Vec::from_iter((0..ROVERS).map(|id| {
+            let mut entry = entry(&base, mix(1, id.into()) as u32, 0);
+            entry.birthmark = has_birthmarks.then(|| birthmark(id));
+            (id, entry)
+        }));
+        Motion::draft(&fleet, 0, papers(&base, &entries), room).unwrap()
+    };
+    let room = draft(false, usize::MAX).to_bytes(&fleet).len() * 3 / 4;
+    let book = draft(true, room).book;
+    assert!((0..ROVERS).all(|id| book.row(id).has_birthmark(birthmark(id))));
+    assert!((0..ROVERS).all(|id| !book.row(id).has_birthmark(birthmark(id) ^ 1 << 8)));
+}
+
+#[test]
 fn entries_that_name_a_newer_book_are_left_out_and_do_not_count() {
     let fleet = fleet(&["census"]);
     let base = Book::new(&fleet);

@@ -131,9 +131,11 @@ impl Head {
 
     /// Whether either a copy of the rover's new folder has written `row`, or the whole folder was put
     /// back, and nothing shows which. A later term would show a claim.
-    pub fn may_be_a_copys(&self, row: Row) -> bool {
+    pub fn may_be_a_copys(&self, row: Row, recovery: &Recovery) -> bool {
         let is_old = self.was_put_back || self.ledger.notes.may_lack_entry;
-        self.lacks_birthmark(row) && row.stamped.term == 0 && !is_old
+        // Up to format 7 a new rover drew no birthmark.
+        let is_unmarked = recovery.disk_was_old && !self.ledger.was_counted();
+        (self.lacks_birthmark(row) || is_unmarked) && row.stamped.term == 0 && !is_old
     }
 
     /// The sessions that took inputs for a run beyond a restart after `since`, so on a wrong clock, and

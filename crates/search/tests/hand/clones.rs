@@ -17,6 +17,15 @@ fn fleet(tally: u32) -> (Setup, Vec<Host>) {
     (setup, stations)
 }
 
+/// Station 0 with no birthmark.
+fn start_as_0_5_0(setup: &Setup, salt: u64, tally: u32) -> Host {
+    let mut station = start(setup, 0, salt, tally);
+    station.node.forget_birthmark();
+    // That is saved with its next write.
+    station.submit(0, &Input::add(0));
+    station
+}
+
 fn is_reported(stations: &[Host]) -> bool {
     let mut events = stations.iter().flat_map(|station| &station.events);
     events.any(|event| matches!(event, Event::CloneHeard(_)))
@@ -121,9 +130,12 @@ fn a_new_folder_that_has_seen_its_row_empty_keeps_what_its_copy_has_had_counted_
 
 #[test]
 fn a_new_folder_that_was_off_while_its_copy_ran_does_not_call_its_own_input_counted() {
-    for runs_off in [1, 3] {
+    for (runs_off, has_birthmark) in [(1, true), (3, true), (1, false), (3, false)] {
         let (setup, mut stations) = fleet(100);
-        let original = start(&setup, 0, 2, 7);
+        let original = match has_birthmark {
+            true => start(&setup, 0, 2, 7),
+            false => start_as_0_5_0(&setup, 2, 7),
+        };
         let receipt = original.events.iter().find_map(|it| match it {
             Event::Answer { answer, .. } => Some(answer.clone().unwrap().receipt),
             _ => None,
@@ -140,8 +152,18 @@ fn a_new_folder_that_was_off_while_its_copy_ran_does_not_call_its_own_input_coun
 
 #[test]
 fn a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
+    restart_before_the_first_book(|setup| start(setup, 0, 2, 0));
+}
+
+#[test]
+#[should_panic(expected = "the copy's tally is gone")]
+fn known_issue_a_new_folder_that_is_upgraded_before_its_first_book_keeps_its_copys_tally() {
+    restart_before_the_first_book(|setup| start_as_0_5_0(setup, 2, 7));
+}
+
+fn restart_before_the_first_book(original: impl Fn(&Setup) -> Host) {
     let (setup, mut stations) = fleet(100);
-    let mut original = [start(&setup, 0, 2, 0)];
+    let mut original = [original(&setup)];
     play(&setup, &mut stations, 0..1, &[100]);
     play_run(&setup, &mut stations[1..], 1);
     (0..2).for_each(|run| play_run(&setup, &mut original, run));
@@ -149,7 +171,10 @@ fn a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
     stations[0].advance(at(1, setup.fleet.timing().slots_per_run));
     (2..5).for_each(|run| play_run(&setup, &mut stations, run));
     let decision = stations[1].outcome(4).unwrap().unwrap().decision.unwrap();
-    assert_eq!(decision.result["season_sum"], 100);
+    assert_eq!(
+        decision.result["season_sum"], 100,
+        "the copy's tally is gone"
+    );
     assert!(decision.excluded.is_empty() && is_reported(&stations));
 }
 

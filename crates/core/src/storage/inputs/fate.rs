@@ -394,9 +394,13 @@ impl Inquiry {
                     return Ok(Fate::Lost { run });
                 }
             }
-            // Format 5 did not note the last run of the old season to count the station.
+            // Format 5 did not note the last run of the old season to count the station, nor which
+            // of its commits began an earlier season.
             let mut closed_through = outcome.closed_through;
-            if Some(run) == self.season_from
+            let began_season = Some(run) == self.season_from;
+            let is_settled = !outcome.recovering || outcome.recovery.is_some();
+            let may_have = Some(run) < self.season_from && outcome.decision.is_some() && is_settled;
+            if (began_season || may_have && member_of.is_some())
                 && run > first_run
                 && matches!(load_bytes(store, Record::Outcome(run))?, Some((..6, _)))
             {
@@ -580,9 +584,9 @@ mod tests {
         assert_eq!(fate, Fate::Counted { run: 2 });
     }
 
-    /// The station missed run 1, entered a new season in run 2, and was a member of run 3.
-    #[test]
-    fn an_input_of_a_season_that_format_5_closed_is_not_called_counted_in_the_next() {
+    /// The station missed run 1, entered a new season in run 2, and was a member of run 3. It may have
+    /// learned whom run 1 excluded, and has been in its latest season since `season_from`.
+    fn after_a_season_of_format_5(learned: Option<&[u16]>, season_from: Run) -> Fate {
         let decision = |excluded: &[u16]| serde_json::json!({ "excluded": excluded, "result": 0 });
         let outcome = |run: Run, excluded: &[u16]| {
             let counted = excluded.is_empty().then_some([0]);
@@ -595,29 +599,46 @@ mod tests {
                 Record::Outcome(run).encode(5, &outcome),
             )
         };
-        for (learned, fate) in [
-            (Some(decision(&[])), Fate::Counted { run: 1 }),
-            (Some(decision(&[0])), Fate::Counted { run: 3 }),
-            (None, Fate::Unknown { run: 3 }),
-        ] {
-            let mut store = MemoryStore([outcome(2, &[0]), outcome(3, &[])].into());
-            (store.0).extend(learned.map(|it| encode(Record::Learned(1), &it)));
-            let mut inquiry = Inquiry {
-                station: 0,
-                index: Index::default(),
-                sole_from: 9,
-                pulled_back: Vec::new(),
-                lineage: Lineage::default(),
-                season_from: Some(2),
-                predecessor: None,
-                is_recovering: false,
-                open_run: 4,
-            };
-            inquiry.index.session.taken = 1;
-            let (session, serial) = (0, 0);
-            let receipt = Receipt::new(1, InputNumber { session, serial }, Some(0));
-            assert_eq!(inquiry.track(receipt, None, &store).unwrap().fate, fate);
+        let mut store = MemoryStore([outcome(2, &[0]), outcome(3, &[])].into());
+        (store.0).extend(learned.map(|it| encode(Record::Learned(1), &decision(it))));
+        let mut inquiry = Inquiry {
+            station: 0,
+            index: Index::default(),
+            sole_from: 9,
+            pulled_back: Vec::new(),
+            lineage: Lineage::default(),
+            season_from: Some(season_from),
+            predecessor: None,
+            is_recovering: false,
+            open_run: 4,
+        };
+        inquiry.index.session.taken = 1;
+        let (session, serial) = (0, 0);
+        let receipt = Receipt::new(1, InputNumber { session, serial }, Some(0));
+        inquiry.track(receipt, None, &store).unwrap().fate
+    }
+
+    #[test]
+    fn an_input_of_a_season_that_format_5_closed_is_not_called_counted_in_the_next() {
+        for season_from in [2, 8] {
+            let fate = |excluded| after_a_season_of_format_5(Some(excluded), season_from);
+            assert_eq!(fate(&[]), Fate::Counted { run: 1 });
+            assert_eq!(fate(&[0]), Fate::Counted { run: 3 });
         }
+        assert_eq!(
+            after_a_season_of_format_5(None, 2),
+            Fate::Unknown { run: 3 }
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "run 1 counted it")]
+    fn known_issue_an_input_of_a_season_that_format_5_closed_is_placed_with_no_result_learned() {
+        let fates = [2, 8].map(|season_from| after_a_season_of_format_5(None, season_from));
+        assert!(
+            fates.contains(&Fate::Counted { run: 1 }),
+            "run 1 counted it"
+        );
     }
 
     /// As when it was made from a backup of format 5, which is older than the input.

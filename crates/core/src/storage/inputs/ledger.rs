@@ -156,6 +156,10 @@ impl Ledger {
         self.anchor
     }
 
+    pub fn was_counted(&self) -> bool {
+        self.counted.run.is_some()
+    }
+
     pub fn season(&self) -> Season {
         self.season
     }
