@@ -12,7 +12,7 @@ The report ended with "No relay has to be moved or added". With 5% of the relays
 | The report gave no advice | A plan says that its figures are for an exact survey. A frail fence as built gets the command that lays a sturdy one | `a_fence_that_a_rough_survey_leaves_frail_…` |
 | "Commits" said 99.9%. The scenario's own faults, which come in mid-run, used up the 5%, so hardly a relay missed the roll call. With none of them it said 98.8% | Half of the relays that fail do so before the run, whoever chose them | `half_of_the_relays_that_fail_miss_the_roll_call_…` |
 
-All but the third test were seen to fail without their fix.
+Each test was seen to fail without its fix.
 
 **Cost.** The closer rows take about a quarter more relays. "Commits" can be lower for a fence whose scenario has faults.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The alarm names both causes. The rest of it holds for both: an input that no run had counted under that id is lost until its client sends it again.
 
-**Test.** None of its own, since only the text has changed.
+**Test.** `a_rover_whose_replacement_is_taken_back_keeps_its_uncounted_input` reads the alarm, and fails with the old text.
 
 **Cost.** Nothing.

@@ -25,4 +25,4 @@ With 15% down, 90.02% were owed one: 89.91% before, and 90.02% after. As many co
 **Cost.** No air time. A roll call loses one slot of turns for each colour, which was less than a period on each of 160 grounds.
 
 **The turns are proved too.** A rover still needs some one relay's turn to hear the motion and the decision. At first the proof did not ask for that, though 20,000 places drawn from each of those 160 floors all heard one.
-It now does, and `plan` names any floor that hears none as not served. `a_place_between_two_relays_that_share_a_turn_hears_neither` shows that the new rule can fail. No laid fence has failed it, so `plan` adds no relay for it.
+It now does, and `plan` names any floor that hears none as not served. `a_place_between_two_relays_that_share_a_turn_hears_neither` shows that the new rule can fail, and `floor_from_which_a_rover_may_speak_…` that the proof applies it. No laid fence has failed it, so `plan` adds no relay for it.

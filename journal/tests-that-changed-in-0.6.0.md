@@ -1,7 +1,7 @@
 # The tests and judges that changed in 0.6.0
 
 A model that wrote none of the changes read those since 7bf7b0d to older tests, judges and fixtures, and to the promises and the threat model. `.ci` and `faults/` had none.
-It went by the diff, and then by each author's reasons. Unless a row says otherwise, the verdict comes from reading. Nobody else has read the restorations.
+It went by the diff, and then by each author's reasons. Unless a row says otherwise, the verdict comes from reading. [Another](checking-the-checks-of-0.6.0.md#the-three-restorations) has since read the restorations.
 
 ## Eased without cause, and restored
 

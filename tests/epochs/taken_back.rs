@@ -685,6 +685,8 @@ fn a_rover_whose_replacement_is_taken_back_keeps_its_uncounted_input() {
     fleet.start_station(3);
     fleet.play(6..=9);
     assert_eq!(fleet.result(0, 9)["count"], ROVERS);
+    let alarms = fleet.status(3)["alarms"].to_string();
+    assert!(alarms.contains("or this is new hardware"), "{alarms}");
 
     fleet.stations.remove(&3);
     fleet.erase("wrong");

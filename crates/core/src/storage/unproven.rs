@@ -151,6 +151,7 @@ mod tests {
             assert!(read.eq(held.iter().cloned()));
             let write = unproven.records();
             assert!(write.iter().map(|it| it.1.len()).sum::<usize>() < most_bytes);
+            assert_eq!(unproven.records().len(), 1, "a decision is written again");
             store.put(&write).unwrap();
         }
     }

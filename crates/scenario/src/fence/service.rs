@@ -188,3 +188,33 @@ fn a_place_between_two_relays_that_share_a_turn_hears_neither() {
         assert!(hears_a_turn(&map, places[nth], 1.0));
     }
 }
+
+#[test]
+fn floor_from_which_a_rover_may_speak_is_not_served_if_it_hears_no_turn() {
+    use crate::FenceDuty::{Guard, Listener};
+
+    let mut scenario = Scenario::new(crate::generate::class(1), 250.0, [Place::default()]);
+    // Two zigzags that are joined at one end.
+    let at = |x_m, y_m| Place { x_m, y_m };
+    let row = |y_m: f64, out_m: f64| {
+        (0..24).map(move |nth| at(160.0 * f64::from(nth), y_m + out_m * f64::from(nth % 2)))
+    };
+    let rows = row(0.0, -100.0).chain(row(300.0, 100.0));
+    let places = Vec::from_iter(rows.chain([at(0.0, 150.0)]));
+    scenario.add_stations(quiet_mesh_core::Role::Relay, &places);
+    for (nth, relay) in scenario.stations[1..].iter_mut().enumerate() {
+        relay.duty = Some(if nth % 3 == 0 { Listener } else { Guard });
+    }
+    scenario.fit_fence().unwrap();
+    let map = scenario.fence_map().unwrap().unwrap();
+    let between = (0..180).map(|nth| at(20.0 * f64::from(nth), 150.0));
+    let open = Vec::from_iter(between.filter(|&it| serves(&map, it, 8.0, |_| true)));
+    let deaf = open.iter().find(|&&it| !hears_a_turn(&map, it, 0.0));
+    let hearing = open.iter().find(|&&it| hears_a_turn(&map, it, 8.0));
+    for (centre, is_served) in [(deaf.unwrap(), false), (hearing.unwrap(), true)] {
+        let corner = |(east_m, north_m)| at(centre.x_m + east_m, centre.y_m + north_m);
+        scenario.areas = vec![[(-1.0, -1.0), (1.0, -1.0), (0.0, 1.0)].map(corner).into()];
+        assert_eq!(scenario.gated_out(&map), []);
+        assert_eq!(scenario.unserved(&map).is_empty(), is_served);
+    }
+}

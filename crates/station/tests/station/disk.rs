@@ -8,7 +8,7 @@ use quiet_mesh_client::{RunStatus, Submission};
 use quiet_mesh_core::{LEARNABLE_RUNS, Record, Store};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_station::redb::{BackendError, StorageBackend};
-use quiet_mesh_station::{Daemon, FileVolume, RedbStore, Volume};
+use quiet_mesh_station::{Daemon, FileVolume, Folder, RedbStore, Volume};
 
 use crate::fixture::*;
 
@@ -97,7 +97,11 @@ impl StorageBackend for Faulty<Arc<dyn StorageBackend>> {
 }
 
 pub fn volume(site: &Site, faults: &Arc<Faults>) -> impl Volume + use<> {
-    Faulty(FileVolume(site.folder(0).store()), faults.clone())
+    volume_of(&site.folder(0), faults)
+}
+
+pub fn volume_of(folder: &Folder, faults: &Arc<Faults>) -> impl Volume + use<> {
+    Faulty(FileVolume(folder.store()), faults.clone())
 }
 
 fn site_with_faulty_disk(clock: Clock) -> (Site, Arc<Faults>) {

@@ -1,6 +1,7 @@
 //! A station that has followed a wrong clock, or an old calendar, and is then given the right one.
 
 use std::fs;
+use std::path::Path;
 
 use quiet_mesh_client::{Fate, RunStatus, Submission};
 use quiet_mesh_core::{Run, Time};
@@ -31,12 +32,17 @@ pub fn mislead(site: &Site, first: Run, last: Run) {
     });
 }
 
+/// A new channel in `dir`, which is held at `time`.
+pub fn air_from(dir: &Path, time: Time, clock: Clock) -> Air {
+    let mark = serde_json::json!({"version": 1, "resume_at": time});
+    fs::create_dir(dir).unwrap();
+    fs::write(dir.join("clock.json"), mark.to_string()).unwrap();
+    Air::start(dir, 4, clock)
+}
+
 fn on_another_channel(site: &Site, first: Run, last: Run, act: impl FnOnce()) {
     let (dir, slot) = (site.path("wrong"), site.timing().slots_per_run);
-    let mark = serde_json::json!({"version": 1, "resume_at": Time::At { run: first, slot }});
-    fs::create_dir(&dir).unwrap();
-    fs::write(dir.join("clock.json"), mark.to_string()).unwrap();
-    let mut air = Air::start(&dir, 4, Clock::Virtual);
+    let mut air = air_from(&dir, Time::At { run: first, slot }, Clock::Virtual);
     let daemon = Daemon::open(
         &site.folder(3),
         Address::of_channel(&dir),
@@ -73,10 +79,7 @@ pub fn wrong_air(site: &mut Site, run: Run, former: Option<Air>) -> Air {
     let name = (0..).map(|it| format!("wrong-{it}"));
     let name = name.into_iter().find(|it| !site.path(it).exists()).unwrap();
     let (dir, slot) = (site.path(&name), site.timing().slots_per_run);
-    let mark = serde_json::json!({"version": 1, "resume_at": Time::At { run, slot: 0 }});
-    fs::create_dir(&dir).unwrap();
-    fs::write(dir.join("clock.json"), mark.to_string()).unwrap();
-    let mut air = Air::start(&dir, 4, Clock::Virtual);
+    let mut air = air_from(&dir, Time::At { run, slot: 0 }, Clock::Virtual);
     link_to(site, &name);
     if former.is_none() && site.stations.contains_key(&3) {
         site.start_air(Clock::Virtual);

@@ -1,17 +1,22 @@
 //! What a wrong clock must not leave behind, once the station has the right one.
 
 use std::fs;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use quiet_mesh_client::{Delivery, Fate, NewOrder, OrderStatus, RunStatus, Submission};
-use quiet_mesh_station::read_history;
+use quiet_mesh_core::Time;
+use quiet_mesh_radio::Address;
+use quiet_mesh_radio::control::Clock;
+use quiet_mesh_station::{Daemon, read_history};
 
+use crate::disk::{Faults, volume_of};
 use crate::events::Stream;
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
 use crate::orders::with_orders;
-use crate::wrong_clock::{counted_site, link_to, mislead, start_linked, wrong_air};
+use crate::wrong_clock::{air_from, counted_site, link_to, mislead, start_linked, wrong_air};
 
 /// [`counted_site`], with rover 3 running again.
 fn linked_site() -> Site {
@@ -59,6 +64,46 @@ fn an_input_whose_store_is_lost_after_a_return_to_another_wrong_time_is_lost() {
         }
         assert_eq!(site.census(3, 8), (4, 12), "{delivery:?}");
     }
+}
+
+#[test]
+fn the_alarm_of_a_save_that_was_late_on_a_wrong_clock_does_not_wait_for_that_time() {
+    const ALARM: &str = "is slow";
+    let (mut site, faults) = (counted_site(), Arc::<Faults>::default());
+    // A virtual clock would wait for the save.
+    let mut air = air_from(
+        &site.path("wrong"),
+        Time::At { run: 900, slot: 0 },
+        Clock::Real,
+    );
+    link_to(&site, "wrong");
+    let (folder, link) = (site.folder(3), Address::of_channel(&site.path("link")));
+    let daemon = Daemon::open_on(
+        volume_of(&folder, &faults),
+        &folder,
+        link,
+        &Default::default(),
+    );
+    site.stations.insert(3, Running::start(daemon.unwrap()));
+    assert!(air.control.wait_attached(&[3], LONG).unwrap());
+    let (run, slot) = (900, site.timing().slots_per_run);
+    air.control.hold_at(Time::At { run, slot }).unwrap();
+    let client = site.client(3);
+    client.wait_for_run(run, LONG).unwrap();
+    let stall = faults.gate.write().unwrap();
+    let offer = client.begin_submit(&Submission::add(7)).unwrap();
+    await_alarm(&client, ALARM);
+    drop(stall);
+    offer.finish().unwrap();
+    // The old channel knew another process as rover 3.
+    site.start_air(Clock::Virtual);
+    assert!(site.control().wait_attached(&[0, 1, 2], LONG).unwrap());
+    link_to(&site, "air");
+    drop(air);
+    wait_until(|| site.status(3).last_run == Some(1));
+    site.await_time();
+    site.play_through(2);
+    wait_until(|| site.status(3).alarms.iter().all(|it| !it.contains(ALARM)));
 }
 
 #[test]
