@@ -13,3 +13,5 @@
 **Cost.** The client waits one run more, from which the rover is excluded. One such question gives up all of the earlier hardware's uncounted inputs, so if it does come back they are `unknown` there, as in 0.5.0. An entry has a fourth caveat, in the same bits.
 
 **Not taken.** Answering `unknown` would have kept every client from sending again what dead hardware took, which is the usual case. Dropping the row when a lost input is sent again would miss inputs with no key, and let `lost` become `counted`.
+
+**Since then.** This is the fix of 0.6.0. The inputs of earlier hardware are now [settled by the first run that counts its replacement](bug-new-hardware-says-waiting-once-more.md).

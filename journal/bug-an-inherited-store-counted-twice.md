@@ -13,3 +13,5 @@
 **Cost.** Hardware that joined after the first epoch has 15 random bits in its salt. One byte in the ledger, and in the own entry.
 
 **Tried.** Saying so only after the recovery excluded a reinstated rover from a second run, which `shorter_runs_and_a_reinstated_rover_cost_one_run_and_no_tally` caught.
+
+**Since then.** This is the fix of 0.6.0. The inputs of earlier hardware are now [settled by the first run that counts its replacement](bug-new-hardware-says-waiting-once-more.md).

@@ -13,3 +13,5 @@
 **Cost.** Up to five bytes in each kept row.
 
 **What is left.** A row does not say when its reading was given. So if both machines took one while the replacement lasted, the returning one's stays. It also stays if the other was only given the value that the row already had.
+
+**Since then.** This is the fix of 0.6.0. The inputs of earlier hardware are now [settled by the first run that counts its replacement](bug-new-hardware-says-waiting-once-more.md).

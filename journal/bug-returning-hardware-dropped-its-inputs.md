@@ -17,3 +17,5 @@ To go by its ledger instead would count its inputs again each time that an image
 The copy is also dropped once the new hardware [has that store](bug-an-inherited-store-counted-twice.md), or [is asked about one of those inputs](bug-a-lost-input-came-back-with-its-hardware.md).
 
 **Not taken.** A column with the earlier hardware's last run would not have been enough, since its ledger has folded the later inputs into one tally. Calling them `lost` would have relied on clients to send again what a sound disk holds.
+
+**Since then.** This is the fix of 0.6.0. The inputs of earlier hardware are now [settled by the first run that counts its replacement](bug-new-hardware-says-waiting-once-more.md).

@@ -1,6 +1,6 @@
-# Hardware that comes back can revive an older reading
+# Hardware that comes back revived an older reading
 
-**Found by** an independent test of the ledger's fixes, by a model, from a limit that [an earlier fix](bug-returning-hardware-chose-the-wrong-reading.md) records. It is open, and no fix has been tried.
+**Found by** an independent test of the ledger's fixes, by a model, from a limit that [an earlier fix](bug-returning-hardware-chose-the-wrong-reading.md) records.
 
 **How it showed.** On real stations, a rover was replaced and the epoch was then taken back. The runs after that counted a reading of 6 in two cases:
 
@@ -9,8 +9,10 @@
 
 Without the 6, the runs counted 9 and 5.
 
-**Cause.** A row does not say when its reading was given. `Ledger::settle` takes the other machine's reading only if it differs from the kept row's, and its own is from before the replacement began.
+**Cause.** A row does not say when its reading was given. `Ledger::settle` took the other machine's reading only if it differed from the kept row's, and its own was from before the replacement began.
 
-**Tests.** `known_issue_of_two_readings_during_a_replacement_the_later_stays` and `known_issue_a_replacement_s_reading_stays_though_it_equals_the_row_s`.
+**Fix.** Nothing chooses between two readings any more. The inputs of earlier hardware are [settled by the first run that counts its replacement](bug-new-hardware-says-waiting-once-more.md), so it comes back with the row's reading, unless it has taken one since the other's last run.
 
-**Cost.** Runs count the older reading until the rover is given another, so set each reading again after the return. Tallies are not affected.
+**Tests.** `of_two_readings_during_a_replacement_the_later_stays` and `a_replacement_s_reading_stays_though_it_equals_the_row_s`, which were the expected failures.
+
+**Cost.** An uncounted reading of the earlier hardware is `lost`. Sent to it again, it is refused as `superseded`, since the other may have taken a later one.

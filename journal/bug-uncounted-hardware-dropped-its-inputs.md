@@ -11,3 +11,5 @@
 **Tests.** `hardware_that_no_run_had_counted_is_back_with_its_inputs`, which fails without the fix.
 
 **Cost.** About 10 bytes in each motion for each of up to 8 rovers that an epoch has added.
+
+**Since then.** This is the fix of 0.6.0. The inputs of earlier hardware are now [settled by the first run that counts its replacement](bug-new-hardware-says-waiting-once-more.md).

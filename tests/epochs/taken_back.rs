@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::time::{Duration, SystemTime};
 
+use quiet_mesh_client::{Client, Fate, Submission};
 use serde_json::{Value, json};
 
 use crate::common::run;
@@ -669,11 +670,11 @@ fn on_apertures_less_time_than_rekey_allows_is_enough_for_a_forced_epoch() {
     assert!((0..ROVERS).all(|id| fleet.status(id)["epoch"] == 1));
 }
 
-#[test]
-fn a_rover_whose_replacement_is_taken_back_keeps_its_uncounted_input() {
+/// Rover 3 takes 500 out of reach, and is replaced through run `last`. Returns the first run with it back.
+fn take_a_replacement_back(last: u64) -> (Fleet, u64) {
     let mut fleet = Fleet::huddled();
     fleet.run("steer air cut 3");
-    fleet.run("submit fleet/station-3 --add 500");
+    fleet.run("submit fleet/station-3 --add 500 --key k");
     fleet.play(1..=1);
     fleet.stations.remove(&3);
     fleet.run("steer air heal");
@@ -683,8 +684,8 @@ fn a_rover_whose_replacement_is_taken_back_keeps_its_uncounted_input() {
     fleet.rename("fleet/station-3", "original");
     fleet.rename("wrong/station-3", "fleet/station-3");
     fleet.start_station(3);
-    fleet.play(6..=9);
-    assert_eq!(fleet.result(0, 9)["count"], ROVERS);
+    fleet.play(6..=last);
+    assert_eq!(fleet.result(0, last)["count"] == ROVERS, last > 6);
     let alarms = fleet.status(3)["alarms"].to_string();
     assert!(alarms.contains("or this is new hardware"), "{alarms}");
 
@@ -694,10 +695,31 @@ fn a_rover_whose_replacement_is_taken_back_keeps_its_uncounted_input() {
     fleet.rename("original", "fleet/station-3");
     fleet.make("right", "fleet", 14, AIR);
     fleet.give([0], "right");
-    fleet.play(10..=13);
+    fleet.play(last + 1..=13);
     fleet.give([3], "right --catch-up");
     fleet.start_station(3);
     let run = fleet.play_until(14..20, |run| fleet.result(0, run)["count"] == ROVERS);
+    (fleet, run)
+}
+
+#[test]
+fn a_rover_whose_replacement_was_never_counted_keeps_its_uncounted_input() {
+    let (fleet, run) = take_a_replacement_back(6);
     let sum = &fleet.result(0, run)["sum"];
     assert_eq!(sum, 755, "the original's input is dropped");
+}
+
+#[test]
+fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
+    let (fleet, run) = take_a_replacement_back(9);
+    assert_eq!(fleet.result(0, run)["sum"], 255);
+    let alarms = fleet.status(3)["alarms"].to_string();
+    assert!(alarms.contains("other hardware was counted") && !alarms.contains("wiped"));
+    let client = Client::new(fleet.dir().join("fleet/station-3"));
+    assert_eq!(client.fate(1, Some("k")).unwrap(), Fate::Lost { run });
+    let mut again = Submission::add(500).key("k");
+    again.replaces = Some(1);
+    assert!(!client.submit(&again).unwrap().repeat);
+    fleet.play(run + 1..=run + 1);
+    assert_eq!(fleet.result(0, run + 1)["sum"], 755);
 }

@@ -22,13 +22,10 @@ impl Kept {
     }
 
     fn on(mesh: &str) -> Self {
-        Kept::with(Workbench::generate(mesh), "--load 40")
-    }
-
-    fn with(bench: Workbench, load: &str) -> Self {
-        let line = format!("cluster mesh --out out --keep-running --pace 0.2 {load}");
+        let bench = Workbench::generate(mesh);
+        let line = "cluster mesh --out out --keep-running --pace 0.2 --load 40";
         let kept = Kept {
-            launcher: Running::start(&bench, line.trim_end()),
+            launcher: Running::start(&bench, line),
             bench,
             latest: "out/fleet".to_owned(),
         };
@@ -96,7 +93,9 @@ fn a_record_that_spans_a_retirement_passes() {
     assert!(result["season_sum"].as_u64() > result["sum"].as_u64());
 }
 
-fn replace_and_reinstate(mut kept: Kept) {
+#[test]
+fn new_hardware_is_owed_runs_once_the_cluster_runs_it_in_its_epoch() {
+    let mut kept = Kept::start();
     let first_run = kept.announce("--retire 7 --replace 5 --replace 6");
     kept.install(5);
     kept.play_past(first_run + 2);
@@ -108,20 +107,6 @@ fn replace_and_reinstate(mut kept: Kept) {
     let (result, owed) = kept.check();
     assert_eq!(owed, json!([0, 1, 2, 3, 4, 5, 6, 7]));
     assert_eq!(result["count"], 8);
-}
-
-#[test]
-fn new_hardware_is_owed_runs_once_the_cluster_runs_it_in_its_epoch() {
-    let bench = Workbench::generate("canyon --stations 8 --length 300");
-    fs::remove_file(bench.join("mesh/inputs.csv")).unwrap();
-    replace_and_reinstate(Kept::with(bench, ""));
-}
-
-#[test]
-#[should_panic(expected = "leaves out inputs that it must count")]
-fn known_issue_new_hardware_tells_a_lost_input_at_the_first_question() {
-    // It shows only if the load leaves an uncounted input on the old hardware.
-    (0..8).for_each(|_| replace_and_reinstate(Kept::start()));
 }
 
 #[test]

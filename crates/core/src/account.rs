@@ -9,12 +9,11 @@ use crate::algorithms::{Values, places, rearranged, shown};
 use crate::book::entry::{HEIRS_CLAIM, Salt, birthmark, clear};
 use crate::book::orders::bid_field;
 use crate::book::rows::Stamped;
-use crate::book::{Book, Bundle, Caveat, Entry, Handover, Motion, count};
+use crate::book::{Book, Bundle, Caveat, Entry, Motion, count};
 use crate::storage::head::Head;
 use crate::storage::inputs::intake::Intake;
 use crate::storage::inputs::ledger::{Ledger, values_of};
 use crate::storage::outbox::Outbox;
-use crate::storage::predecessor::Predecessor;
 use crate::storage::recovery::recovered;
 use crate::storage::saver::{Saved, Saver};
 use crate::storage::shelf::{self, Kept};
@@ -37,8 +36,8 @@ pub(crate) struct Account {
     caveat: Option<Caveat>,
     /// Its folder's name, until it holds a motion there.
     new_home: Option<u64>,
-    /// Any that the book waits for, as far as the rover's last commit shows.
-    pub predecessor: Option<Predecessor>,
+    /// The last run before the latest epoch that it has taken up since its start.
+    epoch_after: Option<Run>,
     /// With every change made, and as the disk has it.
     pub outbox: Outbox,
     pub saved_outbox: Outbox,
@@ -72,7 +71,7 @@ impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.saver, &self.book, self.caveat).hash(state);
         (&self.outbox, self.saved_commit, self.memos, self.standing).hash(state);
-        (&self.saved_outbox, self.idle_run, &self.predecessor).hash(state);
+        (&self.saved_outbox, self.idle_run, self.epoch_after).hash(state);
     }
 }
 
@@ -98,10 +97,8 @@ impl Account {
         }
         let taken_back_from = head.taken_back_from(fleet.timing(), saved_returns);
         let is_gone = has_run && store.get(Record::Book)?.is_none();
-        let may_be_awaited = book.awaits_earlier_hardware(&fleet, id)
-            || fleet.joined(id) > 0 && book.run() != head.committed;
         let mut account = Account {
-            predecessor: may_be_awaited.then(Predecessor::default),
+            epoch_after: None,
             caveat: (is_gone || head.newest_book > book.run()).then_some(Caveat::Behind),
             new_home: None,
             book: Arc::new(book),
@@ -179,9 +176,10 @@ impl Account {
             idle_run: _,
             caveat: _,
             new_home: _,
-            predecessor: _,
+            epoch_after,
         } = self;
         saver.adopt(&next)?;
+        *epoch_after = saver.head.saved_at.and_then(Time::run);
         let places = places(fleet.fields(), next.fields());
         *book = Arc::new(Book::clone(book).adopted(fleet.fields(), &next));
         *memos = rearranged(memos, &places);
@@ -196,6 +194,7 @@ impl Account {
             fleet,
             saver,
             outbox,
+            epoch_after,
             // The next write, and the next reading, renew these.
             saved_outbox: _,
             standing: _,
@@ -205,11 +204,11 @@ impl Account {
             book: _,
             caveat: _,
             new_home: _,
-            predecessor: _,
             saved_commit: _,
             memos: _,
             idle_run: _,
         } = self;
+        *epoch_after = time.run().min(*epoch_after);
         let due = saver.go_back(time, fleet.timing().first_open_run(time));
         outbox.go_back(time.next_run(), due, &mut saver.head.lineage);
         self.save_outbox();
@@ -226,8 +225,7 @@ impl Account {
         if !self.saver.is_settled_through(run) {
             return None;
         }
-        let (fleet, has_its_store) = (&*self.fleet, self.has_earlier_store());
-        let head = &mut self.saver.head;
+        let (fleet, head) = (&*self.fleet, &mut self.saver.head);
         let mut entry = Entry {
             claim: None,
             committed: self.saved_commit.filter(|_| self.caveat.is_none()),
@@ -237,7 +235,7 @@ impl Account {
             birthmark: None,
         };
         if let Standing::Claimant { since } = self.standing {
-            head.claim_through(since, run);
+            head.claim_through(since, run, self.epoch_after);
             // This spares a station that restarts in every run a batch for each.
             if head.ledger.has_changes() {
                 self.saver.save_ledger();
@@ -250,11 +248,6 @@ impl Account {
             head.ledger.fold(count(head.committed), run);
             self.saver.save_entry();
             return None;
-        }
-        // No run may count what the earlier hardware could bring back, as when its store is here.
-        if (self.predecessor.as_ref()).is_some_and(|it| has_its_store || it.is_given_up()) {
-            (entry.caveat, entry.committed) = (entry.caveat.or(Some(Caveat::Heir)), None);
-            return Some((entry, None));
         }
         let input = head.ledger.anchor().values;
         entry.values = core::array::from_fn(|field| input[field] | self.memos[field]);
@@ -287,15 +280,14 @@ impl Account {
             self.saver.head.home = self.new_home.take().or(self.saver.head.home);
         }
         (self.book, self.caveat) = (book, None);
-        let (row, left) = (self.book.row(self.id), self.left_row());
-        if self.standing == Standing::Owner
-            && left.is_some()
-            && row.term() > count(self.saver.head.committed)
-        {
+        let (row, head) = (self.book.row(self.id), &self.saver.head);
+        // Other hardware has had the id then, and no copy.
+        let has_changed_hands = self.book.has_changed_hands(self.id, head.term());
+        let is_owner = self.standing == Standing::Owner;
+        if is_owner && has_changed_hands && row.term() > count(head.committed) {
             self.doubt(self.book.run());
         }
-        let is_owner = self.standing == Standing::Owner;
-        left.is_none() && self.saver.head.check_birthmark(row, is_owner)
+        !has_changed_hands && self.saver.head.check_birthmark(row, is_owner)
     }
 
     /// Takes an order that no run before `first_run` can carry. That is None with no clock.
@@ -424,15 +416,10 @@ impl Account {
         stamped
     }
 
-    /// When other hardware took its id, if it is back. The other's store needs nothing added to it.
-    fn handover(&self) -> Option<Handover> {
-        let is_own_store = self.saver.head.lineage.hardware <= self.fleet.joined(self.id);
-        (self.book.undone_handover(&self.fleet, self.id)).filter(|_| is_own_store)
-    }
-
-    /// The row as this hardware left it then.
+    /// The row as this hardware left it, if other hardware has been counted since.
     fn left_row(&self) -> Option<Stamped> {
-        self.handover().map(|it| it.left)
+        let head = &self.saver.head;
+        (self.book).row_as_left(self.id, head.lineage.hardware, head.term())
     }
 
     /// Whether the row in `motion` is the work of another start than any that came before this one.
@@ -468,8 +455,6 @@ impl Account {
         // fails on a run with no members would keep a restarted fleet excluded for good.
         self.saver.head.committed = Some(run);
         self.saver.save_commit(run);
-        let is_awaited = self.book.awaits_earlier_hardware(&fleet, self.id);
-        self.predecessor = is_awaited.then(|| self.predecessor.take().unwrap_or_default());
         self.outbox.settle(self.book.dispatches(self.id));
         let is_idle = bid_field(&fleet).is_some() && motion.leaves_orders_room();
         self.idle_run = self.counted().run.filter(|&it| it == run && is_idle);
@@ -497,9 +482,17 @@ impl Account {
             Standing::Claimant { since }
                 if Some(run) > since && motion.claim(self.id).is_some() =>
             {
-                // The rover itself has been a member of no run after `since`.
-                let own = self.left_row().unwrap_or(counted);
-                outcome.clone_heard = own.run > since || self.saver.head.shows_copy(own);
+                let head = &mut self.saver.head;
+                if head.ledger.anchor().run.is_none()
+                    && self.book.awaits_first_entry(self.id, head.lineage.hardware)
+                {
+                    // The earlier hardware wrote the row, which has none of this one's inputs.
+                    head.put_off(count(counted.run));
+                } else {
+                    // The rover itself has been a member of no run after `since`.
+                    let own = self.left_row().unwrap_or(counted);
+                    outcome.clone_heard = own.run > since || self.saver.head.shows_copy(own);
+                }
                 return self.recover(since, outcome);
             }
             Standing::Claimant { .. } => {}
@@ -510,9 +503,7 @@ impl Account {
     /// Takes `ledger` as the run of `outcome` leaves it. Returns false if it would not fit.
     fn settle(&mut self, mut ledger: Ledger, outcome: &mut Outcome) -> bool {
         let (fields, season) = (self.fleet.fields(), shelf::season(&self.book));
-        let rows = [self.left_row().unwrap_or(self.counted()), self.counted()];
-        let rows = (rows, self.handover().map_or(0, |it| it.run));
-        let Some(settled) = ledger.settle((outcome.run, season), rows, fields) else {
+        let Some(settled) = ledger.settle((outcome.run, season), self.counted(), fields) else {
             return false;
         };
         if !self.saver.has_room_for_staged(ledger.totals()) {
@@ -528,12 +519,15 @@ impl Account {
     /// Lays the ledger's changes on the row that the run of `outcome` has granted to this rover.
     /// Returns false if they do not fit.
     fn recover(&mut self, since: Option<Run>, outcome: &mut Outcome) -> bool {
-        let (run, latest) = (outcome.run, self.counted());
-        let row = self.left_row().unwrap_or(latest);
-        let (mut ledger, mut recovery) =
-            recovered(&self.saver.head, row, shelf::season(&self.book));
-        ledger.owns_from(run + 1);
+        let (run, latest, left) = (outcome.run, self.counted(), self.left_row());
+        let (row, season) = (left.unwrap_or(latest), shelf::season(&self.book));
         let head = &self.saver.head;
+        let (mut ledger, mut recovery) = recovered(head, row, season);
+        if let Some(left) = left {
+            recovery.absence = Some(ledger.give_way(left, latest, season));
+            recovery.replaced_through = latest.run;
+        }
+        ledger.owns_from(run + 1);
         recovery.may_be_a_copys =
             row == latest && head.may_be_a_copys(self.book.row(self.id), &recovery);
         let stranded = head.stranded_sessions(since);
@@ -551,7 +545,9 @@ impl Account {
         self.standing = Standing::Owner;
         self.saver.intake.sound_from = Some(run + 1);
         recovery.since_run = since;
-        recovery.replaced_through = latest.run.filter(|_| latest.run > row.run);
+        if left.is_some_and(|it| season.of(it) != season) {
+            outcome.closed_through = row.run;
+        }
         recovery.input = shown(self.fleet.fields(), self.input()).collect();
         outcome.recovery = Some(recovery.into());
         true

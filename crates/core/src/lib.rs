@@ -82,7 +82,7 @@ pub use storage::inputs::input::{Ack, Change, Input, Refusal};
 pub use storage::inputs::intake::Screened;
 pub use storage::inputs::receipt::{BadReceipt, InputNumber, Receipt};
 pub use storage::outbox::{Order, OrderFate, OrderRefusal};
-pub use storage::outcome::{Outcome, Recovery, Vouched};
+pub use storage::outcome::{Absence, Outcome, Recovery, Vouched};
 pub use storage::shelf::first_write;
 pub use storage::store::{
     FORMAT_VERSION, KEY_GENERATIONS, MemoryStore, Record, Store, StoreError, Write,

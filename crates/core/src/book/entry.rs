@@ -15,15 +15,10 @@ const OUTDATED: u32 = 1 << (COMMIT_LAG_BITS - 1);
 /// stand for the [`CAVEATS`].
 const LONG_AGO: u32 = OUTDATED - 1 - CAVEATS.len() as u32;
 
-const CAVEATS: [Caveat; 4] = [
-    Caveat::Behind,
-    Caveat::Copied,
-    Caveat::Cramped,
-    Caveat::Heir,
-];
+const CAVEATS: [Caveat; 3] = [Caveat::Behind, Caveat::Copied, Caveat::Cramped];
 
-/// In the claim of hardware that joined after the first epoch, this bit stands for [`Caveat::Heir`].
-/// Such a claim often has another caveat.
+/// In the claim of hardware that joined after the first epoch, this bit says that it has the ledger of
+/// earlier hardware.
 pub(crate) const HEIRS_CLAIM: Salt = 1;
 
 /// Why an entry counts for less than another. It then names no commit.
@@ -35,9 +30,6 @@ pub(crate) enum Caveat {
     Copied,
     /// Its values did not fit beside the lags of a very old book, so it has none and is no member.
     Cramped,
-    /// It answers for the uncounted inputs of the hardware that it has replaced, so the book must
-    /// stop waiting for those. It has no values, and is no member.
-    Heir,
 }
 
 /// Where two copies of a rover both enter, a carrier keeps the greater entry.
@@ -62,11 +54,6 @@ pub(crate) fn birthmark(random: u64) -> Salt {
 }
 
 impl Entry {
-    /// Whether its rover, which joined after the first epoch, is an [heir](Caveat::Heir).
-    pub fn is_heirs(&self) -> bool {
-        self.caveat == Some(Caveat::Heir) || self.claim.is_some_and(|it| it & HEIRS_CLAIM != 0)
-    }
-
     /// How far the book is behind `run`, and the commit behind the book. Both are mostly 0.
     pub fn lags(&self, run: Run) -> [u32; 2] {
         let books = count(self.book.map(|it| it.run));

@@ -1,13 +1,14 @@
-//! What a row held when its id went to other hardware, in case the earlier hardware comes back.
+//! Where a row passed from one machine to another, so that hardware which comes back can tell which
+//! of its inputs were counted.
 
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::clear;
+use super::Book;
+use super::entry::{HEIRS_CLAIM, Salt, clear};
 use super::rows::Stamped;
 use super::settle::rovers;
-use super::{Book, Entry};
 use crate::{FieldKind, Fleet, Run, StationId};
 
 const MOST_HANDOVERS: usize = 64;
@@ -18,54 +19,87 @@ const MOST_UNWRITTEN: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Handover {
     id: StationId,
-    /// The epoch in which the later hardware joined.
+    /// Until the next handover, no ledger writes the row whose hardware joined before this epoch.
     epoch: u32,
-    /// The first run with a motion since.
-    pub run: Run,
-    /// The row as the earlier hardware left it.
+    run: Run,
+    /// The row as it stood before.
     pub left: Stamped,
 }
 
-impl Handover {
-    /// Whether its epoch was taken back, so that the earlier hardware has the id again.
-    fn is_undone(&self, fleet: &Fleet) -> bool {
-        fleet.joined(self.id) < self.epoch
-    }
-}
-
 impl Book {
-    /// When rover `id` was replaced, if it is back, and has not been counted again.
-    pub fn undone_handover(&self, fleet: &Fleet, id: StationId) -> Option<Handover> {
-        (self.handovers.iter().copied()).find(|it| it.id == id && it.is_undone(fleet))
+    /// The handovers of row `id` that an owner of `term` has not seen, from the latest back.
+    fn handovers_since(&self, id: StationId, term: Run) -> impl Iterator<Item = &Handover> {
+        (self.handovers.iter().rev()).filter(move |it| it.id == id && it.run >= term)
     }
 
-    /// Whether earlier hardware with this `id` would add its uncounted inputs if it came back.
-    pub fn awaits_earlier_hardware(&self, fleet: &Fleet, id: StationId) -> bool {
-        (self.handovers.iter()).any(|it| it.id == id && !it.is_undone(fleet))
+    pub fn has_changed_hands(&self, id: StationId, term: Run) -> bool {
+        self.handovers_since(id, term).next().is_some()
     }
 
-    /// Brings its handovers up to date, now that `entries` have been laid on `base`.
-    pub(super) fn hand_over(&mut self, fleet: &Fleet, base: &Book, entries: &[(StationId, Entry)]) {
-        let (mut handovers, run) = (base.handovers.clone(), self.run().unwrap_or(0));
-        // Added rows come last in the roster, and so are the first to give way.
-        let begun = Vec::from_iter(rovers(fleet).filter(|&id| fleet.joined(id) > base.head.epoch));
-        for id in begun.into_iter().rev() {
-            let (epoch, mut left) = (fleet.joined(id), base.row(id).stamped);
-            clear(&mut left.values, fleet.fields(), FieldKind::Memo);
-            handovers.push(Handover {
-                id,
-                epoch,
-                run,
-                left,
-            });
+    /// Row `id` as it was left to later hardware, if that has written it since, and cannot have had the
+    /// ledger of `term`, which was begun by the hardware that joined in epoch `hardware`.
+    pub fn row_as_left(&self, id: StationId, hardware: u32, term: Run) -> Option<Stamped> {
+        let (latest, mut left) = (self.row(id).stamped, None);
+        for handover in self.handovers_since(id, term) {
+            if handover.left.run < left.unwrap_or(latest).run {
+                if handover.epoch <= hardware {
+                    break;
+                }
+                left = Some(handover.left);
+            }
         }
-        // It ends in the motion that counts the earlier hardware's inputs, so none does so twice, or
-        // once the later hardware answers for them.
-        let is_heir = |id| (entries.iter()).any(|it| it.0 == id && it.1.is_heirs());
-        handovers.retain(|it| match it.is_undone(fleet) {
-            true => !fleet.is_rover(it.id) || self.row(it.id).stamped.run != self.run(),
-            false => !is_heir(it.id),
-        });
+        left
+    }
+
+    /// Whether row `id` has passed to the hardware that joined in epoch `hardware`, and is still as
+    /// earlier hardware left it.
+    pub fn awaits_first_entry(&self, id: StationId, hardware: u32) -> bool {
+        let mut handovers = self.handovers_since(id, 0);
+        let is_unwritten = |it: &Handover| it.left.run == self.row(id).stamped.run;
+        (handovers.next())
+            .is_some_and(|it| hardware > 0 && it.epoch == hardware && is_unwritten(it))
+            && handovers.all(|it| it.epoch < hardware)
+    }
+
+    /// Brings its handovers up to date, now that it follows `base` and has granted the `claims`.
+    pub(super) fn hand_over(&mut self, fleet: &Fleet, base: &Book, claims: &[(StationId, Salt)]) {
+        let (mut handovers, run) = (base.handovers.clone(), self.run().unwrap_or(0));
+        let mut ids =
+            Vec::from_iter(rovers(fleet).filter(|&it| fleet.joined(it) > base.head.epoch));
+        ids.extend(handovers.iter().map(|it| it.id));
+        ids.sort_unstable();
+        ids.dedup();
+        // Added rows come last in the roster, and so are the first to give way.
+        for id in ids.into_iter().rev().filter(|&id| fleet.is_rover(id)) {
+            let place = handovers.iter().rposition(|it| it.id == id);
+            let (last, joined) = (place.map(|it| handovers[it]), fleet.joined(id));
+            let epoch = match (claims.iter().find(|it| it.0 == id), last) {
+                (Some((_, salt)), _) if salt & HEIRS_CLAIM != 0 => 0,
+                (None, Some(last)) if joined <= base.head.epoch && last.epoch <= joined => {
+                    last.epoch
+                }
+                // The epoch was taken back, and an earlier owner may go on with no claim.
+                (None, Some(_)) if joined <= base.head.epoch => 0,
+                _ => joined,
+            };
+            let mut left = base.row(id).stamped;
+            clear(&mut left.values, fleet.fields(), FieldKind::Memo);
+            if last.is_none_or(|it| it.epoch != epoch) {
+                if let Some(place) = place.filter(|&it| handovers[it].left.run == left.run) {
+                    handovers.remove(place);
+                }
+                handovers.push(Handover {
+                    id,
+                    epoch,
+                    run,
+                    left,
+                });
+            }
+            // Any ledger may have written this entry, so no earlier handover tells of the row.
+            if epoch == 0 && self.row(id).stamped.run == self.run() {
+                handovers.retain(|it| it.id != id);
+            }
+        }
         let is_unwritten = |it: &mut Handover| it.left.run.is_none();
         let unwritten = handovers
             .iter_mut()

@@ -24,7 +24,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::entry::{Caveat, Entry};
-pub(crate) use self::handovers::Handover;
+use self::handovers::Handover;
 pub(crate) use self::motion::{Motion, Papers, WhyNot};
 pub(crate) use self::orders::Bundle;
 use self::orders::Dispatch;

@@ -248,7 +248,7 @@ impl Motion {
             handovers: Vec::new(),
         };
         if !is_brief {
-            book.hand_over(fleet, base, entries);
+            book.hand_over(fleet, base, &claims);
         }
         orders::confirm(fleet, &mut book.dispatches, entries);
         let mut letters = letters(fleet, &book, papers);

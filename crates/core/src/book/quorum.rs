@@ -33,7 +33,7 @@ impl Book {
             _ if laid.len() == fleet.rovers() => true,
             Some(Caveat::Behind) => is_newest,
             Some(Caveat::Copied) => false,
-            Some(Caveat::Cramped | Caveat::Heir) | None => true,
+            Some(Caveat::Cramped) | None => true,
         };
         let are_enough = |rovers: &StationSet| {
             head.is_quorum(fleet, rovers) && fleet.may_follow(self.head.epoch, rovers)

@@ -114,7 +114,6 @@ impl Node {
             pulled_back: self.account.saver.head.pulled_back.clone(),
             lineage: self.account.saver.head.lineage.clone(),
             season_from: self.account.saver.head.ledger.season().from,
-            predecessor: self.account.predecessor.clone(),
             is_recovering: self.account.is_recovering(),
             open_run: unsaved.fold(under_way, Run::min),
         }

@@ -11,7 +11,9 @@ use crate::storage::inputs::intake::Staged;
 use crate::storage::inputs::ledger::{Given, Ledger, Season};
 use crate::storage::inputs::notes::{Notes, Origin};
 use crate::storage::lineage::Lineage;
-use crate::storage::older::{self, NoLineage, NoNotes, NoPulls, Notes7, OlderHead};
+use crate::storage::older::{
+    self, Lineage8, NoLineage, NoNotes, NoPulls, Notes7, Notes8, OlderHead,
+};
 use crate::storage::own_entry::{Entered, OwnEntry, Writes};
 use crate::storage::store::{decode, load, load_bytes, require};
 use crate::{
@@ -67,6 +69,10 @@ impl Head {
                 &bytes,
             )?),
             Some((7, bytes)) => Some(older::recast::<Head<Notes7, NoLineage>, _>(
+                Record::Ledger,
+                &bytes,
+            )?),
+            Some((8, bytes)) => Some(older::recast::<Head<Notes8, Lineage8>, _>(
                 Record::Ledger,
                 &bytes,
             )?),
@@ -166,10 +172,11 @@ impl Head {
             Ok(Some((FORMAT_VERSION, bytes))) => {
                 (decode(Record::OwnEntry, &bytes).ok()).and_then(|own| self.news_in(own))
             }
-            Ok(Some((format @ (6 | 7), bytes))) => {
+            Ok(Some((format @ 6..=8, bytes))) => {
                 let own = match format {
                     6 => older::recast::<OwnEntry<NoNotes, NoPulls, NoLineage>, _>,
-                    _ => older::recast::<OwnEntry<Notes7, Vec<(u64, Run)>, NoLineage>, _>,
+                    7 => older::recast::<OwnEntry<Notes7, Vec<(u64, Run)>, NoLineage>, _>,
+                    _ => older::recast::<OwnEntry<Notes8, Vec<(u64, Run)>, Lineage8>, _>,
                 };
                 own(Record::OwnEntry, &bytes)
                     .ok()
@@ -213,10 +220,10 @@ impl Head {
         Some(own.entered)
     }
 
-    /// Whether a release of an earlier format may have run since the rover last recovered. The next
+    /// Whether a release before format 8 may have run since the rover last recovered. The next
     /// write replaces the own entry in `store`, so the ledgers keep what that shows.
     pub fn note_earlier_release(&mut self, store: &dyn Store) -> bool {
-        if !OwnEntry::is_of_this_format(store) {
+        if !OwnEntry::is_recent(store) {
             self.ledgers().for_each(|it| it.notes.may_lack_entry = true);
         }
         self.ledgers().any(|it| it.notes.may_lack_entry)
@@ -273,6 +280,12 @@ impl Head {
         due
     }
 
+    /// Has no input of any start so far be due before `run`.
+    pub fn put_off(&mut self, run: Run) {
+        self.lineage.put_off(run);
+        self.ledger.put_off(run);
+    }
+
     /// Notes a first reading that shows a lost store's clock to have been wrong. A backup of that
     /// store must go back too.
     pub fn note_return(&mut self, time: Time, timing: &Timing) {
@@ -327,10 +340,17 @@ impl Head {
         self.entered = Some(entered);
     }
 
-    /// Notes that the rover has claimed its row in each run after `since`, up to `run`.
-    pub fn claim_through(&mut self, since: Option<Run>, run: Run) {
+    /// Notes that the rover has claimed its row in each run after `since`, up to `run`. Other hardware
+    /// may have had the id until the epoch that began after `epoch_after`.
+    pub fn claim_through(&mut self, since: Option<Run>, run: Run, epoch_after: Option<Run>) {
         let entered = self.entered.as_ref().and_then(|it| it.ledger.last_run());
-        self.ledger.merge(since, run, entered);
+        (self.ledger).merge(since.max(epoch_after), run, entered.max(epoch_after));
+    }
+
+    /// The latest term in which the rover is known to have owned its row, on whichever store.
+    pub fn term(&self) -> Run {
+        let entered = self.entered.as_ref().map_or(0, |it| it.ledger.term());
+        self.ledger.term().max(entered)
     }
 
     /// Whether the ledger shows that a copy of the station made `stamped`.
@@ -366,7 +386,7 @@ impl Head {
             (self.ledger.notes.corrections).note(staged.first_run, number);
         }
         if let Some(number) = staged.last_number() {
-            self.ledger.holdings.note(staged.first_run, number);
+            self.ledger.hold(staged.first_run, number);
             self.lineage.note(staged.first_run, number, staged.key_sum);
         }
     }

@@ -14,7 +14,7 @@ use crate::storage::store::load;
 use crate::{InputNumber, OrderId, Record, Run, Store, StoreError};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Lineage {
+pub(crate) struct Lineage<P = Vec<(u64, Run)>> {
     /// What a new rover's entries have, until it has committed a run that counts it.
     pub birthmark: Option<Salt>,
     /// The epoch in which the hardware joined that began this ledger. A store can be moved to other.
@@ -23,6 +23,9 @@ pub(crate) struct Lineage {
     sessions: Vec<SessionNote>,
     /// The latest orders, so that one which is sent again keeps its place. Oldest first.
     orders: Vec<(OrderId, Moment)>,
+    /// The sessions from before this hardware's first recovery, each with the run after the last one
+    /// that counted the earlier hardware.
+    put_off: P,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -58,8 +61,23 @@ impl Lineage {
     pub fn catch_up(&mut self, later: Lineage) {
         self.birthmark = later.birthmark;
         self.hardware = self.hardware.min(later.hardware);
+        if !later.put_off.is_empty() {
+            self.put_off = later.put_off;
+        }
         later.sessions.into_iter().for_each(|it| self.take(it));
         (later.orders.into_iter()).for_each(|(id, given)| self.note_order(id, given));
+    }
+
+    /// Has no input of any session so far be due before `run`.
+    pub fn put_off(&mut self, run: Run) {
+        let sessions = self.sessions.iter().filter(|_| run > 0);
+        self.put_off = sessions.map(|it| (it.id, run)).collect();
+    }
+
+    /// No input of `session` is due before this run.
+    pub fn due_from(&self, session: u64) -> Run {
+        let put_off = self.put_off.iter().find(|it| it.0 == session);
+        put_off.map_or(0, |it| it.1)
     }
 
     /// When the order with `id` was given, if `run` was the first that could carry it.

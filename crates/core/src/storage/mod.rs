@@ -7,7 +7,6 @@ pub(crate) mod older;
 pub(crate) mod outbox;
 pub(crate) mod outcome;
 pub(crate) mod own_entry;
-pub(crate) mod predecessor;
 pub(crate) mod recovery;
 pub(crate) mod saver;
 pub(crate) mod shelf;

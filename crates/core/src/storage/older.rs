@@ -1,4 +1,4 @@
-//! Reads the ledger of formats 5 to 7, and the own entry of 4 to 7. The next write replaces them.
+//! Reads the ledger of formats 5 to 8, and the own entry of 4 to 8. The next write replaces them.
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -62,16 +62,44 @@ impl From<NoLineage> for Lineage {
 #[serde(into = "Notes")]
 pub(crate) struct Notes7 {
     _first_entries: Vec<Stamped>,
-    notes: Notes,
+    notes: Notes8,
 }
 
 impl From<Notes7> for Notes {
     fn from(older: Notes7) -> Self {
-        older.notes
+        older.notes.into()
     }
 }
 
-/// Reads a record of format 6 or 7, whose type is `Old`.
+/// The notes of format 8 said nothing of other hardware.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(into = "Notes")]
+pub(crate) struct Notes8(Notes<()>);
+
+impl From<Notes8> for Notes {
+    fn from(Notes8(older): Notes8) -> Self {
+        Notes {
+            may_lack_entry: older.may_lack_entry,
+            corrections: older.corrections,
+            origins: older.origins,
+            keys_run: older.keys_run,
+            replaced_through: None,
+        }
+    }
+}
+
+/// The lineage of format 8 put no input off.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(into = "(Lineage<()>, Vec<(u64, Run)>)")]
+pub(crate) struct Lineage8(Lineage<()>);
+
+impl From<Lineage8> for (Lineage<()>, Vec<(u64, Run)>) {
+    fn from(Lineage8(older): Lineage8) -> Self {
+        (older, Vec::new())
+    }
+}
+
+/// Reads a record of format 6, 7 or 8, whose type is `Old`.
 pub(crate) fn recast<Old: Serialize + DeserializeOwned, New: DeserializeOwned>(
     record: Record,
     bytes: &[u8],

@@ -68,6 +68,9 @@ pub struct Recovery {
     /// If other hardware has had the station's id: the last run that counted that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_through: Option<Run>,
+    /// Set if this is the station's first recovery since then. The rest tells of the row as it left it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absence: Option<Absence>,
     /// Of an input with an earlier first run, the station no longer knows the season.
     #[serde(default)]
     pub seasons_from: Run,
@@ -76,6 +79,19 @@ pub struct Recovery {
     pub vouched: Option<Vouched>,
     /// The station's input after recovery.
     pub input: Vec<u32>,
+}
+
+/// The runs in which other hardware had a station's id. The station's own inputs of those are lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Absence {
+    /// The run after the last one that counted the station.
+    pub first: Run,
+    /// The last run that counted the other, or a later one whose inputs the ledger had added to that one's.
+    pub last: Run,
+    /// The term of the other's row, unless a season has begun since the station was counted.
+    pub term: Option<Run>,
+    /// Whether the station may have had an input of those runs.
+    pub has_inputs: bool,
 }
 
 /// What an own entry that outlived its store has brought back.

@@ -10,7 +10,7 @@ use crate::book::rows::Stamped;
 use crate::storage::inputs::ledger::{Ledger, Season};
 use crate::storage::inputs::notes::Notes;
 use crate::storage::lineage::Lineage;
-use crate::storage::store::{FORMAT_VERSION, load_bytes};
+use crate::storage::store::load_bytes;
 use crate::{Field, Record, Run, StationId, Store, Time};
 
 /// The value of [`Record::OwnEntry`](crate::Record), which is part of every write.
@@ -30,10 +30,10 @@ pub(crate) struct OwnEntry<N = Notes, P = Vec<(u64, Run)>, L = Lineage> {
 }
 
 impl OwnEntry {
-    /// Whether `store` shows that a release of this format has run under its station's identity.
-    pub fn is_of_this_format(store: &dyn Store) -> bool {
+    /// Whether `store` shows that a release of format 8 or later has run under its station's identity.
+    pub fn is_recent(store: &dyn Store) -> bool {
         let record = load_bytes(store, Record::OwnEntry);
-        matches!(record, Ok(Some((FORMAT_VERSION, _))))
+        matches!(record, Ok(Some((8.., _))))
     }
 }
 

@@ -26,12 +26,14 @@ pub(crate) fn recovered(head: &Head, row: Stamped, season: Season) -> (Ledger, R
         follows_disk: false,
         may_be_a_copys: false,
         replaced_through: None,
+        absence: None,
         seasons_from: 0,
         vouched: None,
         input: Vec::new(),
     };
     if let Some(base) = own_entry {
         recovery.unbroken_from = Some(base.unbroken_from());
+        recovery.replaced_through = base.notes.replaced_through;
         let season_start = base.season().start().unwrap_or(Run::MAX);
         recovery.seasons_from = season_start.min(base.holdings.listed_from());
         recovery.vouched = Some(Vouched {

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::Run;
 
 /// The version that records are written with. An older store must be upgraded.
-pub const FORMAT_VERSION: u8 = 8;
+pub const FORMAT_VERSION: u8 = 9;
 
 /// Keys are in the newest two generations. The third is being erased.
 pub const KEY_GENERATIONS: u8 = 3;
@@ -52,7 +52,7 @@ pub enum Record {
     Unproven,
     /// The result of one of those, by its place among them.
     Held(u64),
-    /// The rows that the book keeps for hardware that has been replaced.
+    /// Where the book's rows have passed to other hardware.
     Handovers,
 }
 

@@ -87,11 +87,11 @@ fn the_seasons_add_up_to_the_inputs_of_both_machines_when_a_replacement_is_taken
             }
             inputs
         };
-        let mut tally = |fleet: &Fleet, inputs: &[(i64, Receipt)]| {
+        let mut tally = |fleet: &Fleet, inputs: &[(i64, Receipt)], may_be_lost: bool| {
             for (amount, receipt) in inputs {
                 match fleet.fate(receipt) {
                     Fate::Counted { .. } => counted += amount,
-                    Fate::Lost { .. } if *amount < 0 => {}
+                    Fate::Lost { .. } if *amount < 0 || may_be_lost => {}
                     fate => panic!("seed {seed}: {amount} with {receipt} is {fate:?}"),
                 }
             }
@@ -101,11 +101,12 @@ fn the_seasons_add_up_to_the_inputs_of_both_machines_when_a_replacement_is_taken
         fleet.replace(true);
         fleet.wipe(Lost);
         let others = work(&mut fleet, true);
-        tally(&fleet, &others);
+        tally(&fleet, &others, false);
         fleet.replace(false);
         fleet.put_back(X, &original, Old);
         let after = work(&mut fleet, true);
-        tally(&fleet, &[before, after].concat());
+        tally(&fleet, &before, true);
+        tally(&fleet, &after, false);
         assert_eq!(sums.values().sum::<u64>(), counted as u64, "seed {seed}");
     }
 }
@@ -178,7 +179,7 @@ fn no_input_counts_twice_or_against_its_fate_whichever_machine_and_store_has_the
                         match fleet.track(receipt) {
                             Fate::Counted { .. } => assert_ne!(sum & digit, 0, "seed {seed}: {at}"),
                             Fate::Lost { .. } => lost |= digit,
-                            Fate::Waiting { .. } => assert!(step < 69, "seed {seed}: {at} waits"),
+                            Fate::Waiting { .. } => assert!(step < 68, "seed {seed}: {at} waits"),
                             Fate::Unknown { .. } => {}
                         }
                     }
@@ -187,6 +188,62 @@ fn no_input_counts_twice_or_against_its_fate_whichever_machine_and_store_has_the
             }
         }
     }
+}
+
+/// X's id goes back and forth between machines that keep their own disks. Each knows the fate of each
+/// of its inputs as soon as it is a member.
+#[test]
+fn a_machine_on_its_own_disk_tells_each_of_its_inputs_counted_or_lost() {
+    let mut lost_ever = 0;
+    for seed in seeds(40) {
+        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
+        let (mut own, mut taken, mut lost) = (Vec::<(u64, Receipt)>::new(), 0, 0);
+        let mut earlier = Vec::new();
+        for _ in 0..70 {
+            match rng.random_range(0..18) {
+                0..3 if taken < 22 => {
+                    own.push((256 << taken, fleet.add(256 << taken)));
+                    taken += 1;
+                }
+                3 => fleet.cut_off(rng.random_ratio(1, 3)),
+                4 => fleet.restart(X),
+                5 => {
+                    fleet.0.step(&mut ());
+                    fleet.0.crash(X);
+                    fleet.play(1);
+                    fleet.restart(X);
+                }
+                6 | 7 => {
+                    earlier.push((fleet.1, fleet.0[X].store.clone(), std::mem::take(&mut own)));
+                    fleet.replace(true);
+                    fleet.wipe(Lost);
+                }
+                8..11 if !earlier.is_empty() => {
+                    fleet.0.crash(X);
+                    earlier.truncate(rng.random_range(1..=earlier.len()));
+                    let store;
+                    (fleet.1, store, own) = earlier.pop().unwrap();
+                    fleet.new_epoch(0);
+                    fleet.put_back(X, &store, Old);
+                }
+                _ => {
+                    let run = fleet.0.play_run(&mut ());
+                    let sum = fleet.season_sum(run);
+                    let outcome = fleet.0.outcome(X, run).unwrap().unwrap();
+                    for (bit, receipt) in own.iter().filter(|_| outcome.counted.is_some()) {
+                        match fleet.fate(receipt) {
+                            Fate::Counted { .. } => assert_ne!(sum & bit, 0, "seed {seed}"),
+                            Fate::Lost { .. } => lost |= bit,
+                            fate => panic!("seed {seed}: {receipt} is {fate:?}"),
+                        }
+                    }
+                    assert_eq!(sum & lost, 0, "seed {seed}: counted, and called lost");
+                }
+            }
+        }
+        lost_ever |= lost;
+    }
+    assert_ne!(lost_ever, 0);
 }
 
 /// A client of one input, with the receipt of its last acknowledgement.

@@ -736,7 +736,7 @@ fn a_lost_store_leaves_the_fates_of_the_last_64_starts_though_an_earlier_one_sha
 }
 
 #[test]
-fn hardware_that_is_back_after_another_had_its_id_has_each_input_counted_once() {
+fn hardware_that_is_back_after_another_had_its_id_has_each_input_counted_once_or_lost() {
     for (was_heard, has_season) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut fleet = Fleet::new();
         let entered = fleet.add(500);
@@ -758,12 +758,17 @@ fn hardware_that_is_back_after_another_had_its_id_has_each_input_counted_once() 
         if has_season {
             fleet.new_season();
         }
-        let sum = 623 - before * u64::from(has_season);
+        let sum = before * u64::from(!has_season);
         fleet.put_back(X, &original, Old);
         assert!(!fleet.recover().disk_was_old);
         fleet.restart(X);
         assert_eq!(fleet.play(2), sum);
-        assert!(fleet.is_counted(&entered) && fleet.is_counted(&waiting));
+        let fate = fleet.fate(&entered);
+        match was_heard {
+            true => assert!(matches!(fate, Fate::Counted { run } if fleet.season_sum(run) >= 600)),
+            false => assert!(matches!(fate, Fate::Lost { .. })),
+        }
+        assert!(fleet.is_lost(&waiting));
         assert!(!fleet.is_lost(&other));
         fleet.put_back(X, &original, Old);
         assert_eq!(fleet.play(2), sum);
@@ -802,20 +807,6 @@ fn a_recovery_that_no_client_saw_hides_no_fate_that_the_row_tells() {
     fleet.wipe(Kept);
     assert_eq!(fleet.play(2), 107);
     assert!(fleet.is_lost(&lost) && fleet.is_counted(&counted));
-}
-
-#[test]
-#[should_panic(expected = "dropped")]
-fn known_issue_hardware_that_is_back_by_a_second_replacement_keeps_its_inputs() {
-    let mut fleet = Fleet::new();
-    fleet.add(500);
-    let original = fleet.0[X].store.clone();
-    fleet.replace(true);
-    fleet.wipe(Lost);
-    fleet.play(3);
-    fleet.replace(true);
-    fleet.put_back(X, &original, Old);
-    assert_eq!(fleet.play(2), 600, "dropped");
 }
 
 /// The sum once a 500 has gone with its store to new hardware, and the old has come back with it too.

@@ -1,6 +1,6 @@
 //! X's id goes to other hardware, and that epoch is taken back.
 
-use quiet_mesh_core::{Fate, MemoryStore, Receipt, Record, Time};
+use quiet_mesh_core::{Fate, MemoryStore, Receipt, Record, Refusal, Time};
 use quiet_mesh_search::{clique, refit};
 use quiet_mesh_sim::Sim;
 
@@ -52,31 +52,83 @@ fn an_input_that_the_replacement_has_called_lost_does_not_come_back() {
 }
 
 #[test]
-fn the_replacement_calls_no_input_lost_that_can_still_come_back() {
-    let mut fleet = Fleet::new();
-    let mut receipt = fleet.add(500);
-    let original = fleet.swap_hardware();
-    fleet.play(2);
-    assert!(matches!(fleet.track(&mut receipt), Fate::Waiting { .. }));
-    fleet.take_back(&original);
-    assert_eq!(fleet.play(3), 600);
-    assert!(fleet.is_counted(&receipt));
+fn either_machine_calls_an_uncounted_input_lost_at_the_first_question() {
+    for asks_the_replacement in [true, false] {
+        let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+        let receipt = fleet.offer(input.clone()).unwrap().receipt;
+        let original = fleet.swap_hardware();
+        fleet.play(2);
+        assert!(!asks_the_replacement || fleet.is_lost(&receipt));
+        fleet.take_back(&original);
+        let recovery = fleet.recover();
+        assert!(!recovery.disk_was_old && recovery.absence.unwrap().has_inputs);
+        assert_eq!(fleet.play(1), 100);
+        assert!(fleet.is_lost(&receipt));
+        fleet.offer(again(input, &receipt)).unwrap();
+        assert_eq!(fleet.play(1), 600);
+    }
 }
 
 #[test]
-fn the_replacement_s_own_lost_input_gives_up_none_of_the_earlier_hardware_s() {
+fn the_replacement_calls_no_input_lost_that_can_still_come_back() {
+    for claims in [0, 1] {
+        let mut fleet = Fleet::new();
+        let mut receipt = fleet.add(500);
+        let original = fleet.swap_hardware();
+        (0..claims).for_each(|_| _ = fleet.recover());
+        assert!(matches!(fleet.track(&mut receipt), Fate::Waiting { .. }));
+        fleet.take_back(&original);
+        assert_eq!(fleet.play(3), 600);
+        assert!(fleet.is_counted(&receipt));
+    }
+}
+
+#[test]
+fn an_input_from_after_the_replacement_s_last_run_counts() {
     let mut fleet = Fleet::new();
-    fleet.add(500);
     let original = fleet.swap_hardware();
     fleet.play(2);
-    fleet.0.step(&mut ());
-    let own = fleet.add(3);
-    fleet.wipe(Kept);
+    // It is up again, and claims its row unheard, while the replacement has one more run.
+    let mut earlier = fleet.0[X].clone();
+    earlier.store = original;
+    earlier.restart(fleet.0.fleet(), 1).unwrap();
+    earlier.advance(fleet.0.time());
+    let (run, slot) = (fleet.next_run(), fleet.0.fleet().timing().slots_per_run);
+    assert!(earlier.submit(0, &by(500)));
+    (0..=slot).for_each(|slot| _ = earlier.advance(Time::At { run, slot }));
+    fleet.play(1);
+    fleet.0[X] = earlier;
+    fleet.0.take_events();
+    fleet.replace(false);
+    let late = fleet.add(20);
+    assert_eq!(fleet.play(3), 120);
+    assert!(fleet.is_counted(&late));
+}
+
+#[test]
+fn hardware_that_never_stopped_tells_its_inputs_apart_with_no_store() {
+    let mut fleet = Fleet::new();
+    let (counted, _) = (fleet.add(7), fleet.play(1));
+    let (lost, mut earlier) = (fleet.add(500), fleet.0[X].clone());
+    fleet.swap_hardware();
+    for _ in 0..3 {
+        let (run, last) = (
+            fleet.0.play_run(&mut ()),
+            fleet.0.fleet().timing().slots_per_run,
+        );
+        (0..=last).for_each(|slot| _ = earlier.advance(Time::At { run, slot }));
+    }
+    fleet.0[X] = earlier;
+    fleet.replace(false);
     fleet.play(3);
-    assert!(fleet.is_lost(&own));
-    fleet.play(2);
-    fleet.take_back(&original);
-    assert_eq!(fleet.play(3), 600);
+    let later = fleet.add(20);
+    for is_wiped in [false, true] {
+        if is_wiped {
+            fleet.wipe(Kept);
+        }
+        assert_eq!(fleet.play(2), 127);
+        assert!(fleet.is_counted(&counted) && fleet.is_lost(&lost) && fleet.is_counted(&later));
+    }
 }
 
 #[test]
@@ -143,33 +195,35 @@ fn hardware_that_is_back_with_no_store_tells_its_own_inputs_from_the_other_s() {
     assert_eq!(fleet.play(1), 103);
     fleet.take_back(&original);
     fleet.wipe(Kept);
-    assert_eq!(fleet.play(3), 603);
+    assert_eq!(fleet.play(3), 103);
     let (unanswered, host) = (Receipt::unanswered(other.first_run), &fleet.0[X]);
     let tracked = (host.node.inquiry(None)).track(unanswered, Some("k"), &host.store);
     assert!(matches!(tracked.unwrap().fate, Fate::Unknown { .. }));
-    assert!(fleet.is_counted(&own));
+    assert!(fleet.is_lost(&own) && fleet.is_counted(&other));
 }
 
 #[test]
-fn hardware_that_no_run_had_counted_is_back_with_its_inputs() {
-    let mut setup = clique(ROVERS.len());
-    setup.fleet = refit(&setup.fleet, 0, setup.fleet.roles().to_vec(), true).unwrap();
-    let mut fleet = Fleet(Sim::new(&setup), None);
-    fleet.cut_off(true);
-    let receipt = fleet.add(500);
-    assert_eq!(fleet.play(2), 0);
-    fleet.cut_off(false);
-    let original = fleet.swap_hardware();
-    fleet.add(3);
-    assert_eq!(fleet.play(3), 3);
-    fleet.take_back(&original);
-    assert_eq!(fleet.play(3), 503);
-    assert!(fleet.is_counted(&receipt));
+fn hardware_that_no_run_had_counted_is_back_with_its_inputs_or_calls_them_lost() {
+    for (runs, sum) in [(1, 500), (3, 3)] {
+        let mut setup = clique(ROVERS.len());
+        setup.fleet = refit(&setup.fleet, 0, setup.fleet.roles().to_vec(), true).unwrap();
+        let mut fleet = Fleet(Sim::new(&setup), None);
+        fleet.cut_off(true);
+        let receipt = fleet.add(500);
+        assert_eq!(fleet.play(2), 0);
+        fleet.cut_off(false);
+        let original = fleet.swap_hardware();
+        fleet.add(3);
+        fleet.play(runs);
+        fleet.take_back(&original);
+        assert_eq!(fleet.play(3), sum);
+        let fates = (fleet.is_counted(&receipt), fleet.is_lost(&receipt));
+        assert_eq!(fates, (sum == 500, sum == 3));
+    }
 }
 
 #[test]
-#[should_panic(expected = "the older reading is back")]
-fn known_issue_of_two_readings_during_a_replacement_the_later_stays() {
+fn of_two_readings_during_a_replacement_the_later_stays() {
     let mut fleet = Fleet::new();
     let mut earlier = fleet.0[X].clone();
     fleet.swap_hardware();
@@ -188,12 +242,11 @@ fn known_issue_of_two_readings_during_a_replacement_the_later_stays() {
 }
 
 #[test]
-#[should_panic(expected = "the older reading is back")]
-fn known_issue_a_replacement_s_reading_stays_though_it_equals_the_row_s() {
+fn a_replacement_s_reading_stays_though_it_equals_the_row_s() {
     let mut fleet = Fleet::new();
     fleet.offer(priority(5)).unwrap();
     fleet.play(1);
-    fleet.offer(priority(6)).unwrap();
+    let older = fleet.offer(priority(6).key("k")).unwrap().receipt;
     let original = fleet.swap_hardware();
     fleet.play(2);
     fleet.offer(priority(5)).unwrap();
@@ -202,50 +255,112 @@ fn known_issue_a_replacement_s_reading_stays_though_it_equals_the_row_s() {
     fleet.take_back(&original);
     fleet.play(3);
     assert_eq!(fleet.counted_priority(), 5, "the older reading is back");
+    assert!(fleet.is_lost(&older));
+    let resent = fleet.offer(again(priority(6).key("k"), &older));
+    assert_eq!(resent, Err(Refusal::Superseded));
+}
+
+#[test]
+fn a_store_that_is_lost_after_the_return_leaves_each_fate_as_it_was() {
+    let mut fleet = Fleet::new();
+    let (counted, _) = (fleet.add(7), fleet.play(1));
+    let lost = fleet.add(500);
+    let original = fleet.swap_hardware();
+    fleet.play(2);
+    let mut other = fleet.add(3);
+    fleet.play(1);
+    fleet.take_back(&original);
+    assert_eq!(fleet.play(3), 110);
+    let unasked = other.clone();
+    assert!(matches!(fleet.track(&mut other), Fate::Counted { .. }));
+    for backup in [&original, &MemoryStore::default()] {
+        fleet.put_back(X, backup, Kept);
+        assert_eq!(fleet.play(3), 110);
+        assert!(fleet.is_counted(&counted) && fleet.is_lost(&lost));
+        assert!(fleet.is_counted(&other) && !fleet.is_lost(&unasked));
+    }
+}
+
+#[test]
+fn each_machine_calls_its_input_lost_when_two_replacements_are_taken_back_in_turn() {
+    for runs_between in 0..3 {
+        let mut fleet = Fleet::new();
+        let first_s = fleet.add(500);
+        let first = fleet.swap_hardware();
+        let joined = fleet.1;
+        (0..runs_between).for_each(|_| _ = fleet.play(1));
+        let second_s = fleet.add(20);
+        let second = fleet.swap_hardware();
+        fleet.play(3);
+        fleet.0.crash(X);
+        fleet.1 = joined;
+        fleet.new_epoch(0);
+        fleet.put_back(X, &second, Old);
+        assert_eq!(fleet.play(3), 100);
+        assert!(fleet.is_lost(&second_s));
+        fleet.take_back(&first);
+        assert_eq!(fleet.play(3), 100);
+        assert!(fleet.is_lost(&first_s));
+    }
+}
+
+#[test]
+fn hardware_that_is_back_by_a_second_replacement_keeps_its_input_or_calls_it_lost() {
+    for (runs, sum) in [(1, 600), (3, 100)] {
+        let mut fleet = Fleet::new();
+        let receipt = fleet.add(500);
+        let original = fleet.swap_hardware();
+        fleet.play(runs);
+        fleet.replace(true);
+        fleet.put_back(X, &original, Old);
+        assert_eq!(fleet.play(2), sum);
+        let fates = (fleet.is_counted(&receipt), fleet.is_lost(&receipt));
+        assert_eq!(fates, (sum == 600, sum == 100));
+    }
 }
 
 #[test]
 #[should_panic(expected = "its fate is Unknown")]
-fn known_issue_a_store_that_is_lost_after_the_return_leaves_earlier_inputs_counted() {
+fn known_issue_hardware_that_is_back_after_its_store_was_counted_elsewhere_tells_the_fate() {
     let mut fleet = Fleet::new();
     let receipt = fleet.add(500);
     let original = fleet.swap_hardware();
-    fleet.play(3);
-    fleet.take_back(&original);
+    fleet.put_back(X, &original, Lost);
     assert_eq!(fleet.play(3), 600);
-    assert!(fleet.is_counted(&receipt));
-    fleet.wipe(Kept);
+    fleet.take_back(&original);
     assert_eq!(fleet.play(3), 600);
     let fate = fleet.fate(&receipt);
     assert!(matches!(fate, Fate::Counted { .. }), "its fate is {fate:?}");
 }
 
-/// The sum once X has been replaced twice, so many runs apart, and each is taken back in turn.
-fn sum_after_two_replacements(runs_between: usize) -> u64 {
-    let mut fleet = Fleet::new();
-    fleet.add(500);
-    let first = fleet.swap_hardware();
-    let joined = fleet.1;
-    (0..runs_between).for_each(|_| _ = fleet.play(1));
-    let second = fleet.swap_hardware();
-    fleet.play(3);
-    fleet.0.crash(X);
-    fleet.1 = joined;
-    fleet.new_epoch(0);
-    fleet.put_back(X, &second, Old);
-    assert_eq!(fleet.play(3), 100);
-    fleet.take_back(&first);
-    fleet.play(3)
-}
-
 #[test]
-fn hardware_is_back_with_its_inputs_after_two_replacements() {
-    assert_eq!(sum_after_two_replacements(1), 600);
-}
-
-#[test]
-#[should_panic(expected = "the first machine's input is dropped")]
-fn known_issue_two_replacements_with_no_run_between_keep_a_row_each() {
-    let sum = sum_after_two_replacements(0);
-    assert_eq!(sum, 600, "the first machine's input is dropped");
+fn new_hardware_keeps_what_it_took_while_the_earlier_was_still_counted() {
+    for (has_season, loses_store) in [(false, false), (true, false), (false, true)] {
+        // It begins its epoch alone, since the others have put that off.
+        let mut alone = Fleet::new();
+        alone.swap_hardware();
+        let early = alone.offer(by(5).key("k")).unwrap().receipt;
+        let mut fleet = Fleet::new();
+        fleet.add(20);
+        fleet.play(3);
+        fleet.replace(true);
+        if has_season {
+            fleet.new_season();
+        }
+        fleet.put_back(X, &alone.0[X].store, Old);
+        if loses_store {
+            fleet.wipe(Kept);
+        }
+        let sum = 120 * u64::from(!has_season) + 5 * u64::from(!loses_store);
+        for _ in 0..2 {
+            assert_eq!(fleet.play(3), sum);
+            match fleet.fate(&early) {
+                Fate::Counted { run } => assert_eq!(fleet.season_sum(run) % 10, 5),
+                fate => assert!(loses_store && matches!(fate, Fate::Lost { .. }), "{fate:?}"),
+            }
+            fleet.wipe(Kept);
+        }
+        fleet.put_back(X, &alone.0[X].store, Old);
+        assert_eq!(fleet.play(3), sum);
+    }
 }

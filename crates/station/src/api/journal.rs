@@ -23,6 +23,8 @@ pub(super) struct Journal {
     clone_heard: Option<Run>,
     /// The first run that showed a lost disk.
     loss: Option<Run>,
+    /// The run in which the station came back from a replacement without some of its inputs.
+    returned: Option<Run>,
     /// The latest run that made a correction void.
     voided: Option<Run>,
     overflowed: Option<Run>,
@@ -39,6 +41,12 @@ impl Journal {
                 .is_some_and(Recovery::shows_lost_disk)
         {
             self.note_loss(outcome.run);
+        }
+        if let Event::Outcome(outcome) = event
+            && let Some(recovery) = &outcome.recovery
+            && recovery.absence.is_some_and(|it| it.has_inputs)
+        {
+            self.returned = Some(outcome.run);
         }
         if let Event::Outcome(outcome) = event
             && !(outcome.void_corrections.is_empty() && outcome.doubtful_runs.is_empty())
@@ -94,6 +102,9 @@ impl Journal {
         let loss = self.loss.map(|run| {
             format!("the disk was wiped or rolled back before run {run}, or this is new hardware under an id that had run: any input that no run had counted is lost until its client sends it again")
         });
+        let returned = self.returned.map(|run| {
+            format!("other hardware was counted under this id before run {run}: any input that no run had counted by then is lost until its client sends it again")
+        });
         let void = self.voided.map(|run| {
             format!("a correction was dropped in run {run}: the tally that it corrects was closed before a run counted it")
         });
@@ -106,9 +117,11 @@ impl Journal {
         let panic = self.has_panicked.then(|| {
             "a request made the station panic, and got no answer: the log says where".to_owned()
         });
-        [aborts, clone, loss, void, overflow, failure, panic]
-            .into_iter()
-            .flatten()
+        [
+            aborts, clone, loss, returned, void, overflow, failure, panic,
+        ]
+        .into_iter()
+        .flatten()
     }
 
     pub fn log_event(event: &Event) {

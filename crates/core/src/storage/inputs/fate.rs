@@ -10,9 +10,9 @@ use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+use crate::book::count;
 use crate::storage::inputs::index::{Index, Keyed, correction, find_lost, hash_name};
 use crate::storage::lineage::Lineage;
-use crate::storage::predecessor::Predecessor;
 use crate::storage::store::load_bytes;
 use crate::{
     Change, Decision, Input, InputNumber, Outcome, Receipt, Record, Recovery, Run, Screened,
@@ -72,7 +72,6 @@ pub struct Inquiry {
     pub(crate) lineage: Lineage,
     /// The run in which the station entered its season.
     pub(crate) season_from: Option<Run>,
-    pub(crate) predecessor: Option<Predecessor>,
     pub(crate) is_recovering: bool,
     /// The first run whose outcome cannot be shown yet.
     pub(crate) open_run: Run,
@@ -307,10 +306,11 @@ impl Inquiry {
         key.map_or(Ok(None), |key| self.index.find(hash_name(key), store))
     }
 
-    /// The first run of an input, which is earlier than it was `told` if the clock was wrong then.
+    /// The first run of an input, which is earlier than it was `told` if the clock was wrong then,
+    /// and later if earlier hardware was still counted.
     fn first_run(&self, told: Run, number: InputNumber) -> Run {
         let pulls = self.pulled_back.iter().filter(|it| it.0 == number.session);
-        pulls.map(|it| it.1).fold(told, Run::min)
+        (pulls.map(|it| it.1).fold(told, Run::min)).max(self.lineage.due_from(number.session))
     }
 
     /// Whether `store` is sure to have the key of each input from `first_run` on that `recovery` brought
@@ -330,26 +330,7 @@ impl Inquiry {
         (latest.into_iter()).try_fold(true, |all, it| Ok(all && self.lineage.has_keys(it, store)?))
     }
 
-    /// The fate by this station's records, unless earlier hardware may yet bring the input back.
     fn trace(&self, subject: &mut Subject, store: &dyn Store) -> Result<Fate, StoreError> {
-        let sightings = subject.sightings.clone();
-        let fate = self.trace_records(subject, store)?;
-        let is_own = subject.on_disk == Some(true)
-            || (subject.number).is_some_and(|it| self.lineage.has_session(it.session));
-        match (&fate, &self.predecessor) {
-            (Fate::Lost { .. }, Some(predecessor)) if !is_own => {
-                predecessor.give_up();
-                subject.sightings = sightings;
-                Ok(Fate::Waiting {
-                    excluded_from: Vec::new(),
-                    recovering: true,
-                })
-            }
-            _ => Ok(fate),
-        }
-    }
-
-    fn trace_records(&self, subject: &mut Subject, store: &dyn Store) -> Result<Fate, StoreError> {
         let first_run = subject.first_run;
         // An input with no answer may have gone to any earlier start, so only this one can tell.
         let (mut held, told_from) = match subject.is_acknowledged {
@@ -378,7 +359,7 @@ impl Inquiry {
             if let Some(recovery) = &outcome.recovery {
                 held = match subject.is_key_untaken && self.has_keys(recovery, first_run, store)? {
                     true => Some(false),
-                    false => subject.after(recovery, held),
+                    false => subject.after(recovery, held, &self.lineage),
                 };
                 knows_season &= first_run >= recovery.seasons_from;
                 if let Some(held) = held.filter(|_| !has_copy && run + 1 >= told_from) {
@@ -463,16 +444,26 @@ impl Subject {
     }
 
     /// Whether the station holds the input after `recovery`, if that can be told.
-    fn after(&self, recovery: &Recovery, before: Option<bool>) -> Option<bool> {
+    fn after(&self, recovery: &Recovery, before: Option<bool>, own: &Lineage) -> Option<bool> {
         let restarted_before = recovery.since_run.map_or(0, |run| run + 1);
         let listed = (recovery.vouched.as_ref().zip(self.number))
             .and_then(|(it, number)| it.holdings.holds(self.first_run, number));
-        let is_own = self.on_disk == Some(true) || listed == Some(true);
-        if restarted_before < self.first_run {
+        let is_own = self.on_disk == Some(true)
+            || listed == Some(true)
+            || self.number.is_some_and(|it| own.has_session(it.session));
+        if !is_own && Some(self.first_run) <= recovery.replaced_through {
+            // The other hardware may have taken it, and only the receipt can tell.
+            let in_its_term = (recovery.absence).and_then(|it| self.sightings.get(&it.term?));
+            let since = self.sightings.range(count(recovery.replaced_through)..);
+            let held = in_its_term.or(since.map(|it| it.1).next());
+            return held.copied().filter(|_| self.is_acknowledged);
+        } else if (recovery.absence)
+            .is_some_and(|it| (it.first..=it.last).contains(&self.first_run))
+        {
+            let may_be_the_other_s = Some(self.first_run) <= recovery.replaced_through;
+            return (self.number.is_some() || !may_be_the_other_s).then_some(false);
+        } else if restarted_before < self.first_run {
             return before;
-        } else if !is_own && Some(self.first_run) <= recovery.replaced_through {
-            // The other hardware may have taken it.
-            return None;
         } else if recovery.restored_through < Some(self.first_run) {
             // It is above the high-water mark, so only the disk can have it.
             let has_attempt = self.is_acknowledged && self.attempt > recovery.restored_through;
@@ -557,7 +548,6 @@ mod tests {
             pulled_back: Vec::new(),
             lineage: Lineage::default(),
             season_from: None,
-            predecessor: None,
             is_recovering: false,
             open_run: outcomes[0].run + 2,
         };
@@ -569,7 +559,7 @@ mod tests {
     fn a_lost_store_leaves_an_input_of_a_closed_season_counted_in_that_season() {
         let (mut holdings, session) = (crate::Holdings::default(), 9);
         let number = InputNumber { session, serial: 0 };
-        holdings.note(1, number);
+        holdings.note(1, number, None);
         holdings.close_through(Some(2));
         let outcomes = serde_json::json!([{
             "run": 6, "end_slot": 0, "recovering": true, "clone_heard": false,
@@ -608,7 +598,6 @@ mod tests {
             pulled_back: Vec::new(),
             lineage: Lineage::default(),
             season_from: Some(season_from),
-            predecessor: None,
             is_recovering: false,
             open_run: 4,
         };
@@ -677,7 +666,6 @@ mod tests {
                 station: 0,
                 index: Index::default(),
                 sole_from: 0,
-                predecessor: None,
                 is_recovering: false,
                 open_run: 9,
             };

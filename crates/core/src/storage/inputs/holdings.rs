@@ -82,10 +82,12 @@ impl Holdings {
         self.closed.iter().copied().find(|&run| run >= first_run)
     }
 
-    /// Notes the latest input that its session has taken.
-    pub(crate) fn note(&mut self, first_run: Run, InputNumber { session, serial }: InputNumber) {
-        let (taken, end) = (serial + 1, first_run + 1);
-        match self.spans.last_mut().filter(|it| it.session == session) {
+    /// Notes the latest input that its session has taken. No span grows across the run `gap`, whose
+    /// inputs are not held.
+    pub(crate) fn note(&mut self, first_run: Run, number: InputNumber, gap: Option<Run>) {
+        let (session, taken, end) = (number.session, number.serial + 1, first_run + 1);
+        let goes_on = |it: &&mut Span| it.session == session && Some(it.end - 1) > gap;
+        match self.spans.last_mut().filter(goes_on) {
             Some(span) => (span.taken, span.end) = (taken, end),
             None => self.spans.push(Span {
                 session,
@@ -110,6 +112,13 @@ impl Holdings {
             span.session
         };
         later.map(pull).collect()
+    }
+
+    /// Has no first run be before `run`.
+    pub(crate) fn put_off(&mut self, run: Run) {
+        for span in &mut self.spans {
+            (span.first, span.end) = (span.first.max(run), span.end.max(run + 1));
+        }
     }
 
     /// Says nothing more of the inputs whose first run is before `run`.

@@ -9,7 +9,7 @@ use crate::book::entry::clear;
 use crate::book::rows::Stamped;
 use crate::storage::inputs::holdings::Holdings;
 use crate::storage::inputs::notes::Notes;
-use crate::{Change, Field, FieldKind, InputNumber, MAX_FIELDS, Run};
+use crate::{Absence, Change, Field, FieldKind, InputNumber, MAX_FIELDS, Run};
 
 /// A station's own input: an anchor, and the changes that came after it.
 ///
@@ -205,6 +205,11 @@ impl Ledger {
         }
     }
 
+    /// Notes the number of the latest input that its session has taken.
+    pub fn hold(&mut self, first_run: Run, number: InputNumber) {
+        (self.holdings).note(first_run, number, self.notes.replaced_through);
+    }
+
     /// Notes a correction, with its first run and its batch's.
     fn dent(&mut self, (first_run, batch): (Run, Run), field: usize, taken: i64, floor: i64) {
         if self.corrections.last().map(|it| it.first_run) != Some(first_run) {
@@ -267,6 +272,19 @@ impl Ledger {
         self.holdings.go_back(due)
     }
 
+    /// Has no input be due before `run`. The rover has never recovered, so none is a correction.
+    pub fn put_off(&mut self, run: Run) {
+        for batch in core::mem::take(&mut self.batches) {
+            self.lay(Batch {
+                first_run: batch.first_run.max(run),
+                claimed_through: batch.claimed_through.filter(|&it| it >= run),
+                ..batch
+            });
+        }
+        (self.readings.iter_mut()).for_each(|it| it.first_run = it.first_run.max(run));
+        self.holdings.put_off(run);
+    }
+
     /// Adds a batch that is no earlier than the last.
     fn lay(&mut self, batch: Batch) {
         for (field, change) in batch.changes.into_iter().enumerate() {
@@ -305,7 +323,7 @@ impl Ledger {
     }
 
     /// The latest term that a row can have which this ledger's owner wrote.
-    fn term(&self) -> Run {
+    pub fn term(&self) -> Run {
         self.anchor.term.max(self.unbroken_from)
     }
 
@@ -404,21 +422,46 @@ impl Ledger {
         *self = base;
     }
 
-    /// Takes what `run`, which has committed in `season`, shows: that `row` was this hardware's last
-    /// entry to count, and `latest` that of any, which has had the id since the run `handed_over`. None
-    /// if a tally no longer fits, which leaves the ledger unfit for use.
+    /// Takes `latest`, which other hardware wrote, in the place of every input since the row that this
+    /// one `left`. The other may have called those lost. The book is of `season`.
+    pub fn give_way(&mut self, left: Stamped, latest: Stamped, season: Season) -> Absence {
+        let (first, replaced_through) = (count(left.run), latest.run.unwrap_or(0));
+        let reach = replaced_through.max(self.anchor.run.unwrap_or(0));
+        let dropped = self.batches.iter().filter(|it| it.first_run <= reach);
+        let last = (dropped.filter_map(|it| it.claimed_through)).fold(reach, Run::max);
+        let mut base = Self {
+            anchor: Stamped {
+                run: Some(last),
+                ..latest
+            },
+            season: season.of(latest),
+            readings: [Given::in_run(replaced_through); MAX_FIELDS],
+            holdings: self.holdings.joined(first, &Holdings::default()),
+            ..Ledger::default()
+        };
+        base.notes.replaced_through = latest.run;
+        (base.notes.corrections).extend(&self.notes.corrections, |run| run < first);
+        let is_closed = season.of(left) != season;
+        base.holdings.close_through(left.run.filter(|_| is_closed));
+        let absence = Absence {
+            first,
+            last,
+            term: (!is_closed).then_some(latest.term),
+            has_inputs: self.holdings.latest_in(first, last) != Some(Vec::new()),
+        };
+        self.rebase(base);
+        absence
+    }
+
+    /// Takes what `run`, which has committed in `season`, shows: that `row` was the last entry to
+    /// count. None if a tally no longer fits, which leaves the ledger unfit for use.
     pub fn settle(
         &mut self,
         (run, season): (Run, Season),
-        ([row, latest], handed_over): ([Stamped; 2], Run),
+        row: Stamped,
         fields: &[Field],
     ) -> Option<Settled> {
         let is_tally = |at: usize| fields.get(at).is_some_and(|it| it.kind == FieldKind::Tally);
-        let was_replaced = latest.run > row.run.max(self.counted.run);
-        if was_replaced {
-            values_of(self.totals_through(Some(run)))?;
-            self.fold(run + 1, run);
-        }
         if row.run > self.counted.run && season.of(row).number >= self.season.number {
             self.counted = Stamped { term: 0, ..row };
             self.corrections.retain(|it| Some(it.batch) > row.run);
@@ -434,25 +477,6 @@ impl Ledger {
             (self.season.number, self.season.from) = (season.number, Some(run));
             settled.closed_through = self.counted.run;
             self.holdings.close_through(self.counted.run);
-        }
-        if was_replaced {
-            let is_closed = |at| is_tally(at) && season.of(latest).number < season.number;
-            let values = from_fn(|at| latest.values[at] * u32::from(!is_closed(at)));
-            let before = core::mem::replace(&mut self.counted, Stamped { values, ..latest }).values;
-            // It takes what the other hardware changed, except a reading that it has been given since.
-            let mut change = Totals::default();
-            for at in (0..MAX_FIELDS).filter(|&at| values[at] != before[at]) {
-                if is_tally(at) {
-                    change[at] = i64::from(values[at]) - i64::from(before[at]);
-                } else if self.readings[at].first_run <= handed_over {
-                    anchor[at] = values[at].into();
-                    self.readings[at] = Given::in_run(latest.run.unwrap_or(0));
-                    self.notes.origins[at] = None;
-                }
-            }
-            anchor = from_fn(|at| anchor[at] + change[at]);
-            self.shift_floors(change);
-            self.holdings.forget_before(count(latest.run));
         }
         settled.void = self.void_corrections(&mut anchor)?;
         // Older formats kept no note of a correction once it had been entered.

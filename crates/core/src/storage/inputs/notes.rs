@@ -13,7 +13,7 @@ use crate::{InputNumber, MAX_FIELDS, Run};
 const MAX_LISTED: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Notes {
+pub(crate) struct Notes<R = Option<Run>> {
     /// Up to format 6 a rover did not save its entry first. This holds from any start that may
     /// follow an earlier release until the rover has recovered.
     pub may_lack_entry: bool,
@@ -24,6 +24,9 @@ pub(crate) struct Notes {
     /// The run of the keys with which the rover last started on a right clock. No store that came
     /// before this one has entered a run beyond the next.
     pub keys_run: Run,
+    /// The last run that counted other hardware under the rover's id. The ledger's holdings list none
+    /// of that hardware's inputs.
+    pub replaced_through: R,
 }
 
 /// Names a reading as it was first sent.
