@@ -11,9 +11,7 @@ A spare's plan for a silence no longer asks the node, so that wait cannot make a
 
 **Cost.** After such an overrun the relays lack the book, which costs no run where rovers are spread out, and two or three where they are all in one cell.
 
-**What stays open.** A parked rover still waits, so its own spares rest. It has voted for the motion, and to go on with an older book could undo a committed run. It is `known_issue_so_does_the_spare_of_a_parked_rover`.
-
-**Not taken.** The radio's thread could answer the roll call in the node's place, but it is given no key that seals a frame.
+**A parked rover** must still wait, so [its roll call is answered for it](bug-a-parked-rover-s-spares-rested.md).
 
 **At a change of epoch** that wait was still too long, since the change has syncs of its own to do before the next run. An independent test of the fixes, by a model, showed it as `spares-show-a-slow-algorithm-at-an-epoch`.
 The wait now ends with the epoch. Its test is `relays_and_spares_change_epoch_between_runs_while_the_algorithm_overruns`.

@@ -36,6 +36,7 @@ pub use basics::time::{LEARNABLE_RUNS, Run, Slot, Time};
 pub use book::decision::Decision;
 pub use book::order_id::OrderId;
 pub use carrier::fenced::seats::{Echo, Seating, Seats, Sign, Want};
+pub use carrier::fenced::understudy::Understudy;
 pub use carrier::report::{RunReport, Stall};
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};

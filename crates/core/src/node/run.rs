@@ -2,7 +2,7 @@
 
 use alloc::sync::Arc;
 
-use super::{Event, Node};
+use super::{Event, Node, Worked};
 use crate::account::Decided;
 use crate::book::Motion;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
@@ -32,6 +32,8 @@ impl Node {
         if let Some(carrier) = self.carrier.as_mut().filter(|_| !may_have_outcome) {
             carrier.start_run(&self.keys, under_way_at_boot);
             self.playing = Some(run);
+            // This reading closes the run too, so no driver could rehearse it away from the node.
+            self.worked = (slot >= self.fleet.timing().guard_slot).then(Worked::default);
         }
     }
 

@@ -16,7 +16,7 @@ pub struct Work {
 }
 
 /// What [`Work`] has found.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Worked {
     motion: Option<Arc<Motion>>,
     settled: Option<Settled>,

@@ -288,7 +288,7 @@ impl Host for Air<'_> {
     }
 
     fn clock(&mut self, waits: bool) {
-        self.errands.flush();
+        self.settle();
         self.errands.clock_waits = waits;
         self.errands.tell(move |state| state.clock_waits = waits);
     }
@@ -298,7 +298,10 @@ impl Host for Air<'_> {
     }
 
     fn settle(&mut self) {
-        self.errands.flush();
+        // On a fence the wait for an algorithm must end before the next run, whose roll call needs this thread.
+        let timing = self.tuned.fleet.timing();
+        let rest = (timing.timetable).map(|_| timing.period_ns - timing.ns_at(timing.guard_slot));
+        (self.errands).flush(rest.map_or(Duration::MAX, Duration::from_nanos));
     }
 
     fn lose_time(&mut self) {
@@ -349,8 +352,12 @@ impl Host for Air<'_> {
     }
 
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
-        let may_seal = self.with_gate(|_, gate| gate.may_seal(slot));
-        may_seal.then(|| self.errands.frame(slot))?
+        let salt = self.with_gate(|_, gate| gate.may_seal(slot).then_some(gate.draws.salt))?;
+        self.errands.frame(slot).or_else(|| {
+            // Other draws may have come meanwhile, which have not planned this roll call.
+            let draws = &self.shared.gate().draws;
+            (draws.understudy.as_ref().filter(|_| draws.salt == salt))?.answer(slot)
+        })
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use quiet_mesh_core::{Cues, Gate as CellGate, Keys, PhaseKind, Place, Plan, Planner, Run};
+use quiet_mesh_core::{
+    Cues, Gate as CellGate, Keys, PhaseKind, Place, Plan, Planner, Run, Understudy,
+};
 use quiet_mesh_radio::{Fix, Planning};
 
 use super::gate::{Silence, planning};
@@ -15,6 +17,7 @@ pub(super) struct Draws {
     pub salt: u64,
     /// The schedule's keys alone, moved forward with the clock.
     keys: Keys,
+    pub understudy: Option<Understudy>,
     planner: Planner,
     planned_run: Option<Run>,
     /// The roll calls that these draws have planned, by run and block. In any other the radio may hold
@@ -26,6 +29,7 @@ impl Draws {
     pub fn new(identity: Arc<Identity>, keys: &Keys, salt: u64) -> Self {
         Draws {
             planner: planner(&identity, salt),
+            understudy: Understudy::of(&identity.fleet, identity.id(), keys, salt),
             identity,
             salt,
             keys: keys.without_seal(),
@@ -41,6 +45,7 @@ impl Draws {
 
     pub fn advance_to(&mut self, run: Run) {
         self.keys.advance_to(run);
+        self.understudy.iter_mut().for_each(|it| it.advance_to(run));
         // A station that is silent or shut out plans no run that would replace the last one's key.
         if (self.planned_run.take_if(|it| *it < self.keys.run())).is_some() {
             self.planner.end_run();

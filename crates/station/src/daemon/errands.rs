@@ -1,9 +1,10 @@
 //! How the radio's thread reaches the node, which may be busy with an algorithm for any time.
 
+use std::iter::from_fn;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quiet_mesh_core::{Cues, Slot, Time};
 
@@ -13,6 +14,9 @@ use super::{Shared, State};
 /// How long the radio waits for the node. Any plan that hiding rests on is asked for 2 s ahead, so
 /// this makes none of those late.
 const PATIENCE: Duration = Duration::from_millis(500);
+
+/// How soon that wait sees that the node is held up by the algorithm, and will not answer.
+const GLANCE: Duration = Duration::from_millis(1);
 
 /// The most heard frames that are kept for a node that is stuck. Later ones are lost, as on the air.
 const MAX_UNHEARD: usize = 4096;
@@ -117,21 +121,24 @@ impl<'a> Errands<'a> {
 
     /// The node's frame for `slot`, unless it has none or is stuck.
     pub fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
-        self.ask(move |state| state.frame(slot))
+        self.ask(PATIENCE, move |state| state.frame(slot))
     }
 
     /// What a rover's next plan follows from, unless its node is out of step or stuck.
     pub fn cues(&mut self) -> Option<Cues> {
-        self.ask(|state| state.node.cues().filter(|_| state.in_step))
+        self.ask(PATIENCE, |state| {
+            state.node.cues().filter(|_| state.in_step)
+        })
     }
 
-    /// Waits until the node has done all that it was told, unless it is stuck.
-    pub fn flush(&mut self) {
-        self.ask(|_| Some(()));
+    /// Waits until the node has done all that it was told, unless it is stuck, or `at_most` so long.
+    pub fn flush(&mut self, at_most: Duration) {
+        self.ask(at_most.min(PATIENCE), |_| Some(()));
     }
 
     fn ask<T: Send + 'static>(
         &mut self,
+        patience: Duration,
         question: impl FnOnce(&mut State) -> Option<T> + Send + 'static,
     ) -> Option<T> {
         if let Some(mut state) = self.node() {
@@ -142,7 +149,10 @@ impl<'a> Errands<'a> {
         }
         let (reply, answer) = mpsc::sync_channel(1);
         self.tell(move |state| drop(reply.send(question(state))));
-        answer.recv_timeout(PATIENCE).unwrap_or_else(|_| {
+        let asked = Instant::now();
+        let is_patient = || asked.elapsed() < patience && !self.worker.holds_up_a_run();
+        let answer = from_fn(|| is_patient().then(|| answer.recv_timeout(GLANCE)));
+        answer.flatten().next().unwrap_or_else(|| {
             let (marker, overdue) = mpsc::channel();
             self.overdue = Some(overdue);
             self.tell(move |state| {

@@ -2,11 +2,11 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError, SendError};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::Duration;
 
-use quiet_mesh_core::{Time, Work, Worked};
+use quiet_mesh_core::{Run, Time, Work, Worked};
 
 use super::Shared;
 
@@ -17,6 +17,8 @@ const PAUSE: Duration = Duration::from_millis(10);
 pub(super) struct Worker {
     /// The run of the radio's latest reading, which the node may not have reached.
     run: AtomicU64,
+    /// The run that a rover is in while it waits for its algorithm.
+    waits_in: Mutex<Option<Run>>,
     /// Lives as long as the last work does.
     last_work: Mutex<Weak<()>>,
 }
@@ -26,11 +28,23 @@ impl Worker {
         self.run.store(now.run().unwrap_or(0), Ordering::Relaxed);
     }
 
+    /// Whether the radio is in a later run than one for whose algorithm a rover still waits.
+    pub fn holds_up_a_run(&self) -> bool {
+        (self.waits_in()).is_some_and(|run| run < self.run.load(Ordering::Relaxed))
+    }
+
+    fn waits_in(&self) -> MutexGuard<'_, Option<Run>> {
+        self.waits_in
+            .lock()
+            .expect("nothing panics under this lock")
+    }
+
     /// Does the `work` that is due `now` on a thread that a station which stops leaves behind. Old keys are erased
     /// meanwhile. If the system has no thread to give, it is done on this one.
     ///
     /// A relay or a spare waits only until the next run or epoch begins. Spares transmit as the roll
-    /// call tells them, so the air would otherwise show that the algorithm was slow.
+    /// call tells them, so the air would otherwise show that the algorithm was slow. A parked rover must
+    /// wait on, so its [`Understudy`](quiet_mesh_core::Understudy) answers the roll call.
     pub fn work_out(&self, shared: &Shared, work: Work, now: Time) -> Option<Worked> {
         let forgone = work.forgone();
         let mut last_work = self
@@ -53,10 +67,14 @@ impl Worker {
         if let Err(SendError(work)) = give.send(work) {
             return Some(work.run());
         }
+        *self.waits_in() = now.run().filter(|_| forgone.is_none());
         while !shared.is_stopping() {
             match answer.recv_timeout(PAUSE) {
                 Err(RecvTimeoutError::Timeout) => {}
-                answer => return Some(answer.expect("the algorithm's panics are contained")),
+                answer => {
+                    *self.waits_in() = None;
+                    return Some(answer.expect("the algorithm's panics are contained"));
+                }
             }
             let has_epoch_ended = shared.update(|state| {
                 let gate = shared.gate();

@@ -97,10 +97,26 @@ fn start_fence(role: Role) -> (Site, Arc<Stall>, Catalog) {
     (site, stall, catalog)
 }
 
+/// The same, with an epoch that begins with run 1.
+fn start_fence_before_an_epoch(role: Role) -> (Site, Arc<Stall>, Catalog) {
+    let (site, stall, catalog) = start_fence(role);
+    let mut next = site.roster.clone();
+    next.first_run = 1;
+    let next = next.after(&site.roster, &Default::default()).unwrap();
+    let out = site.provision_in("epoch-1", &next, 2).unwrap();
+    for id in 0..3 {
+        install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
+        site.client(id).reload().unwrap();
+    }
+    (site, stall, catalog)
+}
+
 /// Whether a post hears a spare greet in any of `runs`, while the algorithm of run 0 has not ended at
-/// any station. The spare's listener has this `role`.
-fn hears_a_spare_meanwhile(role: Role, mut runs: std::ops::Range<Run>) -> bool {
-    let (mut site, stall, catalog) = start_fence(role);
+/// any station.
+fn hears_a_spare_meanwhile(
+    (mut site, stall, catalog): (Site, Arc<Stall>, Catalog),
+    mut runs: std::ops::Range<Run>,
+) -> bool {
     let fleet = site.roster.fleet(&catalog).unwrap();
     let _held = stall.gate.write();
     let timing = fleet.timing();
@@ -118,21 +134,13 @@ fn hears_a_spare_meanwhile(role: Role, mut runs: std::ops::Range<Run>) -> bool {
 /// On a busy machine a spare may be too late for some runs.
 #[test]
 fn a_spare_stays_at_work_while_the_algorithm_overruns() {
-    assert!(hears_a_spare_meanwhile(Role::Relay, 1..30));
+    assert!(hears_a_spare_meanwhile(start_fence(Role::Relay), 1..30));
 }
 
 /// The change has syncs of its own, for which the next run's first silence is too short.
 #[test]
 fn relays_and_spares_change_epoch_between_runs_while_the_algorithm_overruns() {
-    let (mut site, stall, catalog) = start_fence(Role::Relay);
-    let mut next = site.roster.clone();
-    next.first_run = 1;
-    let next = next.after(&site.roster, &Default::default()).unwrap();
-    let out = site.provision_in("epoch-1", &next, 2).unwrap();
-    for id in 0..3 {
-        install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
-        site.client(id).reload().unwrap();
-    }
+    let (mut site, stall, catalog) = start_fence_before_an_epoch(Role::Relay);
     let _held = stall.gate.write();
     let deadline = site.roster.fleet(&catalog).unwrap().timing().slots_per_run;
     site.play_to(0, deadline);
@@ -142,12 +150,27 @@ fn relays_and_spares_change_epoch_between_runs_while_the_algorithm_overruns() {
 }
 
 #[test]
-#[should_panic(expected = "its spares rest")]
-fn known_issue_so_does_the_spare_of_a_parked_rover() {
-    assert!(
-        hears_a_spare_meanwhile(Role::Rover, 1..4),
-        "its spares rest"
-    );
+fn the_spare_of_a_parked_rover_stays_at_work_while_the_algorithm_overruns() {
+    assert!(hears_a_spare_meanwhile(start_fence(Role::Rover), 1..30));
+}
+
+#[test]
+fn it_stays_at_work_in_an_epoch_that_the_parked_rover_has_yet_to_begin() {
+    let fence = start_fence_before_an_epoch(Role::Rover);
+    assert!(hears_a_spare_meanwhile(fence, 1..30));
+}
+
+#[test]
+fn a_run_that_a_station_is_away_for_does_not_call_its_algorithm() {
+    let (mut site, stall) = start(Clock::Virtual);
+    site.play_through(0);
+    site.client(0).wait_for_run(0, LONG).unwrap();
+    stall.has_begun.store(false, Ordering::SeqCst);
+    site.control().set_stopped(&[0], true).unwrap();
+    site.play_through(1);
+    site.control().set_stopped(&[0], false).unwrap();
+    site.client(0).wait_for_run(1, LONG).unwrap();
+    assert!(!stall.has_begun.load(Ordering::SeqCst));
 }
 
 #[test]

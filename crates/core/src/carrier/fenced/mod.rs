@@ -21,6 +21,7 @@ pub(crate) mod seats;
 mod silences;
 mod speak;
 mod spread;
+pub(crate) mod understudy;
 mod vigil;
 
 use alloc::boxed::Box;
