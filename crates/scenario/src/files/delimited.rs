@@ -106,7 +106,7 @@ fn split(
             continue;
         }
         let count = filled_length(&cells);
-        if count == 0 || (count == 1 && cells[0].starts_with('#')) {
+        if count == 0 || is_comment(&cells[..count]) {
             continue;
         }
         let named = filled_length(&table.headings);
@@ -123,7 +123,23 @@ fn split(
         table.rows.push((line, cells));
         schema.admit(path, table.rows.len())?;
     }
+    let (marked, plain): (Vec<_>, Vec<_>) =
+        table.rows.iter().partition(|it| it.1[0].starts_with('#'));
+    if let Some((line, cells)) = marked.first().filter(|_| !plain.is_empty()) {
+        let doubt = format!(
+            "`{}` may begin a comment or a row. For a comment, put a space after the #; \
+             for a row, put another column first, or write an id with no #",
+            cells[0]
+        );
+        return Err(error_at(path, *line, doubt));
+    }
     Ok(table)
+}
+
+/// `#7` before other cells may be a station's name or id, so it is none.
+fn is_comment(cells: &[String]) -> bool {
+    let is_set_off = |rest: &str| rest.is_empty() || rest.starts_with([' ', '#']);
+    (cells[0].strip_prefix('#')).is_some_and(|rest| cells.len() == 1 || is_set_off(rest))
 }
 
 fn filled_length(cells: &[String]) -> usize {

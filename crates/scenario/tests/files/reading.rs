@@ -367,3 +367,18 @@ fn two_rovers_that_are_parked_together_are_no_sign_of_kilometres() {
     let parked = read("stations.csv", "id,x_m,y_m\n0,0,0\n1,0.2,0\n2,100,0");
     assert_eq!(parked.stations[1].place.x_m, 0.2);
 }
+
+#[test]
+fn a_row_that_is_commented_out_is_skipped_or_refused() {
+    let clean = read("links.csv", "a,b\n0,1\n1,2").links;
+    for rows in [
+        "0,1\n# 2,0\n1,2",
+        "0,1\n# up, down, 2\n1,2",
+        "#0,1\n##2,0\n#1,2",
+    ] {
+        assert_eq!(read("links.csv", format!("a,b\n{rows}")).links, clean);
+    }
+    let rovers = "name,x_m,y_m\nAda,0,0\n# Di,9,9\nBo,200,0\nCy,400,0";
+    assert_eq!(read("stations.csv", rovers).stations.len(), 3);
+    crate::assert_refused("links.csv", "a,b\n0,1\n1,2\n#2,0", "may begin a comment");
+}
