@@ -132,6 +132,23 @@ fn a_crew_gets_its_walk_and_brings_back_a_survey() {
 }
 
 #[test]
+fn the_next_survey_is_held_to_where_a_relay_was_sent() {
+    let folder = &Scratch::new();
+    plan_survey(folder, "--fence sides");
+    let place = load(folder, "planned").stations[45].place;
+    let moves = |from: &str, north_m: f64, out: &str| {
+        let row = format!("id,x_m,y_m\n45,{},{}", place.x_m, place.y_m + north_m);
+        folder.write("built.csv", &row);
+        let line = format!("plan {from} --runs 0 --built built.csv --out {out}");
+        json(folder, &line)["crew"]["moves"].take()
+    };
+    let back = moves("planned", 90.0, "astray");
+    assert_eq!(back[0]["id"], 45);
+    assert_eq!(moves("astray", 0.0, "mended"), json!([]));
+    assert_eq!(moves("astray", 90.0, "left"), back);
+}
+
+#[test]
 fn a_missing_relay_is_asked_for_and_taken() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence floor");

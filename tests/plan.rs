@@ -191,6 +191,17 @@ fn relays_take_no_room_for_state() {
     assert_eq!(room("sides"), alone);
 }
 
+#[test]
+fn an_algorithm_keeps_the_commas_between_its_numbers() {
+    let folder = &Scratch::new();
+    printed(folder, "generate basin --stations 20 --out basin");
+    let names = ["census", "quantiles:50,90:depth", "histogram:10,20,50"];
+    let options = format!("--runs 0 --algorithms {} --out planned", names.join(","));
+    printed(folder, &format!("plan basin {options}"));
+    let planned = quiet_mesh_scenario::Scenario::load(folder.join("planned")).unwrap();
+    assert_eq!(planned.algorithms, names);
+}
+
 /// Plans a canyon, and holds each radio's row to what `simulate` makes of a fleet planned for it.
 fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
     let folder = &Scratch::new();

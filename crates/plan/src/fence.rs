@@ -138,7 +138,7 @@ impl CrewWork {
             planned
                 .iter()
                 .zip(&built.stations)
-                .filter(|it| it.0.is_in_fence())
+                .filter(|it| it.0.is_in_fence() && !it.0.is_spare())
         };
         let (mut mended, mut work) = (built.clone(), CrewWork::default());
         for (id, (meant, stands)) in (0..).zip(planned.iter().zip(&built.stations)) {

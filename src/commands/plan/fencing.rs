@@ -1,7 +1,7 @@
 //! The options of `plan` that lay, keep or take away a fence.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -9,7 +9,7 @@ use quiet_mesh_core::{ClassError, Role, ScheduleKind, find_station};
 use quiet_mesh_plan::CrewWork;
 use quiet_mesh_scenario::{FenceLayout, PolygonUse, Scenario, Station, Survey};
 
-use super::fence_text;
+use super::{fence_text, output};
 use crate::commands::arguments::{FenceChoice, SpareChoice, metres};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -80,6 +80,18 @@ impl Fencing {
         }
     }
 
+    /// The roster that the crew's work is measured from. A survey is held to where the relays
+    /// should be, and a `folder` that an earlier survey made has them where they were.
+    pub(super) fn meant(&self, scenario: &Scenario, folder: &Path) -> Vec<Station> {
+        let mut stations = scenario.stations.clone();
+        for (id, place) in self.built.iter().flat_map(|_| output::asked_moves(folder)) {
+            if let Some(station) = stations.get_mut(id) {
+                station.place = place;
+            }
+        }
+        stations
+    }
+
     pub(super) fn read_files(&self, survey: &mut Survey) -> Result<()> {
         if let Some(path) = &self.area {
             survey.add_polygons(path, PolygonUse::Area)?;
@@ -98,7 +110,7 @@ impl Fencing {
         Ok(())
     }
 
-    /// Gives the scenario its fence and its schedule. Its roster was `before` when it was read.
+    /// Gives the scenario its fence and its schedule. Its roster was [meant](Self::meant) to be `before`.
     pub(super) fn apply(
         &self,
         scenario: &mut Scenario,

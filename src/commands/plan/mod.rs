@@ -101,7 +101,7 @@ impl PlanOptions {
             .try_for_each(|it| output::check_folder(it))?;
         let mut survey = self.survey(catalog)?;
         let (had_ground, had_decoys) = (survey.scenario.ground.is_some(), survey.had_decoys);
-        let before = survey.scenario.stations.clone();
+        let before = self.fencing.meant(&survey.scenario, &self.scenario);
         self.fencing.read_files(&mut survey)?;
         let mut given = warned(survey);
         given.antenna_m = (given.antenna_m).or_else(|| output::antenna_m(&self.scenario));
@@ -240,7 +240,11 @@ impl PlanOptions {
             scenario.cover_backoff = cover_backoff(shadowing);
         }
         if !self.algorithms.is_empty() {
-            scenario.algorithms.clone_from(&self.algorithms);
+            // A comma before a number is inside a name, as in `quantiles:50,90`.
+            let goes_on =
+                |_: &String, next: &String| next.starts_with(|it: char| it.is_ascii_digit());
+            let names = self.algorithms.chunk_by(goes_on);
+            scenario.algorithms = names.map(|it| it.join(",")).collect();
         }
         scenario.class.period_s = self.period.unwrap_or(scenario.class.period_s);
         Ok(())

@@ -5,8 +5,10 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::Place;
 use quiet_mesh_plan::{PlanReport, USUAL_ANTENNA_M};
 use quiet_mesh_scenario::{Map, Scenario, create_private};
+use serde_json::Value;
 
 /// Starts every map, so that an earlier one can be told from a file of the user's.
 const MAP_SIGNATURE: &str = "<!-- quiet-mesh plan -->\n";
@@ -63,8 +65,22 @@ pub(crate) fn write_folder(
 
 /// The antennas' height in a folder's report, which is the only place where 0.3.0 kept it.
 pub(crate) fn antenna_m(folder: &Path) -> Option<f64> {
-    let report = std::fs::read(folder.join("plan.json")).ok()?;
-    let report: serde_json::Value = serde_json::from_slice(&report).ok()?;
-    let antenna_m = report["antenna_m"].as_f64();
+    let antenna_m = report(folder)?["antenna_m"].as_f64();
     antenna_m.filter(|&it| it != USUAL_ANTENNA_M)
+}
+
+/// Where a folder's report asks the crew to move relays to. Its roster has them where they stood.
+pub(crate) fn asked_moves(folder: &Path) -> Vec<(usize, Place)> {
+    let report = report(folder).filter(|it| it["crew"]["is_planned"] == false);
+    let report = report.unwrap_or_default();
+    let asked = |it: &Value| {
+        let (x_m, y_m) = (it["to"]["x_m"].as_f64()?, it["to"]["y_m"].as_f64()?);
+        Some((it["id"].as_u64()? as usize, Place { x_m, y_m }))
+    };
+    let moves = report["crew"]["moves"].as_array().into_iter().flatten();
+    moves.filter_map(asked).collect()
+}
+
+fn report(folder: &Path) -> Option<Value> {
+    serde_json::from_slice(&std::fs::read(folder.join("plan.json")).ok()?).ok()
 }
