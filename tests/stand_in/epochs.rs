@@ -136,3 +136,19 @@ fn a_rover_that_the_cluster_does_not_run_owes_it_no_outcome() {
     kept.play_past(first_run + 2);
     assert!(!kept.check().1.as_array().unwrap().contains(&id.into()));
 }
+
+#[test]
+fn the_runs_go_on_when_a_rover_comes_back_that_missed_an_epoch_of_another_class() {
+    let mut kept = Kept::start();
+    printed(&kept.bench, "fault out crash 3");
+    kept.bench.change(r#"["census"]"#, r#"["census", "mean"]"#);
+    let first_run = kept.announce("--share-air");
+    kept.play_past(first_run + 1);
+    printed(&kept.bench, "fault out heal");
+    kept.play_past(kept.played() + 3);
+    let count = || json(&kept.bench, "result out/fleet/station-0")["result"]["count"].clone();
+    assert_eq!(count(), 7);
+    let from = format!("--from {}/announcement --catch-up", kept.latest);
+    printed(&kept.bench, &format!("rekey out/fleet/station-3 {from}"));
+    wait_until(|| count() == 8);
+}

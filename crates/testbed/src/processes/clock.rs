@@ -9,6 +9,7 @@ use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::{Slot, Time};
 use quiet_mesh_radio::control::{ChannelStatus, Clock, Control};
 
+use super::turned_away::TurnedAway;
 use super::waiters::Waiters;
 use super::{PATIENCE, Processes, TICK};
 
@@ -52,6 +53,7 @@ impl Processes<'_> {
     /// Waits until the stations that have just been started or woken are on the air, or stopped.
     pub(super) fn settle(&mut self) -> Result<()> {
         let started = Instant::now();
+        self.turned_away = TurnedAway::default();
         while !self.try_settle(started)? {
             if self.stop.load(Ordering::Relaxed) && started.elapsed() > LAST_CALL {
                 self.starting.clear();
@@ -75,8 +77,18 @@ impl Processes<'_> {
         let mut missing = [status.absent, status.unresponsive].concat();
         self.note_frozen(&missing);
         self.starting.retain(|id| !self.frozen.contains(id));
-        if started.elapsed() > PATIENCE {
-            missing.retain(|id| self.starting.contains(id));
+        missing.retain(|id| self.starting.contains(id));
+        if status.attached > 0 && self.turned_away.is_final(&missing, &status.refusals) {
+            // It may have missed an epoch. Only an operator or a later run can change that.
+            for id in &missing {
+                self.starting.remove(id);
+                let refusal = status.refusals.iter().rfind(|it| it.station == Some(*id));
+                let reason = refusal.map_or("see its log", |it| &it.reason);
+                self.warnings.push(format!(
+                    "the runs go on without station {id}, which the channel refuses: {reason}"
+                ));
+            }
+        } else if started.elapsed() > PATIENCE {
             let reason = status
                 .refusals
                 .last()

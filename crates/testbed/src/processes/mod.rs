@@ -7,6 +7,7 @@ mod exchanges;
 mod load;
 mod program;
 mod stations;
+mod turned_away;
 mod waiters;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,7 @@ use quiet_mesh_sim::player::{
     Backend, Epoch, Experiment, InputReply, PlayTotals, ProcessUsage, RunAnswer, Tick,
 };
 use stations::{Backup, Stations};
+use turned_away::TurnedAway;
 use waiters::{Waiters, spread};
 
 /// The longest that the player goes without a look at its signals and callers.
@@ -64,6 +66,7 @@ pub(crate) struct Processes<'a> {
     standing: bool,
     /// Started or woken, and not yet known to be on the air.
     starting: BTreeSet<StationId>,
+    turned_away: TurnedAway,
     /// Stopped by someone else, and so not worth waiting for.
     frozen: Vec<StationId>,
     exits: Vec<(StationId, Exit)>,
@@ -115,6 +118,7 @@ impl<'a> Processes<'a> {
             run_started: None,
             standing: true,
             starting: BTreeSet::new(),
+            turned_away: TurnedAway::default(),
             frozen: Vec::new(),
             exits: Vec::new(),
             exits_told: 0,
