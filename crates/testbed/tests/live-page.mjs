@@ -150,6 +150,7 @@ await cluster.says(new RegExp(`run ${shown + 2}:`));
 await cluster.stop();
 await hide(false);
 await page.getByText("The cluster has ended").waitFor();
+assert.match(await page.locator("#heard").textContent(), /channel is not running/);
 const last = JSON.parse(readFileSync("fenced-out/summary.json")).runs - 1;
 assert.equal(await page.locator("#runs td").first().textContent(), `${last}`);
 assert.equal(await station(0).getAttribute("cx"), await station(100 + last).getAttribute("cx"));

@@ -195,7 +195,8 @@ function showPosts({ heard, heard_block, stations }) {
     "one-speaker": `A post with any live station in range expects ${number(Math.round(heard?.slots / stations.length))}, however many it has.`,
     aloha: "On this schedule the count shows how many stations are near a post.",
   }[fleet.schedule];
-  byId("heard").textContent = counts.length ? `From ${number(least)} to ${number(most)}. ${law}` : "Nothing is heard.";
+  const none = heard ? "Nothing is heard." : "There are no counts while the channel is not running.";
+  byId("heard").textContent = counts.length ? `From ${number(least)} to ${number(most)}. ${law}` : none;
 }
 
 function show() {
