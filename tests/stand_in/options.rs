@@ -73,3 +73,25 @@ fn a_bad_request_starts_nothing() {
     bench.refuses("cluster mesh --out out", "faults.csv");
     assert!(!bench.join("out").exists());
 }
+
+#[test]
+fn an_export_has_the_rovers_names_although_a_relay_s_folder_comes_first() {
+    let bench = Workbench::generate("canyon --stations 8 --length 300 --runs 1");
+    let mut scenario = quiet_mesh_scenario::Scenario::load(bench.join("mesh")).unwrap();
+    scenario.stations[0].name = Some("Ada".into());
+    scenario.save(bench.join("named")).unwrap();
+    printed(&bench, "cluster named --out out");
+    let folders = "out/fleet/station-8 out/fleet/station-0";
+    let table = printed(&bench, &format!("result {folders} --all --csv"));
+    assert!(table.contains("excluded_names,coordinator_name"), "{table}");
+}
+
+#[test]
+fn orders_need_no_other_algorithm() {
+    for mesh in ["basin --stations 8", "canyon --stations 8 --length 300"] {
+        let bench = Workbench::generate(&format!("{mesh} --runs 2"));
+        bench.change(r#"["census"]"#, r#"["orders"]"#);
+        bench.write("mesh/inputs.csv", "run,station,add\n");
+        assert_eq!(bench.play("cluster", "out")["committed_runs"], 2);
+    }
+}

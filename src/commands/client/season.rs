@@ -14,6 +14,8 @@ use super::{Limit, STALE, try_connect};
 
 pub(super) struct Season {
     pub names: Names,
+    /// The last run of the folder that they are from.
+    named_in: Option<Run>,
     /// For each run, the report that says the most.
     reports: BTreeMap<Run, RunReport>,
     /// The first folder's.
@@ -29,6 +31,7 @@ impl Season {
         let fleet = first.fleet.clone();
         let mut season = Season {
             names: Names(Vec::new()),
+            named_in: None,
             reports: BTreeMap::new(),
             station: first.station,
             from,
@@ -82,9 +85,14 @@ impl Season {
     }
 
     fn merge(&mut self, history: RunHistory) -> Result<()> {
-        if history.last_run > self.last_run || self.names.0.is_empty() {
-            (self.names, self.last_run) = (Names(history.roster), history.last_run);
+        // A relay is given no names.
+        let names = Names(history.roster);
+        if (names.are_given(), history.last_run) > (self.names.are_given(), self.named_in)
+            || self.names.0.is_empty()
+        {
+            (self.names, self.named_in) = (names, history.last_run);
         }
+        self.last_run = self.last_run.max(history.last_run);
         for report in history.runs {
             let known = self
                 .reports

@@ -140,7 +140,8 @@ impl Class {
 
     /// Makes room for what `algorithm` puts into a run.
     pub fn fit(&mut self, algorithm: &dyn Algorithm) {
-        self.input_bits = algorithm.input_bits();
+        // Orders alone have no input, and no run is sized for none.
+        self.input_bits = algorithm.input_bits().max(1);
         self.entry_bits = entry_room(&algorithm.fields());
         self.order_bytes = algorithm.needs().order_bytes;
         self.state_bytes = algorithm.state_bytes(self.rovers());
