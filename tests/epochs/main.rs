@@ -8,6 +8,7 @@ mod fence;
 mod fleet;
 mod hiding;
 mod history;
+mod lost_files;
 mod missed;
 mod outnumbered;
 mod over_the_air;

@@ -196,3 +196,30 @@ fn a_stopped_station_that_was_falsely_told_that_an_epoch_has_begun_does_not_stay
     fleet.await_epoch(3, 0);
     wait_until(|| fleet.status(3)["next_epoch"]["epoch"] == 2);
 }
+
+#[test]
+fn a_station_that_lacks_the_epoch_in_force_does_not_judge_its_take_back_by_an_earlier_one() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 2, "");
+    fleet.give(0..ROVERS, "first");
+    fleet.play(1..=2);
+    fleet.erase("first");
+    fleet.change_scenario(|it| it.class.period_s = 300);
+    fleet.make("second", "fleet", 4, "--retire 7");
+    fleet.give(0..7, "second");
+    fleet.stations.remove(&7);
+    fleet.play(3..=3);
+    (0..7).for_each(|id| fleet.await_epoch(id, 2));
+    fleet.play(4..=5);
+    fleet.erase("second");
+    fleet.change_scenario(|it| it.class.period_s = 600);
+    // One that is with the fleet judges, though it lacks those that were refused.
+    for _ in 0..2 {
+        fleet.make("leaping", "fleet", 20, "");
+        let line = "rekey fleet/station-0 --from leaping";
+        fleet.refuses(line, "--taken-back-has-begun 2");
+        fleet.erase("leaping");
+    }
+    fleet.make("right", "fleet", 20, "--taken-back-has-begun 2");
+    fleet.give(0..ROVERS, "right");
+}

@@ -18,7 +18,7 @@ pub use fleet::{
     Hazards, Installed, OperatorFolder, Roster, RosterChanges, Secret, Spreading, announce,
     catch_up, check_time_to_spread, enter_begun_epochs, enter_on_trust, epoch_of, fleet_of,
     install_announcement, install_epoch, is_replaced_in, provision, provision_after, random_secret,
-    station_of,
+    replace_lost_epochs, station_of,
 };
 pub use folder::{Folder, sync_tree};
 pub use redb;

@@ -9,7 +9,7 @@ use quiet_mesh_core::{Catalog, Role, Run, Stall};
 use quiet_mesh_station::{
     Folder, Hazards, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
     enter_begun_epochs, enter_on_trust, install_announcement, install_epoch, is_replaced_in,
-    read_history, station_of,
+    read_history, replace_lost_epochs, station_of,
 };
 use serde_json::json;
 
@@ -34,6 +34,10 @@ impl Rekey {
     pub(super) fn run(self, catalog: &Catalog) -> Result<()> {
         let folder = Folder::new(&self.folder);
         let from = self.source(&folder, catalog)?;
+        if !from.is_file() {
+            let running = (folder.client().status().ok()).map(|it| (it.fleet, it.station));
+            replace_lost_epochs(&folder, &Folder::new(&from), running, catalog)?;
+        }
         let next_run = next_run_of(&folder);
         if next_run.is_none() {
             enter_begun_epochs(&folder, catalog)?;
@@ -55,7 +59,7 @@ impl Rekey {
         }
         check_can_commit(&hazards, from.is_file() && !self.catch_up, &folder, catalog)?;
         if !self.catch_up {
-            check_keeps_time(&hazards, next_run.is_some())?;
+            check_keeps_time(&hazards, next_run.is_some(), &folder)?;
         }
         let (next, advice) = if from.is_file() {
             let next = self.install_announcement(&folder, &from, next_run, &hazards, catalog);
@@ -185,10 +189,20 @@ fn check_can_commit(
 }
 
 /// Fails if the fleet's time would leap at the new epoch's first run.
-fn check_keeps_time(hazards: &Hazards, has_time: bool) -> Result<()> {
+fn check_keeps_time(hazards: &Hazards, has_time: bool, folder: &Folder) -> Result<()> {
     let Some(leap_s) = hazards.leap_s else {
         return Ok(());
     };
+    if let Some(epoch) = hazards
+        .unheld
+        .filter(|_| last_run_with_fleet(folder).is_none())
+    {
+        eprintln!(
+            "warning: this station lacks epoch {epoch}, so it cannot tell whether the new one keeps the fleet's time. By its own it starts {}",
+            too_far(leap_s)
+        );
+        return Ok(());
+    }
     let source = match has_time {
         true => "",
         false => "as far as a station that lacks the time can tell, ",

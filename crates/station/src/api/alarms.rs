@@ -6,6 +6,7 @@ use quiet_mesh_core::{Role, Stall};
 use quiet_mesh_radio::LinkState;
 
 use crate::daemon::{Duty, Shared, State, hearing};
+use crate::fleet::BY_HAND;
 
 pub(super) fn of(shared: &Shared) -> Vec<String> {
     let state = shared.lock();
@@ -35,17 +36,19 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         state.shut_out.as_ref().map(ToString::to_string),
         state.announcement_error.clone(),
     ];
-    // An epoch's files are erased when it ends.
-    let is_ending = state.next.iter().any(|next| next.has_begun(state.last_run));
-    let identity = state.identity.clone();
+    let (identity, next) = (state.identity.clone(), state.next.clone());
+    let last_run = state.last_run;
     drop(state);
+    // An epoch's files are erased when it ends, or when the next takes the place of lost ones.
+    let is_ending = next
+        .is_some_and(|it| it.has_begun(last_run) || !identity.path.exists() && it.path.exists());
     let files = identity.files().map(|name| identity.path.join(name));
     let is_missing = |file: &PathBuf| file.try_exists().is_ok_and(|exists| !exists);
     let lost_files = files
         .filter(|file| !is_ending && is_missing(file))
         .map(|file| {
             let file = file.display();
-            format!("{file} is missing, so the station cannot start again: give it a new epoch")
+            format!("{file} is missing, so the station cannot start again: {BY_HAND}")
         });
     alarms.into_iter().flatten().chain(lost_files).collect()
 }

@@ -35,6 +35,10 @@ impl Disk {
                         identity.mark_entered();
                     }
                     let mut erased = self.erase_keys_before(run);
+                    // The next epoch has taken the place of one that had lost files.
+                    if shared.lock().next.is_some() && !identity.path.exists() {
+                        erased = Ok(());
+                    }
                     if former.is_none() {
                         shared.gate().former.clear();
                         erased = erased.and(self.erase_ended());

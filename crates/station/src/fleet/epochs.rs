@@ -5,11 +5,11 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Catalog, Fleet, StationId};
 
 use super::courier::missed_mark;
-use super::identity::{ENTERED, KEYS, RECIPIENT};
+use super::identity::{BY_HAND, ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
 use super::standing::{Standing, standing};
 use super::{Identity, Roster};
@@ -47,7 +47,7 @@ pub fn epoch_of(folder: &Folder) -> Result<u32> {
     let entered = all.iter().rfind(|&&it| is_entered(folder, it));
     let kept = all.iter().find(|&&it| !is_erased(folder, it));
     let epoch = entered.max(kept).or(all.last()).copied();
-    epoch.with_context(|| format!("{} is empty", folder.identity().display()))
+    epoch.with_context(|| format!("{} has no epoch: {BY_HAND}", folder.identity().display()))
 }
 
 /// The epochs before `running` that the station has been in, and still has the keys of, in order.
@@ -142,23 +142,11 @@ impl<'a> Epochs<'a> {
         catalog: &Catalog,
         write: impl FnOnce(&Path) -> io::Result<()>,
     ) -> Result<()> {
-        let home = self.folder.identity();
-        let cannot = || format!("cannot write to {}", home.display());
-        erase_incoming(self.folder);
-        // Under a name of its own, since what another user has left may be out of reach.
-        let incoming = home.join(format!("{INCOMING}-{:x}", getrandom::u64()?));
-        let install = || {
-            create_private_folder(&incoming)
-                .and_then(|()| give_to_owner_of(&home, &incoming))
-                .and_then(|()| write(&incoming))
-                .and_then(|()| self.mark_missed(roster, &incoming))
-                .and_then(|()| give_to_owner_of(&home, &incoming))
-                .with_context(cannot)?;
-            let new = Identity::load(&incoming, catalog)?;
-            self.in_force.check_successor(&new)?;
-            self.put_in_place(&new).with_context(cannot)
-        };
-        install().inspect_err(|_| erase_incoming(self.folder))
+        let write = |path: &Path| write(path).and_then(|()| self.mark_missed(roster, path));
+        bring_in(self.folder, catalog, write, |new| {
+            self.in_force.check_successor(new)?;
+            (self.put_in_place(new)).with_context(|| cannot_write(self.folder))
+        })
     }
 
     /// Notes in `path` which of the epochs before `new` the station has never held.
@@ -182,10 +170,8 @@ impl<'a> Epochs<'a> {
                 epoch => superseded.push(epoch),
             }
         }
-        new.sync()?;
         twins.into_iter().try_for_each(|it| discard(folder, it))?;
-        fs::rename(&new.path, folder.epoch(roster.epoch))?;
-        sync(&folder.identity())?;
+        put(folder, new)?;
         if self.is_refusal_void(roster)? {
             absent_is_fine(fs::remove_file(folder.refused_announcement()))?;
             sync(&folder.identity())?;
@@ -201,6 +187,77 @@ impl<'a> Epochs<'a> {
         };
         Ok(self.in_force.open_keys()?.1.run() < refused.first_run)
     }
+}
+
+/// Erases every epoch that has lost a file, and puts `new` in the folder if that leaves none.
+/// It asks `check` before it changes anything.
+pub(super) fn replace_lost(
+    folder: &Folder,
+    new: &Identity,
+    catalog: &Catalog,
+    check: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    folder.check()?;
+    let _turn = lock(folder)?;
+    let is_lost = |&epoch: &u32| {
+        let error = Identity::load(&folder.epoch(epoch), catalog).err();
+        let cause = error.and_then(|it| it.downcast::<io::Error>().ok());
+        cause.is_some_and(|it| it.kind() == ErrorKind::NotFound)
+    };
+    let (lost, kept): (Vec<_>, Vec<_>) = numbers(folder)?.into_iter().partition(is_lost);
+    if lost.is_empty() && !kept.is_empty() {
+        return Ok(());
+    }
+    check()?;
+    let epoch = new.fleet.epoch();
+    ensure!(
+        lost.iter()
+            .all(|&it| it < epoch || it == epoch && !is_entered(folder, it)),
+        "epoch {epoch} does not come after the one whose files this station has lost"
+    );
+    (lost.iter().try_for_each(|&it| discard(folder, it))).with_context(|| cannot_write(folder))?;
+    if !kept.is_empty() {
+        return Ok(());
+    }
+    bring_in(
+        folder,
+        catalog,
+        |path| new.copy_to(path),
+        |new| put(folder, new).with_context(|| cannot_write(folder)),
+    )
+}
+
+/// Has `write` make an epoch beside the others, and `place` it once it is whole.
+fn bring_in(
+    folder: &Folder,
+    catalog: &Catalog,
+    write: impl FnOnce(&Path) -> io::Result<()>,
+    place: impl FnOnce(&Identity) -> Result<()>,
+) -> Result<()> {
+    let home = folder.identity();
+    erase_incoming(folder);
+    // Under a name of its own, since what another user has left may be out of reach.
+    let incoming = home.join(format!("{INCOMING}-{:x}", getrandom::u64()?));
+    let install = || {
+        create_private_folder(&incoming)
+            .and_then(|()| give_to_owner_of(&home, &incoming))
+            .and_then(|()| write(&incoming))
+            .and_then(|()| give_to_owner_of(&home, &incoming))
+            .with_context(|| cannot_write(folder))?;
+        let new = Identity::load(&incoming, catalog)?;
+        new.sync().with_context(|| cannot_write(folder))?;
+        place(&new)
+    };
+    install().inspect_err(|_| erase_incoming(folder))
+}
+
+fn put(folder: &Folder, new: &Identity) -> io::Result<()> {
+    fs::rename(&new.path, folder.epoch(new.fleet.epoch()))?;
+    sync(&folder.identity())
+}
+
+fn cannot_write(folder: &Folder) -> String {
+    format!("cannot write to {}", folder.identity().display())
 }
 
 /// Keeps `epoch` from being superseded while the handle is open. None if it has been already.

@@ -29,6 +29,8 @@ pub struct Hazards {
     pub puts_off: Option<Installed>,
     /// The last epoch that the fleet may be in until it begins, if the station knows of none so late.
     pub lacked: Option<u32>,
+    /// The same, if the station has the keys of none so late. It may have been shut out of that.
+    pub unheld: Option<u32>,
 }
 
 impl Hazards {
@@ -53,10 +55,11 @@ impl Hazards {
         let is_put_off =
             |it: &&Identity| it.first_run() < new.first_run && !it.card.roster.leads_to(&new);
         let next = epochs.standing().next.map(|it| &epochs.waiting[it]);
-        let known = || rosters().chain(epochs.refused());
-        let is_lacked = |&epoch: &u32| known().all(|it| it.epoch < epoch);
         let earlier = (new.old_quorums.iter().map(|it| it.0))
             .chain((new.taken_back.iter().filter(|it| !it.is_guess)).map(|it| it.epoch));
+        let unheld = earlier
+            .max()
+            .filter(|&epoch| rosters().all(|it| it.epoch < epoch));
         Ok(Hazards {
             is_new: true,
             taken_back: new.takes_back(own.epoch).then(|| Installed::of(own)),
@@ -65,7 +68,8 @@ impl Hazards {
             leap_s,
             timed_by: timed_by.map(|it| it.epoch),
             puts_off: (next.filter(is_put_off)).map(|it| Installed::of(&it.card.roster)),
-            lacked: earlier.filter(is_lacked).max(),
+            lacked: unheld.filter(|&epoch| epochs.refused().is_none_or(|it| it.epoch < epoch)),
+            unheld,
         })
     }
 }

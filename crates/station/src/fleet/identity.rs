@@ -37,6 +37,10 @@ pub(super) const FENCE: &str = "fence.json";
 /// A station makes it when it enters the epoch. Formats 1 to 5 kept a note in it, which is not read.
 pub(super) const ENTERED: &str = "used-slots";
 
+/// The cure for a station that has lost its epoch.
+pub(crate) const BY_HAND: &str =
+    "give it a new epoch by hand, with `rekey --from EPOCH/station-ID`";
+
 /// The files that only some identities have.
 const EXTRAS: [&str; 5] = [ANNOUNCEMENT, RECIPIENT, FENCE, PLACES, SITE];
 
@@ -290,7 +294,7 @@ fn binding(card: &[u8], extras: &Extras<impl AsRef<[u8]>>) -> [u8; 32] {
 
 fn unusable(file: &Path) -> String {
     format!(
-        "cannot use {} (restore the `identity` folder from a copy, or from a new epoch)",
+        "cannot use {} (if the station cannot have it back, erase its folder of that epoch, and {BY_HAND})",
         file.display()
     )
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Catalog, Role, Run, Serial, Site};
+use quiet_mesh_core::{Catalog, Role, Run, Serial, Site, StationId};
 
 use super::announcement::{Announcement, Recipient};
 use super::courier::BEGUN;
@@ -36,6 +36,19 @@ pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Resul
         epochs.install(&new.card.roster, catalog, |path| new.copy_to(path))?;
     }
     Ok(Installed::of(&new.card.roster))
+}
+
+/// Makes way for [`install_epoch`] at a station that has lost an epoch's files. Those may have been all
+/// that said whose `folder` it is, so a `running` station's fleet and id are asked instead.
+pub fn replace_lost_epochs(
+    folder: &Folder,
+    from: &Folder,
+    running: Option<(String, StationId)>,
+    catalog: &Catalog,
+) -> Result<()> {
+    let new = epochs::current(from, catalog)?;
+    let check = || running.map_or(Ok(()), |(fleet_id, id)| new.check_is_for(&fleet_id, id));
+    epochs::replace_lost(folder, &new, catalog, check)
 }
 
 /// Installs the epoch of an announcement in the place of any that it supersedes, if the operator
@@ -243,18 +256,23 @@ impl Identity {
             && later.joined.get(&id) == own.joined.get(&id)
     }
 
-    pub(super) fn check_successor(&self, new: &Identity) -> Result<()> {
-        let path = new.path.display();
+    fn check_is_for(&self, fleet_id: &str, id: StationId) -> Result<()> {
+        let path = self.path.display();
         ensure!(
-            new.fleet_id() == self.fleet_id(),
+            self.fleet_id() == fleet_id,
             "{path} belongs to another fleet: provision a new epoch with --after"
         );
         ensure!(
-            new.id() == self.id(),
-            "{path} is for station {}, but this is station {}",
-            new.id(),
+            self.id() == id,
+            "{path} is for station {}, but this is station {id}",
             self.id()
         );
+        Ok(())
+    }
+
+    pub(super) fn check_successor(&self, new: &Identity) -> Result<()> {
+        let path = new.path.display();
+        new.check_is_for(self.fleet_id(), self.id())?;
         ensure!(
             (new.role() == Role::Rover) == (self.role() == Role::Rover),
             "{path} is for a station of another role"

@@ -23,8 +23,10 @@ mod timeliness;
 pub(crate) use company::Company;
 pub use epochs::{epoch_of, fleet_of, station_of};
 pub use hazards::Hazards;
-pub(crate) use identity::Identity;
-pub use install::{Installed, install_announcement, install_epoch, is_replaced_in};
+pub(crate) use identity::{BY_HAND, Identity};
+pub use install::{
+    Installed, install_announcement, install_epoch, is_replaced_in, replace_lost_epochs,
+};
 pub(crate) use install::{install_heard, signed_serial};
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
