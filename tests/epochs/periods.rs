@@ -207,7 +207,6 @@ fn a_station_that_lacks_the_epoch_in_force_does_not_judge_its_take_back_by_an_ea
     fleet.change_scenario(|it| it.class.period_s = 300);
     fleet.make("second", "fleet", 4, "--retire 7");
     fleet.give(0..7, "second");
-    fleet.stations.remove(&7);
     fleet.play(3..=3);
     (0..7).for_each(|id| fleet.await_epoch(id, 2));
     fleet.play(4..=5);

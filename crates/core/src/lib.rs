@@ -39,7 +39,7 @@ pub use carrier::fenced::seats::{Echo, Seating, Seats, Sign, Want};
 pub use carrier::fenced::understudy::Understudy;
 pub use carrier::report::{RunReport, Stall};
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
-pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, insecure_secret};
+pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret};
 pub use crypto::seal::Seal;
 pub use fence::{
     Direction, DownRelay, Fence, FenceCells, FenceDuty, FenceError, FenceMap, FenceRelay,

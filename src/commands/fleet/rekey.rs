@@ -193,10 +193,8 @@ fn check_keeps_time(hazards: &Hazards, has_time: bool, folder: &Folder) -> Resul
     let Some(leap_s) = hazards.leap_s else {
         return Ok(());
     };
-    if let Some(epoch) = hazards
-        .unheld
-        .filter(|_| last_run_with_fleet(folder).is_none())
-    {
+    let is_with_fleet = has_time && last_run_with_fleet(folder).is_some();
+    if let Some(epoch) = hazards.unheld.filter(|_| !is_with_fleet) {
         eprintln!(
             "warning: this station lacks epoch {epoch}, so it cannot tell whether the new one keeps the fleet's time. By its own it starts {}",
             too_far(leap_s)

@@ -115,13 +115,22 @@ impl fmt::Debug for Keys {
 /// Runs a short piece of `work` on keys, and overwrites the stack that it used. What is left there
 /// does not stay there: it reaches the heap in the unused bytes of the next values to be moved.
 pub(crate) fn without_traces<T>(work: impl FnOnce() -> T) -> T {
-    #[inline(never)]
-    fn below<T>(work: impl FnOnce() -> T) -> T {
-        work()
-    }
     let result = below(work);
     zeroize::zeroize_stack::<{ 4 << 10 }>();
     result
+}
+
+/// Runs longer `work` on keys, and then [erases](erase_stack) the stack that it used. An erasure
+/// further up may not reach so deep, and misses what has been inlined into its caller.
+pub fn erasing_stack<T>(work: impl FnOnce() -> T) -> T {
+    let result = below(work);
+    erase_stack();
+    result
+}
+
+#[inline(never)]
+fn below<T>(work: impl FnOnce() -> T) -> T {
+    work()
 }
 
 /// Overwrites the stack below the caller, where hashing and key expansion leave copies of keys.

@@ -28,7 +28,9 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use mio::{Poll, Token, Waker};
-use quiet_mesh_core::{Boot, Catalog, Node, Run, StoreError, Time, erase_stack, first_write};
+use quiet_mesh_core::{
+    Boot, Catalog, Node, Run, StoreError, Time, erase_stack, erasing_stack, first_write,
+};
 use quiet_mesh_radio::Driver;
 
 use crate::api::Server;
@@ -130,7 +132,7 @@ impl Daemon {
         };
         // In this order, since a `rekey` that finds no socket leaves its epoch for the start to find.
         let server = Server::bind(folder, shared.clone())?;
-        disk.find_next_epoch(&shared)?;
+        erasing_stack(|| disk.find_next_epoch(&shared))?;
         let next = shared.lock().next.clone();
         next.iter().for_each(|next| drop(next.sync()));
         Ok(Daemon {

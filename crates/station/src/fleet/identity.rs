@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
     Catalog, Fence, Fleet, FoundTurns, Keys, Role, Run, ScheduleKind, Serial, Site, StationId,
-    Time, erase_stack,
+    Time, erasing_stack,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -102,8 +102,7 @@ impl Identity {
             }
         }
         let binding = binding(&text, &extras);
-        KeyFile::open(&path.join(KEYS), binding).with_context(damaged(KEYS))?;
-        erase_stack();
+        erasing_stack(|| KeyFile::open(&path.join(KEYS), binding)).with_context(damaged(KEYS))?;
         let site = extras.get(SITE).map(|it| serde_json::from_slice(it));
         card.roster.had_planned_places = extras.contains_key(PLACES);
         card.roster.has_begun = path.join(BEGUN).exists();
@@ -128,7 +127,9 @@ impl Identity {
 
     /// None for an identity of format 1.
     pub(super) fn open_recipient(&self) -> Result<Option<Recipient>> {
-        let recipient = self.read(RECIPIENT)?.map(|it| postcard::from_bytes(&it));
+        let recipient = self
+            .read(RECIPIENT)?
+            .map(|it| erasing_stack(|| postcard::from_bytes(&it)));
         (recipient.transpose()).with_context(|| unusable(&self.path.join(RECIPIENT)))
     }
 
@@ -141,9 +142,7 @@ impl Identity {
 
     pub fn open_keys(&self) -> Result<(KeyFile, Keys)> {
         let path = self.path.join(KEYS);
-        let opened = KeyFile::open(&path, self.binding);
-        erase_stack();
-        opened.with_context(|| unusable(&path))
+        erasing_stack(|| KeyFile::open(&path, self.binding)).with_context(|| unusable(&path))
     }
 
     /// Whether its folder is still there, and holds no other epoch of the same number.

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Catalog, Role, Run, Serial, Site, StationId};
+use quiet_mesh_core::{Catalog, Role, Run, Serial, Site, StationId, erasing_stack};
 
 use super::announcement::{Announcement, Recipient};
 use super::courier::BEGUN;
@@ -107,7 +107,7 @@ pub(super) fn install_marked(
         &roster,
         &last.card.roster,
     )?;
-    let secrets = recipient.open(&announced);
+    let secrets = erasing_stack(|| recipient.open(&announced));
     let secrets = secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
     let known = |it: &Identity| Terrain::of(&it.card.roster, it.site.as_ref());
     let terrain = epochs.all().find_map(|it| announced.terrain(&known(it)));
@@ -120,7 +120,7 @@ pub(super) fn install_marked(
     let site = site.map(|(site, secret)| Site { secret, ..site });
     let (places, recipient) = (
         identity::place_files(&roster, site.as_ref())?,
-        secret_bytes(&recipient),
+        erasing_stack(|| secret_bytes(&recipient)),
     );
     let mut extras = Extras::from([(ANNOUNCEMENT, bytes), (RECIPIENT, &recipient)]);
     extras.extend(places.iter().map(|(name, content)| (*name, &content[..])));
@@ -131,7 +131,7 @@ pub(super) fn install_marked(
         ..last.card.clone()
     };
     let write = |path: &Path| {
-        identity::write(path, &card, &extras, &secrets.keys)?;
+        erasing_stack(|| identity::write(path, &card, &extras, &secrets.keys))?;
         mark.map_or(Ok(()), |it| {
             create_private_file(&path.join(it), &[]).map(drop)
         })
