@@ -199,7 +199,7 @@ fn a_stopped_station_that_was_falsely_told_that_an_epoch_has_begun_does_not_stay
 
 #[test]
 fn a_station_that_lacks_the_epoch_in_force_does_not_judge_its_take_back_by_an_earlier_one() {
-    let mut fleet = Fleet::huddled();
+    let fleet = Fleet::huddled();
     fleet.make("first", "fleet", 2, "");
     fleet.give(0..ROVERS, "first");
     fleet.play(1..=2);
