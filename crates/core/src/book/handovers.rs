@@ -95,8 +95,11 @@ impl Book {
                     left,
                 });
             }
-            // Any ledger may have written this entry, so no earlier handover tells of the row.
-            if epoch == 0 && self.row(id).stamped.run == self.run() {
+            // Any ledger may have written this entry, so no earlier handover tells of the row. With no
+            // claim since, its rover has gone on running with the new hardware's keys.
+            let latest = handovers.iter().rfind(|it| it.id == id);
+            let is_unclaimed = latest.is_some_and(|it| base.row(id).term() <= it.run);
+            if (epoch == 0 || is_unclaimed) && self.row(id).stamped.run == self.run() {
                 handovers.retain(|it| it.id != id);
             }
         }

@@ -364,3 +364,16 @@ fn new_hardware_keeps_what_it_took_while_the_earlier_was_still_counted() {
         assert_eq!(fleet.play(3), sum);
     }
 }
+
+#[test]
+fn a_rover_that_runs_on_as_its_own_replacement_calls_its_first_entry_counted() {
+    let mut fleet = Fleet::new();
+    fleet.replace(true);
+    let receipt = fleet.add(5);
+    fleet.0.step(&mut ());
+    fleet.0.crash(X);
+    assert_eq!(fleet.play(1), 105);
+    fleet.restart(X);
+    assert_eq!(fleet.play(3), 105);
+    assert!(fleet.is_counted(&receipt));
+}
