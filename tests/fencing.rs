@@ -311,6 +311,30 @@ fn a_survey_s_correction_is_never_dropped_for_a_stale_column() {
 }
 
 #[test]
+fn a_survey_whose_last_digit_is_beyond_its_bound_is_refused() {
+    let folder = &Scratch::new();
+    plan_survey(folder, "--fence sides");
+    let planned = load(folder, "planned");
+    let save = |decimals: usize| {
+        let rows = planned.walking_order().into_iter().map(|(id, stop)| {
+            let at = planned.locate(stop.place);
+            let (lat, lon) = at.lat.zip(at.lon).unwrap();
+            format!("{id},{lat:.decimals$},{lon:.decimals$}\n")
+        });
+        folder.write(
+            "built.csv",
+            &format!("id,lat,lon\n{}", String::from_iter(rows)),
+        );
+    };
+    let built = "plan planned --runs 0 --built built.csv";
+    save(4);
+    folder.refuses(built, "so few decimals");
+    save(5);
+    folder.refuses(&format!("{built} --survey-error 0.5"), "so few decimals");
+    printed(folder, built);
+}
+
+#[test]
 fn degrees_that_a_spreadsheet_has_rounded_move_no_relay() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");

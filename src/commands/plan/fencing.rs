@@ -105,7 +105,7 @@ impl Fencing {
                 has_fence,
                 "--built goes with the folder that `plan --out` wrote for the crew"
             );
-            survey.take_built(path)?;
+            survey.take_built(path, self.survey_error)?;
         }
         Ok(())
     }

@@ -130,11 +130,14 @@ impl Scenario {
         (self.relays.fix_error_m).unwrap_or(Fence::empty(self.range_m).fix_error_m)
     }
 
-    /// Allows for a real survey of the relays' places, unless a bound is stated. No survey is exact,
-    /// and one by a handheld receiver is no better than a rover's fix.
+    /// Allows for a real survey of the relays' places, unless a bound is stated.
     pub fn allow_for_survey(&mut self) {
-        let usual_m = Fence::empty(self.range_m).fix_error_m;
-        self.relays.survey_error_m.get_or_insert(usual_m);
+        self.relays.survey_error_m = Some(self.real_survey_error_m());
+    }
+
+    /// No survey is exact, and one by a handheld receiver is no better than a rover's fix.
+    pub(crate) fn real_survey_error_m(&self) -> f64 {
+        (self.relays.survey_error_m).unwrap_or(Fence::empty(self.range_m).fix_error_m)
     }
 
     /// How far from its place the crew may put a relay, with every link along a row kept.

@@ -9,6 +9,7 @@ use quiet_mesh_core::{MAX_STATIONS, NotOneStation, Role, StationId, find_station
 use super::Reader;
 use super::frame::{FAR_M, has_degrees};
 use super::roster::{DUTIES, DUTY, ID, NAME, label, unescaped};
+use super::sources::check_digits;
 use super::table::{Column, Row, Schema};
 use super::text::{fold, quote};
 use crate::{Station, Survey};
@@ -26,7 +27,8 @@ type Names<'a> = [(StationId, Option<&'a str>)];
 impl Survey {
     /// Moves the fence's stations to the positions in a CSV, GeoJSON or GPX file. Each goes by its
     /// id or name there, and one that is called `new`, with or without a number, joins the roster.
-    pub fn take_built(&mut self, path: &Path) -> Result<()> {
+    /// The positions must have digits enough for `error_m`, or else for the scenario's bound or the usual one.
+    pub fn take_built(&mut self, path: &Path, error_m: Option<f64>) -> Result<()> {
         let reader = Reader::default();
         let table = reader.table(path, SCHEMA)?;
         table.require(&[if table.has(NAME) { NAME } else { ID }])?;
@@ -48,6 +50,10 @@ impl Survey {
         }
         let had = Vec::from_iter(ids.iter().map(|&id| Some(planned.stations[id?].place)));
         let places = self.frame.places_after(&table, &had)?;
+        if let Some(origin) = self.frame.origin.filter(|_| has_degrees(&table)) {
+            let bound_m = error_m.unwrap_or(planned.real_survey_error_m());
+            check_digits(&table, &places, origin, bound_m)?;
+        }
 
         let stations = &mut self.scenario.stations;
         let mut added = Vec::new();

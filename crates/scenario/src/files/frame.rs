@@ -247,7 +247,7 @@ fn check_hemispheres(table: &Table) -> Result<()> {
     Ok(())
 }
 
-fn lat_lon(row: Row) -> Result<[f64; 2]> {
+pub(super) fn lat_lon(row: Row) -> Result<[f64; 2]> {
     if row.number(LAT, f64::MIN, f64::MAX)?.abs() > 360.0 {
         let advice = "this is not degrees, but perhaps projected metres, NMEA's ddmm.mm or degrees times 1e7; \
                       export decimal degrees in WGS 84 (EPSG:4326)";

@@ -6,7 +6,7 @@ use quiet_mesh_core::{Origin, Place};
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use super::frame::{FAR_M, LAT, LON, X, Y, degrees, median};
+use super::frame::{FAR_M, LAT, LON, X, Y, degrees, lat_lon, median};
 use super::table::{Column, Row, Table};
 use crate::floor::coord;
 
@@ -98,6 +98,29 @@ pub(super) fn reconcile(
             if !pair.is_stale || rounds_to(pair, origin) {
                 places[pair.at] = pair.other;
             }
+        }
+    }
+    Ok(())
+}
+
+/// Refuses `places` that are read from degrees whose rounding alone can put them over `bound_m` out.
+pub(super) fn check_digits(
+    table: &Table,
+    places: &[Place],
+    origin: Origin,
+    bound_m: f64,
+) -> Result<()> {
+    let step_m = |row| DEGREE_M * last_digit(row, [LAT, LON]);
+    // A row may have lost its last zeros.
+    let usual_step_m = median(table.rows().map(step_m).collect());
+    for (row, &place) in table.rows().zip(places) {
+        let off_m = step_m(row).min(usual_step_m) / 2.0 * origin.lat.to_radians().cos().hypot(1.0);
+        let [lat, lon] = lat_lon(row)?;
+        if off_m > bound_m.max(SLACK_M) && origin.place(lat, lon).is_ok_and(|it| it == place) {
+            return Err(row.error(LAT, format!(
+                "degrees with so few decimals can be {off_m:.1} m out, and the fence allows for {bound_m} m; \
+                 save the survey with 7 decimals, or state a larger --survey-error"
+            )));
         }
     }
     Ok(())
