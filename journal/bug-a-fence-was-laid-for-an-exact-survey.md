@@ -31,6 +31,6 @@ I guessed that this one line would do. A sweep of 7.5 km grounds, with each rela
 | A floor 200 m wide | Breaks in 2.2% of draws, and 0.04% as planned | The usual rows passed as sturdy. But links of 238 m, built within their tolerance, are longer than the 240 m that the survey proves | Rows leave room for the survey's error too | `a_rough_survey_proves_the_links_…` |
 | Steps of power of 4 dB | 98.4% served | The closer rows fell short, so `plan` went back to the usual ones | It tries two still closer spacings, and keeps the sturdiest | `a_fence_with_coarse_steps_of_power_and_…` |
 | `--fence floor`, with the 2% down that it is to bear | 97% served | Only `sides` had closer rows | Both have | `a_fence_down_the_middle_bears_…` |
-| Hairpins, in one draw of eight | 98.9% served, and 99.5% as planned | Probably a change of colours, which a few metres can cause | `--built` asks for more relays, if they bring it back to 99% | `a_crew_is_asked_for_the_relays_that_make_…` |
+| Hairpins, in 2 draws of about 60 | 98.9% served, and 99.5% as planned | Probably a change of colours, which a few metres can cause | `--built` asks for more relays, if they bring it back to 99% | `a_crew_is_asked_for_the_relays_that_make_…` |
 
-**Cost.** A fence takes [about a quarter more relays](../docs/planning.md#what-it-takes), and its run is longer. `plan` lays up to four fences where it laid one, so it is slower, above all where polygons to keep out of leave none of them sturdy.
+**Cost.** A fence takes [about a quarter more relays](../docs/planning.md#what-it-takes), and its run is longer. `plan` lays up to four fences where it laid one, so it is slower: `plan --runs 0` of 5.6 km took 66 s of CPU in place of 16 s, on a busy machine.
