@@ -22,3 +22,8 @@ An independent test of the clients, by a model, found two cases. In `key-never-t
 Where the own entry has outlived the store, such a key is now `unknown`. The test is `a_key_that_no_store_took_is_not_called_counted_after_a_lost_store`.
 
 The other case has [its own entry](bug-an-untaken-input-was-unknown.md).
+
+## No list of a fixed size is enough
+
+Two starts from one image of a folder differ only in what they draw, and the inputs of only one may be held. So a station must keep some of each start's random bits to tell its inputs from those of such a sibling, and the own entry is written whole with every write.
+Only a file that grows can do that. `taken-keys` is one, but it says what was taken, and not what was held or in which season. Appending each span that the list forgets would need those too, and was not built.

@@ -30,3 +30,6 @@ The twins were first held to the same sum in every run. But an own entry may kee
 **Still open.** With no own entry, a store from the wrong time that is put back after the true clock has passed that time is the same as that of a station which was off, saw the run abort, took an input, and was off again.
 So it tells the abort, and lays the input on a row that may hold it already. Saving no abort until the clock is proven would cure the first, but a rover on a right clock would then forget aborts that it had told. That was not tried.
 That is outside [the assumption](../docs/promises.md#what-the-promises-assume) of a right clock.
+
+One more cure for the input was weighed, and not built. On a right clock, a backup that lacks the row's entry has no input from after the row's run, so a start with no own entry could drop such inputs.
+But a backup that is put back, takes an input, and then loses only its own entry is the same store, and would drop an input from a disk that has been sound since. An image with its own entry would still count twice.

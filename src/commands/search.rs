@@ -85,6 +85,7 @@ impl Search {
             (it.spares, " --spares"),
             (it.orders, " --orders"),
             (it.own_entries, " --own-entries"),
+            (it.without_keys, " --without-keys"),
             (it.lasting, " --lasting"),
         ];
         let flags = String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));

@@ -40,6 +40,9 @@ pub struct Trial {
     /// Let a rover's `identity/own-entry` and `taken-keys` outlive most of its wipes and rollbacks
     #[arg(long)]
     pub own_entries: bool,
+    /// With `--own-entries`, lose `taken-keys` with each store
+    #[arg(long, requires = "own_entries")]
+    pub without_keys: bool,
     /// After the faults, leave some stations deaf, mute or dead, and ask for progress all the same
     #[arg(long)]
     pub lasting: bool,
@@ -68,7 +71,7 @@ impl Trial {
             world.keep_trace();
         }
         if self.own_entries {
-            world.keep_own_entries(0.8);
+            world.keep_own_entries(0.8, !self.without_keys);
         }
         let seeds = [rng.random(), rng.random()];
         let is_reckless = Nemesis::new(&mut world, &setup.mesh, seeds).rage(self.runs, self.epochs);

@@ -12,6 +12,7 @@ const SMALL: Trial = Trial {
     spares: false,
     orders: false,
     own_entries: false,
+    without_keys: false,
     lasting: false,
     trace: false,
 };
@@ -65,6 +66,13 @@ fn they_keep_orders_and_a_state() {
 fn they_keep_them_when_own_entries_outlive_stores() {
     let mut trial = SMALL;
     (trial.own_entries, trial.orders) = (true, true);
+    passes(trial, 100, &["own entries that outlived a store"]);
+}
+
+#[test]
+fn they_keep_them_when_own_entries_outlive_their_logs_of_keys_too() {
+    let mut trial = SMALL;
+    (trial.own_entries, trial.orders, trial.without_keys) = (true, true, true);
     passes(trial, 100, &["own entries that outlived a store"]);
 }
 

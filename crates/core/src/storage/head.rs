@@ -211,7 +211,7 @@ impl Head {
         }
         own.pulled_back.retain(|it| !self.pulled_back.contains(it));
         self.pulled_back.extend(own.pulled_back);
-        self.lineage.catch_up(own.lineage);
+        (self.lineage).catch_up(own.lineage, &own.entered.ledger.holdings);
         self.lost_at = own.saved_at;
         (self.writes, self.home) = (self.writes.max(own.writes), own.home);
         self.newest_book = self.newest_book.max(own.book);

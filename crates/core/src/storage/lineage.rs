@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::book::entry::Salt;
 use crate::book::orders::Moment;
-use crate::storage::inputs::holdings::MAX_SPANS;
+use crate::storage::inputs::holdings::{Holdings, MAX_SPANS};
 use crate::storage::outbox::MAX_WAITING;
 use crate::storage::store::load;
 use crate::{InputNumber, OrderId, Record, Run, Store, StoreError};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Lineage<P = Vec<(u64, Run)>> {
+pub(crate) struct Lineage<P = Vec<(u64, Run)>, R = Option<Run>> {
     /// What a new rover's entries have, until it has committed a run that counts it.
     pub birthmark: Option<Salt>,
     /// The epoch in which the hardware joined that began this ledger. A store can be moved to other.
@@ -26,6 +26,8 @@ pub(crate) struct Lineage<P = Vec<(u64, Run)>> {
     /// The sessions from before this hardware's first recovery, each with the run after the last one
     /// that counted the earlier hardware.
     put_off: P,
+    /// The latest first run of an input that a backup had, and the store before it lacked.
+    revived_through: R,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,6 +48,20 @@ impl Hash for Lineage {
     }
 }
 
+impl Lineage<(), ()> {
+    /// Any of its inputs may have come back with a backup.
+    pub fn upgraded(self) -> Lineage {
+        Lineage {
+            birthmark: self.birthmark,
+            hardware: self.hardware,
+            revived_through: self.sessions.iter().map(|it| it.first_run).max(),
+            sessions: self.sessions,
+            orders: self.orders,
+            put_off: Vec::new(),
+        }
+    }
+}
+
 impl Lineage {
     /// Notes the latest input that its session has taken.
     pub fn note(&mut self, first_run: Run, number: InputNumber, key_sum: u64) {
@@ -57,8 +73,13 @@ impl Lineage {
         });
     }
 
-    /// Takes what a `later` store knew.
-    pub fn catch_up(&mut self, later: Lineage) {
+    /// Takes what a `later` store knew, whose inputs are `held`.
+    pub fn catch_up(&mut self, later: Lineage, held: &Holdings) {
+        let revived = self.sessions.iter().filter(|it| {
+            let (session, serial) = (it.id, it.serial);
+            held.holds(it.first_run, InputNumber { session, serial }) != Some(true)
+        });
+        self.revived_through = (revived.map(|it| it.first_run).max()).max(later.revived_through);
         self.birthmark = later.birthmark;
         self.hardware = self.hardware.min(later.hardware);
         if !later.put_off.is_empty() {
@@ -110,6 +131,13 @@ impl Lineage {
             true => Some(one.serial.cmp(&other.serial)),
             false => Some(place(one)?.cmp(&place(other)?)),
         }
+    }
+
+    /// Whether each input of `session` from run `first` on that is still held was on the store that took
+    /// the input with `number`.
+    pub fn goes_on_from(&self, session: u64, number: InputNumber, first: Run) -> bool {
+        let order = self.compare(InputNumber { session, serial: 0 }, number);
+        order.is_some_and(Ordering::is_lt) && self.revived_through < Some(first)
     }
 
     pub fn has_session(&self, session: u64) -> bool {

@@ -88,14 +88,14 @@ impl From<Notes8> for Notes {
     }
 }
 
-/// The lineage of format 8 put no input off.
+/// The lineage of format 8 put no input off, and did not note its backups.
 #[derive(Clone, Deserialize, Serialize)]
-#[serde(into = "(Lineage<()>, Vec<(u64, Run)>)")]
-pub(crate) struct Lineage8(Lineage<()>);
+#[serde(into = "Lineage")]
+pub(crate) struct Lineage8(Lineage<(), ()>);
 
-impl From<Lineage8> for (Lineage<()>, Vec<(u64, Run)>) {
+impl From<Lineage8> for Lineage {
     fn from(Lineage8(older): Lineage8) -> Self {
-        (older, Vec::new())
+        older.upgraded()
     }
 }
 

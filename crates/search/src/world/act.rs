@@ -16,8 +16,8 @@ const FLOOD_KEYS: usize = 4097;
 impl<D: Drive> World<D> {
     /// From now on, a rover's own entry and its log of keys outlive this `share` of its wipes and
     /// rollbacks.
-    pub fn keep_own_entries(&mut self, share: f64) {
-        self.own_entries_kept = Some(share);
+    pub fn keep_own_entries(&mut self, share: f64, with_keys: bool) {
+        (self.own_entries_kept, self.keeps_keys) = (Some(share), with_keys);
     }
 
     /// Does `action` now, between two blocks.
@@ -229,7 +229,7 @@ impl<D: Drive> World<D> {
         let open = || {
             let mut store = D::open(image)?;
             own_entry.iter().try_for_each(|write| store.put(write))?;
-            if is_kept {
+            if is_kept && self.keeps_keys {
                 dossier.key_log.hand_over(old, &mut store)?;
             }
             Ok::<_, StoreError>(store)

@@ -102,6 +102,8 @@ pub struct World<D: Drive = MemoryStore> {
     rng: SmallRng,
     /// The share of lost stores that leave the own entry and the keys behind, unless none do.
     own_entries_kept: Option<f64>,
+    /// Whether the log of keys outlives a store with them.
+    keeps_keys: bool,
 }
 
 impl<D: Drive> World<D> {
@@ -117,6 +119,7 @@ impl<D: Drive> World<D> {
             first_mesh: setup.mesh.clone(),
             longest_link: setup.site.as_ref().map_or(1.0, |it| it.longest_link),
             own_entries_kept: None,
+            keeps_keys: true,
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
             relays: relays.collect(),

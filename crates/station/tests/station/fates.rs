@@ -452,6 +452,24 @@ fn an_input_is_not_called_lost_if_an_own_entry_with_no_log_may_have_its_twin() {
 }
 
 #[test]
+fn a_key_alone_is_not_called_lost_if_its_twin_came_back_with_no_log() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    site.add(0, 5, "k");
+    site.back_up();
+    lose_store(&mut site);
+    site.play_through(1);
+    let second = site.offer(0, 5, Some("k")).unwrap();
+    site.restart_from_backup();
+    site.play_through(2);
+    replace_store(&mut site, None, false);
+    site.play_through(6);
+    assert_eq!(site.census(1, 6), (4, 5));
+    let fate = site.fate(second.first_run, Some("k"));
+    assert!(matches!(fate, Fate::Unknown { .. }), "{fate:?}");
+}
+
+#[test]
 fn a_log_that_is_lost_gets_back_the_keys_of_an_earlier_store_too() {
     let mut site = Site::start(&rovers(4));
     site.add(0, 5, "k");

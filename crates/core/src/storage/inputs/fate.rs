@@ -164,30 +164,37 @@ impl Inquiry {
             }
         }
         if let (Fate::Lost { run }, Some(_)) = (&tracked.fate, key)
-            && self.may_hide_a_twin(first_run.saturating_sub(1), *run, store)?
+            && self.may_hide_a_twin(&tracked.receipt, *run, store)?
         {
             tracked.fate = Fate::Unknown { run: *run };
         }
         Ok(tracked)
     }
 
-    /// Whether a recovery up to run `last` has brought back inputs from run `first` on without their
-    /// keys, as when the own entry outlives the log. One may be another taking of any key.
+    /// Whether a recovery up to run `last` has brought back inputs of the time of `receipt` without
+    /// their keys, as when the own entry outlives the log. One may be another taking of its key.
     fn may_hide_a_twin(
         &self,
-        first: Run,
+        receipt: &Receipt,
         last: Run,
         store: &dyn Store,
     ) -> Result<bool, StoreError> {
+        let first = receipt.first_run.saturating_sub(1);
+        // Its client sent it no more once it had this answer. An earlier taking was not on the store that
+        // gave the answer, so only a backup can have brought that back.
+        let answered = receipt.number.filter(|_| receipt.is_firsthand);
+        let latest = answered.map_or(Run::MAX, |_| receipt.first_run);
+        let is_no_twin = |session| {
+            answered.is_some_and(|it| {
+                it.session == session || self.lineage.goes_on_from(session, it, first)
+            })
+        };
         let mut from = first;
         while let Some(run) = store.next_run(from)?.filter(|&run| run <= last) {
             from = run + 1;
             let vouched = Outcome::load(run, store)?.and_then(|it| it.recovery?.vouched);
-            for session in vouched
-                .iter()
-                .flat_map(|it| it.holdings.sessions_from(first))
-            {
-                if self.lineage.lacks_keys(session, store)? {
+            for session in (vouched.iter()).flat_map(|it| it.holdings.sessions_in(first, latest)) {
+                if !is_no_twin(session) && self.lineage.lacks_keys(session, store)? {
                     return Ok(true);
                 }
             }
@@ -269,7 +276,15 @@ impl Inquiry {
             false => self.index.holds_all(first_run, store)?.then_some(true),
         };
         let keyed = self.find(key, store)?;
-        self.trace(&mut Subject::new(first_run, on_disk, keyed), store)
+        let unnumbered = Receipt::unanswered(first_run);
+        match self.trace(&mut Subject::new(first_run, on_disk, keyed), store)? {
+            Fate::Lost { run }
+                if key.is_some() && self.may_hide_a_twin(&unnumbered, run, store)? =>
+            {
+                Ok(Fate::Unknown { run })
+            }
+            fate => Ok(fate),
+        }
     }
 
     /// Whether any store is known to have taken `key`.

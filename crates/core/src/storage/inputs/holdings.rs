@@ -62,9 +62,9 @@ impl Holdings {
         (first >= self.from).then(|| latest.collect())
     }
 
-    /// Each listed session that may have an input held with a first run from `first` on.
-    pub(crate) fn sessions_from(&self, first: Run) -> impl Iterator<Item = u64> {
-        let spans = self.spans.iter().filter(move |it| it.end > first);
+    /// Each listed session that may have an input held with a first run in `first..=last`.
+    pub(crate) fn sessions_in(&self, first: Run, last: Run) -> impl Iterator<Item = u64> {
+        let spans = (self.spans.iter()).filter(move |it| it.end > first && it.first <= last);
         spans.map(|it| it.session)
     }
 
