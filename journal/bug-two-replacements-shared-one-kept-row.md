@@ -10,4 +10,4 @@
 
 **Tests.** `each_machine_calls_its_input_lost_when_two_replacements_are_taken_back_in_turn`, and `hardware_that_is_back_by_a_second_replacement_keeps_its_input_or_calls_it_lost`, which the same rule covers. Both fail without the fix.
 
-**Cost.** A take-back to hardware that was itself a replacement leaves one more note in the book, of about 12 bytes.
+**Cost.** A take-back to hardware that was itself a replacement leaves up to two more notes in the book, each of about 12 bytes.

@@ -484,6 +484,7 @@ impl Account {
             {
                 let head = &mut self.saver.head;
                 if head.ledger.anchor().run.is_none()
+                    && head.term() == 0
                     && self.book.awaits_first_entry(self.id, head.lineage.hardware)
                 {
                     // The earlier hardware wrote the row, which has none of this one's inputs.

@@ -52,7 +52,7 @@ impl Book {
     }
 
     /// Whether row `id` has passed to the hardware that joined in epoch `hardware`, and is still as
-    /// earlier hardware left it.
+    /// earlier hardware left it. A return to it follows a handover to later hardware.
     pub fn awaits_first_entry(&self, id: StationId, hardware: u32) -> bool {
         let mut handovers = self.handovers_since(id, 0);
         let is_unwritten = |it: &Handover| it.left.run == self.row(id).stamped.run;
@@ -71,8 +71,8 @@ impl Book {
         ids.dedup();
         // Added rows come last in the roster, and so are the first to give way.
         for id in ids.into_iter().rev().filter(|&id| fleet.is_rover(id)) {
-            let place = handovers.iter().rposition(|it| it.id == id);
-            let (last, joined) = (place.map(|it| handovers[it]), fleet.joined(id));
+            let last = handovers.iter().rfind(|it| it.id == id).copied();
+            let joined = fleet.joined(id);
             let epoch = match (claims.iter().find(|it| it.0 == id), last) {
                 (Some((_, salt)), _) if salt & HEIRS_CLAIM != 0 => 0,
                 (None, Some(last)) if joined <= base.head.epoch && last.epoch <= joined => {
@@ -85,9 +85,6 @@ impl Book {
             let mut left = base.row(id).stamped;
             clear(&mut left.values, fleet.fields(), FieldKind::Memo);
             if last.is_none_or(|it| it.epoch != epoch) {
-                if let Some(place) = place.filter(|&it| handovers[it].left.run == left.run) {
-                    handovers.remove(place);
-                }
                 handovers.push(Handover {
                     id,
                     epoch,

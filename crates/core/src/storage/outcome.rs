@@ -88,8 +88,8 @@ pub struct Absence {
     pub first: Run,
     /// The last run that counted the other, or a later one whose inputs the ledger had added to that one's.
     pub last: Run,
-    /// The term of the other's row, unless a season has begun since the station was counted.
-    pub term: Option<Run>,
+    /// The term of the other's row.
+    pub term: Run,
     /// Whether the station may have had an input of those runs.
     pub has_inputs: bool,
 }

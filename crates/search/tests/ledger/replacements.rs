@@ -377,3 +377,86 @@ fn a_rover_that_runs_on_as_its_own_replacement_calls_its_first_entry_counted() {
     assert_eq!(fleet.play(3), 105);
     assert!(fleet.is_counted(&receipt));
 }
+
+impl Fleet {
+    /// Has X, as new hardware, counted on the store of an earlier one, which leaves its row no handovers.
+    fn inherit(&mut self, store: &MemoryStore) {
+        self.replace(true);
+        self.put_back(X, store, Lost);
+        self.play(3);
+    }
+
+    /// Replaces X with hardware that never runs, and takes the fleet back to that which `joined` then.
+    fn replace_and_return_to(&mut self, joined: Option<u32>) {
+        self.replace(true);
+        self.cut_off(true);
+        self.play(1);
+        self.cut_off(false);
+        self.1 = joined;
+        self.new_epoch(0);
+    }
+
+    fn track_key(&self, receipt: &Receipt) -> Fate {
+        let host = &self.0[X];
+        let tracked = (host.node.inquiry(None)).track(receipt.clone(), Some("k"), &host.store);
+        tracked.unwrap().fate
+    }
+}
+
+#[test]
+fn hardware_whose_handover_is_forgotten_is_not_taken_for_new_after_a_take_back() {
+    let mut fleet = Fleet::new();
+    let first = fleet.swap_hardware();
+    let (joined, uncounted) = (fleet.1, fleet.add(5));
+    let second = fleet.0[X].store.clone();
+    fleet.inherit(&first);
+    assert!(fleet.is_lost(&uncounted));
+    fleet.replace_and_return_to(joined);
+    fleet.put_back(X, &second, Old);
+    assert_eq!(fleet.play(3), 100, "a lost input is back");
+
+    let counted = fleet.add(7);
+    fleet.play(2);
+    fleet.replace_and_return_to(joined);
+    fleet.wipe(Kept);
+    assert_eq!(fleet.play(3), 107);
+    assert!(fleet.is_counted(&counted));
+}
+
+#[test]
+fn a_key_that_both_machines_took_is_told_by_neither_taking_alone() {
+    for is_counted in [false, true] {
+        let (mut fleet, input) = (Fleet::new(), by(5).key("k"));
+        let first = fleet.offer(input.clone()).unwrap().receipt;
+        let original = fleet.swap_hardware();
+        fleet.play(2);
+        let second = fleet.offer(again(input.clone(), &first)).unwrap().receipt;
+        if is_counted {
+            fleet.play(1);
+        }
+        fleet.take_back(&original);
+        assert_eq!(fleet.play(3), if is_counted { 105 } else { 100 });
+        match fleet.track_key(&second) {
+            Fate::Counted { .. } => assert!(is_counted, "no run has it"),
+            fate => assert!(!is_counted && matches!(fate, Fate::Lost { .. }), "{fate:?}"),
+        }
+        let repeat = fleet.offer(input).unwrap().receipt;
+        assert!(matches!(fleet.track_key(&repeat), Fate::Unknown { .. }));
+    }
+}
+
+#[test]
+fn the_other_s_input_is_not_called_counted_in_the_next_season() {
+    let mut fleet = Fleet::new();
+    let original = fleet.swap_hardware();
+    fleet.play(2);
+    let mut other = fleet.add(5);
+    fleet.play(1);
+    fleet.wipe(Kept);
+    fleet.recover();
+    fleet.track(&mut other);
+    fleet.take_back(&original);
+    fleet.new_season();
+    assert_eq!(fleet.play(3), 0);
+    assert!(matches!(fleet.fate(&other), Fate::Unknown { .. }));
+}

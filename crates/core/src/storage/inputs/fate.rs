@@ -172,7 +172,7 @@ impl Inquiry {
     }
 
     /// Whether a recovery up to run `last` has brought back inputs of the time of `receipt` without
-    /// their keys, as when the own entry outlives the log. One may be another taking of its key.
+    /// their keys, as when the own entry outlives the log, or other hardware took them. One may be another taking of its key.
     fn may_hide_a_twin(
         &self,
         receipt: &Receipt,
@@ -192,7 +192,15 @@ impl Inquiry {
         let mut from = first;
         while let Some(run) = store.next_run(from)?.filter(|&run| run <= last) {
             from = run + 1;
-            let vouched = Outcome::load(run, store)?.and_then(|it| it.recovery?.vouched);
+            let Some(recovery) = Outcome::load(run, store)?.and_then(|it| it.recovery) else {
+                continue;
+            };
+            // Whoever repeats a key may have sent it to other hardware too.
+            let is_repeat = receipt.number.is_some() && !receipt.is_firsthand;
+            if is_repeat && recovery.replaced_through >= Some(receipt.first_run) {
+                return Ok(true);
+            }
+            let vouched = &recovery.vouched;
             for session in (vouched.iter()).flat_map(|it| it.holdings.sessions_in(first, latest)) {
                 if !is_no_twin(session) && self.lineage.lacks_keys(session, store)? {
                     return Ok(true);
@@ -374,7 +382,7 @@ impl Inquiry {
             if let Some(recovery) = &outcome.recovery {
                 held = match subject.is_key_untaken && self.has_keys(recovery, first_run, store)? {
                     true => Some(false),
-                    false => subject.after(recovery, held, &self.lineage),
+                    false => subject.after(recovery, held, self),
                 };
                 knows_season &= first_run >= recovery.seasons_from;
                 if let Some(held) = held.filter(|_| !has_copy && run + 1 >= told_from) {
@@ -459,19 +467,25 @@ impl Subject {
     }
 
     /// Whether the station holds the input after `recovery`, if that can be told.
-    fn after(&self, recovery: &Recovery, before: Option<bool>, own: &Lineage) -> Option<bool> {
+    fn after(&self, recovery: &Recovery, before: Option<bool>, of: &Inquiry) -> Option<bool> {
         let restarted_before = recovery.since_run.map_or(0, |run| run + 1);
         let listed = (recovery.vouched.as_ref().zip(self.number))
             .and_then(|(it, number)| it.holdings.holds(self.first_run, number));
         let is_own = self.on_disk == Some(true)
             || listed == Some(true)
-            || self.number.is_some_and(|it| own.has_session(it.session));
+            || self
+                .number
+                .is_some_and(|it| of.lineage.has_session(it.session));
         if !is_own && Some(self.first_run) <= recovery.replaced_through {
             // The other hardware may have taken it, and only the receipt can tell.
-            let in_its_term = (recovery.absence).and_then(|it| self.sightings.get(&it.term?));
+            let in_its_term = (recovery.absence).and_then(|it| self.sightings.get(&it.term));
             let since = self.sightings.range(count(recovery.replaced_through)..);
             let held = in_its_term.or(since.map(|it| it.1).next());
-            return held.copied().filter(|_| self.is_acknowledged);
+            // Nor is it known which of the other's runs ended a season.
+            let is_placed = |&held: &bool| !held || of.season_from <= Some(self.first_run);
+            return held
+                .copied()
+                .filter(|it| self.is_acknowledged && is_placed(it));
         } else if (recovery.absence)
             .is_some_and(|it| (it.first..=it.last).contains(&self.first_run))
         {
@@ -481,7 +495,8 @@ impl Subject {
             return before;
         } else if recovery.restored_through < Some(self.first_run) {
             // It is above the high-water mark, so only the disk can have it.
-            let has_attempt = self.is_acknowledged && self.attempt > recovery.restored_through;
+            let settled = (recovery.restored_through).max(recovery.absence.map(|it| it.last));
+            let has_attempt = self.is_acknowledged && self.attempt > settled;
             return has_attempt.then_some(true).or(self.on_disk);
         }
         // Once a run has counted the folder that took the input, no copy can write the row.

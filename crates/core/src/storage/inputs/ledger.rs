@@ -446,7 +446,7 @@ impl Ledger {
         let absence = Absence {
             first,
             last,
-            term: (!is_closed).then_some(latest.term),
+            term: latest.term,
             has_inputs: self.holdings.latest_in(first, last) != Some(Vec::new()),
         };
         self.rebase(base);
