@@ -25,7 +25,7 @@ Nothing is added to another machine's row any more. The book still notes the row
 **Tests.** `new_hardware_is_owed_runs_once_the_cluster_runs_it_in_its_epoch` has its load again. `either_machine_calls_an_uncounted_input_lost_at_the_first_question`, and the random histories of `a_machine_on_its_own_disk_tells_each_of_its_inputs_counted_or_lost`, fail without the fix.
 Six tests that asked for a sound disk's input to count after the replacement had been counted now ask for `lost`, which the proof above forces.
 
-**Cost.** Such an input counts only if its client sends it again, as `submit --wait` does. Release 0.6.0 counted it if nobody had asked. The rover raises an alarm. New hardware no longer sits out a run after the first question.
+**Cost.** Such an input counts only if its client sends it again, as `submit --wait` does. Release 0.6.0 counted it if nobody had asked. The rover raises an alarm, and `known_issue_hardware_that_is_back_after_its_replacement_was_counted_keeps_its_input` shows the loss. New hardware no longer sits out a run after the first question.
 The store's format is 9, for one more number in the ledger, and the frames are version 16.
 
 **What is left.** Without the note the fate is `unknown`. A motion that is cut for length drops the notes, since they must not stall a fleet. Hardware that was counted on the earlier one's store may have had any part of its inputs, and no row says which.

@@ -460,3 +460,14 @@ fn the_other_s_input_is_not_called_counted_in_the_next_season() {
     assert_eq!(fleet.play(3), 0);
     assert!(matches!(fleet.fate(&other), Fate::Unknown { .. }));
 }
+
+#[test]
+#[should_panic(expected = "the sound disk's input is dropped")]
+fn known_issue_hardware_that_is_back_after_its_replacement_was_counted_keeps_its_input() {
+    let mut fleet = Fleet::new();
+    fleet.add(500);
+    let original = fleet.swap_hardware();
+    fleet.play(2);
+    fleet.take_back(&original);
+    assert_eq!(fleet.play(3), 600, "the sound disk's input is dropped");
+}

@@ -363,6 +363,7 @@ impl Inquiry {
         let (mut has_copy, mut excluded_from, mut member_of) = (false, Vec::new(), None);
         // Without it, no run can be named that is sure to have counted the input.
         let mut knows_season = true;
+        let mut was_added = false;
         let mut from = first_run.saturating_sub(1);
         while let Some(run) = store.next_run(from)?.filter(|&run| run < self.open_run) {
             from = run + 1;
@@ -384,6 +385,11 @@ impl Inquiry {
                     true => Some(false),
                     false => subject.after(recovery, held, self),
                 };
+                // Format 8 added a returning rover's inputs to the other's row, which may not have had
+                // them yet when the rover left it again.
+                held = held.filter(|_| !was_added || recovery.absence.is_none());
+                was_added |= Some(first_run) <= recovery.replaced_through
+                    && matches!(load_bytes(store, Record::Outcome(run))?, Some((..9, _)));
                 knows_season &= first_run >= recovery.seasons_from;
                 if let Some(held) = held.filter(|_| !has_copy && run + 1 >= told_from) {
                     subject.sightings.insert(run + 1, held);
@@ -658,6 +664,61 @@ mod tests {
             fates.contains(&Fate::Counted { run: 1 }),
             "run 1 counted it"
         );
+    }
+
+    /// The rover came back in run 5, and recovered again in run 12.
+    #[test]
+    fn an_input_that_format_8_kept_is_not_called_counted_after_another_absence() {
+        for (is_absent_again, fate) in [
+            (true, Fate::Unknown { run: 13 }),
+            (false, Fate::Counted { run: 13 }),
+        ] {
+            let recovery = |run: Run, replaced: Option<Run>, absence: Option<serde_json::Value>| {
+                serde_json::json!({
+                    "run": run, "end_slot": 0, "recovering": true, "clone_heard": false,
+                    "recovery": {
+                        "since_run": run - 1, "restored_through": 1, "disk_was_old": false,
+                        "replaced_through": replaced, "absence": absence, "input": [0]
+                    }
+                })
+            };
+            let absence =
+                serde_json::json!({"first": 5, "last": 10, "term": 8, "has_inputs": false});
+            let again = recovery(
+                12,
+                is_absent_again.then_some(10),
+                is_absent_again.then_some(absence),
+            );
+            let member = serde_json::json!({
+                "run": 13, "end_slot": 0, "counted": [0], "recovering": false, "clone_heard": false
+            });
+            let outcomes = [
+                (5, 8, recovery(5, Some(4), None)),
+                (12, 9, again),
+                (13, 9, member),
+            ];
+            let records = outcomes.map(|(run, format, it)| {
+                (
+                    Record::Outcome(run),
+                    Record::Outcome(run).encode(format, &it),
+                )
+            });
+            let mut inquiry = Inquiry {
+                station: 0,
+                index: Index::default(),
+                sole_from: 12,
+                pulled_back: Vec::new(),
+                lineage: Lineage::default(),
+                season_from: None,
+                is_recovering: false,
+                open_run: 14,
+            };
+            inquiry.index.session.taken = 1;
+            let (session, serial) = (0, 0);
+            let receipt = Receipt::new(2, InputNumber { session, serial }, Some(0));
+            let tracked = inquiry.track(receipt, None, &MemoryStore(records.into()));
+            assert_eq!(tracked.unwrap().fate, fate);
+        }
     }
 
     /// As when it was made from a backup of format 5, which is older than the input.
