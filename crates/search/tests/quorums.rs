@@ -47,6 +47,20 @@ fn rovers_with_lost_stores_wait_for_one_that_holds_the_last_commit() {
 }
 
 #[test]
+fn a_rover_that_lacks_the_book_also_names_those_that_are_awaited() {
+    let mut world = after_a_bare_quorum();
+    world.play_run();
+    world.act_all([1, 2, 3, 4, 5, 6].map(Wipe));
+    world.act_all([0, 1, 2, 3, 4, 5, 6].map(Start));
+    assert_eq!(next_run_at(&mut world, 4), None);
+    for id in 0..7 {
+        let report = world.sim().node(id).unwrap().status().last_run.unwrap();
+        let told = (report.stall, report.awaited);
+        assert_eq!(told, (Some(Stall::TooFewDisks), vec![7]), "rover {id}");
+    }
+}
+
+#[test]
 fn one_sound_disk_is_enough_once_every_rover_is_heard() {
     let mut world = after_a_bare_quorum();
     world.play_run();

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use super::{Book, Caveat, Entry, Head, WhyNot, count};
+use super::{Book, Caveat, Edition, Entry, Head, WhyNot, count};
 use crate::basics::set::StationSet;
 use crate::{Fleet, OldRoster, Run, StationId};
 
@@ -28,24 +28,27 @@ impl Book {
         let head = self.head.next(fleet, run, &laid);
         // A rover that is behind may have voted for a newer book than anyone heard holds, unless
         // there can be no newer one, or nobody is left to hold it.
-        let is_newest = edition.is_some_and(|it| it.is_current && it.run + 1 == run);
-        let counts = |it: &&(_, Entry)| match it.1.caveat {
-            _ if laid.len() == fleet.rovers() => true,
-            Some(Caveat::Behind) => is_newest,
+        let is_newest = |it: Edition| it.is_current && it.run + 1 == run;
+        let counts = |it: &Entry, edition: Option<Edition>, entries: usize| match it.caveat {
+            _ if entries == fleet.rovers() => true,
+            Some(Caveat::Behind) => edition.is_some_and(is_newest),
             Some(Caveat::Copied) => false,
             Some(Caveat::Cramped) | None => true,
         };
         let are_enough = |rovers: &StationSet| {
             head.is_quorum(fleet, rovers) && fleet.may_follow(self.head.epoch, rovers)
         };
+        let mut counted = laid.iter().filter(|it| counts(&it.1, edition, laid.len()));
+        let newest = heard.iter().map(|it| it.1.book).fold(edition, Option::max);
+        let with_newest = heard.iter().filter(|it| counts(&it.1, newest, heard.len()));
         if count(self.run()) > run || heard.len() < fleet.quorum() {
             Err(WhyNot::NoQuorum)
-        } else if are_enough(&set(&mut laid.iter().filter(counts))) {
+        } else if are_enough(&set(&mut counted)) {
             Ok(laid)
-        } else if laid.len() < heard.len() {
+        } else if laid.len() < heard.len() && with_newest.count() >= fleet.quorum() {
             Err(WhyNot::NeedsBook)
         } else if let heard = set(&mut heard.iter())
-            && are_enough(&heard)
+            && (laid.len() < heard.len() || are_enough(&heard))
         {
             let stations = 0..fleet.class().stations as StationId;
             let missing = stations.filter(|&id| fleet.is_rover(id) && !heard.contains(id));
