@@ -19,4 +19,4 @@ We played `phases --floor-fence --ground straight --loss 0.2 --down 0.02 --fleet
 
 **Cost.** For 800 rovers on 30 km of `sides`, air goes from 1.67 s to 1.90 s. Slow radios [keep the old lengths](bug-longer-phases-overlapped-the-next-epoch.md).
 
-**Left.** In the two runs that were still lost, the motion had reached only part of the fence. We did not find why.
+**Left.** About 3% of such runs were still lost, since [the count was slow](bug-the-count-dropped-votes-on-poor-links.md).

@@ -240,6 +240,21 @@ fn the_newest_book_is_handed_back_first() {
     assert_eq!(members(&mut sim, &rovers), 12);
 }
 
+#[test]
+fn rovers_hand_results_back_to_relays_that_restarted_before_any_is_forgotten() {
+    for (camp, result_len) in [(12, 0), (1, 0), (12, 300)] {
+        let mut scenario = canyon(12, 1_000.0, camp);
+        let mut sim = fleet(&mut scenario, bulk(0, result_len));
+        sim.medium().set_cuts(&[vec![0]]);
+        (0..29).for_each(|_| _ = sim.play_run(&mut ()));
+        sim.medium().set_cuts(&[]);
+        (scenario.ids_of(Role::Relay).into_iter()).for_each(|id| sim.restart(id).unwrap());
+        (0..33).for_each(|_| _ = sim.play_run(&mut ()));
+        let lost = Vec::from_iter((0..29).filter(|&run| !has_learned(&sim, 0, run)));
+        assert_eq!(lost, [0; 0], "of {result_len} bytes, in camps of {camp}");
+    }
+}
+
 /// The relays forget one result in each run, so they must pass on one in each.
 #[test]
 fn a_rover_learns_thirty_long_results() {

@@ -521,3 +521,19 @@ fn a_long_floor_commits_although_every_link_loses_a_fifth() {
         "runs fall short"
     );
 }
+
+/// The set of voters takes eight frames here, each of which must cross half of the fence.
+#[test]
+fn the_count_finds_a_narrow_quorum_on_a_long_floor_with_poor_links() {
+    let mut scenario = CanyonRecipe::new(800).generate(1).unwrap().scenario;
+    scenario.lay_fence(FenceLayout::Floor).unwrap();
+    let mut sim = fleet(&scenario);
+    (0..800).step_by(3).for_each(|id| sim.crash(id));
+    impair(&mut sim, &scenario, |_, _| 0.2);
+    for _ in 0..3 {
+        let run = sim.play_run(&mut ());
+        let up = (0..800).filter(|id| id % 3 > 0);
+        let commits = up.filter_map(|id| decision(&sim, id, run)).count();
+        assert!(commits >= 528, "{commits} of 533 commit run {run}");
+    }
+}

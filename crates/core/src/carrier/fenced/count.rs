@@ -8,6 +8,9 @@ use crate::fleet::lengths::frames::COUNT_HEADER_LEN;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::{Fleet, StationId};
 
+/// A vote that has yet to be sent weighs as much as so many that were sent once, and may have been lost.
+const WEIGHT_OF_NEWS: u32 = 4;
+
 #[derive(Clone)]
 pub(super) struct Count {
     pub votes: StationSet,
@@ -17,6 +20,8 @@ pub(super) struct Count {
     window_len: usize,
     /// Those that the relay has sent, or has heard from nearer the centre.
     passed: StationSet,
+    /// Those of them that it has sent twice, or has heard from there.
+    safe: StationSet,
 }
 
 impl Count {
@@ -27,6 +32,7 @@ impl Count {
             is_carried: false,
             window_len,
             passed: StationSet::new(stations),
+            safe: StationSet::new(stations),
         }
     }
 
@@ -54,6 +60,7 @@ impl Count {
             self.votes.add_byte(place, byte);
             if is_nearer {
                 self.passed.add_byte(place, byte);
+                self.safe.add_byte(place, byte);
             }
         }
     }
@@ -61,14 +68,19 @@ impl Count {
     /// Notes that the relay has had its turn in `period`.
     pub fn take_turn(&mut self, period: usize) {
         for place in self.places(self.next_window(period)) {
+            self.safe.add_byte(place, self.passed.byte(place));
             self.passed.add_byte(place, self.votes.byte(place));
         }
     }
 
-    /// That with the most news. With none, each that has
-    /// votes in turn, in case a frame was lost.
+    /// That with the most news, and the most that may have been lost. With neither, each that has
+    /// votes in turn.
     fn next_window(&self, period: usize) -> usize {
-        let news = |window| self.len_in(&self.votes, window) - self.len_in(&self.passed, window);
+        let news = |window| {
+            let [held, passed, safe] =
+                [&self.votes, &self.passed, &self.safe].map(|it| self.len_in(it, window));
+            WEIGHT_OF_NEWS * (held - passed) + (passed - safe)
+        };
         let windows = 0..self.votes.0.len().div_ceil(8 * self.window_len);
         let used = Vec::from_iter(windows.filter(|&it| self.len_in(&self.votes, it) > 0));
         let newest = used

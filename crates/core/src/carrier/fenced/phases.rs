@@ -99,7 +99,6 @@ impl Round {
             return;
         }
         let (fleet, id) = (&self.station.fleet, self.station.id);
-        let lacked = !self.roll.held & library.recent(self.run);
         let has_notice = self.station.news.is_some();
         let is_urgent =
             self.station.news == Some(News::Fresh) || has_notice && !self.roll.has_notice;
@@ -131,13 +130,9 @@ impl Round {
             } else {
                 Want::Orders
             })
-        } else if lacked != 0 {
-            let first = mix(self.run, id.into()) as u32 % Recent::BITS;
-            let age = (first + lacked.rotate_right(first).trailing_zeros()) % Recent::BITS;
-            self.parcel = Some(Label::Decision(self.run - 1 - Run::from(age)));
-            Some(Want::Idle)
         } else {
-            None
+            self.parcel = self.hand_back(0, library).map(|it| it.0);
+            self.parcel.map(|_| Want::Idle)
         };
         let request = Request {
             entry: *entry,
@@ -150,6 +145,34 @@ impl Round {
             let parcel = self.parcel.filter(|it| !matches!(it, Label::Decision(_)));
             parcel.inspect(|&it| self.gather.carry(it));
         }
+    }
+
+    /// The decision for the `nth` share of a rover's parcels, of those that no listener in range has, and
+    /// how many shares of it come before. The oldest that fits is forgotten first, so it goes first. Each
+    /// rover takes the rest in an order of its own, so that many cells bring many.
+    pub(super) fn hand_back(&self, nth: usize, library: &Library) -> Option<(Label, usize)> {
+        let lacked = !self.roll.held & library.recent(self.run);
+        let labels = |from: u32| {
+            let ages = (0..Recent::BITS)
+                .rev()
+                .map(move |it| (from + it) % Recent::BITS);
+            (ages.filter(move |age| lacked >> age & 1 == 1))
+                .map(|age| Label::Decision(self.run - 1 - Run::from(age)))
+        };
+        let oldest = labels(0).find(|&it| self.fits_in_parcels(it, library));
+        let rest = labels(mix(self.run, self.station.id.into()) as u32 % Recent::BITS);
+        let shares = |label| {
+            let pieces = library.get(label).map_or(0, |it| it.pieces());
+            (0..pieces).map(move |before| (label, before))
+        };
+        let all = oldest
+            .into_iter()
+            .chain(rest.filter(|&it| Some(it) != oldest));
+        all.flat_map(shares).cycle().nth(nth)
+    }
+
+    pub(super) fn fits_in_parcels(&self, label: Label, library: &Library) -> bool {
+        self.parcels_of(label, library) <= self.station.timetable().parcels_beside_notice()
     }
 
     /// The parcels in which each piece of a blob goes once.

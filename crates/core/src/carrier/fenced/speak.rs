@@ -76,18 +76,23 @@ impl Round {
             (CellSlot::Contest { .. }, None) => codec.put_request(bits, self.request.as_ref()?),
             (CellSlot::Echo, _) | (_, Some(_)) => return None,
             (_, None) if block.kind == PhaseKind::Parcels => {
-                let (label, shares) = (self.parcel?, self.station.shares_a_parcel());
-                let blob = library.get(label)?;
+                let (parcel, shares) = (self.parcel?, self.station.shares_a_parcel());
                 let turn = self.parcel_due(block, slot)?;
                 for nth in turn * shares..(turn + 1) * shares {
                     let draw = mix(self.draw(slot), nth as u64);
-                    let first = mix(self.run, self.station.id.into()) as u16;
-                    let generation =
-                        (usize::from(first) + nth) % blob.pieces().div_ceil(GENERATION);
+                    let (label, nth) = match parcel {
+                        Label::Decision(_) => self.hand_back(nth, library)?,
+                        _ => (parcel, nth),
+                    };
+                    let blob = library.get(label)?;
+                    let own = usize::from(mix(self.run, self.station.id.into()) as u16) + nth;
                     // Orders have room for each piece. Many rovers send a book, so sums do better.
                     let share = match label {
                         Label::Orders { .. } => blob.row(nth % blob.pieces()),
-                        _ => blob.share(generation, draw),
+                        Label::Decision(_) if self.fits_in_parcels(label, library) => {
+                            blob.row(own % blob.pieces())
+                        }
+                        _ => blob.share(own % blob.pieces().div_ceil(GENERATION), draw),
                     };
                     codec.put_load(bits, Standing::default(), &Load::Share(label, share?));
                 }
