@@ -17,8 +17,4 @@ and `a_restarted_listener_draws_anew_and_the_rovers_follow` holds a hole's rate 
 
 **Cost.** 8 bytes in each frame of a roll call, under 1 ms a run.
 
-**Not mended.** A process that is restored from a snapshot of its memory has its old salt. Two copies of one rover in a cell still lead the same rounds. A number for each start, and not for each id,
-would let two different rovers draw the same one, which is worse. That was reasoned, and not built.
-
-A law with no numbers would cure that, and [an earlier release had one](a-leader-in-each-contest.md#what-was-being-wasted): Gauss's rule, at 9.0 rounds a frame for 800 rovers in place of 7.3. It was not brought back.
-A fleet whose period has no room for longer entries would have to keep today's law beside it, and two copies whose call signs match would still share a seat.
+**Not mended.** A process that is restored from a snapshot of its memory has its old salt. [Two copies of one rover](bug-two-copies-led-the-same-rounds.md) have an entry of their own.
