@@ -255,6 +255,23 @@ fn rovers_hand_results_back_to_relays_that_restarted_before_any_is_forgotten() {
     }
 }
 
+/// In one camp, the sender has the parcels of every cell.
+#[test]
+fn orders_in_every_run_leave_room_to_hand_results_back() {
+    let mut scenario = canyon(12, 1_000.0, 12);
+    let mut sim = fleet(&mut scenario, resolve(Catalog::default(), "census orders"));
+    sim.medium().set_cuts(&[vec![0]]);
+    (0..20).for_each(|_| _ = sim.play_run(&mut ()));
+    sim.medium().set_cuts(&[]);
+    (scenario.ids_of(Role::Relay).into_iter()).for_each(|id| sim.restart(id).unwrap());
+    for run in 20..52 {
+        (sim.order(5, order(&format!("at-{run}"), Some(1), 16))).unwrap();
+        sim.play_run(&mut ());
+    }
+    let lost = Vec::from_iter((0..20).filter(|&run| !has_learned(&sim, 0, run)));
+    assert_eq!(lost, [0; 0]);
+}
+
 /// The relays forget one result in each run, so they must pass on one in each.
 #[test]
 fn a_rover_learns_thirty_long_results() {

@@ -40,12 +40,9 @@ impl Round {
         }
         match block.map(|it| it.kind) {
             Some(PhaseKind::Parcels) if self.station.relay.is_none() => match self.parcel {
-                // Orders go first, and twice if there is room.
                 Some(label @ Label::Orders { .. }) => {
-                    let once = self.parcels_of(label, library);
-                    let room = self.station.timetable().parcels_beside_notice();
                     block.and_then(|it| self.parcel_due(&it, slot))
-                        >= Some(room.clamp(once, 2 * once))
+                        >= Some(self.parcels_for_orders(label, library))
                 }
                 other => other.is_none(),
             },
@@ -82,7 +79,12 @@ impl Round {
                     let draw = mix(self.draw(slot), nth as u64);
                     let (label, nth) = match parcel {
                         Label::Decision(_) => self.hand_back(nth, library)?,
-                        _ => (parcel, nth),
+                        // Orders may come in every run, so old results take what they leave.
+                        Label::Orders { .. } => nth
+                            .checked_sub(shares * self.parcels_for_orders(parcel, library))
+                            .and_then(|nth| self.hand_back(nth, library))
+                            .unwrap_or((parcel, nth)),
+                        Label::Book(_) => (parcel, nth),
                     };
                     let blob = library.get(label)?;
                     let own = usize::from(mix(self.run, self.station.id.into()) as u16) + nth;
@@ -101,6 +103,12 @@ impl Round {
             _ => return None,
         }
         Some(())
+    }
+
+    /// Orders go first, and twice if there is room.
+    fn parcels_for_orders(&self, label: Label, library: &Library) -> usize {
+        let once = self.parcels_of(label, library);
+        (self.station.timetable().parcels_beside_notice()).clamp(once, 2 * once)
     }
 
     /// Which of its cell's parcels a rover sends in `slot`.
