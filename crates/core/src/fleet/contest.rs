@@ -8,12 +8,10 @@
 //! rounds are left out by drawing the first rover of the roster that does, the **leader**. That it
 //! has j rovers before it has the weight (1-p)^j, which sums to 1/(j+1).
 //!
-//! That law needs the listener, and needs each contender to have a number of its own, which two copies
-//! of a rover do not. Where listeners have spares, all contend alike under an [`EvenLaw`].
+//! That law needs the listener. Where it has spares there is no ceiling and no round of its own: it
+//! and they contend like rovers, and the rate is the same while any one of them lives.
 
 use alloc::vec::Vec;
-
-use super::levels::law_of;
 
 /// How many values a 32-bit draw has.
 pub(crate) const WORD_VALUES: f64 = (1u64 << 32) as f64;
@@ -26,47 +24,11 @@ pub struct ContestLaw {
     bounds: Vec<u32>,
 }
 
-/// A law in which every contender tosses a coin at one [level](super::levels). The rate is the same
-/// for any of them, and so while the listener or any spare lives.
-#[derive(Clone, Debug)]
-pub(crate) struct EvenLaw {
-    /// Each level, after the highest draw that gives it.
-    levels: Vec<(u32, u32)>,
-}
-
-impl EvenLaw {
-    /// The law for up to so many `contenders`, and a few copies of them.
-    pub fn new(contenders: usize) -> Self {
-        let nodes = (contenders / 2 + 1).min((3 * contenders).isqrt() + 1);
-        let levels = law_of(nodes).into_iter().scan(0.0, |below, it| {
-            *below += it.share;
-            Some(
-                [*below, it.probability]
-                    .map(|it| (it * WORD_VALUES) as u32)
-                    .into(),
-            )
-        });
-        EvenLaw {
-            levels: levels.collect(),
-        }
-    }
-
-    /// The round that this random word gives.
-    pub fn draw(&self, word: u32) -> Contest {
-        let place = self.levels.partition_point(|it| it.0 < word);
-        Contest {
-            rovers: 0,
-            lead: None,
-            level: self.levels[place.min(self.levels.len() - 1)].1,
-        }
-    }
-}
-
 /// One round in one cell. It is secret, and the same at every station.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Contest {
     rovers: usize,
-    /// The leader's number, and how many rovers before it are silent. None if all toss coins.
+    /// The leader's number, and how many rovers before it are silent. None if the listener speaks.
     lead: Option<(usize, usize)>,
     /// The coins below which any other rover speaks.
     level: u32,
@@ -106,6 +68,11 @@ impl ContestLaw {
         })
     }
 
+    /// The same for contenders that are all alike, with no ceiling.
+    pub fn draw_among_equals(&self, words: [u32; 3]) -> Option<Contest> {
+        self.draw(1.0, words).filter(|it| !it.listener_speaks())
+    }
+
     /// The rounds for each frame that a post in the hole hears.
     pub fn rounds_a_frame(rovers: usize, ceiling: f64) -> f64 {
         let mut none = 1.0;
@@ -118,7 +85,7 @@ impl ContestLaw {
 }
 
 impl Contest {
-    /// Whether a listener with no spares speaks. If not, it listens.
+    /// If not, it listens.
     pub fn listener_speaks(&self) -> bool {
         self.lead.is_none()
     }
@@ -238,44 +205,22 @@ mod tests {
         assert!(heard(40, 0.08, &[too_many])[0] < 0.9);
     }
 
-    /// It sums over the law's own draws, and each start of a rover is one more coin.
-    #[test]
-    fn equals_are_heard_as_often_in_any_number_with_copies_among_them() {
-        for contenders in (2..70).chain([200, 803, 10_000]) {
-            let rate = |law: &EvenLaw, crowd: usize| {
-                let firsts = [0].into_iter().chain(law.levels.iter().map(|it| it.0));
-                let alone = |(first, &(last, _)): (u32, &(u32, u32))| {
-                    let p = f64::from(law.draw(last).level) / WORD_VALUES;
-                    f64::from(last - first) * crowd as f64 * p * (1.0 - p).powi(crowd as i32 - 1)
-                };
-                firsts.zip(&law.levels).map(alone).sum::<f64>()
-            };
-            let law = EvenLaw::new(contenders);
-            let error = |crowd| (rate(&law, crowd) / rate(&law, 1) - 1.0).abs();
-            for crowd in 1..=contenders + 1 {
-                assert!(error(crowd) < 1e-4, "{crowd} of {contenders}");
-            }
-            assert!(error(20 * contenders) > 0.05, "the control: {contenders}");
-        }
-    }
-
-    /// Luck moves a rate by about 0.1%.
+    /// The last three numbers are a listener and its spares. Luck moves a rate by about 0.1%.
     #[test]
     #[should_panic(expected = "two copies change the rate")]
-    fn known_issue_with_no_spares_two_copies_of_one_rover_in_one_cell_change_its_rate() {
+    fn known_issue_two_copies_of_one_rover_in_one_cell_change_its_rate() {
         const ROUNDS: usize = 8_000_000;
-        let law = ContestLaw::new(800);
+        let law = ContestLaw::new(803);
         let rate = |pair: [usize; 2]| {
-            let words = |round| [0, 1, 2, 3, 4].map(|it| mix(round, it) as u32);
-            let is_heard = |[kind, level, leader, coins @ ..]: [u32; 5]| {
-                let round = law.draw(0.5, [kind, level, leader])?;
-                let rovers = pair.into_iter().zip(coins);
-                let speakers = rovers.filter(|it| round.rover_speaks(it.0, it.1)).count();
-                Some(speakers + usize::from(round.listener_speaks()) == 1)
+            let words = |round| [0, 1, 2, 3, 4, 5, 6, 7].map(|it| mix(round, it) as u32);
+            let is_heard = |[kind, level, leader, coins @ ..]: [u32; 8]| {
+                let round = law.draw_among_equals([kind, level, leader])?;
+                let all = pair.into_iter().chain(800..803).zip(coins);
+                Some(all.filter(|it| round.rover_speaks(it.0, it.1)).count() == 1)
             };
             let rounds = (0..).map(words).filter_map(is_heard).take(ROUNDS);
             let frames = rounds.filter(|&it| it).count() as f64;
-            frames * ContestLaw::rounds_a_frame(800, 0.5) / ROUNDS as f64
+            frames * (ContestLaw::rounds_a_frame(803, 1.0) - 1.0) / ROUNDS as f64
         };
         let [rovers, copies] = [[5, 400], [5, 5]].map(rate);
         assert!((rovers - 1.0).abs() < 0.004, "{rovers}");

@@ -18,11 +18,7 @@ pub struct ContentionLevel {
 
 /// The law for up to about `crowd` contenders.
 pub(crate) fn law(crowd: usize) -> Vec<ContentionLevel> {
-    law_of((crowd * 3 / 2).isqrt().max(7) + 1)
-}
-
-/// The law with so many levels.
-pub(super) fn law_of(nodes: usize) -> Vec<ContentionLevel> {
+    let nodes = (crowd * 3 / 2).isqrt().max(7) + 1;
     let mut levels: Vec<_> = (0..nodes).map(|root| node(nodes, root)).collect();
     let total: f64 = levels.iter().map(|level| level.share).sum();
     levels.iter_mut().for_each(|level| level.share /= total);

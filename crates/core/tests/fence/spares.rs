@@ -22,13 +22,8 @@ fn fence_with(spares: usize) -> Fence {
 /// For each block of a phase in many runs, and each slot of one cell: a bit for each of the listener
 /// and its spares that calls, and how many of `crowd` speak.
 fn speakers(spares: usize, kind: PhaseKind, crowd: usize) -> Vec<Vec<(u8, usize)>> {
-    speakers_among(spares, kind, &Vec::from_iter(0..crowd))
-}
-
-/// The same for rovers with these `numbers`. One that comes again is a copy, with a salt of its own.
-fn speakers_among(spares: usize, kind: PhaseKind, numbers: &[usize]) -> Vec<Vec<(u8, usize)>> {
     let fleet = fleet(fence_with(spares), ROVERS).unwrap();
-    let (timing, draws) = (fleet.timing(), Draws::new(&[numbers.len() as u8; 32]));
+    let (timing, draws) = (fleet.timing(), Draws::new(&[crowd as u8; 32]));
     let timetable = timing.timetable.unwrap();
     let rule = CellRule::new(timetable, ROVERS);
     let blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
@@ -37,9 +32,7 @@ fn speakers_among(spares: usize, kind: PhaseKind, numbers: &[usize]) -> Vec<Vec<
     let play = |(salt, block)| {
         let cell = rule.open(&draws, block, 0, salt);
         let mut callers = Vec::from_iter((0..=spares).map(|nth| cell.caller(nth as u16, nth)));
-        let rover = |(place, &number): (usize, &usize)| {
-            let copies = numbers[..place].iter().filter(|&&it| it == number);
-            let salt = salt + 1_000 * copies.count() as u64;
+        let rover = |number| {
             let seat = Seat {
                 listener: 0,
                 number,
@@ -47,7 +40,7 @@ fn speakers_among(spares: usize, kind: PhaseKind, numbers: &[usize]) -> Vec<Vec<
             };
             cell.rover(10 + number as u16, salt, Some(number), Some(seat))
         };
-        let mut rovers = Vec::from_iter(numbers.iter().enumerate().map(rover));
+        let mut rovers = Vec::from_iter((0..crowd).map(rover));
         let slots = timetable.cell_slots(block);
         let slots = slots.filter(|it| it.1 == 0 && it.2 != CellSlot::Echo);
         let speak = |(_, _, slot)| {
@@ -92,21 +85,6 @@ fn a_hole_sounds_alike_for_any_crowd_whichever_callers_die_and_when_unless_all_d
             }
         }
     }
-}
-
-/// Many pairs make plain what one pair shows only in thousands of runs.
-#[test]
-fn copies_of_rovers_leave_the_rate_of_a_contest_as_it_is() {
-    let frames = |numbers: &[usize], alive| {
-        let blocks = speakers_among(2, PhaseKind::Entries, numbers);
-        let [_, second, first, both] = outcomes(&blocks, [alive; 2]);
-        first + second + 2.0 * both
-    };
-    let pairs = Vec::from_iter((0..ROVERS).map(|it| it / 2));
-    let differ = |a: f64, b: f64| (a - b).powi(2) > 20.0 * (a + b);
-    let (empty, copied) = (frames(&[], 7), frames(&pairs, 7));
-    assert!(!differ(empty, copied), "{empty} and {copied}");
-    assert!(differ(empty, frames(&[], 0)), "the control");
 }
 
 /// Whether a post can tell two samples of its counts of frames apart, by Kolmogorov and Smirnov's

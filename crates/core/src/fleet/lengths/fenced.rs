@@ -235,7 +235,6 @@ impl Sizes<'_> {
     fn frames_a_block(&self, crowd: usize) -> f64 {
         let rounds = match self.fence.listener_spares {
             0 => ContestLaw::rounds_a_frame(self.rovers, ceiling(crowd, 0.5)),
-            // Their own law takes a few more rounds, but this one has set the periods of released fleets.
             spares => ContestLaw::rounds_a_frame(self.rovers + 1 + spares, 1.0) - 1.0,
         };
         ROUNDS as f64 / rounds

@@ -5,7 +5,7 @@ use core::cell::OnceCell;
 
 use super::cues::Seat;
 use super::drawn_poll::{PollDraw, poll_draws};
-use crate::fleet::contest::{Contest, ContestLaw, EvenLaw};
+use crate::fleet::contest::{Contest, ContestLaw};
 use crate::schedule::draws::{Draws, Purpose, Stream};
 use crate::{Block, CellSlot, PhaseKind, Role, StationId, Timetable};
 
@@ -13,13 +13,8 @@ use crate::{Block, CellSlot, PhaseKind, Role, StationId, Timetable};
 #[derive(Clone)]
 pub struct CellRule {
     timetable: Timetable,
-    law: Law,
-}
-
-#[derive(Clone)]
-enum Law {
-    Led(ContestLaw),
-    Even(EvenLaw),
+    rovers: usize,
+    law: ContestLaw,
 }
 
 /// One cell during one block.
@@ -37,11 +32,15 @@ pub struct OpenCell<'a> {
 impl CellRule {
     /// The rule for a class of so many [rovers](crate::Class::rovers).
     pub fn new(timetable: Timetable, rovers: usize) -> Self {
-        let law = match timetable.spares {
-            0 => Law::Led(ContestLaw::new(rovers)),
-            spares => Law::Even(EvenLaw::new(rovers + 1 + spares)),
-        };
-        CellRule { timetable, law }
+        let law = ContestLaw::new(match timetable.spares {
+            0 => rovers,
+            spares => rovers + 1 + spares,
+        });
+        CellRule {
+            timetable,
+            rovers,
+            law,
+        }
     }
 
     /// Each station's number in the contests. A retired id keeps one, or their rate would tell how
@@ -81,7 +80,7 @@ impl OpenCell<'_> {
         let (mut coins, mut own_half) = (self.coins(id, self.salt), 0);
         move |slot| match slot {
             CellSlot::Contest { round } if self.rule.timetable.spares > 0 => {
-                self.contests()[round].rover_speaks(nth, coins())
+                self.contests()[round].rover_speaks(self.rule.rovers + nth, coins())
             }
             CellSlot::Contest { round } => self.contests()[round].listener_speaks(),
             CellSlot::DrawnPoll { round } => self.polls()[round].calls[nth],
@@ -126,9 +125,9 @@ impl OpenCell<'_> {
         self.contests.get_or_init(|| {
             let (rounds, ceiling) = self.rule.timetable.contests(self.block).unwrap_or_default();
             let stream = Stream::of_cell(self.block, self.listener, self.salt);
-            let draw = |[words @ .., _]: [u32; 4]| match &self.rule.law {
-                Law::Led(law) => law.draw(ceiling, words),
-                Law::Even(law) => Some(law.draw(words[0])),
+            let draw = |[words @ .., _]: [u32; 4]| match self.rule.timetable.spares {
+                0 => self.rule.law.draw(ceiling, words),
+                _ => self.rule.law.draw_among_equals(words),
             };
             self.draws
                 .words(stream)
