@@ -8,7 +8,7 @@
 
 ## The attempt
 
-The commit "Contend by Gauss's rule where listeners have spares" used Gauss's rule wherever listeners have spares. Every contender tosses its own coin at one level, so a copy is one more contender, and the leak was gone.
+Commit `dee3256` used Gauss's rule wherever listeners have spares. Every contender tosses its own coin at one level, so a copy is one more contender, and the leak was gone.
 But a frame then takes 9.0 rounds in place of 7.3 for 800 rovers, and 5.4 in place of 3.3 for 12. We left the phases as long as they were, since their lengths set the periods of released fleets.
 
 At first that looked cheap. These are from the example `phases` with `--fleets 2`, and 5% of the stations down:
