@@ -40,12 +40,10 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
     );
     printed(
         folder,
-        &format!("{canyon} --moves 1 --camps 40 --seed 1 --out camps"),
+        &format!("{canyon} --moves 1 --camps 40 --seed 1 --fence none --out camped"),
     );
-    let plan = json(
-        folder,
-        "plan bare --runs 4 --refit --survey-error 0 --out fenced",
-    );
+    printed(folder, "plan camped --runs 0 --refit --out camps");
+    let plan = json(folder, "plan bare --runs 4 --refit --out fenced");
     assert_eq!(
         (
             &plan["fence"]["served_share"],
@@ -63,6 +61,19 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
         (camps.fence(), &camps.class)
     );
     assert!(camps.strays().is_empty() && !camps.moves.is_empty());
+
+    // `generate` lays the fence that `plan` does for an exact survey.
+    printed(
+        folder,
+        &format!("{canyon} --moves 1 --camps 40 --seed 1 --out drawn"),
+    );
+    printed(
+        folder,
+        "plan bare --runs 0 --refit --survey-error 0 --out exact",
+    );
+    let [exact, drawn] = ["exact", "drawn"].map(|it| load(folder, it));
+    assert_eq!((exact.fence(), &exact.class), (drawn.fence(), &drawn.class));
+    assert!(drawn.strays().is_empty() && !drawn.moves.is_empty());
     for name in ["ground", "posts", "inputs", "faults", "moves"] {
         let [old, new] = ["bare", "fenced"].map(|it| folder.read(&format!("{it}/{name}.csv")));
         assert_eq!(old, new);
