@@ -14,3 +14,6 @@ Any other refusal of a leap at such a station says that it lacks the time.
 **Tests.** `a_station_that_was_stopped_in_an_epoch_or_before_it_accepts_its_take_back_and_goes_through_both` and `a_stopped_station_that_was_falsely_told_that_an_epoch_has_begun_does_not_stay_in_it`, both seen to fail without the fix.
 
 **Cost.** A false `--taken-back-has-begun` gets a warning at a stopped station, where it was refused. A running station still refuses it.
+
+**A fault of the first version,** which an independent test of the fix found, by a model. It read the operator's word from the calendars alone, so a station that lacked an earlier change of the period entered an epoch that nobody had named.
+It must now hold the epoch that the take-back follows. `a_stopped_station_that_lacks_a_change_of_the_period_enters_no_epoch_that_is_taken_back` failed before that.

@@ -294,3 +294,14 @@ fn provision_says_when_an_epoch_that_was_taken_back_could_keep_the_next_from_com
     assert!(!take_back(1).contains("--without-old-quorum"));
     assert!(take_back(2).contains("needs 9 of epoch 3's rovers, and has only 8"));
 }
+
+#[test]
+fn replaced_hardware_gets_no_folder_once_its_id_is_retired_and_reinstated() {
+    let fleet = Fleet::provision("one-speaker");
+    fleet.make("first", "fleet", 6, "--replace 3");
+    fleet.rename("first/station-3", "second-machine");
+    fleet.make("second", "first", 12, "--retire 3 --has-committed");
+    fleet.make("third", "second", 18, "--reinstate 3 --has-committed");
+    fleet.refuses("rekey fleet/station-3 --from third", "is replaced");
+    fleet.run("rekey second-machine --from third");
+}

@@ -247,7 +247,7 @@ fn one_rover_that_begins_an_epoch_which_was_put_off_draws_none_that_has_played_w
     stay_in_epoch_0(&fleet, 0..7, 6..=10);
     assert_eq!(fleet.status(7)["epoch"], 1);
     fleet.stations.retain(|id, _| [0, 7].contains(id));
-    stay_in_epoch_0(&fleet, 0..1, 11..=16);
+    stay_in_epoch_0(&fleet, 0..1, 11..=30);
 }
 
 #[test]
@@ -262,13 +262,65 @@ fn a_rover_that_has_put_an_epoch_off_and_starts_first_after_a_night_follows_no_s
     fleet.play(5..=9);
     fleet.start_station(0);
     fleet.await_epoch(0, 0);
-    stay_in_epoch_0(&fleet, 0..1, 10..=16);
+    stay_in_epoch_0(&fleet, 0..1, 10..=30);
     assert_eq!(fleet.status(7)["epoch"], 1);
 }
 
 #[test]
+fn the_first_rovers_to_start_follow_no_straggler_into_an_epoch_that_was_overtaken() {
+    let mut fleet = Fleet::huddled();
+    fleet.run("steer air cut 7");
+    fleet.make("first", "fleet", 8, AIR);
+    fleet.give([7], "first");
+    fleet.make("second", "first", 2000, AIR);
+    fleet.give([0], "second");
+    fleet.play(1..=4);
+    assert_eq!(fleet.status(1)["next_epoch"]["epoch"], 2);
+    fleet.stations.retain(|&id, _| id == 7);
+    fleet.play(5..=9);
+    fleet.run("steer air heal");
+    for id in 0..2 {
+        fleet.start_station(id);
+        fleet.await_epoch(id, 0);
+    }
+    stay_in_epoch_0(&fleet, 0..2, 10..=30);
+    assert_eq!(fleet.status(7)["epoch"], 1);
+}
+
+#[test]
+fn new_hardware_passes_on_no_epoch_that_the_fleet_was_never_given() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("first", "fleet", 2, "--over-the-air --replace 7");
+    fleet.refuses("rekey fleet/station-0 --from first", "too soon");
+    fleet.stations.remove(&7);
+    fleet.erase("fleet/station-7");
+    fleet.rename("first/station-7", "fleet/station-7");
+    fleet.start_station(7);
+    stay_in_epoch_0(&fleet, 0..7, 1..=20);
+    assert_eq!(fleet.status(7)["epoch"], 1);
+}
+
+#[test]
+fn rovers_that_are_most_of_the_fleet_but_no_quorum_follow_the_rest() {
+    let mut fleet = Fleet::unprovisioned_huddle();
+    fleet.change_scenario(|it| {
+        it.stations.push(it.stations[7].clone());
+        it.class.stations += 1;
+    });
+    fleet.run("provision mesh --out fleet --unfenced");
+    fleet.count_each();
+    assert_eq!(fleet.status(0)["quorum"], 6);
+    fleet.make("first", "fleet", 6, AIR);
+    fleet.give([0], "first");
+    fleet.play(1..=4);
+    fleet.make("second", "first", 2000, "");
+    fleet.give(0..5, "second");
+    fleet.play_until(5..25, |run| run > 6 && fleet.result(0, run)["count"] == 9);
+}
+
+#[test]
 fn no_rover_follows_others_into_a_season_that_was_put_off() {
-    stay_in_epoch_0(&put_off_at(0..4, "--new-season"), 0..4, 6..=12);
+    stay_in_epoch_0(&put_off_at(0..4, "--new-season"), 0..4, 6..=20);
 }
 
 #[test]

@@ -222,3 +222,19 @@ fn a_station_that_lacks_the_epoch_in_force_does_not_judge_its_take_back_by_an_ea
     fleet.make("right", "fleet", 20, "--taken-back-has-begun 2");
     fleet.give(0..ROVERS, "right");
 }
+
+#[test]
+fn a_stopped_station_that_lacks_a_change_of_the_period_enters_no_epoch_that_is_taken_back() {
+    let mut fleet = Fleet::huddled();
+    fleet.stations.remove(&3);
+    fleet.change_scenario(|it| it.class.period_s = 1200);
+    fleet.make("first", "fleet", 6, AIR);
+    fleet.make("wrong", "first", 16, "--has-committed --over-the-air");
+    fleet.give([3], "wrong --catch-up");
+    fleet.erase("wrong");
+    fleet.make("right", "first", 200, "--has-committed");
+    let said = run(fleet.dir(), "rekey fleet/station-3 --from right").stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains("lacks epoch 1"), "{said}");
+    fleet.give([3], "first --catch-up");
+}

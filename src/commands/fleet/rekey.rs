@@ -46,12 +46,17 @@ impl Rekey {
         let weigh = || Hazards::of(&from, &folder, catalog).unwrap_or_default();
         let mut hazards = weigh();
         // Its computer's clock does not show that an epoch has not begun: the radio's may run faster.
-        if let (None, Some(epoch), Some(leap_s)) = (next_run, hazards.timed_by, hazards.leap_s) {
+        if let (None, Some(epoch), Some(leap_s)) = (next_run, hazards.timed_by, hazards.leap_s)
+            && !self.catch_up
+        {
             eprintln!(
                 "warning: this station lacks the time, and takes your word that epoch {epoch} has begun. If it has not, the new epoch starts {}",
                 too_far(leap_s)
             );
-            enter_on_trust(&folder, epoch, catalog)?;
+            // An announcement is refused at such a station, once it has run.
+            if !from.is_file() {
+                enter_on_trust(&folder, epoch, catalog)?;
+            }
             hazards = Hazards {
                 leap_s: None,
                 ..weigh()

@@ -279,7 +279,7 @@ impl State {
             self.chores.last_run = true;
             self.fence = self.fence_news().or(self.fence.take());
             if let Some(report) = (self.node.status().last_run).filter(|it| Some(it.run) == run) {
-                (self.company).note(&self.identity, &report, self.node.last_decided());
+                (self.company).note(&report, self.node.last_decided());
             }
             self.tell(Notice::Deadline);
         }

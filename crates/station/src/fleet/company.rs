@@ -5,13 +5,13 @@
 
 use quiet_mesh_core::{Run, RunReport};
 
+use super::Roster;
 use super::epochs::Epochs;
-use super::{Identity, Roster};
 
 /// Any station may miss the fleet in one run.
 const RUNS_ALONE: Run = 2;
 
-/// In which runs a station has had most of the fleet in its own epoch.
+/// In which runs a station has had a quorum of the fleet in its own epoch.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Company {
     last_with_fleet: Option<Run>,
@@ -22,9 +22,11 @@ pub(crate) struct Company {
 }
 
 impl Company {
-    /// Takes a run that the station has played in `epoch`, and the last that it knows to be `decided`.
-    pub fn note(&mut self, epoch: &Identity, report: &RunReport, decided: Option<Run>) {
-        let with_fleet = epoch.has_most_of_the_fleet(report).then_some(report.run);
+    /// Takes a run that the station has played, and the last that it knows to be `decided`.
+    pub fn note(&mut self, report: &RunReport, decided: Option<Run>) {
+        let has_quorum =
+            report.stall.is_none() || report.rovers_heard >= Some(report.rovers_needed);
+        let with_fleet = has_quorum.then_some(report.run);
         let is_whole = self.played.is_some_and(|it| it + 1 == report.run);
         *self = Company {
             last_with_fleet: self.last_with_fleet.max(decided).max(with_fleet),

@@ -23,7 +23,9 @@ impl Identity {
         let (timing, current) = (*self.fleet.timing(), self.fountain()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
-        if self.is_caught_up() {
+        // New hardware has its epoch whether or not the fleet was ever given that.
+        let is_new = self.card.roster.joined.get(&self.id()) == Some(&self.fleet.epoch());
+        if self.is_caught_up() || is_new {
             courier.iter_mut().for_each(Courier::withhold);
         }
         Ok(courier)

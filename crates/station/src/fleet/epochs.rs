@@ -134,23 +134,22 @@ impl<'a> Epochs<'a> {
         standing(in_force.id(), &in_force.card.roster, &waiting, refused)
     }
 
-    /// Has `write` make the epoch of `roster`, puts it in its place once it is whole on the disk, and erases any
+    /// Has `write` make an epoch, puts it in its place once it is whole on the disk, and erases any
     /// that it supersedes.
     pub fn install(
         &self,
-        roster: &Roster,
         catalog: &Catalog,
         write: impl FnOnce(&Path) -> io::Result<()>,
     ) -> Result<()> {
-        let write = |path: &Path| write(path).and_then(|()| self.mark_missed(roster, path));
         bring_in(self.folder, catalog, write, |new| {
             self.in_force.check_successor(new)?;
             (self.put_in_place(new)).with_context(|| cannot_write(self.folder))
         })
     }
 
-    /// Notes in `path` which of the epochs before `new` the station has never held.
-    fn mark_missed(&self, new: &Roster, path: &Path) -> io::Result<()> {
+    /// Notes in `path` which of the epochs before `new` the station has never held. That is for one that
+    /// is brought to the station. If it came over the air, the station's neighbours may lack them too.
+    pub fn mark_missed(&self, new: &Roster, path: &Path) -> io::Result<()> {
         let last = self.last();
         let is_missed = |&epoch: &u32| epoch > last.fleet.epoch() || last.has_missed(epoch);
         (new.old_quorums.iter().map(|it| it.0).filter(is_missed))

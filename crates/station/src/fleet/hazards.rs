@@ -29,7 +29,7 @@ pub struct Hazards {
     pub puts_off: Option<Installed>,
     /// The last epoch that the fleet may be in until it begins, if the station knows of none so late.
     pub lacked: Option<u32>,
-    /// The same, if the station has the keys of none so late. It may have been shut out of that.
+    /// The last such epoch after the station's own that it has no keys for. It may have been shut out of that.
     pub unheld: Option<u32>,
 }
 
@@ -57,9 +57,12 @@ impl Hazards {
         let next = epochs.standing().next.map(|it| &epochs.waiting[it]);
         let earlier = (new.old_quorums.iter().map(|it| it.0))
             .chain((new.taken_back.iter().filter(|it| !it.is_guess)).map(|it| it.epoch));
-        let unheld = earlier
-            .max()
-            .filter(|&epoch| rosters().all(|it| it.epoch < epoch));
+        let known = || rosters().chain(epochs.refused());
+        let is_lacked = |&epoch: &u32| known().all(|it| it.epoch < epoch);
+        let is_unheld = |&epoch: &u32| epoch > own.epoch && rosters().all(|it| it.epoch != epoch);
+        // If it lacks the epoch that the new one follows, that may be where the leap comes from.
+        let followed = new.old_quorums.last().map(|it| it.0);
+        let timed_by = timed_by.filter(|_| followed == Some(before.epoch));
         Ok(Hazards {
             is_new: true,
             taken_back: new.takes_back(own.epoch).then(|| Installed::of(own)),
@@ -68,8 +71,8 @@ impl Hazards {
             leap_s,
             timed_by: timed_by.map(|it| it.epoch),
             puts_off: (next.filter(is_put_off)).map(|it| Installed::of(&it.card.roster)),
-            lacked: unheld.filter(|&epoch| epochs.refused().is_none_or(|it| it.epoch < epoch)),
-            unheld,
+            lacked: earlier.clone().filter(is_lacked).max(),
+            unheld: earlier.filter(is_unheld).max(),
         })
     }
 }

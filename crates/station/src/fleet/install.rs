@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Catalog, Role, Run, Serial, Site, StationId, erasing_stack};
 
 use super::announcement::{Announcement, Recipient};
-use super::courier::BEGUN;
+use super::courier::{BEGUN, CAUGHT_UP};
 use super::epochs::{self, Epochs};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
@@ -33,7 +33,10 @@ pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Resul
     if new.id() != epochs.in_force.id() || !epochs.holds(&new.card.key_id) {
         epochs.in_force.check_successor(&new)?;
         epochs.check_is_of_use(&new.card.roster)?;
-        epochs.install(&new.card.roster, catalog, |path| new.copy_to(path))?;
+        epochs.install(catalog, |path| {
+            new.copy_to(path)?;
+            epochs.mark_missed(&new.card.roster, path)
+        })?;
     }
     Ok(Installed::of(&new.card.roster))
 }
@@ -132,19 +135,23 @@ pub(super) fn install_marked(
     };
     let write = |path: &Path| {
         erasing_stack(|| identity::write(path, &card, &extras, &secrets.keys))?;
+        if mark == Some(CAUGHT_UP) {
+            epochs.mark_missed(&card.roster, path)?;
+        }
         mark.map_or(Ok(()), |it| {
             create_private_file(&path.join(it), &[]).map(drop)
         })
     };
-    epochs
-        .install(&card.roster, catalog, write)
-        .map(|()| installed)
+    epochs.install(catalog, write).map(|()| installed)
 }
 
 /// Whether `roster` has given the id of the station in `folder` to other hardware.
 pub fn is_replaced_in(roster: &Roster, folder: &Folder, catalog: &Catalog) -> Result<bool> {
     let epochs = Epochs::lock(folder, catalog)?;
-    Ok(roster.replaced.contains(&epochs.in_force.id()) && !epochs.stays_in(roster))
+    let id = epochs.in_force.id();
+    let joined = (epochs.all().filter_map(|it| it.card.roster.joined.get(&id))).max();
+    let was_replaced = roster.replaced_before_retiring.get(&id) > joined;
+    Ok((roster.replaced.contains(&id) || was_replaced) && !epochs.stays_in(roster))
 }
 
 /// The serial of an announcement, if the operator of either identity has signed it.

@@ -92,6 +92,9 @@ pub struct Roster {
     /// The ids whose hardware took the place of other hardware, in this epoch or an earlier one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaced: Vec<StationId>,
+    /// Those that have been retired since, each with the epoch in which that hardware had joined.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) replaced_before_retiring: BTreeMap<StationId, u32>,
     /// Where the ground's x = 0, y = 0 is, for stations that take fixes in degrees.
     pub origin: Option<Origin>,
     /// The stations' names by id, or none at all.
@@ -146,6 +149,7 @@ impl Roster {
             decoys: Vec::new(),
             retired: with(Role::Retired).map(|(id, _)| id).collect(),
             replaced: Vec::new(),
+            replaced_before_retiring: BTreeMap::new(),
             origin: None,
             names: Vec::new(),
             leaves: Vec::new(),
@@ -332,6 +336,7 @@ impl Roster {
             leaves: Vec::new(),
             leaves_given: 0,
             replaced: Vec::new(),
+            replaced_before_retiring: BTreeMap::new(),
             moved: None,
             old_calendar: None,
             spent_air: Vec::new(),

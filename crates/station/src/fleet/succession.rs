@@ -144,8 +144,12 @@ impl Roster {
         };
         let active = self.ids().filter(|&id| self.role(id) != Role::Retired);
         self.joined = active.filter_map(joined).collect();
-        let earlier = (last.replaced.iter()).filter(|&&id| self.role(id) != Role::Retired);
-        let replaced = BTreeSet::from_iter(earlier.chain(&changes.replace).copied());
+        let (retired, earlier): (Vec<_>, Vec<_>) =
+            (last.replaced.iter()).partition(|&&id| self.role(id) == Role::Retired);
+        let retired = (retired.iter()).filter_map(|id| Some((*id, *last.joined.get(id)?)));
+        self.replaced_before_retiring = last.replaced_before_retiring.clone();
+        self.replaced_before_retiring.extend(retired);
+        let replaced = BTreeSet::from_iter(earlier.iter().chain(&changes.replace).copied());
         self.replaced = replaced.into_iter().collect();
     }
 
