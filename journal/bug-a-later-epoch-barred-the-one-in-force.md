@@ -18,9 +18,10 @@ and it has not just played with the fleet. It then goes through both. A replaced
 
 **Tests.** `tests/epochs/missed.rs`. The first three were seen to fail on 0.5.0, and the next two are their controls.
 
-**Cost.** Nothing.
+**Cost and limit.** It costs nothing. A round that is too slow still splits the fleet, until the stations that it reached first have caught up or the later epoch begins.
+No station can do better: it cannot tell a round that was finished in time from one that was not. `known_issue_a_round_by_hand_that_outlasts_a_waiting_epoch_costs_no_run` shows it.
 
 ## What stays open
 
-Without `--has-committed` a station did not hear the missed epoch, and a round that was too slow split the fleet. [A later fix](bug-a-superseded-epoch-was-never-heard.md) mends most of both.
-`rekey` [gives such a station no announcement to pass on](bug-an-announcement-entered-at-a-stranded-rover.md).
+Without `--has-committed` a station still does not hear the missed epoch, for the reason under the options that lost. `known_issue_a_rover_that_holds_a_later_epoch_hears_the_one_that_has_begun` shows it.
+[An attempt to mend both](a-station-that-follows-the-fleet.md) lost. `rekey` [gives such a station no announcement to pass on](bug-an-announcement-entered-at-a-stranded-rover.md).

@@ -14,4 +14,5 @@ From the readings alone, that looks like a clock that has stepped on.
 `a_timely_reading_is_believed_after_ones_that_were_as_late_as_the_line_was_slow` holds the timekeeper alone to it, with true steps as its controls.
 
 **Cost.** After a slow greeting, one step of the clock by no more than that delay is believed. If the clock is then set right, the station is silent for as long as the step was.
-A driver for another radio must call `delay` to gain from the fix.
+
+**What stays open.** If the line becomes slow only after the greeting, or a driver does not call `delay`, the readings alone cannot be told from a step of the clock. `known_issue_a_timely_reading_is_believed_after_late_ones_since_the_start` shows it.

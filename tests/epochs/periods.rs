@@ -1,7 +1,6 @@
 //! Epochs that change the period, or take such a change back.
 
 use quiet_mesh_core::{PhaseKind, Timing};
-use quiet_mesh_testing::wait_until;
 
 use crate::common::run;
 use crate::fleet::{Fleet, ROVERS};
@@ -173,28 +172,28 @@ fn before_a_take_back(stopped_after: u64, last_run: u64) -> Fleet {
 }
 
 #[test]
-fn a_station_that_was_stopped_in_an_epoch_or_before_it_accepts_its_take_back_and_goes_through_both()
-{
+fn a_station_that_was_stopped_in_an_epoch_or_before_it_accepts_its_take_back() {
     for stopped_after in [5, 0] {
         let mut fleet = before_a_take_back(stopped_after, 5);
         fleet.give(0..ROVERS, "right");
+        fleet.play(6..=19);
+        fleet.await_epoch(0, 2);
         fleet.start_station(3);
-        fleet.await_epoch(3, 1);
-        fleet.play_until(6..12, |run| fleet.result(0, run)["count"] == ROVERS);
-        assert_eq!(fleet.status(3)["next_epoch"]["epoch"], 2);
+        fleet.await_epoch(3, 2);
+        fleet.play_until(20..30, |run| fleet.result(0, run)["count"] == ROVERS);
     }
 }
 
 #[test]
-fn a_stopped_station_that_was_falsely_told_that_an_epoch_has_begun_does_not_stay_in_it() {
-    let mut fleet = before_a_take_back(0, 1);
+fn a_stopped_station_that_is_falsely_told_that_an_epoch_has_begun_warns_and_does_not_enter_it() {
+    let fleet = before_a_take_back(0, 1);
     fleet.refuses("rekey fleet/station-0 --from right", "has not begun");
     let said = run(fleet.dir(), "rekey fleet/station-3 --from right").stderr;
     let said = String::from_utf8(said).unwrap();
-    assert!(said.contains("takes your word that epoch 1"), "{said}");
-    fleet.start_station(3);
-    fleet.await_epoch(3, 0);
-    wait_until(|| fleet.status(3)["next_epoch"]["epoch"] == 2);
+    assert!(said.contains("not in epoch 1, and cannot tell"), "{said}");
+    let identity = fleet.dir().join("fleet/station-3/identity");
+    let held = [0, 1, 2].map(|it| identity.join(format!("epoch-{it}")).exists());
+    assert_eq!(held, [true, false, true]);
 }
 
 #[test]
@@ -235,6 +234,6 @@ fn a_stopped_station_that_lacks_a_change_of_the_period_enters_no_epoch_that_is_t
     fleet.make("right", "first", 200, "--has-committed");
     let said = run(fleet.dir(), "rekey fleet/station-3 --from right").stderr;
     let said = String::from_utf8(said).unwrap();
-    assert!(said.contains("lacks epoch 1"), "{said}");
+    assert!(said.contains("not in epoch 1"), "{said}");
     fleet.give([3], "first --catch-up");
 }

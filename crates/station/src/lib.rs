@@ -16,9 +16,9 @@ pub use api::read_history;
 pub use daemon::{Daemon, Stopper};
 pub use fleet::{
     Hazards, Installed, OperatorFolder, Roster, RosterChanges, Secret, Spreading, announce,
-    catch_up, check_time_to_spread, enter_begun_epochs, enter_on_trust, epoch_of, fleet_of,
-    install_announcement, install_epoch, is_replaced_in, provision, provision_after, random_secret,
-    replace_lost_epochs, station_of,
+    catch_up, check_time_to_spread, enter_begun_epochs, epoch_of, fleet_of, install_announcement,
+    install_epoch, is_replaced_in, provision, provision_after, random_secret, replace_lost_epochs,
+    station_of,
 };
 pub use folder::{Folder, sync_tree};
 pub use redb;

@@ -8,8 +8,8 @@ use quiet_mesh_client::{Client, Error, FenceReport, RunReport, RunStatus};
 use quiet_mesh_core::{Catalog, Role, Run, Stall};
 use quiet_mesh_station::{
     Folder, Hazards, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
-    enter_begun_epochs, enter_on_trust, install_announcement, install_epoch, is_replaced_in,
-    read_history, replace_lost_epochs, station_of,
+    enter_begun_epochs, install_announcement, install_epoch, is_replaced_in, read_history,
+    replace_lost_epochs, station_of,
 };
 use serde_json::json;
 
@@ -43,25 +43,7 @@ impl Rekey {
             enter_begun_epochs(&folder, catalog)?;
         }
         // The installation tells of any fault in the epoch itself.
-        let weigh = || Hazards::of(&from, &folder, catalog).unwrap_or_default();
-        let mut hazards = weigh();
-        // Its computer's clock does not show that an epoch has not begun: the radio's may run faster.
-        if let (None, Some(epoch), Some(leap_s)) = (next_run, hazards.timed_by, hazards.leap_s)
-            && !self.catch_up
-        {
-            eprintln!(
-                "warning: this station lacks the time, and takes your word that epoch {epoch} has begun. If it has not, the new epoch starts {}",
-                too_far(leap_s)
-            );
-            // An announcement is refused at such a station, once it has run.
-            if !from.is_file() {
-                enter_on_trust(&folder, epoch, catalog)?;
-            }
-            hazards = Hazards {
-                leap_s: None,
-                ..weigh()
-            };
-        }
+        let hazards = Hazards::of(&from, &folder, catalog).unwrap_or_default();
         check_can_commit(&hazards, from.is_file() && !self.catch_up, &folder, catalog)?;
         if !self.catch_up {
             check_keeps_time(&hazards, next_run.is_some(), &folder)?;
@@ -199,9 +181,11 @@ fn check_keeps_time(hazards: &Hazards, has_time: bool, folder: &Folder) -> Resul
         return Ok(());
     };
     let is_with_fleet = has_time && last_run_with_fleet(folder).is_some();
-    if let Some(epoch) = hazards.unheld.filter(|_| !is_with_fleet) {
+    let unheld = hazards.unheld.filter(|_| !is_with_fleet);
+    // Its computer's clock does not show that an epoch has not begun: the radio's may run faster.
+    if let Some(epoch) = unheld.or(hazards.timed_by.filter(|_| !has_time)) {
         eprintln!(
-            "warning: this station lacks epoch {epoch}, so it cannot tell whether the new one keeps the fleet's time. By its own it starts {}",
+            "warning: this station is not in epoch {epoch}, and cannot tell whether the fleet is. If so, it is left out until the new epoch begins, or it has caught up with that one. If not, the new epoch may start {}",
             too_far(leap_s)
         );
         return Ok(());

@@ -38,7 +38,7 @@ pub struct Courier {
     known: Serial,
     /// The latest that a relay was heard to have.
     in_fence: Serial,
-    /// Those of earlier epochs that the fleet may be in, and that the station lacks.
+    /// Those of an earlier epoch that the fleet is in, and that the station lacks.
     missed: Range<Serial>,
     current: Option<Fountain>,
     /// The same, until the fleet is seen to be in that epoch.

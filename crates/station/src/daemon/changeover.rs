@@ -11,8 +11,8 @@ use super::faults::Duty;
 use super::former::StepBack;
 use super::gate::Gate;
 use super::{Shared, State, random_salt};
-use crate::Folder;
-use crate::fleet::{Identity, Outlook, ShutOut, epochs, install_heard, signed_serial};
+use crate::fleet::{Identity, Outlook, ShutOut, epochs, signed_serial};
+use crate::{Folder, install_announcement};
 
 impl Disk {
     /// Pieces that give nothing are no fault: others follow.
@@ -29,11 +29,10 @@ impl Disk {
                 courier.expect(serial, fountain);
             }
         }
-        let company = shared.lock().company;
-        let installed = install_heard(&self.folder, &bytes, company, &self.catalog);
+        let installed = install_announcement(&self.folder, &bytes, &self.catalog);
         self.find_next_epoch(shared)?;
         match installed.map_err(|error| error.downcast::<ShutOut>()) {
-            Ok(()) => Ok(()),
+            Ok(_) => Ok(()),
             Err(Ok(shut_out)) => {
                 // A disk that could not keep it must not keep the station on the air.
                 let mut state = shared.lock();

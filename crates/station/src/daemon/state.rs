@@ -16,7 +16,7 @@ use super::former::{Former, StepBack};
 use super::gate::Silence;
 use super::saves::{Save, Saves};
 use super::timekeeper::{Reading, RunStart};
-use crate::fleet::{Company, Identity, ShutOut};
+use crate::fleet::{Identity, ShutOut};
 
 /// The most notices that wait for a blocked API thread.
 const MAX_NOTICES: usize = 2048;
@@ -36,7 +36,6 @@ pub(crate) struct State {
     pub next: Option<Arc<Identity>>,
     pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
-    pub(super) company: Company,
     /// Why the station is off the air, though its radio has a clock.
     pub silence: Option<Silence>,
     /// Whether the last run gave it too few frames for its fix to be right.
@@ -141,7 +140,6 @@ impl State {
             next: None,
             former,
             shut_out: None,
-            company: Company::default(),
             silence: None,
             doubts_fix: false,
             in_step: false,
@@ -270,7 +268,6 @@ impl State {
     pub(super) fn lose_time(&mut self) {
         self.in_step = false;
         self.node.lose_time();
-        self.company.lose_time();
     }
 
     pub(super) fn pass_deadline(&mut self, run: Option<Run>) {
@@ -278,9 +275,6 @@ impl State {
             self.last_run = run;
             self.chores.last_run = true;
             self.fence = self.fence_news().or(self.fence.take());
-            if let Some(report) = (self.node.status().last_run).filter(|it| Some(it.run) == run) {
-                (self.company).note(&report, self.node.last_decided());
-            }
             self.tell(Notice::Deadline);
         }
     }
@@ -366,7 +360,6 @@ impl State {
             last_run,
             run_start,
             fence,
-            company,
             saves,
             chores,
             node: _,
@@ -393,7 +386,6 @@ impl State {
             *former = left.before(&identity);
         }
         (*last_run, *run_start, *fence) = (identity.last_run_at(time), None, None);
-        *company = Company::default();
         (chores.last_run, chores.keys, chores.keys_after) = (true, true, None);
         saves.go_back(time.next_run());
         (*own_identity, *own_salt) = (identity, salt);

@@ -449,6 +449,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a right clock is doubted")]
+    fn known_issue_a_timely_reading_is_believed_after_late_ones_since_the_start() {
+        let is_believed_after = |late_s| {
+            let mut class = Class::new(3, 1, 2, 3);
+            class.period_s = 8;
+            let mut clock = Real(keeper_at(Timing::of(&class), Time::BeforeFirstRun));
+            let deadline = clock.0.calendar.timing.slots_per_run;
+            for (run, slot) in [(0, 0), (0, deadline), (1, 0), (1, deadline)] {
+                assert!(clock.read(run, slot, late_s));
+            }
+            clock.read(2, 0, 0)
+        };
+        assert!(is_believed_after(1));
+        assert!(is_believed_after(3), "a right clock is doubted");
+    }
+
+    #[test]
     fn a_clock_that_was_ahead_and_has_stepped_back_is_doubted_if_it_leaps_again() {
         let mut clock = Real::after_run_0();
         let deadline = clock.0.calendar.timing.slots_per_run;

@@ -12,11 +12,6 @@ pub(super) const CAUGHT_UP: &str = "caught-up";
 /// The same for one that they have begun, though the station holds a later one.
 pub(super) const BEGUN: &str = "begun";
 
-/// Marks an epoch that follows `epoch`, which the station has never held.
-pub(super) fn missed_mark(epoch: u32) -> String {
-    format!("missed-{epoch}")
-}
-
 impl Identity {
     /// The station's courier during this epoch. An identity of format 1 has none.
     pub fn open_courier(&self, salt: u64) -> Result<Option<Courier>> {
@@ -33,10 +28,6 @@ impl Identity {
 
     pub(super) fn is_caught_up(&self) -> bool {
         self.card.roster.has_begun || self.path.join(CAUGHT_UP).exists()
-    }
-
-    pub(super) fn has_missed(&self, epoch: u32) -> bool {
-        self.path.join(missed_mark(epoch)).exists()
     }
 
     /// The latest run in which this station can start to pass on an announcement of `len` bytes, for

@@ -8,15 +8,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Catalog, Fleet, StationId};
 
-use super::courier::missed_mark;
 use super::identity::{BY_HAND, ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
 use super::standing::{Standing, standing};
 use super::{Identity, Roster};
 use crate::Folder;
-use crate::folder::{
-    absent_is_fine, create_private_file, create_private_folder, give_to_owner_of, sync,
-};
+use crate::folder::{absent_is_fine, create_private_folder, give_to_owner_of, sync};
 
 /// Starts the name of a folder in which an epoch lies while it is being copied in.
 const INCOMING: &str = "incoming";
@@ -145,15 +142,6 @@ impl<'a> Epochs<'a> {
             self.in_force.check_successor(new)?;
             (self.put_in_place(new)).with_context(|| cannot_write(self.folder))
         })
-    }
-
-    /// Notes in `path` which of the epochs before `new` the station has never held. That is for one that
-    /// is brought to the station. If it came over the air, the station's neighbours may lack them too.
-    pub fn mark_missed(&self, new: &Roster, path: &Path) -> io::Result<()> {
-        let last = self.last();
-        let is_missed = |&epoch: &u32| epoch > last.fleet.epoch() || last.has_missed(epoch);
-        (new.old_quorums.iter().map(|it| it.0).filter(is_missed))
-            .try_for_each(|it| create_private_file(&path.join(missed_mark(it)), &[]).map(drop))
     }
 
     fn put_in_place(&self, new: &Identity) -> Result<()> {

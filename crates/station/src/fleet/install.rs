@@ -6,12 +6,12 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Catalog, Role, Run, Serial, Site, StationId, erasing_stack};
 
 use super::announcement::{Announcement, Recipient};
-use super::courier::{BEGUN, CAUGHT_UP};
+use super::courier::BEGUN;
 use super::epochs::{self, Epochs};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::terrain::Terrain;
-use super::{Company, Identity, Roster, ShutOut};
+use super::{Identity, Roster, ShutOut};
 use crate::Folder;
 use crate::folder::{create_private_file, replace_file};
 
@@ -33,10 +33,7 @@ pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Resul
     if new.id() != epochs.in_force.id() || !epochs.holds(&new.card.key_id) {
         epochs.in_force.check_successor(&new)?;
         epochs.check_is_of_use(&new.card.roster)?;
-        epochs.install(catalog, |path| {
-            new.copy_to(path)?;
-            epochs.mark_missed(&new.card.roster, path)
-        })?;
+        epochs.install(catalog, |path| new.copy_to(path))?;
     }
     Ok(Installed::of(&new.card.roster))
 }
@@ -60,28 +57,7 @@ pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) ->
     install_marked(folder, bytes, None, catalog)
 }
 
-/// The same for one that was heard. One that is superseded here counts only if the fleet has begun it.
-pub(crate) fn install_heard(
-    folder: &Folder,
-    bytes: &[u8],
-    company: Company,
-    catalog: &Catalog,
-) -> Result<()> {
-    let epochs = Epochs::lock(folder, catalog)?;
-    let (signer, announced) = epochs.verify(bytes)?;
-    let (heard, last) = (
-        announced.roster(&signer.card.roster),
-        &epochs.last().card.roster,
-    );
-    let is_superseded = heard.made() < last.made() && !heard.leads_to(last);
-    if is_superseded && !company.follows(&heard, &epochs) {
-        return Ok(());
-    }
-    drop(epochs);
-    install_marked(folder, bytes, is_superseded.then_some(BEGUN), catalog).map(drop)
-}
-
-/// Installs an announcement, with any empty file `mark` in the epoch from the start.
+/// The same, with any empty file `mark` in the epoch from the start.
 pub(super) fn install_marked(
     folder: &Folder,
     bytes: &[u8],
@@ -135,9 +111,6 @@ pub(super) fn install_marked(
     };
     let write = |path: &Path| {
         erasing_stack(|| identity::write(path, &card, &extras, &secrets.keys))?;
-        if mark == Some(CAUGHT_UP) {
-            epochs.mark_missed(&card.roster, path)?;
-        }
         mark.map_or(Ok(()), |it| {
             create_private_file(&path.join(it), &[]).map(drop)
         })
@@ -180,7 +153,7 @@ impl Epochs<'_> {
     }
 
     /// The announcement, and the latest epoch that has its operator's key. A key that has been replaced
-    /// counts only for an epoch that the station holds, or that it lacks and the last one may follow.
+    /// counts only for an epoch that the last one may follow, and that the station lacks.
     pub(super) fn verify(&self, bytes: &[u8]) -> Result<(&Identity, Announcement)> {
         let last = self.last();
         let error = match last.recipient()?.verify(bytes) {
@@ -192,10 +165,8 @@ impl Epochs<'_> {
         let (signer, announced) = signed.ok_or(error)?;
         let (roster, last) = (announced.roster(&signer.card.roster), &last.card.roster);
         let is_lacked = self.all().all(|it| it.fleet.epoch() != roster.epoch);
-        let is_held = self.all().any(|it| it.card.roster.made() == roster.made());
         ensure!(
-            is_held && self.holds(&announced.key_id)
-                || is_lacked && last.may_follow(roster.epoch) && roster.made() < last.made(),
+            is_lacked && last.may_follow(roster.epoch) && roster.made() < last.made(),
             "it was not signed with the operator key of epoch {}, which this station holds",
             last.epoch
         );

@@ -1,7 +1,6 @@
 //! What a fleet is provisioned with, and how that lies in its stations' folders.
 
 mod announcement;
-mod company;
 mod courier;
 pub(crate) mod epochs;
 mod hazards;
@@ -20,14 +19,13 @@ mod taken_back;
 mod terrain;
 mod timeliness;
 
-pub(crate) use company::Company;
 pub use epochs::{epoch_of, fleet_of, station_of};
 pub use hazards::Hazards;
 pub(crate) use identity::{BY_HAND, Identity};
+pub(crate) use install::signed_serial;
 pub use install::{
     Installed, install_announcement, install_epoch, is_replaced_in, replace_lost_epochs,
 };
-pub(crate) use install::{install_heard, signed_serial};
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
 pub(crate) use outlook::{Outlook, ShutOut};
@@ -35,6 +33,4 @@ pub(crate) use provision::SEEDED;
 pub use provision::{Secret, announce, provision, provision_after, random_secret};
 pub use roster::Roster;
 pub use succession::RosterChanges;
-pub use timeliness::{
-    Spreading, catch_up, check_time_to_spread, enter_begun_epochs, enter_on_trust,
-};
+pub use timeliness::{Spreading, catch_up, check_time_to_spread, enter_begun_epochs};

@@ -41,7 +41,8 @@ pub(super) fn standing(
     let is_reinstated = latest.is_some()
         && !last.has_stayed_since(in_force.epoch, id)
         && last.oldest_that_counts() > in_force.epoch;
-    let refused = refused.filter(|it| latest.is_none() || last.includes(it.epoch));
+    let is_counted = |it: &Roster| last.old_quorums.iter().any(|old| old.0 == it.epoch);
+    let refused = refused.filter(|it| latest.is_none() || is_counted(it));
     Standing {
         next: step.or(latest),
         latest,
@@ -65,12 +66,7 @@ impl Roster {
 
     /// Whether this epoch allows for the fleet being in `epoch` until it begins.
     pub(super) fn may_follow(&self, epoch: u32) -> bool {
-        self.includes(epoch) || self.takes_back(epoch)
-    }
-
-    /// The same, if it keeps that one's changes.
-    pub(super) fn includes(&self, epoch: u32) -> bool {
-        self.old_quorums.iter().any(|it| it.0 == epoch)
+        self.old_quorums.iter().any(|it| it.0 == epoch) || self.takes_back(epoch)
     }
 
     /// The latest epoch before this one that it knows to have committed.

@@ -124,14 +124,3 @@ pub fn enter_begun_epochs(folder: &Folder, catalog: &Catalog) -> Result<()> {
     }
     Ok(())
 }
-
-/// The same for a waiting `epoch` that the operator says has begun. A station that has never run could
-/// not return from it, and is left as it is.
-pub fn enter_on_trust(folder: &Folder, epoch: u32, catalog: &Catalog) -> Result<()> {
-    let epochs = Epochs::lock(folder, catalog)?;
-    let waiting = epochs.waiting.iter().find(|it| it.fleet.epoch() == epoch);
-    if let Some(begun) = waiting.filter(|_| epochs.in_force.is_entered()) {
-        begun.mark_entered();
-    }
-    Ok(())
-}

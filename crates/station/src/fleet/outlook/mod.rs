@@ -27,7 +27,7 @@ pub(crate) struct Outlook {
     pub shut_out: Option<ShutOut>,
     /// The latest epoch that the station knows of, with any announcement of one that is to come.
     pub latest: (Serial, Option<Fountain>),
-    /// The serials of the epochs that the fleet may be in until the latest, and that the station lacks.
+    /// The serials of an epoch that the latest knows to have committed, if the station lacks that.
     pub missed: Range<Serial>,
     /// The station starts to pass that on only while its next run is at most this one.
     pub offer_until: Run,
@@ -72,8 +72,7 @@ impl Outlook {
         let is_missed = |&epoch: &u32| {
             epoch > in_force.fleet.epoch() && epochs.all().all(|it| it.fleet.epoch() != epoch)
         };
-        let missed = || (last.card.roster.old_quorums.iter().map(|it| it.0)).filter(is_missed);
-        let missed = missed().min().zip(missed().max());
+        let missed = last.card.roster.committed_epoch().filter(is_missed);
         let shut_out =
             standing
                 .silent_from
@@ -103,7 +102,7 @@ impl Outlook {
             after_next: take(standing.latest),
             shut_out,
             latest,
-            missed: missed.map_or(0..0, |it| serial(it.0, 0)..serial(it.1 + 1, 0)),
+            missed: missed.map_or(0..0, |it| serial(it, 0)..serial(it + 1, 0)),
             offer_until: offer_until.unwrap_or(0),
         })
     }
