@@ -107,6 +107,7 @@ fn split(
         }
         let count = filled_length(&cells);
         if count == 0 || is_comment(&cells[..count]) {
+            table.struck_out.extend((count > 1).then_some(line));
             continue;
         }
         let named = filled_length(&table.headings);

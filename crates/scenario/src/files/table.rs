@@ -112,6 +112,8 @@ pub(super) struct Cells {
     pub(super) header_line: usize,
     pub(super) headings: Vec<String>,
     pub(super) rows: Vec<(usize, Vec<String>)>,
+    /// The lines that were skipped as comments, although they have cells as a row does.
+    pub(super) struck_out: Vec<usize>,
     /// The decimal mark that usually goes with the file's separator.
     pub(super) usual_mark: Mark,
     /// Whether a decimal comma without quotation marks would have split its cell.
@@ -138,6 +140,13 @@ pub(super) struct Row<'a> {
 
 impl Table {
     pub(super) fn new(reader: &Reader, path: &Path, schema: Schema, cells: Cells) -> Result<Self> {
+        for line in &cells.struck_out {
+            let advice = "if it is a row, put another column first";
+            reader.warn(
+                path,
+                &format!("line {line} starts with #, and is skipped as a comment; {advice}"),
+            );
+        }
         let mut table = Table {
             path: path.to_owned(),
             mark: cells.usual_mark,

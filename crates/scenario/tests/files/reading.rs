@@ -380,5 +380,14 @@ fn a_row_that_is_commented_out_is_skipped_or_refused() {
     }
     let rovers = "name,x_m,y_m\nAda,0,0\n# Di,9,9\nBo,200,0\nCy,400,0";
     assert_eq!(read("stations.csv", rovers).stations.len(), 3);
+    let warns = |text: &str| {
+        let warnings = crate::survey(&[("stations.csv", text.as_bytes())])
+            .unwrap()
+            .warnings;
+        warnings
+            .iter()
+            .any(|it| it.contains("line 3 starts with #"))
+    };
+    assert!(warns(rovers) && !warns(&rovers.replace("Di,9,9", "Di stays at home")));
     crate::assert_refused("links.csv", "a,b\n0,1\n1,2\n#2,0", "may begin a comment");
 }
