@@ -122,6 +122,16 @@ impl Outcome {
     pub fn load(run: Run, store: &dyn Store) -> Result<Option<Self>, StoreError> {
         load(store, Record::Outcome(run))
     }
+
+    /// Whether it says what became of any input. A disk that takes no writes has few of these, since
+    /// its rover enters no run.
+    pub(crate) fn settles_inputs(&self) -> bool {
+        self.counted.is_some()
+            || self.recovery.is_some()
+            || self.closed_through.is_some()
+            || !self.void_corrections.is_empty()
+            || !self.doubtful_runs.is_empty()
+    }
 }
 
 impl Decision {

@@ -156,11 +156,13 @@ impl Saver {
 
     pub fn save_outcome(&mut self, outcome: Outcome) {
         let outcomes = &mut self.waiting.outcomes;
-        outcomes.push_back(outcome);
-        if outcomes.len() > MAX_UNSAVED_OUTCOMES {
-            let oldest = outcomes.iter().position(|it| it.recovery.is_none());
-            outcomes.remove(oldest.unwrap_or(0));
+        if outcomes.len() >= MAX_UNSAVED_OUTCOMES {
+            // Fates are read from outcomes, so the oldest goes of those that matter least to them.
+            let worth = |it: &Outcome| (it.settles_inputs(), it.clone_heard);
+            let least = (0..outcomes.len()).min_by_key(|&it| worth(&outcomes[it]));
+            outcomes.remove(least.unwrap_or(0));
         }
+        outcomes.push_back(outcome);
     }
 
     pub fn save_learned(&mut self, run: Run, decision: Decision) {

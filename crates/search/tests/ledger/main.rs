@@ -11,7 +11,7 @@ use quiet_mesh_core::{
     Recovery, Refusal, Run, Slot, StationId, Taking, Time,
 };
 use quiet_mesh_search::{clique, next_epoch, refit};
-use quiet_mesh_sim::{Disk, Host, Sim};
+use quiet_mesh_sim::{Disk, Host, Sim, WriteFault};
 
 const ROVERS: std::ops::Range<StationId> = 0..6;
 
@@ -266,6 +266,24 @@ fn a_correction_that_its_season_never_counted_takes_nothing_from_the_next() {
         let resent = fleet.offer(again(by(-40), &correction));
         assert_eq!(resent, Err(Refusal::SeasonClosed));
     }
+}
+
+#[test]
+fn a_disk_that_fails_for_hundreds_of_runs_keeps_the_fates_of_a_closed_season() {
+    let mut fleet = Fleet::new();
+    fleet.cut_off(true);
+    let correction = fleet.add(-40);
+    fleet.play(1);
+    fleet.new_season();
+    fleet.cut_off(false);
+    while !fleet.0[X].node.status().decided {
+        fleet.0.step(&mut ());
+    }
+    fleet.0[X].disk = Disk::new(0, Some(WriteFault::Lost));
+    fleet.play(260);
+    fleet.0[X].disk = Disk::default();
+    assert_eq!(fleet.play(4), 0);
+    assert_eq!(fleet.fate(&correction), Fate::Lost { run: 2 });
 }
 
 #[test]
