@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Catalog, Change, Field, FieldKind, Input, Member, PhaseKind, Role, Run, Stateful,
-    StationId,
+    Algorithm, Catalog, Change, Field, FieldKind, Input, Member, MemoryStore, PhaseKind, Role, Run,
+    Stateful, StationId,
 };
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceDuty, FenceLayout, RadioProfile, Scenario, Station};
@@ -12,7 +12,7 @@ use quiet_mesh_sim::{Block, Probe, Sim, player};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::fence::{canyon, canyon_in, decision, play_until, relays};
+use crate::fence::{canyon, canyon_in, decision, play_until, relays, without_spares};
 use crate::fleets::{order, resolve};
 use crate::roots::impair;
 
@@ -146,6 +146,36 @@ fn a_large_state_is_handed_back_at_once_from_along_the_fence_and_soon_from_one_c
             "camps of {camp}"
         );
     }
+}
+
+/// Whether a camp of 24 commits again once one rover has left and 16 have lost their stores.
+fn camp_outlives_lost_stores(state_len: usize, do_relays_restart: bool) -> bool {
+    let mut scenario = without_spares(canyon(24, 1_000.0, 24));
+    let (mut sim, rovers) = (fleet(&mut scenario, bulk(state_len, 0)), scenario.rovers());
+    assert_eq!([(); 2].map(|()| members(&mut sim, &rovers)), [24; 2]);
+    sim.crash(rovers[0]);
+    for &id in &rovers[8..] {
+        sim.crash(id);
+        sim[id].store = MemoryStore::default();
+        sim.restart(id).unwrap();
+    }
+    if do_relays_restart {
+        (scenario.ids_of(Role::Relay).into_iter()).for_each(|id| sim.restart(id).unwrap());
+    }
+    (0..8).any(|_| members(&mut sim, &rovers[1..]) == 23)
+}
+
+#[test]
+fn a_camp_that_has_lost_most_stores_goes_on_if_the_root_has_the_book_at_once() {
+    assert!(camp_outlives_lost_stores(60_000, false));
+    assert!(camp_outlives_lost_stores(0, true));
+}
+
+#[test]
+#[should_panic(expected = "the camp waits for the rover that is away")]
+fn known_issue_a_camp_that_has_lost_most_stores_goes_on_after_a_slow_hand_back() {
+    let goes_on = camp_outlives_lost_stores(60_000, true);
+    assert!(goes_on, "the camp waits for the rover that is away");
 }
 
 #[test]
