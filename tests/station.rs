@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 
-use common::fleet::{CHANNEL, await_log, play_through, start_fleet};
+use common::fleet::{CHANNEL, await_log, play_through, start_fleet, start_fleet_with};
 use common::process::Process;
 use common::{Scratch, json, printed, run};
 use quiet_mesh_client::{Submission, Timestamp};
@@ -133,6 +133,21 @@ fn submit_and_the_python_client_send_again_what_a_wipe_lost() {
         assert!(client.0.wait().unwrap().success());
     }
     await_log(dir, "0.log", "wiped or rolled back");
+}
+
+#[test]
+fn an_export_has_no_row_for_a_run_before_the_fleet_s_first() {
+    let dir = &Scratch::new();
+    let mut processes = start_fleet_with(dir, "--first-run 5");
+    play_through(dir, 6);
+    for _running_and_then_stopped in 0..2 {
+        let output = run(dir, "result fleet/station-1 --all --csv");
+        let table = String::from_utf8(output.stdout).unwrap();
+        let runs = table.lines().map(|row| row.split(',').nth(1).unwrap());
+        assert_eq!(Vec::from_iter(runs), ["run", "5", "6"]);
+        assert_eq!(String::from_utf8(output.stderr).unwrap(), "");
+        processes.clear();
+    }
 }
 
 #[test]

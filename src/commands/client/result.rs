@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use quiet_mesh_client::{AbortReport, Client, RunReport, RunStatus};
 use quiet_mesh_core::{Catalog, Run, Stall, StationId};
+use quiet_mesh_station::{Folder, first_run_of_fleet};
 use serde_json::Value;
 
 use super::names::Names;
@@ -41,11 +42,9 @@ pub struct Outcomes {
 impl Outcomes {
     pub(super) fn run(self, catalog: &Catalog) -> Result<ExitCode> {
         if self.all {
-            self.export(&Season::read(
-                &self.folders,
-                catalog,
-                self.run.unwrap_or(0),
-            )?)?;
+            let first_run = |it| first_run_of_fleet(&Folder::new(it), catalog);
+            let from = self.run.max(self.folders.iter().find_map(first_run));
+            self.export(&Season::read(&self.folders, catalog, from.unwrap_or(0))?)?;
             return Ok(ExitCode::SUCCESS);
         }
         ensure!(self.folders.len() == 1, "several folders need --all");
@@ -75,7 +74,13 @@ impl Outcomes {
                 true => format!("run {first}"),
                 false => format!("runs {first} to {last}"),
             };
-            eprintln!("warning: no record of {runs}: add the folder of a station that was up then");
+            let unless = match first {
+                0 => ", unless the fleet began later",
+                _ => "",
+            };
+            eprintln!(
+                "warning: no record of {runs}: add the folder of a station that was up then{unless}"
+            );
         }
         for run in season.pending() {
             eprintln!(
