@@ -471,3 +471,19 @@ fn known_issue_hardware_that_is_back_after_its_replacement_was_counted_keeps_its
     fleet.take_back(&original);
     assert_eq!(fleet.play(3), 600, "the sound disk's input is dropped");
 }
+
+#[test]
+#[should_panic(expected = "called lost, and counted")]
+fn known_issue_an_input_of_a_spare_that_the_original_calls_lost_does_not_count() {
+    let mut alone = Fleet::new();
+    alone.swap_hardware();
+    let early = alone.add(5);
+    let mut fleet = Fleet::new();
+    fleet.restart(X);
+    fleet.play(3);
+    let was_lost = fleet.is_lost(&early);
+    fleet.replace(true);
+    fleet.put_back(X, &alone.0[X].store, Old);
+    let sum = fleet.play(3);
+    assert!(!was_lost || sum == 100, "called lost, and counted");
+}
