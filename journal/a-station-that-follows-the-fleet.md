@@ -8,7 +8,7 @@ If it had held that epoch and put it off, it also had to have lost the fleet in 
 **Why it lost.** An independent test of it, by a model, switched a fleet off across the first run of an epoch that only one new rover held. The three rovers that started first followed that one, and neither side had a quorum.
 None of the next 24 runs committed, where 0.6.0 commits them. The step cannot be undone, since it erases the old keys. Five rovers of nine also stayed in an epoch that had no quorum.
 
-**A second version,** in the commit before the removal, counted by the quorum, and asked more of a station that had heard the later epoch over the air. It passed tests of both cases.
+**A second version,** in 677fc12, counted by the quorum, and asked more of a station that had heard the later epoch over the air. It passed tests of both cases.
 But a fleet that gets the later epoch by hand, or that is switched off just before the first run, can still be split in the same way. What a station sees does not tell one straggler from the fleet, and one station that waits for `--catch-up` costs less than a fleet that stops.
 
 **An option that was not built.** Senders could mark the announcement of an epoch that has committed. But a retired rover can open those frames. It could forge the mark, and would learn from it which stations have played with the fleet.

@@ -14,5 +14,5 @@ At the stopped one, `rekey` said that the first run would start 9600 s too late,
 
 **Cost.** A false `--taken-back-has-begun` gets a warning at a stopped station, where it was refused. A running station still refuses it. With a true one the station is left out until the take-back begins, as it was with `--catch-up`.
 
-**An attempt that lost,** in 21892d6. The station also entered the waiting epoch, so that it went through both. An independent test of that, by a model, found that a command which was then refused had entered it for good,
+**An attempt that lost,** in 32582e2. The station also entered the waiting epoch, so that it went through both. An independent test of that, by a model, found that a command which was then refused had entered it for good,
 and that a station which lacked an earlier change of the period entered an epoch that nobody had named. `a_stopped_station_that_lacks_a_change_of_the_period_enters_no_epoch_that_is_taken_back` holds it to the second.

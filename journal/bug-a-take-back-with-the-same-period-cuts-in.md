@@ -16,5 +16,5 @@ With `--taken-back-has-begun`, `provision` looked for a part of the period that 
 
 **Cost.** On a fence whose run takes over half of its period, such a take-back waits for up to one period before its first run. A station that has missed both epochs then has other run numbers, so it needs `--catch-up`, as `provision` says.
 
-**An attempt that lost.** At first only `--taken-back-has-begun` moved the runs, and `rekey` refused the cut without it. That spared the cost where the epoch had not begun.
+**An attempt that lost,** in 32582e2. At first only `--taken-back-has-begun` moved the runs, and `rekey` refused the cut without it. That spared the cost where the epoch had not begun.
 But it refused take-backs that follow the manual, such as that of an added rover in `the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept`.
