@@ -11,3 +11,8 @@
 **Test.** `the_next_survey_is_held_to_where_a_relay_was_sent`.
 
 **Cost.** Nothing. A folder whose `plan.json` was removed has only the places as built to go by.
+
+## What stays open
+
+A test of this fix, by a model, planned the folder once more between two surveys. That writes a `plan.json` without the moves, so the relay is sent back as before.
+No fix has been tried. `known_issue_an_errand_outlasts_…` shows it.

@@ -12,3 +12,8 @@
 **Test.** `the_runs_go_on_when_a_rover_comes_back_that_missed_an_epoch_of_another_class`.
 
 **Cost.** Nothing.
+
+## What stays open
+
+A test of this fix, by a model, found that `check` also blames the rover for the runs in which it was down, if the cluster ends while it is refused.
+The likely cause is that its clock stands at its crash, so it answers the last questions with `pending`. No fix has been tried. `known_issue_a_refused_rover_owes_…` shows it.

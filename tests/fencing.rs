@@ -160,6 +160,23 @@ fn the_next_survey_is_held_to_where_a_relay_was_sent() {
 }
 
 #[test]
+#[should_panic(expected = "the errand is forgotten")]
+fn known_issue_an_errand_outlasts_a_plan_between_two_surveys() {
+    let folder = &Scratch::new();
+    plan_survey(folder, "--fence sides");
+    let place = load(folder, "planned").stations[45].place;
+    let row = format!("id,x_m,y_m\n45,{},{}", place.x_m, place.y_m + 90.0);
+    folder.write("built.csv", &row);
+    printed(
+        folder,
+        "plan planned --runs 0 --built built.csv --out astray",
+    );
+    printed(folder, "plan astray --runs 0 --period 300 --out again");
+    let crew = &json(folder, "plan again --runs 0 --built built.csv")["crew"];
+    assert_eq!(crew["moves"][0]["id"], 45, "the errand is forgotten");
+}
+
+#[test]
 fn a_missing_relay_is_asked_for_and_taken() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence floor");
@@ -326,11 +343,11 @@ fn a_survey_whose_last_digit_is_beyond_its_bound_is_refused() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");
     let planned = load(folder, "planned");
-    let save = |decimals: usize| {
+    let save = |north: usize, east: usize| {
         let rows = planned.walking_order().into_iter().map(|(id, stop)| {
             let at = planned.locate(stop.place);
             let (lat, lon) = at.lat.zip(at.lon).unwrap();
-            format!("{id},{lat:.decimals$},{lon:.decimals$}\n")
+            format!("{id},{lat:.north$},{lon:.east$}\n")
         });
         folder.write(
             "built.csv",
@@ -338,9 +355,11 @@ fn a_survey_whose_last_digit_is_beyond_its_bound_is_refused() {
         );
     };
     let built = "plan planned --runs 0 --built built.csv";
-    save(4);
+    save(7, 4);
+    folder.refuses(&format!("{built} --survey-error 1"), "so few decimals");
+    save(4, 4);
     folder.refuses(built, "so few decimals");
-    save(5);
+    save(5, 5);
     folder.refuses(&format!("{built} --survey-error 0.5"), "so few decimals");
     printed(folder, built);
 }

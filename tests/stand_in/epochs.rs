@@ -152,3 +152,21 @@ fn the_runs_go_on_when_a_rover_comes_back_that_missed_an_epoch_of_another_class(
     printed(&kept.bench, &format!("rekey out/fleet/station-3 {from}"));
     wait_until(|| count() == 8);
 }
+
+#[test]
+#[should_panic(expected = "blamed for a run in which it was down")]
+fn known_issue_a_refused_rover_owes_no_outcome_of_the_runs_that_it_was_down_for() {
+    let mut kept = Kept::start();
+    printed(&kept.bench, "fault out crash 3");
+    kept.bench.change(r#"["census"]"#, r#"["census", "mean"]"#);
+    let first_run = kept.announce("--share-air");
+    kept.play_past(first_run + 1);
+    printed(&kept.bench, "fault out heal");
+    kept.play_past(kept.played() + 3);
+    kept.launcher.end(Signal::INT);
+    let report = crate::common::run(&kept.bench, "check out --json").stdout;
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    let mut breaches = report["breaches"].as_array().unwrap().iter();
+    let is_blamed = breaches.any(|it| it["run"].as_u64() < Some(first_run as u64));
+    assert!(!is_blamed, "blamed for a run in which it was down");
+}

@@ -110,11 +110,13 @@ pub(super) fn check_digits(
     origin: Origin,
     bound_m: f64,
 ) -> Result<()> {
-    let step_m = |row| DEGREE_M * last_digit(row, [LAT, LON]);
-    // A row may have lost its last zeros.
-    let usual_step_m = median(table.rows().map(step_m).collect());
+    let step_m = |row, axis| DEGREE_M * last_digit(row, [axis; 2]);
+    // A cell may have lost its last zeros.
+    let usual_m = |axis| median(table.rows().map(|row| step_m(row, axis)).collect());
+    let axes = [LAT, LON].map(|axis| (axis, usual_m(axis)));
     for (row, &place) in table.rows().zip(places) {
-        let off_m = step_m(row).min(usual_step_m) / 2.0 * origin.lat.to_radians().cos().hypot(1.0);
+        let [north_m, east_m] = axes.map(|(axis, usual_m)| step_m(row, axis).min(usual_m) / 2.0);
+        let off_m = north_m.hypot(east_m * origin.lat.to_radians().cos());
         let [lat, lon] = lat_lon(row)?;
         if off_m > bound_m.max(SLACK_M) && origin.place(lat, lon).is_ok_and(|it| it == place) {
             return Err(row.error(LAT, format!(
