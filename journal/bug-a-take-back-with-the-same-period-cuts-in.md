@@ -10,7 +10,7 @@ Plays in which the first run started within the last silence, or later, lost not
 With `--taken-back-has-begun`, `provision` looked for a part of the period that neither epoch has used, and there was none.
 
 **Fix.** If the first run could start inside a run of an epoch that is taken back, `provision` puts every run off by one whole period. The take-back keeps its part of the period, and no schedule depends on a run's number, so the air is shared as before.
-`--taken-back-has-begun` now gives the same calendar, and `rekey` refuses a cut whatever the periods are.
+`--taken-back-has-begun` now gives the same calendar [if the timing is the last epoch's](bug-a-take-back-shared-air-with-the-begun-epoch.md), and `rekey` refuses a cut whatever the periods are.
 
 **Test.** `a_take_back_with_the_same_period_keeps_clear_of_the_run_before`. Without the fix its first run was seen to start inside the run before. Its control is `a_take_back_whose_period_holds_two_runs_keeps_clear_of_the_run_before`.
 

@@ -1,12 +1,17 @@
 //! Epochs that change the period, or take such a change back.
 
-use quiet_mesh_core::{PhaseKind, Timing};
+use quiet_mesh_core::{Calendar, PhaseKind, Timing};
 
 use crate::common::run;
 use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
 impl Fleet {
+    fn calendar(&self, epoch: &str) -> Calendar {
+        let roster = self.roster(epoch);
+        Calendar::new(&Timing::of(&roster.class), roster.shift_ns)
+    }
+
     fn start_ns(&self, epoch: &str, run: u64) -> i64 {
         let roster = self.roster(epoch);
         roster.shift_ns + (run * Timing::of(&roster.class).period_ns) as i64
@@ -236,4 +241,48 @@ fn a_stopped_station_that_lacks_a_change_of_the_period_enters_no_epoch_that_is_t
     let said = String::from_utf8(said).unwrap();
     assert!(said.contains("not in epoch 1"), "{said}");
     fleet.give([3], "first --catch-up");
+}
+
+/// A fence whose runs take about 1.6 s. Epoch 1 had a timing of its own, and is erased. The scenario
+/// has a third timing. Returns the calendar of epoch 1.
+fn with_a_third_timing(period_s: u64) -> (Fleet, Calendar) {
+    let fleet = Fleet::unprovisioned_fence(&["census"]);
+    fleet.change_scenario(|it| (it.class.period_s, it.class.save_ms) = (period_s, 200));
+    fleet.run("provision mesh --out fleet");
+    fleet.change_scenario(|it| it.class.save_ms = 198);
+    fleet.make("wrong", "fleet", 1, "");
+    let erased = fleet.calendar("wrong");
+    fleet.erase("wrong");
+    fleet.change_scenario(|it| it.class.save_ms = 196);
+    (fleet, erased)
+}
+
+#[test]
+fn a_take_back_transmits_with_neither_epoch_where_the_period_holds_only_two_whole_runs() {
+    for options in ["--taken-back-has-begun 1", ""] {
+        let (fleet, erased) = with_a_third_timing(4);
+        fleet.make("right", "fleet", 20, options);
+        let [first, right] = ["fleet", "right"].map(|it| fleet.calendar(it));
+        assert_eq!(right.clear_of(&[first, erased]), None);
+        assert!(right.is_silent_during(&first) && right.is_silent_during(&erased));
+        assert!(!right.is_silent_during(&right));
+    }
+}
+
+#[test]
+fn a_take_back_that_finds_no_room_needs_leave_to_share_air_and_then_spares_the_epoch_in_force() {
+    let (fleet, erased) = with_a_third_timing(2);
+    let line = "provision mesh --out right --after fleet --first-run 20";
+    fleet.refuses(line, "--share-air");
+    fleet.refuses(&format!("{line} --taken-back-has-begun 1"), "--share-air");
+    fleet.make("right", "fleet", 20, "--taken-back-has-begun 1 --share-air");
+    assert!(fleet.calendar("right").is_silent_during(&erased));
+}
+
+#[test]
+fn a_take_back_that_has_room_follows_the_runs_of_the_epoch_in_force() {
+    let (fleet, erased) = with_a_third_timing(600);
+    fleet.make("right", "fleet", 20, "--taken-back-has-begun 1");
+    let wait_ns = fleet.calendar("right").shift_ns - erased.shift_ns;
+    assert!((0..2_000_000_000).contains(&wait_ns), "{wait_ns}");
 }

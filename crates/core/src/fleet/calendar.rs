@@ -79,6 +79,11 @@ impl Calendar {
         self.clear_in(others, |it| it.air.unwrap_or(it.whole_run()))
     }
 
+    /// Whether this calendar never transmits while `other` does.
+    pub fn is_silent_during(&self, other: &Calendar) -> bool {
+        self.interleaved_with(&[*other]) == Some(*self)
+    }
+
     fn whole_run(&self) -> [Span; 2] {
         let (start_ns, ns) = (0, self.run_ns);
         [Span { start_ns, ns }; 2]

@@ -214,12 +214,7 @@ impl Roster {
             })
         });
         let (begun, latest) = (begun.transpose()?, last.calendar());
-        // With one period, the last epoch's part of it may be the only one that is clear of the begun one's.
-        let own = self.calendar();
-        let keeps_period = |it: &Calendar| it.has_period_of(&latest) && it.has_period_of(&own);
-        let in_turn = begun.filter(keeps_period);
         let old = match last.old_calendar.filter(|_| !changes.has_committed) {
-            _ if in_turn.is_some() => latest,
             _ if let Some(begun) = begun => begun,
             Some(old) if self.first_run <= last.first_run => old,
             Some(_) => bail!(
@@ -234,8 +229,17 @@ impl Roster {
         self.old_calendar = (calendar.shift_ns != old.shift_ns).then_some(old);
         self.shift_ns = calendar.shift_ns;
         self.spent_air = [last.spent_air.clone(), history.air_unknown_to(last)].concat();
-        if (self.fence.is_some() || last.fence.is_some()) && self.is_out_of_step_with(last) {
-            self.keep_clear(old, last, changes)?;
+        let keeps_period = |it: &Calendar| it.has_period_of(&latest) && it.has_period_of(&calendar);
+        // The last epoch's part of the period may be the only one that is clear of the begun one's.
+        let has_last_slots =
+            Timing::of(&self.class) == Timing::of(&last.class) && self.fence == last.fence;
+        let leaves_it_free = |it: &Calendar| keeps_period(it) && latest.is_silent_during(it);
+        if let Some(begun) = begun.filter(|it| has_last_slots && leaves_it_free(it)) {
+            self.shift_ns = latest.in_turn_with(&begun).shift_ns;
+        } else if (self.fence.is_some() || last.fence.is_some())
+            && (self.is_out_of_step_with(last) || begun.is_some_and(|it| it != calendar))
+        {
+            self.keep_clear(old, history, last, changes)?;
         }
         // The first run waits for the run before, in any epoch that is taken back and may have begun.
         let own = self.calendar();
@@ -243,15 +247,24 @@ impl Roster {
         let near =
             (may_begin.map(|it| it.calendar)).filter(|it| keeps_period(it) && it.is_near(&own));
         let shift_ns = |other: Calendar| own.in_turn_with(&other).shift_ns;
-        self.shift_ns = in_turn.map_or(near.map(shift_ns).fold(own.shift_ns, i64::max), shift_ns);
+        self.shift_ns = near.map(shift_ns).fold(own.shift_ns, i64::max);
         Ok(())
     }
 
     /// Puts the runs off to a part of the period that neither `old` nor any earlier epoch has used.
-    fn keep_clear(&mut self, old: Calendar, last: &Roster, changes: &RosterChanges) -> Result<()> {
+    fn keep_clear(
+        &mut self,
+        old: Calendar,
+        history: &History,
+        last: &Roster,
+        changes: &RosterChanges,
+    ) -> Result<()> {
         let (calendar, latest) = (self.calendar(), last.calendar());
         let [was, is] = [last, self].map(|it| Timing::of(&it.class));
-        let clear_of = match calendar.clear_of(&[old, latest]) {
+        // The whole fleet may be in any of these.
+        let taken_back = history.since(last).map(|it| it.calendar);
+        let in_use = Vec::from_iter(taken_back.chain([old, latest]));
+        let clear_of = match calendar.clear_of(&in_use) {
             Some(_) => Calendar::clear_of,
             None => Calendar::interleaved_with,
         };
@@ -262,9 +275,14 @@ impl Roster {
             is.period_ns / 1_000_000_000,
             was.deadline_seconds() + is.deadline_seconds()
         );
-        // Once the period is full, the oldest give way.
+        ensure!(
+            changes.share_air || clear_of(calendar, &in_use).is_some(),
+            "this epoch changes the fence or the timing, and its runs cannot keep clear of both the last one's and those that it takes back, so a station that stays in one of them would show posts the rovers near it. Say --share-air, and see that every station gets this epoch"
+        );
+        // Once the period is full, the oldest give way. One that has begun does so last.
+        let begun = changes.taken_back_has_begun.map(|_| &old);
         let spent = std::mem::take(&mut self.spent_air);
-        for &other in spent.iter().chain([&old, &latest]).rev() {
+        for &other in spent.iter().chain([&old, &latest]).chain(begun).rev() {
             let all = [&[other], &self.spent_air[..]].concat();
             if let Some(clear) = clear_of(calendar, &all).filter(|_| !all[1..].contains(&other)) {
                 (self.shift_ns, self.spent_air) = (clear.shift_ns, all);
