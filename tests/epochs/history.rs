@@ -220,6 +220,19 @@ fn an_epoch_that_0_3_0_made_and_that_is_taken_back_now_gives_up_its_number() {
 }
 
 #[test]
+fn a_season_that_0_3_0_may_have_begun_is_not_given_again_by_a_later_epoch() {
+    let fleet = fleet_of_0_3_0();
+    fleet.erase("right");
+    fleet.make("next", "fleet", 60, AIR);
+    let options = "--over-the-air --has-committed --new-season";
+    fleet.make("later", "next", 70, options);
+    let season = fleet.roster("later").season;
+    assert!(season > 1, "season {season} was taken back");
+    fleet.make("last", "later", 80, options);
+    assert_eq!(fleet.roster("last").season, season + 1);
+}
+
+#[test]
 fn an_epoch_that_0_2_0_made_and_took_back_gives_up_its_number_and_its_keys() {
     let fleet = fleet_of_0_3_0();
     // That release wrote the same folders, and noted only where it had made the latest.

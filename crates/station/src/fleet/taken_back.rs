@@ -43,10 +43,12 @@ impl Spent {
         };
         if history.gap(last).is_some() {
             spent.epoch = spent.epoch.max(last.epoch + EPOCHS_IN_A_GAP);
-            // No epoch begins more than one season.
-            spent.season = spent.season.max(spent.epoch);
             spent.leaves = spent.leaves.max(last.unused_leaf().midpoint(LEAVES));
         }
+        // An epoch that is not on record may have begun a season, though none beyond its own number.
+        let recorded = BTreeSet::from_iter(all().map(|it| it.epoch));
+        let unrecorded = (0..=spent.epoch).rfind(|it| !recorded.contains(it));
+        spent.season = spent.season.max(unrecorded.unwrap_or(0));
         spent
     }
 }
