@@ -83,7 +83,20 @@ fn a_fleet_with_decoys_is_silent_until_it_has_relays() {
     dir.refuses(&format!("{line} --over-the-air"), "by hand");
     assert!(json(dir, line)["relays"].as_u64() > Some(0));
     printed(dir, "rekey fleet/station-0 --from next");
-    assert!(status().contains("then 1 from run 5"), "{}", status());
+    assert!(status().contains("then 11 from run 5"), "{}", status());
+}
+
+/// That release noted nothing of an epoch 1, so the folder is the same whether or not it made one.
+#[test]
+fn an_epoch_that_0_1_3_may_have_made_gives_up_its_number_and_its_season() {
+    let dir = &Scratch::new();
+    let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/decoy-fleet");
+    copy_folder(&old, &dir.join("fleet"));
+    printed(dir, "plan fleet/mesh --runs 0 --out fenced");
+    let line = "provision fenced --out next --after fleet --first-run 5 --new-season";
+    printed(dir, line);
+    let next = Roster::load(&dir.join("next")).unwrap();
+    assert!(next.epoch > 1 && next.season > 1, "epoch {}", next.epoch);
 }
 
 /// As release 0.3.0 provisioned them, on a radio whose run has grown past the shorter period.

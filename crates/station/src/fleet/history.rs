@@ -31,6 +31,9 @@ const SUCCESSORS_AIR: &str = "successors-air";
 /// Release 0.2.0 noted only where it had made the latest of those.
 const SUCCESSOR: &str = "successor";
 
+/// Releases up to 0.1.3 wrote earlier formats, and noted nothing of the next epoch.
+const NOTES_SINCE_FORMAT: u32 = 3;
+
 /// What is kept of an epoch. It holds no key.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -181,7 +184,7 @@ impl History {
         let has_one_successor = |it| self.unrecorded_successors(it).is_none_or(|it| it <= 1);
         let line = earlier.map(|it| has_one_successor(it).then_some(it.epoch));
         match line.eq((0..last.epoch).map(Some)) {
-            true => (after > 0).then_some(Gap::After),
+            true => (after > 0 || last.format < NOTES_SINCE_FORMAT).then_some(Gap::After),
             false => Some(Gap::Anywhere),
         }
     }
