@@ -10,6 +10,7 @@
 
 The store knows where only its latest season began, so once one more had begun, the fate named the later run again. Now any commit of format 5 from before the latest season may have begun one, and the fate names a run that had the rover as a member, if it has learned of one.
 That is true whether or not a season began there.
+Format 5 also noted the season's own first run, which a rover that was off has no record of. So the fate looks for the rover's first commit from there.
 
 **Test.** `an_input_of_a_season_that_format_5_closed_is_not_called_counted_in_the_next`, which fails without the fix.
 

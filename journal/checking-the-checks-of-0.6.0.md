@@ -48,3 +48,8 @@ We tried these on processes: of the released program, and for the dumps of a tes
 | e8d0047, failed relays in a trial | Ten scenarios with overlapping faults, and up to 90% down | `plan` played each |
 | 37f67d4, a longer period | Stations that were stopped, paused, or came back in two groups, on the real clock | None saw a leap, and the next three runs committed |
 | 41abf4c, a silent station's schedule | Dumps of a retired or replaced station, on two schedules and both clocks | Four dumps had no key of its last run's schedule |
+
+## The rare failure of `--test epochs`
+
+**It did not recur, and its cause is still unknown.** On two cores of the loaded machine, the whole suite of 0.6.0 passed seven times, and its tests of erasure passed 90 more times.
+We suspected that a mapping can go away while such a test reads a station's memory. That happened in none of 554 dumps, so the test is unchanged.

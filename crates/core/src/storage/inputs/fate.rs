@@ -70,7 +70,7 @@ pub struct Inquiry {
     pub(crate) sole_from: Run,
     pub(crate) pulled_back: Vec<(u64, Run)>,
     pub(crate) lineage: Lineage,
-    /// The run in which the station entered its season.
+    /// The run in which the station entered its season. Format 5 noted the season's own first run.
     pub(crate) season_from: Option<Run>,
     pub(crate) is_recovering: bool,
     /// The first run whose outcome cannot be shown yet.
@@ -353,6 +353,19 @@ impl Inquiry {
         (latest.into_iter()).try_fold(true, |all, it| Ok(all && self.lineage.has_keys(it, store)?))
     }
 
+    fn first_commit_of_season(&self, store: &dyn Store) -> Result<Option<Run>, StoreError> {
+        let Some(mut from) = self.season_from else {
+            return Ok(None);
+        };
+        while let Some(run) = store.next_run(from)?.filter(|&run| run < self.open_run) {
+            if Outcome::load(run, store)?.is_some_and(|it| it.decision.is_some()) {
+                return Ok(Some(run));
+            }
+            from = run + 1;
+        }
+        Ok(None)
+    }
+
     fn trace(&self, subject: &mut Subject, store: &dyn Store) -> Result<Fate, StoreError> {
         let first_run = subject.first_run;
         // An input with no answer may have gone to any earlier start, so only this one can tell.
@@ -364,6 +377,7 @@ impl Inquiry {
         // Without it, no run can be named that is sure to have counted the input.
         let mut knows_season = true;
         let mut was_added = false;
+        let entered_season = self.first_commit_of_season(store)?;
         let mut from = first_run.saturating_sub(1);
         while let Some(run) = store.next_run(from)?.filter(|&run| run < self.open_run) {
             from = run + 1;
@@ -407,15 +421,19 @@ impl Inquiry {
             // Format 5 did not note the last run of the old season to count the station, nor which
             // of its commits began an earlier season.
             let mut closed_through = outcome.closed_through;
-            let began_season = Some(run) == self.season_from;
+            let began_season = Some(run) == entered_season;
             let is_settled = !outcome.recovering || outcome.recovery.is_some();
             let may_have = Some(run) < self.season_from && outcome.decision.is_some() && is_settled;
-            if (began_season || may_have && member_of.is_some())
-                && run > first_run
+            if (began_season || may_have && run >= first_run)
                 && matches!(load_bytes(store, Record::Outcome(run))?, Some((..6, _)))
             {
                 closed_through = member_of;
-                knows_season &= member_of.is_some() || (first_run..=run).eq(excluded_from.clone());
+                if member_of.is_none() {
+                    let mut old_runs = first_run..self.season_from.unwrap_or(0);
+                    knows_season &= !began_season || old_runs.all(|it| excluded_from.contains(&it));
+                    // It kept only as much of a correction as the new season's tally could bear.
+                    held = held.filter(|_| subject.is_correction != Some(true));
+                }
             }
             // No result of the new season has it, so the old season's last one must be named.
             let vouched = outcome.recovery.as_ref().and_then(|it| it.vouched.as_ref());
@@ -610,9 +628,13 @@ mod tests {
         assert_eq!(fate, Fate::Counted { run: 2 });
     }
 
-    /// The station missed run 1, entered a new season in run 2, and was a member of run 3. It may have
-    /// learned whom run 1 excluded, and has been in its latest season since `season_from`.
-    fn after_a_season_of_format_5(learned: Option<&[u16]>, season_from: Run) -> Fate {
+    /// The station missed run 1, and may have learned whom that excluded. Its latest season is from
+    /// `season_from`. It entered a new one in the run `entered`, and was a member of the next.
+    fn after_a_season_of_format_5(
+        learned: Option<&[u16]>,
+        [season_from, entered]: [Run; 2],
+        is_correction: bool,
+    ) -> Fate {
         let decision = |excluded: &[u16]| serde_json::json!({ "excluded": excluded, "result": 0 });
         let outcome = |run: Run, excluded: &[u16]| {
             let counted = excluded.is_empty().then_some([0]);
@@ -625,7 +647,7 @@ mod tests {
                 Record::Outcome(run).encode(5, &outcome),
             )
         };
-        let mut store = MemoryStore([outcome(2, &[0]), outcome(3, &[])].into());
+        let mut store = MemoryStore([outcome(entered, &[0]), outcome(entered + 1, &[])].into());
         (store.0).extend(learned.map(|it| encode(Record::Learned(1), &decision(it))));
         let mut inquiry = Inquiry {
             station: 0,
@@ -635,31 +657,42 @@ mod tests {
             lineage: Lineage::default(),
             season_from: Some(season_from),
             is_recovering: false,
-            open_run: 4,
+            open_run: entered + 2,
         };
         inquiry.index.session.taken = 1;
         let (session, serial) = (0, 0);
-        let receipt = Receipt::new(1, InputNumber { session, serial }, Some(0));
+        let number = InputNumber { session, serial };
+        (store.0).extend(is_correction.then(|| encode(correction(number), &())));
+        let receipt = Receipt::new(1, number, Some(0));
         inquiry.track(receipt, None, &store).unwrap().fate
     }
 
     #[test]
     fn an_input_of_a_season_that_format_5_closed_is_not_called_counted_in_the_next() {
-        for season_from in [2, 8] {
-            let fate = |excluded| after_a_season_of_format_5(Some(excluded), season_from);
+        for runs in [[2, 2], [8, 2], [2, 4]] {
+            let fate = |excluded| after_a_season_of_format_5(Some(excluded), runs, false);
             assert_eq!(fate(&[]), Fate::Counted { run: 1 });
-            assert_eq!(fate(&[0]), Fate::Counted { run: 3 });
+            assert_eq!(fate(&[0]), Fate::Counted { run: runs[1] + 1 });
         }
-        assert_eq!(
-            after_a_season_of_format_5(None, 2),
-            Fate::Unknown { run: 3 }
-        );
+        let fate = after_a_season_of_format_5(None, [2, 2], false);
+        assert_eq!(fate, Fate::Unknown { run: 3 });
+    }
+
+    #[test]
+    fn a_correction_that_format_5_may_have_dropped_with_its_season_is_not_called_counted() {
+        for runs in [[1, 1], [2, 2], [8, 2], [2, 4]] {
+            let fate = after_a_season_of_format_5(Some(&[0]), runs, true);
+            assert_eq!(fate, Fate::Unknown { run: runs[1] + 1 });
+        }
+        let fate = after_a_season_of_format_5(Some(&[]), [2, 2], true);
+        assert_eq!(fate, Fate::Counted { run: 1 });
     }
 
     #[test]
     #[should_panic(expected = "run 1 counted it")]
     fn known_issue_an_input_of_a_season_that_format_5_closed_is_placed_with_no_result_learned() {
-        let fates = [2, 8].map(|season_from| after_a_season_of_format_5(None, season_from));
+        let fates =
+            [2, 8].map(|season_from| after_a_season_of_format_5(None, [season_from, 2], false));
         assert!(
             fates.contains(&Fate::Counted { run: 1 }),
             "run 1 counted it"
