@@ -170,6 +170,11 @@ These apply to a fleet with no fence.
 | [The tests that changed in 0.4.0](tests-that-changed-in-0.4.0.md) | A second reader's verdicts | Record |
 | [The tests that changed in 0.5.0](tests-that-changed-in-0.5.0.md) | The same | Record |
 | [The tests that changed in 0.6.0](tests-that-changed-in-0.6.0.md) | The same | Record |
+| [The tests that changed in 0.7.0](tests-that-changed-in-0.7.0.md) | The same | Record |
+| [Checking the checks of 0.6.0](checking-the-checks-of-0.6.0.md) | Which tests held their fixes, and why four old cases cannot be set up | Record |
+| [Checking 0.7.0 from outside](checking-0.7.0-from-outside.md) | The last check of the four promises | Record |
+| [A leak that was a missing relay](a-leak-that-was-a-missing-relay.md) | The likeliest cause of a leak that was seen once | Record |
+| [A station that follows the fleet](a-station-that-follows-the-fleet.md) | Joining a superseded epoch by hearsay can split a fleet | Removed |
 | [Checking the checks](checking-the-checks.md) | Which tool finds each planted bug, and a rare failure that was not found | Record |
 | [What the ledger cannot promise](what-the-ledger-cannot-promise.md) | Why its remaining limits have no fix | Record |
 | [An abort beside a killed channel](an-abort-beside-a-killed-channel.md) | Overload explains it | Record |
@@ -186,6 +191,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A copy of a folder with no store counted toward a quorum beside its original](bug-a-copied-identity-was-not-noticed.md)
 - [A new folder displaced its copy's counted input, if it had once entered the same tally](bug-a-copy-passed-by-an-earlier-tally.md)
 - [A correction was acknowledged for a season that no further run would count](bug-a-correction-for-a-season-that-had-ended.md)
+- [A correction that 0.3.0 had dropped was called `counted`](bug-a-correction-that-0.3.0-dropped.md)
 - [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bug-a-crash-left-a-key-with-no-copy.md)
 - [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
 - [With no fence, a deaf rover took most of its neighbours' frames, and runs aborted](bug-a-deaf-rover-took-its-neighbours-frames.md)
@@ -203,24 +209,32 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A station that held a later epoch could not join the one that the fleet was in](bug-a-later-epoch-barred-the-one-in-force.md)
 - [A later epoch by hand gave replaced hardware the keys](bug-a-later-epoch-let-replaced-hardware-in.md)
 - [A lost reading was refused as `superseded` by an earlier one](bug-a-later-reading-was-superseded.md)
+- [A disk that failed for over 256 runs turned a void correction into a counted one](bug-a-long-disk-failure-dropped-a-fate.md)
 - [A real clock with no folder stopped listening too soon, or listened to one shard's stations](bug-a-lost-clock-heard-the-wrong-stations.md)
 - [A lost clock took its own guess for the time](bug-a-lost-clock-saved-its-guess.md)
 - [A lost correction that came again before its input was refused for good](bug-a-lost-correction-came-before-its-input.md)
 - [A lost correction was refused for good if its rover had been off for a day](bug-a-lost-correction-waited-only-a-day.md)
+- [A station that had lost a file of its epoch took no new one](bug-a-lost-epoch-took-no-new-one.md)
 - [An input that a replacement had called lost came back, and counted twice](bug-a-lost-input-came-back-with-its-hardware.md)
 - [After a lost store, a known key was taken with another amount](bug-a-lost-key-took-another-amount.md)
 - [A lost `taken-keys` did not get back the keys of earlier stores](bug-a-lost-log-lost-earlier-stores-keys.md)
+- [With `taken-keys` lost too, inputs that were plainly lost were `unknown`](bug-a-lost-log-made-lost-inputs-unknown.md)
 - [A lost reading was sent again over a newer one](bug-a-lost-reading-overwrote-a-newer.md)
 - [A lost store took its keys and its inputs' fates with it](bug-a-lost-store-took-its-keys-and-fates.md)
+- [`plan --built` sent a mended relay back to the wrong place](bug-a-mended-relay-was-sent-back.md)
 - [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
 - [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
 - [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
 - [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
+- [The number of an epoch that 0.1.3 had made was given again](bug-a-number-of-0.1.3-was-given-again.md)
 - [A link that worked one way swallowed a stretch's entries](bug-a-one-way-link-swallowed-entries.md)
 - [A page that went bad under a running station made redb panic, and nobody was told](bug-a-page-that-goes-bad-while-running.md)
+- [The spares of a parked rover rested while its algorithm overran](bug-a-parked-rover-s-spares-rested.md)
 - [A root that was paused named every spare as down](bug-a-paused-root-named-every-spare.md)
 - [With spares, a poll has no fixed number of frames](bug-a-poll-has-no-fixed-number-of-frames.md)
+- [New hardware whose epoch was put off dropped the inputs on its sound disk](bug-a-postponed-replacement-dropped-its-inputs.md)
 - [An order with no key was still offered if its station died just after refusing it](bug-a-refused-order-was-still-offered.md)
+- [A station that the channel refused held the whole cluster](bug-a-refused-station-held-the-cluster.md)
 - [A reinstated rover was shut out by the next announcement](bug-a-reinstated-rover-was-shut-out-again.md)
 - [A relay stopped sending entries that no nearer relay had got](bug-a-relay-gave-up-on-a-poor-link.md)
 - [A relay that lost power in mid-run bared the rovers near it](bug-a-relay-that-lost-power-bared-rovers.md)
@@ -234,32 +248,40 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A retired rover's id came back as a relay, and lost its tally](bug-a-retired-rover-came-back-as-a-relay.md)
 - [A rover that returned to an earlier epoch dropped an input, or crashed](bug-a-return-dropped-an-input.md)
 - [A right clock was doubted after a pause, and a step of one run was followed](bug-a-right-clock-was-doubted-and-a-wrong-one-followed.md)
+- [A rover that ran on as its own replacement called a counted input lost](bug-a-rover-that-was-its-own-replacement.md)
+- [A rover that lacked the book gave a false reason for an abort](bug-a-rover-with-no-book-gave-a-false-reason.md)
+- [A row that was commented out was read as data](bug-a-row-that-was-commented-out-was-read.md)
 - [A run rested on five relays that were named at its start](bug-a-run-rested-on-its-committee.md)
 - [A run was lost if the roots of both its attempts died in it](bug-a-run-was-lost-with-both-its-roots.md)
+- [A season that 0.3.0 had begun was given again](bug-a-season-of-0.3.0-was-given-again.md)
 - [An input of a season that 0.3.0 closed was called `counted` by a run of the next](bug-a-season-that-0.3.0-closed.md)
 - [An input was `unknown` if its store was lost after a return to another wrong time](bug-a-second-wrong-clock-left-a-fate-unknown.md)
 - [A fence with a short period could no longer change its timing](bug-a-short-period-had-no-room-for-an-epoch.md)
 - [A station that was shut out never heard that the epoch was taken back](bug-a-shut-out-station-never-heard-of-a-take-back.md)
 - [A station that planned no more runs kept its last schedule's key](bug-a-silent-station-kept-its-last-schedule.md)
+- [A run that a station was away for ran the algorithm under its lock](bug-a-skipped-run-called-the-algorithm.md)
 - [A slow algorithm held up every client, and SIGTERM](bug-a-slow-algorithm-held-up-clients.md)
 - [A slow disk made an outcome late](bug-a-slow-disk-makes-an-outcome-late.md)
+- [A fleet that has lost most stores stalls if its book takes over a run to hand back](bug-a-slow-hand-back-after-many-lost-stores.md)
 - [On apertures, a rover with a stale fix jams its neighbours](bug-a-stale-fix-jams-its-neighbours.md)
 - [A start did not sync a later epoch's identity, and missed an epoch that came while it started](bug-a-start-missed-its-own-folder.md)
 - [A station chose its next epoch by several rules, which disagreed](bug-a-station-chose-its-next-epoch-by-several-rules.md)
 - [A station did not start on a read-only folder, and never made a removed socket again](bug-a-station-could-lose-its-socket.md)
 - [A station ended when the system had no thread to give](bug-a-station-ended-for-want-of-a-thread.md)
 - [A station that was off for two epochs by hand never got on the air](bug-a-station-two-epochs-behind-never-attached.md)
-- [On the virtual clock, a stopped station refuses a true take-back](bug-a-stopped-station-refused-a-true-take-back.md)
+- [On the virtual clock, a stopped station refused a true take-back](bug-a-stopped-station-refused-a-true-take-back.md)
 - [`rekey` took a stopped station's last run for the present](bug-a-stopped-station-took-a-past-run.md)
-- [A store that is lost after its hardware came back leaves counted inputs `unknown`](bug-a-store-lost-after-the-return-forgets-fates.md)
+- [A store that was lost after its hardware came back left counted inputs `unknown`](bug-a-store-lost-after-the-return-forgets-fates.md)
 - [An input was `unknown` if its store was lost before a wrong clock was right again](bug-a-store-lost-on-a-wrong-clock.md)
 - [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
 - [An announcement that superseded another did not leave its rover](bug-a-superseding-announcement-stayed-at-its-rover.md)
+- [A survey was rounded beyond its bound](bug-a-survey-was-rounded-beyond-its-bound.md)
 - [`plan --built` took a survey for exact](bug-a-survey-was-taken-for-exact.md)
 - [The take-back of a longer period could start inside the run before it](bug-a-take-back-cut-into-the-run-before.md)
 - [Taking an epoch back dropped the inputs to its fields, and the tallies of its rovers](bug-a-take-back-dropped-inputs.md)
 - [The take-back that `rekey` asked for was refused too](bug-a-take-back-followed-a-refused-epoch.md)
 - [Taking an epoch back forgot it, though stations could still begin it](bug-a-take-back-forgot-the-epoch.md)
+- [A take-back shared the air with the epoch in force](bug-a-take-back-shared-air-with-the-begun-epoch.md)
 - [A take-back with the same period can start inside the run before it](bug-a-take-back-with-the-same-period-cuts-in.md)
 - [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
 - [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
@@ -279,9 +301,11 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The audit gave passes that it had not earned](bug-an-audit-that-passed-unearned.md)
 - [An epoch that was put off began all the same](bug-an-epoch-that-was-put-off-began.md)
 - [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
+- [An export took its names from a relay](bug-an-export-took-its-names-from-a-relay.md)
 - [An image of a machine sent an order again that had been delivered](bug-an-image-sent-a-delivered-order-again.md)
 - [A store that two machines ran on counted its inputs twice](bug-an-inherited-store-counted-twice.md)
 - [An input that a restored store took could be dropped, and called counted](bug-an-input-after-a-restore-was-dropped.md)
+- [An input that returning hardware had kept under 0.6.0 was dropped at its next return, and called counted](bug-an-input-that-0.6.0-kept-was-dropped-unseen.md)
 - [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
 - [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
 - [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
@@ -293,6 +317,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An upgrade and a lost store turned a commit into an abort](bug-an-upgrade-and-a-lost-store-turned-a-commit-into-an-abort.md)
 - [An upgrade took relays over Europe's duty limit](bug-an-upgrade-crossed-a-duty-limit.md)
 - [A fenced station of 0.3.0 did not start if its run had outgrown its period](bug-an-upgraded-fence-did-not-start.md)
+- [Old announcement keys stayed on the stack of a station that had started while shut out](bug-announcement-keys-stayed-on-the-stack.md)
 - [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
 - [A fence that was built in pieces got no report](bug-broken-fence-no-report.md)
 - [`plan --built` gave no spares to a relay that the crew had added](bug-built-gave-no-spares.md)
@@ -310,6 +335,8 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An outline that crossed itself was turned inside out](bug-crossed-outlines.md)
 - [A coordinator that had been deposed got its seat back](bug-deposed-coordinator.md)
 - [Two copies of a new folder that entered equal values passed for one](bug-equal-copies-of-a-new-folder.md)
+- [Once its oldest keys had expired, a rover called a lost input `unknown`](bug-expired-keys-made-a-lost-input-unknown.md)
+- [An export had a row for every run before the fleet's first](bug-export-had-rows-before-the-first-run.md)
 - [A table left out what the station could not show yet, or could not vouch for](bug-export-hid-pending-and-stale.md)
 - [A shape in another frame, or with a stray point, was taken as it stood](bug-far-and-stray-shapes.md)
 - [After a lost store, one void correction made every earlier fate unknown](bug-fates-that-an-own-entry-could-not-tell.md)
@@ -324,7 +351,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Inputs that cancelled made an old image look sound, and one that had counted was called lost](bug-inputs-that-cancel-hid-an-old-image.md)
 - [Any waypoint whose name began with "new" became a relay](bug-landmark-becomes-relay.md)
 - [Late readings made a right clock seem to leap](bug-late-readings-made-a-right-clock-leap.md)
-- [A station whose readings have all been late doubts the first timely one](bug-late-readings-since-the-start.md)
+- [A station whose readings have all been late doubted the first timely one](bug-late-readings-since-the-start.md)
 - [Stations that came back late from an old epoch multiplied the real clock's run](bug-late-stations-multiplied-the-run.md)
 - [The live page and the run reports said what was false](bug-live-page-said-what-was-false.md)
 - [A rover that was long away never learned the oldest of many long results](bug-long-results-were-forgotten-first.md)
@@ -334,7 +361,8 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
 - [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
 - [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bug-modem-line-taken-on-trust.md)
-- [New hardware says `waiting` of a lost input until a run after the first question](bug-new-hardware-says-waiting-once-more.md)
+- [New hardware said `waiting` of a lost input until a run after the first question](bug-new-hardware-says-waiting-once-more.md)
+- [New hardware spread an epoch that `rekey` had refused](bug-new-hardware-spread-a-refused-epoch.md)
 - [New hardware that took over a row said that its disk had been wiped](bug-new-hardware-was-called-wiped.md)
 - [The readers' new rules misread three kinds of file, and refused two that were sound](bug-new-rules-of-the-readers-overshot.md)
 - [News had no time to go round a gap in a fence that was still whole](bug-news-had-no-time-to-go-round-a-gap.md)
@@ -347,6 +375,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An order's key was taken again with another last run, which was ignored](bug-order-key-took-another-last-run.md)
 - [An order that was sent again could pass for a new one](bug-order-sent-again-was-another.md)
 - [An order's status showed a commit before the deadline, and a withdrawn order opened again](bug-order-told-a-commit-early.md)
+- [A fleet with only `orders` was refused](bug-orders-alone-were-refused.md)
 - [Orders kept entries from the root, and a large state took hours to hand back](bug-orders-crowd-out-entries.md)
 - [Orders were not served longest waiting first, and those to a deaf rover blocked the rest](bug-orders-not-in-turn.md)
 - [`inbox` listed a rover's orders of one period in the wrong order](bug-orders-of-one-period-had-no-order.md)
@@ -355,14 +384,17 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`own-entry` went backward, or lacked the entry that a run had counted](bug-own-entry-went-backward.md)
 - [`--park 7` parked whichever of id 7 and the name 7 came first](bug-park-takes-wrong-rover.md)
 - [A long `floor` with a fifth of its frames lost aborted half of its runs](bug-phases-too-short-for-poor-links.md)
+- [`plan --algorithms` cut a name at its commas](bug-plan-cut-an-algorithm-at-its-commas.md)
 - [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
 - [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
 - [`check` held later epochs to what the first one's fence could serve](bug-progress-was-owed-by-the-first-epoch.md)
 - [`provision` signed a statistic of `priority` that every station refused](bug-provision-signed-what-stations-refuse.md)
 - [`provision` was silent on a fence that would not serve or hide](bug-provision-was-silent-on-a-fence-that-fails.md)
 - [Some reference systems were converted to a place far away](bug-reference-systems.md)
+- [`rekey` judged a take-back by an epoch that had ended, and named that one](bug-rekey-judged-time-by-an-ended-epoch.md)
 - [`rekey` emptied `names.json`, or left it to root](bug-rekey-spoiled-the-names.md)
 - [`relays_down` left out a dead relay whose neighbours were cut off](bug-relays-down-misses-a-dead-relay.md)
+- [Replaced hardware got the folder of its id, once that was reinstated](bug-replaced-hardware-got-a-reinstated-folder.md)
 - [`rekey` gave replaced hardware the folder of its replacement](bug-replaced-hardware-got-the-new-keys.md)
 - [A rover that was out of reach took no input after 256 restarts](bug-restarts-out-of-reach-stopped-input.md)
 - [A restored majority had the channel play committed runs again, and a channel with no folder could stay behind for ever](bug-restored-majority-played-runs-again.md)
@@ -374,8 +406,13 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Hardware that came back with no store called a counted input lost](bug-returning-hardware-called-a-counted-input-lost.md)
 - [Hardware that came back chose the wrong one of two readings](bug-returning-hardware-chose-the-wrong-reading.md)
 - [When a `--replace` was taken back, the earlier hardware dropped the inputs on its sound disk](bug-returning-hardware-dropped-its-inputs.md)
-- [Hardware that comes back can revive an older reading](bug-returning-hardware-revives-an-older-reading.md)
+- [Hardware that came back called the other's input counted in a run of the next season](bug-returning-hardware-named-a-run-of-the-next-season.md)
+- [Hardware that comes back revived an older reading](bug-returning-hardware-revives-an-older-reading.md)
+- [Hardware that came back voided corrections as if a season had closed](bug-returning-hardware-voided-corrections.md)
+- [Hardware that came back was taken for new, and put off inputs that were settled](bug-returning-hardware-was-taken-for-new.md)
+- [Hardware that came back judged a key by its own taking alone](bug-returning-hardware-went-by-its-own-taking-of-a-key.md)
 - [`plan --built` moved relays to their rounded degrees](bug-rounded-degrees-moved-a-relay.md)
+- [After the relays restarted, a camp handed back one old result a run](bug-rovers-handed-back-one-result-a-run.md)
 - [Run 4,294,967,295 committed with no members](bug-run-number-wraps-in-a-row.md)
 - [A cell's seats and its polls were counted apart, which showed a depot and lost votes](bug-seats-that-are-not-polled.md)
 - [Rovers on floor that was proved served were never counted](bug-served-floor-at-a-junction-was-dead.md)
@@ -396,8 +433,10 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The audit's model counted spares as rovers](bug-the-audit-counted-spares-as-rovers.md)
 - [The audit passed turns that it had not played](bug-the-audit-passed-turns-that-it-had-not-played.md)
 - [The command that `search` gave to replay a seed played another history](bug-the-command-to-replay-lost-its-flags.md)
+- [On poor links the count brought barely a quorum to the centre](bug-the-count-dropped-votes-on-poor-links.md)
 - [`check` took a relay that had lost its disk for a rover](bug-the-judge-took-a-wiped-relay-for-a-rover.md)
 - [On the real clock, `cluster` left out the stations whose outcomes came late](bug-the-launcher-left-out-late-outcomes.md)
+- [The live page ended by saying that the posts heard nothing](bug-the-live-page-ended-with-nothing-heard.md)
 - [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
 - [The model check took a settled book for a second motion](bug-the-model-took-a-settled-book-for-a-motion.md)
 - [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
@@ -406,8 +445,9 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The upgrade from 0.1.3 forgot `own-entry`, misdated rows and saw false clones](bug-the-upgrade-from-0.1.3-miscounted.md)
 - [`--timeout 2` took 30 s against a paused station](bug-timeout-not-kept.md)
 - [With a surveyed ground, the turns and the run's length followed the median rover](bug-turns-that-followed-the-median-rover.md)
+- [Two copies of one rover change a post's rate](bug-two-copies-led-the-same-rounds.md)
 - [Two rovers that were parked together were taken for kilometres](bug-two-parked-rovers-were-refused.md)
-- [Two replacements with no run between them share one kept row](bug-two-replacements-shared-one-kept-row.md)
+- [Two replacements with no run between them shared one kept row](bug-two-replacements-shared-one-kept-row.md)
 - [A rover that slept through two runs did not recover if it woke between runs](bug-two-run-sleep.md)
 - [A card that 0.3.0 tolerated missed its vote in 0.4.0](bug-two-syncs-halved-the-time-for-each.md)
 - [A rover that no run had counted dropped its inputs when its replacement was taken back](bug-uncounted-hardware-dropped-its-inputs.md)
