@@ -19,5 +19,6 @@ A reading among them takes the place of the earlier hardware's, since a row does
 
 A second independent test, by a model, showed that this fix can count an input twice, which 0.6.0 did not. The spare takes the input, the earlier hardware is put back, and the client asks that. It says `lost`, since it cannot tell the spare's input from one that an image of its own disk has lost. The spare still adds the input when it joins.
 
-The cure is for the spare to drop such inputs and call them `lost`. That was not built. It loses every input that a spare takes early, where this bug also needs the machines swapped back and the other one asked. So the fix stays.
+[Hardware that has heard of the coming epoch says `unknown` instead](bug-the-original-called-a-spare-s-input-lost.md). Hardware that has not still says `lost`.
+The cure for that is for the spare to drop such inputs and call them `lost`. That was not built. It loses every input that a spare takes early, where this bug also needs the machines swapped back and the other one asked. So the fix stays.
 The test is `known_issue_an_input_of_a_spare_that_the_original_calls_lost_does_not_count`.

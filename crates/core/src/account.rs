@@ -180,6 +180,10 @@ impl Account {
         } = self;
         saver.adopt(&next)?;
         *epoch_after = saver.head.saved_at.and_then(Time::run);
+        // Two runs are enough for other hardware to be counted, in an epoch that this one takes back.
+        if *epoch_after > Some(count(saver.head.committed)) {
+            saver.intake.share_through(*epoch_after);
+        }
         let places = places(fleet.fields(), next.fields());
         *book = Arc::new(Book::clone(book).adopted(fleet.fields(), &next));
         *memos = rearranged(memos, &places);
@@ -545,6 +549,7 @@ impl Account {
         (head.entered, head.was_put_back, head.is_displaced) = (None, false, false);
         self.standing = Standing::Owner;
         self.saver.intake.sound_from = Some(run + 1);
+        self.saver.intake.share_through(recovery.replaced_through);
         recovery.since_run = since;
         if left.is_some_and(|it| season.of(it) != season) {
             outcome.closed_through = row.run;

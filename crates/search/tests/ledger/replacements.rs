@@ -1,8 +1,8 @@
 //! X's id goes to other hardware, and that epoch is taken back.
 
-use quiet_mesh_core::{Fate, MemoryStore, Receipt, Record, Refusal, Time};
+use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt, Record, Refusal, Time};
 use quiet_mesh_search::{clique, refit};
-use quiet_mesh_sim::Sim;
+use quiet_mesh_sim::{Host, Sim};
 
 use crate::{Fleet, Kept, Lost, Old, ROVERS, X, again, by, priority};
 
@@ -486,4 +486,144 @@ fn known_issue_an_input_of_a_spare_that_the_original_calls_lost_does_not_count()
     fleet.put_back(X, &alone.0[X].store, Old);
     let sum = fleet.play(3);
     assert!(!was_lost || sum == 100, "called lost, and counted");
+}
+
+impl Fleet {
+    /// Plays `runs` of which the `earlier` hardware, which is still up, hears nothing.
+    fn play_without(&mut self, earlier: &mut Host, runs: usize) {
+        for _ in 0..runs {
+            let run = self.0.play_run(&mut ());
+            let last = self.0.fleet().timing().slots_per_run;
+            (0..=last).for_each(|slot| _ = earlier.advance(Time::At { run, slot }));
+        }
+    }
+}
+
+/// The replacement counts an input whose answer is lost. Returns that input's repeat, with the earlier
+/// hardware back in its place, but with no word of the take-back.
+fn unanswered_at_the_replacement() -> (Fleet, Input) {
+    let (mut fleet, mut input) = (Fleet::new(), by(5).key("k"));
+    let mut earlier = fleet.0[X].clone();
+    fleet.swap_hardware();
+    fleet.play_without(&mut earlier, 2);
+    input.unanswered = Some(fleet.offer(input.clone()).unwrap().receipt.first_run);
+    fleet.play_without(&mut earlier, 2);
+    fleet.0[X] = earlier;
+    (fleet, input)
+}
+
+#[test]
+fn hardware_that_never_stopped_takes_no_key_that_its_replacement_may_have_counted() {
+    for runs in [3, 0] {
+        let (mut fleet, repeat) = unanswered_at_the_replacement();
+        fleet.replace(false);
+        (0..runs).for_each(|_| _ = fleet.play(1));
+        let receipt = Receipt::unanswered(repeat.unanswered.unwrap());
+        assert_eq!(fleet.offer(repeat), Err(Refusal::Unsettled));
+        assert_eq!(fleet.play(3), 105);
+        assert!(matches!(fleet.track_key(&receipt), Fate::Unknown { .. }));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it takes the key afresh")]
+fn known_issue_hardware_that_has_heard_of_no_epoch_takes_no_key_that_its_replacement_counted() {
+    let (mut fleet, repeat) = unanswered_at_the_replacement();
+    assert!(fleet.offer(repeat).is_err(), "it takes the key afresh");
+}
+
+#[test]
+fn a_key_that_both_machines_took_for_one_run_is_not_called_lost_once_counted() {
+    for is_asked in [false, true] {
+        let (mut fleet, input) = (Fleet::new(), by(5).key("k"));
+        let unheard = fleet.offer(input.clone()).unwrap().receipt;
+        let original = fleet.swap_hardware();
+        let mut receipt = fleet.offer(input).unwrap().receipt;
+        assert_eq!(receipt.first_run, unheard.first_run);
+        assert_eq!(fleet.play(2), 105);
+        if is_asked {
+            fleet.track(&mut receipt);
+        }
+        fleet.take_back(&original);
+        assert_eq!(fleet.play(3), 105);
+        match fleet.track_key(&receipt) {
+            Fate::Counted { .. } => {}
+            fate => assert!(
+                !is_asked && matches!(fate, Fate::Unknown { .. }),
+                "{fate:?}"
+            ),
+        }
+    }
+}
+
+/// What the third machine says of an input that the first took out of reach, `runs` after the second began.
+fn fate_at_the_third_machine(runs: usize, restarts: bool) -> Fate {
+    let mut fleet = Fleet::new();
+    if restarts {
+        fleet.restart(X);
+    }
+    let mut earlier = fleet.0[X].clone();
+    fleet.swap_hardware();
+    fleet.play_without(&mut earlier, runs);
+    std::mem::swap(&mut fleet.0[X], &mut earlier);
+    fleet.0.take_events();
+    let shut_out = fleet.add(5);
+    fleet.0[X] = earlier;
+    fleet.0.take_events();
+    let mut counted = fleet.add(20);
+    fleet.play(2);
+    fleet.swap_hardware();
+    assert_eq!(fleet.play(3), 120);
+    for _ in 0..2 {
+        assert!(matches!(fleet.track(&mut counted), Fate::Counted { .. }));
+    }
+    fleet.fate(&shut_out)
+}
+
+#[test]
+fn a_third_machine_does_not_call_counted_what_the_first_took_out_of_reach() {
+    for (runs, restarts) in [(1, false), (2, false), (2, true)] {
+        let fate = fate_at_the_third_machine(runs, restarts);
+        assert!(matches!(fate, Fate::Unknown { .. }), "{fate:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "no run has it")]
+fn known_issue_a_third_machine_tells_apart_two_that_were_recovering_at_once() {
+    let fate = fate_at_the_third_machine(1, true);
+    assert!(!matches!(fate, Fate::Counted { .. }), "no run has it");
+}
+
+#[test]
+fn hardware_that_knows_of_its_successor_does_not_call_that_one_s_input_lost() {
+    let mut alone = Fleet::new();
+    alone.swap_hardware();
+    let early = alone.add(5);
+    let mut fleet = Fleet::new();
+    let own = fleet.add(7);
+    fleet.wipe(Lost);
+    let ask = |fleet: &Fleet, receipt: &Receipt| {
+        let (inquiry, store) = (fleet.0[X].node.inquiry(None), &fleet.0[X].store);
+        (inquiry.track_before_handover(receipt.clone(), None, store)).unwrap()
+    };
+    fleet.recover();
+    let early = ask(&fleet, &early).receipt;
+    fleet.play(2);
+    assert!(matches!(ask(&fleet, &early).fate, Fate::Unknown { .. }));
+    assert!(matches!(ask(&fleet, &own).fate, Fate::Lost { .. }));
+}
+
+#[test]
+fn a_third_machine_keeps_calling_counted_what_the_second_took_in_its_recovery() {
+    let mut fleet = Fleet::new();
+    fleet.swap_hardware();
+    fleet.0.step(&mut ());
+    let mut receipt = fleet.add(5);
+    fleet.play(3);
+    fleet.swap_hardware();
+    assert_eq!(fleet.play(3), 105);
+    for _ in 0..2 {
+        assert!(matches!(fleet.track(&mut receipt), Fate::Counted { .. }));
+    }
 }

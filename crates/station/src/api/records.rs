@@ -114,7 +114,13 @@ impl<'a> Records<'a> {
     }
 
     pub fn track(&self, receipt: Receipt, key: Option<&str>) -> Result<Tracked, StoreError> {
-        self.inquiry().track(receipt, key, self.store)
+        let is_leaving = self.shared.lock().shut_out.is_some();
+        match is_leaving {
+            true => self
+                .inquiry()
+                .track_before_handover(receipt, key, self.store),
+            false => self.inquiry().track(receipt, key, self.store),
+        }
     }
 
     /// The fate of an input that is named without its receipt.

@@ -86,6 +86,8 @@ struct Subject {
     is_acknowledged: bool,
     is_firsthand: bool,
     on_disk: Option<bool>,
+    /// Whether the disk lacks its number, whatever it has under its key.
+    is_from_elsewhere: bool,
     /// The first run of an earlier attempt that the disk holds. A refused write may have landed.
     attempt: Option<Run>,
     /// Whether its key is given, and no store is known to have taken that since its first run.
@@ -171,6 +173,29 @@ impl Inquiry {
         Ok(tracked)
     }
 
+    /// [`track`](Self::track), for hardware that a coming epoch shuts out. Its successor may have
+    /// taken the input already, and will add it when it joins.
+    pub fn track_before_handover(
+        &self,
+        receipt: Receipt,
+        key: Option<&str>,
+        store: &dyn Store,
+    ) -> Result<Tracked, StoreError> {
+        // Hardware that has never recovered puts no sighting in a receipt.
+        let may_be_successor_s = receipt.sightings.is_empty()
+            && (receipt.number).is_some_and(|it| !self.lineage.has_session(it.session));
+        let tracked = self.track(receipt.clone(), key, store)?;
+        let is_lacking = tracked.receipt.sightings.values().all(|held| !held);
+        Ok(match tracked.fate {
+            _ if !may_be_successor_s || !is_lacking => tracked,
+            Fate::Lost { run } => Tracked {
+                fate: Fate::Unknown { run },
+                receipt,
+            },
+            fate => Tracked { fate, receipt },
+        })
+    }
+
     /// Whether a recovery up to run `last` has brought back inputs of the time of `receipt` without
     /// their keys, as when the own entry outlives the log, or other hardware took them. One may be another taking of its key.
     fn may_hide_a_twin(
@@ -234,6 +259,7 @@ impl Inquiry {
         let mut subject = Subject {
             number: receipt.number,
             is_acknowledged: receipt.number.is_some(),
+            is_from_elsewhere: receipt.number.is_some() && on_disk == Some(false),
             is_firsthand: receipt.is_firsthand,
             is_key_untaken: key.is_some() && receipt.number.is_none() && on_disk.is_some(),
             sightings: receipt.sightings,
@@ -479,6 +505,7 @@ impl Subject {
             is_firsthand: keyed.is_none(),
             on_disk: (keyed_run == Some(first_run)).then_some(true).or(on_disk),
             attempt: keyed_run.filter(|&run| run < first_run),
+            is_from_elsewhere: false,
             is_key_untaken: false,
             sightings: BTreeMap::new(),
         }
@@ -495,7 +522,7 @@ impl Subject {
         let restarted_before = recovery.since_run.map_or(0, |run| run + 1);
         let listed = (recovery.vouched.as_ref().zip(self.number))
             .and_then(|(it, number)| it.holdings.holds(self.first_run, number));
-        let is_own = self.on_disk == Some(true)
+        let is_own = self.on_disk == Some(true) && !self.is_from_elsewhere
             || listed == Some(true)
             || self
                 .number
@@ -569,6 +596,14 @@ impl Subject {
         // A motion that is short of room moves a term past the recovery that began it.
         let sighting = self.sightings.range(..=unbroken_from).next_back();
         let was_taken_in_term = self.is_firsthand && unbroken_from <= self.first_run;
+        // Replaced hardware may have gone on taking inputs in another's term. The term's owner names it in
+        // each receipt, unless it was still recovering.
+        let is_owner_s = of.lineage.hardware == 0
+            || self.first_run == unbroken_from
+                && self
+                    .sightings
+                    .iter()
+                    .all(|it| *it.0 > unbroken_from && *it.1);
         match sighting {
             // Once the term has had a run, a client may have been told so, and sent the key again.
             Some((&run, &held))
@@ -577,7 +612,7 @@ impl Subject {
             {
                 Some(held)
             }
-            _ if was_taken_in_term && self.on_disk == Some(false) => Some(true),
+            _ if was_taken_in_term && self.on_disk == Some(false) => is_owner_s.then_some(true),
             // An entry that neither follows on from the disk's nor equals it may be a copy's.
             Some(_) if was_taken_in_term && recovery.follows_disk => before,
             _ => before.filter(|_| !recovery.disk_was_old),

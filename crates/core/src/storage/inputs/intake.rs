@@ -198,6 +198,11 @@ impl Intake {
         self.sole_from = next_run + 1;
     }
 
+    /// Other hardware may have had inputs counted in the runs up to `last`.
+    pub fn share_through(&mut self, last: Option<Run>) {
+        self.sole_from = self.sole_from.max(count(last));
+    }
+
     /// A failed write may have landed, so its numbers are never given again.
     pub fn abandon_session(&mut self) {
         self.session = mix(self.session, Run::MAX);
