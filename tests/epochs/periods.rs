@@ -203,7 +203,16 @@ fn a_stopped_station_that_is_falsely_told_that_an_epoch_has_begun_warns_and_does
 
 #[test]
 fn a_station_that_lacks_the_epoch_in_force_does_not_judge_its_take_back_by_an_earlier_one() {
-    let fleet = Fleet::huddled();
+    take_back_an_epoch_that_retired_a_rover(false);
+}
+
+#[test]
+fn nor_does_a_stopped_station_that_lacks_the_epoch_in_force() {
+    take_back_an_epoch_that_retired_a_rover(true);
+}
+
+fn take_back_an_epoch_that_retired_a_rover(is_stopped: bool) {
+    let mut fleet = Fleet::huddled();
     fleet.make("first", "fleet", 2, "");
     fleet.give(0..ROVERS, "first");
     fleet.play(1..=2);
@@ -211,6 +220,9 @@ fn a_station_that_lacks_the_epoch_in_force_does_not_judge_its_take_back_by_an_ea
     fleet.change_scenario(|it| it.class.period_s = 300);
     fleet.make("second", "fleet", 4, "--retire 7");
     fleet.give(0..7, "second");
+    if is_stopped {
+        fleet.stations.remove(&7);
+    }
     fleet.play(3..=3);
     (0..7).for_each(|id| fleet.await_epoch(id, 2));
     fleet.play(4..=5);

@@ -263,6 +263,13 @@ fn a_fence_that_is_laid_for_a_rough_survey_is_sturdy_as_built() {
     assert_sturdy(&roughly_surveyed(5.0, 0));
 }
 
+/// The control of `assert_sturdy`, and the reason that `plan` allows for a survey's error.
+#[test]
+#[should_panic(expected = "the fence is frail")]
+fn a_fence_that_is_laid_for_an_exact_survey_is_frail_after_a_rough_one() {
+    assert_sturdy(&roughly_surveyed(0.0, 0));
+}
+
 /// 7.5 km of canyon whose fence is to be surveyed as usual.
 fn to_be_surveyed(change: impl FnOnce(&mut CanyonRecipe)) -> Scenario {
     let mut recipe = winding(200, change);
