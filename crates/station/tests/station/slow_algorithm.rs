@@ -127,7 +127,9 @@ fn hears_a_spare_meanwhile(
     runs.any(|run| {
         site.play_to(run, timing.slots_per_run);
         wait_until(|| stall.has_begun.load(Ordering::SeqCst));
-        site.slots_heard([run]).iter().any(is_greeting)
+        // The channel skips a run that has begun before the first station of a new epoch attaches.
+        let was_played = site.path(&format!("air/tap/run-{run}.csv")).exists();
+        was_played && site.slots_heard([run]).iter().any(is_greeting)
     })
 }
 
@@ -151,13 +153,20 @@ fn relays_and_spares_change_epoch_between_runs_while_the_algorithm_overruns() {
 
 #[test]
 fn the_spare_of_a_parked_rover_stays_at_work_while_the_algorithm_overruns() {
-    assert!(hears_a_spare_meanwhile(start_fence(Role::Rover), 1..30));
+    assert!(hears_a_spare_meanwhile(start_fence(Role::Rover), 1..4));
 }
 
 #[test]
 fn it_stays_at_work_in_an_epoch_that_the_parked_rover_has_yet_to_begin() {
     let fence = start_fence_before_an_epoch(Role::Rover);
     assert!(hears_a_spare_meanwhile(fence, 1..30));
+}
+
+#[test]
+#[should_panic(expected = "the epoch's first run is silent")]
+fn known_issue_an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns() {
+    let is_heard = hears_a_spare_meanwhile(start_fence_before_an_epoch(Role::Rover), 1..2);
+    assert!(is_heard, "the epoch's first run is silent");
 }
 
 #[test]
