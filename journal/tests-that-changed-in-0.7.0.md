@@ -75,6 +75,6 @@ One fix brought a new breach of `reported`, which no promise excuses: [a spare's
 |---|---|---|
 | 488fcbe | `an_export_has_no_row_for_a_run_before_…` | Fails, with rows for runs 0 to 4 |
 | cf61e7c | `a_survey_whose_last_digit_…` | Fails, at the survey whose axes differ |
-| 820afa4 | `an_input_that_format_8_kept_…` | Not played |
+| 820afa4 | `an_input_that_format_8_kept_…` | Fails, with `counted` for `unknown` |
 | b9153de, the understudy | Both tests of a parked rover's spare | Both fail |
 | b9153de, the end of the wait for a node that holds up a run | The same | **Both pass,** in three plays, and hear the spare as soon. They do not hold that part of the fix |
