@@ -1,6 +1,6 @@
 # The tests and judges that changed in 0.7.0
 
-A model that wrote none of the changes read those from 1f48ba5 to 122f1ba to older tests, judges and fixtures, and to the promises. `.ci`, `faults/` and `check` had none.
+A model that wrote none of the changes read those from 1f48ba5 to a6edb05 to older tests, judges and fixtures, and to the promises. `.ci`, `faults/` and `check` had none.
 It went by the diff, and then by each author's reasons. Unless a row says otherwise, the verdict comes from reading. Nobody else has read the restorations.
 
 ## Eased without cause, and restored
@@ -43,6 +43,7 @@ So "no fix is possible" holds only while the prompt answer is promised. The two 
 | The one allowed loss now covers a disk that is "replaced with its hardware", from the first run that counts the replacement | **Weaker,** as above. The loss is a known issue with a test |
 | An input can be `unknown` if an own entry may hold its key, once `taken-keys` is lost | Weaker in words. Release 0.6.0 said `unknown` there too, and in more cases |
 | A further million keys count as one of the 64 starts | Weaker, as the cost of [a fix](bug-expired-keys-made-a-lost-input-unknown.md) |
+| An input can be `unknown` if other hardware may have taken it | Weaker, as the cost of fixes for false fates, such as [a false `counted`](bug-a-third-machine-counted-a-shut-out-input.md). No older test changed |
 
 One fix brought a new breach of `reported`, which no promise excuses: [a spare's input can be called `lost` and then count](bug-a-postponed-replacement-dropped-its-inputs.md#what-is-left). It is a known issue with a test.
 
