@@ -10,8 +10,9 @@
 To skip them all would have dropped rovers that are really called `#7`.
 
 That first fix skipped comments in silence. A test of it, by a model, then lost sound rows whose first column was `notes`, with `# of samples` or a spreadsheet's `########` in it.
-No reader can tell those from rows that were struck out, so each skipped line that has several cells now gets a warning.
+A warning for each skipped line (9f6cbdc) did not bring them back, and it also refused names such as `Base`, `#1` and `#2`. Release 0.6.0 read all of these rightly.
+Now a `#` is the cell's own if it is quoted, or in a column that is not read, or before a number in a column that has no plain numbers. Such a row is read, with a warning in case it was struck out.
 
-**Test.** `a_row_that_is_commented_out_is_skipped_or_refused`.
+**Tests.** `a_row_that_is_commented_out_is_skipped_or_refused` and `a_sound_row_that_starts_with_a_hash_is_read`.
 
-**Cost.** A table whose first column mixes `#7` with other names or ids is refused until another column is put first.
+**Cost.** A first column that mixes `#7` with `6`, or `#R7` with `R6`, is refused until those cells are quoted. In a table whose first column is not read, a row cannot be struck out with `#`.

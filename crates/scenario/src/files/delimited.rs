@@ -83,6 +83,7 @@ fn split(
         split_at_commas: separator == b',',
         ..Cells::default()
     };
+    let mut could_be_struck_out = Vec::new();
     for record in records(text, separator) {
         let record = record?;
         // A record's position is that of the blank lines before it.
@@ -106,9 +107,19 @@ fn split(
             continue;
         }
         let count = filled_length(&cells);
-        if count == 0 || is_comment(&cells[..count]) {
-            table.struck_out.extend((count > 1).then_some(line));
+        if count == 0 || (count == 1 && cells[0].starts_with('#')) {
             continue;
+        }
+        // A # that is quoted, or in a column that is not read, is the cell's own.
+        if let Some(rest) = cells[0].strip_prefix('#')
+            && !raw[blank_lines..].starts_with('"')
+            && (schema.columns()).any(|it| it.rank(&table.headings[0]).is_some())
+        {
+            if rest.is_empty() || rest.starts_with([' ', '#']) {
+                table.struck_out.push(line);
+                continue;
+            }
+            could_be_struck_out.push((line, rest.to_owned()));
         }
         let named = filled_length(&table.headings);
         if count > named {
@@ -124,23 +135,26 @@ fn split(
         table.rows.push((line, cells));
         schema.admit(path, table.rows.len())?;
     }
-    let (marked, plain): (Vec<_>, Vec<_>) =
-        table.rows.iter().partition(|it| it.1[0].starts_with('#'));
-    if let Some((line, cells)) = marked.first().filter(|_| !plain.is_empty()) {
-        let doubt = format!(
-            "`{}` may begin a comment or a row. For a comment, put a space after the #; \
-             for a row, put another column first, or write an id with no #",
-            cells[0]
-        );
-        return Err(error_at(path, *line, doubt));
-    }
+    check_marked_rows(path, &table, &could_be_struck_out)?;
     Ok(table)
 }
 
-/// `#7` before other cells may be a station's name or id, so it is none.
-fn is_comment(cells: &[String]) -> bool {
-    let is_set_off = |rest: &str| rest.is_empty() || rest.starts_with([' ', '#']);
-    (cells[0].strip_prefix('#')).is_some_and(|rest| cells.len() == 1 || is_set_off(rest))
+/// Refuses a row whose first cell would be like the others without its `#`. `#7` beside `Base` is a
+/// name, but beside `6` it may be a row that was struck out.
+fn check_marked_rows(path: &Path, table: &Cells, marked: &[(usize, String)]) -> Result<()> {
+    let is_number = |cell: &str| cell.starts_with(|it: char| it.is_ascii_digit());
+    let firsts = table.rows.iter().map(|it| &it.1[0]);
+    let mut plain = firsts.filter(|it| !it.starts_with('#')).peekable();
+    let (has_plain, has_numbers) = (plain.peek().is_some(), plain.any(|it| is_number(it)));
+    let is_in_doubt = |rest: &str| has_numbers || has_plain && !is_number(rest);
+    if let Some((line, rest)) = marked.iter().find(|it| is_in_doubt(&it.1)) {
+        let doubt = format!(
+            "`#{rest}` may begin a comment or a row. For a comment, put a space after the #; \
+             for a row, put the cell in quotation marks"
+        );
+        return Err(error_at(path, *line, doubt));
+    }
+    Ok(())
 }
 
 fn filled_length(cells: &[String]) -> usize {

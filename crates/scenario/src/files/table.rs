@@ -141,10 +141,19 @@ pub(super) struct Row<'a> {
 impl Table {
     pub(super) fn new(reader: &Reader, path: &Path, schema: Schema, cells: Cells) -> Result<Self> {
         for line in &cells.struck_out {
-            let advice = "if it is a row, put another column first";
+            let advice = "if it is a row, put its first cell in quotation marks";
             reader.warn(
                 path,
                 &format!("line {line} starts with #, and is skipped as a comment; {advice}"),
+            );
+        }
+        let (marked, plain): (Vec<_>, Vec<_>) =
+            (cells.rows.iter()).partition(|it| it.1.first().is_some_and(|it| it.starts_with('#')));
+        if let Some((line, _)) = marked.first().filter(|_| !plain.is_empty()) {
+            let advice = "as are any others like it; delete those that were struck out";
+            reader.warn(
+                path,
+                &format!("line {line} starts with #, and is read as a row, {advice}"),
             );
         }
         let mut table = Table {

@@ -391,3 +391,28 @@ fn a_row_that_is_commented_out_is_skipped_or_refused() {
     assert!(warns(rovers) && !warns(&rovers.replace("Di,9,9", "Di stays at home")));
     crate::assert_refused("links.csv", "a,b\n0,1\n1,2\n#2,0", "may begin a comment");
 }
+
+#[test]
+fn a_sound_row_that_starts_with_a_hash_is_read() {
+    for (heading, usual, odd) in [
+        ("notes,name", "ok,", "# of samples is low,Bo"),
+        ("notes,name", "2027-01-05,", "########,Bo"),
+        ("notes,name", "7,", "#N/A,Bo"),
+        ("battery,name", "7,", "#N/A,Bo"),
+        ("name", "", "\"# 3\""),
+        ("name", "", "\"#Bo\""),
+        ("name", "", "#1"),
+    ] {
+        let sheet = format!("{heading},x_m,y_m\n{usual}Base,0,0\n\n{odd},200,0\n{usual}Cy,400,0");
+        for sheet in [sheet.replace('\n', "\r\n"), sheet] {
+            let survey = crate::survey(&[("stations.csv", sheet.as_bytes())]).unwrap();
+            assert_eq!(survey.scenario.stations.len(), 3, "{sheet}");
+            let mut warnings = survey.warnings.iter();
+            assert!(warnings.any(|it| it.contains("line 4 starts with #, and is read")));
+        }
+    }
+    for rows in ["R1,0,0\n#R2,200,0", "1,0,0\n#2,200,0"] {
+        let sheet = format!("name,x_m,y_m\n{rows}\nCy,400,0");
+        crate::assert_refused("stations.csv", &sheet, "may begin a comment");
+    }
+}
