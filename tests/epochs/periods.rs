@@ -255,17 +255,22 @@ fn a_stopped_station_that_lacks_a_change_of_the_period_enters_no_epoch_that_is_t
     fleet.give([3], "first --catch-up");
 }
 
-/// A fence whose runs take about 1.6 s. Epoch 1 had a timing of its own, and is erased. The scenario
-/// has a third timing. Returns the calendar of epoch 1.
-fn with_a_third_timing(period_s: u64) -> (Fleet, Calendar) {
+/// A fence whose runs take about 1.6 s. Epoch 1 has a timing of its own, and the scenario a third.
+fn with_a_waiting_epoch(period_s: u64) -> Fleet {
     let fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.change_scenario(|it| (it.class.period_s, it.class.save_ms) = (period_s, 200));
     fleet.run("provision mesh --out fleet");
     fleet.change_scenario(|it| it.class.save_ms = 198);
     fleet.make("wrong", "fleet", 1, "");
+    fleet.change_scenario(|it| it.class.save_ms = 196);
+    fleet
+}
+
+/// The same with epoch 1 erased. Returns its calendar too.
+fn with_a_third_timing(period_s: u64) -> (Fleet, Calendar) {
+    let fleet = with_a_waiting_epoch(period_s);
     let erased = fleet.calendar("wrong");
     fleet.erase("wrong");
-    fleet.change_scenario(|it| it.class.save_ms = 196);
     (fleet, erased)
 }
 
@@ -297,4 +302,21 @@ fn a_take_back_that_has_room_follows_the_runs_of_the_epoch_in_force() {
     fleet.make("right", "fleet", 20, "--taken-back-has-begun 1");
     let wait_ns = fleet.calendar("right").shift_ns - erased.shift_ns;
     assert!((0..2_000_000_000).contains(&wait_ns), "{wait_ns}");
+}
+
+#[test]
+fn an_epoch_that_supersedes_a_waiting_one_keeps_clear_of_the_one_in_force() {
+    let fleet = with_a_waiting_epoch(4);
+    fleet.make("right", "wrong", 1, "");
+    let [first, waiting, right] = ["fleet", "wrong", "right"].map(|it| fleet.calendar(it));
+    assert_eq!(right.clear_of(&[first, waiting]), None);
+    assert!(right.is_silent_during(&first) && right.is_silent_during(&waiting));
+}
+
+#[test]
+fn an_epoch_that_finds_no_room_beside_one_that_may_be_in_force_is_refused() {
+    let fleet = with_a_waiting_epoch(2);
+    let line = "provision mesh --out right --after wrong --first-run 20";
+    fleet.refuses(line, "--has-committed");
+    fleet.make("right", "wrong", 20, "--has-committed");
 }

@@ -169,6 +169,20 @@ impl History {
         (self.records.values()).filter(move |it| it.roster.made() > made)
     }
 
+    /// The epochs that the fleet may be in until `last` has committed a run, from the oldest.
+    pub fn superseded_by(&self, last: &Roster) -> impl Iterator<Item = &Record> {
+        let made = last.made();
+        let earlier = (self.records.values()).filter(move |it| it.roster.made() < made);
+        let counting = last.old_quorums.first().map(|it| it.0);
+        let mut oldest = counting.unwrap_or(last.epoch);
+        // An epoch that needed no old quorum does not name the one that it followed.
+        if counting.is_none() || last.supersedes_oldest {
+            let epochs = earlier.clone().map(|it| it.roster.epoch);
+            oldest = epochs.filter(|&it| it < oldest).max().unwrap_or(oldest);
+        }
+        earlier.filter(move |it| it.roster.epoch >= oldest)
+    }
+
     /// The calendars of the epochs that a station may keep, though `last` does not know of them.
     pub fn air_unknown_to(&self, last: &Roster) -> Vec<Calendar> {
         let is_old = self.unrecorded_successors(last).is_some();

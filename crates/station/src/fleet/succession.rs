@@ -263,7 +263,10 @@ impl Roster {
         let [was, is] = [last, self].map(|it| Timing::of(&it.class));
         // The whole fleet may be in any of these.
         let taken_back = history.since(last).map(|it| it.calendar);
-        let in_use = Vec::from_iter(taken_back.chain([old, latest]));
+        let latest_ones = Vec::from_iter(taken_back.chain([old, latest]));
+        let superseded = history.superseded_by(last).map(|it| it.calendar);
+        let superseded = superseded.filter(|_| !changes.has_committed);
+        let in_use = Vec::from_iter(superseded.chain(latest_ones.iter().copied()));
         let clear_of = match calendar.clear_of(&in_use) {
             Some(_) => Calendar::clear_of,
             None => Calendar::interleaved_with,
@@ -276,13 +279,18 @@ impl Roster {
             was.deadline_seconds() + is.deadline_seconds()
         );
         ensure!(
-            changes.share_air || clear_of(calendar, &in_use).is_some(),
+            changes.share_air || clear_of(calendar, &latest_ones).is_some(),
             "this epoch changes the fence or the timing, and its runs cannot keep clear of both the last one's and those that it takes back, so a station that stays in one of them would show posts the rovers near it. Say --share-air, and see that every station gets this epoch"
+        );
+        ensure!(
+            changes.share_air || clear_of(calendar, &in_use).is_some(),
+            "this epoch changes the fence or the timing, and its runs cannot keep clear of both epoch {0}'s and those of the earlier ones that may still be in force, so a station that stays in one of them would show posts the rovers near it. Say --has-committed once epoch {0} has committed a run, or say --share-air and see that every station gets this epoch",
+            last.epoch
         );
         // Once the period is full, the oldest give way. One that has begun does so last.
         let begun = changes.taken_back_has_begun.map(|_| &old);
         let spent = std::mem::take(&mut self.spent_air);
-        for &other in spent.iter().chain([&old, &latest]).chain(begun).rev() {
+        for &other in spent.iter().chain(&in_use).chain(begun).rev() {
             let all = [&[other], &self.spent_air[..]].concat();
             if let Some(clear) = clear_of(calendar, &all).filter(|_| !all[1..].contains(&other)) {
                 (self.shift_ns, self.spent_air) = (clear.shift_ns, all);
