@@ -12,7 +12,7 @@
 
 **Cost.** Nothing. A folder whose `plan.json` was removed has only the places as built to go by.
 
-## What stays open
+## A plan between two surveys
 
-A test of this fix, by a model, planned the folder once more between two surveys. That writes a `plan.json` without the moves, so the relay is sent back as before.
-No fix has been tried. `known_issue_an_errand_outlasts_…` shows it.
+A test of this fix, by a model, planned the folder once more between two surveys. That wrote a `plan.json` without the moves, so the relay was sent back as before.
+A plan that keeps the fence now carries them on, as `earlier_moves` in its `plan.json`. That costs nothing. `an_errand_outlasts_a_plan_between_two_surveys` failed without it.

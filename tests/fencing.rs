@@ -160,8 +160,7 @@ fn the_next_survey_is_held_to_where_a_relay_was_sent() {
 }
 
 #[test]
-#[should_panic(expected = "the errand is forgotten")]
-fn known_issue_an_errand_outlasts_a_plan_between_two_surveys() {
+fn an_errand_outlasts_a_plan_between_two_surveys() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");
     let place = load(folder, "planned").stations[45].place;
@@ -172,8 +171,13 @@ fn known_issue_an_errand_outlasts_a_plan_between_two_surveys() {
         "plan planned --runs 0 --built built.csv --out astray",
     );
     printed(folder, "plan astray --runs 0 --period 300 --out again");
-    let crew = &json(folder, "plan again --runs 0 --built built.csv")["crew"];
-    assert_eq!(crew["moves"][0]["id"], 45, "the errand is forgotten");
+    printed(folder, "plan again --runs 0 --out later");
+    for plan in ["again", "later"] {
+        let crew = &json(folder, &format!("plan {plan} --runs 0 --built built.csv"))["crew"];
+        assert_eq!(crew["moves"][0]["id"], 45, "the errand is forgotten");
+    }
+    printed(folder, "plan again --runs 0 --fence sides --out afresh");
+    assert!(!folder.read("afresh/plan.json").contains("earlier_moves"));
 }
 
 #[test]

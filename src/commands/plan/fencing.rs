@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use quiet_mesh_core::{ClassError, Role, ScheduleKind, find_station};
+use quiet_mesh_core::{ClassError, Place, Role, ScheduleKind, find_station};
 use quiet_mesh_plan::CrewWork;
 use quiet_mesh_scenario::{FenceLayout, PolygonUse, Scenario, Station, Survey};
 
@@ -90,6 +90,19 @@ impl Fencing {
             }
         }
         stations
+    }
+
+    /// The moves that `folder` asks for, unless this plan has surveyed those relays or laid them again.
+    pub(super) fn still_asked(
+        &self,
+        before: &[Station],
+        scenario: &Scenario,
+        folder: &Path,
+    ) -> Vec<(usize, Place)> {
+        let is_kept = self.built.is_none() && self.fence.is_none() && self.park.is_empty();
+        let mut moves = output::asked_moves(folder);
+        moves.retain(|&(id, _)| is_kept && before.get(id) == scenario.stations.get(id));
+        moves
     }
 
     pub(super) fn read_files(&self, survey: &mut Survey) -> Result<()> {

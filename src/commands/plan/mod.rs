@@ -167,7 +167,8 @@ impl PlanOptions {
 
         let map = report.map(&scenario);
         if let Some(folder) = &self.out {
-            output::write_folder(folder, &scenario, &report, &map)?;
+            let moves = self.fencing.still_asked(&before, &scenario, &self.scenario);
+            output::write_folder(folder, &scenario, &report, &moves, &map)?;
         }
         if let Some(path) = &self.map {
             output::write_map(path, &map)?;

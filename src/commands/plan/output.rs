@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::Place;
 use quiet_mesh_plan::{PlanReport, USUAL_ANTENNA_M};
 use quiet_mesh_scenario::{Map, Scenario, create_private};
-use serde_json::Value;
+use serde::Serialize;
+use serde_json::{Value, json};
 
 /// Starts every map, so that an earlier one can be told from a file of the user's.
 const MAP_SIGNATURE: &str = "<!-- quiet-mesh plan -->\n";
@@ -52,10 +53,22 @@ pub(crate) fn write_folder(
     folder: &Path,
     scenario: &Scenario,
     report: &PlanReport,
+    earlier_moves: &[(usize, Place)],
     map: &Map,
 ) -> Result<()> {
+    #[derive(Serialize)]
+    struct Kept<'a> {
+        #[serde(flatten)]
+        report: &'a PlanReport,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        earlier_moves: Vec<Value>,
+    }
     scenario.save(folder)?;
-    let json = serde_json::to_string_pretty(report)?;
+    let moves = (earlier_moves.iter()).map(|(id, to)| json!({"id": id, "to": to}));
+    let json = serde_json::to_string_pretty(&Kept {
+        report,
+        earlier_moves: moves.collect(),
+    })?;
     writeln!(create_private(&folder.join("plan.json"))?, "{json}")?;
     if scenario.has_fence() {
         scenario.save_for_crew(folder)?;
@@ -71,13 +84,18 @@ pub(crate) fn antenna_m(folder: &Path) -> Option<f64> {
 
 /// Where a folder's report asks the crew to move relays to. Its roster has them where they stood.
 pub(crate) fn asked_moves(folder: &Path) -> Vec<(usize, Place)> {
-    let report = report(folder).filter(|it| it["crew"]["is_planned"] == false);
-    let report = report.unwrap_or_default();
+    let report = report(folder).unwrap_or_default();
     let asked = |it: &Value| {
         let (x_m, y_m) = (it["to"]["x_m"].as_f64()?, it["to"]["y_m"].as_f64()?);
         Some((it["id"].as_u64()? as usize, Place { x_m, y_m }))
     };
-    let moves = report["crew"]["moves"].as_array().into_iter().flatten();
+    let surveyed =
+        (report["crew"]["moves"].as_array()).filter(|_| report["crew"]["is_planned"] == false);
+    let moves = report["earlier_moves"]
+        .as_array()
+        .into_iter()
+        .chain(surveyed)
+        .flatten();
     moves.filter_map(asked).collect()
 }
 
