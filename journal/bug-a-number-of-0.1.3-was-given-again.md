@@ -16,3 +16,5 @@
 
 **What stays.** Release 0.2.0 noted no epoch that went by hand, and wrote the present format. If such an epoch has begun and is erased, its number is still given again, and `rekey` refuses that.
 Erase the refused epoch and make it again, and it gets the next number.
+Such a folder is the same as one with no later epoch, so the only cure is to skip numbers and half of the key tree for every fleet of 0.2.0 and 0.3.0.
+`known_issue_an_epoch_that_0_2_0_made_by_hand_…` shows it, on a folder whose history is removed.

@@ -13,3 +13,8 @@ have missed them. The rows then stay, `--run` leaves them out, and the warning s
 **Test.** `an_export_has_no_row_for_a_run_before_the_fleet_s_first`.
 
 **Cost.** An export reads the identity in a running station's folder too, if it may.
+
+## What stays open
+
+Once every folder is in a later epoch, the rows before the fleet's first run are back. No fix has been tried: it needs that run in every later identity and announcement, which is a new format.
+To begin at the first run that any folder has would hide runs that all of them missed. `known_issue_an_export_after_a_later_epoch_…` shows it.

@@ -151,6 +151,25 @@ fn an_export_has_no_row_for_a_run_before_the_fleet_s_first() {
 }
 
 #[test]
+#[should_panic(expected = "a row for a run that never was")]
+fn known_issue_an_export_after_a_later_epoch_has_no_row_before_the_fleet_s_first_run() {
+    let dir = &Scratch::new();
+    let _processes = start_fleet_with(dir, "--first-run 5");
+    play_through(dir, 5);
+    printed(
+        dir,
+        "provision mesh --out next --after fleet --first-run 8 --unfenced",
+    );
+    for id in 0..4 {
+        printed(dir, &format!("rekey fleet/station-{id} --from next"));
+    }
+    play_through(dir, 10);
+    let table = String::from_utf8(run(dir, "result fleet/station-1 --all --csv").stdout).unwrap();
+    let mut runs = table.lines().map(|row| row.split(',').nth(1).unwrap());
+    assert_eq!(runs.nth(1).unwrap(), "5", "a row for a run that never was");
+}
+
+#[test]
 fn an_export_marks_the_runs_that_it_lacks_and_fills_them_from_a_stopped_station() {
     let dir = &Scratch::new();
     let mut processes = start_fleet(dir);

@@ -202,3 +202,22 @@ fn known_issue_a_rover_that_holds_a_later_epoch_hears_the_one_that_has_begun() {
         "it never hears the epoch in force"
     );
 }
+
+/// That release left no note of such an epoch in the folder before it.
+#[test]
+#[should_panic(expected = "the number is given again")]
+fn known_issue_an_epoch_that_0_2_0_made_by_hand_gives_up_its_number() {
+    let fleet = Fleet::unprovisioned_fence(&["census"]);
+    fleet.run("provision mesh --out fleet");
+    fleet.make("wrong", "fleet", 3, "");
+    let erased = fleet.roster("wrong").epoch;
+    fleet.erase("wrong");
+    for file in ["history", "history-link"] {
+        std::fs::remove_file(fleet.dir().join("fleet").join(file)).unwrap();
+    }
+    fleet.make("right", "fleet", 20, "");
+    assert!(
+        fleet.roster("right").epoch > erased,
+        "the number is given again"
+    );
+}
