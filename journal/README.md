@@ -192,6 +192,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A new folder displaced its copy's counted input, if it had once entered the same tally](bug-a-copy-passed-by-an-earlier-tally.md)
 - [A correction was acknowledged for a season that no further run would count](bug-a-correction-for-a-season-that-had-ended.md)
 - [A correction that 0.3.0 had dropped was called `counted`](bug-a-correction-that-0.3.0-dropped.md)
+- [A correction that 0.3.0 counted can be `unknown`](bug-a-counted-correction-of-0.3.0-is-unknown.md)
 - [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bug-a-crash-left-a-key-with-no-copy.md)
 - [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
 - [With no fence, a deaf rover took most of its neighbours' frames, and runs aborted](bug-a-deaf-rover-took-its-neighbours-frames.md)
@@ -221,6 +222,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [With `taken-keys` lost too, inputs that were plainly lost were `unknown`](bug-a-lost-log-made-lost-inputs-unknown.md)
 - [A lost reading was sent again over a newer one](bug-a-lost-reading-overwrote-a-newer.md)
 - [A lost store took its keys and its inputs' fates with it](bug-a-lost-store-took-its-keys-and-fates.md)
+- [The mend of a lost epoch takes another station's folder, and outlasts a later epoch](bug-a-mend-takes-any-folder.md)
 - [`plan --built` sent a mended relay back to the wrong place](bug-a-mended-relay-was-sent-back.md)
 - [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
 - [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
@@ -254,6 +256,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A run rested on five relays that were named at its start](bug-a-run-rested-on-its-committee.md)
 - [A run was lost if the roots of both its attempts died in it](bug-a-run-was-lost-with-both-its-roots.md)
 - [A season that 0.3.0 had begun was given again](bug-a-season-of-0.3.0-was-given-again.md)
+- [A rover that aborts a season's first run says that it heard no rovers](bug-a-season-s-first-run-hears-no-rovers.md)
 - [An input of a season that 0.3.0 closed was called `counted` by a run of the next](bug-a-season-that-0.3.0-closed.md)
 - [An input was `unknown` if its store was lost after a return to another wrong time](bug-a-second-wrong-clock-left-a-fate-unknown.md)
 - [A fence with a short period could no longer change its timing](bug-a-short-period-had-no-room-for-an-epoch.md)
@@ -261,6 +264,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A station that planned no more runs kept its last schedule's key](bug-a-silent-station-kept-its-last-schedule.md)
 - [A run that a station was away for ran the algorithm under its lock](bug-a-skipped-run-called-the-algorithm.md)
 - [A slow algorithm held up every client, and SIGTERM](bug-a-slow-algorithm-held-up-clients.md)
+- [A slow algorithm can silence an epoch's first run](bug-a-slow-algorithm-silenced-an-epoch-s-first-run.md)
 - [A slow disk made an outcome late](bug-a-slow-disk-makes-an-outcome-late.md)
 - [A fleet that has lost most stores stalls if its book takes over a run to hand back](bug-a-slow-hand-back-after-many-lost-stores.md)
 - [On apertures, a rover with a stale fix jams its neighbours](bug-a-stale-fix-jams-its-neighbours.md)
@@ -275,6 +279,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An input was `unknown` if its store was lost before a wrong clock was right again](bug-a-store-lost-on-a-wrong-clock.md)
 - [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
 - [An announcement that superseded another did not leave its rover](bug-a-superseding-announcement-stayed-at-its-rover.md)
+- [An epoch that superseded a waiting one shared the air with the epoch in force](bug-a-superseding-epoch-shared-air-with-the-one-in-force.md)
 - [A survey was rounded beyond its bound](bug-a-survey-was-rounded-beyond-its-bound.md)
 - [`plan --built` took a survey for exact](bug-a-survey-was-taken-for-exact.md)
 - [The take-back of a longer period could start inside the run before it](bug-a-take-back-cut-into-the-run-before.md)
@@ -284,6 +289,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A take-back shared the air with the epoch in force](bug-a-take-back-shared-air-with-the-begun-epoch.md)
 - [A take-back with the same period can start inside the run before it](bug-a-take-back-with-the-same-period-cuts-in.md)
 - [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
+- [A third machine called an input counted that the first had taken out of reach](bug-a-third-machine-counted-a-shut-out-input.md)
 - [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
 - [An order that never arrived held up every other](bug-a-weak-sender-blocked-all-orders.md)
@@ -305,6 +311,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An image of a machine sent an order again that had been delivered](bug-an-image-sent-a-delivered-order-again.md)
 - [A store that two machines ran on counted its inputs twice](bug-an-inherited-store-counted-twice.md)
 - [An input that a restored store took could be dropped, and called counted](bug-an-input-after-a-restore-was-dropped.md)
+- [An input of 0.3.0 is `unknown` after a lost store](bug-an-input-of-0.3.0-is-unknown-after-a-lost-store.md)
 - [An input that returning hardware had kept under 0.6.0 was dropped at its next return, and called counted](bug-an-input-that-0.6.0-kept-was-dropped-unseen.md)
 - [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
 - [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
@@ -347,6 +354,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Going back after a wrong clock put inputs in the wrong run](bug-going-back-misplaced-inputs.md)
 - [The error for a GPX file in an undeclared encoding named no cause](bug-gpx-error-named-no-cause.md)
 - [One relay that was down silenced rovers on the quorum's side](bug-guards-beyond-a-break-were-unknown.md)
+- [Hardware that came back with no restart took a key that its replacement had counted](bug-hardware-that-never-stopped-took-an-unanswered-key.md)
 - [`inbox` listed an older order last, and an expired one as live](bug-inbox-order-and-age.md)
 - [Inputs that cancelled made an old image look sound, and one that had counted was called lost](bug-inputs-that-cancel-hid-an-old-image.md)
 - [Any waypoint whose name began with "new" became a relay](bug-landmark-becomes-relay.md)
@@ -370,6 +378,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A rover could not catch up with the epoch in force once it held that epoch's take-back](bug-no-catching-up-with-a-taken-back-epoch.md)
 - [A run had no room for memos that every rover fills](bug-no-room-for-memos.md)
 - [`result` said of an old census that it had no members, once rovers were retired](bug-old-result-judged-by-todays-roster.md)
+- [Returning hardware called its replacement's input lost, if it had the same key for the same run](bug-one-key-for-one-run-on-two-machines.md)
 - [One relay that failed after the naming kept every entry beyond it from the root](bug-one-relay-dams-the-gather.md)
 - [One wrong reading of the clock kept a station out for days, and a new epoch did not cure it](bug-one-wrong-reading-kept-a-station-out-for-days.md)
 - [An order's key was taken again with another last run, which was ignored](bug-order-key-took-another-last-run.md)
@@ -440,6 +449,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
 - [The model check took a settled book for a second motion](bug-the-model-took-a-settled-book-for-a-motion.md)
 - [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
+- [Hardware that was about to be replaced called its successor's input lost](bug-the-original-called-a-spare-s-input-lost.md)
 - [The real clock stayed late after its channel was dead, or lost its folder](bug-the-real-clock-stayed-late.md)
 - [The list of relays that are down could make a small fleet's motion too long](bug-the-relays-that-were-down-had-no-room.md)
 - [The upgrade from 0.1.3 forgot `own-entry`, misdated rows and saw false clones](bug-the-upgrade-from-0.1.3-miscounted.md)
