@@ -1,10 +1,10 @@
-"""A rover has lost `keys`, and so cannot start. The operator gives it its neighbour's new folder by mistake, and then the right one.
+"""A rover has lost `station.json`, and so cannot start. The operator gives it its neighbour's new folder by mistake, and then the right one.
 CONTROL=1 makes no mistake."""
 from mesh import *
 def case(m):
     m.program=os.environ.get("QM","quiet-mesh")
     m.fleet(9); m.add(3,100,"old"); m.play(1); ack=m.add(3,7,"new"); m.stop(3)
-    os.remove("s3/identity/epoch-0/keys")
+    os.remove("s3/identity/epoch-0/station.json")
     m.q("provision","canyon","--out","e1","--after","fleet","--first-run",4)
     for i in m.ids:
         if i!=3: m.q("rekey",f"s{i}","--from",f"e1/station-{i}")

@@ -29,6 +29,10 @@ fn a_station_that_has_lost_its_epoch_takes_a_new_one_by_hand_and_keeps_its_other
         "rekey fleet/station-1 --from next/station-2",
         "is station 1",
     );
+    fleet.refuses(
+        "rekey fleet/station-3 --from next/station-4",
+        "is station 3",
+    );
     for id in 0..ROVERS {
         fleet.give([id], &format!("next/station-{id}"));
         assert!(identity(&fleet, id).join("own-entry").exists());

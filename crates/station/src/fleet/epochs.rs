@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Catalog, Fleet, StationId};
 
-use super::identity::{BY_HAND, ENTERED, KEYS, RECIPIENT};
+use super::identity::{BY_HAND, Card, ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
 use super::standing::{Standing, standing};
 use super::{Identity, Roster};
@@ -196,6 +196,10 @@ pub(super) fn replace_lost(
         return Ok(());
     }
     check()?;
+    for (card, _) in (lost.iter().chain(&kept)).flat_map(|&it| Card::load(&folder.epoch(it))) {
+        let fleet_id = card.roster.fleet_id.as_deref().unwrap_or_default();
+        new.check_is_for(fleet_id, card.station)?;
+    }
     let epoch = new.fleet.epoch();
     ensure!(
         lost.iter()

@@ -59,6 +59,16 @@ pub(crate) struct Card {
     pub roster: Roster,
 }
 
+impl Card {
+    /// The card in an epoch's folder, and its text.
+    pub fn load(epoch: &Path) -> Result<(Self, Vec<u8>)> {
+        let path = epoch.join(CARD);
+        let text = fs::read(&path).with_context(|| unusable(&path))?;
+        let card = parse_versioned(&text).with_context(|| unusable(&path))?;
+        Ok((card, text))
+    }
+}
+
 /// An identity whose files have been checked against each other. It holds no key.
 pub(crate) struct Identity {
     pub path: PathBuf,
@@ -86,8 +96,7 @@ struct Versioned {
 impl Identity {
     pub fn load(path: &Path, catalog: &Catalog) -> Result<Self> {
         let damaged = |name| move || unusable(&path.join(name));
-        let text = fs::read(path.join(CARD)).with_context(damaged(CARD))?;
-        let mut card: Card = parse_versioned(&text).with_context(damaged(CARD))?;
+        let (mut card, text) = Card::load(path)?;
         let mut extras = Extras::new();
         for name in EXTRAS {
             let is_needed = match name {

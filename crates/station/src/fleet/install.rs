@@ -234,7 +234,7 @@ impl Identity {
             && later.joined.get(&id) == own.joined.get(&id)
     }
 
-    fn check_is_for(&self, fleet_id: &str, id: StationId) -> Result<()> {
+    pub(super) fn check_is_for(&self, fleet_id: &str, id: StationId) -> Result<()> {
         let path = self.path.display();
         ensure!(
             self.fleet_id() == fleet_id,
