@@ -227,6 +227,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
 - [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
 - [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
+- [A new rover with a birthmark passed for one without](bug-a-new-rover-with-a-birthmark-passed-for-one-without.md)
 - [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
 - [The number of an epoch that 0.1.3 had made was given again](bug-a-number-of-0.1.3-was-given-again.md)
 - [A link that worked one way swallowed a stretch's entries](bug-a-one-way-link-swallowed-entries.md)

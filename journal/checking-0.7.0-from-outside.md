@@ -14,6 +14,11 @@ Two rules of the checker were amended after rehearsals, with no second reader. T
 
 It did not cover several machines, loss of unsynced data, lossy links, wrong clocks, copies, or taps across an epoch.
 
+## The second play
+
+The same script ran on new seeds at `9664164`: 971 runs, of which 835 committed, with 18,514 inputs. No result or tally was wrong. All owed commits were made, and at least 99.75% of the owed members counted. Taps gave 50.8%.
+Most flags were the two finds above. One key was taken again after `taken-keys` could not be written and the store was wiped, which is a known issue. Three `unknown` fates, six results that were not learned, and two flags on the real clock were not traced.
+
 ## The planted bugs
 
-`plant-bugs` was stopped before its end. One of those that it reached, a new folder that passes for its copy, was not caught by the test that is named for it. Three other tests of copies fail on it, so the script now names one of those.
+`plant-bugs` was stopped before its end, and its control found [a regression](bug-a-new-rover-with-a-birthmark-passed-for-one-without.md). One of the bugs that it reached, a new folder that passes for its copy, was not caught by the test that is named for it. Three other tests of copies fail on it, so the script now names one of those.

@@ -142,6 +142,13 @@ fn a_rover_that_has_never_held_a_motion_is_a_member_once_the_faults_end() {
     assert!(sweep.passed(), "{sweep}");
 }
 
+/// In this history a new rover's store is put back before it has committed as a member.
+#[test]
+fn a_new_rover_on_an_old_store_tells_its_lost_inputs() {
+    let sweep = Sweep::of::<MemoryStore>(SMALL, 1292..1293, || ());
+    assert!(sweep.passed(), "{sweep}");
+}
+
 #[test]
 fn the_daemons_store_keeps_them_through_torn_writes() {
     let stations = Some(4);

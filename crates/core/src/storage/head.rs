@@ -140,7 +140,8 @@ impl Head {
     pub fn may_be_a_copys(&self, row: Row, recovery: &Recovery) -> bool {
         let is_old = self.was_put_back || self.ledger.notes.may_lack_entry;
         // Up to format 7 a new rover drew no birthmark.
-        let is_unmarked = recovery.disk_was_old && !self.ledger.was_counted();
+        let is_unmarked =
+            self.lineage.birthmark.is_none() && recovery.disk_was_old && !self.ledger.was_counted();
         (self.lacks_birthmark(row) || is_unmarked) && row.stamped.term == 0 && !is_old
     }
 
