@@ -86,6 +86,8 @@ impl Search {
             (it.orders, " --orders"),
             (it.own_entries, " --own-entries"),
             (it.without_keys, " --without-keys"),
+            (it.machines, " --machines"),
+            (it.unassuming, " --unassuming"),
             (it.lasting, " --lasting"),
         ];
         let flags = String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));

@@ -1,6 +1,7 @@
 //! Which runs must count an input, and which may: the exact reading of promise 3.
 
 use crate::facts::{Answer, Facts, Input};
+use crate::season::followed;
 use crate::{ClockReading, OfferedChange, Report, Rule, Run, ToldFate};
 
 /// What the committed runs that have an input's station as a member do with the input.
@@ -69,6 +70,13 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
         let next = counted_in.unwrap_or(told.run.max(0) as Run);
         facts.season_start(next) > first_run
     };
+    // A season can end on a run that counts though nobody told it.
+    let is_hidden = |told: ClockReading| {
+        let start = facts.season_start(told.run.max(0) as Run);
+        let mut followed = (facts.decisions.keys()).filter_map(|&run| followed(facts, run));
+        first_run < start
+            && followed.any(|it| it >= first_run && !facts.decisions.contains_key(&it))
+    };
     let is_correction = matches!(input.change, OfferedChange::Subtract(_));
     match input.fate {
         Some((told, ToldFate::Lost)) if is_correction && season_closed(told) => Standing::Void,
@@ -82,7 +90,9 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
         Some((_, ToldFate::Lost)) => {
             misreported("called an input lost that a committed run counted")
         }
-        Some((told, ToldFate::Counted)) if counted_in.is_none_or(|run| run as i64 > told.run) => {
+        Some((told, ToldFate::Counted))
+            if counted_in.is_none_or(|run| run as i64 > told.run) && !is_hidden(told) =>
+        {
             misreported("called an input counted before any committed run had counted it")
         }
         Some((_, ToldFate::Counted)) => Standing::Owed(first_run),

@@ -7,6 +7,7 @@
 
 mod drive;
 mod lineage;
+mod marks;
 mod meshes;
 mod nemesis;
 mod sweep;
@@ -16,8 +17,9 @@ mod world;
 
 pub use drive::Drive;
 pub use lineage::{keeps_state, with_orders_and_state};
+pub use marks::MarkKind;
 pub use meshes::{clique, fenced, next_epoch, refit, with_spares};
 pub use sweep::{Calm, Failure, Sweep};
 pub use torn_disk::Redb;
 pub use trial::Trial;
-pub use world::{Action, Coverage, Manner, TrialReport, World};
+pub use world::{Action, Coverage, Heir, Manner, TrialReport, Visit, World};

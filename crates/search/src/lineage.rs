@@ -7,6 +7,8 @@ use std::sync::Arc;
 use quiet_mesh_core::{Algorithm, Catalog, Field, FieldKind, Member, Run, Stateful};
 use serde_json::{Value, json};
 
+use crate::marks::{MARKS, Marks};
+
 const NAME: &str = "lineage";
 
 /// Short, so that senders contend for the room.
@@ -40,9 +42,19 @@ impl Stateful for Lineage {
 
 /// The census, with orders and a state.
 pub fn with_orders_and_state() -> Arc<dyn Algorithm> {
-    let names = ["census", ORDERS, NAME].map(str::to_owned);
-    let catalog = Catalog::default().with_stateful(Lineage);
-    catalog.resolve(&names).expect("the three go together")
+    census_with(true, false)
+}
+
+pub(crate) fn census_with(has_orders: bool, has_marks: bool) -> Arc<dyn Algorithm> {
+    let all = [
+        ("census", true),
+        (ORDERS, has_orders),
+        (NAME, has_orders),
+        (MARKS, has_marks),
+    ];
+    let names = Vec::from_iter(all.iter().filter(|it| it.1).map(|it| it.0.to_owned()));
+    let catalog = Catalog::default().with_stateful(Lineage).with(Marks);
+    catalog.resolve(&names).expect("they go together")
 }
 
 /// Whether `result` starts from the state of the run that it follows, given the `earlier` results.

@@ -11,7 +11,8 @@ use quiet_mesh_sim::Setup;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::with_orders_and_state;
+use crate::lineage::census_with;
+use crate::marks::MARKS;
 
 /// Mostly the smallest fleets, where a few faults make a large share. From 21 two disks are spare.
 const SMALL_SIZES: [usize; 20] = [
@@ -144,10 +145,16 @@ pub fn with_spares(mut setup: Setup, mut count: impl FnMut() -> usize) -> Setup 
 /// `fleet` in `epoch` with these `roles`, running the census alone or with orders and a state. None
 /// if it would have no rover.
 pub fn refit(fleet: &Fleet, epoch: u32, roles: Vec<Role>, has_orders: bool) -> Option<Arc<Fleet>> {
-    let algorithm: Arc<dyn Algorithm> = match has_orders {
-        true => with_orders_and_state(),
-        false => Arc::new(Census),
-    };
+    let has_marks = fleet.fields().iter().any(|it| it.name == MARKS);
+    running(fleet, epoch, roles, census_with(has_orders, has_marks))
+}
+
+pub(crate) fn running(
+    fleet: &Fleet,
+    epoch: u32,
+    roles: Vec<Role>,
+    algorithm: Arc<dyn Algorithm>,
+) -> Option<Arc<Fleet>> {
     let mut class = fleet.class().clone();
     class.fit(&*algorithm);
     match fleet.fence() {
@@ -158,8 +165,17 @@ pub fn refit(fleet: &Fleet, epoch: u32, roles: Vec<Role>, has_orders: bool) -> O
 
 /// The epoch that follows the `earlier` ones, with these `roles`. None if it would have no rover.
 pub fn next_epoch(earlier: &[&Fleet], roles: Vec<Role>) -> Option<Arc<Fleet>> {
+    numbered_epoch(earlier, earlier.last()?.epoch() + 1, roles)
+}
+
+/// The same, with any higher number.
+pub(crate) fn numbered_epoch(
+    earlier: &[&Fleet],
+    epoch: u32,
+    roles: Vec<Role>,
+) -> Option<Arc<Fleet>> {
     let last = earlier.last()?;
-    let new = refit(last, last.epoch() + 1, roles, last.class().order_bytes > 0)?;
+    let new = refit(last, epoch, roles, last.class().order_bytes > 0)?;
     let stations = 0..last.roles().len() as StationId;
     let roster = |old: &&Fleet| OldRoster {
         epoch: old.epoch(),
@@ -169,7 +185,7 @@ pub fn next_epoch(earlier: &[&Fleet], roles: Vec<Role>) -> Option<Arc<Fleet>> {
         ),
     };
     let rosters = earlier.iter().map(roster).collect();
-    Some(new.following(rosters, 0))
+    Some(new.following(rosters, last.season()))
 }
 
 fn on_apertures(stations: usize, seed: u64) -> Setup {

@@ -6,6 +6,7 @@ use quiet_mesh_core::MAX_STATIONS;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::lineage::census_with;
 use crate::nemesis::Nemesis;
 use crate::world::WRONG_STATE;
 use crate::{Action, Drive, TrialReport, World, meshes};
@@ -43,6 +44,13 @@ pub struct Trial {
     /// With `--own-entries`, lose `taken-keys` with each store
     #[arg(long, requires = "own_entries")]
     pub without_keys: bool,
+    /// Give one rover's id to other machines and back, with new seasons, a clock that runs ahead,
+    /// and clients that send again anywhere
+    #[arg(long)]
+    pub machines: bool,
+    /// With `--machines`, also break what the promises assume of clients and clocks. It must fail
+    #[arg(long, requires = "machines")]
+    pub unassuming: bool,
     /// After the faults, leave some stations deaf, mute or dead, and ask for progress all the same
     #[arg(long)]
     pub lasting: bool,
@@ -62,9 +70,10 @@ impl Trial {
         if self.cells && self.spares {
             setup = meshes::draw_spares(setup, &mut rng);
         }
-        if self.orders {
-            let roles = setup.fleet.roles().to_vec();
-            setup.fleet = meshes::refit(&setup.fleet, 0, roles, true).expect("it has a rover");
+        if self.orders || self.machines {
+            let algorithm = census_with(self.orders, self.machines);
+            let fleet = meshes::running(&setup.fleet, 0, setup.fleet.roles().to_vec(), algorithm);
+            setup.fleet = fleet.expect("it has a rover");
         }
         let mut world = World::<D>::new(&setup);
         if self.trace {
@@ -74,7 +83,7 @@ impl Trial {
             world.keep_own_entries(0.8, !self.without_keys);
         }
         let seeds = [rng.random(), rng.random()];
-        let is_reckless = Nemesis::new(&mut world, &setup.mesh, seeds).rage(self.runs, self.epochs);
+        let is_reckless = Nemesis::new(&mut world, &setup.mesh, seeds).rage(&self);
         world.heal();
         let last_ailing = self.lasting.then(|| {
             let run = world.play_with_lasting_faults(MAX_CALM_RUNS, &mut rng);
@@ -104,6 +113,7 @@ impl Trial {
             // The judge allows for the spare disks of the whole roster, and an epoch may have fewer.
             needs_disks.extend(self.epochs.then_some(Rule::Follows));
             verdict.faults.retain(|it| !it.ends_with(WRONG_STATE));
+            verdict.marks.clear();
             let breaches = &mut verdict.report.breaches;
             breaches.retain(|breach| !needs_disks.contains(&breach.rule));
             (verdict.coverage).insert("seeds with no limit on lost disks, judged on agreement", 1);

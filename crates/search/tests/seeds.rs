@@ -13,6 +13,8 @@ const SMALL: Trial = Trial {
     orders: false,
     own_entries: false,
     without_keys: false,
+    machines: false,
+    unassuming: false,
     lasting: false,
     trace: false,
 };
@@ -162,6 +164,21 @@ fn they_hold_through_changes_of_epoch() {
     let epochs = true;
     let reached = ["changes of roster", "changeovers with no restart"];
     passes(Trial { epochs, ..SMALL }, 100, &reached);
+}
+
+#[test]
+#[should_panic(expected = "left a sound disk unlisted")]
+fn known_issue_marks_count_once_whichever_machine_has_the_id() {
+    let (machines, stations) = (true, Some(4));
+    passes(
+        Trial {
+            machines,
+            stations,
+            ..SMALL
+        },
+        60,
+        &[],
+    );
 }
 
 #[test]

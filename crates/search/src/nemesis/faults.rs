@@ -88,7 +88,7 @@ impl<D: Drive> Nemesis<'_, D> {
         }
     }
 
-    fn fell(&mut self, kind: FaultKind, station: StationId, end: u64) {
+    pub(super) fn fell(&mut self, kind: FaultKind, station: StationId, end: u64) {
         let may_lose_disk = self.may_lose_disk(station);
         self.world.act(match kind {
             FaultKind::Pause => Action::Pause(station),

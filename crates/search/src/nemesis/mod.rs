@@ -2,6 +2,7 @@
 //! a history with few kinds of fault goes deeper into each.
 
 mod faults;
+mod marked;
 mod victims;
 
 use std::collections::BTreeMap;
@@ -12,7 +13,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::{Action, Drive, Manner, World};
+use self::marked::{TURNS, Turn};
+use crate::{Action, Drive, Manner, Trial, World};
 
 /// The faults that a scenario can name, and those that only a simulator can play.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +77,7 @@ pub(crate) struct Nemesis<'a, D: Drive> {
     floods: Option<SmallRng>,
     mesh: Mesh,
     kinds: Vec<Kind>,
+    turns: Vec<Turn>,
     faults_per_run: f64,
     inputs_per_run: f64,
     /// The chance that clients ask after their inputs at a deadline.
@@ -83,6 +86,8 @@ pub(crate) struct Nemesis<'a, D: Drive> {
     victim: Option<StationId>,
     /// Whether to lose more disks than promise 3 allows for.
     is_reckless: bool,
+    /// Whether to break what the promises assume of clients and clocks.
+    is_unassuming: bool,
     block: u64,
     later: BTreeMap<u64, Vec<Action>>,
 }
@@ -99,6 +104,8 @@ impl<'a, D: Drive> Nemesis<'a, D> {
         Nemesis {
             mesh: mesh.clone(),
             kinds,
+            turns: Vec::new(),
+            is_unassuming: false,
             faults_per_run: f64::powf(most_faults, rng.random_range(-0.2..1.0)),
             inputs_per_run: rng.random_range(0.3..1.5) * (rovers.len() + 2) as f64,
             curiosity: [0.0, 0.3, 1.0][rng.random_range(0..3)],
@@ -115,12 +122,25 @@ impl<'a, D: Drive> Nemesis<'a, D> {
     }
 
     /// Plays so many runs. Returns whether it may have lost more disks than promise 3 allows for.
-    pub fn rage(mut self, runs: u64, has_epochs: bool) -> bool {
-        for _ in 0..runs * self.run_blocks {
-            if has_epochs {
+    pub fn rage(mut self, trial: &Trial) -> bool {
+        let marked = trial.machines.then(|| self.rover());
+        if let Some(id) = marked {
+            self.world.mark(id);
+            let share = self.rng.random_range(0.15..0.9);
+            self.turns = TURNS.to_vec();
+            self.turns.retain(|_| self.rng.random_bool(share));
+            // A history of machines needs many runs that commit.
+            self.faults_per_run *= self.rng.random::<f64>().powi(3);
+            self.is_unassuming = trial.unassuming;
+        }
+        for _ in 0..trial.runs * self.run_blocks {
+            if trial.epochs {
                 self.rekey();
             }
             self.strike();
+            if let Some(id) = marked {
+                self.strike_marked(id, trial.runs);
+            }
             self.flood();
             self.world.step();
         }

@@ -7,6 +7,7 @@ use quiet_mesh_sim::{Disk, Power};
 use rand::Rng;
 
 use super::answers::FLOOD;
+use super::machines::go_back_if_ahead;
 use super::{Action, Client, Manner, Sender, World};
 use crate::Drive;
 
@@ -26,6 +27,10 @@ impl<D: Drive> World<D> {
             self.witness.note(&action);
         }
         match action {
+            Action::Offer(station, ..)
+            | Action::Deliver(station, ..)
+            | Action::Order(station, ..)
+                if self.marked == Some(station) => {}
             Action::Offer(station, change) => {
                 (self.witness).count("inputs offered mid-run", !self.sim.is_between_runs());
                 self.offer(station, change, None);
@@ -129,7 +134,16 @@ impl<D: Drive> World<D> {
             Action::Mute(stations) => self.ether.mute = stations,
             Action::Jam(share) => self.ether.jam = share,
             Action::ClockBack(station, blocks) => self.show_earlier_clock(station, blocks),
-            Action::NewEpoch(retired) => self.change_epoch(&retired),
+            Action::NewEpoch(retired) => self.change_epoch(&retired, false, None),
+            Action::NewSeason => self.change_epoch(&self.retired(), true, None),
+            Action::Replace(heir) => self.change_epoch(&self.retired(), false, Some(heir)),
+            Action::Spare => self.start_spare(self.marked.expect("an id is marked")),
+            Action::RestartAway(number) => self.restart_away(number),
+            Action::ClockAhead(runs, actions) => {
+                self.mislead(self.marked.expect("an id is marked"), runs, actions);
+            }
+            Action::Mark(kind, digit, to, visit) => self.begin_errand(kind, digit, to, visit),
+            Action::Visit(mark, machine, visit) => self.visit(mark, machine, visit),
         }
         self.serve_clients();
     }
@@ -171,7 +185,7 @@ impl<D: Drive> World<D> {
         }
     }
 
-    fn ail(&mut self, station: StationId, kind: RecordedFault, name: &'static str) {
+    pub(super) fn ail(&mut self, station: StationId, kind: RecordedFault, name: &'static str) {
         self.witness.count(name, true);
         if let Some(status) = self.sim.node(station).map(|node| node.status()) {
             (self.witness).count("faults during recovery", status.recovering);
@@ -210,8 +224,13 @@ impl<D: Drive> World<D> {
         self.sim.crash(station);
         let clients = (self.clients.iter_mut()).filter(|it| it.offer.station == station);
         clients.for_each(|client| client.hang_up(is_lost));
+        if self.marked == Some(station) {
+            self.hang_up_errands(0);
+        }
         if is_lost {
-            self.dossiers[usize::from(station)].lost_disk_in = Some(self.witness.clock().run);
+            let dossier = &mut self.dossiers[usize::from(station)];
+            dossier.lost_disk_in = Some(self.witness.clock().run);
+            dossier.machine.disk = dossier.machine.disk.wrapping_add(1);
         }
         let is_kept = is_lost && (self.own_entries_kept).is_some_and(|it| self.rng.random_bool(it));
         if is_lost && !is_kept {
@@ -253,6 +272,10 @@ impl<D: Drive> World<D> {
             Power::Down => {
                 if let Err(error) = self.sim.restart(station) {
                     (self.witness).flaw(station, format!("could not boot: {error}"));
+                }
+                if self.marked == Some(station) {
+                    let (fleet, time) = (self.sim.fleet().clone(), self.sim.time());
+                    go_back_if_ahead(&mut self.sim[station], &fleet, time, self.rng.random());
                 }
             }
         }

@@ -4,7 +4,8 @@ use quiet_mesh_core::{Change, Place, Run, StationId};
 use quiet_mesh_scenario::Link;
 use quiet_mesh_sim::Disk;
 
-use super::Manner;
+use super::{Heir, Manner, Visit};
+use crate::MarkKind;
 
 /// One step of a history. An action that makes no sense for a station's state does nothing.
 #[derive(Clone, Debug, PartialEq)]
@@ -57,4 +58,18 @@ pub enum Action {
     ClockBack(StationId, u64),
     /// Between runs, begins an epoch that retires these rovers and reinstates any others.
     NewEpoch(Vec<StationId>),
+    /// Between runs, begins an epoch with a new season.
+    NewSeason,
+    /// Between runs, begins an epoch that gives the [marked](crate::World::mark) id to another machine.
+    Replace(Heir),
+    /// New hardware with the marked id starts on an epoch that the fleet has put off.
+    Spare,
+    /// Restarts the machine of this number, which is out of reach.
+    RestartAway(usize),
+    /// Does these while the marked rover's clock is so many runs ahead.
+    ClockAhead(Run, Vec<Action>),
+    /// A client sends a mark with this digit to the machine of this number.
+    Mark(MarkKind, u32, usize, Visit),
+    /// The client of this mark goes to the machine of this number.
+    Visit(usize, usize, Visit),
 }

@@ -3,6 +3,7 @@
 use quiet_mesh_core::{Decision, Event, Fate, Outcome, Role, Run, StationId};
 use quiet_mesh_sim::player::RunAnswer;
 
+use super::errands::FIRST_TICKET;
 use super::{Manner, World};
 use crate::Drive;
 
@@ -45,12 +46,16 @@ impl<D: Drive> World<D> {
     }
 
     pub(super) fn take_events(&mut self) {
+        self.take_events_of_the_away();
         let events = self.sim.take_events().into_iter();
         for (station, event) in
             events.filter(|it| !matches!(it.1, Event::Answer { ticket: FLOOD, .. }))
         {
             (self.witness).note(format_args!("station {station}: {event:?}"));
             match event {
+                Event::Answer { ticket, answer } if ticket >= FIRST_TICKET => {
+                    self.answer_errand(ticket, answer);
+                }
                 Event::Answer { ticket, answer } => {
                     self.witness.count("inputs refused", answer.is_err());
                     self.clients[ticket as usize].answered(answer, &mut self.witness);
@@ -59,6 +64,9 @@ impl<D: Drive> World<D> {
                     if let Some(recovery) = &outcome.recovery {
                         self.witness.count("recoveries", true);
                         (self.witness).count("recoveries from the mesh", recovery.disk_was_old);
+                    }
+                    if self.marked == Some(station) && outcome.counted.is_some() {
+                        self.owe_marks(outcome.run);
                     }
                     self.tell(station, outcome.run, RunAnswer::Outcome(outcome));
                     self.wake_clients(station);
@@ -88,7 +96,8 @@ impl<D: Drive> World<D> {
     }
 
     pub(super) fn ask_every_run(&mut self, station: StationId) {
-        for run in 0..self.sim.time().next_run() {
+        let first = self.dossiers[usize::from(station)].machine.serves_from;
+        for run in first.unwrap_or(0)..self.sim.time().next_run() {
             self.ask(station, run);
         }
     }
@@ -127,6 +136,6 @@ impl<D: Drive> World<D> {
                 .extend(retired.map(|it: (StationId, _)| it.0));
             decision.excluded.sort_unstable();
         }
-        (self.results.entry(run)).or_insert_with(|| decision.result.clone());
+        (self.decisions.entry(run)).or_insert_with(|| decision.clone());
     }
 }

@@ -1,10 +1,14 @@
 //! A change of epoch: new keys for the whole fleet, and perhaps another roster.
 
-use quiet_mesh_core::{Role, StationId};
+use std::sync::Arc;
+
+use quiet_mesh_check::{RecordedEpoch, RecordedEvent};
+use quiet_mesh_core::{Fleet, Role, StationId};
 use quiet_mesh_sim::Power;
 
-use super::World;
-use crate::{Drive, next_epoch};
+use super::{Heir, World};
+use crate::Drive;
+use crate::meshes::numbered_epoch;
 
 impl<D: Drive> World<D> {
     /// The rovers that the present epoch has retired.
@@ -21,20 +25,48 @@ impl<D: Drive> World<D> {
         self.dossiers.iter().all(|it| it.lost_disk_in < Some(since))
     }
 
+    /// The next epoch, with these `roles`. None if it would have no rover.
+    pub(super) fn draft_epoch(&mut self, roles: Vec<Role>) -> Option<Arc<Fleet>> {
+        let earlier = Vec::from_iter(self.epochs.iter().map(|it| &*it.1));
+        let new = numbered_epoch(&earlier, self.last_epoch + 1, roles)?;
+        self.last_epoch += 1;
+        Some(new)
+    }
+
     /// In every other epoch the whole fleet crashes at the changeover. In the rest only stations
     /// that are paused or have a bad disk do, and the others go on as daemons do.
-    pub(super) fn change_epoch(&mut self, retired: &[StationId]) {
+    pub(super) fn change_epoch(
+        &mut self,
+        retired: &[StationId],
+        is_season: bool,
+        heir: Option<Heir>,
+    ) {
+        let heir = self.marked.zip(heir);
+        if !self.sim.is_between_runs() || heir.is_some_and(|it| retired.contains(&it.0)) {
+            return;
+        }
         let (old, reinstated) = (self.sim.fleet().clone(), self.retired());
         let role = |(id, &role): (StationId, &Role)| match role {
             _ if self.relays.contains(&id) || role == Role::Relay => role,
             _ if retired.contains(&id) => Role::Retired,
             _ => Role::Rover,
         };
-        let earlier = Vec::from_iter(self.epochs.iter().map(|it| &*it.1));
-        let new = next_epoch(&earlier, (0..).zip(old.roles()).map(role).collect());
-        let Some(new) = new.filter(|_| self.sim.is_between_runs()) else {
+        let roles = (0..).zip(old.roles()).map(role).collect();
+        let Some(new) = self.draft_epoch(roles) else {
             return;
         };
+        if let Some((id, heir)) = heir {
+            self.hand_over(id, heir, new.epoch());
+        }
+        let joined = (0..)
+            .zip(&self.dossiers)
+            .map(|(id, it)| (id, it.machine.joined));
+        let (rosters, season) = (
+            new.old_rosters().to_vec(),
+            old.season() + u32::from(is_season),
+        );
+        let new =
+            (new.following(rosters, season)).with_hardware(joined.filter(|it| it.1 > 0).collect());
         let is_due = |id: &StationId| self.sim.power(*id) == Power::Up || reinstated.contains(id);
         let due = Vec::from_iter(self.stations().filter(is_due));
         let mut going_on = Vec::new();
@@ -55,7 +87,24 @@ impl<D: Drive> World<D> {
         self.roster_from = (self.roster_from).max(has_new_roster.then_some(first_run as i64));
         self.rovers = self.stations().filter(|&id| new.is_rover(id)).collect();
         self.epochs.push((first_run, new.clone()));
+        if is_season {
+            self.witness.count("new seasons", true);
+            self.seasons.push(first_run);
+            self.witness.event(RecordedEvent::Epoch(RecordedEpoch {
+                run: first_run,
+                rovers: self
+                    .stations()
+                    .filter(|&id| self.epochs[0].1.is_rover(id))
+                    .collect(),
+                season,
+                ..RecordedEpoch::default()
+            }));
+        }
         self.sim.begin_epoch(new);
+        if let Some((id, Heir::New)) = heir {
+            self.sim[id] = self.new_host(&self.sim.fleet().clone(), id);
+            self.sim.tell_time(id);
+        }
         // With an ended epoch's keys a station would only be off the air.
         for (id, dossier) in (0..).zip(&mut self.dossiers) {
             (dossier.backups.iter_mut()).for_each(|it| it.1 = self.sim[id].keys.clone());

@@ -6,9 +6,11 @@ mod answers;
 mod clients;
 mod duties;
 mod epochs;
+mod errands;
 mod ether;
 mod key_log;
 mod lasting;
+mod machines;
 mod senders;
 mod witness;
 
@@ -17,18 +19,22 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quiet_mesh_check::{MIN_PROGRESS, RecordedFault, Report, disks_tolerated};
-use quiet_mesh_core::{Fate, Fleet, Keys, MemoryStore, Run, Slot, StationId, Time};
+use quiet_mesh_core::{Decision, Fate, Fleet, Keys, MemoryStore, Run, Slot, StationId, Time};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::{Power, Setup, Sim};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use serde_json::Value;
 
 pub use self::action::Action;
 pub use self::clients::Manner;
+use self::errands::Errand;
+pub use self::errands::Visit;
 use self::key_log::KeyLog;
+pub use self::machines::Heir;
+use self::machines::{Away, Machine};
 pub use self::witness::Coverage;
 use self::{clients::Client, duties::Duties, ether::Ether, senders::Sender, witness::Witness};
+use crate::marks::Story;
 use crate::{Drive, keeps_state};
 
 pub(crate) const WRONG_STATE: &str = "started from another state than it follows";
@@ -42,6 +48,8 @@ pub struct TrialReport {
     pub report: Report,
     /// What else was wrong: on the air, at a store, or with the timing of an answer.
     pub faults: Vec<String>,
+    /// What was wrong with the marks.
+    pub marks: Vec<String>,
     /// What the history reached.
     pub coverage: Coverage,
     /// Every step, if [`World::keep_trace`] was called.
@@ -53,7 +61,8 @@ impl TrialReport {
     pub fn failures(&self) -> Vec<String> {
         let breaches = self.report.breaches.iter();
         let breaches = breaches.map(|it| format!("promise {} ({:?}), {it}", it.promise, it.rule));
-        breaches.chain(self.faults.iter().cloned()).collect()
+        let others = self.faults.iter().chain(&self.marks);
+        breaches.chain(others.cloned()).collect()
     }
 }
 
@@ -62,6 +71,7 @@ impl TrialReport {
 struct Dossier<Image> {
     backups: Vec<(Image, Keys)>,
     key_log: KeyLog,
+    machine: Machine,
     /// The faults that its next start heals.
     ailments: Vec<RecordedFault>,
     has_bad_disk: bool,
@@ -91,8 +101,19 @@ pub struct World<D: Drive = MemoryStore> {
     /// The runs that some station committed, and that some station aborted.
     committed: BTreeSet<Run>,
     aborted: BTreeSet<Run>,
-    /// Each run's result, as it was first told.
-    results: BTreeMap<Run, Value>,
+    /// Each run's decision, as it was first told.
+    decisions: BTreeMap<Run, Decision>,
+    /// The first run of each season but the first.
+    seasons: Vec<Run>,
+    /// The highest number that any epoch has, though it be put off.
+    last_epoch: u32,
+    /// The id that gets marks and no other inputs, and the machines out of reach that have it.
+    marked: Option<StationId>,
+    away: Vec<Away<D>>,
+    /// Each mark's client, and what the judge knows of it.
+    errands: Vec<Errand>,
+    stories: Vec<Story>,
+    moments: u64,
     /// A client's place here is its ticket.
     clients: Vec<Client>,
     senders: Vec<Sender>,
@@ -129,7 +150,14 @@ impl<D: Drive> World<D> {
             dossiers: stations.map(|_| Dossier::default()).collect(),
             committed: BTreeSet::new(),
             aborted: BTreeSet::new(),
-            results: BTreeMap::new(),
+            decisions: BTreeMap::new(),
+            seasons: Vec::new(),
+            last_epoch: fleet.epoch(),
+            marked: None,
+            away: Vec::new(),
+            errands: Vec::new(),
+            stories: Vec::new(),
+            moments: 0,
             clients: Vec::new(),
             senders: Vec::new(),
             duties: Duties::default(),
@@ -142,6 +170,12 @@ impl<D: Drive> World<D> {
     /// Keeps every step from now on, for [`TrialReport::trace`].
     pub fn keep_trace(&mut self) {
         self.witness.trace = Some(Vec::new());
+    }
+
+    /// Lets `rover` have marks and other machines, and no other inputs. The fleet must run `marks`.
+    pub fn mark(&mut self, rover: StationId) {
+        self.marked = Some(rover);
+        self.dossiers[usize::from(rover)].machine.serves_from = Some(0);
     }
 
     /// The fleet, to look at.
@@ -198,7 +232,8 @@ impl<D: Drive> World<D> {
 
     /// Plays one block.
     pub fn step(&mut self) {
-        let (run, _) = self.sim.next_block();
+        let (run, slot) = self.sim.next_block();
+        self.show_clock_to_the_away(Time::At { run, slot });
         for (id, dossier) in (0..).zip(&mut self.dossiers) {
             if self.sim.power(id) != Power::Up || dossier.has_bad_disk {
                 dossier.troubled_in = Some(run);
@@ -206,6 +241,9 @@ impl<D: Drive> World<D> {
         }
         self.sim.step(&mut self.ether);
         self.witness.set_time(self.sim.time());
+        if self.sim.is_between_runs() {
+            self.show_clock_to_the_away(self.sim.time());
+        }
         self.watch_duties();
         self.serve_clients();
         let is_over = self.sim.is_between_runs();
@@ -245,7 +283,9 @@ impl<D: Drive> World<D> {
     pub fn finish_deliveries(&mut self, runs: usize) -> bool {
         for _ in 0..runs {
             self.act(Action::AskFates);
-            if (self.clients.iter().flat_map(|it| &it.delivery)).all(|it| it.0.is_over()) {
+            if self.finish_errands()
+                && (self.clients.iter().flat_map(|it| &it.delivery)).all(|it| it.0.is_over())
+            {
                 return true;
             }
             self.play_run();
@@ -271,11 +311,24 @@ impl<D: Drive> World<D> {
         let is_unknown = |it: &&Client| matches!(it.fate, Some(Fate::Unknown { .. }));
         let unknown = self.clients.iter().filter(is_unknown).count() as u64;
         let split = self.committed.intersection(&self.aborted).count() as u64;
-        let followed = (self.results.values()).filter_map(|it| it["follows"].as_u64());
+        let followed = (self.decisions.values()).filter_map(|it| it.result["follows"].as_u64());
         let adopted = followed.filter(|run| !self.committed.contains(run)).count() as u64;
+        let marks = self.judge_marks();
         let mut witness = self.witness;
-        if let Some((run, _)) = (self.results.iter()).find(|it| !keeps_state(&self.results, it.1)) {
-            witness.faults.push(format!("run {run} {WRONG_STATE}"));
+        let (mut season, mut results) = (0, BTreeMap::new());
+        for (run, Decision { mut result, .. }) in self.decisions {
+            // A season's first run starts from no state.
+            let first = *self.seasons.iter().rfind(|&&it| it <= run).unwrap_or(&0);
+            if std::mem::replace(&mut season, first) != first {
+                results.clear();
+            }
+            if result["follows"].as_u64() < Some(first) {
+                result["follows"].take();
+            }
+            if !keeps_state(&results, &result) {
+                witness.faults.push(format!("run {run} {WRONG_STATE}"));
+            }
+            results.insert(run, result);
         }
         // Progress is a share over many trials, so one trial's verdict on it is no failure.
         let report = witness
@@ -297,6 +350,7 @@ impl<D: Drive> World<D> {
             design: self.sim.fleet().class().schedule.to_string(),
             report,
             faults: [witness.faults, self.ether.faults].concat(),
+            marks,
             coverage: witness.coverage,
             trace: witness.trace.unwrap_or_default(),
         }
