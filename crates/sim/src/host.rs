@@ -142,7 +142,7 @@ impl<S: Store> Host<S> {
         let answer = call(&mut self.node, &self.store);
         loop {
             if self.writing.is_none() {
-                self.writing = self.node.poll_write().map(|write| (write, 0));
+                self.writing = self.node.poll_write(&self.store).map(|write| (write, 0));
             }
             match self.writing {
                 Some((_, waited)) if waited >= self.disk.delay_blocks => {

@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::entry::Salt;
-use super::rows::{RUN_COLUMNS, Rows};
+use super::claim::Salt;
+use super::rows::{RUN_COLUMNS, RowSalt, Rows};
 use super::settle::rovers;
 use super::{Book, Entry, Head, Motion, Page, count};
 use crate::wire::bits::{BitReader, BitWriter};
@@ -147,13 +147,13 @@ impl Motion {
     pub fn xor(mut self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> Self {
         for (id, entry) in entries {
             let mut row = self.book.row(*id);
-            if row.stamped.run == self.book.run() {
-                let pairs = row.stamped.values.iter_mut().zip(entry.laid_values(fleet));
+            if row.name.run == self.book.run() {
+                let pairs = row.values.iter_mut().zip(entry.laid_values(fleet));
                 pairs.for_each(|(own, other)| *own ^= other);
-                row.birthmark = row.birthmark.map(|it| it ^ entry.birthmark.unwrap_or(0));
+                row.name.salt.0 ^= entry.claim.map_or(0, |it| RowSalt::of(it.salt).0);
                 self.book.rows.set(*id, row);
             } else if let Ok(place) = self.claims.binary_search_by_key(id, |it| it.0) {
-                self.claims[place].1 ^= entry.claim.unwrap_or(0);
+                self.claims[place].1 ^= entry.claim.map_or(0, |it| it.salt);
             }
         }
         self

@@ -1,10 +1,10 @@
 //! What a rover brings to a run.
 
+use super::claim::Claim;
 use super::orders::bid_field;
 use super::{Edition, count};
 use crate::algorithms::Values;
-pub(crate) use crate::fleet::lengths::room::Salt;
-use crate::fleet::lengths::room::{COMMIT_LAG_BITS, SALTED_BITS, entry_room};
+use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
 use crate::wire::bits::{BitReader, BitWriter, number_len};
 use crate::{Field, FieldKind, Fleet, Run};
 
@@ -16,10 +16,6 @@ const OUTDATED: u32 = 1 << (COMMIT_LAG_BITS - 1);
 const LONG_AGO: u32 = OUTDATED - 1 - CAVEATS.len() as u32;
 
 const CAVEATS: [Caveat; 3] = [Caveat::Behind, Caveat::Copied, Caveat::Cramped];
-
-/// In the claim of hardware that joined after the first epoch, this bit says that it has the ledger of
-/// earlier hardware.
-pub(crate) const HEIRS_CLAIM: Salt = 1;
 
 /// Why an entry counts for less than another. It then names no commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,22 +31,14 @@ pub(crate) enum Caveat {
 /// Where two copies of a rover both enter, a carrier keeps the greater entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Entry {
-    /// Set by a rover that has restarted, and wants its row back. Its values are then 0.
-    pub claim: Option<Salt>,
+    /// Set by a rover that has yet to own its row. With no basis, its values are 0.
+    pub claim: Option<Claim>,
     /// The last run whose commit is on its disk.
     pub committed: Option<Run>,
     /// The newest book that it holds.
     pub book: Option<Edition>,
     pub caveat: Option<Caveat>,
     pub values: Values,
-    /// Set by a new rover until it has committed a run that counts it. Two copies of a folder that
-    /// has never run both own the row, with no claim, and only this tells them apart.
-    pub birthmark: Option<Salt>,
-}
-
-/// A birthmark's top bit is set, so that the width of a shortened one shows.
-pub(crate) fn birthmark(random: u64) -> Salt {
-    random as Salt | 1 << (Salt::BITS - 1)
 }
 
 impl Entry {
@@ -67,7 +55,7 @@ impl Entry {
     }
 
     /// The entry of `run` that has these [lags](Self::lags), if there can be one.
-    pub fn of_lags(run: Run, lags: [u32; 2], claim: Option<Salt>, values: Values) -> Option<Self> {
+    pub fn of_lags(run: Run, lags: [u32; 2], claim: Option<Claim>, values: Values) -> Option<Self> {
         let books = run.checked_sub(lags[0].into())?;
         let (is_current, commit_lag) = (lags[1] & OUTDATED == 0, lags[1] & !OUTDATED);
         let commits = match commit_lag {
@@ -81,7 +69,6 @@ impl Entry {
             caveat: (commit_lag.checked_sub(LONG_AGO + 1))
                 .and_then(|it| CAVEATS.get(it as usize).copied()),
             values,
-            birthmark: None,
         })
     }
 
@@ -102,39 +89,57 @@ impl Entry {
         let [book_lag, commit_lag] = entry.lags(run);
         bits.put_number(book_lag.into(), u32::BITS);
         bits.put_number(commit_lag.into(), COMMIT_LAG_BITS);
-        let salt = entry.claim.or(entry.birthmark);
-        bits.put(salt.is_some().into(), 1);
-        if let Some(salt) = salt {
-            bits.put(entry.claim.is_some().into(), 1);
-            bits.put(salt.into(), Salt::BITS);
-        }
+        bits.put(entry.claim.is_some().into(), 1);
+        entry.claim.inspect(|it| it.write(bits));
         let values = fields.iter().zip(entry.values);
-        (values.filter(|_| entry.claim.is_none()))
+        (values.filter(|_| has_values(entry.claim)))
             .for_each(|(field, value)| bits.put_number(value.into(), field.bits));
     }
 
     pub fn read(fields: &[Field], run: Run, bits: &mut BitReader<'_>) -> Option<Self> {
         let lags = [u32::BITS, COMMIT_LAG_BITS].map(|width| bits.take_number(width) as u32);
-        let salt = (bits.take_flag()).then(|| (bits.take_flag(), bits.take(Salt::BITS) as Salt));
-        let [claim, birthmark] =
-            [true, false].map(|is_claim| salt.filter(|it| it.0 == is_claim).map(|it| it.1));
+        let claim = bits.take_flag().then(|| Claim::read(bits));
         let mut values = Values::default();
-        for (value, field) in values.iter_mut().zip(fields).filter(|_| claim.is_none()) {
+        for (value, field) in values.iter_mut().zip(fields).filter(|_| has_values(claim)) {
             *value = bits.take_number(field.bits) as u32;
         }
-        let entry = Entry::of_lags(run, lags, claim, values)?;
-        Some(Entry { birthmark, ..entry }).filter(|_| !bits.is_past_end())
+        Entry::of_lags(run, lags, claim, values).filter(|_| !bits.is_past_end())
+    }
+
+    /// Leaves out what does not fit beside its claim: the memos, then an earlier start's claims, then
+    /// the values. Returns whether it is whole.
+    pub fn make_room_for_claim(&mut self, fields: &[Field], run: Run) -> bool {
+        let Some(mut claim) = self.claim else {
+            return true;
+        };
+        if claim.basis.is_some() && self.fits(fields, run) {
+            return true;
+        }
+        clear(&mut self.values, fields, FieldKind::Memo);
+        if !self.fits(fields, run) {
+            claim.basis.iter_mut().for_each(|it| it.earlier = None);
+            self.claim = Some(claim);
+        }
+        if claim.basis.is_none() || !self.fits(fields, run) {
+            claim.basis = None;
+            (self.claim, self.values) = (Some(claim), Values::default());
+        }
+        false
     }
 
     /// Whether it can travel with its values.
-    pub fn fits(&self, fields: &[Field], run: Run) -> bool {
+    fn fits(&self, fields: &[Field], run: Run) -> bool {
         self.full_bits(fields, run) <= entry_room(fields)
     }
 
     fn fitted(mut self, fields: &[Field], run: Run) -> Self {
         if !self.fits(fields, run) {
             (self.caveat, self.committed) = (Some(Caveat::Cramped), None);
-            (self.values, self.birthmark) = (Values::default(), None);
+            self.values = Values::default();
+            self.claim = self.claim.map(|it| Claim {
+                salt: it.salt,
+                ..Claim::default()
+            });
         }
         self
     }
@@ -142,10 +147,14 @@ impl Entry {
     fn full_bits(&self, fields: &[Field], run: Run) -> usize {
         let lags = self.lags(run).into_iter().zip([u32::BITS, COMMIT_LAG_BITS]);
         let values = self.values.into_iter().zip(fields.iter().map(|it| it.bits));
-        let numbers = lags.chain(values.filter(|_| self.claim.is_none()));
+        let numbers = lags.chain(values.filter(|_| has_values(self.claim)));
         let bits: u32 = numbers.map(|(it, bits)| number_len(it.into(), bits)).sum();
-        (1 + bits + self.claim.or(self.birthmark).map_or(0, |_| SALTED_BITS)) as usize
+        (1 + bits + self.claim.map_or(0, |it| it.bits())) as usize
     }
+}
+
+fn has_values(claim: Option<Claim>) -> bool {
+    claim.is_none_or(|it| it.basis.is_some())
 }
 
 /// Sets the fields of one `kind` to 0.

@@ -5,9 +5,10 @@
 //! so a quorum holds whatever one rover commits.
 
 mod bytes;
+pub(crate) mod claim;
 pub(crate) mod decision;
 pub(crate) mod entry;
-mod handovers;
+pub(crate) mod handovers;
 mod motion;
 pub(crate) mod order_id;
 pub(crate) mod orders;
@@ -29,7 +30,6 @@ pub(crate) use self::motion::{Motion, Papers, WhyNot};
 pub(crate) use self::orders::Bundle;
 use self::orders::Dispatch;
 use self::rows::{Row, Rows};
-use crate::algorithms::{places, rearranged};
 use crate::{Field, Fleet, Run, StationId};
 
 /// Names a motion or a table.
@@ -105,10 +105,6 @@ impl Book {
     /// The same book with the roster and fields of `fleet`, given the `fields` that it had.
     pub fn adopted(mut self, fields: &[Field], fleet: &Fleet) -> Self {
         self.rows = self.rows.adopted(fields, fleet);
-        let places = places(fields, fleet.fields());
-        for Handover { left, .. } in &mut self.handovers {
-            left.values = rearranged(&left.values, &places);
-        }
         self
     }
 

@@ -4,19 +4,21 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Salt, clear};
+use super::claim::{Claim, Salt};
+use super::entry::clear;
+use super::handovers;
 use super::orders::{self, Letter, bid_field};
-use super::rows::{Row, Stamped};
+use super::rows::{Name, Row, RowSalt};
 use super::{Book, Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, count, is_current};
 use crate::basics::set::StationSet;
 use crate::wire::mix::mix;
 use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
 
-/// Claims may always lengthen a motion by its room divided by this, and so may birthmarks.
+/// Claims may always lengthen a motion by its room divided by this, and so may first salts.
 const SALTS_SHARE: usize = 8;
 
-/// Birthmarks get more room than that if they would otherwise be shorter than this.
-const LEAST_BIRTHMARK_BITS: u32 = 8;
+/// First salts get more room than that if they would otherwise be shorter than this.
+const LEAST_SALT_BITS: u32 = 7;
 
 /// All that a run's result and the next book follow from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,7 +26,7 @@ pub(crate) struct Motion {
     /// With this run's rows, and with the states that the run starts from.
     pub book: Book,
     pub(super) follows: Option<Run>,
-    /// This run's claims, in ascending order of rover.
+    /// This run's claims that are granted and do not count, in ascending order of rover.
     pub(super) claims: Vec<(StationId, Salt)>,
     pub(super) letters: Vec<(StationId, Letter)>,
     pub(super) relays_down: Vec<StationId>,
@@ -47,7 +49,7 @@ pub(crate) struct Papers<'a> {
 #[derive(Clone, Copy, PartialEq)]
 enum Cut {
     Nothing,
-    /// How long members have owned their rows, the handovers, and all but the newest receipts.
+    /// All but the newest receipts.
     Past,
     /// New orders too, if there are such receipts. They then wait a run.
     Orders,
@@ -72,20 +74,21 @@ impl Motion {
         if room == usize::MAX {
             return Ok(motion);
         }
-        // Nearly every row of a fleet's first motion has a birthmark, and no run is sized for that.
-        let len = |bits| motion.with_birthmarks_of(bits).to_bytes(fleet).len();
-        let room = len(LEAST_BIRTHMARK_BITS).clamp(room + room / SALTS_SHARE, 2 * room);
-        let bits = (2..=Salt::BITS).rfind(|&bits| len(bits) <= room);
-        Ok(motion.with_birthmarks_of(bits.unwrap_or(1)))
+        // Nearly every row of a fleet's first motion has a salt, and no run is sized for that.
+        let short = |bits| motion.with_first_salts_of(papers.base, bits);
+        let len = |bits| short(bits).to_bytes(fleet).len();
+        let room = len(LEAST_SALT_BITS).clamp(room + room / SALTS_SHARE, 2 * room);
+        let bits = (1..=Salt::BITS).rfind(|&bits| len(bits) <= room);
+        Ok(short(bits.unwrap_or(0)))
     }
 
-    fn with_birthmarks_of(&self, bits: u32) -> Self {
+    fn with_first_salts_of(&self, base: &Book, bits: u32) -> Self {
         let mut motion = self.clone();
-        motion.book.rows.shorten_birthmarks(bits);
+        motion.book.rows.shorten_first_salts(&base.rows, bits);
         motion
     }
 
-    /// The motion that would fit if its birthmarks took no room.
+    /// The motion that would fit if the salts of the rows that it is the first to write took no room.
     fn cut_to_fit(
         fleet: &Fleet,
         run: Run,
@@ -100,7 +103,7 @@ impl Motion {
         let head = papers.base.head.next(fleet, run, &entries);
         let claims = entries.iter().filter(|it| it.1.claim.is_some()).count();
         let lay = |cut, claims| Motion::lay(fleet, head, &entries, papers, cut, claims);
-        let len = |motion: &Motion| motion.with_birthmarks_of(1).to_bytes(fleet).len();
+        let len = |it: &Motion| it.with_first_salts_of(papers.base, 0).to_bytes(fleet).len();
         let whole = lay(Cut::Nothing, claims);
         if room == usize::MAX || len(&whole) <= room {
             return Ok(whole);
@@ -151,7 +154,7 @@ impl Motion {
 
     /// How many rovers it counts or grants a claim.
     pub fn entrants(&self, fleet: &Fleet) -> usize {
-        let is_member = |&id: &StationId| self.book.row(id).stamped.run == self.book.run();
+        let is_member = |&id: &StationId| self.book.row(id).name.run == self.book.run();
         super::settle::rovers(fleet).filter(is_member).count() + self.claims.len()
     }
 
@@ -165,7 +168,7 @@ impl Motion {
         &self.relays_down
     }
 
-    /// The salt of the claim that it grants to rover `id`.
+    /// The salt of the claim that it grants to rover `id`, and does not count.
     pub fn claim(&self, id: StationId) -> Option<Salt> {
         let place = self.claims.binary_search_by_key(&id, |it| it.0).ok()?;
         Some(self.claims[place].1)
@@ -193,45 +196,44 @@ impl Motion {
         let mut rows = base.rows.clone();
         for id in 0..fleet.class().stations as StationId {
             let mut row = rows.get(id);
-            clear(&mut row.stamped.values, fleet.fields(), FieldKind::Memo);
+            clear(&mut row.values, fleet.fields(), FieldKind::Memo);
             rows.set(id, row);
         }
         // Claims that are put off take turns, or a rover that keeps restarting could hold up another.
-        let mut claimants = Vec::from_iter(
-            entries
-                .iter()
-                .filter(|it| it.1.claim.is_some())
-                .map(|it| it.0),
-        );
-        claimants.sort_by_key(|&id| mix(count(head.run), id.into()));
-        claimants.truncate(most_claims);
-        claimants.sort_unstable();
-        for &(id, entry) in entries {
-            let (row, commits) = (rows.get(id), count(entry.committed));
-            match entry.claim {
-                Some(salt) if claimants.binary_search(&id).is_ok() => {
-                    claims.push((id, salt));
-                    let claimed = head.run;
-                    rows.set(id, Row { claimed, ..row });
-                }
-                None if commits >= row.term().max(count(head.season_from))
-                    && may_write(&entry, row) =>
-                {
-                    let stamped = Stamped {
-                        term: if is_brief { commits } else { row.term() },
-                        run: head.run,
-                        values: entry.laid_values(fleet),
-                    };
-                    let row = Row {
-                        stamped,
-                        claimed: None,
-                        birthmark: entry.birthmark,
-                    };
-                    rows.set(id, row);
-                }
-                _ => {}
+        let may_wait =
+            |(id, it): &&(_, Entry)| it.claim.is_some() && base.row(*id).name.run.is_some();
+        let mut put_off = Vec::from_iter(entries.iter().filter(may_wait).map(|it| it.0));
+        put_off.sort_by_key(|&id| mix(count(head.run), id.into()));
+        put_off.drain(..most_claims.min(put_off.len()));
+        put_off.sort_unstable();
+        let mut handovers = base.handovers.clone();
+        for &(id, entry) in entries
+            .iter()
+            .filter(|it| put_off.binary_search(&it.0).is_err())
+        {
+            let mut row = rows.get(id);
+            let name = head.name_of(&entry, row);
+            if let Some(claim) = entry.claim {
+                handovers::note(
+                    &mut handovers,
+                    fleet,
+                    (id, row.name),
+                    (claim, name.is_some()),
+                );
             }
+            match (name, entry.claim) {
+                (Some(name), _) => {
+                    (row.name, row.values, row.claimed) = (name, entry.laid_values(fleet), None);
+                }
+                (None, Some(claim)) => {
+                    claims.push((id, claim.salt));
+                    row.claimed = head.run;
+                }
+                (None, None) => continue,
+            }
+            rows.set(id, row);
         }
+        handovers::trim(&mut handovers);
         let state = |name| {
             base.states
                 .get(name)
@@ -245,11 +247,8 @@ impl Motion {
             states: states.collect(),
             dispatches: base.dispatches.clone(),
             adopted_runs: adopted_runs(fleet, base, head, entries),
-            handovers: Vec::new(),
+            handovers,
         };
-        if !is_brief {
-            book.hand_over(fleet, base, &claims);
-        }
         orders::confirm(fleet, &mut book.dispatches, entries);
         let mut letters = letters(fleet, &book, papers);
         if is_brief {
@@ -266,11 +265,14 @@ impl Motion {
     }
 }
 
-/// Whether the owner of `row` may write it with this entry. Two copies of a folder that has never run
-/// both own it, so it stays with the first that is counted.
-fn may_write(entry: &Entry, row: Row) -> bool {
-    let is_own = |it| row.term() == 0 && (row.stamped.run.is_none() || row.has_birthmark(it));
-    entry.caveat.is_none() && entry.birthmark.is_none_or(is_own)
+/// The term of a claim that counts in `run`. A start keeps the one that it has, and a first start has
+/// term 0, which it can put on receipts before any run. A new term fences every earlier owner.
+fn term_of(claim: Claim, run: Run, row: Row) -> Run {
+    let is_own = claim.has_written(run, row.name) || claim.is_first() && row.name.run.is_none();
+    match is_own && row.claimed.is_none() {
+        true => row.name.term,
+        false => run + 1,
+    }
 }
 
 /// Those of a book with `head` that follows `base`. The list ends with the run that last added to
@@ -304,7 +306,7 @@ fn letters(fleet: &Fleet, book: &Book, papers: Papers<'_>) -> Vec<(StationId, Le
     };
     let mut bidders = papers.entries.to_vec();
     bidders.retain(|&(from, entry)| {
-        book.row(from).stamped.run == Some(run) && bundle(from, entry.values[field]).is_some()
+        book.row(from).name.run == Some(run) && bundle(from, entry.values[field]).is_some()
     });
     let mut letters = Vec::new();
     for (from, bid) in Bundle::wanted(fleet, &bidders) {
@@ -316,6 +318,26 @@ fn letters(fleet: &Fleet, book: &Book, papers: Papers<'_>) -> Vec<(StationId, Le
 }
 
 impl Head {
+    /// The name under which `entry` writes `row`, if it counts: its values must go on from the row's,
+    /// and be of this season.
+    fn name_of(&self, entry: &Entry, row: Row) -> Option<Name> {
+        let (run, commits) = (self.run?, count(entry.committed));
+        let (counts, term) = match entry.claim {
+            None => (commits >= row.term(), row.term()),
+            Some(claim) => (
+                claim.goes_on_from((run, entry.committed), row.name),
+                term_of(claim, run, row),
+            ),
+        };
+        let is_sound = entry.caveat.is_none() && commits >= count(self.season_from);
+        (counts && is_sound).then(|| Name {
+            epoch: self.epoch,
+            term,
+            run: self.run,
+            salt: entry.claim.map_or(RowSalt(0), |it| RowSalt::of(it.salt)),
+        })
+    }
+
     /// Whether an entry shows that the book's run has committed.
     fn is_committed(&self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> bool {
         let edition = self.edition(fleet);

@@ -44,7 +44,7 @@ pub(crate) struct Letter {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 #[serde(from = "u64", into = "u64")]
-pub(crate) struct Moment {
+pub struct Moment {
     /// The first run that could carry it.
     pub run: Run,
     /// How many orders its sender took before it for that run.
@@ -55,7 +55,7 @@ impl Moment {
     /// A greater place would take a byte more than a letter has room for.
     const LAST_PLACE: u32 = 1023;
 
-    pub fn next(self) -> Self {
+    pub(crate) fn next(self) -> Self {
         let place = Self::LAST_PLACE.min(self.place + 1);
         Moment { place, ..self }
     }

@@ -6,54 +6,63 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::claim::Salt;
 use super::count;
-use super::entry::Salt;
 use super::settle::rovers;
-use crate::algorithms::{Values, by_field, places, rearranged};
+use crate::algorithms::{Values, places, rearranged};
 use crate::{Field, Fleet, Role, Run, StationId};
 
-/// The numbers of a row that come before its values: the term, and the [`count`]s of the stamp's
-/// run and of the claim's. A birthmark goes with term 0, and takes its place with every bit flipped,
-/// which makes it later than the stamp's run, as no term is.
+/// The first numbers of a row: its term, and the [`count`]s of its run and of its claim's.
 pub(super) const RUN_COLUMNS: usize = 3;
 
-/// A rover's input as it stood at the start of a run.
+/// The salt and the epoch follow those, and then the values.
+const FIRST_VALUE: usize = RUN_COLUMNS + 2;
+
+/// Names the entry that wrote a row. One start of one rover made it, and logged it first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Stamped {
-    /// Its writer has owned the row from this run on, or for longer.
+pub struct Name {
+    /// The epoch of its run.
+    pub epoch: u32,
+    /// The run from which its writer has owned the row. No other start has had that term.
     pub term: Run,
-    /// It holds the inputs whose first run is at most this. None if it was never entered.
+    /// None if the row was never written.
     pub run: Option<Run>,
-    #[serde(with = "by_field")]
-    pub values: Values,
+    /// Set if it was a claim, whose writer could not yet know its term.
+    pub salt: RowSalt,
 }
 
-impl Stamped {
-    /// Whether this is `other` with later inputs, and not the work of an owner that it displaced.
-    pub fn extends(&self, other: &Stamped) -> bool {
-        self.run > other.run && self.term >= other.term
+/// A 1 and then the top bits of a claim's salt, which are all 16 unless a first motion lacked the room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowSalt(pub u32);
+
+impl RowSalt {
+    pub(crate) fn of(salt: Salt) -> Self {
+        RowSalt(1 << Salt::BITS | u32::from(salt))
+    }
+
+    pub(crate) fn is_none(self) -> bool {
+        self.0 == 0
+    }
+
+    pub(crate) fn is_of(self, salt: Salt) -> bool {
+        (0..=Salt::BITS).any(|cut| RowSalt::of(salt).0 >> cut == self.0)
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Row {
-    /// The last entry that counted.
-    pub stamped: Stamped,
-    /// The run of the latest claim since then.
+    /// The last entry that counted, and its values. Only rovers compute with those.
+    pub name: Name,
+    pub values: Values,
+    /// The run of the latest claim since then, which was granted and did not count.
     pub claimed: Option<Run>,
-    /// That of the last entry that counted, or as many of its top bits as there was room for.
-    pub birthmark: Option<Salt>,
 }
 
 impl Row {
-    pub fn has_birthmark(&self, whole: Salt) -> bool {
-        (self.birthmark).is_some_and(|it| whole.unbounded_shr(it.leading_zeros()) == it)
-    }
-
     /// The term of the row's owner. Only a rover that has committed the run before it, or a later
     /// one, can know whether it is that owner.
     pub fn term(&self) -> Run {
-        self.stamped.term.max(count(self.claimed))
+        self.name.term.max(count(self.claimed))
     }
 }
 
@@ -67,7 +76,7 @@ pub(super) struct Rows {
 impl Rows {
     /// With room for the rows of the `strays` too, which are in ascending order.
     pub fn new(fleet: &Fleet, strays: &[StationId]) -> Self {
-        let width = RUN_COLUMNS + fleet.fields().len();
+        let width = FIRST_VALUE + fleet.fields().len();
         let needed = strays.last().map_or(0, |&id| usize::from(id) + 1);
         let numbers = vec![0; width * needed.max(fleet.class().stations)].into();
         Rows { width, numbers }
@@ -78,7 +87,7 @@ impl Rows {
     pub fn strays(&self, fleet: &Fleet) -> Vec<StationId> {
         let is_stray = |&id: &StationId| {
             let role = fleet.roles().get(usize::from(id));
-            role.is_none_or(|&it| it == Role::Relay) && self.get(id).stamped.run.is_some()
+            role.is_none_or(|&it| it == Role::Relay) && self.get(id).name.run.is_some()
         };
         self.ids().filter(is_stray).collect()
     }
@@ -95,17 +104,18 @@ impl Rows {
             .chain(strays)
         {
             let mut row = self.get(id);
-            row.stamped.values = rearranged(&row.stamped.values, &places);
+            row.values = rearranged(&row.values, &places);
             rows.set(id, row);
         }
         rows
     }
 
-    pub fn shorten_birthmarks(&mut self, bits: u32) {
-        for id in self.ids() {
+    /// Keeps so many `bits` of the salt in each row that `base` has unwritten.
+    pub fn shorten_first_salts(&mut self, base: &Rows, bits: u32) {
+        for id in self.ids().filter(|&id| base.get(id).name.run.is_none()) {
             let mut row = self.get(id);
-            if let Some(birthmark) = &mut row.birthmark {
-                *birthmark >>= (Salt::BITS - bits).saturating_sub(birthmark.leading_zeros());
+            if !row.name.salt.is_none() {
+                row.name.salt.0 >>= Salt::BITS - bits;
                 self.set(id, row);
             }
         }
@@ -114,25 +124,26 @@ impl Rows {
     #[inline]
     pub fn get(&self, id: StationId) -> Row {
         let numbers = &self.numbers[usize::from(id) * self.width..][..self.width];
-        let values = core::array::from_fn(|at| *numbers.get(RUN_COLUMNS + at).unwrap_or(&0));
         let [term, run, claimed] = [0, 1, 2].map(|column| Run::from(numbers[column]));
-        let birthmark = Salt::try_from(!numbers[0]).ok().filter(|_| term > run);
-        let term = birthmark.map_or(term, |_| 0);
-        let (run, claimed) = (run.checked_sub(1), claimed.checked_sub(1));
         Row {
-            stamped: Stamped { term, run, values },
-            claimed,
-            birthmark,
+            name: Name {
+                term,
+                run: run.checked_sub(1),
+                salt: RowSalt(numbers[3]),
+                epoch: numbers[4],
+            },
+            values: core::array::from_fn(|at| *numbers.get(FIRST_VALUE + at).unwrap_or(&0)),
+            claimed: claimed.checked_sub(1),
         }
     }
 
     pub fn set(&mut self, id: StationId, row: Row) {
         let all = Arc::make_mut(&mut self.numbers);
         let numbers = &mut all[usize::from(id) * self.width..][..self.width];
-        let stamped = row.stamped;
-        let term = (row.birthmark).map_or(stamped.term, |it| (!u32::from(it)).into());
-        let runs = [term, count(stamped.run), count(row.claimed)];
-        numbers[..RUN_COLUMNS].copy_from_slice(&runs.map(|run| run as u32));
-        numbers[RUN_COLUMNS..].copy_from_slice(&stamped.values[..self.width - RUN_COLUMNS]);
+        let name = row.name;
+        let [term, run, claimed] =
+            [name.term, count(name.run), count(row.claimed)].map(|it| it as u32);
+        numbers[..FIRST_VALUE].copy_from_slice(&[term, run, claimed, name.salt.0, name.epoch]);
+        numbers[FIRST_VALUE..].copy_from_slice(&row.values[..self.width - FIRST_VALUE]);
     }
 }

@@ -63,16 +63,16 @@ impl Book {
         let tally = fields.iter().position(|field| field.name == TALLY_FIELD);
         let (mut members, mut inputs, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
         for id in rovers(fleet).chain(self.rows.strays(fleet)) {
-            let stamped = self.row(id).stamped;
+            let row = self.row(id);
             context.rovers += 1;
-            if stamped.run == self.run() {
+            if row.name.run == self.run() {
                 members.push(id);
-                inputs.extend(shown(fields, stamped.values));
+                inputs.extend(shown(fields, row.values));
                 continue;
             }
             excluded.extend(fleet.is_rover(id).then_some(id));
-            if let Some(tally) = tally.filter(|_| stamped.run >= self.season_from()) {
-                context.absent_sum += u64::from(stamped.values[tally]);
+            if let Some(tally) = tally.filter(|_| row.name.run >= self.season_from()) {
+                context.absent_sum += u64::from(row.values[tally]);
             }
         }
         let members = members.into_iter().zip(inputs.chunks(fields.len()));

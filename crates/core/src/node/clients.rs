@@ -1,10 +1,12 @@
 //! What a station takes from its clients, and how it answers them.
 
+use alloc::vec::Vec;
+
 use super::{Event, Node};
-use crate::storage::inputs::intake::Request;
+use crate::storage::log::keeper::Step;
 use crate::{
-    Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Refusal, Run,
-    Screened, Store, StoreError, Time,
+    Decision, Fate, Input, InputNumber, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome,
+    Refusal, Run, Screened, Store, StoreError, Time,
 };
 
 impl Node {
@@ -18,18 +20,30 @@ impl Node {
     }
 
     /// [`submit`](Self::submit), for a driver that reads the store away from its node.
-    pub fn submit_screened(&mut self, ticket: u64, input: Screened) {
-        let queued = if self.fleet.is_rover(self.id) {
-            Request::new(&self.fleet, ticket, input).and_then(|request| match self.in_step {
-                true => self.account.saver.request(request).map(|()| None),
-                false => self.account.saver.answer_with_no_clock(&request).map(Some),
-            })
-        } else {
-            Err(Refusal::NotARover)
+    pub fn submit_screened(&mut self, ticket: u64, mut input: Screened) {
+        let saver = &mut self.account.saver;
+        let answer = match (
+            input.input.resolve(self.fleet.fields()),
+            input.repeat.take(),
+        ) {
+            _ if !self.fleet.is_rover(self.id) => Err(Refusal::NotARover),
+            (Err(refusal), _) => Err(refusal),
+            (_, Some(repeat)) => repeat,
+            // It may repeat one of those.
+            _ if !self.in_step && saver.requests().next().is_some() => Err(Refusal::Busy),
+            _ if !self.in_step => Err(Refusal::NoTimeLock),
+            _ => match saver.request(ticket, input) {
+                Ok(()) => return,
+                Err(refusal) => Err(refusal),
+            },
         };
-        if let Some(answer) = queued.transpose() {
-            self.events.push_back(Event::Answer { ticket, answer });
-        }
+        self.events.push_back(Event::Answer { ticket, answer });
+    }
+
+    /// Takes [dropped](crate::Dropped) inputs off their list. An [`Event::DroppedSettled`] with the same
+    /// `ticket` follows once the station has a clock, and the disk has that.
+    pub fn settle_dropped(&mut self, ticket: u64, numbers: Vec<InputNumber>) {
+        self.account.saver.step(Step::Settle(ticket, numbers));
     }
 
     /// Offers an order. It is acknowledged once it has a [fate](Self::order_fate).
@@ -108,13 +122,9 @@ impl Node {
         let under_way = by_clock.max(ended.map(|run| run + 1)).unwrap_or(0);
         let unsaved = self.account.saver.unsaved().map(|outcome| outcome.run);
         Inquiry {
-            station: self.id,
-            index: self.account.saver.intake.index.clone(),
-            sole_from: self.account.saver.intake.sole_from,
-            pulled_back: self.account.saver.head.pulled_back.clone(),
-            lineage: self.account.saver.head.lineage.clone(),
-            season_from: self.account.saver.head.ledger.season().from,
-            is_recovering: self.account.is_recovering(),
+            keeper: self.account.saver.keeper.clone(),
+            is_stale: self.account.saver.is_stale(),
+            next_run: self.now.filter(|_| self.in_step).map(Time::next_run),
             open_run: unsaved.fold(under_way, Run::min),
         }
     }

@@ -87,7 +87,7 @@ impl Node {
             worked: _,
             unproven: _,
             ended_before_boot: _,
-            may_have_lost_commit: _,
+            after_write: _,
             unpublished: _,
             events: _,
         } = self;
@@ -103,13 +103,14 @@ impl Node {
         let playing = self
             .playing
             .filter(|_| self.active().is_some_and(|it| it.motion().is_some()));
-        self.account.book.run().max(playing)
+        let newest_book = self.account.saver.lineage.newest_book;
+        self.account.book.run().max(newest_book).max(playing)
     }
 
     /// Says that the clock is proven to have reached `run`, though the station may have held no motion
     /// of it. Orders and keys expire on no other reading that follows a start or a jump.
     pub fn prove_clock(&mut self, run: Run) {
-        self.account.saver.intake.sure_run = Some(run);
+        self.account.saver.sure_run = Some(run);
     }
 
     /// Forgets that the clock has been past `time`, which is after [`heard_run`](Self::heard_run).
@@ -123,7 +124,7 @@ impl Node {
         secrets: (Keys, u64),
         recent: Recent,
     ) -> Result<(), StoreError> {
-        self.account.saver.head.check_return_to(&fleet)?;
+        self.account.saver.keeper.log.check_return_to(&fleet)?;
         self.succeed(fleet, secrets, recent)?;
         // Every field is named, so that a new one cannot keep the wrong time unnoticed.
         let Node {
@@ -134,7 +135,6 @@ impl Node {
             is_motion_early,
             worked,
             ended_before_boot,
-            may_have_lost_commit,
             unpublished,
             // These are as good as new.
             keys: _,
@@ -145,20 +145,20 @@ impl Node {
             // No clock moves these.
             id: _,
             unproven: _,
+            after_write: _,
             events: _,
         } = self;
         account.go_back(time);
         let first = fleet.timing().first_open_run(time);
         unpublished.retain(|it| it.run < first);
         ended_before_boot.take_if(|&mut run| run >= first);
-        *may_have_lost_commit = account.saver.head.ledger.notes.may_lack_entry;
         (*now, *motion_saved, *is_motion_early, *worked) = (None, None, false, None);
         Ok(())
     }
 
     /// Each time that the station has [gone back](Self::go_back) to, on whichever store.
     pub fn returns(&self) -> &[Time] {
-        &self.account.saver.head.went_back
+        &self.account.saver.lineage.went_back
     }
 
     /// The store may hold aborts from this run on that a wrong clock has left. They must not be told, and

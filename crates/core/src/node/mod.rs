@@ -15,6 +15,8 @@ use crate::account::Account;
 use crate::algorithms::shown;
 use crate::carrier::{Carrier, carrier_of};
 use crate::crypto::seal::fill;
+use crate::storage::log::keeper::Standing;
+use crate::storage::saver::{After, Prepared, Save};
 use crate::storage::unproven::Unproven;
 use crate::{Fleet, Keys, Outcome, Record, Run, Slot, StationId, Store, StoreError, Time, Write};
 
@@ -63,9 +65,8 @@ pub struct Node {
     unproven: Unproven,
     /// The run of the last write before this start, if that had saved its outcome.
     ended_before_boot: Option<Run>,
-    /// Whether an earlier release, whose runs were shorter, may have committed the run that is under
-    /// way at this start, on a store that is lost.
-    may_have_lost_commit: bool,
+    /// What follows from the write that [`poll_write`](Self::poll_write) has given out.
+    after_write: Option<Box<After>>,
     /// Saved, and waiting for their deadline.
     unpublished: VecDeque<Outcome>,
     events: VecDeque<Event>,
@@ -79,7 +80,6 @@ impl Hash for Node {
         (&self.account, self.playing, &self.unpublished).hash(state);
         (self.motion_saved == self.playing).hash(state);
         (self.playing.is_some_and(|run| self.is_vote_overdue(run))).hash(state);
-        self.may_have_lost_commit.hash(state);
         (self.ended_before_boot.filter(|_| self.now.is_none())).hash(state);
         if let Some(carrier) = self.active() {
             carrier.fingerprint(state);
@@ -113,13 +113,11 @@ impl Node {
             worked: None,
             unproven: Unproven::load(store)?,
             ended_before_boot: None,
-            may_have_lost_commit: false,
+            after_write: None,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),
         };
-        let head = &mut node.account.saver.head;
-        head.note_keys(node.keys.run());
-        node.may_have_lost_commit = has_run && head.note_earlier_release(store);
+        node.account.saver.lineage.note_keys(node.keys.run());
         let is_kept = |&run: &Run| node.taken_back_from().is_none_or(|first| run < first);
         if let Some(run) = node.saved_at().and_then(Time::run).filter(is_kept) {
             node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);
@@ -139,10 +137,10 @@ impl Node {
         self.account.move_into(home);
     }
 
-    /// Has a new rover enter as one that a run has counted. It is for a simulation, which has no copies.
+    /// Has a new rover enter as its row's owner, with no claim. It is for a simulation, which has no copies.
     #[doc(hidden)]
-    pub fn forget_birthmark(&mut self) {
-        self.account.saver.head.lineage.birthmark = None;
+    pub fn skip_first_claim(&mut self) {
+        self.account.saver.keeper.standing = Standing::Owner(0);
     }
 
     /// Follows the radio's clock. Returns whether the station is in step, and so may go on the
@@ -162,7 +160,7 @@ impl Node {
         }
         let before = self.now.replace(time);
         if before.is_none() {
-            self.account.lock_time(time);
+            self.account.wake(time);
         }
         if let Time::At { run, slot } = time {
             if before.and_then(Time::run) != Some(run) {
@@ -231,7 +229,18 @@ impl Node {
     }
 
     /// The next write for [`Store::put`]. No other follows until [`written`](Self::written).
-    pub fn poll_write(&mut self) -> Option<Write> {
+    pub fn poll_write(&mut self, store: &dyn Store) -> Option<Write> {
+        let Prepared { write, after, .. } = self.poll_save()?.prepare(store);
+        match write {
+            Ok(_) => self.after_write = Some(after.into()),
+            Err(_) => self.end_write(None),
+        }
+        write.ok()
+    }
+
+    /// [`poll_write`](Self::poll_write), for a driver that reads the store away from its node. No other
+    /// follows until [`saved`](Self::saved).
+    pub fn poll_save(&mut self) -> Option<Save> {
         self.account.saver.start(self.now?)
     }
 
@@ -242,7 +251,17 @@ impl Node {
 
     /// Reports whether the last write was synced.
     pub fn written(&mut self, synced: bool) {
-        let Some((saved, has_orders)) = self.account.written(synced) else {
+        let after = self.after_write.take().filter(|_| synced);
+        self.end_write(after.map(|it| *it));
+    }
+
+    /// The same for a write that the driver has prepared.
+    pub fn saved(&mut self, prepared: Prepared, synced: bool) {
+        self.end_write((synced && prepared.write.is_ok()).then_some(prepared.after));
+    }
+
+    fn end_write(&mut self, after: Option<After>) {
+        let Some((saved, has_orders)) = self.account.written(after) else {
             return;
         };
         for (ticket, answer) in saved.answers {
@@ -261,7 +280,13 @@ impl Node {
             carrier.cast_vote();
         }
         self.take_part();
-        self.unpublished.extend(saved.cargo.outcomes);
+        let ended = saved.ended;
+        let clones = ended.outcomes.iter().filter(|it| it.clone_heard);
+        self.events
+            .extend(clones.map(|it| Event::CloneHeard(it.run)));
+        (self.events).extend(ended.overflows.into_iter().map(Event::RecoveryOverflow));
+        (self.events).extend(ended.settled.into_iter().map(Event::DroppedSettled));
+        self.unpublished.extend(ended.outcomes);
         self.publish();
     }
 
@@ -306,6 +331,8 @@ impl Node {
         NodeStatus {
             time: self.now.filter(|_| self.in_step),
             recovering: self.account.is_recovering(),
+            epoch: self.fleet.epoch(),
+            dropped: self.account.saver.keeper.log.dropped,
             disk_failing: self.account.saver.has_failed(),
             input: shown(self.fleet.fields(), totals).map(u64::from).collect(),
             entries: progress.entries,

@@ -17,15 +17,13 @@ impl Node {
             for run in missed.start.max(recent)..run {
                 self.account.skip(run);
             }
-            // Two runs are enough for a copy, or for the machine that this is a snapshot of, to be counted.
-            if missed.end - missed.start >= 2 {
-                self.account.doubt(Some(missed.end - 1));
-                self.account.saver.intake.resume(run + 1);
+            // One run is enough for a copy, or for the machine that this is a snapshot of, to be counted.
+            if !missed.is_empty() {
+                self.account.wake(Time::At { run, slot });
             }
         }
         // An earlier start may have entered this run, voted in it, or saved its outcome.
         let under_way_at_boot = before.is_none();
-        self.may_have_lost_commit &= under_way_at_boot && slot > 0;
         // The slot alone cannot tell, since an upgrade may change the length of a run.
         let may_have_outcome = self.ended_before_boot == Some(run)
             || under_way_at_boot && slot >= self.fleet.timing().guard_slot;
@@ -78,14 +76,14 @@ impl Node {
             return;
         };
         let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
-        let mut heard_copy = carrier.has_foreign_own_entry();
+        let heard_copy = carrier.has_foreign_own_entry();
         carrier.end_run();
         let memos = settled.as_ref().map(|it| it.memos).unwrap_or_default();
         let (book, decision) = settled.map(|it| (Arc::new(it.book), it.decision)).unzip();
         let decision = decision.flatten();
         if let Some(book) = &book {
             carrier.hold_book(book.clone());
-            heard_copy |= self.account.take_book(book.clone());
+            self.account.take_book(book.clone());
         }
         let mut decided = None;
         match motion.as_deref().filter(|_| is_decided) {
@@ -106,14 +104,12 @@ impl Node {
             }
             None => (motion.iter()).for_each(|it| self.hold_unproven(it, decision.as_ref())),
         }
-        if !self.fleet.is_rover(self.id) || self.may_have_lost_commit && decided.is_none() {
+        if !self.fleet.is_rover(self.id) {
             return;
         }
         let has_failed = decided.as_ref().is_some_and(|it| it.decision.is_none());
         (self.events).extend(has_failed.then_some(Event::AlgorithmFailed(run)));
-        let closed = self.account.close(run, decided, heard_copy);
-        (self.events).extend(closed.clone_heard.then_some(Event::CloneHeard(run)));
-        (self.events).extend(closed.overflows.then_some(Event::RecoveryOverflow(run)));
+        self.account.close(run, decided, heard_copy);
     }
 
     pub(super) fn hold_unproven(&mut self, motion: &Motion, decision: Option<&Decision>) {

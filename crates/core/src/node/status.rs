@@ -21,6 +21,8 @@ pub enum Event {
     Outcome(Outcome),
     /// The decision of a run that the station did not commit is on the disk.
     Learned(Run),
+    /// The answer to [`Node::settle_dropped`](crate::Node::settle_dropped), by its ticket.
+    DroppedSettled(u64),
     /// Orders are on the disk, so [`Node::order_fate`](crate::Node::order_fate) has news.
     OrdersSaved,
     /// [`Node::keys`](crate::Node::keys) have moved forward. Replace the saved ones, to erase them.
@@ -40,8 +42,12 @@ pub enum Event {
 pub struct NodeStatus {
     /// The radio's clock, if the station is in step with it.
     pub time: Option<Time>,
-    /// Whether runs exclude the station until it has caught up.
+    /// Whether it has yet to commit a run that grants it its row.
     pub recovering: bool,
+    /// Its epoch.
+    pub epoch: u32,
+    /// How many [dropped](crate::Dropped) inputs nobody has settled.
+    pub dropped: u64,
     /// Whether the last write failed.
     pub disk_failing: bool,
     /// The input with every acknowledged change, by field. While recovering it may be behind.
@@ -62,6 +68,6 @@ pub struct NodeStatus {
 impl Node {
     /// The last run that the station knows a quorum to have decided.
     pub fn last_decided(&self) -> Option<Run> {
-        self.account.saver.head.committed
+        self.account.committed
     }
 }

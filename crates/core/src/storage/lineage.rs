@@ -1,169 +1,134 @@
-//! What a rover knows of its own starts, on whichever store. The own entry carries it to the next.
+//! What a rover knows of its own past, on whichever store. It is saved with the log, and so outlives a store.
 
 use alloc::vec::Vec;
-use core::cmp::Ordering;
 use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::entry::Salt;
+use crate::book::count;
 use crate::book::orders::Moment;
-use crate::storage::inputs::holdings::{Holdings, MAX_SPANS};
+use crate::storage::log::Log;
 use crate::storage::outbox::MAX_WAITING;
-use crate::storage::store::load;
-use crate::{InputNumber, OrderId, Record, Run, Store, StoreError};
+use crate::{MemoryStore, OrderId, Record, Run, StationId, Time};
 
+/// The value of [`Record::Head`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
+    /// Whether the store has a book.
+    pub has_book: bool,
+    /// The last run whose commit the store has.
+    pub committed: Option<Run>,
+    /// That of the log at the store's last write. With any other log, the store is old.
+    pub version: LogVersion,
+}
+
+/// Orders the copies of a log. The greater is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogVersion {
+    /// How often the station had gone back after a wrong clock.
+    pub returns: usize,
+    /// The clock at the write.
+    pub saved_at: Option<Time>,
+    /// The count of writes.
+    pub writes: u64,
+}
+
+/// The first part of [`Record::Log`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Lineage<P = Vec<(u64, Run)>, R = Option<Run>> {
-    /// What a new rover's entries have, until it has committed a run that counts it.
-    pub birthmark: Option<Salt>,
-    /// The epoch in which the hardware joined that began this ledger. A store can be moved to other.
-    pub hardware: u32,
-    /// The latest that took an input, whether or not the ledger still holds it. Oldest first.
-    sessions: Vec<SessionNote>,
+pub struct Lineage {
+    /// Whose log it is.
+    pub station: StationId,
+    /// The clock at the last write. An earlier reading is a clock that has stepped back.
+    pub saved_at: Option<Time>,
+    /// The count of writes.
+    pub writes: u64,
+    /// Each time that the station has gone back to, after a wrong clock.
+    pub went_back: Vec<Time>,
+    /// The run of the newest book that the station has saved.
+    pub newest_book: Option<Run>,
+    /// Names the folder in which the rover last held a motion.
+    pub home: Option<u64>,
+    /// The run after that of the keys, at the last start whose clock had not been beyond them.
+    pub sure_next_run: Run,
     /// The latest orders, so that one which is sent again keeps its place. Oldest first.
-    orders: Vec<(OrderId, Moment)>,
-    /// The sessions from before this hardware's first recovery, each with the run after the last one
-    /// that counted the earlier hardware.
-    put_off: P,
-    /// The latest first run of an input that a backup had, and the store before it lacked.
-    revived_through: R,
+    pub moments: Vec<(OrderId, Moment)>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct SessionNote {
-    #[serde(with = "postcard::fixint::le")]
-    id: u64,
-    /// The serial of its last input, and the first run that was told for that.
-    serial: u64,
-    first_run: Run,
-    /// The [`Record::KeySum`] of a store that has all its keys.
-    key_sum: u64,
-}
-
-/// Numbers bear on no entry, vote or result.
+/// The rest bears on no entry, vote or result.
 impl Hash for Lineage {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.birthmark, self.hardware).hash(state);
-    }
-}
-
-impl Lineage<(), ()> {
-    /// Any of its inputs may have come back with a backup.
-    pub fn upgraded(self) -> Lineage {
-        Lineage {
-            birthmark: self.birthmark,
-            hardware: self.hardware,
-            revived_through: self.sessions.iter().map(|it| it.first_run).max(),
-            sessions: self.sessions,
-            orders: self.orders,
-            put_off: Vec::new(),
-        }
+        (self.saved_at, &self.went_back, self.newest_book).hash(state);
     }
 }
 
 impl Lineage {
-    /// Notes the latest input that its session has taken.
-    pub fn note(&mut self, first_run: Run, number: InputNumber, key_sum: u64) {
-        self.take(SessionNote {
-            id: number.session,
-            serial: number.serial,
-            first_run,
-            key_sum,
-        });
-    }
-
-    /// Takes what a `later` store knew, whose inputs are `held`.
-    pub fn catch_up(&mut self, later: Lineage, held: &Holdings) {
-        let revived = self.sessions.iter().filter(|it| {
-            let (session, serial) = (it.id, it.serial);
-            held.holds(it.first_run, InputNumber { session, serial }) != Some(true)
-        });
-        self.revived_through = (revived.map(|it| it.first_run).max()).max(later.revived_through);
-        self.birthmark = later.birthmark;
-        self.hardware = self.hardware.min(later.hardware);
-        if !later.put_off.is_empty() {
-            self.put_off = later.put_off;
+    /// That of the log as it was last written.
+    pub fn version(&self) -> LogVersion {
+        LogVersion {
+            returns: self.went_back.len(),
+            saved_at: self.saved_at,
+            writes: self.writes,
         }
-        later.sessions.into_iter().for_each(|it| self.take(it));
-        (later.orders.into_iter()).for_each(|(id, given)| self.note_order(id, given));
     }
 
-    /// Has no input of any session so far be due before `run`.
-    pub fn put_off(&mut self, run: Run) {
-        let sessions = self.sessions.iter().filter(|_| run > 0);
-        self.put_off = sessions.map(|it| (it.id, run)).collect();
+    /// Takes the run of the keys at a start, unless the last write was on a clock beyond them.
+    pub(crate) fn note_keys(&mut self, run: Run) {
+        if self.saved_at.and_then(Time::run) <= Some(run) {
+            self.sure_next_run = run + 1;
+        }
     }
 
-    /// No input of `session` is due before this run.
-    pub fn due_from(&self, session: u64) -> Run {
-        let put_off = self.put_off.iter().find(|it| it.0 == session);
-        put_off.map_or(0, |it| it.1)
+    /// Forgets that the clock has been past `time`. Returns the earliest run that can truly have been
+    /// next when it went wrong.
+    pub(crate) fn go_back(&mut self, time: Time) -> Run {
+        self.saved_at = Some(time).min(self.saved_at);
+        self.went_back.push(time);
+        if self.sure_next_run > time.next_run() {
+            self.sure_next_run = 0;
+        }
+        (self.sure_next_run.max(count(self.newest_book))).min(time.next_run())
     }
 
     /// When the order with `id` was given, if `run` was the first that could carry it.
-    pub fn moment(&self, id: OrderId, run: Run) -> Moment {
-        let mut of_run = self.orders.iter().filter(|it| it.1.run == run);
+    pub(crate) fn moment(&self, id: OrderId, run: Run) -> Moment {
+        let mut of_run = self.moments.iter().filter(|it| it.1.run == run);
         let next = of_run.clone().map(|it| it.1.next()).max();
         let known = of_run.find(|it| it.0 == id).map(|it| it.1);
         known.or(next).unwrap_or(Moment { run, place: 0 })
     }
 
-    pub fn note_order(&mut self, id: OrderId, given: Moment) {
-        self.orders.retain(|it| it.0 != id);
-        self.orders.push((id, given));
-        let excess = self.orders.len().saturating_sub(MAX_WAITING);
-        self.orders.drain(..excess);
+    pub(crate) fn note_order(&mut self, id: OrderId, given: Moment) {
+        self.moments.retain(|it| it.0 != id);
+        self.moments.push((id, given));
+        let excess = self.moments.len().saturating_sub(MAX_WAITING);
+        self.moments.drain(..excess);
+    }
+}
+
+/// The version in the bytes of a [`Record::Log`]. None if they are damaged.
+pub fn log_version(bytes: &[u8]) -> Option<LogVersion> {
+    let (lineage, _): (Lineage, Log) = Record::Log.decode(bytes).ok()?;
+    Some(lineage.version())
+}
+
+impl MemoryStore {
+    /// The copy of its log that a station keeps beside its identity.
+    pub fn log(&self) -> MemoryStore {
+        let mut copy = self.clone();
+        copy.0.retain(|&record, _| is_of_log(record));
+        copy
     }
 
-    fn take(&mut self, note: SessionNote) {
-        let known = self.sessions.extract_if(.., |it| it.id == note.id);
-        let latest = known.filter(|it| it.serial > note.serial).last();
-        self.sessions.push(latest.unwrap_or(note));
-        let excess = self.sessions.len().saturating_sub(MAX_SPANS);
-        self.sessions.drain(..excess);
-    }
-
-    /// The order in which two inputs were taken, if it is known.
-    pub fn compare(&self, one: InputNumber, other: InputNumber) -> Option<Ordering> {
-        let place = |of: InputNumber| self.sessions.iter().position(|it| it.id == of.session);
-        match one.session == other.session {
-            true => Some(one.serial.cmp(&other.serial)),
-            false => Some(place(one)?.cmp(&place(other)?)),
+    /// Takes the log in `other` whole if that is the later, as a start does.
+    pub fn take_log(&mut self, other: &MemoryStore) {
+        let version = |it: &MemoryStore| log_version(it.0.get(&Record::Log)?);
+        if version(other) > version(self) {
+            self.0.retain(|&record, _| !is_of_log(record));
+            self.0.extend(other.log().0);
         }
     }
+}
 
-    /// Whether each input of `session` from run `first` on that is still held was on the store that took
-    /// the input with `number`.
-    pub fn goes_on_from(&self, session: u64, number: InputNumber, first: Run) -> bool {
-        let order = self.compare(InputNumber { session, serial: 0 }, number);
-        order.is_some_and(Ordering::is_lt) && self.revived_through < Some(first)
-    }
-
-    pub fn has_session(&self, session: u64) -> bool {
-        self.sessions.iter().any(|it| it.id == session)
-    }
-
-    /// The sessions that took an input whose first run is after `run`.
-    pub fn sessions_after(&self, run: Run) -> impl Iterator<Item = u64> {
-        let later = self.sessions.iter().filter(move |it| it.first_run > run);
-        later.map(|it| it.id)
-    }
-
-    pub fn forget(&mut self, sessions: &[u64]) {
-        self.sessions.retain(|it| !sessions.contains(&it.id));
-    }
-
-    /// Whether `store` is sure to have every key that the session of `latest` took up to that input.
-    pub fn has_keys(&self, latest: InputNumber, store: &dyn Store) -> Result<bool, StoreError> {
-        let key_sum = load(store, Record::KeySum(latest.session))?.unwrap_or(0);
-        let mut notes = self.sessions.iter().filter(|it| it.id == latest.session);
-        Ok(notes.any(|it| it.serial >= latest.serial && it.key_sum == key_sum))
-    }
-
-    /// Whether `store` is known to have other keys of `session` than it took.
-    pub fn lacks_keys(&self, session: u64, store: &dyn Store) -> Result<bool, StoreError> {
-        let key_sum = load(store, Record::KeySum(session))?.unwrap_or(0);
-        Ok((self.sessions.iter()).any(|it| it.id == session && it.key_sum != key_sum))
-    }
+fn is_of_log(record: Record) -> bool {
+    record.is_log() || matches!(record, Record::Key(_))
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::book::orders::{Dispatch, Letter};
 use crate::book::{Book, Bundle};
 use crate::storage::lineage::Lineage;
-use crate::storage::store::{decode, load, load_bytes};
+use crate::storage::store::load;
 use crate::{Fleet, OrderId, Record, Run, StationId, Store, StoreError};
 
 /// The most orders that wait at one station.
@@ -110,23 +110,13 @@ struct Summary {
     id: OrderId,
     content: [u8; 8],
     fate: OrderFate,
-    /// Its `given` and its last run. Format 5 kept neither.
+    /// Its `given` and its last run, if they are known.
     span: Option<(Run, Option<Run>)>,
-}
-
-/// The outbox of format 5.
-#[derive(Deserialize)]
-struct OlderOutbox {
-    open: Vec<(Letter, Option<Run>)>,
-    ended: Vec<(OrderId, [u8; 8], OrderFate)>,
 }
 
 impl Outbox {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
-        match load_bytes(store, Record::Outbox)? {
-            Some((5, bytes)) => decode(Record::Outbox, &bytes).map(OlderOutbox::upgraded),
-            _ => Ok(load(store, Record::Outbox)?.unwrap_or_default()),
-        }
+        Ok(load(store, Record::Outbox)?.unwrap_or_default())
     }
 
     /// Takes an order of station `from`, unless it has been taken before. Returns whether it is new.
@@ -213,7 +203,7 @@ impl Outbox {
         // One that only another epoch had may have no row.
         let was_heard = |id| {
             let row = fleet.is_rover(id).then(|| book.row(id));
-            row.is_some_and(|it| book.run() == it.stamped.run.max(it.claimed))
+            row.is_some_and(|it| book.run() == it.name.run.max(it.claimed))
         };
         let due = self.open.iter().filter(|open| {
             let (letter, mut dispatches) = (&open.letter, book.dispatches(from));
@@ -293,9 +283,12 @@ impl Outbox {
         }
     }
 
-    /// Gives up the orders that a later disk has offered to the runs `through` this one.
-    pub fn doubt(&mut self, through: Option<Run>) {
+    /// Gives up the orders that a later disk has offered to the runs `through` this one. Returns whether
+    /// there are any.
+    pub fn doubt(&mut self, through: Option<Run>) -> bool {
+        let open = self.open.len();
         self.end(OrderFate::Unknown, |it| Some(it.taken) <= through);
+        self.open.len() < open
     }
 
     fn find(&self, id: OrderId) -> Option<Summary> {
@@ -341,57 +334,6 @@ impl Summary {
     }
 }
 
-impl OlderOutbox {
-    fn upgraded(self) -> Outbox {
-        let open = self.open.into_iter().map(|(letter, carried)| Open {
-            taken: letter.given.run,
-            letter,
-            carried,
-        });
-        let ended = self.ended.into_iter().map(|(id, content, fate)| Summary {
-            id,
-            content,
-            fate,
-            span: None,
-        });
-        Outbox {
-            open: open.collect(),
-            ended: ended.collect(),
-            ..Outbox::default()
-        }
-    }
-}
-
 fn is_past(letter: &Letter, run: Run) -> bool {
     letter.last_run.is_some_and(|last| last < run)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::MemoryStore;
-
-    /// From the store of a station of 0.3.0, after run 1.
-    const RECORD: &str = "0502a460c0af38328232000132010304617761790100c4aac5a21cc00455020000055a5a6e657700\
-                          01480c994a9dbf46176b2ddcb0b4ce2d6303000048c9e831ab946615";
-
-    #[test]
-    fn the_outbox_of_format_5_opens_whole() {
-        let record = (Record::Outbox, const_hex::decode(RECORD).unwrap());
-        let outbox = Outbox::load(&MemoryStore([record].into())).unwrap();
-        let ids = ["a", "b", "c"].map(OrderId::of_key);
-        let (run, unconfirmed) = (0, 0);
-        let fates = [
-            OrderFate::Delivered { run, unconfirmed },
-            OrderFate::Carried(0),
-            OrderFate::Waiting,
-        ];
-        assert_eq!(ids.map(|id| outbox.fate(id, |_| true)), fates.map(Some));
-        assert_eq!(ids.map(|id| outbox.given(id)), [None, Some(0), Some(2)]);
-        let Open { letter, taken, .. } = &outbox.open[0];
-        assert_eq!(
-            (&*letter.text, letter.to, letter.last_run, *taken),
-            ("away", Some(3), Some(50), 0)
-        );
-    }
 }

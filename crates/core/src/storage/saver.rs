@@ -1,58 +1,152 @@
-use alloc::collections::{BTreeMap, VecDeque};
-use alloc::vec::Vec;
-use core::mem::take;
+//! Orders a station's writes: one at a time, each with all that is waiting.
 
-use crate::algorithms::places;
-use crate::storage::head::Head;
-use crate::storage::inputs::intake::{Intake, MAX_REQUESTS, Request, Staged};
-use crate::storage::inputs::ledger::{Totals, changed};
-use crate::storage::store::encode;
-use crate::{Ack, Decision, Fleet, Outcome, Record, Refusal, Run, StoreError, Time, Write};
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+use core::mem::{replace, take};
+
+use crate::storage::lineage::{Head, Lineage};
+use crate::storage::log::keeper::{Ended, Keeper, Step};
+use crate::storage::store::{Edit, encode};
+use crate::{
+    Ack, Decision, Outcome, Record, Refusal, Run, Screened, Store, StoreError, Time, Write,
+};
 
 /// The most outcomes that wait for the disk. Of any earlier run the station has no record.
 pub(crate) const MAX_UNSAVED_OUTCOMES: usize = 256;
 
-/// Orders a station's writes: one at a time, each with all that is waiting.
-#[derive(Clone, Hash)]
+/// The most inputs that wait for the disk.
+const MAX_REQUESTS: usize = 1024;
+
+#[derive(Clone)]
 pub(crate) struct Saver {
+    /// These two are as the last write that succeeded left them.
+    pub keeper: Keeper,
     pub head: Head,
-    pub intake: Intake,
-    requests: Vec<Request>,
+    /// This is as the next write will have it.
+    pub lineage: Lineage,
+    /// The driver has proven that the clock has reached this run.
+    pub sure_run: Option<Run>,
     waiting: Cargo,
-    in_flight: Option<(Staged, Cargo)>,
+    in_flight: Option<Cargo>,
     /// After a failed write the disk may hold an input that was refused.
     failed: bool,
     retry: bool,
 }
 
-/// What a write carries besides inputs. Unlike them, it is tried again after a failure.
+/// What a write carries. All but the inputs is tried again after a failure.
 #[derive(Clone, Default, Hash)]
 pub(crate) struct Cargo {
-    ledger: bool,
-    /// Whether an entry waits for it.
-    entry: bool,
+    is_due: bool,
+    requests: Vec<(u64, Screened)>,
+    steps: Vec<Step>,
     /// The run whose vote waits for the book.
     pub vote: Option<Run>,
-    /// The latest run among the outcomes that was decided.
-    pub commit: Option<Run>,
     /// The first run whose abort it erases.
     taken_back_from: Option<Run>,
-    pub outcomes: VecDeque<Outcome>,
     pub learned: Vec<(Run, Decision)>,
     pub records: BTreeMap<Record, Vec<u8>>,
 }
 
+/// A write that has yet to be worked out. That reads the store, so a driver may do it away from its node.
+pub struct Save {
+    keeper: Keeper,
+    head: Head,
+    lineage: Lineage,
+    cargo: Cargo,
+    /// The next run to start, and the last that is proven to have.
+    runs: (Run, Option<Run>),
+}
+
+/// A write, and what the node becomes once that is [saved](crate::Node::saved).
+pub struct Prepared {
+    pub(crate) write: Result<Write, StoreError>,
+    pub(crate) after: After,
+    taken_back_from: Option<Run>,
+}
+
+#[derive(Clone)]
+pub(crate) struct After {
+    keeper: Keeper,
+    head: Head,
+    pub answers: Vec<(u64, Result<Ack, Refusal>)>,
+    pub ended: Ended,
+}
+
 pub(crate) struct Saved {
     pub answers: Vec<(u64, Result<Ack, Refusal>)>,
+    pub ended: Ended,
     pub cargo: Cargo,
 }
 
+impl Hash for Saver {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.keeper, self.head.committed, &self.lineage).hash(state);
+        (&self.waiting, &self.in_flight, self.failed, self.retry).hash(state);
+    }
+}
+
+impl Save {
+    /// Works out the write from `store`, which must have every earlier one.
+    pub fn prepare(self, store: &dyn Store) -> Prepared {
+        let mut after = After {
+            keeper: self.keeper,
+            head: self.head,
+            answers: Vec::new(),
+            ended: Ended::default(),
+        };
+        let (cargo, mut edit) = (self.cargo, Edit::of(store));
+        let write = || {
+            for step in cargo.steps {
+                if let Step::End(_, Some(sight)) = &step {
+                    after.head.committed = Some(sight.run);
+                }
+                after.keeper.take_step(step, &mut edit, &mut after.ended)?;
+            }
+            after.answers = (after.keeper).take_inputs(cargo.requests, self.runs, &mut edit)?;
+            after.head.has_book |= cargo.records.contains_key(&Record::Book);
+            after.head.version = self.lineage.version();
+            let outcomes = after.ended.outcomes.iter();
+            let mut write =
+                Write::from_iter(outcomes.map(|it| encode(Record::Outcome(it.run), it)));
+            write.extend((cargo.learned.iter()).map(|(run, it)| encode(Record::Learned(*run), it)));
+            write.extend(cargo.records.into_iter().chain(edit.changes));
+            write.push(encode(Record::Head, &after.head));
+            write.push(encode(Record::Log, &(&self.lineage, &after.keeper.log)));
+            Ok(write)
+        };
+        Prepared {
+            write: write(),
+            after,
+            taken_back_from: cargo.taken_back_from,
+        }
+    }
+}
+
+impl Prepared {
+    /// What to [put](Store::put), unless the store could not be read.
+    pub fn write(&self) -> Result<&Write, &StoreError> {
+        self.write.as_ref()
+    }
+
+    /// The outcomes in it.
+    pub fn outcomes(&self) -> &[Outcome] {
+        &self.after.ended.outcomes
+    }
+
+    /// The driver must erase the store's aborts from this run on, ahead of those outcomes.
+    pub fn taken_back_from(&self) -> Option<Run> {
+        self.taken_back_from
+    }
+}
+
 impl Saver {
-    pub fn new(head: Head, intake: Intake) -> Self {
+    pub fn new(keeper: Keeper, head: Head, lineage: Lineage) -> Self {
         Saver {
+            keeper,
             head,
-            intake,
-            requests: Vec::new(),
+            lineage,
+            sure_run: None,
             waiting: Cargo::default(),
             in_flight: None,
             failed: false,
@@ -60,47 +154,20 @@ impl Saver {
         }
     }
 
-    /// Takes up the fields of the next epoch, for the inputs on their way to the disk too.
-    pub fn adopt(&mut self, next: &Fleet) -> Result<(), StoreError> {
-        let places = places(next.fields(), &self.head.fields);
-        let staged = self.in_flight.iter_mut().flat_map(|it| &mut it.0.changes);
-        let requested = self.requests.iter_mut().map(|it| &mut it.field);
-        let moves =
-            (staged.map(|it| &mut it.0).chain(requested)).map(|it| Some((places[*it]?, it)));
-        let moves: Option<Vec<_>> = moves.collect();
-        let moves =
-            moves.ok_or_else(|| StoreError::Foreign("a field with an input under way".into()))?;
-        self.head.adopt(next)?;
-        self.intake.adopt(next);
-        moves.into_iter().for_each(|(place, field)| *field = place);
-        Ok(())
-    }
-
     /// Has nothing wait for a run after the one that follows `time`, and forgets the outcomes from run
-    /// `first` on. Returns the run by which every input is due now.
+    /// `first` on. Returns the earliest run that can truly have been next when the clock went wrong.
     pub fn go_back(&mut self, time: Time, first: Run) -> Run {
-        // Every field is named, so that a new one cannot keep the wrong time unnoticed.
-        let Saver {
-            head,
-            intake,
-            waiting,
-            in_flight,
-            requests: _,
-            failed: _,
-            retry: _,
-        } = self;
-        let due = head.go_back(time);
-        (intake.sole_from, intake.sure_run) = (Run::MAX, None);
-        waiting.outcomes.retain(|it| it.run < first);
-        if let Some((staged, cargo)) = in_flight {
-            let number = staged.last_number().filter(|_| staged.first_run > due);
-            (head.pulled_back).extend(number.map(|it| (it.session, due)));
-            staged.first_run = staged.first_run.min(due);
-            cargo.outcomes.retain(|it| it.run < first);
+        let earliest = self.lineage.go_back(time);
+        self.sure_run = None;
+        for cargo in self.in_flight.iter_mut().chain([&mut self.waiting]) {
+            cargo.steps.retain(|step| match step {
+                Step::End(outcome, _) => outcome.run < first,
+                step => !matches!(step, Step::Enter(_)),
+            });
         }
         self.take_back_from(Some(first));
-        self.save_ledger();
-        due
+        self.step(Step::GoBack(time, earliest));
+        earliest
     }
 
     /// Has the next write erase the store's aborts from this run on.
@@ -113,32 +180,54 @@ impl Saver {
         self.cargoes().filter_map(|it| it.taken_back_from).min()
     }
 
-    pub fn request(&mut self, request: Request) -> Result<(), Refusal> {
-        if self.requests.len() >= MAX_REQUESTS {
+    pub fn request(&mut self, ticket: u64, input: Screened) -> Result<(), Refusal> {
+        if self.waiting.requests.len() >= MAX_REQUESTS {
             return Err(Refusal::Busy);
         }
-        self.requests.push(request);
+        self.waiting.requests.push((ticket, input));
         Ok(())
     }
 
-    /// Only a repeat can be acknowledged with no clock.
-    pub fn answer_with_no_clock(&self, request: &Request) -> Result<Ack, Refusal> {
-        let is_saving = self.in_flight.iter().any(|it| !it.0.changes.is_empty());
-        match self.intake.first_answer(request) {
-            Some(answer) => answer,
-            None if is_saving || !self.requests.is_empty() => Err(Refusal::Busy),
-            None => Err(Refusal::NoTimeLock),
+    /// The inputs on their way to the disk.
+    pub fn requests(&self) -> impl Iterator<Item = &Screened> {
+        self.cargoes().flat_map(|it| &it.requests).map(|it| &it.1)
+    }
+
+    /// Queues `step`. It asks for a write unless nothing waits for it.
+    pub fn step(&mut self, step: Step) {
+        let steps = &mut self.waiting.steps;
+        match step {
+            Step::Enter(_) => steps.retain(|it| !matches!(it, Step::Enter(_))),
+            Step::End(..) => {
+                // A commit matters more than an abort, and one that counts the rover most.
+                let worth = |at: &usize| match &steps[*at] {
+                    Step::End(_, sight) => {
+                        Some(sight.as_ref().map(|it| it.row.name.run == Some(it.run)))
+                    }
+                    _ => None,
+                };
+                let ends = (0..steps.len()).filter(|it| worth(it).is_some());
+                if ends.clone().count() >= MAX_UNSAVED_OUTCOMES {
+                    ends.min_by_key(worth).map(|least| steps.remove(least));
+                }
+            }
+            _ => {}
         }
+        self.waiting.is_due |= !matches!(step, Step::Wake { .. } | Step::Adopt(..));
+        self.waiting.steps.push(step);
     }
 
-    /// Asks for a write, since every write holds the ledger.
-    pub fn save_ledger(&mut self) {
-        self.waiting.ledger = true;
+    pub fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.cargoes().flat_map(|cargo| &cargo.steps)
     }
 
-    /// Asks for a write that holds up the entry.
-    pub fn save_entry(&mut self) {
-        (self.waiting.ledger, self.waiting.entry) = (true, true);
+    /// Whether a step that is not saved yet makes a claimant of the rover.
+    pub fn is_stale(&self) -> bool {
+        self.steps().any(|step| match step {
+            Step::Wake { is_first, .. } => !is_first,
+            Step::End(outcome, _) => outcome.clone_heard,
+            step => matches!(step, Step::GoBack(..)),
+        })
     }
 
     /// Whether the vote in `run` still waits for the disk.
@@ -148,21 +237,6 @@ impl Saver {
 
     pub fn vote_after(&mut self, run: Run) {
         self.waiting.vote = Some(run);
-    }
-
-    pub fn save_commit(&mut self, run: Run) {
-        self.waiting.commit = Some(run);
-    }
-
-    pub fn save_outcome(&mut self, outcome: Outcome) {
-        let outcomes = &mut self.waiting.outcomes;
-        if outcomes.len() >= MAX_UNSAVED_OUTCOMES {
-            // Fates are read from outcomes, so the oldest goes of those that matter least to them.
-            let worth = |it: &Outcome| (it.settles_inputs(), it.clone_heard);
-            let least = (0..outcomes.len()).min_by_key(|&it| worth(&outcomes[it]));
-            outcomes.remove(least.unwrap_or(0));
-        }
-        outcomes.push_back(outcome);
     }
 
     pub fn save_learned(&mut self, run: Run, decision: Decision) {
@@ -179,7 +253,7 @@ impl Saver {
     /// Saves a record of which only the latest value matters.
     pub fn save_record(&mut self, (record, bytes): (Record, Vec<u8>)) {
         self.waiting.records.insert(record, bytes);
-        self.save_ledger();
+        self.waiting.is_due = true;
     }
 
     /// Lets a failed write be tried once more. A full disk must not keep the station spinning.
@@ -191,31 +265,11 @@ impl Saver {
         self.failed
     }
 
-    /// Whether the disk is known to hold every input that `run` counts and no other, the end of
-    /// every earlier run, and any entry that has been made.
-    pub fn is_settled_through(&self, run: Run) -> bool {
-        let open =
-            |(staged, _): &(Staged, Cargo)| staged.first_run <= run && !staged.changes.is_empty();
-        !self.failed
-            && !self.in_flight.as_ref().is_some_and(open)
-            && self.cargoes().all(|it| !it.entry && it.outcomes.is_empty())
-    }
-
-    /// Whether `totals` fit their fields, and still will with the inputs on their way to the disk,
-    /// which were checked against others.
-    pub fn has_room_for_staged(&self, mut totals: Totals) -> bool {
-        let fields = &self.head.fields;
-        let fits = |field: usize, total| (0..=fields[field].stored_max().into()).contains(&total);
-        let mut staged = self.in_flight.iter().flat_map(|it| &it.0.changes);
-        (0..fields.len()).all(|field| fits(field, totals[field]))
-            && staged.all(|&(field, change, ..)| {
-                totals[field] = changed(totals[field], Some(change));
-                fits(field, totals[field])
-            })
-    }
-
     pub fn unsaved(&self) -> impl Iterator<Item = &Outcome> {
-        self.cargoes().flat_map(|cargo| &cargo.outcomes)
+        self.steps().filter_map(|step| match step {
+            Step::End(outcome, _) => Some(&**outcome),
+            _ => None,
+        })
     }
 
     pub fn unsaved_decisions(&self) -> impl Iterator<Item = (Run, Decision)> {
@@ -224,61 +278,64 @@ impl Saver {
     }
 
     fn cargoes(&self) -> impl Iterator<Item = &Cargo> {
-        let in_flight = self.in_flight.iter().map(|(_, cargo)| cargo);
-        in_flight.chain([&self.waiting])
+        self.in_flight.iter().chain([&self.waiting])
     }
 
-    pub fn start(&mut self, now: Time) -> Option<Write> {
-        let waiting = &self.waiting;
-        let is_due = match self.failed {
-            true => self.retry,
-            // A learned result rides with the run's next write, or the motion's would wait for it.
-            false => waiting.ledger || !waiting.outcomes.is_empty(),
+    pub fn start(&mut self, now: Time) -> Option<Save> {
+        // A learned result rides with the run's next write, or the motion's would wait for it.
+        let is_due = if self.failed {
+            self.retry
+        } else {
+            self.waiting.is_due
         };
-        if self.in_flight.is_some() || (!is_due && self.requests.is_empty()) {
+        if self.in_flight.is_some() || (!is_due && self.waiting.requests.is_empty()) {
             return None;
         }
-        (self.retry, self.head.saved_at) = (false, Some(now));
-        self.head.writes.0 += 1;
-        let (mut head, requests) = (self.head.clone(), self.requests.drain(..));
-        let (staged, mut write) = (self.intake).stage(requests, now.next_run(), &head);
-        head.apply(&staged);
-        write.push(encode(Record::Ledger, &head));
-        write.push(encode(Record::OwnEntry, &head.own_entry()));
-        write.extend((waiting.outcomes.iter()).map(|it| encode(Record::Outcome(it.run), it)));
-        write.extend((waiting.learned.iter()).map(|(run, it)| encode(Record::Learned(*run), it)));
-        write.extend(waiting.records.clone());
-        self.in_flight = Some((staged, take(&mut self.waiting)));
-        Some(write)
+        (self.retry, self.lineage.saved_at) = (false, Some(now));
+        self.lineage.writes += 1;
+        Some(Save {
+            keeper: self.keeper.clone(),
+            head: self.head,
+            lineage: self.lineage.clone(),
+            cargo: self.in_flight.insert(take(&mut self.waiting)).clone(),
+            runs: (now.next_run(), self.sure_run),
+        })
     }
 
-    pub fn finish(&mut self, synced: bool) -> Option<Saved> {
-        let (mut staged, mut cargo) = self.in_flight.take()?;
-        self.failed = !synced;
-        if synced {
-            self.head.apply(&staged);
-            self.intake.confirm(&staged);
-        } else {
-            self.intake.abandon_session();
-            for (_, answer) in &mut staged.answers {
-                *answer = Err(Refusal::NotSaved);
-            }
-            let newer = core::mem::replace(&mut self.waiting, take(&mut cargo));
-            self.waiting.commit = self.waiting.commit.max(newer.commit);
-            self.waiting.entry |= newer.entry;
-            self.waiting.vote = self.waiting.vote.max(newer.vote);
-            self.waiting.records.extend(newer.records);
-            self.take_back_from(newer.taken_back_from);
-            for outcome in newer.outcomes {
-                self.save_outcome(outcome);
-            }
-            for (run, decision) in newer.learned {
-                self.save_learned(run, decision);
-            }
+    /// Ends the write in flight, and takes what comes `after` it if it was synced.
+    pub fn finish(&mut self, after: Option<After>) -> Option<Saved> {
+        let mut cargo = self.in_flight.take()?;
+        self.failed = after.is_none();
+        if let Some(After {
+            keeper,
+            head,
+            answers,
+            mut ended,
+        }) = after
+        {
+            (self.keeper, self.head) = (keeper, head);
+            let taken_back_from = self.taken_back_from().unwrap_or(Run::MAX);
+            ended.outcomes.retain(|it| it.run < taken_back_from);
+            return Some(Saved {
+                answers,
+                ended,
+                cargo,
+            });
         }
+        // The write may have landed, so its numbers are never given again.
+        self.keeper.end_session(Run::MAX);
+        let refused = take(&mut cargo.requests).into_iter();
+        let newer = replace(&mut self.waiting, cargo);
+        self.waiting.requests = newer.requests;
+        self.waiting.vote = self.waiting.vote.max(newer.vote);
+        self.waiting.records.extend(newer.records);
+        self.take_back_from(newer.taken_back_from);
+        newer.steps.into_iter().for_each(|it| self.step(it));
+        (newer.learned.into_iter()).for_each(|(run, it)| self.save_learned(run, it));
         Some(Saved {
-            answers: staged.answers,
-            cargo,
+            answers: refused.map(|it| (it.0, Err(Refusal::NotSaved))).collect(),
+            ended: Ended::default(),
+            cargo: Cargo::default(),
         })
     }
 }

@@ -4,10 +4,9 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::{Book, Motion, Page};
-use crate::storage::inputs::ledger::Season;
-use crate::storage::store::{decode, encode, load, load_bytes, require};
-use crate::{Field, Fleet, Record, Run, Store, StoreError, Write};
+use crate::book::{Book, Motion};
+use crate::storage::store::{encode, load, require};
+use crate::{Field, Fleet, Record, Store, StoreError, Write};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Kept {
@@ -63,37 +62,6 @@ pub(crate) fn load_book(
             motion.settle(fleet).0
         }
     };
-    book.adopted_runs = load_adopted(&book, store)?;
+    book.adopted_runs = load(store, Record::Adopted)?.unwrap_or_default();
     Ok(book)
-}
-
-/// The runs that the saved `book` has adopted. Format 6 named no epochs.
-pub(crate) fn load_adopted(book: &Book, store: &dyn Store) -> Result<Vec<Page>, StoreError> {
-    let epoch = book.page().map_or(0, |it| it.epoch);
-    match load_bytes(store, Record::Adopted)? {
-        Some((..7, bytes)) => {
-            let runs: Vec<Run> = decode(Record::Adopted, &bytes)?;
-            Ok(runs.into_iter().map(|run| Page { epoch, run }).collect())
-        }
-        _ => Ok(load(store, Record::Adopted)?.unwrap_or_default()),
-    }
-}
-
-pub(crate) fn season(book: &Book) -> Season {
-    Season {
-        number: book.season(),
-        from: book.season_from(),
-    }
-}
-
-/// The run and the season of the saved book.
-pub(crate) fn saved_season(
-    is_saved: bool,
-    store: &dyn Store,
-) -> Result<(Option<Run>, Season), StoreError> {
-    if !is_saved {
-        return Ok(Default::default());
-    }
-    let (_, kept): (Vec<Field>, Kept) = require(store, Record::Book)?;
-    Ok((kept.book().run(), season(kept.book())))
 }

@@ -2,7 +2,6 @@ use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
-use core::ops::RangeInclusive;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -10,40 +9,21 @@ use serde::de::DeserializeOwned;
 use crate::Run;
 
 /// The version that records are written with. An older store must be upgraded.
-pub const FORMAT_VERSION: u8 = 9;
-
-/// Keys are in the newest two generations. The third is being erased.
-pub const KEY_GENERATIONS: u8 = 3;
+pub const FORMAT_VERSION: u8 = 10;
 
 const CHECKSUM_LEN: usize = 8;
 
 /// Names one record of a station's store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Record {
-    /// The station's own input.
-    Ledger,
+    /// What the store knows of itself.
+    Head,
     /// The newest book that the station holds.
     Book,
-    /// What the rover has entered, or may yet. A driver keeps it apart from the rest, so that it
-    /// outlives a store that is put back from a backup, and saves it only once they are synced. It
-    /// may be old or damaged.
-    OwnEntry,
     /// How a run ended here.
     Outcome(Run),
     /// The decision of a run that this station did not commit, as a neighbour told it.
     Learned(Run),
-    /// The latest session, and the state of the keys.
-    Index,
-    /// How many inputs an earlier session took, by its id.
-    Session(u64),
-    /// An idempotency key, by its generation and its hash.
-    Key(u8, u64),
-    /// A key that another store of this station took, by its hash or the next free number.
-    LostKey(u64),
-    /// The sum of the ids of all the keys of one session that the store has had, its own or lost.
-    KeySum(u64),
-    /// Marks the input whose number has this hash as a correction.
-    Correction(u64),
     /// The orders that wait for a run.
     Outbox,
     /// The runs that the book builds on, though they were not known to have committed.
@@ -54,59 +34,80 @@ pub enum Record {
     Held(u64),
     /// Where the book's rows have passed to other hardware.
     Handovers,
+    /// An input, by its place in the log.
+    Input(u64),
+    /// The places of the inputs that an earlier session took, by its id.
+    Session(u64),
+    /// The place of the latest input with a key, by the key's hash. It follows from the inputs.
+    Key(u64),
+    /// The head of the log. It is the last record of every write.
+    Log,
 }
 
 impl Record {
     /// The record's key on disk.
     pub fn key(self) -> (u8, u64) {
         match self {
-            Record::Ledger => (0, 0),
+            Record::Head => (0, 0),
             Record::Book => (1, 0),
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
-            Record::OwnEntry => (12, 0),
-            Record::Index => (7, 0),
-            Record::Session(id) => (8, id),
-            Record::Key(generation, hash) => (9 + generation % KEY_GENERATIONS, hash),
-            Record::Correction(hash) => (13, hash),
-            Record::LostKey(hash) => (14, hash),
-            Record::KeySum(session) => (15, session),
             Record::Outbox => (17, 0),
             Record::Adopted => (18, 0),
             Record::Unproven => (19, 0),
             Record::Handovers => (20, 0),
             Record::Held(place) => (21, place),
+            Record::Log => (22, 0),
+            Record::Input(place) => (23, place),
+            Record::Session(id) => (24, id),
+            Record::Key(hash) => (25, hash),
         }
     }
 
-    /// The records that have expired by the time that this one is written. A store erases them at
-    /// its own pace.
-    pub fn outdates(self) -> Option<RangeInclusive<Record>> {
-        let Record::Key(generation, _) = self else {
-            return None;
+    /// The record that has this [`key`](Self::key).
+    pub fn from_key(key: (u8, u64)) -> Option<Self> {
+        use Record::*;
+        let numbered = [Outcome, Learned, Held, Input, Session, Key].map(|kind| kind(key.1));
+        let single = [Head, Book, Outbox, Adopted, Unproven, Handovers, Log];
+        (numbered.into_iter().chain(single)).find(|it| it.key() == key)
+    }
+
+    /// Whether it is part of the log. A driver keeps a second copy of that beside the identity, where
+    /// no backup of the store replaces it. A start takes one of the two whole.
+    pub fn is_log(self) -> bool {
+        matches!(self, Record::Log | Record::Input(_) | Record::Session(_))
+    }
+
+    /// `value` as this record holds it: the format, the value and a checksum. Results are JSON values,
+    /// which only JSON can read back; the rest is postcard.
+    pub fn encode(self, value: &impl Serialize) -> Vec<u8> {
+        let mut bytes = vec![FORMAT_VERSION];
+        if is_json(self) {
+            bytes.extend(serde_json::to_vec(value).expect("plain data"));
+        } else {
+            bytes = postcard::to_extend(value, bytes).expect("plain data");
+        }
+        bytes.extend(checksum(self, &bytes));
+        bytes
+    }
+
+    /// The value in this record's `bytes`. JSON names its fields, and so needs no upgrade.
+    pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, StoreError> {
+        let value = match bytes.split_last_chunk() {
+            Some((content @ [format, value @ ..], &sum)) if checksum(self, content) == sum => {
+                match (*format, is_json(self)) {
+                    (..=FORMAT_VERSION, true) => serde_json::from_slice(value).ok(),
+                    (FORMAT_VERSION, false) => postcard::from_bytes(value).ok(),
+                    (format, _) => return Err(StoreError::Format(format)),
+                }
+            }
+            _ => None,
         };
-        let expired = (generation + 1) % KEY_GENERATIONS;
-        Some(Record::Key(expired, 0)..=Record::Key(expired, u64::MAX))
-    }
-
-    /// The first format that laid the record out as it is now, so that an upgrade can leave it.
-    fn oldest_format(self) -> u8 {
-        match self {
-            Record::Ledger | Record::OwnEntry | Record::Unproven => 8,
-            Record::Adopted => 7,
-            Record::Outbox => 6,
-            Record::Book => 5,
-            _ => 4,
-        }
-    }
-
-    /// `value` as this record held it in `format`. It is for a driver that upgrades an older store.
-    pub fn encode(self, format: u8, value: &impl Serialize) -> Vec<u8> {
-        encode_in(format, self, value)
+        value.ok_or(StoreError::Damaged(self))
     }
 }
 
-/// Records to save: all of them or none.
+/// Records to save: all of them or none. One with no bytes is erased.
 pub type Write = Vec<(Record, Vec<u8>)>;
 
 /// A store that cannot be used.
@@ -134,11 +135,6 @@ pub trait Store {
     /// Saves and syncs `write` atomically. After an error it may be saved or not.
     fn put(&mut self, write: &Write) -> Result<(), StoreError>;
 
-    /// Each [`Record::Key`] that it holds. Only an upgrade asks.
-    fn keys(&self) -> Result<Vec<Record>, StoreError> {
-        Ok(Vec::new())
-    }
-
     /// The first run from `from` on that may have an outcome or a learned decision.
     fn next_run(&self, from: Run) -> Result<Option<Run>, StoreError> {
         Ok(Some(from))
@@ -155,69 +151,60 @@ impl Store for MemoryStore {
     }
 
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {
-        if let Some(expired) = write.iter().find_map(|(record, _)| record.outdates()) {
-            self.0.extract_if(expired, |_, _| true).for_each(drop);
+        for (record, bytes) in write {
+            match bytes.is_empty() {
+                true => self.0.remove(record),
+                false => self.0.insert(*record, bytes.clone()),
+            };
         }
-        self.0.extend(write.iter().cloned());
         Ok(())
     }
 }
 
-/// A record is its format version, its value and a checksum. Results are JSON values, which only
-/// JSON can read back; the rest is postcard.
-pub(crate) fn encode(record: Record, value: &impl Serialize) -> (Record, Vec<u8>) {
-    (record, encode_in(FORMAT_VERSION, record, value))
+/// A write in the making, which reads as the store will once it has taken that.
+pub(crate) struct Edit<'a> {
+    store: &'a dyn Store,
+    pub changes: BTreeMap<Record, Vec<u8>>,
 }
 
-fn encode_in(format: u8, record: Record, value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = vec![format];
-    if is_json(record) {
-        bytes.extend(serde_json::to_vec(value).expect("plain data"));
-    } else {
-        bytes = postcard::to_extend(value, bytes).expect("plain data");
+impl<'a> Edit<'a> {
+    pub fn of(store: &'a dyn Store) -> Self {
+        let changes = BTreeMap::new();
+        Edit { store, changes }
     }
-    bytes.extend(checksum(record, &bytes));
-    bytes
+
+    pub fn set(&mut self, record: Record, value: &impl Serialize) {
+        self.changes.insert(record, record.encode(value));
+    }
+
+    pub fn erase(&mut self, record: Record) {
+        self.changes.insert(record, Vec::new());
+    }
+}
+
+impl Store for Edit<'_> {
+    fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
+        match self.changes.get(&record) {
+            Some(bytes) => Ok((!bytes.is_empty()).then(|| bytes.clone())),
+            None => self.store.get(record),
+        }
+    }
+
+    fn put(&mut self, write: &Write) -> Result<(), StoreError> {
+        self.changes.extend(write.iter().cloned());
+        Ok(())
+    }
+}
+
+pub(crate) fn encode(record: Record, value: &impl Serialize) -> (Record, Vec<u8>) {
+    (record, record.encode(value))
 }
 
 pub(crate) fn load<T: DeserializeOwned>(
     store: &dyn Store,
     record: Record,
 ) -> Result<Option<T>, StoreError> {
-    let decoded = |(format, bytes): (u8, Vec<u8>)| {
-        if !(record.oldest_format()..=FORMAT_VERSION).contains(&format) {
-            return Err(StoreError::Format(format));
-        }
-        decode(record, &bytes)
-    };
-    load_bytes(store, record)?.map(decoded).transpose()
-}
-
-/// A record's format, and the bytes of its value.
-pub(crate) fn load_bytes(
-    store: &dyn Store,
-    record: Record,
-) -> Result<Option<(u8, Vec<u8>)>, StoreError> {
-    let value = |bytes: Vec<u8>| checked(record, &bytes).map(|it| (it.0, it.1.to_vec()));
-    store.get(record)?.map(value).transpose()
-}
-
-/// The same of a record's `bytes`.
-pub(crate) fn checked(record: Record, bytes: &[u8]) -> Result<(u8, &[u8]), StoreError> {
-    match bytes.split_last_chunk() {
-        Some((content @ [format, value @ ..], &sum)) if checksum(record, content) == sum => {
-            Ok((*format, value))
-        }
-        _ => Err(StoreError::Damaged(record)),
-    }
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(record: Record, bytes: &[u8]) -> Result<T, StoreError> {
-    let value = match is_json(record) {
-        true => serde_json::from_slice(bytes).ok(),
-        false => postcard::from_bytes(bytes).ok(),
-    };
-    value.ok_or(StoreError::Damaged(record))
+    store.get(record)?.map(|it| record.decode(&it)).transpose()
 }
 
 /// Loads a record that another one says is there.

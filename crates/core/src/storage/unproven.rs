@@ -2,11 +2,9 @@
 
 use alloc::vec::Vec;
 
-use serde::Deserialize;
-
 use crate::book::{Motion, Page};
-use crate::storage::shelf::{Kept, load_adopted};
-use crate::storage::store::{decode, encode, load, load_bytes, require};
+use crate::storage::shelf::Kept;
+use crate::storage::store::{encode, load, require};
 use crate::{Decision, Field, Fleet, Record, Run, Store, StoreError, Write};
 
 /// A later run may follow any of these, and then nobody else need know its result. Oldest first.
@@ -17,7 +15,7 @@ pub(crate) struct Unproven {
     saved: usize,
 }
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone)]
 struct Held {
     page: Page,
     /// The latest of the others that it builds on. A book lists only so many runs, and these links
@@ -29,11 +27,6 @@ struct Held {
 
 impl Unproven {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
-        let unlinked = |(page, json)| Held {
-            page,
-            rests_on: None,
-            json,
-        };
         let linked = |(place, (page, rests_on, has_json)): (u64, (Page, _, bool))| {
             let json = has_json.then(|| require(store, Record::Held(place)));
             let json = json.transpose()?.unwrap_or_default();
@@ -43,30 +36,21 @@ impl Unproven {
                 json,
             })
         };
-        let (held, saved) = match load_bytes(store, Record::Unproven)? {
-            Some((..7, bytes)) => {
-                let held: Vec<_> = decode(Record::Unproven, &bytes)?;
-                (held.into_iter().map(unlinked).collect(), 0)
-            }
-            Some((7, bytes)) => (decode(Record::Unproven, &bytes)?, 0),
-            _ => {
-                let links: Vec<_> = load(store, Record::Unproven)?.unwrap_or_default();
-                let saved = links.len();
-                let held: Result<_, StoreError> = (0..).zip(links).map(linked).collect();
-                (held?, saved)
-            }
-        };
+        let links: Vec<_> = load(store, Record::Unproven)?.unwrap_or_default();
+        let saved = links.len();
+        let held = (0..)
+            .zip(links)
+            .map(linked)
+            .collect::<Result<_, StoreError>>()?;
         Ok(Unproven { held, saved })
     }
 
     /// A motion that the station saved for its vote, if it stopped before that run's end. Only the
-    /// fleet of the motion's epoch can tell its result, and only the release that saved it: those
-    /// with no [`Record::Adopted`] elected by another rule.
+    /// fleet of the motion's epoch can tell its result.
     pub fn interrupted(fleet: &Fleet, store: &dyn Store) -> Result<Option<Motion>, StoreError> {
-        let is_own = store.get(Record::Adopted)?.is_some();
         Ok(match load::<(Vec<Field>, Kept)>(store, Record::Book)? {
-            Some((_, Kept::Motion(mut motion))) if is_own && motion.epoch() == fleet.epoch() => {
-                motion.book.adopted_runs = load_adopted(&motion.book, store)?;
+            Some((_, Kept::Motion(mut motion))) if motion.epoch() == fleet.epoch() => {
+                motion.book.adopted_runs = load(store, Record::Adopted)?.unwrap_or_default();
                 Some(motion)
             }
             _ => None,
@@ -134,41 +118,20 @@ impl Unproven {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-
     use super::*;
     use crate::MemoryStore;
-    use crate::book::Book;
 
     #[test]
-    fn the_record_of_format_7_is_read_and_no_decision_is_written_twice() {
-        let page = |run| Page { epoch: 0, run };
-        let held = Vec::from_iter((0..100).map(|run| (page(run), None::<Page>, vec![7u8; 3_000])));
-        let mut store = MemoryStore([(Record::Unproven, Record::Unproven.encode(7, &held))].into());
-        for most_bytes in [310_000, 1_000] {
-            let mut unproven = Unproven::load(&store).unwrap();
-            let read = (unproven.held.iter()).map(|it| (it.page, it.rests_on, it.json.clone()));
-            assert!(read.eq(held.iter().cloned()));
-            let write = unproven.records();
-            assert!(write.iter().map(|it| it.1.len()).sum::<usize>() < most_bytes);
-            assert_eq!(unproven.records().len(), 1, "a decision is written again");
-            store.put(&write).unwrap();
-        }
-    }
-
-    #[test]
-    fn the_records_of_format_6_are_read() {
-        let json = json!({ "excluded": [], "result": 7 })
-            .to_string()
-            .into_bytes();
-        let (held, adopted) = (vec![(0u32, 300 as Run, json.clone())], vec![300 as Run]);
-        let records = [
-            (Record::Unproven, Record::Unproven.encode(6, &held)),
-            (Record::Adopted, Record::Adopted.encode(6, &adopted)),
-        ];
-        let (store, page) = (MemoryStore(records.into()), Page { epoch: 0, run: 300 });
-        assert_eq!(load_adopted(&Book::default(), &store).unwrap(), [page]);
-        let held = Unproven::load(&store).unwrap().held;
-        assert!(matches!(&held[..], [it] if it.page == page && it.json == json));
+    fn no_decision_is_written_twice() {
+        let held = (0..100).map(|run| Held {
+            page: Page { epoch: 0, run },
+            rests_on: None,
+            json: vec![7; 3_000],
+        });
+        let (held, mut store) = (held.collect(), MemoryStore::default());
+        store.put(&Unproven { held, saved: 0 }.records()).unwrap();
+        let mut unproven = Unproven::load(&store).unwrap();
+        assert!(unproven.held.iter().all(|it| it.json.len() == 3_000));
+        assert_eq!((unproven.held.len(), unproven.records().len()), (100, 1));
     }
 }

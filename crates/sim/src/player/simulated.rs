@@ -26,7 +26,7 @@ pub fn rehearse(scenario: Scenario, setup: Setup, probe: &mut dyn Probe) -> Resu
 pub fn rehearse_mid_season(scenario: Scenario, setup: Setup, probe: &mut dyn Probe) -> Result<Sim> {
     let rovers = scenario.rovers();
     rehearse_after(scenario, setup, probe, |sim| {
-        (rovers.into_iter()).for_each(|id| sim[id].node.forget_birthmark());
+        (rovers.into_iter()).for_each(|id| sim[id].node.skip_first_claim());
     })
 }
 

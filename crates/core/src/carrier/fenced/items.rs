@@ -35,7 +35,7 @@ struct Shape {
 impl Shape {
     fn is_plain(&self, codec: &Codec, entry: &Entry) -> bool {
         let mut values = codec.fields.iter().zip(entry.values);
-        entry.claim.or(entry.birthmark).is_none()
+        entry.claim.is_none()
             && self.lags == Some(entry.lags(codec.run))
             && values.all(|(field, value)| field.kind != FieldKind::Memo || value == 0)
     }

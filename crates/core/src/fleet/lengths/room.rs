@@ -5,11 +5,11 @@ use crate::{Field, FieldKind};
 
 pub(crate) const COMMIT_LAG_BITS: u32 = 8;
 
-/// Tells two copies of a rover apart, in a claim or as a birthmark.
+/// Tells two starts of a rover apart.
 pub(crate) type Salt = u16;
 
-/// A salt, and the bit that says which of the two it is.
-pub(crate) const SALTED_BITS: u32 = Salt::BITS + 1;
+/// A claim with nothing but its salt.
+const SALTED_BITS: u32 = Salt::BITS + 1;
 
 /// The room for the lags of a rover that has missed a few runs.
 const SHORT_LAG_BITS: u32 = 12;

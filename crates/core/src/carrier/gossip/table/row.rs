@@ -2,38 +2,33 @@
 
 use crate::algorithms::Values;
 use crate::book::Entry;
-use crate::book::entry::Salt;
+use crate::book::claim::Claim;
 use crate::{MAX_FIELDS, Run};
 
 /// The column of a [`Row`] in which the values begin.
-pub(crate) const FIRST_VALUE: usize = 3;
+pub(crate) const FIRST_VALUE: usize = 4;
 
 /// The most numbers in a [`Row`].
 pub(crate) const COLUMNS: usize = FIRST_VALUE + MAX_FIELDS;
 
-/// The entry's two lags, its salt, and its values. The first three are mostly 0. The
+/// The entry's two lags, the two halves of its claim, and its values. The first four are mostly 0. The
 /// first is the *mark*, which all rows share after an abort.
 pub(crate) type Row = [u32; COLUMNS];
-
-/// A claim's salt travels with 1 added, and a birthmark with this.
-const BIRTHMARKS: u32 = (1 << Salt::BITS) + 1;
 
 impl Entry {
     pub fn to_row(self, now: Run) -> Row {
         let ([book, commit], mut row) = (self.lags(now), Row::default());
-        let claim = self.claim.map(|it| u32::from(it) + 1);
-        let salt = claim.or(self.birthmark.map(|it| u32::from(it) + BIRTHMARKS));
-        row[..FIRST_VALUE].copy_from_slice(&[book, commit, salt.unwrap_or(0)]);
+        let claim = self.claim.map_or(0, Claim::to_word);
+        row[..FIRST_VALUE].copy_from_slice(&[book, commit, claim as u32, (claim >> 32) as u32]);
         row[FIRST_VALUE..].copy_from_slice(&self.values);
         row
     }
 
     pub fn from_row(row: &[u32], now: Run) -> Option<Self> {
-        let (&[book, commit, salt], row) = row.split_first_chunk()?;
+        let (&[book, commit, low, high], row) = row.split_first_chunk()?;
         let mut values = Values::default();
         values[..row.len()].copy_from_slice(row);
-        let [claim, birthmark] = [1, BIRTHMARKS].map(|it| salt.checked_sub(it)?.try_into().ok());
-        let entry = Entry::of_lags(now, [book, commit], claim, values)?;
-        Some(Entry { birthmark, ..entry })
+        let claim = Claim::from_word(u64::from(high) << 32 | u64::from(low));
+        Entry::of_lags(now, [book, commit], claim, values)
     }
 }

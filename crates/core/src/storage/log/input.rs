@@ -59,9 +59,12 @@ pub struct Input {
     pub key: Option<String>,
     /// If it was sent before with this key and no answer came: the run that was then the next.
     pub unanswered: Option<Run>,
+    /// The station's epoch at that time. With none, only the run is compared.
+    pub epoch: Option<u32>,
     /// If an input with this key is [lost](crate::Fate::Lost): that one's first run.
     pub replaces: Option<Run>,
-    /// That one's receipt, which orders two lost readings with one first run.
+    /// That one's receipt, which keeps a reading in its place. With no `replaces`, it says when the
+    /// input was first sent, as `unanswered` does.
     pub receipt: Option<Receipt>,
 }
 
@@ -73,6 +76,7 @@ impl Input {
             change,
             key: None,
             unanswered: None,
+            epoch: None,
             replaces: None,
             receipt: None,
         }
@@ -135,10 +139,9 @@ pub enum Refusal {
         "the station could not save the input, which may count even so: send it again only if it has a key, and with that key"
     )]
     NotSaved,
-    /// Only [`Receipt::unanswered`] can tell whether it is safe to take.
+    /// An earlier sending may have been counted from another log. Only its fate can tell.
     #[error(
-        "the station has restarted since the unanswered attempt, which a lost disk may have taken: \
-         ask for that attempt's fate"
+        "another disk or machine may have taken an earlier attempt: ask for that attempt's fate"
     )]
     Unsettled,
     /// Only rovers have an input.

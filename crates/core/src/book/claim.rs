@@ -1,0 +1,152 @@
+//! How a rover that has started asks for its row.
+
+use super::count;
+use super::rows::Name;
+use crate::Run;
+pub(crate) use crate::fleet::lengths::room::Salt;
+use crate::wire::bits::{BitReader, BitWriter, number_len};
+
+/// The width of each of a claim's counts of runs.
+const RUNS_BITS: u32 = 6;
+const MOST_RUNS: Run = (1 << RUNS_BITS) - 1;
+const FLAG_BITS: u32 = 3;
+
+/// Part of every entry from a start until the rover has committed a run that grants it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Claim {
+    /// Tells this start from any other.
+    pub salt: Salt,
+    /// The log began on hardware that joined after the first epoch, so it holds no input of earlier hardware.
+    pub is_newcomer: bool,
+    /// None if the entry has no values.
+    pub basis: Option<Basis>,
+}
+
+/// The rows that a claimant's values go on from, besides any up to its last commit. A range may be
+/// cut short, which costs a run at worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Basis {
+    /// The folder's first start, before the fleet's first run.
+    pub is_first: bool,
+    /// For so many runs after that commit, the log has the entries of the row's owner.
+    pub owned: u8,
+    /// For so many runs before this one, it has claims with this salt.
+    pub claimed: u8,
+    pub earlier: Option<EarlierClaims>,
+}
+
+/// Those of another start, in the `runs` that end `age` runs before this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct EarlierClaims {
+    pub salt: Salt,
+    pub age: u8,
+    pub runs: u8,
+}
+
+/// As many of `runs` as a claim can name.
+pub(crate) fn named(runs: Run) -> u8 {
+    runs.min(MOST_RUNS) as u8
+}
+
+impl Claim {
+    /// Whether the same start wrote `row`, as this claim in `run` says.
+    pub fn has_written(&self, run: Run, row: Name) -> bool {
+        let runs = self.basis.map_or(0, |it| it.claimed);
+        is_among(row, self.salt, run, runs)
+    }
+
+    /// Whether its log has `row`, given the last run that it has `committed`. Only then may its values
+    /// take the row's place.
+    pub fn goes_on_from(&self, (run, committed): (Run, Option<Run>), row: Name) -> bool {
+        let Some(basis) = self.basis else {
+            return false;
+        };
+        let (commits, written) = (count(committed), count(row.run));
+        let is_owners = row.salt.is_none() && row.term <= commits;
+        let is_earlier = |it: EarlierClaims| {
+            let end = (run + 1).saturating_sub(it.age.into());
+            is_among(row, it.salt, end, it.runs)
+        };
+        written <= commits + Run::from(basis.owned) * Run::from(is_owners)
+            || self.has_written(run, row)
+            || basis.earlier.is_some_and(is_earlier)
+    }
+
+    /// The numbers after its salt, with their widths. They are mostly 0 or 1.
+    fn numbers(&self) -> impl Iterator<Item = (u64, u32)> + use<> {
+        let has = [self.basis.is_some(), self.is_newcomer, self.is_first()];
+        let flags = (0..).zip(has).map(|(bit, it)| u64::from(it) << bit).sum();
+        let runs = self.basis.into_iter().flat_map(|it| {
+            let earlier = it.earlier.map_or(0, |it| it.runs);
+            [it.owned, it.claimed, earlier].map(|runs| (runs.into(), RUNS_BITS))
+        });
+        let earlier = (self.basis.and_then(|it| it.earlier).into_iter())
+            .flat_map(|it| [(it.age.into(), RUNS_BITS), (it.salt.into(), Salt::BITS)]);
+        [(flags, FLAG_BITS)].into_iter().chain(runs).chain(earlier)
+    }
+
+    fn of_numbers(salt: Salt, mut take: impl FnMut(u32) -> u64) -> Self {
+        let flags = take(FLAG_BITS);
+        let basis = (flags & 1 != 0).then(|| {
+            let [owned, claimed, runs] = [(); 3].map(|()| take(RUNS_BITS) as u8);
+            let earlier = (runs > 0).then(|| EarlierClaims {
+                age: take(RUNS_BITS) as u8,
+                salt: take(Salt::BITS) as Salt,
+                runs,
+            });
+            Basis {
+                is_first: flags & 4 != 0,
+                owned,
+                claimed,
+                earlier,
+            }
+        });
+        Claim {
+            salt,
+            is_newcomer: flags & 2 != 0,
+            basis,
+        }
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.basis.is_some_and(|it| it.is_first)
+    }
+
+    pub fn bits(&self) -> u32 {
+        let lens = self.numbers().map(|(it, bits)| number_len(it, bits));
+        Salt::BITS + lens.sum::<u32>()
+    }
+
+    pub fn write(&self, bits: &mut BitWriter<'_>) {
+        bits.put(self.salt.into(), Salt::BITS);
+        (self.numbers()).for_each(|(it, width)| bits.put_number(it, width));
+    }
+
+    pub fn read(bits: &mut BitReader<'_>) -> Self {
+        let salt = bits.take(Salt::BITS) as Salt;
+        Claim::of_numbers(salt, |width| bits.take_number(width))
+    }
+
+    /// The claim at fixed widths, for a table of numbers. It is not 0.
+    pub fn to_word(self) -> u64 {
+        let start = (1 | u64::from(self.salt) << 1, 1 + Salt::BITS);
+        let add = |(word, at), (number, bits)| (word | number << at, at + bits);
+        self.numbers().fold(start, add).0
+    }
+
+    pub fn from_word(word: u64) -> Option<Self> {
+        let mut rest = word >> (1 + Salt::BITS);
+        let take = |bits: u32| {
+            let number = rest & ((1 << bits) - 1);
+            rest >>= bits;
+            number
+        };
+        (word != 0).then(|| Claim::of_numbers((word >> 1) as Salt, take))
+    }
+}
+
+/// Whether a claim with `salt` wrote `row` in one of the `runs` before `end`.
+fn is_among(row: Name, salt: Salt, end: Run, runs: u8) -> bool {
+    let range = end.saturating_sub(runs.into())..end;
+    row.salt.is_of(salt) && row.run.is_some_and(|it| range.contains(&it))
+}

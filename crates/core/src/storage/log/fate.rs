@@ -1,0 +1,395 @@
+//! What has become of an input.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::Stamp;
+use super::keeper::{Keeper, Standing};
+use super::records::{Key, Logged, State, hash_key};
+use crate::book::handovers::Handover;
+use crate::{Change, Decision, Input, Outcome, Receipt, Run, Screened, Store, StoreError};
+
+/// What has become of an acknowledged input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", tag = "fate")]
+pub enum Fate {
+    /// The station has no record of a committed run since then that had it as a member. One disk
+    /// may hold the only copy.
+    Waiting {
+        /// The runs since the input that committed without the station, as far as it has seen or
+        /// learned.
+        excluded_from: Vec<Run>,
+        /// Whether the station has yet to catch up. If it lost its disk, the input may be counted
+        /// already, or lost.
+        recovering: bool,
+    },
+    /// A committed run counts it, and so will every later one that has the station as a member.
+    Counted {
+        /// The first such run that the station has a record of.
+        run: Run,
+    },
+    /// It went with a disk before the mesh held it, or it corrects a season that closed first. No
+    /// run will count it, so offer it again.
+    Lost {
+        /// The run that settled the station's input without it.
+        run: Run,
+    },
+    /// Another log than the station's wrote a row that may have it, or its key has expired. Compare
+    /// [`Outcome::counted`] with your own total.
+    Unknown {
+        /// The first run that counted the station since.
+        run: Run,
+    },
+}
+
+/// An input's fate, and the receipt to ask with from now on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tracked {
+    /// How it stands.
+    #[serde(flatten)]
+    pub fate: Fate,
+    /// It holds what the station would forget with its disk.
+    pub receipt: Receipt,
+}
+
+/// An acknowledged input that the station will never enter. It stays listed until it is
+/// [settled](crate::Node::settle_dropped), or sent again with [`Input::replaces`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dropped {
+    /// Its place in the log.
+    pub place: u64,
+    /// Its key, if it has one and the station knows the text.
+    pub key: Option<String>,
+    /// Its field's name.
+    pub field: String,
+    /// What it does to the field.
+    pub change: Change,
+    /// When it was first sent.
+    pub since: Stamp,
+    /// What to ask for its fate with, and to send it again with.
+    pub receipt: Receipt,
+    /// The run that dropped it.
+    pub run: Run,
+    /// Whether it is a correction that nothing covers, or a reading that a later one may have replaced.
+    pub is_void: bool,
+}
+
+/// What a station's memory says of its inputs at one moment. The rest is in the store, which a
+/// driver may read away from its node.
+pub struct Inquiry {
+    pub(crate) keeper: Keeper,
+    /// Whether it has slept or gone back since its last write, so that its standing is past.
+    pub(crate) is_stale: bool,
+    /// The first run whose outcome cannot be shown yet.
+    pub(crate) open_run: Run,
+    /// The next run to start, if the station has read its clock.
+    pub(crate) next_run: Option<Run>,
+}
+
+/// What the outcomes say of the runs from some run on.
+struct Runs {
+    /// The first that had the station as a member.
+    member_of: Option<Run>,
+    /// The committed ones before that.
+    excluded_from: Vec<Run>,
+}
+
+impl Keeper {
+    /// `receipt` with what the log says of its `input`.
+    pub fn receipt(&self, input: &Logged, mut receipt: Receipt) -> Receipt {
+        if receipt.number != Some(input.number) {
+            receipt.is_firsthand = false;
+        }
+        // A mark says that an input is held from its first run.
+        if receipt.first_run != input.due {
+            receipt.marks.clear();
+            receipt.claims.clear();
+        }
+        (receipt.first_run, receipt.number) = (input.due, Some(input.number));
+        receipt.last_run.take_if(|run| *run <= input.due);
+        receipt.epoch = receipt.epoch.max(Some(input.since.epoch));
+        receipt.key = input.key.hash();
+        receipt.set_since(input.since);
+        if input.state == State::Held {
+            self.mark_as_held(&mut receipt);
+        }
+        receipt
+    }
+
+    fn mark_as_held(&self, receipt: &mut Receipt) {
+        match (self.standing.term(), self.standing) {
+            (Some(term), _) => drop(receipt.marks.insert(term, true)),
+            (None, Standing::Claimant { salt, .. }) => drop(receipt.claims.insert(salt)),
+            (None, Standing::Owner(_)) => {}
+        }
+    }
+}
+
+impl Inquiry {
+    /// Looks up the key of `input`, for [`Node::submit_screened`](crate::Node::submit_screened).
+    pub fn screen(&self, input: Input, store: &dyn Store) -> Result<Screened, StoreError> {
+        let known =
+            (input.key.as_ref()).map_or(Ok(None), |it| self.keeper.log.find_key(it, store))?;
+        Ok(Screened {
+            repeat: known.and_then(|it| self.keeper.repeat(&input, &it.1)),
+            shut_out_from: None,
+            new_season_from: None,
+            is_field_unproven: false,
+            input,
+        })
+    }
+
+    /// Whether the log has an input with `key`.
+    pub fn knows(&self, key: &str, store: &dyn Store) -> Result<bool, StoreError> {
+        Ok(self.keeper.log.find_key(key, store)?.is_some())
+    }
+
+    /// The first `most` of the dropped inputs that are not settled, from place `from` on.
+    pub fn dropped(
+        &self,
+        from: u64,
+        most: usize,
+        store: &dyn Store,
+    ) -> Result<Vec<Dropped>, StoreError> {
+        let (log, mut listed) = (&self.keeper.log, Vec::new());
+        for place in from.max(log.dropped_places.start)..log.dropped_places.end {
+            if listed.len() == most {
+                break;
+            }
+            if let Some(input) = log.get(place, store)?.filter(Logged::is_listed)
+                && let State::Dropped { run, is_void, .. } = input.state
+            {
+                let field = log.place_of(&input.field).map(|it| &log.fields[it]);
+                listed.push(Dropped {
+                    receipt: self.receipt_as_told(&input),
+                    key: match input.key {
+                        Key::Text(key) => Some(key),
+                        Key::None | Key::Hash(_) => None,
+                    },
+                    change: match input.change {
+                        Change::Set(it) => {
+                            Change::Set(it - u32::from(field.is_some_and(|it| it.optional)))
+                        }
+                        change => change,
+                    },
+                    field: input.field,
+                    since: input.since,
+                    place,
+                    run,
+                    is_void,
+                });
+            }
+        }
+        Ok(listed)
+    }
+
+    fn receipt_as_told(&self, input: &Logged) -> Receipt {
+        let receipt = Receipt {
+            number: Some(input.number),
+            is_firsthand: input.since.run == input.told,
+            ..Receipt::default()
+        };
+        self.keeper.receipt(input, receipt)
+    }
+
+    /// The fate of the input that was acknowledged with `first_run` and had `key`. With no receipt
+    /// to go by, it is more often unknown after a lost disk.
+    pub fn fate(
+        &self,
+        first_run: Run,
+        key: Option<&str>,
+        store: &dyn Store,
+    ) -> Result<Fate, StoreError> {
+        let (log, mut receipt) = (&self.keeper.log, Receipt::unanswered(first_run));
+        let Some(key) = key else {
+            if log.has_all(first_run, store)? && !self.is_in_gap(first_run) {
+                return self.of_held(first_run, store);
+            }
+            return self.when_member(receipt.last(), |run| Fate::Unknown { run }, store);
+        };
+        receipt.key = Some(hash_key(key));
+        let known = log.find_key(key, store)?.map(|it| it.1);
+        let known = known.filter(|it| it.since.run <= first_run);
+        known
+            .iter()
+            .for_each(|it| receipt = self.receipt_as_told(it));
+        self.of(&mut receipt, known.map(|it| it.state), store)
+    }
+
+    /// The fate of the input that has `receipt` and `key`.
+    pub fn track(
+        &self,
+        mut receipt: Receipt,
+        key: Option<&str>,
+        store: &dyn Store,
+    ) -> Result<Tracked, StoreError> {
+        let asked = receipt.clone();
+        receipt.key = receipt.key.or(key.map(hash_key));
+        let state = self.look_up(&mut receipt, store)?;
+        let fate = self.of(&mut receipt, state, store)?;
+        // A process that has slept does not know what its term has taken since.
+        if self.is_stale {
+            receipt = asked;
+        }
+        Ok(Tracked { fate, receipt })
+    }
+
+    /// The state of the input with `receipt`, if the log has it. The receipt is brought up to date.
+    fn look_up(
+        &self,
+        receipt: &mut Receipt,
+        store: &dyn Store,
+    ) -> Result<Option<State>, StoreError> {
+        let log = &self.keeper.log;
+        let place = (receipt.number).map_or(Ok(None), |it| log.place_of_number(it, store))?;
+        let known = match (place, receipt.key) {
+            (Some(place), _) => log.get(place, store)?,
+            // One that was first sent after this acknowledgement has taken a lost one's place.
+            (None, Some(hash)) => (log.find(hash, store)?.map(|it| it.1))
+                .filter(|it| receipt.number.is_none() || it.since.run <= receipt.first_run),
+            (None, None) => None,
+        };
+        if let Some(input) = known {
+            *receipt = self.keeper.receipt(&input, receipt.clone());
+            return Ok(Some(input.state));
+        }
+        // Only a held input's record expires.
+        if place.is_some() && !self.is_in_gap(receipt.first_run) {
+            return Ok(Some(State::Held));
+        }
+        // A run that is still ahead came from a wrong clock, and could have been any.
+        if let Some(next_run) = self.next_run.filter(|&it| receipt.last().run > it) {
+            (receipt.first_run, receipt.last_run) = (receipt.first_run.min(next_run), None);
+            receipt.set_since(Stamp::default());
+            receipt.is_firsthand = false;
+            receipt.marks.clear();
+            receipt.claims.clear();
+        }
+        // With no answer it may have been sent again at any time until now.
+        if receipt.number.is_none() && receipt.last_run.is_none() {
+            receipt.last_run = Some(self.open_run.saturating_sub(1).max(receipt.first_run));
+        }
+        Ok(None)
+    }
+
+    /// Whether a row of another log may have taken the place of an input that was due in `run`.
+    fn is_in_gap(&self, run: Run) -> bool {
+        let mut gaps = self.keeper.log.gaps.iter();
+        gaps.any(|it| it.after < Some(run) && Some(run) <= it.row.run)
+    }
+
+    /// The fate of the input with `receipt`, which is in this `state` in the log, or not there.
+    fn of(
+        &self,
+        receipt: &mut Receipt,
+        state: Option<State>,
+        store: &dyn Store,
+    ) -> Result<Fate, StoreError> {
+        let (log, first_run) = (&self.keeper.log, receipt.first_run);
+        match state {
+            Some(State::Held) => return self.of_held(first_run, store),
+            Some(State::Dropped { run, is_void, .. }) if is_void && run < self.open_run => {
+                self.mark_as_lacking(receipt);
+                return Ok(Fate::Lost { run });
+            }
+            _ => {}
+        }
+        if let Some(gap) = log.gaps.iter().find(|it| receipt.is_in(it.row)) {
+            return match gap.row.run.filter(|_| gap.named_from <= first_run) {
+                Some(run) => {
+                    self.keeper.mark_as_held(receipt);
+                    Ok(Fate::Counted { run })
+                }
+                None => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
+            };
+        }
+        if !self.is_in_no_row(receipt) {
+            return self.when_member(receipt.last(), |run| Fate::Unknown { run }, store);
+        }
+        self.mark_as_lacking(receipt);
+        self.when_member(receipt.last(), |run| Fate::Lost { run }, store)
+    }
+
+    /// Whether the row is sure to lack an input that the log does not hold.
+    fn is_in_no_row(&self, receipt: &Receipt) -> bool {
+        let (log, since) = (&self.keeper.log, receipt.since());
+        let last_gap = log.gaps.last().map(|it| it.row);
+        let at_horizon = last_gap.filter(|it| it.run == log.horizon.map(|it| it.run));
+        // Only the earlier hardware has had it, and no entry of that has counted since.
+        let was_left = |it: &Handover| {
+            receipt.is_firsthand
+                && receipt.epoch.is_some_and(|epoch| epoch < it.epoch)
+                && it.left.run < Some(since.run)
+                && Some(since.run) <= it.until
+        };
+        let is_named = receipt.number.is_some() || receipt.key.is_some();
+        is_named && !log.is_within_horizon(since)
+            || at_horizon.is_some_and(|it| receipt.marks.get(&it.term) == Some(&false))
+            || log.handovers.iter().any(was_left)
+    }
+
+    fn mark_as_lacking(&self, receipt: &mut Receipt) {
+        if let Standing::Owner(term) = self.keeper.standing {
+            receipt.marks.insert(term, false);
+        }
+    }
+
+    /// The fate of an input that the log holds from run `due` on.
+    fn of_held(&self, due: Run, store: &dyn Store) -> Result<Fate, StoreError> {
+        let log = &self.keeper.log;
+        let last_row = log.last_rows.iter().copied().find(|&it| it >= due);
+        let last_row = last_row.filter(|&it| it < self.open_run);
+        let runs = self.runs(due, last_row.unwrap_or(self.open_run), store)?;
+        Ok(match runs.member_of.or(last_row) {
+            Some(run) if Some(due) <= log.row.run => Fate::Counted { run },
+            _ => self.waiting(runs),
+        })
+    }
+
+    /// The `fate` of an input that the log does not hold. It is final once the log has written the row
+    /// after the `last` sending, since any other log that holds the input must then drop it.
+    fn when_member(
+        &self,
+        last: Stamp,
+        fate: fn(Run) -> Fate,
+        store: &dyn Store,
+    ) -> Result<Fate, StoreError> {
+        let runs = self.runs(last.run, self.open_run, store)?;
+        let is_final = self.keeper.log.member.is_some_and(|it| it.covers(last));
+        Ok((runs.member_of.filter(|_| is_final)).map_or_else(|| self.waiting(runs), fate))
+    }
+
+    fn waiting(&self, runs: Runs) -> Fate {
+        Fate::Waiting {
+            excluded_from: runs.excluded_from,
+            recovering: self.is_stale || self.keeper.standing.term().is_none(),
+        }
+    }
+
+    fn runs(&self, mut from: Run, end: Run, store: &dyn Store) -> Result<Runs, StoreError> {
+        let mut excluded_from = Vec::new();
+        while let Some(run) = store.next_run(from)?.filter(|&run| run < end) {
+            let outcome = Outcome::load(run, store)?;
+            if outcome.as_ref().is_some_and(|it| it.counted.is_some()) {
+                let member_of = Some(run);
+                return Ok(Runs {
+                    member_of,
+                    excluded_from,
+                });
+            }
+            let decision = match outcome.and_then(|it| it.decision) {
+                None => Decision::learned(run, store)?,
+                own => own,
+            };
+            let is_excluded = decision.is_some_and(|it| it.excluded.contains(&self.keeper.id));
+            excluded_from.extend(is_excluded.then_some(run));
+            from = run + 1;
+        }
+        Ok(Runs {
+            member_of: None,
+            excluded_from,
+        })
+    }
+}

@@ -1,0 +1,295 @@
+//! All of recovery: after a commit, the log either has its row or it has a gap.
+
+use alloc::vec::Vec;
+
+use super::records::{Given, Logged, State};
+use super::{Gap, Log, Stamp};
+use crate::algorithms::Values;
+use crate::book::claim::Salt;
+use crate::book::count;
+use crate::book::entry::clear;
+use crate::book::handovers::Handover;
+use crate::book::rows::Row;
+use crate::storage::store::Edit;
+use crate::{Change, FieldKind, MAX_FIELDS, Record, Run, StoreError};
+
+/// The log keeps so many gaps, handovers, and sixteen times as many last rows. Losing one costs an `unknown`.
+const MOST_GAPS: usize = 64;
+
+/// What a committed run says of one rover.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Sight {
+    pub run: Run,
+    pub row: Row,
+    /// The salt of a claim that the run grants and does not count.
+    pub claim: Option<Salt>,
+    pub season: u32,
+    pub season_from: Option<Run>,
+    pub handovers: Vec<Handover>,
+}
+
+/// What following a row has done.
+#[derive(Default)]
+pub(crate) struct Followed {
+    pub gap: Option<Gap>,
+    pub dropped: u64,
+    pub void: u64,
+}
+
+/// What becomes of a pending input.
+enum Verdict {
+    Counted,
+    Kept,
+    Dropped { is_void: bool },
+}
+
+impl Sight {
+    /// The row's values, as this season has them.
+    fn base(&self, log: &Log) -> Values {
+        let mut values = self.row.values;
+        clear(&mut values, &log.fields, FieldKind::Memo);
+        if self.row.name.run < self.season_from {
+            clear(&mut values, &log.fields, FieldKind::Tally);
+        }
+        values
+    }
+
+    /// The run from which on an input that the row has was counted in the row's own season.
+    fn named_from(&self) -> Run {
+        match self.row.name.run < self.season_from {
+            true if self.season > 1 => self.row.name.run.unwrap_or(0),
+            true => 0,
+            false => self.season_from.unwrap_or(0),
+        }
+    }
+}
+
+impl Log {
+    /// Whether it has the row in `sight`. Two copies of one process's memory sign alike, so the values
+    /// are compared where they are known.
+    pub(crate) fn has_row(&self, sight: &Sight) -> bool {
+        let (name, mut values) = (sight.row.name, sight.row.values);
+        clear(&mut values, &self.fields, FieldKind::Memo);
+        let is_last = name.run.is_some() && name.run == self.entered;
+        self.has(name) && (!is_last || values == self.entry)
+    }
+
+    /// Goes on from the row in `sight`. None if the row and the pending inputs do not fit a field
+    /// together, which leaves the log and the `edit` unfit for use.
+    pub(crate) fn follow(
+        &mut self,
+        sight: &Sight,
+        edit: &mut Edit,
+    ) -> Result<Option<Followed>, StoreError> {
+        let (name, mut followed) = (sight.row.name, Followed::default());
+        let (is_own, is_new_season) = (self.has_row(sight), sight.season > self.season);
+        let needs_replay = !is_own || is_new_season;
+        let first = needs_replay.then(|| self.first_pending(edit)).transpose()?;
+        if !is_own {
+            followed.gap = Some(self.open_gap(sight));
+        } else if name.run > self.row.run {
+            self.member = Stamp::of(name);
+        }
+        if name.run > self.row.run {
+            (self.row, self.base) = (name, sight.base(self));
+        }
+        if is_new_season {
+            if self.row.run < sight.season_from {
+                clear(&mut self.base, &self.fields, FieldKind::Tally);
+            }
+            self.season = sight.season;
+            self.season_from = Some(sight.run).filter(|_| is_own).or(sight.season_from);
+        }
+        if let Some(first) = first {
+            self.last_rows.extend(self.row.run);
+            let carried_through = sight.season_from.filter(|_| is_new_season);
+            let gap = followed.gap;
+            if !self.replay(
+                first,
+                (sight.run, gap, carried_through),
+                &mut followed,
+                edit,
+            )? {
+                return Ok(None);
+            }
+        }
+        for mut handover in sight.handovers.iter().copied() {
+            handover.until = handover.until.or(name.run);
+            self.handovers.retain(|it| it.epoch != handover.epoch);
+            self.handovers.push(handover);
+        }
+        self.last_rows.dedup();
+        keep_last(&mut self.handovers, MOST_GAPS);
+        keep_last(&mut self.gaps, MOST_GAPS);
+        keep_last(&mut self.last_rows, 16 * MOST_GAPS);
+        // No later book builds on an entry that this one has passed over.
+        self.stints.retain(|it| it.last > sight.run);
+        self.entered.take_if(|run| *run <= sight.run);
+        self.followed = Some(sight.run);
+        self.is_new &= name.run.is_none();
+        Ok(Some(followed))
+    }
+
+    fn open_gap(&mut self, sight: &Sight) -> Gap {
+        let (row, handovers) = (sight.row.name, sight.handovers.iter());
+        let lefts = handovers
+            .filter(|it| it.epoch > self.joined)
+            .map(|it| it.left);
+        let left =
+            (lefts.filter(|&it| it.run >= self.row.run && self.has(it))).max_by_key(|it| it.run);
+        let gap = Gap {
+            row,
+            after: left.map_or(self.row.run, |it| it.run),
+            // Each copy of a new folder has term 0, so that term's mark says nothing here.
+            named_from: match self.is_new && row.term == 0 {
+                true => Run::MAX,
+                false => sight.named_from(),
+            },
+            is_handover: left.is_some(),
+        };
+        let stamp = Stamp::of(row).expect("every log has the unwritten row");
+        self.raise_horizon(stamp);
+        self.last_rows.extend(gap.after);
+        self.gaps.push(gap);
+        let (run, number) = (stamp.run, None);
+        for reading in &mut self.readings[..self.fields.len()] {
+            *reading = (reading.filter(|it| it.run > run)).or(Some(Given { run, number }));
+        }
+        gap
+    }
+
+    /// What a `gap`, or else the log's own row, does to the pending input at `place`.
+    fn judge(&self, gap: Option<Gap>, (place, input): (u64, &Logged)) -> Verdict {
+        let Some(gap) = gap else {
+            return match Some(input.due) <= self.row.run {
+                true => Verdict::Counted,
+                false => Verdict::Kept,
+            };
+        };
+        // This log is a backup of the one that went on in that term.
+        let was_owners = self
+            .owned
+            .is_some_and(|(term, len)| term == gap.row.term && place < len);
+        let is_in_row = (Some(gap.named_from)..=gap.row.run).contains(&Some(input.due));
+        let is_resent_reading =
+            input.change.kind() == FieldKind::Reading && input.given.number != Some(input.number);
+        if Some(input.due) <= gap.after || was_owners && is_in_row {
+            Verdict::Counted
+        } else if self.is_within_horizon(input.since) {
+            Verdict::Dropped { is_void: false }
+        } else if is_resent_reading && Some(input.given.run) <= gap.row.run {
+            Verdict::Dropped { is_void: true }
+        } else {
+            Verdict::Kept
+        }
+    }
+
+    /// Lays the inputs from place `first` on the base afresh, as the commit of `run` has it. A correction
+    /// that is no longer covered is void, and so is one that was given by `carried_through`, in a season
+    /// that is closed, unless inputs of that season cover it. Returns whether the rest fit.
+    fn replay(
+        &mut self,
+        first: u64,
+        (run, gap, carried_through): (Run, Option<Gap>, Option<Run>),
+        followed: &mut Followed,
+        edit: &mut Edit,
+    ) -> Result<bool, StoreError> {
+        (self.totals, self.earlier_totals, self.last_due) = (self.base, self.base, 0);
+        let (mut carried, mut dropped) = ([0; MAX_FIELDS], Vec::new());
+        for place in first..self.len {
+            let Some(mut input) = self.get(place, edit)?.filter(|it| it.state == State::Held)
+            else {
+                continue;
+            };
+            let mut verdict = self.judge(gap, (place, &input));
+            if let (Verdict::Kept, Some(field)) = (&verdict, self.place_of(&input.field)) {
+                let total = changed(self.totals[field], input.change);
+                let is_carried = Some(input.given.run) <= carried_through;
+                let amount = input.change.amount().filter(|_| is_carried).unwrap_or(0);
+                if total > self.fields[field].stored_max().into() {
+                    return Ok(false);
+                } else if total < 0 || carried[field] + amount < 0 {
+                    verdict = Verdict::Dropped { is_void: true };
+                } else {
+                    carried[field] += amount;
+                    input.due = input.due.max(count(self.row.run)).max(self.last_due);
+                    self.set_total(input.due, field, total as u32);
+                }
+            }
+            if let Verdict::Dropped { is_void } = verdict {
+                input.state = State::Dropped {
+                    run,
+                    is_void,
+                    is_settled: false,
+                };
+                followed.dropped += 1;
+                followed.void += u64::from(is_void);
+                dropped.push(place);
+            }
+            // Even one that is unchanged, since a write that failed may have changed it.
+            edit.set(Record::Input(place), &input);
+        }
+        dropped.into_iter().for_each(|place| self.list(place, run));
+        Ok(true)
+    }
+
+    fn list(&mut self, place: u64, run: Run) {
+        let places = &mut self.dropped_places;
+        places.start = if self.dropped == 0 {
+            place
+        } else {
+            places.start.min(place)
+        };
+        places.end = places.end.max(place + 1);
+        (self.dropped, self.dropped_in) = (self.dropped + 1, Some(run));
+    }
+
+    /// Has no input wait beyond `next_run`, after a wrong clock. Any of them may truly have been sent as
+    /// early as `earliest`, and counted since if this log is a backup.
+    pub(crate) fn go_back(
+        &mut self,
+        next_run: Run,
+        earliest: Stamp,
+        edit: &mut Edit,
+    ) -> Result<(), StoreError> {
+        self.stints.retain(|it| it.first < next_run);
+        if let Some(last) = self.stints.last_mut().filter(|it| it.last >= next_run) {
+            last.last = next_run - 1;
+        }
+        self.entered = None;
+        let sole_runs = &mut self.session.sole_runs;
+        sole_runs.end = sole_runs.end.min(earliest.run);
+        (self.readings.iter_mut().flatten()).for_each(|it| it.run = it.run.min(next_run));
+        let first = self.first_pending(edit)?;
+        for place in first..self.len {
+            if let Some(mut input) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
+                input.due = input.due.min(next_run.max(count(self.row.run)));
+                input.given.run = input.given.run.min(next_run);
+                input.since.run = input.since.run.min(earliest.run);
+                input.since.epoch = input.since.epoch.min(earliest.epoch);
+                edit.set(Record::Input(place), &input);
+            }
+        }
+        let replayed = self.replay(
+            first,
+            (next_run, None, None),
+            &mut Followed::default(),
+            edit,
+        );
+        replayed.map(|fits| assert!(fits, "they fitted in this order"))
+    }
+}
+
+fn keep_last<T>(items: &mut Vec<T>, most: usize) {
+    items.drain(..items.len().saturating_sub(most));
+}
+
+/// It may not fit a field.
+pub(crate) fn changed(total: u32, change: Change) -> i64 {
+    match change {
+        Change::Add(amount) => i64::from(total) + i64::from(amount),
+        Change::Subtract(amount) => i64::from(total) - i64::from(amount),
+        Change::Set(value) => value.into(),
+        Change::Clear => 0,
+    }
+}

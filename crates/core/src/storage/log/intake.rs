@@ -1,0 +1,313 @@
+//! Takes each input once, wherever and whenever it is sent again.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use super::Stamp;
+use super::follow::changed;
+use super::keeper::{Keeper, Standing};
+use super::records::{Given, KEYS_KEPT, Key, Logged, Session, State};
+use crate::book::count;
+use crate::storage::store::Edit;
+use crate::{
+    Ack, Change, Field, FieldKind, Input, InputNumber, Receipt, Record, Refusal, Run, StoreError,
+};
+
+const DAY_NS: u64 = 86_400 * 1_000_000_000;
+
+/// An input whose key has been looked up in the store. [`Inquiry`](crate::Inquiry) makes it.
+#[derive(Clone, Debug)]
+pub struct Screened {
+    pub(crate) input: Input,
+    /// The answer, if it is a repeat. That needs no clock and no write.
+    pub(crate) repeat: Option<Result<Ack, Refusal>>,
+    /// The first run that the station is shut out of.
+    pub(crate) shut_out_from: Option<Run>,
+    /// The first run of a coming epoch that begins a season.
+    pub(crate) new_season_from: Option<Run>,
+    /// Whether only a clock that is not proven says that its field is there yet.
+    pub(crate) is_field_unproven: bool,
+}
+
+impl Hash for Screened {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.input.field, self.input.change).hash(state);
+    }
+}
+
+impl Screened {
+    /// Has it refused unless it is a repeat, or a run before `run` can count it.
+    pub fn shut_out_from(self, run: Option<Run>) -> Self {
+        Screened {
+            shut_out_from: run,
+            ..self
+        }
+    }
+
+    /// Has it wait unless it is a repeat, if its field `is_unproven`.
+    pub fn await_proof(self, is_unproven: impl FnOnce(&str) -> bool) -> Self {
+        Screened {
+            is_field_unproven: is_unproven(&self.input.field),
+            ..self
+        }
+    }
+
+    /// Has a correction wait, unless a run before `run` can count it.
+    pub fn new_season_from(self, run: Option<Run>) -> Self {
+        Screened {
+            new_season_from: run,
+            ..self
+        }
+    }
+}
+
+impl Input {
+    /// The place of its field, and its change as rows hold it.
+    pub(crate) fn resolve(&self, fields: &[Field]) -> Result<(usize, Change), Refusal> {
+        let filled = || (fields.iter().enumerate()).filter(|it| it.1.kind != FieldKind::Memo);
+        let Some((place, field)) = filled().find(|(_, field)| field.name == self.field) else {
+            let known: Vec<String> = filled().map(|(_, it)| format!("`{}`", it.name)).collect();
+            return Err(Refusal::UnknownField {
+                field: self.field.clone(),
+                known: known.join(", "),
+            });
+        };
+        match self.change {
+            change if field.kind != change.kind() => Err(Refusal::WrongChange {
+                field: field.name.clone(),
+                takes: if field.kind == FieldKind::Tally {
+                    "add"
+                } else {
+                    "set"
+                },
+            }),
+            Change::Set(value) => match field.to_stored(value) {
+                Some(stored) => Ok((place, Change::Set(stored))),
+                None => Err(overflow(field)),
+            },
+            change => Ok((place, change)),
+        }
+    }
+
+    /// When it was first sent, if that was before `now`. A run that is still ahead came from a wrong
+    /// clock, and could have been any.
+    fn since(&self, now: Stamp) -> Option<Stamp> {
+        self.key.as_ref()?;
+        let resumed = self.receipt.as_ref().filter(|_| self.replaces.is_none());
+        let epoch = self.epoch.unwrap_or(0);
+        let unanswered = self.unanswered.map(|run| Stamp { epoch, run });
+        let since = resumed.map(Receipt::since).or(unanswered)?;
+        Some(if since.run > now.run {
+            Stamp::default()
+        } else {
+            since
+        })
+    }
+
+    /// When it was first acknowledged, if its client says that it was.
+    fn given(&self) -> Option<Given> {
+        let receipt = self.receipt.as_ref().filter(|it| it.number.is_some());
+        let runs = receipt
+            .map(|it| it.first_run)
+            .into_iter()
+            .chain(self.replaces);
+        let number = receipt.and_then(|it| it.number);
+        runs.min().map(|run| Given { run, number })
+    }
+}
+
+impl Keeper {
+    /// The answer to `input`, if the log has the `known` one under its key and that is not replaced.
+    pub fn repeat(&self, input: &Input, known: &Logged) -> Option<Result<Ack, Refusal>> {
+        let change = input.resolve(&self.log.fields).map(|it| it.1);
+        let is_replaced = Some(known.told.min(known.due)) <= input.replaces;
+        Some(match known.state {
+            _ if known.field != input.field || change != Ok(known.change) => {
+                Err(Refusal::KeyReused)
+            }
+            // This log may be a backup from before the loss. Its next commit tells.
+            State::Held if is_replaced && Some(known.due) > self.log.row.run => Err(Refusal::Busy),
+            State::Held => Ok(Ack::new(self.receipt(known, Receipt::default()), true)),
+            State::Dropped { is_void, .. } if is_void || is_replaced => return None,
+            State::Dropped { .. } => Err(Refusal::Unsettled),
+        })
+    }
+
+    /// Answers each request as it will be answered if the `edit` is saved. The driver has proven that
+    /// the clock has reached `sure_run`.
+    pub fn take_inputs(
+        &mut self,
+        requests: Vec<(u64, Screened)>,
+        (next_run, sure_run): (Run, Option<Run>),
+        edit: &mut Edit,
+    ) -> Result<Vec<(u64, Result<Ack, Refusal>)>, StoreError> {
+        self.open_session(edit);
+        self.log.session.sole_runs.end = next_run;
+        let (len, mut answers, mut has_settled) = (self.log.len, Vec::new(), false);
+        for (ticket, screened) in requests {
+            let key = screened.input.key.as_deref();
+            let known = key.map_or(Ok(None), |key| self.log.find_key(key, edit))?;
+            let repeat = (known.as_ref()).and_then(|it| self.repeat(&screened.input, &it.1));
+            let given = known.as_ref().map(|it| it.1.given);
+            let answer = repeat.unwrap_or_else(|| self.take(screened, given, next_run, edit));
+            if let Some((place, _)) = known.filter(|it| it.1.is_listed() && answer.is_ok()) {
+                self.log.settle(place, edit)?;
+                has_settled = true;
+            }
+            answers.push((ticket, answer));
+        }
+        if has_settled {
+            self.log.count_dropped(edit)?;
+        }
+        // A wrong clock must not make a day of it. One that has jumped leaves a station claiming.
+        if self.standing.term().is_some() || next_run <= count(sure_run) {
+            let runs_per_day = DAY_NS.div_ceil(self.fleet.timing().period_ns);
+            let before = next_run.saturating_sub(runs_per_day + 1);
+            // Faster than keys arrive, and never so many that a write is slow.
+            (self.log).expire((before, KEYS_KEPT), 2 * (self.log.len - len), edit)?;
+        }
+        if let Standing::Owner(term) = self.standing {
+            self.log.owned = Some((term, self.log.len));
+        }
+        Ok(answers)
+    }
+
+    fn open_session(&mut self, edit: &mut Edit) {
+        let ended = &self.log.session;
+        if ended.id == self.session {
+            return;
+        }
+        if ended.taken > 0 {
+            edit.set(Record::Session(ended.id), ended);
+        }
+        self.log.session = Session {
+            id: self.session,
+            first: self.log.len,
+            taken: 0,
+            sole_runs: self.sole_from..self.sole_from,
+            previous: (ended.taken > 0).then_some(ended.id).or(ended.previous),
+        };
+    }
+
+    /// Appends an input that the log does not hold, though it may have dropped one that was `given` then.
+    fn take(
+        &mut self,
+        screened: Screened,
+        given: Option<Given>,
+        run: Run,
+        edit: &mut Edit,
+    ) -> Result<Ack, Refusal> {
+        let (input, epoch) = (&screened.input, self.fleet.epoch());
+        let (field, change) = input.resolve(&self.log.fields)?;
+        let (now, given) = (Stamp { epoch, run }, given.into_iter().chain(input.given()));
+        let (since, given) = (input.since(now), given.min_by_key(|it| it.run));
+        if since.is_some_and(|since| self.is_unsettled(since, now, (field, change, given))) {
+            return Err(Refusal::Unsettled);
+        }
+        self.check_use(&screened, (field, given), run)?;
+        let (total, log) = (self.log.totals[field], &mut self.log);
+        match changed(total, change) {
+            // It fitted once, and its input's client may be away for any time.
+            ..0 if given.is_some() => return Err(Refusal::AwaitsInput),
+            ..0 => {
+                let (field, total) = (input.field.clone(), total.into());
+                return Err(Refusal::Underflow { field, total });
+            }
+            after if after > log.fields[field].stored_max().into() => {
+                return Err(overflow(&log.fields[field]));
+            }
+            after => log.set_total(run.max(count(log.row.run)), field, after as u32),
+        }
+        let number = InputNumber {
+            session: log.session.id,
+            serial: log.session.taken,
+        };
+        let logged = Logged {
+            number,
+            key: screened.input.key.map_or(Key::None, Key::Text),
+            field: screened.input.field,
+            change,
+            since: since.unwrap_or(now),
+            given: given.unwrap_or(Given {
+                run,
+                number: Some(number),
+            }),
+            told: log.last_due,
+            due: log.last_due,
+            state: State::Held,
+        };
+        if change.kind() == FieldKind::Reading {
+            log.readings[field] = Some(logged.given);
+        }
+        edit.set(Record::Input(log.len), &logged);
+        if let Some(hash) = logged.key.hash() {
+            edit.set(Record::Key(hash), &log.len);
+        }
+        (log.len, log.session.taken) = (log.len + 1, log.session.taken + 1);
+        let receipt = Receipt {
+            number: Some(number),
+            is_firsthand: since.is_none(),
+            ..Receipt::default()
+        };
+        Ok(Ack::new(self.receipt(&logged, receipt), false))
+    }
+
+    /// Whether a row may have an input that was first sent at `since`, or later hardware may. A claimant
+    /// takes nothing that its recovery might drop. Nor is a reading or a correction taken that may be
+    /// out of its place, until its client has asked.
+    fn is_unsettled(
+        &self,
+        since: Stamp,
+        now: Stamp,
+        (field, change, given): (usize, Change, Option<Given>),
+    ) -> bool {
+        let is_past = since.run < now.run || since.epoch < now.epoch && self.is_newcomer();
+        let overtaken_in = match change {
+            Change::Add(_) => None,
+            Change::Subtract(_) => self.log.season_from,
+            Change::Set(_) | Change::Clear => self.log.readings[field].map(|it| it.run),
+        };
+        self.log.is_within_horizon(since)
+            || since.epoch > now.epoch
+            || is_past && self.standing.term().is_none()
+            || given.is_none() && Some(since.run) <= overtaken_in
+    }
+
+    /// Refuses an input that no run should count.
+    fn check_use(
+        &self,
+        screened: &Screened,
+        (field, given): (usize, Option<Given>),
+        run: Run,
+    ) -> Result<(), Refusal> {
+        let (log, has_come) = (&self.log, |from: Option<Run>| {
+            from.is_some_and(|it| it <= run)
+        });
+        let is_recovering = self.standing.term().is_none();
+        let is_season_over = log.season < self.fleet.season() || has_come(screened.new_season_from);
+        match (screened.input.change, given) {
+            _ if has_come(screened.shut_out_from) => Err(Refusal::ShutOut),
+            _ if screened.is_field_unproven => Err(Refusal::UnprovenField),
+            // Neither a log that may be old nor a season that is over can tell whether it fits.
+            (Change::Subtract(_), _) if is_recovering || is_season_over => Err(Refusal::Busy),
+            (Change::Subtract(_), Some(given)) if Some(given.run) <= log.season_from => {
+                Err(Refusal::SeasonClosed)
+            }
+            (Change::Set(_) | Change::Clear, Some(_)) if is_recovering => Err(Refusal::Busy),
+            (Change::Set(_) | Change::Clear, Some(given))
+                if log.readings[field].is_some_and(|last| !given.follows(last)) =>
+            {
+                Err(Refusal::Superseded)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn overflow(field: &Field) -> Refusal {
+    Refusal::Overflow {
+        field: field.name.clone(),
+        max: field.max(),
+    }
+}

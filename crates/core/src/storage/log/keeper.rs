@@ -1,0 +1,332 @@
+//! One start's work on the log: what it signs its entries with, and the steps that change either.
+
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use super::follow::Sight;
+use super::{Log, Stamp, Stint, Writer};
+use crate::algorithms::{Values, shown};
+use crate::book::claim::{Basis, Claim, EarlierClaims, Salt, named};
+use crate::book::count;
+use crate::storage::store::Edit;
+use crate::wire::mix::mix;
+use crate::{Fleet, InputNumber, Outcome, Recovery, Run, StationId, StoreError, Time};
+
+/// The log, and how the process stands with its row. It changes only by a write.
+#[derive(Clone)]
+pub(crate) struct Keeper {
+    pub fleet: Arc<Fleet>,
+    pub id: StationId,
+    pub log: Log,
+    pub standing: Standing,
+    /// The session of the next input. Salts follow from it.
+    pub session: u64,
+    /// No other start has taken an input with this first run or a later one.
+    pub sole_from: Run,
+    /// Whether the store was older than the log at this start, until the rover has recovered.
+    pub was_put_back: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Standing {
+    /// It owns the row in this term, as far as its last commit shows.
+    Owner(Run),
+    /// It has claimed the row from the run after `since`. A folder's first start, before any run, `is_first`.
+    Claimant {
+        salt: Salt,
+        since: Option<Run>,
+        is_first: bool,
+    },
+}
+
+/// What has happened at the node. Each step waits its turn for the disk.
+#[derive(Clone)]
+pub(crate) enum Step {
+    /// The first reading of the clock, or the first after a sleep. Anything may have happened meanwhile.
+    Wake {
+        time: Time,
+        is_first: bool,
+    },
+    /// The next epoch, with a fresh salt.
+    Adopt(Arc<Fleet>, u64),
+    /// The clock was wrong beyond this time, and may have been from that run on.
+    GoBack(Time, Run),
+    Enter(Run),
+    /// A run's end, with what it says of the rover if it committed.
+    End(Box<Outcome>, Option<Box<Sight>>),
+    /// Takes dropped inputs off the list, for the client with this ticket.
+    Settle(u64, Vec<InputNumber>),
+}
+
+/// What the steps of one write leave to be told.
+#[derive(Clone, Default)]
+pub(crate) struct Ended {
+    pub outcomes: Vec<Outcome>,
+    /// The runs whose row does not fit a field together with the pending inputs.
+    pub overflows: Vec<Run>,
+    pub settled: Vec<u64>,
+}
+
+impl Hash for Keeper {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.log, self.standing, self.was_put_back).hash(state);
+    }
+}
+
+impl Hash for Step {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        core::mem::discriminant(self).hash(state);
+        match self {
+            Step::Wake { time, .. } | Step::GoBack(time, _) => time.hash(state),
+            Step::Enter(run) => run.hash(state),
+            Step::End(outcome, sight) => (outcome, sight).hash(state),
+            Step::Adopt(..) | Step::Settle(..) => {}
+        }
+    }
+}
+
+impl Standing {
+    pub fn writer(self) -> Writer {
+        match self {
+            Standing::Owner(term) => Writer::Term(term),
+            Standing::Claimant { salt, .. } => Writer::Claim(salt),
+        }
+    }
+
+    /// The term that it owns, or will if it is ever counted.
+    pub fn term(self) -> Option<Run> {
+        match self {
+            Standing::Owner(term) => Some(term),
+            Standing::Claimant { is_first, .. } => is_first.then_some(0),
+        }
+    }
+}
+
+impl Keeper {
+    pub fn new(fleet: Arc<Fleet>, id: StationId, log: Log, salt: u64, is_first: bool) -> Self {
+        let mut keeper = Keeper {
+            session: mix(mix(salt, id.into()), log.session.id),
+            fleet,
+            id,
+            log,
+            standing: Standing::Owner(0),
+            sole_from: Run::MAX,
+            was_put_back: false,
+        };
+        keeper.claim_after(None, is_first);
+        keeper
+    }
+
+    /// Draws a salt that no receipt has yet, and numbers inputs afresh.
+    fn claim_after(&mut self, since: Option<Run>, is_first: bool) {
+        self.end_session(count(since));
+        self.standing = Standing::Claimant {
+            salt: mix(self.session, 0) as Salt,
+            since,
+            is_first,
+        };
+    }
+
+    /// Gives no number of this session again, since another disk may have.
+    pub fn end_session(&mut self, run: Run) {
+        self.session = mix(self.session, run);
+    }
+
+    /// Its values in `run`, if the log has that entry.
+    pub fn entry(&self, run: Run) -> Option<Values> {
+        let stint = self.log.stints.last()?;
+        let is_logged = (stint.writer, self.log.entered) == (self.standing.writer(), Some(run));
+        is_logged.then_some(self.log.entry)
+    }
+
+    /// Its claim in `run`, for an entry that names the run that it has `committed`.
+    pub fn claim(&self, run: Run, committed: Option<Run>) -> Option<Claim> {
+        let Standing::Claimant { salt, is_first, .. } = self.standing else {
+            return None;
+        };
+        let (stints, commits) = (&self.log.stints, count(committed));
+        let owned = stints
+            .iter()
+            .rfind(|it| matches!(it.writer, Writer::Term(_)));
+        let own = stints.iter().find(|it| it.writer == Writer::Claim(salt));
+        let earlier = stints.iter().rev().find_map(|it| match it.writer {
+            Writer::Claim(other) if other != salt => Some(EarlierClaims {
+                salt: other,
+                age: Some(named(run - it.last)).filter(|&age| Run::from(age) == run - it.last)?,
+                runs: named(it.last + 1 - it.first),
+            }),
+            _ => None,
+        });
+        let basis = Basis {
+            is_first,
+            owned: named(owned.map_or(0, |it| (it.last + 1).saturating_sub(commits))),
+            claimed: named(own.map_or(0, |it| run - it.first)),
+            earlier,
+        };
+        Some(Claim {
+            salt,
+            is_newcomer: self.is_newcomer(),
+            basis: Some(basis).filter(|_| committed == self.log.followed),
+        })
+    }
+
+    /// Whether the log began on this hardware, which joined late and has yet to be counted.
+    pub fn is_newcomer(&self) -> bool {
+        let joined = self.fleet.joined(self.id);
+        self.log.joined == joined && self.log.row.epoch < joined
+    }
+
+    pub fn take_step(
+        &mut self,
+        step: Step,
+        edit: &mut Edit,
+        ended: &mut Ended,
+    ) -> Result<(), StoreError> {
+        match step {
+            Step::Wake { time, is_first } => {
+                self.sole_from = if is_first { 0 } else { time.next_run() + 1 };
+                self.log.is_new |= is_first;
+                // Marks that a first start has given stay true.
+                if !is_first {
+                    self.claim_after(time.run(), false);
+                }
+            }
+            Step::Adopt(fleet, salt) => {
+                self.log.adopt(fleet.fields());
+                self.fleet = fleet;
+                self.end_session(salt);
+            }
+            Step::GoBack(time, run) => {
+                let epoch = self.fleet.epoch();
+                (self.log).go_back(time.next_run(), Stamp { epoch, run }, edit)?;
+                self.claim_after(time.run(), false);
+            }
+            Step::Enter(run) => self.enter(run),
+            Step::End(mut outcome, sight) => {
+                self.end(&mut outcome, sight.as_deref(), edit, ended)?;
+                ended.outcomes.push(*outcome);
+            }
+            Step::Settle(ticket, numbers) => {
+                for number in numbers {
+                    if let Some(place) = self.log.place_of_number(number, edit)? {
+                        self.log.settle(place, edit)?;
+                    }
+                }
+                self.log.count_dropped(edit)?;
+                ended.settled.push(ticket);
+            }
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, run: Run) {
+        let (log, writer, epoch) = (&mut self.log, self.standing.writer(), self.fleet.epoch());
+        assert!(log.last_due <= run + 1, "an input is due in the next run");
+        (log.entered, log.entry) = match log.last_due > run {
+            true => (Some(run), log.earlier_totals),
+            false => (Some(run), log.totals),
+        };
+        match log.stints.last_mut() {
+            Some(it) if (it.writer, it.epoch) == (writer, epoch) => it.last = run,
+            _ => log.stints.push(Stint {
+                writer,
+                epoch,
+                first: run,
+                last: run,
+            }),
+        }
+    }
+
+    /// Completes `outcome`, which says whether the carrier has heard a copy.
+    fn end(
+        &mut self,
+        outcome: &mut Outcome,
+        sight: Option<&Sight>,
+        edit: &mut Edit,
+        ended: &mut Ended,
+    ) -> Result<(), StoreError> {
+        let run = outcome.run;
+        outcome.recovering = self.standing.term().is_none();
+        if outcome.clone_heard {
+            self.claim_after(Some(run), false);
+        }
+        let Some(sight) = sight else {
+            return Ok(());
+        };
+        let (is_own, is_granted) = (self.log.has_row(sight), self.is_granted(sight));
+        outcome.clone_heard |= self.shows_copy(sight, is_own);
+        let is_overtaken = !is_own || Some(sight.row.term()) > self.standing.term();
+        if is_overtaken && !is_granted && self.standing.term().is_some() {
+            self.claim_after(Some(run), false);
+        }
+        // Only a claim that is granted leads over a gap, so one that counts always goes on from the row's log.
+        if !is_own && !is_granted {
+            return Ok(());
+        }
+        let (mut log, mut trial) = (self.log.clone(), Edit::of(edit));
+        let Some(followed) = log.follow(sight, &mut trial)? else {
+            ended.overflows.push(run);
+            self.claim_after(Some(run), false);
+            return Ok(());
+        };
+        let (changes, fields) = (trial.changes, &log.fields);
+        edit.changes.extend(changes);
+        (outcome.dropped, outcome.void) = (followed.dropped, followed.void);
+        if is_own && sight.row.name.run == Some(run) && outcome.decision.is_some() {
+            outcome.counted = Some(shown(fields, sight.row.values).collect());
+        }
+        if let Standing::Claimant { since, .. } = self.standing
+            && is_granted
+        {
+            let is_recovery = outcome.recovering || followed.gap.is_some();
+            outcome.recovery = is_recovery.then(|| {
+                Box::new(Recovery {
+                    since_run: since,
+                    restored_through: (log.row.run.filter(|&it| it < run)).or(self.log.row.run),
+                    disk_was_old: self.was_put_back
+                        || followed.gap.is_some_and(|it| !it.is_handover),
+                    was_replaced: followed.gap.is_some_and(|it| it.is_handover),
+                    input: shown(fields, log.totals).collect(),
+                })
+            });
+            (self.standing, self.was_put_back) = (Standing::Owner(sight.row.term()), false);
+        }
+        if outcome.counted.is_some() || outcome.recovery.is_some() {
+            outcome.fields = fields.iter().map(|it| it.name.clone()).collect();
+        }
+        self.log = log;
+        // A term that begins with a gap has put no mark on a receipt yet.
+        if followed.dropped > 0 && followed.gap.is_none() {
+            self.claim_after(Some(run), false);
+        }
+        Ok(())
+    }
+
+    /// Whether the run in `sight` grants the claim that this start made in it.
+    fn is_granted(&self, sight: &Sight) -> bool {
+        let (Standing::Claimant { salt, .. }, name) = (self.standing, sight.row.name) else {
+            return false;
+        };
+        let is_counted = name.run == Some(sight.run) && name.salt.is_of(salt);
+        self.entry(sight.run).is_some()
+            && (sight.claim == Some(salt) || is_counted && self.log.has_row(sight))
+    }
+
+    /// Whether another start has written or claimed the row in a run that this log entered too. In an
+    /// earlier epoch, that may have been other hardware.
+    fn shows_copy(&self, sight: &Sight, is_own: bool) -> bool {
+        let (row, epoch) = (sight.row, self.fleet.epoch());
+        let mut stints = self.log.stints.iter().filter(|it| it.epoch == epoch);
+        stints.any(|it| {
+            let is_outclaimed = match it.writer {
+                Writer::Term(_) => it.has_run(row.term().checked_sub(1)),
+                Writer::Claim(salt) => {
+                    it.last == sight.run && sight.claim.is_some_and(|it| it != salt)
+                }
+            };
+            is_outclaimed || !is_own && it.has_run(row.name.run)
+        })
+    }
+}

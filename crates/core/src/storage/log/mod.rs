@@ -1,0 +1,246 @@
+//! A rover's one log of its inputs and its entries.
+//!
+//! The [`intake`] appends each [`input`] once. The [`keeper`] logs each entry before it is sent, and
+//! after each commit the log [`follow`]s the row. A [`fate`] is looked up in the log's [`records`], and
+//! failing that in the marks on the client's [`receipt`]. It is never guessed.
+//!
+//! 1. The entry of a run is the row's values, with the held inputs that are due after the row's run
+//!    and by that one. Those are *pending*. Every other held input is counted.
+//! 2. An input that the row has and the log lacks was first sent within the horizon. So the log takes
+//!    no unknown key from within it, and keeps no pending input from within it.
+//! 3. A start that drops an input never writes the row again under the same term or salt. So a
+//!    receipt's mark stays true.
+
+pub(crate) mod fate;
+pub(crate) mod follow;
+pub(crate) mod input;
+pub(crate) mod intake;
+pub(crate) mod keeper;
+pub(crate) mod receipt;
+pub(crate) mod records;
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use self::records::{Given, Session};
+use crate::algorithms::{Values, by_field, places, rearranged};
+use crate::book::claim::Salt;
+use crate::book::entry::clear;
+use crate::book::handovers::Handover;
+use crate::book::rows::Name;
+use crate::{Field, FieldKind, Fleet, MAX_FIELDS, Run, StoreError, dropped_field};
+
+/// When something happened at a station. Hardware that waits to join is in a later epoch than the
+/// hardware in service, whatever the run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The station's epoch.
+    pub epoch: u32,
+    /// For a sending, the next run to start.
+    pub run: Run,
+}
+
+impl Stamp {
+    /// Whether a row that was written then could hold an input that was first sent at `since`.
+    pub fn covers(self, since: Stamp) -> bool {
+        self.join(since) == self
+    }
+
+    pub(crate) fn join(self, other: Stamp) -> Stamp {
+        Stamp {
+            epoch: self.epoch.max(other.epoch),
+            run: self.run.max(other.run),
+        }
+    }
+
+    pub(crate) fn of(row: Name) -> Option<Stamp> {
+        let epoch = row.epoch;
+        row.run.map(|run| Stamp { epoch, run })
+    }
+}
+
+/// The head of the log, and the second part of [`Record::Log`](crate::Record). Its size does not grow with the inputs.
+#[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
+pub struct Log {
+    /// What its values are of.
+    pub fields: Vec<Field>,
+    /// The epoch in which the hardware joined that began it.
+    pub joined: u32,
+    /// Whether it began at its folder's first start, and has followed no row since.
+    pub is_new: bool,
+    /// The latest row that it knows to be counted.
+    pub row: Name,
+    /// That row's values, with no tallies once their season is closed.
+    #[serde(with = "by_field")]
+    pub base: Values,
+    /// The last commit after which it followed the row.
+    pub followed: Option<Run>,
+    /// The season of its values.
+    pub season: u32,
+    /// The run in which it entered that season, unless it is the first.
+    pub season_from: Option<Run>,
+    /// The base with every pending input.
+    #[serde(with = "by_field")]
+    pub totals: Values,
+    /// No input is due after this run.
+    pub last_due: Run,
+    /// The totals without the inputs that are due in that run.
+    #[serde(with = "by_field")]
+    pub earlier_totals: Values,
+    /// The entries since `followed`, oldest first.
+    pub stints: Vec<Stint>,
+    /// The run of the last of them, if its values are known.
+    pub entered: Option<Run>,
+    /// Those values.
+    #[serde(with = "by_field")]
+    pub entry: Values,
+    /// The last term in which it owned the row, and its length when that ended.
+    pub owned: Option<(Run, u64)>,
+    /// The place of the next input.
+    pub len: u64,
+    /// The keys before this place have expired.
+    pub kept_from: u64,
+    /// Those before this one are erased.
+    pub erased_to: u64,
+    /// The latest session.
+    pub session: Session,
+    /// Covers each input that a row may have, and whose key the log may lack.
+    pub horizon: Option<Stamp>,
+    /// The last row that it wrote.
+    pub member: Option<Stamp>,
+    /// The latest rows that it found and had not written, oldest first.
+    pub gaps: Vec<Gap>,
+    /// What the books have noted of its row, as far as it has followed that.
+    pub handovers: Vec<Handover>,
+    /// The row's run at each new season, and on each side of each gap. They name the runs that counted
+    /// an input where no outcome does.
+    pub last_rows: Vec<Run>,
+    /// When each reading was last given, or may have been.
+    #[serde(with = "by_field")]
+    pub readings: [Option<Given>; MAX_FIELDS],
+    /// How many dropped inputs nobody has settled.
+    pub dropped: u64,
+    /// The last commit that dropped any.
+    pub dropped_in: Option<Run>,
+    /// They are all among these places.
+    pub dropped_places: core::ops::Range<u64>,
+}
+
+/// How one start signs its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Writer {
+    /// As the row's owner in this term.
+    Term(Run),
+    /// As a claimant with this salt.
+    Claim(Salt),
+}
+
+/// The entries of one writer in one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stint {
+    /// Who made them.
+    pub writer: Writer,
+    /// Their epoch.
+    pub epoch: u32,
+    /// The run of the first.
+    pub first: Run,
+    /// The run of the last.
+    pub last: Run,
+}
+
+/// A row that another log wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Gap {
+    /// The row.
+    pub row: Name,
+    /// The last run that is known to have counted this log before.
+    pub after: Option<Run>,
+    /// An input that was due before this run may have been counted in another season than the row's.
+    pub named_from: Run,
+    /// Whether a handover says that other hardware wrote it.
+    pub is_handover: bool,
+}
+
+impl Stint {
+    pub(crate) fn has_run(&self, run: Option<Run>) -> bool {
+        (Some(self.first)..=Some(self.last)).contains(&run)
+    }
+}
+
+impl Log {
+    /// Whether its totals go on from the row with this name. An earlier row than its own comes back only
+    /// if every store is put back, and the log then stays as it is.
+    pub(crate) fn has(&self, row: Name) -> bool {
+        let wrote = |it: &Stint| match it.writer {
+            // Any other owner in these runs would have a later term.
+            Writer::Term(term) => row.salt.is_none() && row.term <= term,
+            Writer::Claim(salt) => row.salt.is_of(salt),
+        };
+        row.run <= self.row.run || (self.stints.iter()).any(|it| it.has_run(row.run) && wrote(it))
+    }
+
+    pub(crate) fn is_within_horizon(&self, since: Stamp) -> bool {
+        self.horizon.is_some_and(|it| it.covers(since))
+    }
+
+    pub(crate) fn raise_horizon(&mut self, to: Stamp) {
+        self.horizon = Some(self.horizon.map_or(to, |it| it.join(to)));
+    }
+
+    /// Sets a total, for an input that is `due` no earlier than any other.
+    pub(crate) fn set_total(&mut self, due: Run, field: usize, total: u32) {
+        assert!(due >= self.last_due && Some(due) > self.row.run);
+        if due > self.last_due {
+            (self.last_due, self.earlier_totals) = (due, self.totals);
+        }
+        self.totals[field] = total;
+    }
+
+    pub(crate) fn place_of(&self, field: &str) -> Option<usize> {
+        self.fields.iter().position(|it| it.name == field)
+    }
+
+    /// The totals, by the places of `fields`.
+    pub(crate) fn totals_of(&self, fields: &[Field]) -> Values {
+        rearranged(&self.totals, &places(&self.fields, fields))
+    }
+
+    /// Fails if `fleet` cannot hold its inputs.
+    pub(crate) fn check_fields(&self, fleet: &Fleet) -> Result<(), StoreError> {
+        refuse(fleet.dropped_field(&self.filled()))
+    }
+
+    /// Fails if an input is in a field that `earlier` lacks, whatever that fleet has taken back.
+    pub(crate) fn check_return_to(&self, earlier: &Fleet) -> Result<(), StoreError> {
+        refuse(dropped_field(&self.filled(), earlier.fields()))
+    }
+
+    fn filled(&self) -> Vec<Field> {
+        let fields = self.fields.iter().zip(self.totals);
+        Vec::from_iter(fields.filter(|it| it.1 != 0).map(|it| it.0.clone()))
+    }
+
+    /// Moves each of `fields` to its place. A memo is no input, so it is dropped.
+    pub(crate) fn adopt(&mut self, fields: &[Field]) {
+        let places = places(&self.fields, fields);
+        for values in [
+            &mut self.base,
+            &mut self.totals,
+            &mut self.earlier_totals,
+            &mut self.entry,
+        ] {
+            *values = rearranged(values, &places);
+            clear(values, fields, FieldKind::Memo);
+        }
+        self.readings = rearranged(&self.readings, &places);
+        self.fields = fields.to_vec();
+    }
+}
+
+pub(crate) fn refuse(dropped: Option<&Field>) -> Result<(), StoreError> {
+    dropped.map_or(Ok(()), |Field { name, .. }| {
+        let whose = format!("an algorithm with other fields, such as `{name}`");
+        Err(StoreError::Foreign(whose))
+    })
+}

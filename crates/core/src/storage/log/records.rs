@@ -1,0 +1,287 @@
+//! The log's inputs on the disk, and how one is found: by its number for good, and by its key for at
+//! least a day. None is held in memory.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+use core::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Log, Stamp};
+use crate::storage::store::{Edit, encode, load, require};
+use crate::{Change, InputNumber, Record, Run, Store, StoreError};
+
+/// A station remembers at least so many keys, however old they are.
+pub const KEYS_KEPT: u64 = 1 << 20;
+
+/// The value of a [`Record::Input`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Logged {
+    /// Its number.
+    pub number: InputNumber,
+    /// Its key.
+    pub key: Key,
+    /// Its field's name.
+    pub field: String,
+    /// With a reading's value as rows hold it.
+    pub change: Change,
+    /// Its first sending. One that takes the place of a lost input begins afresh.
+    pub since: Stamp,
+    /// Its very first sending, which orders readings, and ties a correction to its season.
+    pub given: Given,
+    /// The first run, as it was acknowledged.
+    pub told: Run,
+    /// The first run whose entry holds it. That is earlier after a wrong clock, and later for hardware
+    /// that had to wait for its id.
+    pub due: Run,
+    /// Whether it is still held.
+    pub state: State,
+}
+
+/// How a client names an input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Key {
+    /// It gave no key.
+    None,
+    /// The key.
+    Text(String),
+    /// The first bytes of the key's BLAKE3, where nothing more is known.
+    Hash([u8; 16]),
+}
+
+/// Whether an input is still held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    /// It is counted or pending.
+    Held,
+    /// This log will never enter it.
+    Dropped {
+        /// The commit that dropped it.
+        run: Run,
+        /// Whether it is sure not to be in the row.
+        is_void: bool,
+        /// Whether it has been sent again or given up, and so is no longer listed.
+        is_settled: bool,
+    },
+}
+
+/// When an input was first acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Given {
+    /// Its first run then.
+    pub run: Run,
+    /// Its number then, if that is known.
+    pub number: Option<InputNumber>,
+}
+
+/// The inputs of one start, up to any failed write or pause. Each that has ended is a [`Record::Session`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Session {
+    /// Its part of their numbers.
+    pub id: u64,
+    /// The place of the first.
+    pub first: u64,
+    /// How many it took.
+    pub taken: u64,
+    /// The first runs for which no other start can have taken an input.
+    pub sole_runs: Range<Run>,
+    /// The one before.
+    pub previous: Option<u64>,
+}
+
+/// Numbers bear on no entry, vote or result.
+impl Hash for Session {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
+
+impl Hash for Given {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.run.hash(state);
+    }
+}
+
+impl Given {
+    /// Whether it is sure not to have come before `other`.
+    pub(crate) fn follows(self, other: Given) -> bool {
+        let numbers = self.number.zip(other.number);
+        let is_later = numbers.is_some_and(|(a, b)| a.session == b.session && a.serial >= b.serial);
+        self.run > other.run || self.run == other.run && is_later
+    }
+}
+
+impl Key {
+    /// What the log files it under.
+    pub(crate) fn hash(&self) -> Option<u64> {
+        self.digest().map(short)
+    }
+
+    fn digest(&self) -> Option<[u8; 16]> {
+        match self {
+            Key::None => None,
+            Key::Text(text) => Some(digest(text)),
+            Key::Hash(digest) => Some(*digest),
+        }
+    }
+
+    pub(crate) fn is(&self, key: &str) -> bool {
+        match self {
+            Key::Text(text) => text == key,
+            _ => self.digest() == Some(digest(key)),
+        }
+    }
+}
+
+fn digest(key: &str) -> [u8; 16] {
+    blake3::hash(key.as_bytes()).as_bytes().as_chunks().0[0]
+}
+
+fn short(digest: [u8; 16]) -> u64 {
+    u64::from_le_bytes(digest.as_chunks().0[0])
+}
+
+pub(crate) fn hash_key(key: &str) -> u64 {
+    short(digest(key))
+}
+
+/// The [`Record::Key`] that leads to a [`Record::Input`], if that has a key.
+pub fn index_of((record, bytes): &(Record, Vec<u8>)) -> Option<(Record, Vec<u8>)> {
+    let Record::Input(place) = record else {
+        return None;
+    };
+    let hash = record.decode::<Logged>(bytes).ok()?.key.hash()?;
+    Some(encode(Record::Key(hash), place))
+}
+
+impl Log {
+    /// The input at `place`. A write that failed, or is under way, may have left a later state there.
+    pub(crate) fn get(&self, place: u64, store: &dyn Store) -> Result<Option<Logged>, StoreError> {
+        let mut logged = load::<Logged>(store, Record::Input(place))?.filter(|_| place < self.len);
+        if let Some(it) = &mut logged
+            && matches!(it.state, State::Dropped { run, is_settled: false, .. } if Some(run) > self.dropped_in)
+        {
+            it.state = State::Held;
+        }
+        Ok(logged)
+    }
+
+    /// The latest input whose key has this `hash`, and its place.
+    pub(crate) fn find(
+        &self,
+        hash: u64,
+        store: &dyn Store,
+    ) -> Result<Option<(u64, Logged)>, StoreError> {
+        let Some(place) = load(store, Record::Key(hash))? else {
+            return Ok(None);
+        };
+        let logged = self.get(place, store)?;
+        Ok((logged.filter(|it| it.key.hash() == Some(hash))).map(|it| (place, it)))
+    }
+
+    pub(crate) fn find_key(
+        &self,
+        key: &str,
+        store: &dyn Store,
+    ) -> Result<Option<(u64, Logged)>, StoreError> {
+        let found = self.find(hash_key(key), store)?;
+        Ok(found.filter(|it| it.1.key.is(key)))
+    }
+
+    /// The place of the input with this `number`, if the log has taken it.
+    pub(crate) fn place_of_number(
+        &self,
+        number: InputNumber,
+        store: &dyn Store,
+    ) -> Result<Option<u64>, StoreError> {
+        let session = match number.session == self.session.id {
+            true => Some(self.session.clone()),
+            false => load::<Session>(store, Record::Session(number.session))?,
+        };
+        Ok((session.filter(|it| number.serial < it.taken)).map(|it| it.first + number.serial))
+    }
+
+    /// Whether the log is sure to have taken every input that was acknowledged with `first_run`.
+    pub(crate) fn has_all(&self, first_run: Run, store: &dyn Store) -> Result<bool, StoreError> {
+        let mut session = self.session.clone();
+        while let Some(previous) = session.previous
+            && first_run < session.sole_runs.start
+        {
+            session = require(store, Record::Session(previous))?;
+        }
+        Ok(session.sole_runs.contains(&first_run))
+    }
+
+    /// The place before which no input is pending.
+    pub(crate) fn first_pending(&self, store: &dyn Store) -> Result<u64, StoreError> {
+        for place in (self.kept_from..self.len).rev() {
+            match self.get(place, store)? {
+                Some(it) if it.state != State::Held || Some(it.due) > self.row.run => {}
+                _ => return Ok(place + 1),
+            }
+        }
+        Ok(self.kept_from)
+    }
+
+    /// Takes a dropped input off the list.
+    pub(crate) fn settle(&mut self, place: u64, edit: &mut Edit) -> Result<(), StoreError> {
+        if let Some(mut logged) = self.get(place, edit)?
+            && let State::Dropped { is_settled, .. } = &mut logged.state
+        {
+            *is_settled = true;
+            edit.set(Record::Input(place), &logged);
+        }
+        Ok(())
+    }
+
+    /// Counts the listed inputs afresh, since a write that failed may have settled some.
+    pub(crate) fn count_dropped(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        let (mut first, mut listed) = (None, 0);
+        for place in self.dropped_places.clone() {
+            if self.get(place, store)?.is_some_and(|it| it.is_listed()) {
+                (first, listed) = (first.or(Some(place)), listed + 1);
+            }
+        }
+        self.dropped_places.start = first.unwrap_or(self.dropped_places.end);
+        self.dropped = listed;
+        Ok(())
+    }
+
+    /// Lets up to `most` counted inputs go that were due before run `before`, and that `kept` others
+    /// have followed. Dropped ones stay, so that their numbers are not taken for counted.
+    pub(crate) fn expire(
+        &mut self,
+        (before, kept): (Run, u64),
+        most: u64,
+        edit: &mut Edit,
+    ) -> Result<(), StoreError> {
+        // Only what a saved horizon covers is erased, since this write may land and be told as failed.
+        for place in self.erased_to..self.kept_from {
+            if let Some(logged) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
+                edit.erase(Record::Input(place));
+                if let Some(key) = logged.key.hash().map(Record::Key)
+                    && load(edit, key)? == Some(place)
+                {
+                    edit.erase(key);
+                }
+            }
+        }
+        self.erased_to = self.kept_from;
+        for place in self.kept_from..self.len.saturating_sub(kept).min(self.kept_from + most) {
+            if let Some(logged) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
+                if logged.due >= before || Some(logged.due) > self.row.run {
+                    break;
+                }
+                let (epoch, run) = (logged.since.epoch, logged.due);
+                self.raise_horizon(Stamp { epoch, run });
+            }
+            self.kept_from = place + 1;
+        }
+        Ok(())
+    }
+}
+
+impl Logged {
+    pub(crate) fn is_listed(&self) -> bool {
+        matches!(self.state, State::Dropped { is_settled, .. } if !is_settled)
+    }
+}
