@@ -1,5 +1,6 @@
 use alloc::sync::Arc;
 
+use super::claim::{Basis, Claim, EarlierClaims};
 use super::*;
 use crate::algorithms::Values;
 use crate::fleet::lengths::room::entry_room;
@@ -42,7 +43,18 @@ fn entry(book: &Book, tally: u32, priority: u32) -> Entry {
         book: book.run().map(current),
         caveat: None,
         values,
-        birthmark: None,
+    }
+}
+
+/// That of a rover on a sound disk, whose owner entered the run after its last commit.
+fn claim(salt: u64) -> Claim {
+    Claim {
+        salt: salt as u16,
+        is_newcomer: false,
+        basis: Some(Basis {
+            owned: 1,
+            ..Basis::default()
+        }),
     }
 }
 
@@ -57,7 +69,7 @@ fn season(tally_bits: u32, room: usize) -> (usize, usize) {
         let is_up = |&id: &StationId| draw(id) % 20 != 0;
         let entries = (0..ROVERS).filter(is_up).map(|id| {
             let (tally, priority) = (draw(id) >> (64 - tally_bits), draw(id) >> 8 & 127);
-            let claim = must_claim[usize::from(id)].then_some(draw(id) as u16);
+            let claim = must_claim[usize::from(id)].then_some(claim(draw(id)));
             let entry = entry(&book, tally as u32, priority as u32);
             (id, Entry { claim, ..entry })
         });
@@ -70,7 +82,7 @@ fn season(tally_bits: u32, room: usize) -> (usize, usize) {
             motion
         );
         for (id, must) in (0..).zip(&mut must_claim) {
-            *must = !is_up(&id) || *must && motion.claim(id).is_none();
+            *must = !is_up(&id) || *must && motion.book.row(id).name.run != Some(run);
         }
         let decision;
         (book, decision) = motion.settle(&fleet);
@@ -85,35 +97,35 @@ fn season(tally_bits: u32, room: usize) -> (usize, usize) {
 }
 
 #[test]
-fn a_motion_fits_its_room_and_loses_no_member_even_with_every_value_at_its_full_width() {
+fn a_motion_fits_its_room_or_an_eighth_more_at_full_width_and_loses_no_member() {
     let room = fleet(&["census"]).class().motion_room();
     for bits in [10, 20, 32] {
         let [(longest, fewest), (unbounded, most)] = [room, usize::MAX].map(|it| season(bits, it));
         println!("{bits} bits: {longest} of {room} bytes, and {unbounded} with no bound");
-        assert!(longest <= room && (bits < 32 || unbounded > room));
+        assert!(longest <= room + usize::from(bits == 32) * room / 8);
         assert_eq!(fewest, most);
     }
 }
 
 #[test]
-fn a_first_motion_keeps_as_much_of_each_birthmark_as_it_has_room_for() {
+fn a_first_motion_keeps_as_much_of_each_salt_as_it_has_room_for() {
     let fleet = fleet(&["census"]);
     let (base, room) = (Book::new(&fleet), fleet.class().motion_room());
-    for (tally_bits, least_bits) in [(8, 16), (24, 16), (32, 8)] {
-        let birthmark = |id: StationId| entry::birthmark(mix(2, id.into()));
+    for (tally_bits, least_bits) in [(8, 16), (23, 16), (32, 7)] {
+        let first = |id: StationId| claim(mix(2, id.into()));
         let entries = Vec::from_iter((0..ROVERS).map(|id| {
             let draw = mix(1, id.into());
             let mut entry = entry(&base, (draw >> (64 - tally_bits)) as u32, draw as u32 & 127);
-            entry.birthmark = Some(birthmark(id));
+            entry.claim = Some(first(id));
             (id, entry)
         }));
         let motion = Motion::draft(&fleet, 0, papers(&base, &entries), room).unwrap();
         let bytes = motion.to_bytes(&fleet);
         assert!(bytes.len() <= room + room / 8);
         let book = Motion::from_bytes(&fleet, &bytes).unwrap().book;
-        assert!((0..ROVERS).all(|id| book.row(id).has_birthmark(birthmark(id))));
+        assert!((0..ROVERS).all(|id| book.row(id).name.salt.is_of(first(id).salt)));
         let telling_bit = 1 << (16 - least_bits);
-        assert!((0..ROVERS).all(|id| !book.row(id).has_birthmark(birthmark(id) ^ telling_bit)));
+        assert!((0..ROVERS).all(|id| !book.row(id).name.salt.is_of(first(id).salt ^ telling_bit)));
     }
 }
 
@@ -121,19 +133,19 @@ fn a_first_motion_keeps_as_much_of_each_birthmark_as_it_has_room_for() {
 fn a_first_motion_that_is_over_its_room_still_tells_copies_apart() {
     let fleet = fleet(&["census"]);
     let base = Book::new(&fleet);
-    let birthmark = |id: StationId| entry::birthmark(mix(2, id.into()));
-    let draft = |has_birthmarks: bool, room| {
+    let first = |id: StationId| claim(mix(2, id.into()));
+    let draft = |has_claims: bool, room| {
         let entries = Vec::from_iter((0..ROVERS).map(|id| {
             let mut entry = entry(&base, mix(1, id.into()) as u32, 0);
-            entry.birthmark = has_birthmarks.then(|| birthmark(id));
+            entry.claim = has_claims.then(|| first(id));
             (id, entry)
         }));
         Motion::draft(&fleet, 0, papers(&base, &entries), room).unwrap()
     };
     let room = draft(false, usize::MAX).to_bytes(&fleet).len() * 3 / 4;
     let book = draft(true, room).book;
-    assert!((0..ROVERS).all(|id| book.row(id).has_birthmark(birthmark(id))));
-    assert!((0..ROVERS).all(|id| !book.row(id).has_birthmark(birthmark(id) ^ 1 << 8)));
+    assert!((0..ROVERS).all(|id| book.row(id).name.salt.is_of(first(id).salt)));
+    assert!((0..ROVERS).all(|id| !book.row(id).name.salt.is_of(first(id).salt ^ 1 << 9)));
 }
 
 #[test]
@@ -199,17 +211,37 @@ fn any_entry_reads_back_within_its_bound() {
     let fields = fleet.fields();
     for seed in 0..5_000 {
         let number = |index, bits: u32| (mix(seed, index) >> (64 - bits) >> (seed % 33)) as u32;
-        let claim = (seed % 5 == 0).then_some(number(0, 16) as u16);
+        let runs = |index| number(index, 6) as u8;
+        let earlier = (runs(20) > 0).then(|| EarlierClaims {
+            salt: number(21, 16) as u16,
+            age: runs(22),
+            runs: runs(20),
+        });
+        let basis = (seed % 3 > 0).then(|| Basis {
+            is_first: seed % 7 == 0,
+            owned: runs(23),
+            claimed: runs(24),
+            earlier,
+        });
+        let claim = (seed % 5 < 2).then_some(Claim {
+            salt: number(0, 16) as u16,
+            is_newcomer: seed % 11 == 0,
+            basis,
+        });
+        assert_eq!(Claim::from_word(claim.map_or(0, Claim::to_word)), claim);
         let mut values = Values::default();
         for ((index, value), field) in (3..).zip(&mut values).zip(fields) {
-            *value = number(index, field.bits) * u32::from(claim.is_none());
+            *value = number(index, field.bits);
         }
         let lags = [
             number(1, 31) * (seed % 2) as u32,
             number(2, 8) * (seed % 2) as u32,
         ];
         let mut entry = Entry::of_lags(run, lags, claim, values).unwrap();
-        entry.birthmark = (seed % 10 == 2 && values[2] == 0).then_some(number(0, 16) as u16);
+        entry.make_room_for_claim(fields, run);
+        // A first claim, or one after a single restart, always has room for its values.
+        let is_usual = lags == [0; 2] && basis.is_some_and(|it| it.earlier.is_none());
+        assert!(!is_usual || entry.values[..2] == values[..2]);
         let mut bytes = vec![0; entry_room(fields).div_ceil(8)];
         entry.write(fields, run, &mut BitWriter::new(&mut bytes));
         assert!(entry.bits(fields, run) <= entry_room(fields));
@@ -283,7 +315,10 @@ fn claims_are_granted_however_little_room_the_rest_leaves() {
     let fleet = fleet(&["census"]);
     let base = Book::new(&fleet);
     let entries = Vec::from_iter((0..ROVERS).map(|id| {
-        let claim = (id % 40 == 0).then_some(mix(1, id.into()) as u16);
+        let claim = (id % 40 == 0).then_some(Claim {
+            basis: None,
+            ..claim(mix(1, id.into()))
+        });
         (
             id,
             Entry {

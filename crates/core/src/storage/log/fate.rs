@@ -76,6 +76,22 @@ pub struct Dropped {
     pub is_void: bool,
 }
 
+impl Dropped {
+    /// Sends it afresh to the station that lists it, by [`Node::submit_screened`](crate::Node::submit_screened).
+    /// The caller vouches that no other log has had it counted. It keeps its key, and leaves the list in
+    /// the same write. If it has left already, the answer is [`Refusal::Unsettled`](crate::Refusal).
+    pub fn again(&self) -> Screened {
+        let input = Input {
+            replaces: Some(self.receipt.first_run),
+            ..Input::new(&self.field, self.change)
+        };
+        Screened {
+            dropped: Some(self.place),
+            ..Screened::new(input)
+        }
+    }
+}
+
 /// What a station's memory says of its inputs at one moment. The rest is in the store, which a
 /// driver may read away from its node.
 pub struct Inquiry {
@@ -134,16 +150,19 @@ impl Inquiry {
             (input.key.as_ref()).map_or(Ok(None), |it| self.keeper.log.find_key(it, store))?;
         Ok(Screened {
             repeat: known.and_then(|it| self.keeper.repeat(&input, &it.1)),
-            shut_out_from: None,
-            new_season_from: None,
-            is_field_unproven: false,
-            input,
+            ..Screened::new(input)
         })
     }
 
     /// Whether the log has an input with `key`.
     pub fn knows(&self, key: &str, store: &dyn Store) -> Result<bool, StoreError> {
         Ok(self.keeper.log.find_key(key, store)?.is_some())
+    }
+
+    /// Whether the log has any input with the key that `receipt` is of.
+    pub fn knows_key_of(&self, receipt: &Receipt, store: &dyn Store) -> Result<bool, StoreError> {
+        let find = |hash| self.keeper.log.find(hash, store);
+        Ok(receipt.key.map_or(Ok(None), find)?.is_some())
     }
 
     /// The first `most` of the dropped inputs that are not settled, from place `from` on.

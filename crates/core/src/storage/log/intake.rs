@@ -22,6 +22,8 @@ pub struct Screened {
     pub(crate) input: Input,
     /// The answer, if it is a repeat. That needs no clock and no write.
     pub(crate) repeat: Option<Result<Ack, Refusal>>,
+    /// The place of the dropped input that it sends again, whatever key that has.
+    pub(crate) dropped: Option<u64>,
     /// The first run that the station is shut out of.
     pub(crate) shut_out_from: Option<Run>,
     /// The first run of a coming epoch that begins a season.
@@ -37,6 +39,17 @@ impl Hash for Screened {
 }
 
 impl Screened {
+    pub(crate) fn new(input: Input) -> Self {
+        Screened {
+            input,
+            repeat: None,
+            dropped: None,
+            shut_out_from: None,
+            new_season_from: None,
+            is_field_unproven: false,
+        }
+    }
+
     /// Has it refused unless it is a repeat, or a run before `run` can count it.
     pub fn shut_out_from(self, run: Option<Run>) -> Self {
         Screened {
@@ -146,11 +159,18 @@ impl Keeper {
         self.log.session.sole_runs.end = next_run;
         let (len, mut answers, mut has_settled) = (self.log.len, Vec::new(), false);
         for (ticket, screened) in requests {
-            let key = screened.input.key.as_deref();
-            let known = key.map_or(Ok(None), |key| self.log.find_key(key, edit))?;
-            let repeat = (known.as_ref()).and_then(|it| self.repeat(&screened.input, &it.1));
-            let given = known.as_ref().map(|it| it.1.given);
-            let answer = repeat.unwrap_or_else(|| self.take(screened, given, next_run, edit));
+            let known = match (screened.dropped, &screened.input.key) {
+                (Some(place), _) => (self.log.get(place, edit)?)
+                    .filter(Logged::is_listed)
+                    .map(|it| (place, it)),
+                (None, Some(key)) => self.log.find_key(key, edit)?,
+                (None, None) => None,
+            };
+            let answer = match known.as_ref().map(|it| &it.1) {
+                Some(known) if let Some(repeat) = self.repeat(&screened.input, known) => repeat,
+                None if screened.dropped.is_some() => Err(Refusal::Unsettled),
+                known => self.take(screened, known, next_run, edit),
+            };
             if let Some((place, _)) = known.filter(|it| it.1.is_listed() && answer.is_ok()) {
                 self.log.settle(place, edit)?;
                 has_settled = true;
@@ -190,17 +210,20 @@ impl Keeper {
         };
     }
 
-    /// Appends an input that the log does not hold, though it may have dropped one that was `given` then.
+    /// Appends an input that the log does not hold, though it may have `dropped` an earlier attempt.
     fn take(
         &mut self,
         screened: Screened,
-        given: Option<Given>,
+        dropped: Option<&Logged>,
         run: Run,
         edit: &mut Edit,
     ) -> Result<Ack, Refusal> {
         let (input, epoch) = (&screened.input, self.fleet.epoch());
         let (field, change) = input.resolve(&self.log.fields)?;
-        let (now, given) = (Stamp { epoch, run }, given.into_iter().chain(input.given()));
+        let (now, given) = (
+            Stamp { epoch, run },
+            dropped.map(|it| it.given).into_iter().chain(input.given()),
+        );
         let (since, given) = (input.since(now), given.min_by_key(|it| it.run));
         if since.is_some_and(|since| self.is_unsettled(since, now, (field, change, given))) {
             return Err(Refusal::Unsettled);
@@ -225,7 +248,9 @@ impl Keeper {
         };
         let logged = Logged {
             number,
-            key: screened.input.key.map_or(Key::None, Key::Text),
+            key: (screened.input.key.map(Key::Text))
+                .or(dropped.map(|it| it.key.clone()))
+                .unwrap_or(Key::None),
             field: screened.input.field,
             change,
             since: since.unwrap_or(now),
