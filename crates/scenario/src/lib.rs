@@ -16,10 +16,12 @@ mod impairments;
 mod map;
 mod measures;
 mod mesh;
+mod outline;
 mod proposal;
 mod radios;
 mod scenario;
 mod suitability;
+mod walk;
 
 pub use fence::{FenceDuty, FenceLayout, RelaySettings, Resilience, Stop, Unserved};
 pub use files::{Located, PolygonUse, Survey, create_private, degrees};

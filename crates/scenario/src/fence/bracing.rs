@@ -8,9 +8,9 @@ use petgraph::graph::UnGraph;
 
 use super::failures::parts;
 use super::mending::Terrain;
-use super::outline::{coord, place};
 use super::rows::{CROWD, SPACING};
 use super::{FenceDuty, Stop};
+use crate::outline::{coord, place};
 
 impl Terrain<'_> {
     /// Appends a guard beside each relay that alone joins two parts, where one can stand.

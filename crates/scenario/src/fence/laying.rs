@@ -5,11 +5,11 @@ use geo::Buffer;
 use quiet_mesh_core::{MAX_STATIONS, Place, Role, StationId};
 
 use super::mending::{STURDY, Terrain, index};
-use super::outline::{Outline, coord, polygons};
 use super::rows::{Pattern, SPACING, rows};
 use super::service::unserved;
-use super::walk::walking_order;
 use super::{FenceDuty, FenceLayout, Stop};
+use crate::outline::{Outline, coord, polygons};
+use crate::walk::walking_order;
 use crate::{Scenario, Station};
 
 /// From this step of power on, the usual rows may be too far apart.

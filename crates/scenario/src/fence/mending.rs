@@ -13,11 +13,11 @@ use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
 use super::failures::{parts, served_share};
-use super::outline::{Outline, coord, place};
 use super::rows::{CROWD, SPACING};
 use super::service::{needed_at, serves, unserved};
 use super::{FenceDuty, FenceLayout, Stop, Unserved};
 use crate::Scenario;
+use crate::outline::{Outline, coord, place};
 
 /// Each round adds a relay to every gap that is far from the others.
 const MAX_ROUNDS: usize = 16;

@@ -4,11 +4,9 @@ mod bracing;
 mod failures;
 mod laying;
 mod mending;
-mod outline;
 mod rows;
 mod service;
 mod spares;
-mod walk;
 
 use std::sync::Arc;
 
@@ -22,8 +20,8 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub use self::failures::Resilience;
-use self::outline::{Outline, coord, polygons};
 pub use self::service::Unserved;
+use crate::outline::{Outline, coord, polygons};
 use crate::{RadioProfile, Scenario};
 
 /// A relay of no stated duty listens if it is within this many ranges of the floor.
@@ -121,7 +119,7 @@ impl Scenario {
     pub fn walking_order(&self) -> Vec<(StationId, Stop)> {
         let stops = self.stops();
         let places: Vec<Place> = stops.iter().map(|it| it.1.place).collect();
-        let order = walk::walking_order(&places);
+        let order = crate::walk::walking_order(&places);
         order.into_iter().map(|at| stops[at]).collect()
     }
 

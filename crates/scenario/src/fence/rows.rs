@@ -8,10 +8,10 @@ use quiet_mesh_core::{Ground, GroundPoint, Place};
 use rayon::prelude::*;
 use rstar::RTree;
 
-use super::outline::{coord, place, polygons};
 use super::{FenceDuty, FenceLayout, Stop};
 use crate::Scenario;
 use crate::floor::joined;
+use crate::outline::{coord, place, polygons};
 
 /// Relays of a row are at most this share of their range apart. The rest is for the crew's errors.
 pub(super) const SPACING: f64 = 0.952;

@@ -8,8 +8,8 @@ use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::outline::{self, Outline, coord, place};
 use crate::Scenario;
+use crate::outline::{self, Outline, coord, place};
 
 /// Floor that is not served is reported in squares about this many ranges across.
 const PATCH: f64 = 0.06;

@@ -6,7 +6,7 @@ use quiet_mesh_core::Place;
 const MAX_TURNED: usize = 60;
 
 /// The indices of `places` in the order of a short walk, from one end of the fence.
-pub(super) fn walking_order(places: &[Place]) -> Vec<usize> {
+pub(crate) fn walking_order(places: &[Place]) -> Vec<usize> {
     let gap_m = |a: usize, b: usize| places[a].distance(places[b]);
     let everywhere = 0..places.len();
     let western = everywhere.min_by(|&a, &b| places[a].x_m.total_cmp(&places[b].x_m));

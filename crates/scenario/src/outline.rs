@@ -12,13 +12,13 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rstar::RTree;
 
-pub(super) use crate::floor::{coord, place};
+pub(crate) use crate::floor::{coord, place};
 
 /// A disc becomes the polygon of this many sides that holds it.
 const DISC_SIDES: usize = 24;
 
 /// The union of `areas` and of a ground, whose floor is taken as at least `least_width_m` wide.
-pub(super) fn polygons(
+pub(crate) fn polygons(
     ground: Option<&Ground>,
     areas: &[Vec<Place>],
     least_width_m: f64,
@@ -53,13 +53,13 @@ fn stretch(from: GroundPoint, to: GroundPoint, least_width_m: f64) -> Polygon {
 
 /// Polygons that can say quickly how near a place is.
 pub(crate) struct Outline {
-    pub(super) polygons: MultiPolygon,
+    pub(crate) polygons: MultiPolygon,
     inside: IntervalTreeMultiPolygon<f64>,
     edges: RTree<Line>,
 }
 
 impl Outline {
-    pub(super) fn new(polygons: MultiPolygon) -> Self {
+    pub(crate) fn new(polygons: MultiPolygon) -> Self {
         Outline {
             inside: IntervalTreeMultiPolygon::new(&polygons),
             edges: RTree::bulk_load(polygons.lines_iter().collect()),
@@ -72,7 +72,7 @@ impl Outline {
     }
 
     /// The nearest place in it, unless it is empty.
-    pub(super) fn nearest(&self, to: Place) -> Option<Place> {
+    pub(crate) fn nearest(&self, to: Place) -> Option<Place> {
         if self.contains(to) {
             return Some(to);
         }
@@ -88,11 +88,11 @@ impl Outline {
         self.nearest(to).map_or(f64::INFINITY, |it| it.distance(to))
     }
 
-    pub(super) fn area_m2(&self) -> f64 {
+    pub(crate) fn area_m2(&self) -> f64 {
         self.polygons.unsigned_area()
     }
 
-    pub(super) fn bounds(&self) -> Option<Rect> {
+    pub(crate) fn bounds(&self) -> Option<Rect> {
         self.polygons.bounding_rect()
     }
 
