@@ -381,3 +381,20 @@ fn what_cannot_be_audited_is_refused() {
     }
     assert!(!folder.0.path().join("out").exists());
 }
+
+#[test]
+fn posts_are_searched_for_two_given_meshes() {
+    let folder = Folder::with(&[
+        "canyon --stations 48 --fence none --ground-seed 7 --seed 1 --out a",
+        "canyon --stations 48 --fence none --ground-seed 7 --seed 2 --out b",
+    ]);
+    for posts in ["searched", "searched-floor"] {
+        let options = format!("--posts {posts} --post-count 4 --train 40 --test 40");
+        folder.audit(
+            &format!("a b --schedule aloha {options} --out {posts}"),
+            "leak",
+        );
+        let found = folder.read(&format!("{posts}/posts.csv")).lines().count() - 1;
+        assert!((1..=4).contains(&found), "{found} posts");
+    }
+}

@@ -368,6 +368,87 @@ fn a_survey_whose_last_digit_is_beyond_its_bound_is_refused() {
     printed(folder, built);
 }
 
+/// Each relay's id, latitude and longitude as planned.
+fn planned_degrees(folder: &Scratch) -> Vec<(u16, f64, f64)> {
+    plan_survey(folder, "--fence sides");
+    let planned = load(folder, "planned");
+    let stops = planned.walking_order().into_iter();
+    let located = stops.map(|(id, stop)| (id, planned.locate(stop.place)));
+    Vec::from_iter(located.map(|(id, at)| (id, at.lat.unwrap(), at.lon.unwrap())))
+}
+
+#[test]
+fn more_digits_do_not_mend_a_survey_that_was_rounded() {
+    let folder = &Scratch::new();
+    let relays = planned_degrees(folder);
+    let built = "plan planned --runs 0 --built built.csv";
+    let save = |step: f64, decimals: usize, count: usize| {
+        let round = |degrees: f64| (degrees / step).round() * step;
+        let row = |&(id, lat, lon): &(u16, f64, f64)| {
+            format!("{id},{:.decimals$},{:.decimals$}\n", round(lat), round(lon))
+        };
+        let rows = String::from_iter(relays.iter().take(count).map(row));
+        folder.write("built.csv", &format!("id,lat,lon\n{rows}"));
+    };
+    let (second, all) = (1.0 / 3600.0, relays.len());
+    for (step, decimals, count) in [(1e-4, 5, all), (1e-4, 15, 2), (second, 6, all)] {
+        save(step, decimals, count);
+        folder.refuses(built, "so few decimals");
+    }
+    for (step, decimals, count) in [(1e-5, 7, all), (1e-7, 7, 1), (second / 10.0, 7, all)] {
+        save(step, decimals, count);
+        printed(folder, built);
+    }
+}
+
+#[test]
+fn a_fix_that_its_receiver_doubted_is_no_survey() {
+    let folder = &Scratch::new();
+    let (id, lat, lon) = planned_degrees(folder)[0];
+    for (tag, poor, good) in [
+        ("fix", "none", "3d"),
+        ("fix", "2d", "dgps"),
+        ("sat", "3", "9"),
+        ("hdop", "14.5", "1.2"),
+        ("accuracy", "12", "2.5"),
+    ] {
+        for value in [poor, good] {
+            let element = match tag {
+                "accuracy" => format!("<extensions><{tag}>{value}</{tag}></extensions>"),
+                _ => format!("<{tag}>{value}</{tag}>"),
+            };
+            let point = format!(r#"<wpt lat="{lat}" lon="{lon}"><name>{id}</name>{element}</wpt>"#);
+            folder.write("built.gpx", &format!("<gpx>{point}</gpx>"));
+            folder.write(
+                "built.csv",
+                &format!("id,lat,lon,{tag}\n{id},{lat},{lon},{value}"),
+            );
+            for file in ["built.gpx", "built.csv"] {
+                let built = format!("plan planned --runs 0 --built {file}");
+                match value == poor {
+                    true => folder.refuses(&built, "survey this relay again"),
+                    false => drop(printed(folder, &built)),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_crew_s_waypoints_come_back_through_a_map_program() {
+    let folder = &Scratch::new();
+    let row = |(id, lat, lon)| {
+        format!(
+            "{lon},{lat},1204.5,2027/01/08 10:00,{id},,\"Stop 1: a listener, within 5 m\",,Flag,,3d,8,0.9\n"
+        )
+    };
+    let rows = String::from_iter(planned_degrees(folder).into_iter().map(row));
+    let header = "lon,lat,ele,time,name,cmt,desc,src,sym,type,fix,sat,hdop";
+    folder.write("built.csv", &format!("{header}\n{rows}"));
+    let said = printed(folder, "plan planned --runs 0 --built built.csv");
+    assert!(said.contains("No relay has to be moved"), "{said}");
+}
+
 #[test]
 fn degrees_that_a_spreadsheet_has_rounded_move_no_relay() {
     let folder = &Scratch::new();
@@ -574,4 +655,14 @@ fn a_fence_that_a_rough_survey_leaves_frail_gets_advice_that_works() {
     );
     let down = &json(folder, &built("close"))["fence"]["with_relays_down"][1];
     assert!(down["served_share"].as_f64().unwrap() > 0.99, "{down}");
+}
+
+#[test]
+fn under_shadowing_no_fence_is_said_to_hide_from_all_posts() {
+    let folder = &Scratch::new();
+    plan_survey(folder, "--fence sides");
+    let hides = |options| {
+        printed(folder, &format!("plan planned --runs 0 {options}")).contains("posts anywhere")
+    };
+    assert_eq!([hides(""), hides("--shadowing 0.15")], [true, false]);
 }

@@ -23,6 +23,8 @@ pub use exposure::ExposedPosts;
 pub use fence::{CrewWork, Errand, FenceSummary};
 pub use long_links::{LongLink, LongLinks};
 pub use options::{FenceOption, RadioOption};
-pub use radio::{DutyLimit, RadioReach, USUAL_ANTENNA_M, power_span_db};
+pub use radio::{
+    DutyLimit, RadioReach, RelayReach, TALLEST_MAST_M, USUAL_ANTENNA_M, power_span_db,
+};
 pub use report::{GroundSummary, Instead, PlanQuestions, PlanReport, cover_backoff};
 pub use splits::{Splits, WeakSpot};

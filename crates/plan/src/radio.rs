@@ -13,6 +13,9 @@ const FREE_DBM: f64 = 10.0;
 /// With this span, the lowest power reaches a fifth of the range, and so stays inside a cell.
 const LEAST_SPAN_DB: f64 = 20.0;
 
+/// No crew carries a taller mast.
+pub const TALLEST_MAST_M: f64 = 30.0;
+
 /// A radio over flat, open ground, with no margin for fading.
 #[derive(Clone, Copy, Serialize)]
 pub struct RadioReach {
@@ -21,7 +24,20 @@ pub struct RadioReach {
     pub needed_dbm: f64,
     /// What every antenna needs in its feed, if the shortest cover would be under the lowest power.
     pub attenuator_db: f64,
+    /// For relays that are to be heard further than rovers.
+    pub relays: Option<RelayReach>,
+    /// For rovers and relays both.
     pub is_enough: bool,
+}
+
+/// What it takes for a relay to be heard at its range.
+#[derive(Clone, Copy, Serialize)]
+pub struct RelayReach {
+    pub range_m: f64,
+    /// How far it is heard from the tallest mast.
+    pub reach_m: f64,
+    /// The lowest mast that gives the range at full power, if any does.
+    pub mast_m: Option<f64>,
 }
 
 impl RadioReach {
@@ -31,7 +47,7 @@ impl RadioReach {
         let profile = RadioProfile::of(scenario.class.radio)?;
         Self::of(
             profile,
-            scenario.range_m,
+            [scenario.range_m, scenario.relay_range_m()],
             antenna_m(scenario),
             shortest_share,
         )
@@ -39,7 +55,7 @@ impl RadioReach {
 
     fn of(
         profile: &RadioProfile,
-        range_m: f64,
+        [range_m, relay_range_m]: [f64; 2],
         antenna_m: f64,
         shortest_share: f64,
     ) -> Option<Self> {
@@ -51,7 +67,19 @@ impl RadioReach {
         // As in free space, until the ray off the ground begins to cancel the direct one.
         let loss = |far_m: f64| (4.0 * PI * far_m / wavelength_m).max((far_m / antenna_m).powi(2));
         let budget = 10_f64.powf((profile.output_dbm - sensitivity_dbm) / 20.0);
-        let reach_m = (budget * wavelength_m / (4.0 * PI)).min(antenna_m * budget.sqrt());
+        let reach_from_m = |height_m: f64| {
+            (budget * wavelength_m / (4.0 * PI)).min((height_m * antenna_m * budget).sqrt())
+        };
+        let reach_m = reach_from_m(antenna_m);
+        let relays = (relay_range_m > range_m).then(|| {
+            let reach_m = reach_from_m(TALLEST_MAST_M.max(antenna_m));
+            let mast_m = (relay_range_m.powi(2) / (antenna_m * budget)).max(antenna_m);
+            RelayReach {
+                range_m: relay_range_m,
+                reach_m,
+                mast_m: (reach_m >= relay_range_m).then_some(mast_m),
+            }
+        });
         let needed_dbm = sensitivity_dbm + 20.0 * loss(range_m).log10();
         let quietest_dbm =
             needed_dbm - RadioProfile::backoff_db(shortest_share.max(profile.shortest_share()));
@@ -60,7 +88,8 @@ impl RadioReach {
             needed_dbm,
             // A frame passes through the sender's and the receiver's.
             attenuator_db: (profile.lowest_dbm - quietest_dbm).max(0.0) / 2.0,
-            is_enough: reach_m >= range_m,
+            relays,
+            is_enough: reach_m >= range_m && relays.is_none_or(|it| it.mast_m.is_some()),
         })
     }
 }
@@ -127,7 +156,7 @@ mod tests {
     #[test]
     fn reach_follows_the_nearer_of_free_space_and_two_rays() {
         let bare = RadioProfile::named("nrf54l15").unwrap();
-        let reach = |antenna_m| RadioReach::of(bare, 250.0, antenna_m, 1.0).unwrap();
+        let reach = |antenna_m| RadioReach::of(bare, [250.0; 2], antenna_m, 1.0).unwrap();
         // 97 dB are 133 m between antennas at 0.5 m, and 693 m in free space.
         assert_eq!(
             (reach(0.5).reach_m.round(), reach(30.0).reach_m.round()),
@@ -140,9 +169,29 @@ mod tests {
     }
 
     #[test]
+    fn a_relay_s_range_needs_a_mast_and_ends_where_free_space_does() {
+        let radio = RadioProfile::named("lr2021").unwrap();
+        let mast_m = |antenna_m, relay_m| {
+            let reach = RadioReach::of(radio, [250.0, relay_m], antenna_m, 1.0).unwrap();
+            let mast_m = reach.relays.unwrap().mast_m;
+            assert_eq!(reach.is_enough, mast_m.is_some());
+            mast_m.map(f64::round)
+        };
+        // 111 dB are 3,470 m in free space.
+        assert_eq!(
+            [mast_m(3.0, 3_000.0), mast_m(3.0, 4_000.0)],
+            [Some(8.0), None]
+        );
+        assert_eq!(
+            [mast_m(0.5, 1_000.0), mast_m(0.5, 3_000.0)],
+            [Some(6.0), None]
+        );
+    }
+
+    #[test]
     fn a_radio_with_range_to_spare_needs_attenuators_for_short_covers() {
         let lora = RadioProfile::named("sx1262-sf5").unwrap();
-        let reach = |range_m, shortest| RadioReach::of(lora, range_m, 0.5, shortest).unwrap();
+        let reach = |range_m, shortest| RadioReach::of(lora, [range_m; 2], 0.5, shortest).unwrap();
         // 250 m take -3 dBm, and a cover of a quarter of that -23, where the lowest is -9.
         assert_eq!(reach(250.0, 0.25).attenuator_db.round(), 7.0);
         assert_eq!(reach(600.0, 0.25).attenuator_db, 0.0);

@@ -102,7 +102,10 @@ impl Meshes {
             Deployment::check(&[deployment], std::slice::from_ref(&a))?;
             let count = self.post_count.unwrap_or(POSTS);
             let subjects = [&subject(0, &a)?, &subject(1, &b)?];
-            let places = deployment.places(&subjects, count, self.post_gap, playing.seed);
+            let wanted = (count, self.post_gap, playing.seed);
+            let places = recording(catalog, |it| {
+                deployment.places_for_pair(subjects, wanted, runs, it)
+            })?;
             a.posts = Post::numbered(places);
             b.posts = a.posts.clone();
         }

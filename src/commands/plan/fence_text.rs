@@ -133,12 +133,13 @@ pub(super) fn crew_lines(work: &CrewWork) -> Vec<String> {
 }
 
 /// Each fence's price beside what it hides.
-pub(super) fn table(options: &[FenceOption]) -> String {
+pub(super) fn table(report: &PlanReport) -> String {
     let joules = |cost: Option<StationCost>| Some(format!("{} J", figure(cost?.joules?)));
     let row = |option: &FenceOption| {
         let (cost, down) = (&option.cost, option.resilience);
         let down = down.map(|it| [it.served_share, it.break_chance].map(percent).join(", "));
         let hides = match cost.schedule {
+            ScheduleKind::Cells if report.shadowing > 0.0 => "only some posts, under shadowing",
             ScheduleKind::Cells => "posts anywhere",
             ScheduleKind::Apertures => "posts on worked floor, in part",
             ScheduleKind::OneSpeaker => "posts that share no rover",
@@ -166,5 +167,5 @@ pub(super) fn table(options: &[FenceOption]) -> String {
         down,
         "hides the rovers from",
     ];
-    figures::table(header, options.iter().map(row))
+    figures::table(header, report.fences.iter().map(row))
 }

@@ -109,6 +109,7 @@ impl Fencing {
         if let Some(path) = &self.area {
             survey.add_polygons(path, PolygonUse::Area)?;
         }
+        survey.check_floor()?;
         if let Some(path) = &self.keep_out {
             survey.add_polygons(path, PolygonUse::KeepOut)?;
         }

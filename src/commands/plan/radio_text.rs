@@ -1,6 +1,8 @@
 //! What a report says of radios.
 
-use quiet_mesh_plan::{DutyLimit, PlanReport, RadioOption, RunCost, SEASON_DAYS, StationCost};
+use quiet_mesh_plan::{
+    DutyLimit, PlanReport, RadioOption, RunCost, SEASON_DAYS, StationCost, TALLEST_MAST_M,
+};
 use quiet_mesh_scenario::RadioProfile;
 
 use super::figures::{self, duration, figure};
@@ -23,8 +25,17 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
             }
         ),
         None => format!(
-            "No radio that can be bought fits the period and reaches {} m between antennas {} m up (--antenna).",
-            report.range_m, report.antenna_m
+            "No radio that can be bought fits the period and reaches {} m between antennas {} m up (--antenna){}.",
+            report.range_m,
+            report.antenna_m,
+            (report
+                .fence
+                .iter()
+                .find(|it| it.relay_range_m > report.range_m))
+            .map_or(String::new(), |it| format!(
+                ", and {} m from a mast",
+                it.relay_range_m
+            ))
         ),
     }];
     if let Some(other) = best.filter(|it| it.name != own.name) {
@@ -75,9 +86,16 @@ fn reach(cost: &RunCost, report: &PlanReport) -> Option<String> {
         ),
     };
     let assumed = (!profile.usable?.sensitivity_checked).then_some(" at an assumed sensitivity");
-    let enough = (!reach.is_enough).then_some("which is too little:");
+    let enough = (reach.reach_m < report.range_m).then_some("which is too little:");
+    let relays = reach.relays.map_or(String::new(), |it| match it.mast_m {
+        Some(mast_m) => format!(" A relay is heard at {} m from a mast of {mast_m:.1} m.", it.range_m),
+        None => format!(
+            " No relay is heard at {} m: even from a mast of {TALLEST_MAST_M} m it reaches {:.0} m.",
+            it.range_m, it.reach_m
+        ),
+    });
     Some(format!(
-        "Between antennas {} m up it reaches {:.0} m{}, {} {} m takes {:.1} dBm. Its power has steps of {} dB.{attenuators}",
+        "Between antennas {} m up it reaches {:.0} m{}, {} {} m takes {:.1} dBm. Its power has steps of {} dB.{relays}{attenuators}",
         report.antenna_m,
         reach.reach_m,
         assumed.unwrap_or_default(),

@@ -39,7 +39,7 @@ pub(super) fn of(report: &PlanReport) -> String {
     format!(
         "{text}\nEach fence, with the energy of one run:\n{}\n\n\
          Each radio, with the fence that it needs and its energy for a season:\n{}",
-        fence_text::table(&report.fences),
+        fence_text::table(report),
         radio_text::table(report)
     )
 }

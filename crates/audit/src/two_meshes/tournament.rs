@@ -3,6 +3,7 @@
 use std::iter::zip;
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use itertools::Itertools;
 use quiet_mesh_core::Place;
 use rand::Rng;
@@ -14,10 +15,12 @@ use super::judge::{Judgement, RunCounts, judge};
 use super::verdict::{Finding, LIMIT};
 use crate::learn::{Score, mean, median};
 use crate::record::{Posts, Progress, Recorder};
-use crate::world::{Arena, Deployment, POSTS, Prospect, best_places};
+use crate::world::{Arena, Deployment, POSTS, Prospect, Subject, best_places};
 
 /// Luck takes none of a hundred scores this many deviations up in one audit of a thousand.
 const LUCK: f64 = 4.3;
+/// Beyond any run that an audit scores, so that a search's own luck is not scored.
+const FIRST_SEARCH_RUN: usize = 250_000;
 
 /// Promise 4's test on pairs of meshes, each with a ground secret and posts of its own.
 #[derive(Clone, Debug)]
@@ -113,44 +116,15 @@ impl Arena<'_> {
             rival(0)?
         };
         let (b, each) = (rival(1)?, runs.train + runs.test);
-        let play = |kinds: &[Deployment], places: Vec<Vec<Place>>, first| -> Result<Vec<Bout>> {
-            let is_found = places.iter().all(|it| !it.is_empty());
-            ensure!(is_found, "a search needs other deployments to choose from");
-            let posts = places
-                .into_iter()
-                .map(|it| Posts::new(it, &a))
-                .collect_vec();
-            let heard = recorder.record(&[(&a, &posts), (&b, &posts)], first..first + each)?;
-            let bout = |(at, Posts { places, groups }): (usize, &Posts)| {
-                let ids = Vec::from_iter(0..places.len() as u32);
-                let judgement = judge(groups, &ids, [&heard[at], &heard[posts.len() + at]], runs)?;
-                let members = zip(groups.cluster.clone(), places.clone()).into_group_map();
-                let cluster = |(id, &odds)| Some((members.get(id)?.clone(), odds));
-                Ok(Bout {
-                    deployment: kinds[at],
-                    clusters: judgement.evidence.iter().filter_map(cluster).collect(),
-                    judgement,
-                })
-            };
-            posts.par_iter().enumerate().map(bout).collect()
+        let play = |kinds: &[Deployment], places, first| {
+            play([&a, &b], kinds, places, (first, runs), recorder)
         };
         let (searched, laid): (Vec<_>, Vec<_>) =
             self.deployments.iter().partition(|it| it.is_searched());
         let seed = rng.random();
         let places = laid.par_iter().map(|&it| self.places(it, &[&a, &b], seed));
         let mut bouts = play(&laid, places.collect(), 0)?;
-        let search = |search: &Deployment| {
-            let is_allowed = |it: &&Bout| it.deployment.is_on_floor() || !search.is_on_floor();
-            let clusters = bouts
-                .iter()
-                .filter(is_allowed)
-                .flat_map(|it| it.clusters.clone());
-            let prospect = |(places, evidence): (Vec<Place>, f64)| Prospect {
-                worth: evidence / places.len() as f64,
-                places,
-            };
-            best_places(clusters.map(prospect).collect(), POSTS, 1.0)
-        };
+        let search = |&search: &Deployment| most_telling(&bouts, search, POSTS);
         // Fresh runs, so that the search's own luck is not scored.
         bouts.extend(play(
             &searched,
@@ -158,6 +132,70 @@ impl Arena<'_> {
             each,
         )?);
         Ok(bouts)
+    }
+}
+
+/// Plays each of `kinds` at its `places`, from the run `first` on.
+fn play(
+    [a, b]: [&Subject; 2],
+    kinds: &[Deployment],
+    places: Vec<Vec<Place>>,
+    (first, runs): (usize, RunCounts),
+    recorder: Recorder,
+) -> Result<Vec<Bout>> {
+    let is_found = places.iter().all(|it| !it.is_empty());
+    ensure!(is_found, "a search needs other deployments to choose from");
+    let posts = places.into_iter().map(|it| Posts::new(it, a)).collect_vec();
+    let end = first + runs.train + runs.test;
+    let heard = recorder.record(&[(a, &posts), (b, &posts)], first..end)?;
+    let bout = |(at, Posts { places, groups }): (usize, &Posts)| {
+        let ids = Vec::from_iter(0..places.len() as u32);
+        let judgement = judge(groups, &ids, [&heard[at], &heard[posts.len() + at]], runs)?;
+        let members = zip(groups.cluster.clone(), places.clone()).into_group_map();
+        let cluster = |(id, &odds)| Some((members.get(id)?.clone(), odds));
+        Ok(Bout {
+            deployment: kinds[at],
+            clusters: judgement.evidence.iter().filter_map(cluster).collect(),
+            judgement,
+        })
+    };
+    posts.par_iter().enumerate().map(bout).collect()
+}
+
+/// Up to `count` posts, from the clusters that told most and that the `search` allows.
+fn most_telling(bouts: &[Bout], search: Deployment, count: usize) -> Vec<Place> {
+    let is_allowed = |it: &&Bout| it.deployment.is_on_floor() || !search.is_on_floor();
+    let clusters = (bouts.iter().filter(is_allowed)).flat_map(|it| it.clusters.clone());
+    // A cluster that is larger than the rival's allowance still lends its first posts.
+    let prospect = |(mut places, evidence): (Vec<Place>, f64)| {
+        let worth = evidence / places.len() as f64;
+        places.truncate(count);
+        Prospect { worth, places }
+    };
+    best_places(clusters.map(prospect).collect(), count, 1.0)
+}
+
+impl Deployment {
+    /// As [`Self::places`], where a search first plays the other deployments for `runs`.
+    pub fn places_for_pair(
+        self,
+        meshes: [&Subject; 2],
+        (count, gap_m, seed): (usize, Option<f64>, u64),
+        runs: RunCounts,
+        recorder: Recorder,
+    ) -> Result<Vec<Place>> {
+        if !self.is_searched() {
+            return Ok(self.places(&meshes, count, gap_m, seed));
+        }
+        let mut laid = Self::value_variants().to_vec();
+        laid.retain(|it| !it.is_searched() && it.suits(&meshes[0].scenario));
+        laid.retain(|it| it.is_on_floor() || !self.is_on_floor());
+        let places = (laid.par_iter()).map(|it| it.places(&meshes, POSTS, gap_m, seed));
+        let (laid, places): (Vec<_>, Vec<_>) =
+            (zip(laid.clone(), places.collect::<Vec<_>>()).filter(|it| !it.1.is_empty())).unzip();
+        (recorder.progress)(Progress::Planned(2 * (runs.train + runs.test)));
+        let bouts = play(meshes, &laid, places, (FIRST_SEARCH_RUN, runs), recorder)?;
+        Ok(most_telling(&bouts, self, count))
     }
 }
 

@@ -8,16 +8,17 @@ use quiet_mesh_core::{MAX_STATIONS, NotOneStation, Role, StationId, find_station
 
 use super::Reader;
 use super::frame::{FAR_M, has_degrees};
+use super::precision::{check_fixes, check_rounding};
 use super::roster::{DUTIES, DUTY, ID, NAME, label, unescaped};
-use super::sources::check_digits;
 use super::table::{Column, Row, Schema};
 use super::text::{fold, quote};
 use crate::{Station, Survey};
 
 /// Written for the crew, and of no use on the way back.
 const NOTES: [Column; 2] = [Column::plain(&["order"]), Column::plain(&["tolerance_m"])];
+/// The plan has each relay's duty, so another column that speaks of duties hides nothing.
 const SCHEMA: Schema = Schema::of_places(
-    &[ID, NAME, DUTY, NOTES[0], NOTES[1]],
+    &[ID, NAME, DUTY.with_signs(&[]), NOTES[0], NOTES[1]],
     MAX_STATIONS,
     "relays",
 );
@@ -27,7 +28,7 @@ type Names<'a> = [(StationId, Option<&'a str>)];
 impl Survey {
     /// Moves the fence's stations to the positions in a CSV, GeoJSON or GPX file. Each goes by its
     /// id or name there, and one that is called `new`, with or without a number, joins the roster.
-    /// The positions must have digits enough for `error_m`, or else for the scenario's bound or the usual one.
+    /// The positions must be fine enough for `error_m`, or else for the scenario's bound or the usual one.
     pub fn take_built(&mut self, path: &Path, error_m: Option<f64>) -> Result<()> {
         let reader = Reader::default();
         let table = reader.table(path, SCHEMA)?;
@@ -50,9 +51,10 @@ impl Survey {
         }
         let had = Vec::from_iter(ids.iter().map(|&id| Some(planned.stations[id?].place)));
         let places = self.frame.places_after(&table, &had)?;
-        if let Some(origin) = self.frame.origin.filter(|_| has_degrees(&table)) {
-            let bound_m = error_m.unwrap_or(planned.real_survey_error_m());
-            check_digits(&table, &places, origin, bound_m)?;
+        let bound_m = error_m.unwrap_or(planned.real_survey_error_m());
+        check_fixes(&table, bound_m)?;
+        if let Some(origin) = self.frame.origin {
+            check_rounding(&table, &places, origin, bound_m)?;
         }
 
         let stations = &mut self.scenario.stations;

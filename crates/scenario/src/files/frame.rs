@@ -111,14 +111,7 @@ impl Frame {
                  call their columns `x_ft` and `y_ft`, or `x_m` and `y_m`",
             ));
         }
-        let place = |row: Row| {
-            let metres = |column| row.number(column, -MAX_COORDINATE_M, MAX_COORDINATE_M);
-            Ok(Place {
-                x_m: metres(X)?,
-                y_m: metres(Y)?,
-            })
-        };
-        let places: Vec<Place> = table.rows().map(place).collect::<Result<_>>()?;
+        let places: Vec<Place> = table.rows().map(in_metres).collect::<Result<_>>()?;
         if let Some(row) = missing_fix(&places).and_then(|at| table.rows().nth(at)) {
             return Err(row.error(
                 X,
@@ -156,6 +149,15 @@ impl Frame {
     }
 }
 
+fn in_metres(row: Row) -> Result<Place> {
+    let metres = |column| row.number(column, -MAX_COORDINATE_M, MAX_COORDINATE_M);
+    Ok(Place {
+        x_m: metres(X)?,
+        y_m: metres(Y)?,
+    })
+}
+
+/// Beside an origin that is stated, a row with no degrees may give metres.
 fn by_degrees(
     table: &Table,
     (origin, is_stated): (Origin, bool),
@@ -163,7 +165,11 @@ fn by_degrees(
 ) -> Result<Vec<Place>> {
     table.require(&[LAT, LON])?;
     check_hemispheres(table)?;
+    let has_metres = is_stated && table.has_unit(X) && table.has_unit(Y);
     let place = |row: Row| {
+        if has_metres && !gives_degrees(&row) {
+            return in_metres(row);
+        }
         let [lat, lon] = lat_lon(row)?;
         origin.place(lat, lon).map_err(|why| row.error(LAT, why))
     };
@@ -209,8 +215,11 @@ fn missing_fix(places: &[Place]) -> Option<usize> {
 }
 
 pub(super) fn has_degrees(table: &Table) -> bool {
-    let filled = |row: Row| !row.text(LAT).is_empty() || !row.text(LON).is_empty();
-    table.rows().any(filled)
+    table.rows().any(|row| gives_degrees(&row))
+}
+
+pub(super) fn gives_degrees(row: &Row) -> bool {
+    !row.text(LAT).is_empty() || !row.text(LON).is_empty()
 }
 
 /// Refuses unsigned degrees beside a column of hemispheres under a heading that is not known. It

@@ -1,5 +1,6 @@
 //! The waypoints, tracks and routes of a GPX file. Whatever else it holds is passed over.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
@@ -11,6 +12,7 @@ use xml::reader::{ErrorKind, XmlEvent};
 
 use super::delimited::tidy;
 use super::json::Properties;
+use super::precision::QUALITIES;
 use super::roster::NAME;
 use super::shapes::{Feature, Shapes};
 use super::text::{error_at, quote};
@@ -18,7 +20,8 @@ use super::text::{error_at, quote};
 /// An element that has points, and the line on which it opens.
 struct Item {
     line: usize,
-    name: String,
+    /// The text of a waypoint's elements that are read.
+    texts: BTreeMap<String, String>,
     segments: Vec<Vec<Coord>>,
 }
 
@@ -39,7 +42,9 @@ pub(super) fn features(path: &Path, bytes: &[u8], wanted: Shapes) -> Result<Vec<
     let waypoints = waypoints.into_iter().map(|it| Feature {
         line: it.line,
         geometry: Some(Point(it.segments[0][0]).into()),
-        properties: Properties::from_iter([(NAME.name().to_owned(), tidy(&it.name).into())]),
+        properties: Properties::from_iter(
+            (it.texts.into_iter()).map(|(tag, text)| (tag, tidy(&text).into())),
+        ),
     });
     let ways = ways.into_iter().map(|it| Feature {
         line: it.line,
@@ -74,7 +79,7 @@ fn items(path: &Path, bytes: &[u8]) -> Result<(Vec<Item>, Vec<Item>)> {
         let line = events.position().row as usize + 1;
         let item = |segments| Item {
             line,
-            name: String::new(),
+            texts: BTreeMap::from([(NAME.name().to_owned(), String::new())]),
             segments,
         };
         match event {
@@ -105,14 +110,24 @@ fn items(path: &Path, bytes: &[u8]) -> Result<(Vec<Item>, Vec<Item>)> {
                     _ => {}
                 }
             }
-            XmlEvent::Characters(text) if open == ["gpx", "wpt", "name"] => {
-                waypoints.last_mut().expect("one is open").name += &text;
+            XmlEvent::Characters(text) if is_read(&open) => {
+                let texts = &mut waypoints.last_mut().expect("one is open").texts;
+                *texts.entry(open[open.len() - 1].clone()).or_default() += &text;
             }
             XmlEvent::EndElement { .. } => drop(open.pop()),
             XmlEvent::EndDocument => return Ok((waypoints, ways)),
             _ => {}
         }
     }
+}
+
+/// A waypoint's name, and what its receiver noted of the fix, which may be in an extension.
+fn is_read(open: &[String]) -> bool {
+    let [_, item, between @ .., tag] = open else {
+        return false;
+    };
+    let is_quality = QUALITIES.iter().any(|it| it.rank(tag).is_some());
+    item == "wpt" && (is_quality || between.is_empty() && tag == NAME.name())
 }
 
 fn position(attributes: &[OwnedAttribute]) -> Result<Coord, String> {

@@ -7,13 +7,14 @@ use geo::{BoundingRect, Distance, Euclidean, MultiPoint, Point};
 use quiet_mesh_core::{Ground, GroundPoint, Origin, Place, Role};
 
 use super::frame::{LINE, MISSING_FIX_M, has_degrees, middle_in_degrees};
+use super::polygons::polygon;
 use super::roster::Roster;
 use super::runs::LONG_STEP;
 use super::shapes::Shapes;
 use super::table::{Column, Row, Schema, Table};
 use super::{Reader, runs};
-use crate::Station;
 use crate::floor::{coord, joined};
+use crate::{Scenario, Station};
 
 const WIDTH: Column = Column::decimal(&["width_m", "floor_width_m", "floor_width", "width"]);
 const SCHEMA: Schema = Schema::of_places(&[LINE, WIDTH], 100_000, "points");
@@ -96,15 +97,6 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) 
         },
         _ => table.require(&[WIDTH]).and_then(|()| stated())?,
     };
-    let far = distances_m(&ground)
-        .iter()
-        .filter(|&&it| it > frame.range_m)
-        .count();
-    ensure!(
-        2 * far <= rovers.count(),
-        "{}: {far} rovers are out of range of this floor; are its units and axes those of the stations, and is it wide enough?",
-        path.display()
-    );
     if let Some([from, to]) = long_step(&ground, frame.range_m) {
         let km = from.place.distance(to.place) / 1e3;
         let [from, to] = [from, to].map(|it| frame.locate(it.place));
@@ -113,6 +105,24 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) 
         ));
     }
     Ok(ground)
+}
+
+/// Refuses the ground that was read from `path` if it and the areas miss most rovers.
+pub(super) fn check_reach(path: &Path, scenario: &Scenario) -> Result<()> {
+    let areas = Vec::from_iter(scenario.areas.iter().map(|it| polygon(it)));
+    let is_far = |rover: &&Station| {
+        let to_lines = scenario.ground.iter().map(|it| it.distance_m(rover.place));
+        let to_areas = (areas.iter()).map(|it| Euclidean.distance(&Point(coord(rover.place)), it));
+        to_lines.chain(to_areas).all(|it| it > scenario.range_m)
+    };
+    let rovers = scenario.stations.iter().filter(|it| it.role == Role::Rover);
+    let far = rovers.clone().filter(is_far).count();
+    ensure!(
+        2 * far <= rovers.count(),
+        "{}: {far} rovers are out of range of this floor; are its units and axes those of the stations, and is it wide enough?",
+        path.display()
+    );
+    Ok(())
 }
 
 fn lines(

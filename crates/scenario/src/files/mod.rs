@@ -19,6 +19,7 @@ mod links;
 mod netjson;
 mod numbers;
 mod polygons;
+mod precision;
 mod roster;
 mod runs;
 mod save;
@@ -30,7 +31,7 @@ mod table;
 mod text;
 
 use std::cell::RefCell;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{Catalog, Class, ClassError, ScheduleKind};
@@ -53,6 +54,7 @@ pub struct Survey {
     /// The scenario.
     pub scenario: Scenario,
     frame: Frame,
+    ground_file: Option<PathBuf>,
     /// Whether its relays were the decoys of an earlier release, whose places make no fence.
     pub had_decoys: bool,
     /// What was left unread or looks unintended.
@@ -70,6 +72,7 @@ impl Survey {
     /// Reads a scenario folder. With a `catalog`, the inputs must suit the algorithms.
     pub fn of_folder(path: &Path, catalog: Option<&Catalog>) -> Result<Self> {
         let mut survey = Self::to_plan(path, catalog)?;
+        survey.check_floor()?;
         let shown = path.display();
         let advice = format!("quiet-mesh plan {shown} --out NEW");
         ensure!(
@@ -100,6 +103,7 @@ impl Survey {
     }
 
     /// As [`Self::of_folder`], for a scenario whose fence may yet have to be laid or mended.
+    /// Call [`Self::check_floor`] once it has all its areas.
     pub fn to_plan(path: &Path, catalog: Option<&Catalog>) -> Result<Self> {
         let folder = Folder::list(path)?;
         if let Some(places) = folder.find("places", PLACE_FORMATS)? {
@@ -113,13 +117,13 @@ impl Survey {
         let reader = Reader::default();
         let settings = Settings::read(&folder.require("scenario", &["toml"])?)?;
         let stations = folder.require("stations", PLACE_FORMATS)?;
-        let ground = folder.find("ground", PLACE_FORMATS)?;
-        let roster = settings.roster(&reader, &stations, ground.as_deref())?;
+        let ground_file = folder.find("ground", PLACE_FORMATS)?;
+        let roster = settings.roster(&reader, &stations, ground_file.as_deref())?;
         let width = match settings.is_saved() {
             true => Width::Saved,
             false => Width::Stated,
         };
-        let ground = ground.map(|path| ground::read(&reader, &path, &roster, width));
+        let ground = (ground_file.as_ref()).map(|path| ground::read(&reader, path, &roster, width));
         let mut scenario = settings.scenario(&roster, &stations, ground.transpose()?)?;
         for (stem, purpose) in [
             ("areas", PolygonUse::Area),
@@ -166,12 +170,13 @@ impl Survey {
                 reader.warn(path, &format!("in run {run}, station {station} is beyond the ground, where it stays silent"));
             }
         }
-        Ok(reader.finish(scenario, &roster))
+        Ok(reader.finish(scenario, &roster, ground_file))
     }
 
     /// Reads a file of positions, and perhaps one of links and one of a ground, with or without
     /// the floor's width. The class is the tightest that holds the mesh.
     /// An id of N or more takes a free number, and is kept as a name.
+    /// Call [`Self::check_floor`] once it has all its areas.
     pub fn of_positions(
         path: &Path,
         links: Option<&Path>,
@@ -211,7 +216,12 @@ impl Survey {
                 .transpose()?,
         );
         scenario.class = Measures::of(&scenario).tightest(&scenario.class);
-        Ok(reader.finish(scenario, &roster))
+        Ok(reader.finish(scenario, &roster, ground.map(|it| it.0.to_owned())))
+    }
+
+    /// Refuses a floor that misses most rovers, as one in other units does.
+    pub fn check_floor(&self) -> Result<()> {
+        (self.ground_file.iter()).try_for_each(|it| ground::check_reach(it, &self.scenario))
     }
 
     /// Adds the polygons of a file in this survey's frame to the scenario's.
@@ -269,9 +279,10 @@ impl Reader {
         self.warnings.borrow_mut().push(warning);
     }
 
-    fn finish(self, scenario: Scenario, roster: &Roster) -> Survey {
+    fn finish(self, scenario: Scenario, roster: &Roster, ground_file: Option<PathBuf>) -> Survey {
         Survey {
             scenario,
+            ground_file,
             frame: roster.frame,
             had_decoys: roster.has_decoys,
             warnings: self.warnings.into_inner(),

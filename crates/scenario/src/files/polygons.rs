@@ -126,7 +126,7 @@ fn naming_column(table: &Table, places: &[Place], range_m: f64) -> Result<Column
     Ok(LINE)
 }
 
-fn polygon(corners: &[Place]) -> Polygon {
+pub(super) fn polygon(corners: &[Place]) -> Polygon {
     Polygon::new(corners.iter().copied().map(coord).collect(), Vec::new())
 }
 

@@ -6,7 +6,7 @@ use quiet_mesh_core::{Origin, Place};
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use super::frame::{FAR_M, LAT, LON, X, Y, degrees, lat_lon, median};
+use super::frame::{FAR_M, LAT, LON, X, Y, degrees, gives_degrees, median};
 use super::table::{Column, Row, Table};
 use crate::floor::coord;
 
@@ -14,9 +14,9 @@ use crate::floor::coord;
 pub(super) const NOTED_LAT: Column = Column::decimal(&["lat_property"]);
 pub(super) const NOTED_LON: Column = Column::decimal(&["lon_property"]);
 
-const DEGREE_M: f64 = 111_700.0;
+pub(super) const DEGREE_M: f64 = 111_700.0;
 /// What two sources may differ by, beyond their last digits.
-const SLACK_M: f64 = 0.1;
+pub(super) const SLACK_M: f64 = 0.1;
 /// A map's grid stretches neighbouring distances alike, to within this share of them and these metres.
 const GRID_SLACK: (f64, f64) = (0.02, 1.0);
 /// How many of its neighbours a row is held against on such a grid.
@@ -47,7 +47,7 @@ pub(super) fn reconcile(
     for axes in [[X, Y], [NOTED_LON, NOTED_LAT]] {
         let numbers = |row: Row| {
             let [x, y] = axes.map(|it| row.number(it, -1e9, 1e9).ok());
-            x.zip(y)
+            x.zip(y).filter(|_| gives_degrees(&row))
         };
         // A map program calls its degrees X and Y too.
         let as_degrees = |(lon, lat): (f64, f64)| {
@@ -63,7 +63,8 @@ pub(super) fn reconcile(
         let other_step_m = unit_m * finest.fold(1.0, f64::min);
         // A row may have lost its last zeros, or be one of a few that were typed in full.
         let step_m = |row| DEGREE_M * last_digit(row, [LAT, LON]);
-        let steps_m = [median(table.rows().map(step_m).collect()), other_step_m];
+        let all_steps_m = table.rows().filter(gives_degrees).map(step_m);
+        let steps_m = [median(all_steps_m.collect()), other_step_m];
         let pair = |(at, (row, &place)): (usize, (_, &Place))| {
             let (x_m, y_m) = numbers(row)?;
             let other = match in_degrees {
@@ -103,31 +104,6 @@ pub(super) fn reconcile(
     Ok(())
 }
 
-/// Refuses `places` that are read from degrees whose rounding alone can put them over `bound_m` out.
-pub(super) fn check_digits(
-    table: &Table,
-    places: &[Place],
-    origin: Origin,
-    bound_m: f64,
-) -> Result<()> {
-    let step_m = |row, axis| DEGREE_M * last_digit(row, [axis; 2]);
-    // A cell may have lost its last zeros.
-    let usual_m = |axis| median(table.rows().map(|row| step_m(row, axis)).collect());
-    let axes = [LAT, LON].map(|axis| (axis, usual_m(axis)));
-    for (row, &place) in table.rows().zip(places) {
-        let [north_m, east_m] = axes.map(|(axis, usual_m)| step_m(row, axis).min(usual_m) / 2.0);
-        let off_m = north_m.hypot(east_m * origin.lat.to_radians().cos());
-        let [lat, lon] = lat_lon(row)?;
-        if off_m > bound_m.max(SLACK_M) && origin.place(lat, lon).is_ok_and(|it| it == place) {
-            return Err(row.error(LAT, format!(
-                "degrees with so few decimals can be {off_m:.1} m out, and the fence allows for {bound_m} m; \
-                 save the survey with 7 decimals, or state a larger --survey-error"
-            )));
-        }
-    }
-    Ok(())
-}
-
 /// Whether a row's degrees are no more than its other position, rounded.
 fn rounds_to(pair: &Pair, origin: Origin) -> bool {
     let [given, other] = [pair.place, pair.other].map(|it| degrees(origin, it));
@@ -146,7 +122,7 @@ fn disagreement(row: Row, [x, y]: [Column; 2], gap_m: f64) -> Error {
 }
 
 /// The worth of the finest digit in two cells.
-fn last_digit(row: Row, axes: [Column; 2]) -> f64 {
+pub(super) fn last_digit(row: Row, axes: [Column; 2]) -> f64 {
     let decimals = |text: &str| {
         let fraction = text.split(['.', ',']).nth(1).unwrap_or_default();
         fraction.bytes().take_while(u8::is_ascii_digit).count()

@@ -6,6 +6,7 @@ use anyhow::{Error, Result, anyhow, ensure};
 
 use super::frame::{LAT, LON, PLACING};
 use super::numbers::{self, Mark};
+use super::precision::QUALITIES;
 use super::roster::NAME;
 use super::sources::{NOTED_LAT, NOTED_LON};
 use super::text::{error_at, fold, quote, resembles};
@@ -168,7 +169,8 @@ impl Table {
             cells,
             indices: Vec::new(),
         };
-        for column in schema.columns().chain([NOTED_LAT, NOTED_LON]) {
+        let qualities = QUALITIES.into_iter().filter(|_| schema.has_positions);
+        for column in (schema.columns().chain([NOTED_LAT, NOTED_LON])).chain(qualities) {
             table.locate(column)?;
         }
         table.check_unread_columns(reader, schema)?;
@@ -255,7 +257,8 @@ impl Table {
     /// A decimal comma makes two cells of one, and pushes the row's numbers a column on. So the row
     /// has two whole numbers side by side, and a number just past the last that is read.
     fn check_shifted_rows(&self) -> Result<()> {
-        let decimals = self.indices.iter().filter(|(it, _)| it.has_decimals);
+        let decimals =
+            (self.indices.iter()).filter(|(it, _)| it.has_decimals && !QUALITIES.contains(it));
         let last = decimals.map(|&(_, index)| index).max();
         let Some(last) = last.filter(|_| self.cells.split_at_commas) else {
             return Ok(());

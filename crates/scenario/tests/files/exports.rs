@@ -24,6 +24,7 @@ fn ground(name: &str, text: &str, width_m: Option<f64>) -> anyhow::Result<(Groun
     let folder = folder(&[("fleet.csv", ROVERS.as_bytes()), (name, text.as_bytes())]);
     let [fleet, ground] = ["fleet.csv", name].map(|it| folder.path().join(it));
     let found = Survey::of_positions(&fleet, None, Some((&ground, width_m)), 250.0)?;
+    found.check_floor()?;
     Ok((found.scenario.ground.unwrap(), found.warnings.join("\n")))
 }
 
@@ -369,11 +370,10 @@ fn a_node_may_be_linked_by_another_of_its_addresses() {
 const CLOSE_FEET: &[u8] = b"id,x,y\n0,0,0\n1,100,0\n2,200,50";
 
 #[test]
-#[should_panic(expected = "feet were read as metres")]
-fn known_issue_feet_with_no_unit_that_hold_together_are_read_as_metres() {
-    let found = survey(&[("stations.csv", CLOSE_FEET)]);
-    let is_misread = found.is_ok_and(|it| it.scenario.stations[1].place.x_m == 100.0);
-    assert!(!is_misread, "feet were read as metres");
+fn lengths_with_no_unit_that_hold_together_are_metres_and_a_warning_says_so() {
+    let found = survey(&[("stations.csv", CLOSE_FEET)]).unwrap();
+    assert_eq!(found.scenario.stations[1].place.x_m, 100.0);
+    assert!(found.warnings.concat().contains("are read as metres"));
 }
 
 #[test]

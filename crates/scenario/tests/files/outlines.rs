@@ -168,3 +168,12 @@ fn waypoints_are_the_corners_beside_a_track_that_can_be_no_other_outline() {
             .contains("or remove it if the points")
     );
 }
+
+#[test]
+fn rovers_may_all_stand_in_an_area() {
+    let ground: (_, &[u8]) = ("ground.csv", b"x_m,y_m,width_m\n-900,0,100\n-400,0,100");
+    let camp = b"x_m,y_m\n-400,-100\n500,-100\n500,100\n-400,100";
+    let refusal = crate::survey(&[ground]).unwrap_err().to_string();
+    assert!(refusal.contains("3 rovers are out of range"), "{refusal}");
+    crate::survey(&[ground, ("areas.csv", camp)]).unwrap();
+}

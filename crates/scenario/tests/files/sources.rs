@@ -122,3 +122,19 @@ fn two_spellings_of_a_property_must_agree() {
         "two columns `role`",
     );
 }
+
+#[test]
+fn beside_an_origin_each_row_may_give_degrees_or_metres() {
+    let settings = format!("{SETTINGS}[origin]\nlat = 60\nlon = 8");
+    let stations = |text: &str| {
+        survey(&[
+            ("scenario.toml", settings.as_bytes()),
+            ("stations.csv", text.as_bytes()),
+        ])
+    };
+    let rows = "id,x_m,y_m,lat,lon\n0,0,0,,\n1,40,100,,\n2,,,60.002,8";
+    let places = stations(rows).unwrap().scenario.positions();
+    assert_eq!((places[1].x_m, places[2].y_m.round()), (40.0, 223.0));
+    let refusal = stations(&rows.replace("60.002,8", ",")).unwrap_err();
+    assert!(refusal.to_string().contains("line 4"), "{refusal}");
+}
