@@ -23,6 +23,7 @@ mod node;
 mod rekey;
 mod schedule;
 mod storage;
+pub mod thin;
 mod wire;
 
 pub use algorithms::{

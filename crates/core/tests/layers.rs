@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-const FROM_THE_BOTTOM: &str =
-    "basics wire algorithms fence fleet crypto schedule rekey book storage carrier account node";
+const FROM_THE_BOTTOM: &str = "basics wire algorithms thin fence fleet crypto schedule rekey book storage carrier account node";
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
     (text.split(|it: char| !it.is_alphanumeric() && it != '_')).filter(|it| !it.is_empty())
@@ -49,7 +48,7 @@ fn upward(parts: &[&str]) -> Vec<String> {
 fn imports_run_downward() {
     let mut parts = Vec::from_iter(words(FROM_THE_BOTTOM));
     assert_eq!(upward(&parts), [""; 0]);
-    parts.swap(0, 4);
+    parts.swap(0, 5);
     assert!(
         upward(&parts).contains(&"fleet imports Role".to_owned()),
         "the control"

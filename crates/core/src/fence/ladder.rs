@@ -4,9 +4,7 @@ use alloc::vec::Vec;
 
 use super::Fence;
 use crate::FULL_RANGE;
-
-/// Power falls with this power of the distance near the ground, so 1 dB is 7% of the range.
-pub const PATH_LOSS_EXPONENT: f64 = 3.3;
+pub use crate::thin::PATH_LOSS_EXPONENT;
 
 /// The step that is used on a radio that can send at any power.
 const FINE_STEP_DB: f64 = 0.25;

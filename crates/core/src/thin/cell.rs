@@ -1,0 +1,246 @@
+//! What a listener decides from its roll call.
+
+use alloc::vec::Vec;
+
+use super::weak::{ORIGIN, Witnesses, surely_covered};
+use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, range_ratio};
+use crate::basics::vector::Vector;
+
+/// A station's answer to a roll call.
+///
+/// That it was heard proves that `sent_at` spans the path. The cover's size follows from that, so
+/// the listener trusts no earlier measurement, and no radio's stated power but its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The step at which this answer was sent.
+    pub sent_at: Step,
+    /// The step at which the station covers until the block ends, unless it is asked to call.
+    pub cover: Step,
+}
+
+/// A station that calls beside the listener. It does not cover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caller {
+    /// Which it is.
+    pub station: Index,
+    /// Its step, which reaches all of the hole and no other weak ground.
+    pub call: Step,
+}
+
+/// How a cell opens.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Opening {
+    /// A rover that hears a frame at this step may speak. No louder frame may invite.
+    pub invitation: Step,
+    /// How far that is on flat ground.
+    pub invitation_m: f64,
+    /// The listener's own step, which goes as far as any invited rover is heard.
+    pub call: Step,
+    /// How far the weak ground round the listener goes.
+    pub hole_m: f64,
+    /// No other weak ground is nearer than this.
+    pub room_m: f64,
+    callers: ([Caller; MAX_CALLERS], u8),
+}
+
+impl Opening {
+    /// The stations that must acknowledge before the invitation is sent.
+    pub fn callers(&self) -> &[Caller] {
+        &self.callers.0[..self.callers.1.into()]
+    }
+}
+
+/// Why a cell stays shut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shut {
+    /// Too few of the stations that may call have answered.
+    TooFewCallers,
+    /// The covers do not close round the hole.
+    Unclosed,
+    /// A caller has no step that reaches all of the hole and no other weak ground.
+    Caller,
+    /// Even the lowest invitation would go too far.
+    NoRoom,
+}
+
+/// Posts of one kind, and the covers as they hear them.
+struct Threat {
+    /// Their range is at least this share of a rover's, and at most all of it.
+    hearing: f64,
+    k: u8,
+    witnesses: Witnesses,
+}
+
+/// A station that may be asked to call, and has answered.
+#[derive(Clone, Copy)]
+struct Standby {
+    bit: u32,
+    station: Index,
+    at: Vector,
+    sent_at: Step,
+}
+
+/// A listener's surroundings in one block.
+pub struct Cell {
+    design: Design,
+    ladder: Ladder,
+    roll: Vec<Index>,
+    standby: Vec<Standby>,
+    threats: Vec<Threat>,
+    /// Nothing is known of the ground beyond.
+    extent_m: f64,
+    /// An answer goes at most so many times as far as the listener.
+    overshoot: f64,
+}
+
+impl Design {
+    /// An answer is at most so many steps over the highest that is clear of the listener.
+    pub(super) fn answer_slack(&self) -> i32 {
+        (libm::round(1.0 / self.step_db) as i32).max(2)
+    }
+}
+
+impl Fence {
+    /// The cell of `listener` in a block where `open` are open, from each `answer` on its roll.
+    pub fn cell(
+        &self,
+        listener: Index,
+        open: &[Index],
+        mut answer: impl FnMut(Index) -> Option<Answer>,
+    ) -> Cell {
+        let (design, ladder) = (self.design, self.design.ladder());
+        let roll = self.roll(listener, open);
+        let (mut standby, mut covers) = (Vec::new(), Vec::with_capacity(roll.len()));
+        let may_call = self.standby(listener, open);
+        for (nth, &station) in roll.iter().enumerate() {
+            let Some(Answer { sent_at, cover }) = answer(station) else {
+                continue;
+            };
+            let (bit, at) = (1 << nth, self.offset(station, listener));
+            covers.push((bit, at, ladder.ratio(cover.over(sent_at))));
+            if may_call.contains(&station) {
+                standby.push(Standby {
+                    bit,
+                    station,
+                    at,
+                    sent_at,
+                });
+            }
+        }
+        let deaf_db = design
+            .deaf_db
+            .max(f64::from(design.muffle) * design.step_db);
+        let deaf = range_ratio(-deaf_db);
+        let overshoot = ladder.ratio(design.answer_slack());
+        // Far enough for the long call, and for any caller that reaches a hole of half a range.
+        let furthest_m = standby.iter().map(|it| it.at.length()).fold(0.0, f64::max);
+        let call_m = (furthest_m + design.range_m / 2.0 + 4.0 * design.error_m()) / deaf;
+        let extent_m =
+            (furthest_m + call_m * overshoot).max(2.0 * design.range_m * ladder.ratio(1));
+        let threat = |(hearing, k): (f64, u8)| {
+            let sure = |&(bit, at, share): &(u32, Vector, f64)| {
+                Some((bit, surely_covered(at, design.error_m(), hearing * share)?))
+            };
+            let discs = Vec::from_iter(covers.iter().filter_map(sure));
+            let speakers = standby.iter().map(|it| it.at);
+            Threat {
+                hearing,
+                k,
+                witnesses: Witnesses::new(&discs, design.range_m, extent_m, speakers),
+            }
+        };
+        let ordinary = (design.deaf_k < design.k).then_some((1.0, design.k));
+        let threats = [(deaf, design.deaf_k)].into_iter().chain(ordinary);
+        Cell {
+            threats: threats.map(threat).collect(),
+            design,
+            ladder,
+            roll,
+            standby,
+            extent_m,
+            overshoot,
+        }
+    }
+}
+
+impl Cell {
+    /// The stations that were asked to answer.
+    pub fn roll(&self) -> &[Index] {
+        &self.roll
+    }
+
+    /// Decides, counting only on the answers whose places on the roll are bits of `up`.
+    pub fn open(&self, mut up: u32) -> Result<Opening, Shut> {
+        let (design, ladder) = (&self.design, &self.ladder);
+        let mut willing = self.standby.iter();
+        let mut callers = [None; MAX_CALLERS];
+        for caller in &mut callers[..design.callers.into()] {
+            let chosen = willing.find(|it| up & it.bit != 0);
+            let chosen = chosen.ok_or(Shut::TooFewCallers)?;
+            up ^= chosen.bit;
+            *caller = Some(chosen);
+        }
+        let callers = callers.iter().flatten();
+
+        let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, design.range_m);
+        // How far each caller must be heard, and how far it must not.
+        let mut calls_m = [(0.0, f64::INFINITY); MAX_CALLERS];
+        for threat in &self.threats {
+            let weak = threat.witnesses.weak(up, threat.k).ok_or(Shut::Unclosed)?;
+            // Squares of distances, to the hole's furthest point and to the nearest beyond.
+            let mut spans = [(0.0, f64::INFINITY); 1 + MAX_CALLERS];
+            for point in weak.chain([ORIGIN]) {
+                let is_hole = point.is_within(design.range_m, ORIGIN);
+                let speakers = [ORIGIN].into_iter().chain(callers.clone().map(|it| it.at));
+                for ((far, near), speaker) in spans.iter_mut().zip(speakers) {
+                    let squared = (point - speaker).dot(point - speaker);
+                    match is_hole {
+                        true => *far = squared.max(*far),
+                        false => *near = squared.min(*near),
+                    }
+                }
+            }
+            let [own, others @ ..] = spans.map(|(far, near)| (libm::sqrt(far), libm::sqrt(near)));
+            (hole_m, room_m) = (own.0.max(hole_m), own.1.min(room_m));
+            heard_m = heard_m.min(threat.hearing * design.range_m - own.0);
+            for ((least_m, most_m), (far_m, near_m)) in calls_m.iter_mut().zip(others) {
+                *least_m = ((far_m + design.error_m()) / threat.hearing).max(*least_m);
+                *most_m = near_m.min(*most_m);
+            }
+        }
+
+        let mut chosen = [Caller::default(); MAX_CALLERS];
+        for ((chosen, caller), span_m) in chosen.iter_mut().zip(callers).zip(calls_m) {
+            *chosen = self.caller(caller, span_m).ok_or(Shut::Caller)?;
+        }
+        let loudest = ladder.short_of(room_m).ok_or(Shut::NoRoom)?;
+        let furthest_m = heard_m.min(ladder.range_m(loudest) - design.range_m) - design.travel_m;
+        let invitation = ladder.short_of(furthest_m).ok_or(Shut::NoRoom)?;
+        let invitation_m = ladder.range_m(invitation);
+        let call = ladder.reaching(invitation_m + design.travel_m + design.range_m);
+        debug_assert!(invitation_m + hole_m <= design.range_m);
+        debug_assert!(invitation_m + design.range_m <= room_m);
+        Ok(Opening {
+            invitation,
+            invitation_m,
+            call: call.map_or(loudest, |it| it.min(loudest)),
+            hole_m,
+            room_m,
+            callers: (chosen, design.callers),
+        })
+    }
+
+    /// The lowest step that surely goes `least_m`, if it surely does not go `most_m`. It is counted
+    /// from the answer's step, which spanned the path.
+    fn caller(&self, caller: &Standby, (least_m, most_m): (f64, f64)) -> Option<Caller> {
+        let (apart_m, error_m) = (caller.at.length(), self.design.error_m());
+        let steps = self.ladder.steps_for(least_m / (apart_m - error_m));
+        let at_most_m = (apart_m + error_m) * self.overshoot * self.ladder.ratio(steps);
+        let is_clear = at_most_m + error_m < most_m.min(self.extent_m - apart_m);
+        let call = self.ladder.shifted(caller.sent_at, steps);
+        call.filter(|_| is_clear).map(|call| Caller {
+            station: caller.station,
+            call,
+        })
+    }
+}

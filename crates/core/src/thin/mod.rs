@@ -1,0 +1,19 @@
+//! The thin fence: fixed stations that reach further than rovers, and the rule by which a listener
+//! invites rovers to speak.
+//!
+//! A [`Fence`] is public. In each block some listeners are open, and every other station covers.
+//! An open listener calls its roll, builds a [`Cell`] from the [`Answer`]s, and gets an [`Opening`].
+//!
+//! The invariant: with any `k` more stations gone, ground under no cover is reached by all of a
+//! cell's speakers or by none. Nothing here takes any input from a rover.
+
+mod cell;
+mod fence;
+mod ladder;
+mod roll;
+mod weak;
+
+pub use cell::{Answer, Caller, Cell, Opening, Shut};
+pub use fence::{Design, Fence, FenceError, Index, MAX_CALLERS, Station};
+pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};
+pub use roll::ROLL;

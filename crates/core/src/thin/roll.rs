@@ -1,0 +1,86 @@
+//! Whom a listener counts on, and what they would answer on flat ground.
+
+use alloc::vec::Vec;
+
+use super::{Answer, Cell, Fence, Index};
+
+/// The most stations on a listener's roll. To know of fewer than cover is always safe.
+pub const ROLL: usize = 28;
+
+/// Shadowing lets some stations answer from beyond their reach, so a roll goes this much further.
+const LUCK: f64 = 1.3;
+
+impl Fence {
+    /// The stations that `listener` asks to answer, in a block where the listeners `open` are open.
+    /// The nearest come first. None is one that another open cell may ask to call.
+    pub fn roll(&self, listener: Index, open: &[Index]) -> Vec<Index> {
+        let reach_m = self.design.reach_m;
+        let mut near = Vec::from_iter(self.near(listener, open));
+        for &other in open {
+            if other != listener && self.apart_m(other, listener) <= 2.0 * LUCK * reach_m {
+                let taken = self.standby(other, open);
+                near.retain(|it| !taken.contains(&it.1));
+            }
+        }
+        // Then come those whose covers end closest, and last those out of reach.
+        let standby = self.standby(listener, open);
+        for (key, station) in &mut near {
+            let nearest_m = open.iter().map(|&it| self.apart_m(*station, it));
+            if standby.contains(station) {
+                *key -= LUCK * reach_m;
+            } else if *key <= reach_m {
+                *key -= 0.99 * nearest_m.fold(*key, f64::min);
+            }
+        }
+        near.sort_by(|a, b| a.0.total_cmp(&b.0));
+        near.iter().take(ROLL).map(|it| it.1).collect()
+    }
+
+    /// What `station` answers `listener`, if the ground is flat and the survey exact.
+    pub fn answer_on_flat_ground(
+        &self,
+        station: Index,
+        listener: Index,
+        open: &[Index],
+    ) -> Option<Answer> {
+        let ladder = self.design.ladder();
+        let sent_at = ladder.reaching(self.apart_m(station, listener))?;
+        let apart_m = open.iter().map(|&it| self.apart_m(station, it));
+        let clear = ladder.short_of(apart_m.fold(f64::INFINITY, f64::min));
+        let cover = self.design.cover([clear].into_iter())?;
+        Some(Answer { sent_at, cover })
+    }
+
+    /// The cell of `listener` with such answers, by which a fence is judged before it is laid.
+    pub fn cell_on_flat_ground(&self, listener: Index, open: &[Index]) -> Cell {
+        self.cell(listener, open, |station| {
+            self.answer_on_flat_ground(station, listener, open)
+        })
+    }
+
+    /// The stations that `listener` may ask to call: the nearest, and two to spare.
+    pub fn standby(&self, listener: Index, open: &[Index]) -> Vec<Index> {
+        if self.design.callers == 0 {
+            return Vec::new();
+        }
+        let mut near = Vec::from_iter(self.near(listener, open));
+        near.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let nearest = near.iter().take(usize::from(self.design.callers) + 2);
+        nearest.map(|it| it.1).collect()
+    }
+
+    /// The stations that might answer `listener`, each with its distance. The survey cannot tell
+    /// on which side a very near one stands.
+    fn near(&self, listener: Index, open: &[Index]) -> impl Iterator<Item = (f64, Index)> {
+        let (least_m, most_m) = (3.0 * self.design.error_m(), LUCK * self.design.reach_m);
+        (0..self.stations.len() as Index).filter_map(move |station| {
+            let at = self.offset(station, listener);
+            let is_near = (least_m * least_m..=most_m * most_m).contains(&at.dot(at));
+            (is_near && !open.contains(&station)).then(|| (at.length(), station))
+        })
+    }
+
+    fn apart_m(&self, a: Index, b: Index) -> f64 {
+        self.offset(a, b).length()
+    }
+}

@@ -1,0 +1,118 @@
+//! Finds weak ground exactly: ground under `k` covers or fewer, which `k` failures can bare.
+//!
+//! Weak ground is bounded by arcs, and lies outside their circles. So its furthest point from any
+//! place is a crossing of two circles. Its nearest is a crossing, the foot of an arc, or the place
+//! itself. To test those points is to test all. The listener stands at the origin.
+
+use alloc::vec::Vec;
+
+use crate::basics::vector::{Disc, Vector};
+
+/// A point this near a cover's edge counts as outside, so that rounding counts against closure.
+const HAIR_M: f64 = 1e-4;
+
+pub(super) const ORIGIN: Vector = Vector(0.0, 0.0);
+
+/// The points that decide, for any subset of some covers.
+pub(super) struct Witnesses {
+    points: Vec<Vector>,
+    /// The covers over each point, as bits.
+    covers: Vec<u32>,
+    /// So many points at the front lie on the ring that parts the hole from other weak ground.
+    on_ring: usize,
+}
+
+impl Witnesses {
+    /// Each of `covers` comes with its bit. Distances can later be taken from the origin and from
+    /// `speakers`, to weak ground within `extent_m` of the origin.
+    pub fn new(
+        covers: &[(u32, Disc)],
+        ring_m: f64,
+        extent_m: f64,
+        speakers: impl Iterator<Item = Vector>,
+    ) -> Witnesses {
+        let ring = Disc {
+            centre: ORIGIN,
+            radius_m: ring_m,
+        };
+        let mut points = Vec::with_capacity(covers.len() * (covers.len() + 8) / 2);
+        points.push(Vector(ring_m, 0.0));
+        for &(_, cover) in covers {
+            points.extend(crossings(ring, cover).into_iter().flatten());
+        }
+        let on_ring = points.len();
+        let mut keep = |point: Vector| {
+            if point.is_within(extent_m, ORIGIN) {
+                points.push(point);
+            }
+        };
+        for (nth, &(_, cover)) in covers.iter().enumerate() {
+            for &(_, other) in &covers[..nth] {
+                if let Some([one, another]) = crossings(cover, other) {
+                    keep(one);
+                    keep(another);
+                }
+            }
+        }
+        for speaker in speakers.chain([ORIGIN]) {
+            keep(speaker);
+            for (_, cover) in covers {
+                if speaker.is_within(cover.radius_m, cover.centre) {
+                    keep(cover.centre + (speaker - cover.centre).unit() * cover.radius_m);
+                }
+            }
+        }
+        let mut over = vec![0; points.len()];
+        for &(bit, cover) in covers {
+            let radius_m = cover.radius_m - HAIR_M;
+            for (over, point) in over.iter_mut().zip(&points) {
+                *over |= bit * u32::from(point.is_within(radius_m, cover.centre));
+            }
+        }
+        Witnesses {
+            points,
+            covers: over,
+            on_ring,
+        }
+    }
+
+    /// The points under at most `k` of the covers `up`, or nothing if weak ground meets the ring.
+    pub fn weak(&self, up: u32, k: u8) -> Option<impl Iterator<Item = Vector>> {
+        let is_weak = move |over: &u32| (over & up).count_ones() <= k.into();
+        let points = self.points.iter().zip(&self.covers).skip(self.on_ring);
+        let is_closed = !self.covers[..self.on_ring].iter().any(is_weak);
+        is_closed.then(|| points.filter(move |it| is_weak(it.1)).map(|it| *it.0))
+    }
+}
+
+fn crossings(a: Disc, b: Disc) -> Option<[Vector; 2]> {
+    let between = b.centre - a.centre;
+    let squared = between.dot(between);
+    let a_squared = a.radius_m * a.radius_m;
+    // Both are shares of the way between the centres, and neither is a number if those coincide.
+    let along = 0.5 + (a_squared - b.radius_m * b.radius_m) / (2.0 * squared);
+    let across_squared = a_squared / squared - along * along;
+    (across_squared >= 0.0).then(|| {
+        let (foot, across) = (a.centre + between * along, libm::sqrt(across_squared));
+        [across, -across].map(|it| foot + between.left() * it)
+    })
+}
+
+/// A disc that a station surely covers, if it was surveyed at `at` and stands within `error_m` of
+/// that, and its cover goes `share` of the true way to the origin.
+///
+/// However the survey is off, the true cover's edge passes the origin at nearly the same distance.
+/// So a smaller disc that is drawn towards the origin loses almost nothing there, where it counts.
+pub(super) fn surely_covered(at: Vector, error_m: f64, share: f64) -> Option<Disc> {
+    let apart_m = at.length();
+    let drawn_m = (4.0 * error_m).min(apart_m / 2.0);
+    // The station is worst placed on the rim of its error, this far outward of `at`.
+    let squares = drawn_m * drawn_m + error_m * error_m;
+    let outward_m = (drawn_m * drawn_m / (share * share) - squares) / (2.0 * drawn_m);
+    let outward_m = outward_m.clamp(-error_m, error_m);
+    let radius_m = share * (apart_m + outward_m) - libm::sqrt(squares + 2.0 * drawn_m * outward_m);
+    (radius_m > HAIR_M).then(|| Disc {
+        centre: at * (1.0 - drawn_m / apart_m),
+        radius_m,
+    })
+}

@@ -1,0 +1,101 @@
+//! The description of a fence, its ladder and its rolls.
+
+use quiet_mesh_core::Place;
+use quiet_mesh_core::thin::{Design, Fence, FenceError, ROLL, Shut, Station, Step};
+
+use super::rows;
+
+#[test]
+fn a_ladder_finds_the_steps_on_each_side_of_a_distance() {
+    let ladder = Design::reference(2).ladder();
+    assert_eq!(
+        (ladder.top(), ladder.range_m(ladder.top())),
+        (Step(224), 1500.0)
+    );
+    for distance_m in (31..1500).map(f64::from) {
+        let (short, long) = (
+            ladder.short_of(distance_m).unwrap(),
+            ladder.reaching(distance_m).unwrap(),
+        );
+        assert_eq!(long.over(short), 1);
+        assert!(ladder.range_m(short) < distance_m && distance_m <= ladder.range_m(long));
+    }
+    for near_m in [-1.0, 0.0, 30.0] {
+        assert_eq!(
+            (ladder.short_of(near_m), ladder.reaching(near_m)),
+            (None, Some(Step(0)))
+        );
+    }
+    for far_m in [1501.0, f64::INFINITY] {
+        assert_eq!(
+            (ladder.short_of(far_m), ladder.reaching(far_m)),
+            (Some(Step(224)), None)
+        );
+    }
+}
+
+#[test]
+fn a_cell_opens_wide_with_all_up_and_shuts_without_its_guards_or_callers() {
+    let fence = rows(Design::reference(2), 12, 490.0, 0.0);
+    let cell = fence.cell_on_flat_ground(14, &fence.listeners(2));
+    let opening = cell.open(u32::MAX).unwrap();
+    assert!(opening.invitation_m > 210.0, "{opening:?}");
+    let callers = |up| Vec::from_iter(cell.open(up).unwrap().callers().iter().map(|it| it.station));
+    assert_eq!((callers(!0), callers(!1)), (vec![13, 15], vec![15, 12]));
+    assert_eq!(cell.open(!0b111), Err(Shut::TooFewCallers));
+    let listeners = (0..).zip(cell.roll()).filter(|it| *it.1 < 28);
+    assert_eq!(
+        cell.open(listeners.map(|it| 1 << it.0).sum()),
+        Err(Shut::Unclosed)
+    );
+}
+
+#[test]
+fn a_roll_is_bounded_and_has_no_open_listener_and_no_caller_of_another_cell() {
+    let fence = rows(Design::reference(2), 6, 200.0, 0.0);
+    let roll = fence.roll(14, &fence.listeners(2));
+    assert_eq!((roll.len(), &roll[..4]), (ROLL, &[13, 15, 12, 16][..]));
+    assert!(
+        roll[4..]
+            .iter()
+            .all(|it| [11, 17].contains(it) || *it >= 28),
+        "{roll:?}"
+    );
+}
+
+#[test]
+fn a_fence_is_stored_in_ten_bytes_a_station() {
+    let fence = rows(Design::reference(2), 12, 490.0, 300.0);
+    let bytes = postcard::to_allocvec(&fence).unwrap();
+    assert!(bytes.len() <= 60 + 10 * fence.stations.len());
+    assert_eq!(postcard::from_bytes(&bytes), Ok(fence));
+}
+
+#[test]
+fn a_fence_that_cannot_work_is_refused() {
+    let refusal = |change: fn(&mut Fence)| {
+        let mut fence = rows(Design::reference(2), 12, 490.0, 0.0);
+        change(&mut fence);
+        fence.validate().err()
+    };
+    const NOWHERE: Place = Place {
+        x_m: f64::NAN,
+        y_m: 0.0,
+    };
+    assert_eq!(refusal(|_| ()), None);
+    assert_eq!(
+        refusal(|it| it.stations[1].id = 0),
+        Some(FenceError::Twice(0))
+    );
+    assert_eq!(
+        refusal(|it| it.stations[3] = Station::new(3, NOWHERE, None)),
+        Some(FenceError::Place(3))
+    );
+    assert_eq!(
+        refusal(|it| it.stations.retain(|it| it.colour.is_none())),
+        Some(FenceError::NoListener)
+    );
+    let said = refusal(|it| it.design.callers = 1).unwrap().to_string();
+    assert_eq!(said, "the fence's `callers` is 1, but must be from 2 to 3");
+    assert!(refusal(|it| it.design.step_db = f64::NAN).is_some());
+}
