@@ -66,6 +66,13 @@ await legend("1 behind a cut").waitFor();
 await page.getByText(new RegExp(`Mend relay (${lost.join("|")}) first`)).waitFor();
 await page.getByText("Floor is not served").waitFor();
 await page.locator("polygon.unserved").first().waitFor();
+await page.getByText("Also down:").waitFor();
+
+// What has not changed is not drawn again, or a click on it could be lost.
+const row = await page.locator("#runs tr").last().elementHandle();
+const clock = await page.locator("#clock").textContent();
+await page.waitForFunction((before) => document.getElementById("clock").textContent !== before, clock);
+assert.ok(await row.evaluate((it) => it.isConnected));
 
 // Rovers on unserved floor commit a result that excludes them, and are counted once.
 await page.getByLabel("who committed").check();
@@ -96,6 +103,12 @@ await page.screenshot({ path: process.argv[2] });
 assert.equal(await page.locator("#counts div").count(), await page.locator("path.post").count());
 fault("crash", weak);
 await page.getByText(/and [1-9]\d+ more down or cut off/).waitFor();
+await page.getByLabel("who committed").check();
+await page.locator('[data-state="relay up but not heard"]').first().waitFor();
+const painted = () => page.locator('[data-state="relay down"]').count();
+const inLastRun = await painted();
+await page.getByLabel("this run's progress").check();
+assert.ok(inLastRun <= (await painted()), "live relays behind the break are painted dead");
 fault("heal");
 await page.getByText(/heard of (\d+) of \1 relays: 0 down\./).waitFor();
 
@@ -116,6 +129,9 @@ for (const [text, id] of [["name:7", 1], ["#7", 7], ["Am\u00e9lie", 2]]) {
   assert.equal(await find(text), "");
   await page.getByText(`Station ${id}:`, { exact: false }).and(page.locator("#chosen")).waitFor();
 }
+await page.setViewportSize({ width: 360, height: 700 });
+assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "a phone scrolls sideways");
+await page.setViewportSize({ width: 1500, height: 900 });
 await page.getByRole("button", { name: "Whole map" }).click();
 assert.match(await page.locator("#map > svg").getAttribute("viewBox"), /^0 0 1024 /);
 
@@ -157,11 +173,23 @@ assert.equal(await station(0).getAttribute("cx"), await station(100 + last).getA
 
 // Another cluster takes the port, and the page follows it.
 const samePort = `--live=${new URL(url).port}`;
+await page.getByRole("button", { name: "Zoom in" }).click();
 const next = launch("alone", samePort);
 await page.getByText("on the apertures schedule").waitFor();
 await page.locator("polygon.aperture").first().waitFor();
 assert.equal(await page.locator("circle.station").count(), 60);
+assert.equal(await page.locator("#chosen").textContent(), "");
+assert.match(await page.locator("#map > svg").getAttribute("viewBox"), /^0 0 1024 /);
 assert.ok((await page.getByText("The cluster has ended").isHidden()) && (await page.locator("#fence").isHidden()));
+
+// It shows what `steer` does too.
+const steer = (...words) => run("steer", "alone-out/channel", ...words);
+steer("cut", "4", "5");
+await legend("2 behind a cut").waitFor();
+steer("heal");
+const [, x7, y7] = readFileSync("alone/stations.csv", "utf8").split("\n")[8].split(",");
+steer("move", "40", x7, y7);
+await page.waitForFunction(() => new Set([7, 40].map((id) => document.querySelector(`[data-station="${id}"]`).getAttribute("cx"))).size === 1);
 
 // A stream that breaks is not taken for the end.
 await page.route("**/events", (route) => route.abort());

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use quiet_mesh_core::{Place, StationId, Time};
 
-use super::{ChannelStatus, PostsHeard, Reply, Request, SOCKET};
+use super::{ChannelStatus, PostsHeard, Reply, Request, SOCKET, Steered};
 use crate::with_short_path;
 
 /// How long the channel may take over a request, beyond any wait that was asked for.
@@ -63,6 +63,14 @@ impl Control {
     pub fn posts(&mut self) -> Result<PostsHeard> {
         match self.ask(&Request::Posts, Duration::ZERO)? {
             Reply::Posts(heard) => Ok(heard),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// The cuts and moves that are in force, whoever asked for them.
+    pub fn steered(&mut self) -> Result<Steered> {
+        match self.ask(&Request::Steered, Duration::ZERO)? {
+            Reply::Steered(steered) => Ok(steered),
             other => Err(unexpected(&other)),
         }
     }

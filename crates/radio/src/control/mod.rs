@@ -8,7 +8,7 @@ use quiet_mesh_core::{Place, StationId, Time};
 use serde::{Deserialize, Serialize};
 
 pub use client::{Control, ControlError};
-pub use status::{ChannelStatus, Clock, Counts, PostsHeard, RefusedAttach};
+pub use status::{ChannelStatus, Clock, Counts, PostsHeard, RefusedAttach, Steered};
 
 /// The name of the control socket in a channel's folder.
 pub const SOCKET: &str = "control.sock";
@@ -23,6 +23,7 @@ pub const MAX_REQUEST: usize = 1 << 20;
 pub enum Request {
     Status,
     Posts,
+    Steered,
     HoldAt(Time),
     Release,
     WaitUntil {
@@ -55,6 +56,8 @@ pub enum Reply {
     Status(Box<ChannelStatus>),
     /// Answers [`Request::Posts`].
     Posts(PostsHeard),
+    /// Answers [`Request::Steered`].
+    Steered(Steered),
     /// The request was refused, for this reason.
     Error(String),
 }

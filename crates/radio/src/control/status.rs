@@ -1,6 +1,7 @@
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use quiet_mesh_core::{FleetUse, Run, Slot, StationId, Time, Timing};
+use quiet_mesh_core::{FleetUse, Place, Run, Slot, StationId, Time, Timing};
 use serde::{Deserialize, Serialize};
 
 /// What paces the channel.
@@ -102,4 +103,13 @@ pub struct PostsHeard {
     pub frames: Vec<u64>,
     /// Each (slot, post) of the latest block.
     pub recent: Vec<(Slot, u16)>,
+}
+
+/// What a channel's controllers have made of its mesh.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Steered {
+    /// The groups that are cut off from the rest.
+    pub cuts: Vec<Vec<StationId>>,
+    /// Where each station that was moved is now.
+    pub places: BTreeMap<StationId, Place>,
 }

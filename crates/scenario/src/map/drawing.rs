@@ -10,7 +10,7 @@ use svg::{Document, Node};
 use super::labels::{self, Labels};
 use super::strips::{PAGE_WIDTH, Strips};
 use super::{FLOOR, KEEP_OUT, Map};
-use crate::Station;
+use crate::{Post, Station};
 
 const MARGIN: f64 = 12.0;
 const AXIS_HEIGHT: f64 = 24.0;
@@ -122,7 +122,11 @@ impl Map {
         }
         for (post, colour) in scenario.posts.iter().zip(&self.posts) {
             let (point, radius) = (self.strips.point(post.place), scenario.range_m * scale);
-            let range = dot(point, radius, colour).set("fill-opacity", 0.13);
+            // Ranges that overlap must not add up to a blot.
+            let overlaps = |it: &&Post| it.place.distance(post.place) < 2.0 * scenario.range_m;
+            let crowd = scenario.posts.iter().filter(overlaps).count();
+            let opacity = (0.4 / crowd as f64).min(0.13);
+            let range = dot(point, radius, colour).set("fill-opacity", format!("{opacity:.3}"));
             layers.add(&[point], radius, range);
         }
     }

@@ -3,6 +3,7 @@
 mod drawing;
 mod labels;
 mod strips;
+mod tiles;
 
 use quiet_mesh_core::{Place, Role, StationId};
 

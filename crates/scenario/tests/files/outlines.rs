@@ -177,3 +177,16 @@ fn rovers_may_all_stand_in_an_area() {
     assert!(refusal.contains("3 rovers are out of range"), "{refusal}");
     crate::survey(&[ground, ("areas.csv", camp)]).unwrap();
 }
+
+#[test]
+fn a_floor_s_tiles_reach_its_areas_and_its_round_ends() {
+    let ground: (_, &[u8]) = ("ground.csv", b"x_m,y_m,width_m\n0,0,100\n400,0,100");
+    let camp = b"x_m,y_m\n100,100\n200,100\n200,200\n100,200";
+    let mut scenario = crate::survey(&[ground, ("areas.csv", camp)])
+        .unwrap()
+        .scenario;
+    scenario.stations[0].role = quiet_mesh_core::Role::Relay;
+    let tiles = scenario.floor_tiles(30.0);
+    let has = |x_m, y_m| tiles.contains(&quiet_mesh_core::Place { x_m, y_m });
+    assert!(has(-30.0, 0.0) && has(150.0, 150.0) && !has(0.0, 150.0));
+}

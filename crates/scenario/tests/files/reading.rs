@@ -416,3 +416,15 @@ fn a_sound_row_that_starts_with_a_hash_is_read() {
         crate::assert_refused("stations.csv", &sheet, "may begin a comment");
     }
 }
+
+#[test]
+fn the_ranges_of_many_posts_do_not_blot_out_the_map() {
+    let posts = String::from_iter((0..50).map(|id| format!("{id},{},0\n", 5 * id)));
+    let svg = Map::of(&read("posts.csv", format!("id,x_m,y_m\n{posts}"))).svg();
+    let opacities = svg.split("fill-opacity=\"").skip(1);
+    let opacities = Vec::from_iter(opacities.map(|it| it.split('"').next().unwrap()));
+    let clear: f64 = (opacities.iter())
+        .map(|it| 1.0 - it.parse::<f64>().unwrap())
+        .product();
+    assert!(opacities.len() >= 50 && clear > 0.5, "{clear}");
+}

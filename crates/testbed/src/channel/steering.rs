@@ -85,6 +85,7 @@ fn carry_out(
     match request {
         Request::Status => return Some(Reply::Status(Box::new(status(conductor, tcp)))),
         Request::Posts => return Some(Reply::Posts(conductor.recorder.heard.clone())),
+        Request::Steered => return Some(Reply::Steered(conductor.steered.clone())),
         Request::WaitUntil { time, timeout_ms } => {
             return wait(conductor.has_reached(*time), *timeout_ms);
         }
@@ -104,10 +105,14 @@ fn carry_out(
             }
         }
         Request::CutPower(stations) => stations.iter().for_each(|&id| conductor.cut_power(id)),
-        Request::SetCuts(cuts) => conductor.resolver.stage().medium.set_cuts(cuts),
+        Request::SetCuts(cuts) => {
+            conductor.resolver.stage().medium.set_cuts(cuts);
+            conductor.steered.cuts.clone_from(cuts);
+        }
         Request::Move(moves) => {
             for &(id, place) in moves {
                 conductor.move_station(id, place);
+                conductor.steered.places.insert(id, place);
             }
         }
         Request::Stop => {}

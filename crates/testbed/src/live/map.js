@@ -16,6 +16,9 @@ export function draw(markup) {
   look(view);
 }
 
+/** Has the next picture shown whole. */
+export const forget = () => (whole = undefined);
+
 function look({ x, y, zoom }) {
   const [width, height] = [whole.width / zoom, whole.height / zoom];
   const within = (value, most) => Math.max(0, Math.min(value, most));

@@ -1,4 +1,4 @@
-import { draw, overlay, zoomBy, zoomTo } from "./map.js";
+import { draw, forget, overlay, zoomBy, zoomTo } from "./map.js";
 
 const RETRY_MS = 500;
 const STALE_MS = 5000;
@@ -18,7 +18,7 @@ const COLOURS = {
   "relay up": "#6b7480",
   "relay paused": "#ffcf66",
   "relay down": "#ff1f4b",
-  "relay down or cut off": "#ffb3c1",
+  "relay up but not heard": "#ffb3c1",
   retired: "none",
 };
 let fleet, state, svgs, drawn, chosen, watchdog;
@@ -30,6 +30,17 @@ function element(tag, properties, ...children) {
   const made = Object.assign(document.createElement(tag), properties);
   made.append(...children);
   return made;
+}
+
+// What has not changed stays in place, or a click or a selection in it would be lost.
+function update(parent, children) {
+  const old = [...parent.children];
+  const kept = children.map((child) => {
+    const at = old.findIndex((it) => it.isEqualNode(child));
+    return at < 0 ? child : old.splice(at, 1)[0];
+  });
+  for (const stale of old) stale.remove();
+  kept.forEach((child, at) => parent.children[at] === child || parent.insertBefore(child, parent.children[at] ?? null));
 }
 
 function link(id) {
@@ -61,12 +72,10 @@ function duringRun(id) {
 
 function afterRun(id) {
   if (fleet.roles[id] === "relay") {
-    if (!state.fence) return duringRun(id);
-    if (state.fence.cut_off.includes(id)) return "relay down or cut off";
-    // Only a result names the spares of a relay that is down itself.
-    const spares = state.runs[0]?.result?.relays_down ?? state.fence.spares_down;
-    const isDown = state.fence.down.some((it) => it.station === id) || spares.includes(id);
-    return isDown ? "relay down" : "relay up";
+    // Only a result names every station that a run missed, and no run can tell why it did.
+    const [missed, { power }] = [state.runs[0]?.result?.relays_down, state.stations[id]];
+    if (missed && !missed.includes(id)) return "relay up";
+    return !power && (missed || state.fence?.cut_off.includes(id)) ? "relay up but not heard" : duringRun(id);
   }
   if (!state.runs.length) return "with no run yet";
   return { true: "committed", false: "aborted", null: "silent" }[state.committed[id]];
@@ -131,19 +140,21 @@ function showFence({ fence, runs }) {
   byId("fence").hidden = !fleet.has_fence;
   const item = (...parts) => element("li", {}, ...parts);
   const none = runs.length ? `Run ${runs[0].run} brought no news of the fence.` : "No run has brought news of the fence yet.";
-  if (!fence) return byId("upkeep").replaceChildren(item(none));
+  if (!fence) return update(byId("upkeep"), [item(none)]);
   const { run, relays, down, cut_off, unserved, weak } = fence;
   const more = cut_off.length ? `, and ${cut_off.length} more down or cut off` : "";
   const doubt = cut_off.length ? ", unless it is served behind a break." : ".";
   const stretch = ([from, to]) => (from === to ? ["near relay ", link(from)] : ["from relay ", link(from), " to ", link(to)]);
   const gain = ({ rejoins, serves_floor }) =>
     rejoins ? `: up to ${rejoins} relays lie behind it.` : serves_floor ? ": it serves floor again." : ".";
-  byId("upkeep").replaceChildren(
+  const others = down.slice(1, LISTED).flatMap((it) => [" ", link(it.station)]);
+  update(byId("upkeep"), [
     item(`Run ${run} heard of ${relays - down.length - cut_off.length} of ${relays} relays: ${down.length} down${more}.`),
     ...down.slice(0, 1).map((it) => item("Mend relay ", link(it.station), " first", gain(it))),
+    ...(others.length ? [item("Also down:", ...others, down.length > LISTED ? " and more." : ".")] : []),
     ...unserved.map(({ near }) => item("Floor is not served ", ...stretch(near), doubt)),
     ...weak.map((it) => item("If relay ", link(it.station), ` fails too, it cuts off ${it.cuts_off}.`)),
-  );
+  ]);
 }
 
 function showRuns({ runs }) {
@@ -167,7 +178,7 @@ function showRuns({ runs }) {
     const title = run.committed ? JSON.stringify({ result: run.result, excluded: run.excluded }, null, 1).replace(/\s+/g, " ") : "";
     return element("tr", { title }, ...row(run).map((cell) => element("td", {}, cell)));
   };
-  byId("runs").replaceChildren(...runs.map(line));
+  update(byId("runs"), runs.map(line));
 }
 
 function showPosts({ heard, heard_block, stations }) {
@@ -212,6 +223,11 @@ function follow() {
   const events = new EventSource("events");
   events.addEventListener("map", ({ data }) => {
     ({ fleet, svgs } = JSON.parse(data));
+    // Another cluster may have taken the port.
+    if (document.body.dataset.link !== "live") {
+      [chosen, drawn] = [];
+      forget();
+    }
     state = undefined;
   });
   events.addEventListener("state", ({ data }) => {

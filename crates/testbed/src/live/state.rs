@@ -1,12 +1,13 @@
 //! What the live page shows.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hyper::body::Bytes;
 use quiet_mesh_client::{Client, FenceReport, Status};
 use quiet_mesh_core::{Fleet, Place, Run, StationId, Time, Timing};
-use quiet_mesh_radio::control::Control;
+use quiet_mesh_radio::control::{Control, Steered};
 use quiet_mesh_scenario::{Map, Scenario};
 use quiet_mesh_sim::Power;
 use quiet_mesh_sim::player::{Experiment, Scoreboard, Scores};
@@ -41,6 +42,8 @@ pub(super) struct Watcher {
     voted: Vec<Option<Run>>,
     /// The maps of this run and of the last, each after so many moves, and their event.
     drawn: Option<([usize; 2], [Map; 2], Bytes)>,
+    /// The stations that were moved by hand, and are not where the scenario has them.
+    by_hand: Vec<(StationId, Place)>,
     /// The epoch of that event.
     epoch: u32,
 }
@@ -57,6 +60,7 @@ impl Watcher {
             report: None,
             voted: vec![None; scenario.stations.len()],
             drawn: None,
+            by_hand: Vec::new(),
             epoch: fleet.epoch(),
         }
     }
@@ -105,6 +109,8 @@ impl Watcher {
         self.follow_fence(&scores, &up);
         let open = self.apertures.as_mut().zip(timing.block_at(slot));
         let corners = open.map_or_else(Vec::new, |(it, block)| it.corners(run, block.index));
+        let steered = control.as_mut().and_then(|it| it.steered().ok());
+        steered.iter().for_each(|it| self.follow_moves(it));
         let heard = control.and_then(|mut control| control.posts().ok());
         let block = heard
             .as_ref()
@@ -148,7 +154,7 @@ impl Watcher {
             "areas": areas,
             "fence": report,
             "stations": stations,
-            "cuts": scores.cuts,
+            "cuts": steered.map_or(scores.cuts, |it| it.cuts),
             "committed": scores.committed,
             "runs": scores.runs,
             "heard": heard,
@@ -209,11 +215,27 @@ impl Watcher {
         });
     }
 
+    fn follow_moves(&mut self, steered: &Steered) {
+        let scripted = self.scenario.moves.iter();
+        let bits = |id, place: Place| (id, place.x_m.to_bits(), place.y_m.to_bits());
+        let scripted = HashSet::<_>::from_iter(scripted.map(|it| bits(it.station, it.place)));
+        let places = steered.places.iter().map(|(&id, &place)| (id, place));
+        let by_hand = Vec::from_iter(places.filter(|it| !scripted.contains(&bits(it.0, it.1))));
+        if by_hand != self.by_hand {
+            (self.by_hand, self.drawn) = (by_hand, None);
+        }
+    }
+
     fn map(&self, run: Run) -> Map {
         let mut scenario = self.scenario.clone();
         let mesh = scenario.mesh_at(run);
         for (station, place) in scenario.stations.iter_mut().zip(mesh.stations) {
             station.place = place;
+        }
+        for &(id, place) in &self.by_hand {
+            if let Some(station) = scenario.stations.get_mut(usize::from(id)) {
+                station.place = place;
+            }
         }
         let mut map = Map::of(&scenario);
         map.legend.clear();

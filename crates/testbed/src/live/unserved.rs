@@ -17,59 +17,19 @@ pub(super) fn corners(scenario: &Scenario, fence: &FenceMap, upkeep: &Upkeep) ->
             .iter()
             .map(|it| !unheard.contains(&it.id)),
     );
-    let is_lost = |tile: &[Place; 4]| {
-        let middle = between(tile[0], tile[2], 0.5);
+    if unheard.is_empty() {
+        return Vec::new();
+    }
+    let is_lost = |&middle: &Place| {
         !fence.is_served(middle, |it| is_up[it]) && fence.is_served(middle, |_| true)
     };
-    let mut tiles = if unheard.is_empty() {
-        Vec::new()
-    } else {
-        tiles(scenario)
-    };
-    tiles.retain(is_lost);
-    tiles.into_flattened()
-}
-
-/// Tiles along the ground's lines. With no ground, one under each rover.
-fn tiles(scenario: &Scenario) -> Vec<[Place; 4]> {
     let side_m = scenario.range_m / TILES_PER_RANGE;
-    let Some(ground) = &scenario.ground else {
-        let tile = |id: StationId| {
-            let Place { x_m, y_m } = scenario.stations[usize::from(id)].place;
-            [(-0.5, -0.5), (0.5, -0.5), (0.5, 0.5), (-0.5, 0.5)].map(|(x, y)| Place {
-                x_m: x_m + x * side_m,
-                y_m: y_m + y * side_m,
-            })
-        };
-        return scenario.rovers().into_iter().map(tile).collect();
+    let square = |Place { x_m, y_m }| {
+        [(-0.5, -0.5), (0.5, -0.5), (0.5, 0.5), (-0.5, 0.5)].map(|(x, y)| Place {
+            x_m: x_m + x * side_m,
+            y_m: y_m + y * side_m,
+        })
     };
-    let mut tiles = Vec::new();
-    for piece in ground.lines.iter().flat_map(|line| line.windows(2)) {
-        let (from, to) = (piece[0].place, piece[1].place);
-        let (length_m, width_m) = (
-            from.distance(to),
-            piece[0].width_m.midpoint(piece[1].width_m),
-        );
-        let [steps, lanes] = [length_m, width_m].map(|it| (it / side_m).ceil() as u32);
-        let corner = |(step, lane): (u32, u32)| {
-            let centre = between(from, to, f64::from(step) / f64::from(steps));
-            let aside = (f64::from(lane) / f64::from(lanes) - 0.5) * width_m / length_m;
-            Place {
-                x_m: centre.x_m - (to.y_m - from.y_m) * aside,
-                y_m: centre.y_m + (to.x_m - from.x_m) * aside,
-            }
-        };
-        let cells = (0..steps).flat_map(|step| (0..lanes).map(move |lane| (step, lane)));
-        tiles.extend(
-            cells.map(|(a, b)| [(a, b), (a + 1, b), (a + 1, b + 1), (a, b + 1)].map(corner)),
-        );
-    }
-    tiles
-}
-
-fn between(from: Place, to: Place, share: f64) -> Place {
-    Place {
-        x_m: from.x_m + (to.x_m - from.x_m) * share,
-        y_m: from.y_m + (to.y_m - from.y_m) * share,
-    }
+    let lost = scenario.floor_tiles(side_m).into_iter().filter(is_lost);
+    lost.flat_map(square).collect()
 }

@@ -15,7 +15,7 @@ use anyhow::Result;
 use mio::Waker;
 use quiet_mesh_core::{Place, Run, StationId, Time};
 use quiet_mesh_radio::PublicFleet;
-use quiet_mesh_radio::control::Clock;
+use quiet_mesh_radio::control::{Clock, Steered};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::Medium;
 
@@ -57,6 +57,7 @@ pub(crate) struct Conductor {
     pub resolver: Resolver,
     pub recorder: Recorder,
     pub refusals: Refusals,
+    pub steered: Steered,
     pub peers: Peers,
     territory: Territory,
     spares: Vec<StationId>,
@@ -125,6 +126,7 @@ impl Conductor {
             resolver: Resolver::new(stage, waker),
             recorder,
             refusals: Refusals::default(),
+            steered: Steered::default(),
             peers: Peers::new(config.shard, &config.shards),
             territory,
             spares: config.spares.clone(),
