@@ -7,14 +7,16 @@ up in runs 0 to 299 (`export-has-rows-before-the-first-run`).
 
 **Cause.** The export began at run 0, and left a gap out only if it was over a million runs long.
 
-**Fix.** It begins at the fleet's first run, if any folder is in the first epoch. A later epoch does not record that run, and a station that lacks the first runs may
-have missed them. The rows then stay, `--run` leaves them out, and the warning says that the fleet may have begun later.
+**Fix.** It begins at the fleet's first run, if any folder is in the first epoch.
 
 **Test.** `an_export_has_no_row_for_a_run_before_the_fleet_s_first`.
 
 **Cost.** An export reads the identity in a running station's folder too, if it may.
 
-## What stays open
+## After a later epoch
 
-Once every folder is in a later epoch, the rows before the fleet's first run are back. No fix has been tried: it needs that run in every later identity and announcement, which is a new format.
-To begin at the first run that any folder has would hide runs that all of them missed. `known_issue_an_export_after_a_later_epoch_…` shows it.
+Once every folder was in a later epoch, those rows were back. We had thought that a fix needs the run in every identity and announcement, which is a new format. No key depends on it, though, so it is
+a note beside `names.json`. `provision` writes it and hands it on from epoch to epoch, `rekey` copies it, and a station that starts in its first epoch writes its own.
+
+A fleet that left its first epoch under an earlier release has no note, and nor has a shared API's folder. The export then begins at the first record, and warns that there may have been earlier runs.
+It never makes up a row. `an_export_after_a_later_epoch_begins_at_the_fleet_s_first_run` plays all three.

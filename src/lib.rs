@@ -31,6 +31,7 @@
 mod commands;
 mod help;
 mod logging;
+mod secrecy;
 
 use std::process::ExitCode;
 
@@ -93,7 +94,14 @@ fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
         Cli::Search(command) => command.run(),
         Cli::Plan(command) => command.run(catalog),
         Cli::Generate(command) => command.run(),
-        Cli::Fleet(command) => command.run(catalog),
+        Cli::Fleet(command) => {
+            secrecy::forbid_dumps()?;
+            let is_trial = std::env::var_os(quiet_mesh_station::SCRATCH_VARIABLE).is_some();
+            if let Some(risk) = secrecy::forbid_swapping().filter(|_| !is_trial) {
+                eprintln!("warning: {risk}");
+            }
+            command.run(catalog)
+        }
         Cli::Station(command) => Ok(command.run(catalog)),
         Cli::Client(command) => command.run(catalog),
         Cli::Completions { shell } => help::completions(shell, command_line()),

@@ -151,22 +151,35 @@ fn an_export_has_no_row_for_a_run_before_the_fleet_s_first() {
 }
 
 #[test]
-#[should_panic(expected = "a row for a run that never was")]
-fn known_issue_an_export_after_a_later_epoch_has_no_row_before_the_fleet_s_first_run() {
+fn an_export_after_a_later_epoch_begins_at_the_fleet_s_first_run() {
     let dir = &Scratch::new();
-    let _processes = start_fleet_with(dir, "--first-run 5");
+    let mut processes = start_fleet_with(dir, "--first-run 5");
+    drop(processes.remove(0));
     play_through(dir, 5);
-    printed(
-        dir,
-        "provision mesh --out next --after fleet --first-run 8 --unfenced",
-    );
+    // As in the folders of an earlier release.
+    let forget = |folder| fs::remove_file(dir.join(folder).join("first-run")).unwrap();
+    ["fleet", "fleet/station-0"].into_iter().for_each(forget);
+    processes.push(Process::station(dir, 0));
+    assert_eq!(dir.read("fleet/station-0/first-run"), "5\n");
+    forget("fleet/station-0");
+    let provision = "provision mesh --out next --after fleet --first-run 8 --unfenced";
+    printed(dir, provision);
     for id in 0..4 {
         printed(dir, &format!("rekey fleet/station-{id} --from next"));
     }
     play_through(dir, 10);
-    let table = String::from_utf8(run(dir, "result fleet/station-1 --all --csv").stdout).unwrap();
-    let mut runs = table.lines().map(|row| row.split(',').nth(1).unwrap());
-    assert_eq!(runs.nth(1).unwrap(), "5", "a row for a run that never was");
+    let export = |id| {
+        let output = run(dir, &format!("result fleet/station-{id} --all --csv"));
+        let table = String::from_utf8(output.stdout).unwrap();
+        let first = table.lines().nth(1).unwrap().split(',').nth(1).unwrap();
+        (first.to_owned(), String::from_utf8(output.stderr).unwrap())
+    };
+    assert_eq!(export(1), ("5".into(), "".into()));
+    assert_eq!(export(0).0, "5");
+    assert_eq!(dir.read("fleet/station-0/first-run"), "5\n");
+    forget("fleet/station-1");
+    let (first, warning) = export(1);
+    assert!(first == "5" && warning.contains("before 5"), "{warning}");
 }
 
 #[test]

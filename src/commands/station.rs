@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_radio::{Address, Driver};
 use quiet_mesh_station::{Daemon, Folder};
-use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 
 use crate::logging::Log;
+use crate::secrecy;
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "The log goes to stderr. QUIET_MESH_LOG=error|warn|info sets its level.")]
@@ -62,10 +62,13 @@ fn run(
     let log = Log::start();
     let serve = || {
         if !setup.is_debuggable {
-            // A limit on the size of core dumps does not stop one that is piped to a program.
-            set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+            secrecy::forbid_dumps()?;
         }
-        let mut daemon = Daemon::open(&Folder::new(folder), driver, catalog)?;
+        let (folder, risk) = (Folder::new(folder), secrecy::forbid_swapping());
+        let mut daemon = Daemon::open(&folder, driver, catalog)?;
+        if let Some(risk) = risk.filter(|_| !folder.is_scratch()) {
+            daemon.raise_alarm(risk);
+        }
         setup.api.map_or(Ok(()), |api| daemon.share_api(&api))?;
         daemon.stop_on_signals()?;
         daemon.run()

@@ -9,6 +9,7 @@ use quiet_mesh_client::Client;
 use quiet_mesh_core::{StationId, StoreError};
 use rayon::prelude::*;
 
+use crate::first_run;
 use crate::store::Fault;
 
 /// The operator's record of an epoch, beside the stations' folders.
@@ -16,6 +17,9 @@ pub(crate) const ROSTER_FILE: &str = "roster.json";
 
 /// The stations' names by id, beside that record and in each rover's folder. No key depends on it.
 pub(crate) const NAMES_FILE: &str = "names.json";
+
+const KEEPS_NO_MODE: &str = "this file system keeps no permissions, so other users could read the \
+    keys: use one that does, such as ext4, or mount it with umask=077";
 
 /// One station's folder. Its identity is kept apart from its state, which may be lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,8 +102,10 @@ impl Folder {
         cause.context(format!("cannot use {}{advice}", store.display()))
     }
 
-    /// Takes any names that the folder `from` has: a later epoch's, or this station's in it.
+    /// Takes any names that the folder `from` has, and its note of the fleet's first run. It is a later
+    /// epoch's, or this station's in it.
     pub fn take_names(&self, from: &Path) -> io::Result<()> {
+        first_run::note(&self.0, first_run::known(from, None))?;
         match fs::read(from.join(NAMES_FILE)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             names => replace_file(&self.0.join(NAMES_FILE), &names?),
@@ -125,16 +131,24 @@ impl Folder {
         Ok(handle)
     }
 
+    /// The identity, the state and all that is in them. Any of it may be a link or a mount.
+    pub(crate) fn parts(&self) -> Vec<PathBuf> {
+        let within = |folders: &[PathBuf]| -> Vec<PathBuf> {
+            let entries = folders.iter().flat_map(fs::read_dir).flatten().flatten();
+            entries.map(|it| it.path()).collect()
+        };
+        let tops = vec![self.identity(), self.0.join("state")];
+        let entries = within(&tops);
+        let epochs_files = within(&entries);
+        [tops, entries, epochs_files].concat()
+    }
+
     /// Closes the identity and the state to other users, since copying may have opened them.
     pub(crate) fn make_private(&self) -> Result<()> {
-        for path in [self.identity(), self.0.join("state")] {
-            if fs::metadata(&path).is_ok_and(|it| it.permissions().mode() & 0o077 != 0) {
-                fs::set_permissions(&path, Permissions::from_mode(0o700))
-                    .with_context(|| format!("other users can read {}", path.display()))?;
-                log::warn!("other users could read {}, and now cannot", path.display());
-            }
-        }
-        Ok(())
+        let is_entrance =
+            |it: &&PathBuf| it.parent() == self.identity().parent() || it.is_symlink();
+        let chmod = |path: &Path, mode| fs::set_permissions(path, Permissions::from_mode(mode));
+        (self.parts().iter().filter(is_entrance)).try_for_each(|path| close(path, chmod))
     }
 
     /// A number that a copy of the folder does not have, unless the whole disk was copied: when its
@@ -208,11 +222,36 @@ pub(crate) fn create_private_folder(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
-/// Makes a file that only its owner can read. It never replaces one.
+/// Whether the file system says that other users have any right to `path`.
+fn is_open(path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|it| it.mode() & 0o077 != 0)
+}
+
+/// Some file systems accept any mode and keep none, so the outcome is read back.
+fn close(path: &Path, chmod: impl Fn(&Path, u32) -> io::Result<()>) -> Result<()> {
+    if is_open(path) {
+        let name = path.display();
+        chmod(path, fs::metadata(path)?.mode() & 0o700).with_context(|| {
+            format!("other users can read {name}, and its permissions cannot be changed")
+        })?;
+        ensure!(!is_open(path), "{name}: {KEEPS_NO_MODE}");
+        log::warn!("other users could read {name}, and now cannot");
+    }
+    Ok(())
+}
+
+/// Makes a file that only its owner can read, or fails. It never replaces one.
 pub(crate) fn create_private_file(path: &Path, content: &[u8]) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create_new(true).mode(0o600);
-    let mut file = options.open(path)?;
+    fill_if_private(path, options.open(path)?, content)
+}
+
+fn fill_if_private(path: &Path, mut file: File, content: &[u8]) -> io::Result<File> {
+    if is_open(path) && is_open(&path.with_file_name(".")) {
+        fs::remove_file(path)?;
+        return Err(io::Error::new(ErrorKind::Unsupported, KEEPS_NO_MODE));
+    }
     file.write_all(content)?;
     Ok(file)
 }
@@ -255,4 +294,40 @@ pub fn sync_tree(root: &Path) -> Result<()> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(32).build()?;
     pool.install(|| below(root))?;
     Ok(sync(&root.join(".."))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chmod(path: &Path, mode: u32) -> io::Result<()> {
+        fs::set_permissions(path, Permissions::from_mode(mode))
+    }
+
+    #[test]
+    fn a_folder_that_stays_open_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        chmod(folder.path(), 0o777).unwrap();
+        let refusal = close(folder.path(), |_, _| Ok(())).unwrap_err();
+        assert!(refusal.to_string().contains(KEEPS_NO_MODE));
+        close(folder.path(), chmod).unwrap();
+        assert!(!is_open(folder.path()));
+    }
+
+    #[test]
+    fn no_key_is_written_where_others_could_read_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("keys");
+        for (folder_mode, file_mode, is_written) in [
+            (0o777, 0o777, false),
+            (0o700, 0o777, true),
+            (0o777, 0o600, true),
+        ] {
+            let file = File::create(&path).unwrap();
+            chmod(folder.path(), folder_mode).unwrap();
+            chmod(&path, file_mode).unwrap();
+            assert_eq!(fill_if_private(&path, file, b"key").is_ok(), is_written);
+            assert_eq!(path.exists(), is_written);
+        }
+    }
 }

@@ -8,12 +8,15 @@
 
 mod api;
 mod daemon;
+mod first_run;
 mod fleet;
 mod folder;
+mod medium;
 mod store;
 
-pub use api::{first_run_of_fleet, read_history};
+pub use api::read_history;
 pub use daemon::{Daemon, Stopper};
+pub use first_run::first_run_of_fleet;
 pub use fleet::{
     Hazards, Installed, OperatorFolder, Roster, RosterChanges, Secret, Spreading, announce,
     catch_up, check_time_to_spread, enter_begun_epochs, epoch_of, fleet_of, install_announcement,
@@ -21,5 +24,6 @@ pub use fleet::{
     station_of,
 };
 pub use folder::{Folder, sync_tree};
+pub use medium::SCRATCH_VARIABLE;
 pub use redb;
 pub use store::{FileVolume, RedbStore, Volume};

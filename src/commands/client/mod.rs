@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Arg, Args};
-use quiet_mesh_client::{Client, Error, Status, VERSION};
+use quiet_mesh_client::{Client, Error, SOCKET, Status, VERSION};
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::Folder;
 
@@ -59,40 +59,62 @@ impl Command {
 
 /// A client of the station in `folder`, which has just answered.
 fn connect(folder: &Path) -> Result<(Client, Status)> {
-    connect_within(folder, Limit(None))
+    greet(folder, Client::new(folder), Client::status)
 }
 
+/// The same, but until the `limit` it waits for a station that is down or restarts.
 fn connect_within(folder: &Path, limit: Limit) -> Result<(Client, Status)> {
-    let Some(connected) = try_connect(folder, limit)? else {
-        // An empty one may be where a station shares its API.
-        if !folder.read_dir().is_ok_and(|it| it.count() <= 1) {
-            Folder::new(folder).check()?;
-        }
-        bail!("no station is running in {}", folder.display());
-    };
-    Ok(connected)
+    greet(
+        folder,
+        limit.bind(&Client::new(folder)),
+        |client| match check_folder(folder) {
+            Ok(()) => limit.persist(|| client.status()),
+            Err(_) => client.status(),
+        },
+    )
 }
 
-/// None if no station is running there.
-fn try_connect(folder: &Path, limit: Limit) -> Result<Option<(Client, Status)>> {
-    use ErrorKind::{ConnectionRefused, NotFound};
+/// Fails if no station could come to answer there.
+fn check_folder(folder: &Path) -> Result<()> {
+    let folder = folder
+        .parent()
+        .filter(|_| folder.ends_with(SOCKET))
+        .unwrap_or(folder);
+    let folder = if folder == "" { ".".as_ref() } else { folder };
+    // One with no more than a socket may be where a station shares its API.
+    match folder.read_dir().is_ok_and(|it| it.count() <= 1) || folder.join(SOCKET).exists() {
+        true => Ok(()),
+        false => Folder::new(folder).check(),
+    }
+}
 
-    let client = limit.bind(&Client::new(folder));
-    let status = match client.status() {
-        Err(Error::Unreachable { cause, .. })
-            if [NotFound, ConnectionRefused].contains(&cause.kind()) =>
-        {
-            return Ok(None);
+fn is_down(error: &Error) -> bool {
+    use ErrorKind::{ConnectionRefused, NotFound};
+    matches!(error, Error::Unreachable { cause, .. } if matches!(cause.kind(), NotFound | ConnectionRefused))
+}
+
+fn greet(
+    folder: &Path,
+    client: Client,
+    ask: impl FnOnce(&Client) -> Result<Status, Error>,
+) -> Result<(Client, Status)> {
+    match ask(&client) {
+        Err(error) if is_down(&error) => {
+            check_folder(folder)?;
+            bail!("no station is running in {}", folder.display())
         }
-        status => status?,
-    };
+        status => Ok((client, warn_of_version(status?))),
+    }
+}
+
+fn warn_of_version(status: Status) -> Status {
     if status.version != VERSION {
         eprintln!(
             "warning: the station is of {}, and this program of {VERSION}",
             status::version(&status)
         );
     }
-    Ok(Some((client, status)))
+    status
 }
 
 /// The end of a `--timeout`, if there is one.

@@ -67,7 +67,8 @@ impl SendOrder {
         let offering = Limit::after(self.timeout.or(Some(OFFER_S)));
         let (client, status) = connect_within(&self.folder, offering)?;
         let has_key = self.key.is_some();
-        let to = (self.to).map(|to| anyhow::Ok(Names(client.roster()?).find(&to)?));
+        let to =
+            (self.to).map(|to| anyhow::Ok(Names(offering.persist(|| client.roster())?).find(&to)?));
         let mut order = NewOrder::new(self.text.unwrap_or_default(), to.transpose()?);
         (order.key, order.last_run) = (self.key.or(order.key), self.last_run);
         order.given = self.given;

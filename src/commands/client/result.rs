@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::names::Names;
 use super::season::Season;
-use super::{Limit, STALE, connect_within, export, fence, print, print_json, verdict};
+use super::{Limit, STALE, connect, connect_within, export, fence, print, print_json, verdict};
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -44,12 +44,26 @@ impl Outcomes {
         if self.all {
             let first_run = |it| first_run_of_fleet(&Folder::new(it), catalog);
             let from = self.run.max(self.folders.iter().find_map(first_run));
-            self.export(&Season::read(&self.folders, catalog, from.unwrap_or(0))?)?;
+            let mut season = Season::read(&self.folders, catalog, from.unwrap_or(0))?;
+            if let Some(first) = from
+                .is_none()
+                .then(|| season.begin_at_first_record())
+                .filter(|&it| it > 0)
+            {
+                eprintln!(
+                    "warning: no record of any run before {first}, and no folder says when the fleet \
+                     began: if it was earlier, give that run as --run"
+                );
+            }
+            self.export(&season)?;
             return Ok(ExitCode::SUCCESS);
         }
         ensure!(self.folders.len() == 1, "several folders need --all");
         let limit = Limit::after(self.timeout);
-        let client = connect_within(&self.folders[0], limit)?.0;
+        let (client, _) = match self.wait {
+            true => connect_within(&self.folders[0], limit)?,
+            false => connect(&self.folders[0])?,
+        };
         let report = match self.run {
             _ if self.wait => self.wait(&client, limit)?,
             Some(run) => client.run(run)?,
@@ -74,13 +88,7 @@ impl Outcomes {
                 true => format!("run {first}"),
                 false => format!("runs {first} to {last}"),
             };
-            let unless = match first {
-                0 => ", unless the fleet began later",
-                _ => "",
-            };
-            eprintln!(
-                "warning: no record of {runs}: add the folder of a station that was up then{unless}"
-            );
+            eprintln!("warning: no record of {runs}: add the folder of a station that was up then");
         }
         for run in season.pending() {
             eprintln!(

@@ -5,12 +5,12 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use quiet_mesh_client::{RunHistory, RunReport, RunStatus};
+use quiet_mesh_client::{Client, RunHistory, RunReport, RunStatus};
 use quiet_mesh_core::{Catalog, Run, StationId};
 use quiet_mesh_station::{Folder, read_history};
 
 use super::names::Names;
-use super::{Limit, STALE, try_connect};
+use super::{STALE, is_down, warn_of_version};
 
 pub(super) struct Season {
     pub names: Names,
@@ -48,6 +48,13 @@ impl Season {
             season.merge(history)?;
         }
         Ok(season)
+    }
+
+    /// Leaves out the runs before the first record, which may never have been. Returns where it now begins.
+    pub fn begin_at_first_record(&mut self) -> Run {
+        let first = self.reports.keys().next().copied();
+        self.from = first.unwrap_or(self.last_run.map_or(0, |run| run + 1));
+        self.from
     }
 
     /// The stretches of runs that have ended, and that no folder has a record of.
@@ -124,13 +131,14 @@ impl Season {
 }
 
 fn history(folder: &Path, catalog: &Catalog, from: Run) -> Result<RunHistory> {
-    match try_connect(folder, Limit(None))? {
-        Some((client, status)) => {
-            if status.clock.is_none() {
+    let client = Client::new(folder);
+    match client.status() {
+        Err(error) if is_down(&error) => read_history(&Folder::new(folder), catalog, from),
+        status => {
+            if warn_of_version(status?).clock.is_none() {
                 eprintln!("warning: {}: {STALE}", folder.display());
             }
             Ok(client.history(from)?)
         }
-        None => read_history(&Folder::new(folder), catalog, from),
     }
 }

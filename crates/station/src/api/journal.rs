@@ -132,8 +132,8 @@ impl Journal {
         }
     }
 
-    /// Logs how `status` differs from the last one.
-    pub fn log_status(&mut self, status: Status) {
+    /// Logs how `status` differs from the last one. Returns whether its alarms do.
+    pub fn log_status(&mut self, status: &Status) -> bool {
         let before = self.logged.as_ref();
         if before.map(|it| it.epoch) != Some(status.epoch) {
             let Status { station, epoch, .. } = status;
@@ -143,30 +143,29 @@ impl Journal {
             );
         }
         let next = |it: &Status| it.next_epoch.as_ref().map(|it| (it.epoch, it.first_run));
-        if let Some((epoch, first_run)) = next(&status)
-            && before.and_then(next) != next(&status)
+        if let Some((epoch, first_run)) = next(status)
+            && before.and_then(next) != next(status)
         {
             info!("epoch {epoch} begins with run {first_run}");
         }
-        if let Some(before) = before {
-            if status.radio == RadioState::Attached && before.radio != status.radio {
-                info!("the radio is attached");
-            }
-            if before.disk_failing && !status.disk_failing {
-                info!("the disk works again");
-            }
-            for alarm in status
-                .alarms
-                .iter()
-                .filter(|it| !before.alarms.contains(it))
-            {
-                match status.radio {
-                    RadioState::Down => warn!("{alarm}"),
-                    _ => error!("{alarm}"),
-                }
+        if status.radio == RadioState::Attached && before.is_none_or(|it| it.radio != status.radio)
+        {
+            info!("the radio is attached");
+        }
+        if before.is_some_and(|it| it.disk_failing) && !status.disk_failing {
+            info!("the disk works again");
+        }
+        let logged = before.map_or(&[][..], |it| &it.alarms);
+        for alarm in status.alarms.iter().filter(|it| !logged.contains(it)) {
+            // A station often starts before its radio.
+            match alarm.starts_with("the radio is down") {
+                true => warn!("{alarm}"),
+                false => error!("{alarm}"),
             }
         }
-        self.logged = Some(status);
+        let has_changed = logged != status.alarms;
+        self.logged = Some(status.clone());
+        has_changed
     }
 }
 

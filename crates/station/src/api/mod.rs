@@ -16,11 +16,13 @@ mod lobby;
 mod metrics;
 mod orders;
 mod records;
+mod room;
 mod server;
 mod status;
 mod stopped;
+mod turns;
 
 pub(crate) use server::Server;
-pub use stopped::{first_run_of_fleet, read_history};
+pub use stopped::read_history;
 
 const OPENAPI: &str = include_str!("../../openapi.json");

@@ -21,26 +21,18 @@ use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::{self, LocalSet};
 use tokio::time::{sleep, timeout};
 
 use super::call::Call;
-use super::handlers::{Handlers, MAX_SAVING, MAX_STREAMS, MAX_WAITING};
+use super::handlers::Handlers;
 use super::http::{self, MAX_HEAD, MAX_HEADERS, Response};
 use super::listener::Listener;
 use super::lobby::Lobby;
+use super::room::Room;
 use crate::Folder;
 use crate::daemon::Shared;
-
-/// The most connections that have sent nothing yet. These cost next to no memory.
-const MAX_IDLE: usize = 512;
-
-/// The most connections that have sent part of a request. Each costs 23 KiB.
-const MAX_ARRIVING: usize = 32;
-
-/// The most requests under way. Slow and waiting clients cannot fill this.
-const MAX_REQUESTS: usize = MAX_ARRIVING + MAX_WAITING + MAX_SAVING + MAX_STREAMS + 16;
 
 /// How long a client may take to begin its request, again to finish it, and again to read
 /// the response.
@@ -49,7 +41,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// When to accept again after a failure, such as a lack of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// How often the station looks whether its sockets are still there.
+/// How often the station looks whether its sockets are still there, and for alarms that no thread tells of.
 const MEND_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Server {
@@ -57,6 +49,8 @@ pub(crate) struct Server {
     folder: Folder,
     listeners: Vec<Listener>,
     runtime: Runtime,
+    /// What is wrong with the process for as long as it runs.
+    pub alarms: Vec<String>,
 }
 
 impl Server {
@@ -68,6 +62,7 @@ impl Server {
             folder: folder.clone(),
             shared,
             runtime,
+            alarms: Vec::new(),
         })
     }
 
@@ -93,13 +88,18 @@ impl Server {
 
     /// Answers clients on this thread until the station stops.
     pub fn serve(&self) {
-        let handlers = Rc::new(Handlers::new(self.shared.clone(), self.folder.clone()));
+        let room = Room::claim();
+        let handlers = Rc::new(Handlers::new(
+            self.shared.clone(),
+            self.folder.clone(),
+            room,
+        ));
         LocalSet::new().block_on(&self.runtime, async {
             tokio::select! {
                 biased;
                 () = handlers.follow_notices() => {}
                 () = self.mend_sockets(&handlers) => {}
-                () = self.accept(&handlers) => {}
+                () = self.accept(&handlers, room) => {}
             }
         });
     }
@@ -111,21 +111,23 @@ impl Server {
                 // A `rekey` may have found no socket meanwhile. No client has this ticket.
                 self.shared.update(|state| state.reload(0));
             }
-            handlers.report_sockets(self.listeners.iter().filter_map(Listener::fault).collect());
+            let faults = self.listeners.iter().filter_map(Listener::fault);
+            handlers.review(faults.chain(self.alarms.clone()).collect());
             sleep(MEND_PAUSE).await;
         }
     }
 
-    async fn accept(&self, handlers: &Rc<Handlers>) {
+    async fn accept(&self, handlers: &Rc<Handlers>, room: Room) {
         let clients = Rc::new(Clients {
             handlers: handlers.clone(),
-            idle: Lobby::new(MAX_IDLE),
-            arriving: Lobby::new(MAX_ARRIVING),
-            requests: Semaphore::new(MAX_REQUESTS),
+            idle: Lobby::new(room.idle),
+            arriving: Lobby::new(room.arriving),
+            requests: Semaphore::new(room.requests()),
+            watches: Semaphore::new(room.watched()),
         });
         // Further clients wait in the socket's backlog.
-        let room = Arc::new(Semaphore::new(MAX_IDLE + MAX_REQUESTS));
-        while let Ok(place) = room.clone().acquire_owned().await {
+        let places = Arc::new(Semaphore::new(room.idle + room.requests()));
+        while let Ok(place) = places.clone().acquire_owned().await {
             let next = poll_fn(|context| {
                 let mut polls = (self.listeners.iter()).map(|it| it.poll_accept(context));
                 polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
@@ -153,6 +155,7 @@ struct Clients {
     idle: Lobby,
     arriving: Lobby,
     requests: Semaphore,
+    watches: Semaphore,
 }
 
 impl Clients {
@@ -162,15 +165,18 @@ impl Clients {
         if let Ok(Some(Ok(_))) = timeout(PATIENCE, self.idle.wait(first_byte)).await {
             let _turn = self.requests.acquire().await;
             // Boxed, so that an idle connection does not hold the room for it.
-            Box::pin(exchange(stream, &self.handlers, &self.arriving)).await;
+            Box::pin(exchange(stream, self)).await;
         }
     }
 }
 
 /// Answers one request, and hangs up early on a client that is slow.
-async fn exchange(stream: UnixStream, handlers: &Handlers, arriving: &Lobby) {
+async fn exchange(stream: UnixStream, clients: &Clients) {
+    let (handlers, arriving) = (&clients.handlers, &clients.arriving);
     let (arrived, answered, feed) = (Notify::new(), Notify::new(), Cell::new(None));
-    let watched = Cell::new(stream.as_fd().try_clone_to_owned().ok());
+    let watch = clients.watches.try_acquire().ok();
+    let watched =
+        Cell::new(watch.and_then(|it| Some((stream.as_fd().try_clone_to_owned().ok()?, it))));
     let service = service_fn(|request: Request<_>| async {
         // Only those who read can wait for long, and descriptors are few.
         watched.set(watched.take().filter(|_| request.method() == Method::GET));
@@ -216,8 +222,9 @@ async fn exchange(stream: UnixStream, handlers: &Handlers, arriving: &Lobby) {
 
 /// Ends once the client has gone, so that it keeps no place from others. To hyper that looks the same
 /// as a client that has only stopped writing.
-async fn hang_up(socket: Option<OwnedFd>) -> Option<()> {
-    let socket = UnixStream::from_std(socket?.into()).ok()?;
+async fn hang_up(watched: Option<(OwnedFd, SemaphorePermit<'_>)>) -> Option<()> {
+    let (socket, _watch) = watched?;
+    let socket = UnixStream::from_std(socket.into()).ok()?;
     while !(socket.ready(Interest::WRITABLE).await.ok()?).is_write_closed() {
         // So that only a change wakes it again.
         let _: io::Result<()> = socket.try_io(Interest::WRITABLE, || Err(WouldBlock.into()));

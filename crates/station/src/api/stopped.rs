@@ -10,12 +10,6 @@ use crate::daemon::LastRun;
 use crate::fleet::epochs;
 use crate::{FileVolume, Folder, RedbStore};
 
-/// The first run of the fleet of `folder`. Only its first epoch says which that is.
-pub fn first_run_of_fleet(folder: &Folder, catalog: &Catalog) -> Option<Run> {
-    let identity = epochs::current(folder, catalog).ok()?;
-    (identity.fleet.epoch() == 0).then(|| identity.first_run())
-}
-
 /// The records from run `from` on of the stopped station in `folder`. It writes nothing.
 pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<RunHistory> {
     let identity = epochs::current(folder, catalog)?;

@@ -36,7 +36,7 @@ use quiet_mesh_radio::Driver;
 use crate::api::Server;
 use crate::fleet::{Identity, KeyFile, Outlook, SEEDED, epochs};
 use crate::folder::sync;
-use crate::{FileVolume, Folder, RedbStore, Volume};
+use crate::{FileVolume, Folder, RedbStore, Volume, first_run};
 use air::Air;
 use disk::Disk;
 use draws::Draws;
@@ -81,9 +81,15 @@ impl Daemon {
     ) -> Result<Self> {
         folder.check()?;
         let lock = folder.lock()?;
+        folder.check_lasts()?;
         folder.make_private()?;
         let identity = epochs::current(folder, catalog)?;
         sync_identity(folder, &identity)?;
+        // Earlier releases made no such note. Without one, an export begins at its first record.
+        drop(first_run::note(
+            folder.path(),
+            first_run::known(folder.path(), Some(&identity.card.roster)),
+        ));
         let boot = take_first_start(folder)?;
         let store = RedbStore::open(volume, identity.fleet_id());
         let store = store.map_err(|error| folder.unusable_store(error))?;
@@ -153,6 +159,11 @@ impl Daemon {
     /// Also answers clients in `folder`, which holds no key. Its group may connect.
     pub fn share_api(&mut self, folder: &Path) -> Result<()> {
         self.server.share(folder)
+    }
+
+    /// Adds an alarm that stands for as long as the station runs.
+    pub fn raise_alarm(&mut self, alarm: String) {
+        self.server.alarms.push(alarm);
     }
 
     /// Has SIGINT and SIGTERM end [`Self::run`]. Any other death is just as safe.

@@ -15,8 +15,8 @@ use super::key_file::secret_bytes;
 use super::operator::OPERATOR_KEY;
 use super::terrain::Terrain;
 use super::{OperatorFolder, Roster, RosterChanges};
-use crate::Folder;
 use crate::folder::{NAMES_FILE, ROSTER_FILE, create_private_file, create_private_folder};
+use crate::{Folder, first_run};
 
 /// In the mark of a station that has never started: its first start draws no randomness.
 pub(crate) const SEEDED: &str = "seeded";
@@ -177,11 +177,19 @@ impl Draft {
                 false => create_private_file(&folder.join(NAMES_FILE), &names).map(drop),
             };
             write_names(out)?;
+            let began = last.map_or(
+                Some(self.roster.first_run).filter(|_| self.roster.epoch == 0),
+                |it| first_run::known(&it.path(), Some(&it.roster)),
+            );
+            first_run::note_in_new(out, began)?;
             stations.into_par_iter().try_for_each(|id| {
                 let folder = Folder::of(out, id);
                 self.write_station(&folder, id, &for_stations)?;
                 if self.roster.role(id) == Role::Rover {
                     write_names(folder.path())?;
+                }
+                if self.roster.role(id) != Role::Retired {
+                    first_run::note_in_new(folder.path(), began)?;
                 }
                 anyhow::Ok(())
             })?;

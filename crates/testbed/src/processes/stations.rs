@@ -63,6 +63,10 @@ impl Stations {
         let spawn = |&id: &StationId| {
             let mut command = self.program.command();
             command.arg("station").arg(self.folder(id).path());
+            command.env(
+                quiet_mesh_station::SCRATCH_VARIABLE,
+                self.out.canonicalize()?,
+            );
             command.arg("--channel").arg(self.out.join(CHANNEL));
             let log = self.out.join(LOGS).join(format!("station-{id}.log"));
             Ok((id, Child::spawn(&mut command, log)?))

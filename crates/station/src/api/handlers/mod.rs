@@ -21,22 +21,15 @@ use super::http::{Feed, Response};
 use super::journal::Journal;
 use super::lobby::Lobby;
 use super::records::Records;
+use super::room::Room;
+use super::turns::Turns;
 use super::{OPENAPI, alarms, metrics, status};
 use crate::Folder;
 use crate::daemon::{Duty, Notice, Shared};
 use crate::store::Fault;
 
-/// The most clients that wait for a run to end. Each costs 11 KiB.
-pub(super) const MAX_WAITING: usize = 128;
-
-/// The most clients that follow the events.
-pub(super) const MAX_STREAMS: usize = 16;
-
 /// The longest silence in a stream.
 const HEARTBEAT: Duration = Duration::from_secs(30);
-
-/// The most inputs that wait for the disk. More would leave no room for those who only read.
-pub(super) const MAX_SAVING: usize = 256;
 
 /// How long a client waits for the disk.
 const SAVE_PATIENCE: Duration = Duration::from_secs(20);
@@ -48,28 +41,32 @@ type Answer = Result<Response, Failure>;
 pub(super) struct Handlers {
     shared: Arc<Shared>,
     folder: Folder,
-    /// Why clients cannot connect, for each socket that is not there.
-    socket_faults: RefCell<Vec<String>>,
+    room: Room,
+    /// What is wrong with the sockets and the process.
+    server_alarms: RefCell<Vec<String>>,
     journal: RefCell<Journal>,
     last_ticket: Cell<u64>,
     /// The clients that wait for the disk, by ticket.
     saving: RefCell<HashMap<u64, oneshot::Sender<Answer>>>,
     waiting: Lobby,
+    turns: Turns,
     streams: Lobby,
     news: Notify,
 }
 
 impl Handlers {
-    pub fn new(shared: Arc<Shared>, folder: Folder) -> Self {
+    pub fn new(shared: Arc<Shared>, folder: Folder, room: Room) -> Self {
         Handlers {
             shared,
             folder,
-            socket_faults: RefCell::default(),
+            room,
+            server_alarms: RefCell::default(),
             journal: RefCell::default(),
             last_ticket: Cell::new(0),
             saving: RefCell::default(),
-            waiting: Lobby::new(MAX_WAITING),
-            streams: Lobby::new(MAX_STREAMS),
+            waiting: Lobby::new(room.waiting),
+            turns: Turns::new(),
+            streams: Lobby::new(room.streams),
             news: Notify::new(),
         }
     }
@@ -156,21 +153,15 @@ impl Handlers {
         look: impl Fn() -> Result<T, Failure>,
         has_news: impl Fn(&T) -> bool,
     ) -> Result<T, Failure> {
-        let news = async {
-            loop {
-                if let Some(news) = look().map(|it| Some(it).filter(&has_news)).transpose() {
-                    return news;
-                }
-                self.news.notified().await;
-            }
-        };
+        let find = || look().map(|it| Some(it).filter(&has_news)).transpose();
+        let news = self.turns.look_until(find, &self.news);
         if wait.is_zero() {
             return look();
         }
         match timeout(wait, self.waiting.wait(news)).await {
             Ok(Some(news)) => news,
             Ok(None) => {
-                let message = format!("{MAX_WAITING} newer clients are waiting");
+                let message = format!("{} newer clients are waiting", self.room.waiting);
                 Err(Cause::Busy.because(message))
             }
             Err(_) => look(),
@@ -178,8 +169,8 @@ impl Handlers {
     }
 
     fn new_ticket(&self) -> Result<u64, Failure> {
-        if self.saving.borrow().len() >= MAX_SAVING {
-            let message = format!("{MAX_SAVING} clients are waiting for the disk");
+        if self.saving.borrow().len() >= self.room.saving {
+            let message = format!("{} clients are waiting for the disk", self.room.saving);
             return Err(Cause::Busy.because(message));
         }
         self.last_ticket.update(|ticket| ticket + 1);
@@ -262,10 +253,10 @@ impl Handlers {
         false
     }
 
-    pub fn report_sockets(&self, faults: Vec<String>) {
-        if self.socket_faults.replace(faults.clone()) != faults {
-            self.publish();
-        }
+    /// Takes the server's `alarms`, and looks for any others that have come unannounced.
+    pub fn review(&self, alarms: Vec<String>) {
+        self.server_alarms.replace(alarms);
+        self.status();
     }
 
     pub fn report_panic(&self) {
@@ -275,17 +266,20 @@ impl Handlers {
 
     /// Tells the log and the clients that wait.
     fn publish(&self) {
-        let status = self.status();
-        self.journal.borrow_mut().log_status(status);
+        self.status();
         self.news.notify_waiters();
     }
 
+    /// No client is told of an alarm that the log and the streams do not get.
     fn status(&self) -> Status {
         let mut status = status::of(&self.shared.lock());
         status.disk_failing |= self.shared.store.condemned().is_some();
         status.alarms = alarms::of(&self.shared);
-        status.alarms.extend(self.socket_faults.borrow().clone());
+        status.alarms.extend(self.server_alarms.borrow().clone());
         status.alarms.extend(self.journal.borrow().alarms());
+        if self.journal.borrow_mut().log_status(&status) {
+            self.news.notify_waiters();
+        }
         status
     }
 
