@@ -6,6 +6,8 @@ use rand::{Rng, SeedableRng};
 use rand_distr::{StandardNormal, UnitDisc};
 use serde::{Deserialize, Serialize};
 
+use crate::shadows::{Shadows, smooth};
+
 /// Shadowing is cut off at this many deviations, so that far pairs need no draw.
 const SHADOW_DEVIATIONS: f64 = 4.0;
 
@@ -17,8 +19,10 @@ pub struct Impairments {
     pub power_step_db: f64,
     /// A fix is at most this far out: anywhere in that disc, drawn anew for each run.
     pub position_error_m: f64,
-    /// The deviation of the logarithm of the range that a path needs. It is fixed for each pair.
+    /// The deviation of the logarithm of the range that a path needs.
     pub shadowing: f64,
+    /// How that varies from path to path. It never varies in time.
+    pub shadows: Shadows,
 }
 
 impl Impairments {
@@ -27,15 +31,23 @@ impl Impairments {
         (SHADOW_DEVIATIONS * self.shadowing).exp()
     }
 
-    /// The least range that spans a path, whose length is `share` of the full range. Both are the
-    /// same either way. Over 1, no transmission does.
-    pub fn range_needed(&self, share: f64, ends: [usize; 2], seed: u64) -> f64 {
-        let mut needed = share;
-        if self.shadowing > 0.0 {
-            let [a, b] = ends.map(|end| end as u64);
-            let shadow: f64 = draws(seed, [0, a.min(b), a.max(b)]).sample(StandardNormal);
-            needed *= (self.shadowing * shadow.max(-SHADOW_DEVIATIONS)).exp();
-        }
+    /// The range on flat ground that it takes to span a path, either way. Each of its `ends` has
+    /// a radio's number and its place.
+    pub fn path_m(&self, ends: [(usize, Place); 2], seed: u64) -> f64 {
+        let ([a, b], places) = (ends.map(|it| it.0 as u64), ends.map(|it| it.1));
+        let distance_m = places[0].distance(places[1]);
+        let shadow = match self.shadows {
+            _ if self.shadowing == 0.0 => return distance_m,
+            Shadows::Pairs => draws(seed, [0, a.min(b), a.max(b)]).sample(StandardNormal),
+            Shadows::Smooth => smooth(places, 0.0, seed),
+            Shadows::Places => smooth(places, 0.5, seed),
+        };
+        distance_m * (self.shadowing * shadow.max(-SHADOW_DEVIATIONS)).exp()
+    }
+
+    /// The least range that a radio must be set to, to be heard at the share `needed` of its full
+    /// range. Over 1, no transmission is.
+    pub fn range_needed(&self, mut needed: f64) -> f64 {
         if self.power_step_db > 0.0 {
             let step = self.power_step_db / (10.0 * PATH_LOSS_EXPONENT);
             needed = 10f64.powf(step * (needed.log10() / step).ceil());
@@ -74,26 +86,35 @@ mod tests {
     #[test]
     fn each_impairment_has_its_stated_size() {
         let ideal = Impairments::default();
-        assert_eq!(ideal.range_needed(0.5, [1, 2], 0), 0.5);
+        assert_eq!(ideal.range_needed(0.5), 0.5);
 
         let stepped = Impairments {
             power_step_db: 1.0,
             ..ideal
         };
-        assert_eq!(stepped.range_needed(0.94, [1, 2], 0), 1.0);
-        assert!((stepped.range_needed(0.92, [1, 2], 0) - 0.9326).abs() < 1e-4);
+        assert_eq!(stepped.range_needed(0.94), 1.0);
+        assert!((stepped.range_needed(0.92) - 0.9326).abs() < 1e-4);
 
         let rough = Impairments {
             shadowing: 0.15,
             position_error_m: 3.0,
             ..ideal
         };
-        assert_eq!(
-            rough.range_needed(0.5, [1, 2], 0),
-            rough.range_needed(0.5, [2, 1], 0)
-        );
-        let shadows = (0..5_000).map(|end| rough.range_needed(1.0, [end, end + 1], 0).ln());
-        assert!((deviation(shadows) - 0.15).abs() < 0.01);
+        for shadows in [Shadows::Pairs, Shadows::Smooth, Shadows::Places] {
+            let end = |nth: usize| {
+                (
+                    nth,
+                    Place {
+                        x_m: 100.0 * nth as f64,
+                        y_m: 0.0,
+                    },
+                )
+            };
+            let path_m = |a, b| Impairments { shadows, ..rough }.path_m([end(a), end(b)], 0);
+            assert_eq!(path_m(1, 2), path_m(2, 1));
+            let shadows = (0..5_000).map(|nth| (path_m(nth, nth + 1) / 100.0).ln());
+            assert!((deviation(shadows) - 0.15).abs() < 0.01);
+        }
         let errors = (0..5_000).map(|run| rough.fix(Place::default(), 7, run, 0));
         let worst_m = errors
             .map(|it| it.distance(Place::default()))

@@ -20,6 +20,7 @@ mod outline;
 mod proposal;
 mod radios;
 mod scenario;
+mod shadows;
 mod suitability;
 mod walk;
 
@@ -32,3 +33,4 @@ pub use measures::Measures;
 pub use mesh::{Link, Mesh, RadioPath};
 pub use radios::{Band, PowerDraw, RadioProfile, UsableRadio};
 pub use scenario::{Fault, FaultKind, Move, Post, Scenario, ScriptedInput, Station};
+pub use shadows::Shadows;

@@ -143,8 +143,9 @@ impl Mesh {
 
     /// The first of the `ends` is at `place`, and the second is a station.
     fn range_needed(&self, place: Place, ends: [usize; 2], sender: usize) -> f64 {
-        let share = place.distance(self.stations[ends[1]]) / self.full_range_m(sender);
-        self.impairments.range_needed(share, ends, self.seed)
+        let ends = [(ends[0], place), (ends[1], self.stations[ends[1]])];
+        let share = self.impairments.path_m(ends, self.seed) / self.full_range_m(sender);
+        self.impairments.range_needed(share)
     }
 
     /// The shadowing knows the radios at `places` by their `numbers`. Of such a number

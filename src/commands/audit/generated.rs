@@ -147,6 +147,7 @@ impl Canyons {
                 power_step_db: self.power_step.unwrap_or(0.0),
                 position_error_m: self.position_error.unwrap_or(0.0),
                 shadowing: self.shadowing,
+                ..Impairments::default()
             };
             let fence = self.fence.unwrap_or(FenceChoice::Sides).layout();
             if let Some(layout) = fence.filter(|_| self.schedule.is_none()) {

@@ -74,6 +74,7 @@ fn so_is_a_poor_radio() {
         power_step_db: 1.0,
         position_error_m: 3.0,
         shadowing: 0.15,
+        ..Impairments::default()
     };
     scenario.cover_backoff = 0.7;
     let difference = largest_difference(&scenario, &[]);
