@@ -1,0 +1,38 @@
+//! Measures the thin fence's rule on a straight floor of 30 km by 100 m, with 5% of stations down.
+//!
+//!     cargo run --release -p quiet-mesh-scenario --example thin_fence -- search k=2 colours=12
+//!
+//! `search` finds the rows with the fewest stations that serve 99% of the floor. `rough` says what
+//! given rows serve and tell under shadowing and odd receivers, and `failing` what they tell over
+//! 300 runs in which stations lose power. Each `key=value` sets a field of `Design` or of `Rows`.
+
+mod failing;
+mod rough;
+mod rows;
+
+use anyhow::{Context, Result, bail};
+use quiet_mesh_core::thin::Design;
+use toml::{Table, Value};
+
+use crate::rows::Rows;
+
+fn main() -> Result<()> {
+    let mut words = std::env::args().skip(1);
+    let verb = words.next().context("say search, rough or failing")?;
+    let given: Table = Vec::from_iter(words).join("\n").parse()?;
+    let k = given.get("k").and_then(Value::as_integer).unwrap_or(2);
+    let mut keys = Table::try_from(Design::reference(k.try_into()?))?;
+    keys.extend(Table::try_from(Rows::default())?);
+    for (key, value) in given {
+        keys.insert(key, value).context("there is no such key")?;
+    }
+    let (design, rows): (Design, Rows) = (keys.clone().try_into()?, keys.try_into()?);
+    rows.lay(design, 0).validate()?;
+    match verb.as_str() {
+        "search" => rows::search(design, rows),
+        "rough" => rough::report(design, rows),
+        "failing" => failing::report(design, rows),
+        _ => bail!("say search, rough or failing"),
+    }
+    Ok(())
+}
