@@ -17,6 +17,7 @@ mod map;
 mod measures;
 mod mesh;
 mod outline;
+pub mod placer;
 mod proposal;
 mod radios;
 mod scenario;

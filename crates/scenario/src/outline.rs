@@ -76,6 +76,11 @@ impl Outline {
         if self.contains(to) {
             return Some(to);
         }
+        self.nearest_edge(to)
+    }
+
+    /// The nearest place on its boundary, unless it is empty.
+    pub(crate) fn nearest_edge(&self, to: Place) -> Option<Place> {
         let point = Point(coord(to));
         let edge = self.edges.nearest_neighbor(point)?;
         Some(match edge.closest_point(&point) {
@@ -94,6 +99,36 @@ impl Outline {
 
     pub(crate) fn bounds(&self) -> Option<Rect> {
         self.polygons.bounding_rect()
+    }
+
+    /// About `count` points of a skewed lattice, which has no rows for a floor's rim to follow.
+    /// Each `turn` shifts it.
+    pub(crate) fn spread(&self, count: usize, turn: usize) -> Vec<Coord> {
+        let pitch_m = (self.area_m2() / count as f64).sqrt();
+        let shift = [0.754_877_666, 0.569_840_291].map(|it| ((turn + 1) as f64 * it).fract());
+        let skewed = |it: Coord| [0.96 * it.x + 0.28 * it.y, 0.96 * it.y - 0.28 * it.x];
+        let mut crossings = Vec::new();
+        for edge in self.polygons.lines_iter() {
+            let [a, b] = [edge.start, edge.end].map(|it| skewed(it / pitch_m));
+            let row_at = |y: f64| (y - shift[1]).ceil() as i64;
+            for row in row_at(a[1].min(b[1]))..row_at(a[1].max(b[1])) {
+                let share = (row as f64 + shift[1] - a[1]) / (b[1] - a[1]);
+                crossings.push((row, a[0] + share * (b[0] - a[0])));
+            }
+        }
+        crossings.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let mut points = Vec::new();
+        for &[(row, from), (_, to)] in crossings.as_chunks().0 {
+            let (first, y) = (
+                shift[0] + (0.382 * row as f64).fract(),
+                row as f64 + shift[1],
+            );
+            for column in (from - first).ceil() as i64..(to - first).ceil() as i64 {
+                let x = column as f64 + first;
+                points.push(Coord::from([0.96 * x - 0.28 * y, 0.28 * x + 0.96 * y]) * pitch_m);
+            }
+        }
+        points
     }
 
     /// Places drawn evenly from all of it.

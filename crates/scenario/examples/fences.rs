@@ -1,0 +1,223 @@
+//! Prints what thin fences cost, and how they bear failures.
+//!
+//!     cargo run --release -p quiet-mesh-scenario --example fences -- TABLE [GROUND.csv]...
+//!
+//! `TABLE` is `grounds`, `colours`, `designs` or `failures`. The grounds are files with the columns
+//! `line,x_m,y_m,width_m`, or else generated ones. With `RAYON_NUM_THREADS=1`, the time is the CPU's.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail};
+use quiet_mesh_core::thin::Design;
+use quiet_mesh_core::{Ground, GroundPoint, Place};
+use quiet_mesh_scenario::generate::CanyonRecipe;
+use quiet_mesh_scenario::placer::{Aim, Disaster, Terrain, Trial};
+
+/// The placer judges by seed 0.
+const FRESH: Trial = Trial {
+    down_share: 0.05,
+    disaster: None,
+    laid_within_m: 5.0,
+    layings: 40,
+    seed: 1,
+};
+
+fn main() -> Result<()> {
+    let mut args = std::env::args().skip(1);
+    let table = args.next().unwrap_or_default();
+    let mut grounds = args
+        .map(|path| Ok((read(&path)?, path)))
+        .collect::<Result<Vec<_>>>()?;
+    if grounds.is_empty() {
+        grounds = generated();
+        grounds.truncate(if table == "grounds" { usize::MAX } else { 1 });
+    }
+    let (design, aim) = (Design::reference(2), Aim::default());
+    let radio = |reach_m, step_db| Design {
+        reach_m,
+        step_db,
+        ..design
+    };
+    for (terrain, name) in &grounds {
+        match table.as_str() {
+            "grounds" => row(name, terrain, design, &aim)?,
+            "colours" => {
+                for (k, colours) in (0..=2).rev().flat_map(|k| (6..=12).map(move |it| (k, it))) {
+                    let aim = Aim {
+                        colours: colours..=colours,
+                        ..aim
+                    };
+                    row(
+                        &format!("{name}, k = {k}"),
+                        terrain,
+                        Design::reference(k),
+                        &aim,
+                    )?;
+                }
+            }
+            "designs" => {
+                for reach_m in [1_500.0, 1_000.0, 750.0, 500.0] {
+                    for step_db in [0.25, 0.5, 1.0] {
+                        row(
+                            &format!("{name}, {reach_m} m by {step_db} dB"),
+                            terrain,
+                            radio(reach_m, step_db),
+                            &aim,
+                        )?;
+                    }
+                }
+                for deaf_db in [0.5, 0.75, 1.5] {
+                    row(
+                        &format!("{name}, posts {deaf_db} dB deaf"),
+                        terrain,
+                        Design { deaf_db, ..design },
+                        &aim,
+                    )?;
+                }
+                row(
+                    &format!("{name}, for 15% down"),
+                    terrain,
+                    design,
+                    &Aim {
+                        down_share: 0.15,
+                        served_share: 0.98,
+                        ..aim.clone()
+                    },
+                )?;
+            }
+            "failures" => {
+                for design in [design, radio(1_000.0, 0.5)] {
+                    failures(&format!("{name}, {} m", design.reach_m), terrain, design)?;
+                }
+            }
+            _ => bail!("choose a table: grounds, colours, designs or failures"),
+        }
+    }
+    Ok(())
+}
+
+fn row(name: &str, terrain: &Terrain, design: Design, aim: &Aim) -> Result<()> {
+    let start = Instant::now();
+    let laid = terrain.lay(design, aim)?;
+    let (seconds, stations) = (start.elapsed().as_secs_f64(), &laid.fence.stations);
+    let verdict = terrain.try_fence(
+        &laid.fence,
+        &Trial {
+            down_share: aim.down_share,
+            ..FRESH
+        },
+    );
+    println!(
+        "{name}: {} stations, {} listen, {} colours, {:.2}% served, {:.0} m² unserved with all up, {seconds:.1} s",
+        stations.len(),
+        stations.iter().filter(|it| it.colour.is_some()).count(),
+        laid.fence.colours(),
+        100.0 * verdict.served_share,
+        laid.unserved.area_m2(),
+    );
+    Ok(())
+}
+
+fn failures(name: &str, terrain: &Terrain, design: Design) -> Result<()> {
+    use Disaster::{Cut, Flood, Rockfall};
+    let fence = terrain.lay(design, &Aim::default())?.fence;
+    let by_chance = [0.0, 0.01, 0.05, 0.1, 0.15].map(|down_share| Trial {
+        down_share,
+        ..FRESH
+    });
+    let disasters = [
+        Rockfall(500.0),
+        Rockfall(1_000.0),
+        Flood(1_500.0),
+        Cut(500.0),
+        Cut(1_000.0),
+    ];
+    for trial in by_chance.into_iter().chain(disasters.map(|it| Trial {
+        disaster: Some(it),
+        ..FRESH
+    })) {
+        let verdict = terrain.try_fence(&fence, &trial);
+        println!(
+            "{name}, {:.0}% down{}: {:.2}% served, {:.2}% joined, breaks in {:.2}%",
+            100.0 * trial.down_share,
+            trial
+                .disaster
+                .map_or(String::new(), |it| format!(" and {it:?}")),
+            100.0 * verdict.served_share,
+            100.0 * verdict.joined_share,
+            100.0 * verdict.break_chance,
+        );
+    }
+    Ok(())
+}
+
+fn generated() -> Vec<(Terrain, String)> {
+    let straight = CanyonRecipe {
+        ground_seed: 41,
+        ..CanyonRecipe::new(800)
+    };
+    let winding = CanyonRecipe {
+        winding: true,
+        ..straight.clone()
+    };
+    let like = || winding.clone();
+    let canyons = [
+        (like(), "winding"),
+        (straight, "straight"),
+        (
+            CanyonRecipe {
+                branches: 2,
+                ..like()
+            },
+            "two branches",
+        ),
+        (
+            CanyonRecipe {
+                hairpins: true,
+                ..like()
+            },
+            "hairpins",
+        ),
+        (
+            CanyonRecipe {
+                floor_m: 300.0,
+                ..like()
+            },
+            "300 m wide",
+        ),
+        (
+            CanyonRecipe {
+                length_m: 150_000.0,
+                ..like()
+            },
+            "150 km",
+        ),
+    ];
+    let mut all = Vec::from(
+        canyons.map(|(it, name)| (Terrain::new(Some(&it.ground()), &[], &[]), name.into())),
+    );
+    let basin =
+        [[0.0, 0.0], [3e3, 0.0], [3e3, 3e3], [0.0, 3e3]].map(|[x_m, y_m]| Place { x_m, y_m });
+    all.push((
+        Terrain::new(None, &[basin.into()], &[]),
+        "basin of 3 km".into(),
+    ));
+    all
+}
+
+fn read(path: &str) -> Result<Terrain> {
+    let mut reader = csv::Reader::from_path(path)?;
+    let rows: Vec<(u32, f64, f64, f64)> = reader.deserialize().collect::<Result<_, _>>()?;
+    let point = |&(_, x_m, y_m, width_m): &_| GroundPoint {
+        place: Place { x_m, y_m },
+        width_m,
+    };
+    let lines = rows
+        .chunk_by(|a, b| a.0 == b.0)
+        .map(|it| it.iter().map(point).collect());
+    let ground = Ground {
+        lines: lines.collect(),
+    };
+    ground.validate()?;
+    Ok(Terrain::new(Some(&ground), &[], &[]))
+}

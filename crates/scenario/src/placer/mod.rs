@@ -1,0 +1,127 @@
+//! Places the thin fence: listeners along the floor, guards beside it, and the listeners' colours.
+//!
+//! A fence follows from a [`Terrain`], a [`Design`] and an [`Aim`] alone, and the same ones always
+//! give the same fence. A search lays it by a smooth forecast of the floor that it would lose. The
+//! core's rule then judges it, and the search goes on until the rule is content.
+//!
+//! ```
+//! use quiet_mesh_core::thin::Design;
+//! use quiet_mesh_scenario::generate::CanyonRecipe;
+//! use quiet_mesh_scenario::placer::{Aim, Terrain};
+//!
+//! let ground = CanyonRecipe::new(40).ground();
+//! let terrain = Terrain::new(Some(&ground), &[], &[]);
+//! let laid = terrain.lay(Design::reference(2), &Aim::default()).unwrap();
+//! assert!(laid.meets_aim);
+//! ```
+
+mod bridges;
+mod colours;
+mod forecast;
+mod odds;
+mod search;
+mod terrain;
+mod trial;
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, ensure};
+use quiet_mesh_core::thin::{Design, Fence, Station};
+use quiet_mesh_core::{MAX_STATIONS, Place};
+
+use self::search::Search;
+pub use self::terrain::Terrain;
+pub use self::trial::{Disaster, Trial, Unserved, Verdict};
+
+/// A crew must put each station this near its place, as a share of a rover's range.
+pub const TOLERANCE: f64 = 0.02;
+
+/// What a fence is to achieve, with as few stations as can be found.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Aim {
+    /// The fence has the first of these, unless the floor is so wide that it cannot be served with
+    /// so few. Each colour lengthens a run, and saves stations.
+    pub colours: RangeInclusive<u8>,
+    /// The share of the stations that are down, each by chance.
+    pub down_share: f64,
+    /// The mean share of the floor that must then be served.
+    pub served_share: f64,
+}
+
+impl Default for Aim {
+    fn default() -> Self {
+        Aim {
+            colours: 10..=32,
+            down_share: 0.05,
+            served_share: 0.99,
+        }
+    }
+}
+
+/// A fence, and what the rule makes of it.
+#[derive(Clone, Debug)]
+pub struct Laid {
+    /// New stations come after any that stood, in the order of a short walk, with the next ids.
+    pub fence: Fence,
+    /// How it bears the aim's share being down.
+    pub verdict: Verdict,
+    /// The floor that it leaves out with all stations up.
+    pub unserved: Unserved,
+    /// Whether it serves the aim's share, and all of the floor with all up.
+    pub meets_aim: bool,
+}
+
+impl Terrain {
+    /// Lays a new fence. If the aim cannot be met, this is the nearest that was found.
+    pub fn lay(&self, design: Design, aim: &Aim) -> Result<Laid> {
+        self.check(design, aim)?;
+        let search = Search::new(self, design, aim, &[]);
+        let listeners = search.listeners();
+        let mut colours = *aim.colours.start();
+        let mut best = search.drafted(&listeners, colours);
+        while best.is_hopeless() && colours < *aim.colours.end() {
+            colours = (colours + colours.div_ceil(4)).min(*aim.colours.end());
+            let wider = search.drafted(&listeners, colours);
+            // Where a keep-out area is at fault, more colours are no cure.
+            if wider.lost_share() < 0.75 * best.lost_share() {
+                best = wider;
+            }
+        }
+        best.refine();
+        best.finish()
+    }
+
+    /// Adds stations to a fence that stands, if it falls short. None that stands is changed.
+    pub fn mend(&self, fence: &Fence, aim: &Aim) -> Result<Laid> {
+        fence.validate()?;
+        self.check(fence.design, aim)?;
+        Search::new(self, fence.design, aim, &fence.stations).finish()
+    }
+
+    fn check(&self, design: Design, aim: &Aim) -> Result<()> {
+        let (least, most) = (*aim.colours.start(), *aim.colours.end());
+        ensure!(
+            0 < least && least <= most,
+            "a fence cannot have from {least} to {most} colours"
+        );
+        let stations = vec![Station::new(0, Place::default(), Some(most - 1))];
+        Fence { design, stations }.validate()?;
+        ensure!(
+            (0.0..=0.3).contains(&aim.down_share) && (0.5..=0.999).contains(&aim.served_share),
+            "a fence can be laid for 0 to 30% down, and to serve 50 to 99.9% of the floor"
+        );
+        ensure!(self.floor.area_m2() > 0.0, "there is no floor to fence");
+        // Each station serves at most a rover's disc, or two ranges of a thin floor.
+        let range_m = design.range_m;
+        let least = (self.floor.area_m2() / range_m.powi(2)).max(self.rim_m() / range_m) / 1.5;
+        ensure!(
+            least < MAX_STATIONS as f64,
+            "this floor needs more stations than the {MAX_STATIONS} that a roster holds"
+        );
+        ensure!(
+            self.within_reach(range_m).floor.area_m2() > 0.0,
+            "no listener can stand near this floor: all of it is deep in keep-out areas"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,308 @@
+//! The odds that one cell's invitation falls short, in a form that a search can climb.
+//!
+//! The rule answers yes or no for one roll call, so it takes a thousand calls to tell two nearly
+//! equal fences apart, and a cover that nearly helps counts for nothing. This averages over who is
+//! down in one pass, with the covers' edges blurred. It only steers: the rule judges the result.
+
+use quiet_mesh_core::thin::{Design, ROLL, range_ratio};
+use wide::f32x8;
+
+/// The holes at which the odds are worked out, as shares of a rover's range.
+const HOLES: [f32; 5] = [0.055, 0.095, 0.15, 0.25, 0.5];
+/// The hole that a caller is taken to reach across, and the width of a cover's blurred edge.
+const USUAL_HOLE: f32 = 0.12;
+const BLUR: f32 = 0.04;
+const LANES: usize = 8;
+
+/// A station's cover, seen from a listener at the origin.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Cover {
+    pub(super) at: [f32; 2],
+    pub(super) away_m: f32,
+    /// The distance that it must stay short of.
+    pub(super) limit_m: f32,
+}
+
+/// The chance that a live listener's invitation misses a rover, by the rover's distance.
+#[derive(Clone, Copy)]
+pub(super) struct Misses([f32; HOLES.len()]);
+
+/// What the odds take from a design.
+#[derive(Clone, Copy)]
+pub(super) struct Odds {
+    up: f32,
+    /// The deafest posts that the design withstands, and then ordinary ones if they ask for more.
+    threats: [Option<Threat>; 2],
+    callers: usize,
+    range_m: f32,
+    /// How far one station's place may be out, as seen from another.
+    error_m: f32,
+    /// What one step does to a range, and what the doubt about a caller's step does.
+    step: f32,
+    doubt: f32,
+    /// The invitation that no hole leaves, and then each of `HOLES`.
+    invites_m: [f32; 1 + HOLES.len()],
+}
+
+#[derive(Clone, Copy)]
+struct Threat {
+    k: u8,
+    /// The share of a rover's range at which such posts hear one.
+    hearing: f32,
+    /// The share of the way to its limit at which they surely hear a cover.
+    covered: f32,
+}
+
+/// Covers whose edges lie anywhere in a band, a column for each figure.
+#[derive(Default)]
+struct Discs {
+    count: usize,
+    x: Column,
+    y: Column,
+    radius_m: Column,
+    /// The square of the band's outer radius, and one over the band's width in squares.
+    outer: Column,
+    slope: Column,
+    /// The chance that its station is up, and not calling.
+    live: Column,
+}
+
+type Column = [f32; ROLL.next_multiple_of(LANES)];
+
+impl Odds {
+    pub(super) fn new(design: &Design, down_share: f64) -> Self {
+        let (step, range_m) = (range_ratio(design.step_db) as f32, design.range_m as f32);
+        let muffle_db = f64::from(design.muffle) * design.step_db;
+        let threat = |k, deaf_db: f64| Threat {
+            k,
+            hearing: range_ratio(-deaf_db) as f32,
+            covered: range_ratio(muffle_db - deaf_db - design.step_db) as f32,
+        };
+        let deaf = threat(design.deaf_k, design.deaf_db.max(muffle_db));
+        let invite_m = |nth: usize| {
+            let hole = nth.checked_sub(1).map_or(0.0, |it| HOLES[it]);
+            (range_m * (deaf.hearing - hole).max(0.05 / (1.0 + hole)) - design.travel_m as f32)
+                / step.sqrt()
+        };
+        Odds {
+            up: 1.0 - down_share as f32,
+            threats: [
+                Some(deaf),
+                (design.deaf_k < design.k).then(|| threat(design.k, 0.0)),
+            ],
+            callers: design.callers.into(),
+            range_m,
+            error_m: 2.0 * design.survey_m as f32,
+            step,
+            doubt: (range_ratio(1.0) as f32).max(step * step),
+            invites_m: std::array::from_fn(invite_m),
+        }
+    }
+
+    /// A cell whose hole is about `hole_m`, for placing listeners before there are guards.
+    pub(super) fn usual(&self, hole_m: f32) -> Misses {
+        Misses(HOLES.map(|it| 1.0 / (1.0 + (it * self.range_m / hole_m).powi(4))))
+    }
+
+    pub(super) fn miss(&self, Misses(misses): &Misses, away_m: f32) -> f32 {
+        let mut last = (self.invites_m[0], 1.0);
+        if away_m >= last.0 {
+            return 1.0;
+        }
+        for (&invite_m, &miss) in self.invites_m[1..].iter().zip(misses) {
+            if away_m >= invite_m {
+                return miss + (last.1 - miss) * (away_m - invite_m) / (last.0 - invite_m);
+            }
+            last = (invite_m, miss);
+        }
+        last.1
+    }
+
+    /// The first `standby` covers may be asked to call, nearest first.
+    pub(super) fn cell(&self, covers: &[Cover], standby: usize) -> Misses {
+        let each = self
+            .threats
+            .iter()
+            .flatten()
+            .map(|it| self.against(it, covers, standby));
+        let both = |Misses(a), Misses(b)| Misses(std::array::from_fn(|it| either(a[it], b[it])));
+        each.reduce(both).expect("the deafest posts are a threat")
+    }
+
+    fn against(&self, threat: &Threat, covers: &[Cover], standby: usize) -> Misses {
+        // The chance that so many of the nearer standbys are up, while more are wanted.
+        let mut found = [1.0, 0.0, 0.0];
+        let found = &mut found[..self.callers];
+        let (mut discs, mut calls) = (Discs::default(), [0.0; ROLL]);
+        for (nth, cover) in covers.iter().enumerate() {
+            if nth < standby {
+                calls[nth] = self.up * found.iter().sum::<f32>();
+                for it in (0..found.len()).rev() {
+                    let one_fewer = if it > 0 { found[it - 1] } else { 0.0 };
+                    found[it] += (one_fewer - found[it]) * self.up;
+                }
+            }
+            self.add(&mut discs, cover, threat.covered, self.up - calls[nth]);
+        }
+        let broken = match threat.k {
+            0 => Discs::broken::<1>,
+            1 => Discs::broken::<2>,
+            2 => Discs::broken::<3>,
+            _ => Discs::broken::<4>,
+        };
+        let about_listener = |radius_m| broken(&discs, [0.0; 2], radius_m, 0.0);
+
+        // A caller must reach across the hole, and no other weak ground.
+        let mut shut = found.iter().sum::<f32>();
+        if usize::from(threat.k) > self.callers {
+            // With so few callers there may be no hole at all.
+            shut = either(shut, about_listener(0.01 * self.range_m));
+        }
+        for (cover, chance) in covers.iter().zip(calls).take(standby) {
+            let (away_m, error_m) = (cover.away_m, self.error_m);
+            let least_m =
+                (away_m + USUAL_HOLE * self.range_m + error_m) * self.step.sqrt() / threat.hearing;
+            let most_m = least_m * self.doubt * (away_m + error_m) / (away_m - error_m) + error_m;
+            let weak = broken(&discs, cover.at, most_m, self.range_m);
+            shut = match chance > 0.5 {
+                true => shut.max(chance * weak),
+                false => (shut + chance * weak).min(1.0),
+            };
+        }
+
+        // An invited rover must not be heard on weak ground outside either.
+        let [near_m, far_m] = [self.invites_m[HOLES.len()], self.invites_m[2]];
+        let [near, far] = [near_m, far_m].map(|it| about_listener((self.range_m + it) * self.step));
+        let (mut misses, mut least) = ([0.0; HOLES.len()], 0.0_f32);
+        for it in (0..HOLES.len()).rev() {
+            let share = ((self.invites_m[it + 1] - near_m) / (far_m - near_m)).min(1.0);
+            let outside = near + (far - near).max(0.0) * share;
+            let hole = about_listener(
+                threat.hearing * self.range_m - self.invites_m[it + 1] * self.step.sqrt(),
+            );
+            least = least.max(either(hole, either(outside, shut)));
+            misses[it] = least;
+        }
+        Misses(misses)
+    }
+
+    /// Adds about the disc that the rule would credit a cover with. The survey's error costs it
+    /// little at the listener, and most at its back.
+    fn add(&self, discs: &mut Discs, cover: &Cover, covered: f32, live: f32) {
+        let drawn_m = (4.0 * self.error_m).min(cover.away_m / 2.0);
+        let radius_m = covered * cover.limit_m - drawn_m - self.error_m / 8.0;
+        if live < 1e-3 || radius_m < 1.0 {
+            return;
+        }
+        // A cover that ends at another listener may be a step longer or shorter.
+        let steps_m = cover.limit_m * (self.step - 1.0);
+        let band_m = BLUR * self.range_m + (cover.away_m - cover.limit_m).clamp(0.0, 1.5 * steps_m);
+        let nth = discs.count;
+        [discs.x[nth], discs.y[nth]] = cover.at.map(|it| it * (1.0 - drawn_m / cover.away_m));
+        discs.radius_m[nth] = radius_m;
+        discs.outer[nth] = radius_m * (radius_m + band_m);
+        discs.slope[nth] = 0.5 / (radius_m * band_m);
+        discs.live[nth] = live;
+        discs.count += 1;
+    }
+}
+
+/// The chance of either of two failures, which have many causes in common.
+fn either(a: f32, b: f32) -> f32 {
+    a.max(b) + 0.5 * a.min(b) * (1.0 - a.max(b))
+}
+
+fn lanes(column: &Column, first: usize) -> f32x8 {
+    f32x8::from_array(column.as_chunks().0[first / LANES])
+}
+
+fn share(it: f32x8) -> f32x8 {
+    it.fast_max(f32x8::ZERO).fast_min(f32x8::ONE)
+}
+
+impl Discs {
+    /// The chance that some point of a circle, at least `beyond_m` from the origin, lies under
+    /// fewer than `DEEP` live covers.
+    ///
+    /// A weak arc starts where the circle leaves a live cover and has just `DEEP - 1` others over
+    /// it, so the mean number of weak arcs is a sum over those points.
+    fn broken<const DEEP: usize>(&self, middle: [f32; 2], radius_m: f32, beyond_m: f32) -> f32 {
+        let [mut xs, mut ys, mut weights, mut owners] = [Column::default(); 4];
+        let (mut touching, mut touched, mut count) = ([0; ROLL], 0, 0);
+        let radius = f32x8::splat(radius_m);
+        for first in (0..self.count).step_by(LANES) {
+            let [x, y] = [
+                lanes(&self.x, first) - middle[0],
+                lanes(&self.y, first) - middle[1],
+            ];
+            let (squared, own) = (x * x + y * y + 1e-3, lanes(&self.radius_m, first));
+            let away = squared.sqrt();
+            let over = |gap: f32x8| {
+                share((lanes(&self.outer, first) - gap * gap) * lanes(&self.slope, first))
+            };
+            let touches = over(away - radius);
+            let crosses = (touches - over(away + radius)) * lanes(&self.live, first);
+            // Both are shares of the way from the middle to the cover's station.
+            let (scale, most) = (f32x8::ONE / squared, radius / away);
+            let along = ((squared + radius * radius - own * own) * scale * 0.5)
+                .fast_max(-most)
+                .fast_min(most);
+            let across = (most * most - along * along).sqrt();
+            let (at_x, at_y) = (
+                x * along - y * across + middle[0],
+                y * along + x * across + middle[1],
+            );
+            let far = at_x * at_x + at_y * at_y;
+            let [touches, crosses, at_x, at_y, far] =
+                [touches, crosses, at_x, at_y, far].map(f32x8::to_array);
+            for lane in 0..LANES.min(self.count - first) {
+                touching[touched] = first + lane;
+                touched += usize::from(touches[lane] > 0.0);
+                (xs[count], ys[count]) = (at_x[lane], at_y[lane]);
+                (weights[count], owners[count]) = (crosses[lane], (first + lane) as f32);
+                count += usize::from((crosses[lane] > 0.0) & (far[lane] >= beyond_m * beyond_m));
+            }
+        }
+        if count == 0 {
+            let away_m = (middle[0] * middle[0] + middle[1] * middle[1]).sqrt();
+            let outward = if away_m > 0.0 {
+                middle.map(|it| it / away_m)
+            } else {
+                [1.0, 0.0]
+            };
+            [xs[0], ys[0]] = outward.map(|it| it * (away_m + radius_m));
+            (weights[0], owners[0], count) = (0.0, -1.0, 1);
+        }
+        let (mut arcs, mut worst) = (0.0, 0.0_f32);
+        for first in (0..count).step_by(LANES) {
+            let [xs, ys, owners] = [lanes(&xs, first), lanes(&ys, first), lanes(&owners, first)];
+            // The chance that exactly so many covers lie over each point.
+            let mut under = [f32x8::ZERO; DEEP];
+            under[0] = f32x8::ONE;
+            for &nth in &touching[..touched] {
+                let (x, y) = (xs - self.x[nth], ys - self.y[nth]);
+                let over =
+                    share((self.outer[nth] - x * x - y * y) * self.slope[nth]) * self.live[nth];
+                let over = over & owners.simd_ne(f32x8::splat(nth as f32));
+                for deep in (1..DEEP).rev() {
+                    under[deep] += (under[deep - 1] - under[deep]) * over;
+                }
+                under[0] -= under[0] * over;
+            }
+            let weak = under
+                .iter()
+                .fold(f32x8::ZERO, |sum, &it| sum + it)
+                .to_array();
+            let starts = (under[DEEP - 1] * lanes(&weights, first)).to_array();
+            for lane in 0..LANES.min(count - first) {
+                arcs += starts[lane];
+                worst = if weak[lane] > worst {
+                    weak[lane]
+                } else {
+                    worst
+                };
+            }
+        }
+        worst.max(arcs / (1.0 + arcs * arcs).sqrt())
+    }
+}

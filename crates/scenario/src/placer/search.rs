@@ -1,0 +1,431 @@
+//! Moves, adds and takes away stations, one at a time, by the forecast.
+
+use std::rc::Rc;
+
+use anyhow::Result;
+use geo::{Coord, MultiPolygon};
+use quiet_mesh_core::thin::{Design, Fence, Station};
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rstar::RTree;
+
+use super::forecast::{Forecast, Setting, Spot};
+use super::terrain::{Sample, Terrain, along, apart_m, offset};
+use super::{Aim, Laid, TOLERANCE, Trial, Verdict, colours};
+use crate::outline::{coord, place};
+use crate::walk::walking_order;
+
+/// From one sample of the floor to the next, in rovers' ranges.
+const PITCH: f64 = 0.15;
+/// The search takes sets of samples in turn, so that no station settles into the gaps of one.
+const SAMPLE_SETS: usize = 8;
+/// The share of the allowed loss that goes to listeners being down, or too far away.
+const LISTENERS_PART: f64 = 0.6;
+/// The holes that listeners are laid for, as shares of a rover's range.
+const HOLES: [f64; 5] = [0.2, 0.16, 0.135, 0.115, 0.1];
+/// From the floor to a first row of guards, as shares of the reach.
+const OFFSETS: [f64; 4] = [0.18, 0.28, 0.4, 0.52];
+/// At first, a move is kept that loses up to this much of one station's share of the allowed loss.
+const HEAT: f64 = 0.2;
+/// A verdict is good to about 2% of the loss, so the rule must find this share of what is allowed.
+const MARGIN: f64 = 0.98;
+
+#[derive(Clone)]
+pub(super) struct Search<'a> {
+    terrain: &'a Terrain,
+    aim: &'a Aim,
+    /// The terrain, less the floor that no listener can get near.
+    servable: Rc<Terrain>,
+    setting: Setting,
+    /// The stations that stand already. They are the first of `spots`, and never change.
+    standing: &'a [Station],
+    spots: Vec<Spot>,
+    samples: Vec<Rc<[Sample]>>,
+    /// The floor that the forecast may expect to be lost.
+    allowed_m2: f64,
+    rng: StdRng,
+}
+
+impl<'a> Search<'a> {
+    pub(super) fn new(
+        terrain: &'a Terrain,
+        design: Design,
+        aim: &'a Aim,
+        standing: &'a [Station],
+    ) -> Self {
+        let servable = Rc::new(terrain.within_reach(design.range_m));
+        let samples = |turn| servable.samples(PITCH * design.range_m, turn).into();
+        let spot = |it: &Station| Spot::new(coord(it.place()), it.colour.map(usize::from));
+        let spots = Vec::from_iter(standing.iter().map(spot));
+        let colours = spots.iter().filter_map(|it| it.colour).max().unwrap_or(0) + 1;
+        Search {
+            terrain,
+            aim,
+            setting: Setting {
+                design,
+                down_share: aim.down_share,
+                colours,
+                hole_m: None,
+            },
+            standing,
+            spots,
+            samples: (0..SAMPLE_SETS).map(samples).collect(),
+            allowed_m2: (1.0 - aim.served_share) * servable.floor.area_m2(),
+            servable,
+            rng: StdRng::seed_from_u64(0),
+        }
+    }
+
+    /// Spreads too many listeners, and thins them as if each had a hole of each of `HOLES` in
+    /// turn. Returns their places for each, fewest first.
+    pub(super) fn listeners(&self) -> Vec<Vec<Coord>> {
+        let (mut alone, range_m) = (self.clone(), self.setting.design.range_m);
+        let mut places =
+            Vec::from_iter(self.samples[0].iter().map(|it| self.terrain.footing(it.at)));
+        places.shuffle(&mut alone.rng);
+        let mut taken = RTree::new();
+        for at in places {
+            if taken
+                .locate_within_distance([at.x, at.y], (0.4 * range_m).powi(2))
+                .count()
+                == 0
+            {
+                taken.insert([at.x, at.y]);
+                alone.spots.push(Spot::new(at, Some(0)));
+            }
+        }
+        alone.allowed_m2 *= LISTENERS_PART;
+        let mut rows = Vec::from_iter(HOLES.map(|hole| {
+            alone.setting.hole_m = Some(hole * range_m);
+            alone.improve(40, HEAT);
+            alone.spots.iter().map(|it| it.at).collect()
+        }));
+        rows.reverse();
+        rows
+    }
+
+    /// The cheapest of those sets of listeners, with colours and guards, and roughly improved.
+    /// More listeners bear larger holes, and so need fewer guards.
+    pub(super) fn drafted(&self, listeners: &[Vec<Coord>], colours: u8) -> Self {
+        let (mut draft, mut least) = (self.clone(), f64::INFINITY);
+        draft.setting.colours = colours.into();
+        let Design {
+            reach_m, range_m, ..
+        } = self.setting.design;
+        // Covers must reach two ranges out, which takes several rows if they are short.
+        let rows = OFFSETS.map(|share| {
+            let rows = 1..=(1.5 * range_m / (share * reach_m)).round().max(1.0) as u8;
+            let around = |nth| self.servable.around(f64::from(nth) * share * reach_m);
+            MultiPolygon::from_iter(rows.flat_map(around))
+        });
+        for places in listeners {
+            let given = colours::share_out(places, colours.into(), range_m);
+            let listeners = Vec::from_iter(
+                places
+                    .iter()
+                    .zip(given)
+                    .map(|(&at, it)| Spot::new(at, Some(it))),
+            );
+            rows.iter()
+                .for_each(|rows| draft.try_guards(&listeners, rows, &mut least));
+        }
+        draft.improve(10, HEAT);
+        draft
+    }
+
+    /// Tries guards ever closer along `rows`, and keeps any draft that promises to end with fewer
+    /// stations than `least`.
+    fn try_guards(&mut self, listeners: &[Spot], rows: &MultiPolygon, least: &mut f64) {
+        let Design {
+            reach_m: mut spacing_m,
+            range_m,
+            ..
+        } = self.setting.design;
+        while spacing_m > 0.4 * range_m {
+            let guards = along(rows, spacing_m, 0.5).into_iter();
+            let guards = guards.map(|at| Spot::new(self.terrain.footing(at), None));
+            let spots = Vec::from_iter(listeners.iter().copied().chain(guards));
+            if spots.len() as f64 > *least {
+                break;
+            }
+            let lost_m2 = self.forecast(spots.clone()).lost_m2();
+            let served = (1.0 - lost_m2 / self.servable.floor.area_m2()).max(1e-3);
+            let excess = (lost_m2 / self.allowed_m2).max(1.0);
+            let promise = spots.len() as f64 * excess.powf(0.2) / served;
+            if promise < *least {
+                (*least, self.spots) = (promise, spots);
+            }
+            spacing_m *= if excess > 5.0 { 0.8 } else { 0.93 };
+        }
+    }
+
+    /// The share of the floor that the forecast expects to be lost.
+    pub(super) fn lost_share(&self) -> f64 {
+        let of = |samples: &Rc<[Sample]>| {
+            Forecast::new(self.setting, self.spots.clone(), samples.clone())
+        };
+        let lost_m2: f64 = self.samples.iter().map(|it| of(it).lost_m2()).sum();
+        lost_m2 / SAMPLE_SETS as f64 / self.servable.floor.area_m2()
+    }
+
+    /// Whether a draft loses more than refining can win back.
+    pub(super) fn is_hopeless(&self) -> bool {
+        self.lost_share() > 1.5 * (1.0 - self.aim.served_share)
+    }
+
+    pub(super) fn refine(&mut self) {
+        self.calibrate(self.judge(&self.servable, &self.fence(), 8), MARGIN - 0.02);
+        self.improve(30, HEAT);
+    }
+
+    /// Goes on until the rule finds the aim met, or no nearer. If it is met with some to spare,
+    /// one more attempt tries to spend that.
+    pub(super) fn finish(mut self) -> Result<Laid> {
+        let mut kept: Option<(bool, Fence, Verdict)> = None;
+        for attempt in 0..8 {
+            let fence = self.fence();
+            let verdict = self.judge(&self.servable, &fence, 20);
+            let gaps = Vec::from_iter(
+                self.servable
+                    .unserved(&fence)
+                    .outlines()
+                    .flatten()
+                    .map(coord),
+            );
+            let spent = (1.0 - verdict.served_share) / (1.0 - self.aim.served_share);
+            let is_met = spent <= MARGIN && gaps.is_empty();
+            if let Some((true, met, _)) = &kept {
+                if is_met && fence.stations.len() < met.stations.len() {
+                    kept = Some((is_met, fence, verdict));
+                }
+                break;
+            }
+            kept = Some((is_met, fence, verdict));
+            let is_hopeless = self.is_hopeless();
+            if is_met && spent > MARGIN - 0.04 || attempt > 1 && is_hopeless {
+                break;
+            }
+            self.calibrate(verdict, MARGIN - 0.01 * f64::from(1 + attempt * attempt));
+            self.insist_on(&gaps);
+            self.improve(
+                if is_hopeless {
+                    15
+                } else {
+                    3 + 2 * usize::from(is_met)
+                },
+                0.0,
+            );
+        }
+        let (_, fence, mut verdict) = kept.expect("there was an attempt");
+        fence.validate()?;
+        if self.servable.floor.area_m2() < self.terrain.floor.area_m2() - 1.0 {
+            verdict = self.judge(self.terrain, &fence, 20);
+        }
+        let unserved = self.terrain.unserved(&fence);
+        Ok(Laid {
+            meets_aim: verdict.served_share >= self.aim.served_share && unserved.area_m2() == 0.0,
+            fence,
+            verdict,
+            unserved,
+        })
+    }
+
+    /// The draft as it would be laid, with the guards that join its pieces.
+    fn fence(&self) -> Fence {
+        let design = self.setting.design;
+        let places = Vec::from_iter(self.spots.iter().map(|it| (it.at, it.colour.is_some())));
+        let mut new = self.spots[self.standing.len()..].to_vec();
+        new.extend(
+            self.terrain
+                .bridges(&places, design.reach_m)
+                .into_iter()
+                .map(|at| Spot::new(at, None)),
+        );
+        let order = walking_order(&Vec::from_iter(new.iter().map(|it| place(it.at))));
+        let ids = self.standing.iter().map(|it| it.id + 1).max().unwrap_or(0)..;
+        let station = |(nth, id): (usize, _)| {
+            Station::new(id, place(new[nth].at), new[nth].colour.map(|it| it as u8))
+        };
+        let new = order.into_iter().zip(ids).map(station);
+        Fence {
+            design,
+            stations: self.standing.iter().copied().chain(new).collect(),
+        }
+    }
+
+    /// A short floor is laid more often, so that all verdicts are about as good.
+    fn judge(&self, terrain: &Terrain, fence: &Fence, layings: usize) -> Verdict {
+        let trial = Trial {
+            down_share: self.aim.down_share,
+            disaster: None,
+            laid_within_m: TOLERANCE * fence.design.range_m,
+            layings: (layings * 280 / fence.stations.len().max(70)).max(4),
+            seed: 0,
+        };
+        terrain.try_fence(fence, &trial)
+    }
+
+    /// Allows the forecast what the rule would find to be `margin` of the aim's loss.
+    fn calibrate(&mut self, verdict: Verdict, margin: f64) {
+        let bias = (self.lost_share() / (1.0 - verdict.served_share).max(1e-9)).clamp(0.5, 2.0);
+        self.allowed_m2 =
+            margin * bias * (1.0 - self.aim.served_share) * self.servable.floor.area_m2();
+    }
+
+    /// Makes it worth a station that these places are served.
+    fn insist_on(&mut self, places: &[Coord]) {
+        let stake_m2 = (20.0 * self.share_m2()) as f32;
+        let mut more: Vec<Sample> = Vec::new();
+        for &at in places {
+            let is_near = |it: &Sample| apart_m(it.at, at) < PITCH * self.setting.design.range_m;
+            if !more.iter().rev().take(8).any(is_near) {
+                more.push(Sample {
+                    at,
+                    area_m2: 0.0,
+                    stake_m2,
+                });
+            }
+        }
+        for samples in &mut self.samples {
+            *samples = samples.iter().chain(&more).copied().collect();
+        }
+    }
+
+    /// One station's share of the allowed loss.
+    fn share_m2(&self) -> f64 {
+        self.allowed_m2 / self.spots.len().max(1) as f64
+    }
+
+    fn forecast(&mut self, spots: Vec<Spot>) -> Forecast {
+        self.samples.rotate_left(1);
+        Forecast::new(self.setting, spots, self.samples[0].clone())
+    }
+
+    /// Anneals the draft, and ends with the last one that lost no more than is allowed.
+    fn improve(&mut self, rounds: usize, heat: f64) {
+        let mut best = None;
+        for round in (0..rounds).rev() {
+            let mut forecast = self.forecast(self.spots.clone());
+            self.shake(
+                &mut forecast,
+                heat * self.share_m2() * round as f64 / rounds as f64,
+            );
+            let spare_m2 = self.allowed_m2 - forecast.lost_m2();
+            if spare_m2 >= 0.0 {
+                best = Some(forecast.standing());
+                self.thin(&mut forecast, spare_m2);
+            }
+            self.spots = forecast.standing();
+            if round % 2 == 1 && round > 0 && self.setting.hole_m.is_none() {
+                self.thicken(&forecast);
+            }
+        }
+        self.spots = best.unwrap_or_else(|| self.spots.clone());
+    }
+
+    /// Tries to move each station a few times.
+    fn shake(&mut self, forecast: &mut Forecast, heat_m2: f64) {
+        let free = self.standing.len()..forecast.spots().len();
+        for station in (0..4).flat_map(|_| free.clone()) {
+            let spot = forecast.spots()[station];
+            let at = spot.at + offset(0.6 * forecast.leash_m(station), &mut self.rng);
+            if !forecast.may_move(station, at) || !self.terrain.may_stand(at) {
+                continue;
+            }
+            let change_m2 = forecast.change(station, Spot { at, ..spot });
+            if change_m2 > heat_m2 * self.rng.random::<f64>() {
+                forecast.undo();
+            }
+        }
+    }
+
+    /// Takes away the cheapest stations, until there is no floor to spare.
+    fn thin(&mut self, forecast: &mut Forecast, mut spare_m2: f64) {
+        let count = forecast.spots().len();
+        for (price_m2, station) in prices(forecast, self.standing.len()..count)
+            .into_iter()
+            .take(count.div_ceil(25))
+        {
+            // It may have become dearer, because a neighbour has gone.
+            let cost_m2 = toggle(forecast, station);
+            if spare_m2 < 0.0 || cost_m2 > 1.2 * price_m2.max(0.0) + 1.0 {
+                forecast.undo();
+            } else {
+                spare_m2 -= cost_m2.max(0.0);
+            }
+        }
+    }
+
+    /// Tries new stations near the worst floor, and keeps those that earn their place.
+    fn thicken(&mut self, last: &Forecast) {
+        let weights = last.costs().iter().map(|&it| f64::from(it).powi(2));
+        let Ok(by_cost) = WeightedIndex::new(weights) else {
+            return;
+        };
+        let Design {
+            range_m, reach_m, ..
+        } = self.setting.design;
+        let (count, mut spots) = (self.spots.len(), self.spots.clone());
+        for nth in 0..count.max(40) {
+            let (poor, listens) = (self.samples[0][self.rng.sample(&by_cost)].at, nth % 4 == 0);
+            let radius_m = if listens {
+                0.6 * range_m
+            } else {
+                0.7 * reach_m
+            };
+            let at = self.terrain.footing(poor + offset(radius_m, &mut self.rng));
+            let others = self
+                .spots
+                .iter()
+                .filter_map(|it| Some((it.colour?, apart_m(it.at, at))));
+            let colour = listens.then(|| colours::freest(self.setting.colours, others));
+            spots.push(Spot {
+                at,
+                colour,
+                stands: false,
+            });
+        }
+        let candidates = count..spots.len();
+        let mut forecast = self.forecast(spots);
+        let mut over_m2 = forecast.lost_m2() - self.allowed_m2;
+        for (price_m2, station) in prices(&mut forecast, candidates)
+            .into_iter()
+            .take(count.div_ceil(10).max(4))
+        {
+            let gain_m2 = -toggle(&mut forecast, station);
+            // In a good fence the last station wins about eight shares.
+            let worth = if over_m2 > 0.0 { 1.0 } else { 12.0 };
+            if gain_m2 < worth * self.share_m2() || gain_m2 < -0.8 * price_m2 {
+                forecast.undo();
+            } else {
+                over_m2 -= gain_m2;
+            }
+        }
+        self.spots = forecast.standing();
+    }
+}
+
+/// Takes a station away, or puts it up, and returns the cost.
+fn toggle(forecast: &mut Forecast, station: usize) -> f64 {
+    let spot = forecast.spots()[station];
+    forecast.change(
+        station,
+        Spot {
+            stands: !spot.stands,
+            ..spot
+        },
+    )
+}
+
+/// What it would cost to toggle each of `stations` alone, cheapest first.
+fn prices(forecast: &mut Forecast, stations: impl Iterator<Item = usize>) -> Vec<(f64, usize)> {
+    let mut prices = Vec::from_iter(stations.map(|station| {
+        let price_m2 = toggle(forecast, station);
+        forecast.undo();
+        (price_m2, station)
+    }));
+    prices.sort_by(|a, b| a.0.total_cmp(&b.0));
+    prices
+}

@@ -1,0 +1,159 @@
+//! The floor to serve, and the ground on which a station may stand.
+
+use geo::{BooleanOps, Buffer, Coord, Euclidean, Length, LineString, MultiPolygon, Simplify};
+use quiet_mesh_core::{Ground, Place};
+use rand::Rng;
+use rstar::RTree;
+use rstar::primitives::GeomWithData;
+
+use crate::outline::{Outline, coord, place, polygons};
+
+/// A station keeps this far from a keep-out area.
+const BERTH_M: f64 = 6.0;
+
+/// A point of the floor.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub(super) at: Coord,
+    /// The floor that it stands for. A point of the rim stands for none.
+    pub(super) area_m2: f32,
+    /// What it is worth that it is served at all.
+    pub(super) stake_m2: f32,
+}
+
+/// All that a fence's places follow from, besides its design and colours.
+pub struct Terrain {
+    pub(super) floor: Outline,
+    pub(super) keep_out: Outline,
+}
+
+impl Terrain {
+    /// The floor is that of `ground` together with `areas`.
+    pub fn new(ground: Option<&Ground>, areas: &[Vec<Place>], keep_out: &[Vec<Place>]) -> Self {
+        Terrain {
+            floor: Outline::new(polygons(ground, areas, 1.0)),
+            keep_out: Outline::new(polygons(None, keep_out, 0.0).buffer(BERTH_M)),
+        }
+    }
+
+    /// The same, less the floor that lies too deep in keep-out areas for an invitation.
+    pub(super) fn within_reach(&self, range_m: f64) -> Terrain {
+        let deep = self.keep_out.polygons.buffer(-0.7 * range_m);
+        Terrain {
+            floor: Outline::new(self.floor.polygons.difference(&deep)),
+            keep_out: Outline::new(self.keep_out.polygons.clone()),
+        }
+    }
+
+    pub(super) fn rim_m(&self) -> f64 {
+        rings(&self.floor.polygons)
+            .map(|it| Euclidean.length(it))
+            .sum()
+    }
+
+    pub(super) fn may_stand(&self, at: Coord) -> bool {
+        !self.keep_out.contains(place(at))
+    }
+
+    /// The nearest place to `at` where a station may stand.
+    pub(super) fn footing(&self, at: Coord) -> Coord {
+        if self.may_stand(at) {
+            return at;
+        }
+        let edge = coord(
+            self.keep_out
+                .nearest_edge(place(at))
+                .expect("it lies in a keep-out area"),
+        );
+        edge + (edge - at) * (0.2 / apart_m(edge, at).max(1e-9))
+    }
+
+    /// Points of the floor, spread evenly at about `pitch_m`. Each `turn` gives others.
+    pub(super) fn inside(&self, pitch_m: f64, turn: usize) -> Vec<Coord> {
+        // A thin floor has too little area to say where it runs.
+        let count = (self.floor.area_m2() / pitch_m.powi(2)).max(self.rim_m() / pitch_m / 2.0);
+        self.floor.spread(count.max(50.0) as usize, turn)
+    }
+
+    /// The same, with points of the rim.
+    pub(super) fn samples(&self, pitch_m: f64, turn: usize) -> Vec<Sample> {
+        let inside = self.inside(pitch_m, turn);
+        let area_m2 = (self.floor.area_m2() / inside.len() as f64) as f32;
+        let stake_m2 = area_m2;
+        let inside = inside.into_iter().map(|at| Sample {
+            at,
+            area_m2,
+            stake_m2,
+        });
+        let rim = along(
+            &self.floor.polygons,
+            2.0 * pitch_m,
+            (turn as f64 * 0.618).fract(),
+        );
+        inside
+            .chain(rim.into_iter().map(|at| Sample {
+                at,
+                area_m2: 0.0,
+                stake_m2,
+            }))
+            .collect()
+    }
+
+    /// The ground within `offset_m` of the floor.
+    pub(super) fn around(&self, offset_m: f64) -> MultiPolygon {
+        self.floor
+            .polygons
+            .simplify(offset_m / 40.0)
+            .buffer(offset_m)
+    }
+}
+
+fn rings(polygons: &MultiPolygon) -> impl Iterator<Item = &LineString> {
+    (polygons.iter()).flat_map(|it| [it.exterior()].into_iter().chain(it.interiors()))
+}
+
+/// Even stops round every ring, about `spacing_m` apart, the first at `phase` of that.
+pub(super) fn along(polygons: &MultiPolygon, spacing_m: f64, phase: f64) -> Vec<Coord> {
+    let mut stops = Vec::new();
+    for ring in rings(polygons) {
+        let length_m = Euclidean.length(ring);
+        let stride_m = length_m / (length_m / spacing_m).round().max(1.0);
+        let mut ahead_m = phase * stride_m;
+        for line in ring.lines() {
+            let line_m = Euclidean.length(&line);
+            while ahead_m < line_m {
+                stops.push(line.start + line.delta() * (ahead_m / line_m));
+                ahead_m += stride_m;
+            }
+            ahead_m -= line_m;
+        }
+    }
+    stops
+}
+
+pub(super) fn apart_m(a: Coord, b: Coord) -> f64 {
+    ((a.x - b.x).powi(2) + (a.y - b.y).powi(2)).sqrt()
+}
+
+/// For each of `from`, those of `among` that lie within `radius_m`.
+pub(super) fn within(
+    from: impl Iterator<Item = Coord>,
+    among: impl Iterator<Item = (usize, Coord)>,
+    radius_m: f64,
+) -> Vec<Vec<usize>> {
+    let among = among.map(|(nth, at)| GeomWithData::new([at.x, at.y], nth));
+    let tree = RTree::bulk_load(among.collect());
+    let near = |at: Coord| tree.locate_within_distance([at.x, at.y], radius_m * radius_m);
+    from.map(|at| near(at).map(|it| it.data).collect())
+        .collect()
+}
+
+/// A step of at most `radius_m`, drawn evenly.
+pub(super) fn offset(radius_m: f64, rng: &mut impl Rng) -> Coord {
+    loop {
+        let [x, y] = [(); 2].map(|()| rng.random_range(-1.0..1.0));
+        if x * x + y * y < 1.0 {
+            return Coord { x, y } * radius_m;
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Tries a fence by the rule itself: what it serves, and whether it stays one network.
+
+use geo::{Area, BooleanOps, Coord, MultiPolygon, Polygon, unary_union};
+use petgraph::unionfind::UnionFind;
+use quiet_mesh_core::Place;
+use quiet_mesh_core::thin::{Cell, Fence, Station};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::seq::index::sample;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::terrain::{Terrain, apart_m, offset, within};
+use crate::outline::{coord, place};
+
+/// The roll calls that are drawn for each fence as laid.
+const DRAWS: usize = 100;
+/// An invitation's disc is taken as the polygon of this many sides that fits in it.
+const SIDES: u16 = 96;
+
+/// Stations that are lost together, about a place of the floor that is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Disaster {
+    /// Every station in a disc that is so many metres across.
+    Rockfall(f64),
+    /// Every station that stands on so many metres of floor, or within 50 m of its rim.
+    Flood(f64),
+    /// Every station of so many metres of fence, however far off the floor it stands.
+    Cut(f64),
+}
+
+/// What a fence is tried against.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Trial {
+    /// The share of the stations that are down, each by chance. It is taken to the nearest 1%.
+    pub down_share: f64,
+    /// What strikes on top of that.
+    pub disaster: Option<Disaster>,
+    /// How far from its place a crew may put each station. It is 0 for a fence that stands.
+    pub laid_within_m: f64,
+    /// The number of times that the fence is laid. Each is tried with 100 roll calls.
+    pub layings: usize,
+    /// The source of all draws.
+    pub seed: u64,
+}
+
+/// How a fence bore a [`Trial`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Verdict {
+    /// The mean share of the floor on which a rover is invited.
+    pub served_share: f64,
+    /// The same, by listeners of the largest network alone.
+    pub joined_share: f64,
+    /// The chance that some live listener is cut off from another.
+    pub break_chance: f64,
+}
+
+/// Each listener's cell, by its place in the fence.
+fn cells(fence: &Fence) -> Vec<(usize, Cell)> {
+    let of_colour = |colour| {
+        let open = fence.listeners(colour);
+        Vec::from_iter(
+            open.iter()
+                .map(|&it| (it.into(), fence.cell_on_flat_ground(it, &open))),
+        )
+    };
+    (0..fence.colours()).flat_map(of_colour).collect()
+}
+
+fn invitation_m(cell: &Cell, is_up: impl Fn(usize) -> bool) -> f64 {
+    let bits = cell.roll().iter().enumerate();
+    let up = bits
+        .map(|(nth, &it)| u32::from(is_up(it.into())) << nth)
+        .sum();
+    cell.open(up).map_or(0.0, |it| it.invitation_m)
+}
+
+impl Terrain {
+    /// The floor on which no rover is invited while all stations are up, as outlines.
+    pub fn unserved(&self, fence: &Fence) -> Unserved {
+        let disc = |(listener, cell): &(usize, Cell)| {
+            let (middle, radius_m) = (
+                coord(fence.stations[*listener].place()),
+                invitation_m(cell, |_| true),
+            );
+            let corner = |nth| {
+                let (y, x) = (std::f64::consts::TAU * f64::from(nth) / f64::from(SIDES)).sin_cos();
+                middle + Coord { x, y } * radius_m
+            };
+            Polygon::new((0..SIDES).map(corner).collect(), Vec::new())
+        };
+        let served = unary_union(&Vec::from_iter(cells(fence).iter().map(disc)));
+        Unserved(self.floor.polygons.difference(&served))
+    }
+
+    /// Plays a trial on flat ground.
+    pub fn try_fence(&self, fence: &Fence, trial: &Trial) -> Verdict {
+        let layings = (0..trial.layings)
+            .into_par_iter()
+            .map(|nth| self.try_laying(fence, trial, nth));
+        let sums = layings.collect::<Vec<_>>();
+        let mean =
+            |nth: usize| sums.iter().map(|it| it[nth]).sum::<f64>() / (sums.len() * DRAWS) as f64;
+        Verdict {
+            served_share: mean(0),
+            joined_share: mean(1),
+            break_chance: mean(2),
+        }
+    }
+
+    /// The sums of a verdict's figures over one laying's draws.
+    fn try_laying(&self, planned: &Fence, trial: &Trial, nth: usize) -> [f64; 3] {
+        let rng = &mut StdRng::seed_from_u64(trial.seed << 32 | nth as u64);
+        let mut fence = planned.clone();
+        for it in &mut fence.stations {
+            let laid = coord(it.place()) + offset(trial.laid_within_m, rng);
+            *it = Station::new(it.id, place(laid), it.colour);
+        }
+        let places = Vec::from_iter(fence.stations.iter().map(|it| coord(it.place())));
+        let all = || places.iter().copied();
+        let links = within(all(), all().enumerate(), fence.design.reach_m);
+        let cells = cells(&fence);
+        let floor = self.inside(0.2 * fence.design.range_m, rng.random_range(100..1_000_000));
+        let listeners = cells.iter().map(|it| places[it.0]).enumerate();
+        let mut servers = Vec::new();
+        for (near, &at) in within(floor.iter().copied(), listeners, fence.design.range_m)
+            .iter()
+            .zip(&floor)
+        {
+            servers.push(Vec::from_iter(
+                near.iter()
+                    .map(|&it| (it, apart_m(places[cells[it].0], at))),
+            ));
+        }
+        let feet = Vec::from_iter(all().map(|at| self.floor.nearest(place(at)).map_or(at, coord)));
+
+        // Each station is down in the same number of draws, which lessens the noise.
+        let downs = (trial.down_share * DRAWS as f64).round() as usize;
+        let mut downs_in = vec![Vec::new(); DRAWS];
+        for station in 0..places.len() {
+            sample(rng, DRAWS, downs)
+                .iter()
+                .for_each(|it| downs_in[it].push(station));
+        }
+        let mut sums = [0.0; 3];
+        for down in downs_in {
+            let struck = floor.choose(rng).copied().unwrap_or_default();
+            let is_spared = |it: usize| match trial.disaster {
+                None => true,
+                Some(Disaster::Rockfall(m)) => apart_m(places[it], struck) > m / 2.0,
+                Some(Disaster::Flood(m)) => {
+                    apart_m(places[it], struck) > m / 2.0 || apart_m(places[it], feet[it]) > 50.0
+                }
+                Some(Disaster::Cut(m)) => apart_m(feet[it], struck) > m / 2.0,
+            };
+            let mut up = Vec::from_iter((0..places.len()).map(is_spared));
+            down.into_iter().for_each(|it| up[it] = false);
+            let parts = parts(&links, &up);
+            let mut sizes = vec![0; places.len()];
+            cells
+                .iter()
+                .filter(|it| up[it.0])
+                .for_each(|it| sizes[parts[it.0]] += 1);
+            let largest = (0..sizes.len()).max_by_key(|&it| sizes[it]);
+            let invitations =
+                Vec::from_iter(cells.iter().map(|(listener, cell)| match up[*listener] {
+                    true => (
+                        invitation_m(cell, |it| up[it]),
+                        Some(parts[*listener]) == largest,
+                    ),
+                    false => (0.0, false),
+                }));
+            let share = |joined: bool| {
+                let invites = |&(it, away_m): &(usize, f64)| {
+                    away_m < invitations[it].0 && invitations[it].1 >= joined
+                };
+                servers.iter().filter(|it| it.iter().any(invites)).count() as f64
+                    / floor.len() as f64
+            };
+            let is_broken = sizes.iter().filter(|&&it| it > 0).count() > 1;
+            let served = share(false);
+            sums[0] += served;
+            sums[1] += if is_broken { share(true) } else { served };
+            sums[2] += f64::from(is_broken);
+        }
+        sums
+    }
+}
+
+/// For each station, one that stands for the network that it is in.
+pub(super) fn parts(links: &[Vec<usize>], up: &[bool]) -> Vec<usize> {
+    let mut parts = UnionFind::new(up.len());
+    for (a, near) in links.iter().enumerate().filter(|it| up[it.0]) {
+        for &b in near.iter().filter(|&&b| b < a && up[b]) {
+            parts.union(a, b);
+        }
+    }
+    parts.into_labeling()
+}
+
+/// Pieces of floor that a fence does not serve.
+#[derive(Clone, Debug)]
+pub struct Unserved(MultiPolygon);
+
+impl Unserved {
+    /// Their area.
+    pub fn area_m2(&self) -> f64 {
+        self.0.unsigned_area()
+    }
+
+    /// Each one's outline.
+    pub fn outlines(&self) -> impl Iterator<Item = Vec<Place>> {
+        (self.0.iter()).map(|it| it.exterior().coords().copied().map(place).collect())
+    }
+}

@@ -1,0 +1,295 @@
+//! The thin fence's placer, judged by the core's rule on draws that it has not seen.
+
+use std::sync::LazyLock;
+
+use quiet_mesh_core::thin::{Design, Fence};
+use quiet_mesh_core::{Ground, GroundPoint, Place};
+use quiet_mesh_scenario::generate::CanyonRecipe;
+use quiet_mesh_scenario::placer::{Aim, Disaster, Laid, Terrain, Trial};
+
+const FIVE_DOWN: Trial = Trial {
+    down_share: 0.05,
+    disaster: None,
+    laid_within_m: 5.0,
+    layings: 60,
+    seed: 7,
+};
+
+fn at([x_m, y_m]: [f64; 2]) -> Place {
+    Place { x_m, y_m }
+}
+
+fn ground(lines: &[&[[f64; 2]]]) -> Ground {
+    let point = |&it| GroundPoint {
+        place: at(it),
+        width_m: 100.0,
+    };
+    Ground {
+        lines: lines
+            .iter()
+            .map(|it| it.iter().map(point).collect())
+            .collect(),
+    }
+}
+
+fn rectangle([west, south]: [f64; 2], [east, north]: [f64; 2]) -> Vec<Place> {
+    [[west, south], [east, south], [east, north], [west, north]]
+        .map(at)
+        .into()
+}
+
+fn lay(terrain: &Terrain) -> Laid {
+    terrain.lay(Design::reference(2), &Aim::default()).unwrap()
+}
+
+fn keeping(fence: &Fence, keep: impl Fn(Place, Option<u8>) -> bool) -> Fence {
+    let mut fence = fence.clone();
+    fence.stations.retain(|it| keep(it.place(), it.colour));
+    fence
+}
+
+fn winding() -> Terrain {
+    Terrain::new(
+        Some(
+            &CanyonRecipe {
+                winding: true,
+                ..CanyonRecipe::new(160)
+            }
+            .ground(),
+        ),
+        &[],
+        &[],
+    )
+}
+
+/// Six kilometres.
+static WINDING: LazyLock<Laid> = LazyLock::new(|| lay(&winding()));
+
+#[test]
+fn a_winding_floor_is_served_by_ten_stations_a_kilometre_and_its_ends() {
+    let (terrain, fence) = (winding(), &WINDING.fence);
+    assert!(WINDING.meets_aim);
+    assert!(fence.stations.len() <= 60 + 15, "{}", fence.stations.len());
+    assert_eq!(fence.colours(), 10);
+    let verdict = terrain.try_fence(fence, &FIVE_DOWN);
+    assert!(verdict.joined_share > 0.989, "{verdict:?}");
+
+    let unguarded = keeping(fence, |place, colour| {
+        colour.is_some() || place.x_m < 4_000.0
+    });
+    assert!(terrain.try_fence(&unguarded, &FIVE_DOWN).served_share < 0.9);
+}
+
+#[test]
+fn the_floor_that_is_named_as_unserved_is_the_floor_that_trials_miss() {
+    let terrain = Terrain::new(Some(&ground(&[&[[0.0, 0.0], [2_000.0, 0.0]]])), &[], &[]);
+    let whole = lay(&terrain).fence;
+    let all_up = Trial {
+        down_share: 0.0,
+        laid_within_m: 0.0,
+        ..FIVE_DOWN
+    };
+    assert_eq!(terrain.unserved(&whole).area_m2(), 0.0);
+    assert_eq!(terrain.try_fence(&whole, &all_up).served_share, 1.0);
+
+    let gapped = keeping(&whole, |place, _| !(600.0..1_400.0).contains(&place.x_m));
+    let named = terrain.unserved(&gapped).area_m2() / 208_000.0;
+    let missed = 1.0 - terrain.try_fence(&gapped, &all_up).served_share;
+    assert!(
+        named > 0.1 && (named - missed).abs() < 0.01,
+        "{named} against {missed}"
+    );
+}
+
+#[test]
+fn the_same_ground_gets_the_same_fence() {
+    let terrain = Terrain::new(Some(&ground(&[&[[0.0, 0.0], [300.0, 40.0]]])), &[], &[]);
+    let laid = lay(&terrain);
+    assert!(laid.meets_aim);
+    assert_eq!(laid.fence, lay(&terrain).fence);
+}
+
+#[test]
+fn guards_carry_the_network_past_a_rockfall_or_a_flood() {
+    let breaks = |fence: &Fence, disaster| {
+        let trial = Trial {
+            disaster: Some(disaster),
+            layings: 10,
+            ..FIVE_DOWN
+        };
+        winding().try_fence(fence, &trial).break_chance
+    };
+    let unguarded = keeping(&WINDING.fence, |_, colour| colour.is_some());
+    assert!(breaks(&WINDING.fence, Disaster::Rockfall(1_000.0)) < 0.002);
+    assert!(breaks(&WINDING.fence, Disaster::Flood(1_500.0)) < 0.002);
+    assert!(breaks(&unguarded, Disaster::Flood(1_500.0)) > 0.3);
+}
+
+#[test]
+fn a_loop_with_a_branch_a_camp_and_a_keep_out_area_is_served() {
+    let ring = [
+        [0.0, 0.0],
+        [900.0, 0.0],
+        [900.0, 700.0],
+        [0.0, 700.0],
+        [0.0, 0.0],
+    ];
+    let ground = ground(&[&ring, &[[900.0, 0.0], [2_000.0, -200.0]]]);
+    let camp = [rectangle([1_800.0, -400.0], [2_200.0, 0.0])];
+    let cliff = [rectangle([300.0, -900.0], [1_000.0, 80.0])];
+    let is_on_cliff =
+        |it: Place, _| (295.0..1_005.0).contains(&it.x_m) && (-905.0..85.0).contains(&it.y_m);
+    let laid = lay(&Terrain::new(Some(&ground), &camp, &cliff));
+    assert!(laid.meets_aim, "{:?}", laid.verdict);
+    assert_eq!(keeping(&laid.fence, is_on_cliff).stations, []);
+
+    let heedless = lay(&Terrain::new(Some(&ground), &camp, &[]));
+    assert_ne!(keeping(&heedless.fence, is_on_cliff).stations, []);
+}
+
+#[test]
+fn floor_that_no_listener_can_reach_is_named_and_the_rest_is_served() {
+    let ground = ground(&[&[[0.0, 0.0], [2_500.0, 0.0]]]);
+    let lake = [rectangle([900.0, -350.0], [1_600.0, 350.0])];
+    let laid = lay(&Terrain::new(Some(&ground), &[], &lake));
+    assert!(!laid.meets_aim && laid.unserved.area_m2() > 20_000.0);
+    assert!(
+        laid.unserved
+            .outlines()
+            .flatten()
+            .all(|it| (1_050.0..1_450.0).contains(&it.x_m))
+    );
+    assert!(
+        laid.fence.stations.len() < 50,
+        "{}",
+        laid.fence.stations.len()
+    );
+}
+
+#[test]
+fn floors_that_lie_apart_are_joined_round_what_lies_between() {
+    let ground = ground(&[
+        &[[0.0, 0.0], [400.0, 0.0]],
+        &[[8_000.0, 0.0], [8_400.0, 0.0]],
+    ]);
+    let terrain = Terrain::new(
+        Some(&ground),
+        &[],
+        &[rectangle([3_000.0, -2_000.0], [5_000.0, 1_500.0])],
+    );
+    let laid = lay(&terrain);
+    assert!(laid.meets_aim);
+    assert!(terrain.try_fence(&laid.fence, &FIVE_DOWN).break_chance < 0.01);
+    let between = keeping(&laid.fence, |it, _| (3_000.0..5_000.0).contains(&it.x_m));
+    assert!(
+        between
+            .stations
+            .iter()
+            .all(|it| !(-2_000.0..1_500.0).contains(&it.place().y_m))
+    );
+
+    let unbridged = keeping(&laid.fence, |it, _| !(3_000.0..5_000.0).contains(&it.x_m));
+    assert!(terrain.try_fence(&unbridged, &FIVE_DOWN).joined_share < 0.6);
+}
+
+#[test]
+fn a_basin_takes_more_colours_only_if_it_may() {
+    let basin = Terrain::new(None, &[rectangle([0.0, 0.0], [1_000.0, 1_000.0])], &[]);
+    let lay = |colours| {
+        basin
+            .lay(
+                Design::reference(1),
+                &Aim {
+                    colours,
+                    ..Aim::default()
+                },
+            )
+            .unwrap()
+    };
+    let (few, enough) = (lay(2..=2), lay(2..=32));
+    assert!(!few.meets_aim && few.fence.colours() == 2);
+    assert!(enough.meets_aim && enough.fence.colours() > 2);
+}
+
+#[test]
+fn a_shorter_reach_or_a_smaller_k_changes_the_price() {
+    let terrain = Terrain::new(Some(&ground(&[&[[0.0, 0.0], [3_000.0, 0.0]]])), &[], &[]);
+    let short = Design {
+        reach_m: 750.0,
+        step_db: 1.0,
+        ..Design::reference(2)
+    };
+    let counts = [Design::reference(0), Design::reference(2), short].map(|design| {
+        let laid = terrain.lay(design, &Aim::default()).unwrap();
+        assert!(laid.meets_aim, "{design:?}");
+        laid.fence.stations.len()
+    });
+    assert!(counts.is_sorted_by(|a, b| a < b), "{counts:?}");
+}
+
+#[test]
+fn mending_adds_only_what_is_missing_and_moves_nothing() {
+    let mend = |fence: &Fence| winding().mend(fence, &Aim::default()).unwrap();
+    assert_eq!(mend(&WINDING.fence).fence, WINDING.fence);
+
+    let damaged = keeping(&WINDING.fence, |it, _| {
+        !(2_000.0..2_700.0).contains(&it.x_m)
+    });
+    assert!(winding().unserved(&damaged).area_m2() > 0.0);
+    let mended = mend(&damaged);
+    assert!(mended.meets_aim && mended.fence.stations.starts_with(&damaged.stations));
+    assert!(mended.fence.stations.len() <= WINDING.fence.stations.len() + 6);
+}
+
+#[test]
+fn what_cannot_be_laid_is_refused_with_the_reason() {
+    let line = |length_m| ground(&[&[[0.0, 0.0], [length_m, 0.0]]]);
+    let why = |terrain: Terrain, design, aim| terrain.lay(design, &aim).unwrap_err().to_string();
+    let plain = |length_m| Terrain::new(Some(&line(length_m)), &[], &[]);
+    let (design, aim) = (Design::reference(2), Aim::default);
+    let drowned = Terrain::new(
+        Some(&line(100.0)),
+        &[],
+        &[rectangle([-900.0; 2], [900.0; 2])],
+    );
+    for (why, word) in [
+        (why(Terrain::new(None, &[], &[]), design, aim()), "no floor"),
+        (why(drowned, design, aim()), "keep-out"),
+        (why(plain(9e6), design, aim()), "roster"),
+        (
+            why(
+                plain(1e3),
+                Design {
+                    reach_m: f64::NAN,
+                    ..design
+                },
+                aim(),
+            ),
+            "reach_m",
+        ),
+        (
+            why(
+                plain(1e3),
+                design,
+                Aim {
+                    colours: 0..=4,
+                    ..aim()
+                },
+            ),
+            "colours",
+        ),
+        (
+            why(
+                plain(1e3),
+                design,
+                Aim {
+                    served_share: 1.0,
+                    ..aim()
+                },
+            ),
+            "99.9%",
+        ),
+    ] {
+        assert!(why.contains(word), "{why}");
+    }
+}
