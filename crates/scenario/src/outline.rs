@@ -12,13 +12,13 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rstar::RTree;
 
-pub(super) use crate::floor::{coord, place};
+pub(crate) use crate::floor::{coord, place};
 
 /// A disc becomes the polygon of this many sides that holds it.
 const DISC_SIDES: usize = 24;
 
 /// The union of `areas` and of a ground, whose floor is taken as at least `least_width_m` wide.
-pub(super) fn polygons(
+pub(crate) fn polygons(
     ground: Option<&Ground>,
     areas: &[Vec<Place>],
     least_width_m: f64,
@@ -53,13 +53,13 @@ fn stretch(from: GroundPoint, to: GroundPoint, least_width_m: f64) -> Polygon {
 
 /// Polygons that can say quickly how near a place is.
 pub(crate) struct Outline {
-    pub(super) polygons: MultiPolygon,
+    pub(crate) polygons: MultiPolygon,
     inside: IntervalTreeMultiPolygon<f64>,
     edges: RTree<Line>,
 }
 
 impl Outline {
-    pub(super) fn new(polygons: MultiPolygon) -> Self {
+    pub(crate) fn new(polygons: MultiPolygon) -> Self {
         Outline {
             inside: IntervalTreeMultiPolygon::new(&polygons),
             edges: RTree::bulk_load(polygons.lines_iter().collect()),
@@ -72,10 +72,15 @@ impl Outline {
     }
 
     /// The nearest place in it, unless it is empty.
-    pub(super) fn nearest(&self, to: Place) -> Option<Place> {
+    pub(crate) fn nearest(&self, to: Place) -> Option<Place> {
         if self.contains(to) {
             return Some(to);
         }
+        self.nearest_edge(to)
+    }
+
+    /// The nearest place on its boundary, unless it is empty.
+    pub(crate) fn nearest_edge(&self, to: Place) -> Option<Place> {
         let point = Point(coord(to));
         let edge = self.edges.nearest_neighbor(point)?;
         Some(match edge.closest_point(&point) {
@@ -88,12 +93,42 @@ impl Outline {
         self.nearest(to).map_or(f64::INFINITY, |it| it.distance(to))
     }
 
-    pub(super) fn area_m2(&self) -> f64 {
+    pub(crate) fn area_m2(&self) -> f64 {
         self.polygons.unsigned_area()
     }
 
-    pub(super) fn bounds(&self) -> Option<Rect> {
+    pub(crate) fn bounds(&self) -> Option<Rect> {
         self.polygons.bounding_rect()
+    }
+
+    /// About `count` points of a skewed lattice, which has no rows for a floor's rim to follow.
+    /// Each `turn` shifts it.
+    pub(crate) fn spread(&self, count: usize, turn: usize) -> Vec<Coord> {
+        let pitch_m = (self.area_m2() / count as f64).sqrt();
+        let shift = [0.754_877_666, 0.569_840_291].map(|it| ((turn + 1) as f64 * it).fract());
+        let skewed = |it: Coord| [0.96 * it.x + 0.28 * it.y, 0.96 * it.y - 0.28 * it.x];
+        let mut crossings = Vec::new();
+        for edge in self.polygons.lines_iter() {
+            let [a, b] = [edge.start, edge.end].map(|it| skewed(it / pitch_m));
+            let row_at = |y: f64| (y - shift[1]).ceil() as i64;
+            for row in row_at(a[1].min(b[1]))..row_at(a[1].max(b[1])) {
+                let share = (row as f64 + shift[1] - a[1]) / (b[1] - a[1]);
+                crossings.push((row, a[0] + share * (b[0] - a[0])));
+            }
+        }
+        crossings.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let mut points = Vec::new();
+        for &[(row, from), (_, to)] in crossings.as_chunks().0 {
+            let (first, y) = (
+                shift[0] + (0.382 * row as f64).fract(),
+                row as f64 + shift[1],
+            );
+            for column in (from - first).ceil() as i64..(to - first).ceil() as i64 {
+                let x = column as f64 + first;
+                points.push(Coord::from([0.96 * x - 0.28 * y, 0.28 * x + 0.96 * y]) * pitch_m);
+            }
+        }
+        points
     }
 
     /// Places drawn evenly from all of it.
