@@ -89,7 +89,7 @@ fn replay(setup: &Setup, host: &Host, heard: &[Heard], calls: &mut [Calls; 5]) -
         let start = layout.map_or(timing.slots_per_run, |it| it.first_slot);
         let (run, slot) = (RUN, start);
         advances.time(|| _ = node.advance(Time::At { run, slot }));
-        while node.poll_write().is_some() {
+        while node.poll_write(&host.store).is_some() {
             node.written(true);
         }
         let Some(layout) = layout else {

@@ -59,7 +59,7 @@ fn claim(salt: u64) -> Claim {
 }
 
 /// Plays runs in each of which a twentieth of the rovers are down, and so claim in the next. Returns
-/// the longest motion, and the fewest members after the first runs.
+/// the longest motion and the fewest members, after the first run.
 fn season(tally_bits: u32, room: usize) -> (usize, usize) {
     let fleet = fleet(&["census"]);
     let (mut book, mut must_claim) = (Book::new(&fleet), vec![true; ROVERS.into()]);
@@ -88,8 +88,8 @@ fn season(tally_bits: u32, room: usize) -> (usize, usize) {
         (book, decision) = motion.settle(&fleet);
         let read = Book::from_bytes(&fleet, &book.to_bytes(&fleet));
         assert_eq!(read.as_ref(), Some(&book));
-        longest = longest.max(bytes.len());
-        if run > 10 {
+        if run > 0 {
+            longest = longest.max(bytes.len());
             fewest = fewest.min(usize::from(ROVERS) - decision.unwrap().excluded.len());
         }
     }
