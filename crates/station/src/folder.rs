@@ -67,7 +67,7 @@ impl Folder {
     }
 
     fn remove_own_files(&self) -> io::Result<()> {
-        let mut files = self.taken_keys().into_iter().chain([self.own_entry()]);
+        let mut files = self.taken_keys().into_iter().chain([self.log()]);
         files.try_for_each(|file| remove_if_present(&file))
     }
 
@@ -156,12 +156,12 @@ impl Folder {
         self.0.join("state/last-run")
     }
 
-    /// It lies with the identity, which is never put back from a backup.
-    pub(crate) fn own_entry(&self) -> PathBuf {
+    /// The log lies with the identity, which is never put back from a backup.
+    pub(crate) fn log(&self) -> PathBuf {
         self.identity().join("own-entry")
     }
 
-    /// The keys of inputs, in an older file and a newer. They lie there for the same reason.
+    /// The files of keys that the converter reads, the older first.
     pub(crate) fn taken_keys(&self) -> [PathBuf; 2] {
         ["taken-keys.old", "taken-keys"].map(|name| self.identity().join(name))
     }

@@ -1,7 +1,7 @@
 //! The Quiet Mesh station daemon, its store and its provisioning.
 //!
 //! [`provision`] makes a [`Folder`] for each station of a [`Roster`]. A [`Daemon`] runs in one such
-//! folder: it drives the core's `Node` from a radio, keeps its state in a [`RedbStore`], and
+//! folder: it drives the core's `Node` from a radio, keeps its state in a [`DiskStore`], and
 //! answers clients on a Unix socket.
 
 #![warn(missing_docs)]
@@ -21,5 +21,4 @@ pub use fleet::{
     station_of,
 };
 pub use folder::{Folder, sync_tree};
-pub use redb;
-pub use store::{FileVolume, RedbStore, Volume};
+pub use store::{Bytes, DiskStore, FileVolume, Volume};

@@ -30,8 +30,8 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         }),
         (state.faults.of(Duty::EraseKeys)).map(|it| format!("old keys could not be erased: {it}")),
         (state.faults.of(Duty::BeginEpoch)).map(|it| format!("the next epoch cannot begin: {it}")),
-        shared.store.own_files_error().map(|error| {
-            format!("identity/own-entry or taken-keys is not up to date, so do not put the store back: {error}")
+        shared.store.log_error().map(|error| {
+            format!("identity/own-entry is not up to date, so do not put the store back: {error}")
         }),
         state.shut_out.as_ref().map(ToString::to_string),
         state.announcement_error.clone(),

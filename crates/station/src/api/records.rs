@@ -7,7 +7,7 @@ use quiet_mesh_core::{
     Decision, Fate, Input, Inquiry, Outcome, Receipt, Run, Screened, Store, StoreError, Tracked,
 };
 
-use crate::RedbStore;
+use crate::DiskStore;
 use crate::daemon::{Shared, State};
 use crate::fleet::Identity;
 use crate::store::RunNote;
@@ -18,7 +18,7 @@ const PAGE_BYTES: usize = 64 << 10;
 
 pub(super) struct Records<'a> {
     shared: &'a Shared,
-    store: &'a RedbStore,
+    store: &'a DiskStore,
     identity: Arc<Identity>,
 }
 
@@ -127,11 +127,7 @@ impl<'a> Records<'a> {
     pub fn fate(&self, first_run: Run, key: Option<&str>) -> Result<Fate, StoreError> {
         // The key that a station issues for an input with none is its receipt.
         let issued = key.and_then(|key| key.parse::<Receipt>().ok());
-        let receipt = match key {
-            Some(key) => self.store.old_receipt(first_run, key)?,
-            None => None,
-        };
-        match receipt.or(issued.filter(|it| it.number.is_some() && it.first_run == first_run)) {
+        match issued.filter(|it| it.number.is_some() && it.first_run == first_run) {
             Some(receipt) => Ok(self.track(receipt, key)?.fate),
             None => {
                 // Older formats issued such keys, and no disk kept them.
@@ -158,7 +154,7 @@ impl<'a> Records<'a> {
 
 /// What `store` holds of a run that is over, less any abort that is taken back.
 pub(super) fn saved_report(
-    store: &RedbStore,
+    store: &DiskStore,
     identity: &Identity,
     run: Run,
     taken_back_from: Option<Run>,

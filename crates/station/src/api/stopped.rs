@@ -8,7 +8,7 @@ use super::records::saved_report;
 use super::status::roster;
 use crate::daemon::LastRun;
 use crate::fleet::epochs;
-use crate::{FileVolume, Folder, RedbStore};
+use crate::{DiskStore, FileVolume, Folder};
 
 /// The first run of the fleet of `folder`. Only its first epoch says which that is.
 pub fn first_run_of_fleet(folder: &Folder, catalog: &Catalog) -> Option<Run> {
@@ -19,9 +19,8 @@ pub fn first_run_of_fleet(folder: &Folder, catalog: &Catalog) -> Option<Run> {
 /// The records from run `from` on of the stopped station in `folder`. It writes nothing.
 pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<RunHistory> {
     let identity = epochs::current(folder, catalog)?;
-    let store = RedbStore::open(FileVolume(folder.store()), identity.fleet_id());
+    let store = DiskStore::open_in(FileVolume(folder.store()), folder, &identity);
     let store = store.map_err(|error| folder.unusable_store(error))?;
-    let store = store.with_own_files(folder)?;
     // A store that no station would start from still gives its results.
     let taken_back = taken_back_from(identity.fleet.clone(), identity.id(), &store).unwrap_or(None);
     let (_, noted) = LastRun::open(folder.last_run(), identity.fleet_id());

@@ -36,7 +36,7 @@ use quiet_mesh_radio::Driver;
 use crate::api::Server;
 use crate::fleet::{Identity, KeyFile, Outlook, SEEDED, epochs};
 use crate::folder::sync;
-use crate::{FileVolume, Folder, RedbStore, Volume};
+use crate::{DiskStore, FileVolume, Folder, Volume};
 use air::Air;
 use disk::Disk;
 use draws::Draws;
@@ -85,16 +85,14 @@ impl Daemon {
         let identity = epochs::current(folder, catalog)?;
         sync_identity(folder, &identity)?;
         let boot = take_first_start(folder)?;
-        let store = RedbStore::open(volume, identity.fleet_id());
+        let store = DiskStore::open_in(volume, folder, &identity);
         let store = store.map_err(|error| folder.unusable_store(error))?;
-        let store = store.with_own_files(folder)?;
         let (Boot::First { salt } | Boot::Restart { salt }) = boot;
         let (identity, node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
         let is_restart = matches!(boot, Boot::Restart { .. });
         let is_rover = identity.fleet.is_rover(identity.id());
         let has_lost_store = is_rover && is_restart && !folder.store().exists();
-        let restored = store.restore_keys();
-        let save_error = if is_rover { store.prepare() } else { restored }.err();
+        let save_error = is_rover.then(|| store.prepare().err()).flatten();
         if is_rover && !is_restart {
             // If this fails, the next start errs on the safe side, and takes the store for a lost one.
             drop(first_write(&identity.fleet, &store).and_then(|it| store.save(&it)));
@@ -254,7 +252,7 @@ fn boot_node(
     identity: Identity,
     catalog: &Catalog,
     boot: Boot,
-    store: &RedbStore,
+    store: &DiskStore,
 ) -> Result<(Arc<Identity>, Node, KeyFile)> {
     let (file, keys) = identity.open_keys()?;
     let home = folder.home().context("cannot read the identity's folder")?;

@@ -139,5 +139,9 @@ pub(super) fn serve(shared: &Shared) {
             }
             state.saved(error.map(|it| it.to_string()));
         });
+        if let Save::Write(write, _) = &save {
+            let ends_run = write.iter().any(|it| matches!(it.0, Record::Outcome(_)));
+            shared.store.tidy(ends_run);
+        }
     }
 }

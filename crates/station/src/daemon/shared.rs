@@ -10,11 +10,11 @@ use tokio::sync::{Notify, oneshot};
 use super::gate::Gate;
 use super::timekeeper::RunStart;
 use super::{Notice, State};
-use crate::RedbStore;
+use crate::DiskStore;
 
 /// What the threads have in common, and how each wakes the others.
 pub(crate) struct Shared {
-    pub store: RedbStore,
+    pub store: DiskStore,
     state: Mutex<State>,
     /// Apart from the state, whose holder may be running an algorithm. Whoever needs both takes
     /// the state first.
@@ -42,7 +42,7 @@ type Locked<'a> = MutexGuard<'a, State>;
 const NO_PANIC: &str = "no thread has panicked";
 
 impl Shared {
-    pub(super) fn new(state: State, gate: Gate, store: RedbStore, air: Waker) -> Self {
+    pub(super) fn new(state: State, gate: Gate, store: DiskStore, air: Waker) -> Self {
         Shared {
             store,
             proven_run: state.proven_run().into(),

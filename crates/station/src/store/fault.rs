@@ -10,7 +10,7 @@ pub(crate) enum Fault {
     Disk(String),
     #[error(
         "state/store.redb is damaged ({0}). With the station stopped, put a backup there, or move \
-         it away and the station will recover its input from the mesh"
+         it away and the station will recover its input from its log and the mesh"
     )]
     Damaged(String),
     #[error("state/store.redb was removed or replaced while the station ran: restart the station")]
@@ -39,38 +39,6 @@ impl From<io::Error> for Fault {
         match error.kind() {
             ErrorKind::InvalidData | ErrorKind::UnexpectedEof => Fault::Damaged(error.to_string()),
             _ => Fault::Disk(error.to_string()),
-        }
-    }
-}
-
-impl From<redb::BackendError> for Fault {
-    fn from(error: redb::BackendError) -> Self {
-        match error {
-            redb::BackendError::Io(error) => error.into(),
-            error => Fault::Disk(error.to_string()),
-        }
-    }
-}
-
-/// For what redb and the readers of records report.
-impl From<anyhow::Error> for Fault {
-    fn from(error: anyhow::Error) -> Self {
-        fn take<E>(error: anyhow::Error) -> anyhow::Result<redb::Error>
-        where
-            E: Into<redb::Error> + std::error::Error + Send + Sync + 'static,
-        {
-            error.downcast::<E>().map(E::into)
-        }
-        let error = take::<redb::StorageError>(error)
-            .or_else(take::<redb::DatabaseError>)
-            .or_else(take::<redb::TransactionError>)
-            .or_else(take::<redb::TableError>)
-            .or_else(take::<redb::CommitError>);
-        match error {
-            Ok(redb::Error::Io(error)) => error.into(),
-            Ok(error @ redb::Error::PreviousIo) => Fault::Disk(error.to_string()),
-            Ok(error) => Fault::Damaged(error.to_string()),
-            Err(error) => Fault::Damaged(format!("{error:#}")),
         }
     }
 }

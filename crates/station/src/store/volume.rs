@@ -1,31 +1,32 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 
-use redb::backends::FileBackend;
-use redb::{BackendError, StorageBackend};
 use rustix::fs::{Advice, fadvise, syncfs};
 
+use super::NO_PANIC;
 use crate::folder::{create_private_file, create_private_folder, remove_if_present, sync};
 
-/// Where a [`RedbStore`](crate::RedbStore) keeps its bytes: a file, or a test's failing disk.
-pub trait Volume: Send + Sync + 'static {
-    /// The store's bytes, or `None` if there is no store. It is called again for each write.
-    fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>>;
+/// An open file.
+#[expect(clippy::len_without_is_empty)]
+pub trait Bytes: Send + Sync {
+    /// Its length.
+    fn len(&self) -> io::Result<u64>;
 
-    /// Makes a store that holds `image`, durably, and either whole or not at all.
-    fn create(&self, image: &[u8]) -> io::Result<()>;
+    /// Fills `out` from `offset` on.
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()>;
 
-    /// A number that changes when another file takes the store's name.
+    /// Puts `data` at `offset`, which may be past the end.
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+
+    /// Makes what was written outlast a power cut.
+    fn sync(&self) -> io::Result<()>;
+
+    /// A number that another file of the same name does not have.
     fn inode(&self) -> io::Result<u64> {
         Ok(0)
-    }
-
-    /// Makes the store's name outlast a power cut. A backup may just have been given it.
-    fn sync_name(&self) -> io::Result<()> {
-        Ok(())
     }
 
     /// Has later reads come from the disk itself.
@@ -34,39 +35,69 @@ pub trait Volume: Send + Sync + 'static {
     }
 }
 
-/// A store in the file at this path.
+/// Where a [`DiskStore`](crate::DiskStore) keeps a file: under a path, or on a test's failing disk.
+pub trait Volume: Send + Sync + 'static {
+    /// The file, if there is one. It is called again for each write.
+    fn open(&self) -> io::Result<Option<Arc<dyn Bytes>>>;
+
+    /// An empty file, which is to take that one's place.
+    fn draft(&self) -> io::Result<Arc<dyn Bytes>>;
+
+    /// Gives the draft the file's name, in one step.
+    fn install(&self) -> io::Result<()>;
+
+    /// Frees the room of a draft that could not be finished.
+    fn discard(&self) {}
+
+    /// Makes the file's name outlast a power cut.
+    fn sync_name(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// The file at this path.
 #[derive(Clone, Debug)]
 pub struct FileVolume(pub PathBuf);
 
+impl FileVolume {
+    /// Where the file lies, though the path is a link to another disk, and where its draft does.
+    fn places(&self) -> [PathBuf; 2] {
+        let path = fs::canonicalize(&self.0).unwrap_or_else(|_| self.0.clone());
+        let draft = path.with_extension("new");
+        [path, draft]
+    }
+}
+
 impl Volume for FileVolume {
-    fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
+    fn open(&self) -> io::Result<Option<Arc<dyn Bytes>>> {
         match OpenOptions::new().read(true).write(true).open(&self.0) {
-            Ok(file) => Ok(Some(Arc::new(FileBackend::new(file)))),
+            Ok(file) => Ok(Some(Arc::new(OpenFile(file, None)))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => {
-                let file = FileBackend::new(File::open(&self.0)?);
-                Ok(Some(Arc::new(ReadOnly(file, error))))
-            }
+            Err(error) => Ok(Some(Arc::new(OpenFile(File::open(&self.0)?, Some(error))))),
         }
     }
 
-    fn create(&self, image: &[u8]) -> io::Result<()> {
-        let draft = self.0.with_extension("new");
-        self.0.parent().map_or(Ok(()), create_private_folder)?;
+    fn draft(&self) -> io::Result<Arc<dyn Bytes>> {
+        let [_, draft] = self.places();
+        draft.parent().map_or(Ok(()), create_private_folder)?;
         remove_if_present(&draft)?;
-        create_private_file(&draft, image)?.sync_all()?;
-        fs::rename(&draft, &self.0)?;
-        self.sync_name()
+        Ok(Arc::new(OpenFile(create_private_file(&draft, &[])?, None)))
     }
 
-    fn inode(&self) -> io::Result<u64> {
-        Ok(fs::metadata(&self.0)?.ino())
+    fn install(&self) -> io::Result<()> {
+        let [path, draft] = self.places();
+        fs::rename(draft, path)
+    }
+
+    fn discard(&self) {
+        // The next draft takes its place in any case.
+        let _ = fs::remove_file(&self.places()[1]);
     }
 
     fn sync_name(&self) -> io::Result<()> {
         let path = fs::canonicalize(&self.0)?;
         let device = fs::metadata(&path)?.dev();
-        // The store's folder, or the station's, may be what was put in place.
+        // The file's folder, or the station's, may be what was put in place.
         for folder in path.ancestors().skip(1).take(3) {
             if fs::metadata(folder)?.dev() != device {
                 break;
@@ -81,34 +112,63 @@ impl Volume for FileVolume {
         }
         Ok(())
     }
+}
 
-    fn forget_cache(&self) -> io::Result<()> {
-        Ok(fadvise(File::open(&self.0)?, 0, None, Advice::DontNeed)?)
+/// A file, and why it cannot be written.
+struct OpenFile(File, Option<io::Error>);
+
+impl OpenFile {
+    fn writable(&self) -> io::Result<&File> {
+        let refusal = |error: &io::Error| Err(io::Error::new(error.kind(), error.to_string()));
+        self.1.as_ref().map_or(Ok(&self.0), refusal)
     }
 }
 
-/// A file that can be read, and why it cannot be written.
-#[derive(Debug)]
-struct ReadOnly(FileBackend, io::Error);
-
-impl StorageBackend for ReadOnly {
-    fn len(&self) -> Result<u64, BackendError> {
-        self.0.len()
+impl Bytes for OpenFile {
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
     }
 
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        self.0.read(offset, out)
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(out, offset)
     }
 
-    fn set_len(&self, _: u64) -> Result<(), BackendError> {
-        self.sync_data()
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.writable()?.write_all_at(data, offset)
     }
 
-    fn sync_data(&self) -> Result<(), BackendError> {
-        Err(io::Error::new(self.1.kind(), self.1.to_string()).into())
+    fn sync(&self) -> io::Result<()> {
+        self.writable()?.sync_data()
     }
 
-    fn write(&self, _: u64, _: &[u8]) -> Result<(), BackendError> {
-        self.sync_data()
+    fn inode(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.ino())
+    }
+
+    fn forget_cache(&self) -> io::Result<()> {
+        Ok(fadvise(&self.0, 0, None, Advice::DontNeed)?)
+    }
+}
+
+/// A file in memory.
+impl Bytes for RwLock<Vec<u8>> {
+    fn len(&self) -> io::Result<u64> {
+        Ok(RwLock::read(self).expect(NO_PANIC).len() as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        let bytes = RwLock::read(self).expect(NO_PANIC);
+        io::Read::read_exact(&mut bytes.get(offset as usize..).unwrap_or_default(), out)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let mut bytes = RwLock::write(self).expect(NO_PANIC);
+        let mut cursor = io::Cursor::new(&mut *bytes);
+        cursor.set_position(offset);
+        io::Write::write_all(&mut cursor, data)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
     }
 }

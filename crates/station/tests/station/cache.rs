@@ -6,8 +6,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use quiet_mesh_core::{Record, Store, StoreError};
-use quiet_mesh_station::redb::{BackendError, StorageBackend};
-use quiet_mesh_station::{RedbStore, Volume};
+use quiet_mesh_station::{Bytes, DiskStore, Volume};
 
 const PAGE: usize = 4096;
 
@@ -31,8 +30,8 @@ impl Card {
         self.0.lock().unwrap()
     }
 
-    fn start(&self) -> Result<RedbStore, StoreError> {
-        RedbStore::open(self.clone(), "fleet")
+    fn start(&self) -> Result<DiskStore, StoreError> {
+        DiskStore::open(self.clone(), "fleet")
     }
 
     fn cut_power(&self) {
@@ -42,29 +41,22 @@ impl Card {
     }
 }
 
-impl StorageBackend for Card {
-    fn len(&self) -> Result<u64, BackendError> {
+impl Bytes for Card {
+    fn len(&self) -> io::Result<u64> {
         Ok(self.layers().cached.len() as u64)
     }
 
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         out.copy_from_slice(&self.layers().cached[offset as usize..][..out.len()]);
         Ok(())
     }
 
-    fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        let mut it = self.layers();
-        it.cached.resize(len as usize, 0);
-        it.held.resize(len as usize, 0);
-        Ok(())
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
+    fn sync(&self) -> io::Result<()> {
         let it = &mut *self.layers();
         let (dirty, fails) = (std::mem::take(&mut it.dirty), it.fuse == Some(0));
         it.fuse = it.fuse.and_then(|it| it.checked_sub(1));
         if fails {
-            return Err(io::Error::other("the card failed").into());
+            return Err(io::Error::other("the card failed"));
         }
         for page in dirty.into_iter().map(|it| it * PAGE..(it + 1) * PAGE) {
             it.held[page.clone()].copy_from_slice(&it.cached[page]);
@@ -72,31 +64,13 @@ impl StorageBackend for Card {
         Ok(())
     }
 
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let (mut it, at) = (self.layers(), offset as usize);
+        let len = it.cached.len().max(at + data.len());
+        it.cached.resize(len, 0);
+        it.held.resize(len, 0);
         it.cached[at..][..data.len()].copy_from_slice(data);
         it.dirty.extend(at / PAGE..(at + data.len()).div_ceil(PAGE));
-        Ok(())
-    }
-}
-
-impl Volume for Card {
-    fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
-        Ok((!self.layers().cached.is_empty()).then(|| Arc::new(self.clone()) as _))
-    }
-
-    fn create(&self, image: &[u8]) -> io::Result<()> {
-        let mut it = self.layers();
-        (it.cached, it.held) = (image.to_vec(), image.to_vec());
-        Ok(())
-    }
-
-    fn sync_name(&self) -> io::Result<()> {
-        let mut it = self.layers();
-        if it.fails_names {
-            return Err(io::Error::other("the card failed"));
-        }
-        it.renamed_over = None;
         Ok(())
     }
 
@@ -109,12 +83,37 @@ impl Volume for Card {
     }
 }
 
-fn save(store: &RedbStore, runs: std::ops::Range<u64>) -> Result<(), StoreError> {
+impl Volume for Card {
+    fn open(&self) -> io::Result<Option<Arc<dyn Bytes>>> {
+        Ok((!self.layers().cached.is_empty()).then(|| Arc::new(self.clone()) as _))
+    }
+
+    /// Only an empty card is given one.
+    fn draft(&self) -> io::Result<Arc<dyn Bytes>> {
+        assert!(self.layers().cached.is_empty());
+        Ok(Arc::new(self.clone()))
+    }
+
+    fn install(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync_name(&self) -> io::Result<()> {
+        let mut it = self.layers();
+        if it.fails_names {
+            return Err(io::Error::other("the card failed"));
+        }
+        it.renamed_over = None;
+        Ok(())
+    }
+}
+
+fn save(store: &DiskStore, runs: std::ops::Range<u64>) -> Result<(), StoreError> {
     let record = |run| (Record::Outcome(run), vec![1; 300]);
     store.save(&runs.map(record).collect())
 }
 
-fn holds(store: &RedbStore, mut runs: std::ops::Range<u64>) -> bool {
+fn holds(store: &DiskStore, mut runs: std::ops::Range<u64>) -> bool {
     runs.all(|run| store.get(Record::Outcome(run)).unwrap().is_some())
 }
 

@@ -7,8 +7,7 @@ use std::sync::{Arc, Mutex, RwLock};
 use quiet_mesh_client::{RunStatus, Submission};
 use quiet_mesh_core::{LEARNABLE_RUNS, Record, Store};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::redb::{BackendError, StorageBackend};
-use quiet_mesh_station::{Daemon, FileVolume, Folder, RedbStore, Volume};
+use quiet_mesh_station::{Bytes, Daemon, DiskStore, FileVolume, Folder, Volume};
 
 use crate::fixture::*;
 
@@ -24,7 +23,6 @@ pub struct Faults {
     fails_reads: AtomicBool,
 }
 
-#[derive(Debug)]
 struct Faulty<T>(T, Arc<Faults>);
 
 impl Faults {
@@ -49,50 +47,53 @@ impl Faults {
 }
 
 impl Volume for Faulty<FileVolume> {
-    fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
+    fn open(&self) -> io::Result<Option<Arc<dyn Bytes>>> {
         if let Some(left) = &mut *self.1.writes_left.lock().unwrap() {
             *left = left.checked_sub(1).ok_or(ErrorKind::BrokenPipe)?;
         }
-        let wrap = |backend| Arc::new(Faulty(backend, self.1.clone())) as _;
+        let wrap = |file| Arc::new(Faulty(file, self.1.clone())) as _;
         Ok(self.0.open()?.map(wrap))
     }
 
-    fn create(&self, image: &[u8]) -> io::Result<()> {
-        self.1.room().and_then(|()| self.0.create(image))
+    fn draft(&self) -> io::Result<Arc<dyn Bytes>> {
+        Ok(Arc::new(Faulty(self.0.draft()?, self.1.clone())))
     }
 
-    fn inode(&self) -> io::Result<u64> {
-        self.0.inode()
+    fn install(&self) -> io::Result<()> {
+        self.0.install()
+    }
+
+    fn discard(&self) {
+        self.0.discard();
     }
 }
 
-impl StorageBackend for Faulty<Arc<dyn StorageBackend>> {
-    fn len(&self) -> Result<u64, BackendError> {
+impl Bytes for Faulty<Arc<dyn Bytes>> {
+    fn len(&self) -> io::Result<u64> {
         self.0.len()
     }
 
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         self.1.pass_gate();
         if self.1.fails_reads.load(Ordering::SeqCst) {
-            return Err(io::Error::other("a bad sector").into());
+            return Err(io::Error::other("a bad sector"));
         }
         self.0.read(offset, out)
     }
 
-    fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        self.1.room()?;
-        self.0.set_len(len)
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
-        self.1.pass_gate();
-        self.1.syncs.fetch_add(1, Ordering::SeqCst);
-        self.0.sync_data()
-    }
-
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.1.room()?;
         self.0.write(offset, data)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.1.pass_gate();
+        self.1.syncs.fetch_add(1, Ordering::SeqCst);
+        self.0.sync()
+    }
+
+    fn inode(&self) -> io::Result<u64> {
+        self.0.inode()
     }
 }
 
@@ -174,9 +175,8 @@ fn a_stalled_read_does_not_stop_the_radio_and_a_damaged_record_is_reported() {
     site.play_through(run - 1);
     site.stop(0);
     let fleet_id = site.roster.fleet_id.as_ref().unwrap();
-    let store = RedbStore::open(FileVolume(site.folder(0).store()), fleet_id);
-    // Too large for the cache, so it must come from the disk.
-    let garbage = vec![(Record::Outcome(0), vec![1; 1 << 20])];
+    let store = DiskStore::open(FileVolume(site.folder(0).store()), fleet_id);
+    let garbage = vec![(Record::Outcome(0), vec![1; 100])];
     store.unwrap().save(&garbage).unwrap();
     site.start_on(0, volume(&site, &faults));
     site.play_to(run, 0);
@@ -209,12 +209,14 @@ fn inputs_that_wait_for_the_disk_hold_up_no_status_and_the_disk_is_named() {
     assert!(taken.len() >= 256);
 }
 
+/// Each save syncs the log once too.
 #[test]
-fn a_run_takes_three_saves_of_two_syncs() {
+fn a_run_syncs_the_store_three_times_and_once_more_if_it_is_written_afresh() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
     let before = faults.syncs.load(Ordering::SeqCst);
     (0..100).for_each(|run| site.play_through(run));
-    assert_eq!(faults.syncs.load(Ordering::SeqCst) - before, 600);
+    site.stop(0);
+    assert_eq!(faults.syncs.load(Ordering::SeqCst) - before, 301);
 }
 
 #[test]
@@ -241,8 +243,8 @@ fn a_failed_write_is_not_shown_and_does_not_have_the_store_read_again() {
     let write = |runs: std::ops::Range<u64>| {
         Vec::from_iter(runs.map(|run| (Record::Outcome(run), vec![1; 2000])))
     };
-    let holds = |store: &RedbStore, run| store.get(Record::Outcome(run)).map(|it| it.is_some());
-    let store = RedbStore::open(volume(), "fleet").unwrap();
+    let holds = |store: &DiskStore, run| store.get(Record::Outcome(run)).map(|it| it.is_some());
+    let store = DiskStore::open(volume(), "fleet").unwrap();
     store.save(&write(0..2000)).unwrap();
     let arrivals = || faults.arrivals.load(Ordering::SeqCst);
     let before = arrivals();
@@ -253,13 +255,26 @@ fn a_failed_write_is_not_shown_and_does_not_have_the_store_read_again() {
     store.save(&write(2000..2001)).unwrap();
     assert!(arrivals() - before < 50, "{}", arrivals() - before);
 
-    // Only a failed read calls for that, and the store gets over it too.
     faults.fails_reads.store(true, Ordering::SeqCst);
     assert!(holds(&store, 1000).is_err());
     faults.fails_reads.store(false, Ordering::SeqCst);
-    (0..2).for_each(|_| drop(store.save(&write(2001..2002))));
+    store.save(&write(2001..2002)).unwrap();
     assert!(holds(&store, 1000).unwrap() && holds(&store, 2001).unwrap());
-    assert!(arrivals() - before > 1000);
+}
+
+#[test]
+fn a_store_with_no_room_to_be_written_afresh_goes_on_as_it_is() {
+    let (dir, faults) = (tempfile::TempDir::new().unwrap(), Arc::<Faults>::default());
+    let volume = || Faulty(FileVolume(dir.path().join("store.redb")), faults.clone());
+    let store = DiskStore::open(volume(), "fleet").unwrap();
+    crate::store::bloat(&store);
+    faults.is_full.store(true, Ordering::SeqCst);
+    store.tidy(true);
+    faults.is_full.store(false, Ordering::SeqCst);
+    assert_eq!(files(dir.path()).len(), 1, "the draft takes room");
+    store.save(&vec![(Record::Outbox, vec![7])]).unwrap();
+    let store = DiskStore::open(volume(), "fleet").unwrap();
+    assert_eq!(store.get(Record::Outbox).unwrap(), Some(vec![7]));
 }
 
 #[test]

@@ -1,8 +1,9 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use quiet_mesh_core::{Record, Store, StoreError};
-use quiet_mesh_station::{FileVolume, RedbStore};
+use quiet_mesh_station::{DiskStore, FileVolume};
 use rand::prelude::*;
 use tempfile::TempDir;
 
@@ -10,104 +11,113 @@ use crate::fixture::*;
 
 const RUNS: u64 = 40;
 
-/// Where redb's part of the file starts.
-const HEAD: usize = 4096;
+const PAGE: usize = 4096;
 
-fn open(file: &Path) -> Result<RedbStore, StoreError> {
-    RedbStore::open(FileVolume(file.into()), "fleet")
+fn open(file: &Path) -> Result<DiskStore, StoreError> {
+    DiskStore::open(FileVolume(file.into()), "fleet")
 }
 
 fn value(run: u64) -> Vec<u8> {
     vec![run as u8; 300]
 }
 
-/// A store's bytes as a kill leaves them, and as a clean stop does.
-fn images(file: &Path) -> [Vec<u8>; 2] {
-    let mut store = open(file).unwrap();
+fn image(file: &Path) -> Vec<u8> {
+    let store = open(file).unwrap();
     for run in 0..RUNS {
         store
-            .put(&vec![(Record::Outcome(run), value(run))])
+            .save(&vec![(Record::Outcome(run), value(run))])
             .unwrap();
     }
-    let killed = fs::read(file).unwrap();
-    drop(store);
-    [killed, fs::read(file).unwrap()]
+    fs::read(file).unwrap()
 }
 
 #[test]
 fn a_damaged_store_is_whole_or_reported_and_is_never_changed() {
     let dir = TempDir::new().unwrap();
     let file = dir.path().join("store.redb");
-    let mut rng = StdRng::seed_from_u64(1);
-    let mut reported = 0;
-    for image in images(&file) {
-        let in_use: Vec<usize> = (0..image.len()).filter(|&at| image[at] != 0).collect();
-        for case in 0..1656 {
-            let mut damaged = image.clone();
-            let at = *in_use.choose(&mut rng).unwrap();
-            match case {
-                // Every bit before the two commit slots, one of each byte in them, and the head.
-                0..512 => damaged[HEAD + case / 8] ^= 1 << (case % 8),
-                512..768 => damaged[HEAD + case - 448] ^= 1 << rng.random_range(0..8),
-                1400.. => damaged[(case - 1400) / 8] ^= 1 << (case % 8),
-                768 => damaged.clear(),
-                769..800 => damaged.truncate(at),
-                800..850 => damaged[at / 4096 * 4096..][..4096].fill(0),
-                _ => damaged[at] ^= 1 << rng.random_range(0..8),
-            }
-            fs::write(&file, &damaged).unwrap();
-            match open(&file) {
-                Ok(store) => (0..RUNS).for_each(|run| {
-                    let found = store.get(Record::Outcome(run)).unwrap();
-                    assert!(found == Some(value(run)), "case {case} lost run {run}");
-                }),
-                Err(_) => reported += 1,
-            }
-            assert!(fs::read(&file).unwrap() == damaged, "case {case}");
-        }
-    }
-    assert!(reported > 300, "{reported}");
-}
-
-#[test]
-fn damage_to_the_last_write_is_found_though_a_power_cut_took_the_head() {
-    let dir = TempDir::new().unwrap();
-    let file = dir.path().join("store.redb");
-    let ([mut image, _], last) = (images(&file), value(RUNS - 1));
-    image[..HEAD].fill(0);
-    let in_the_record = image.windows(last.len()).position(|it| it == last).unwrap();
-    let names_the_commit = HEAD + 9;
-    for at in [in_the_record, names_the_commit] {
+    let (image, mut rng, mut reported) = (image(&file), StdRng::seed_from_u64(1), 0);
+    let in_use: Vec<usize> = (0..image.len()).filter(|&at| image[at] != 0).collect();
+    for case in 0..1656 {
         let mut damaged = image.clone();
-        damaged[at] ^= 1;
+        let at = *in_use.choose(&mut rng).unwrap();
+        match case {
+            // Every bit of the head, and of the start of the last write.
+            0..256 => damaged[case / 8] ^= 1 << (case % 8),
+            256..768 => damaged[image.len() - PAGE + case / 8 - 32] ^= 1 << (case % 8),
+            768 => damaged.clear(),
+            769..800 => damaged.truncate(at),
+            800..850 => damaged[at / PAGE * PAGE..][..PAGE].fill(0),
+            _ => damaged[at] ^= 1 << rng.random_range(0..8),
+        }
         fs::write(&file, &damaged).unwrap();
-        assert!(open(&file).is_err(), "byte {at}");
+        match open(&file) {
+            Ok(store) => (0..RUNS).for_each(|run| {
+                let found = store.get(Record::Outcome(run)).unwrap();
+                assert!(found == Some(value(run)), "case {case} lost run {run}");
+            }),
+            Err(_) => reported += 1,
+        }
+        assert!(fs::read(&file).unwrap() == damaged, "case {case}");
     }
-    fs::write(&file, &image).unwrap();
-    let found = open(&file).unwrap().get(Record::Outcome(RUNS - 1));
-    assert_eq!(found.unwrap(), Some(last));
+    assert!(reported > 1300, "{reported}");
 }
 
 #[test]
 fn a_page_that_goes_bad_under_an_open_store_is_reported_and_ends_its_writes() {
-    let zeroed = |page: &mut [u8]| page.fill(0);
-    // The keys come before the values, and redb would only miss the record.
-    let keys_changed = |page: &mut [u8]| page[16..100].iter_mut().for_each(|byte| *byte ^= 1);
-    for damage in [zeroed, keys_changed] {
+    let read = |store: &DiskStore| store.get(Record::Outcome(7)).map(drop);
+    // It must not get a fresh checksum in a new file either.
+    let copy = |store: &DiskStore| {
+        store.tidy(true);
+        store.save(&Vec::new())
+    };
+    for find in [read, copy] {
         let dir = TempDir::new().unwrap();
         let file = dir.path().join("store.redb");
-        let mut store = open(&file).unwrap();
-        // Far more than redb's cache holds.
-        let record = |run| (Record::Outcome(run), format!("{run:300}").into_bytes());
-        store.put(&(0..10_000).map(record).collect()).unwrap();
-        (100..10_000).for_each(|run| drop(store.get(Record::Outcome(run)).unwrap()));
-        let (mut image, (key, held)) = (fs::read(&file).unwrap(), record(7));
-        let at = image.windows(held.len()).position(|it| it == held).unwrap();
-        damage(&mut image[at / 4096 * 4096..][..4096]);
+        let at = (image(&file).windows(300)).position(|it| it == value(7));
+        let store = open(&file).unwrap();
+        bloat(&store);
+        let mut image = fs::read(&file).unwrap();
+        image[at.unwrap()] ^= 1;
         fs::write(&file, &image).unwrap();
-        assert_says(store.get(key).unwrap_err().to_string(), "is damaged");
-        assert!(store.put(&vec![record(10_000)]).is_err());
+        assert_says(find(&store).unwrap_err(), "is damaged");
+        assert!(store.save(&vec![(Record::Outbox, value(0))]).is_err());
     }
+}
+
+/// Leaves over a mebibyte of dead records.
+pub fn bloat(store: &DiskStore) {
+    for len in [1 << 21, 0] {
+        store.save(&vec![(Record::Book, vec![1; len])]).unwrap();
+    }
+}
+
+#[test]
+fn a_store_that_is_written_afresh_has_the_last_value_of_each_record_and_no_more() {
+    let dir = TempDir::new().unwrap();
+    let (file, mut rng) = (dir.path().join("store.redb"), StdRng::seed_from_u64(2));
+    let (mut store, mut model, mut longest) = (open(&file).unwrap(), BTreeMap::new(), 0);
+    for step in 0..400 {
+        let mut record = || {
+            let len = [0, 1, 300, 9000][rng.random_range(0..4)];
+            (
+                Record::Outcome(rng.random_range(0..RUNS)),
+                vec![step as u8; len],
+            )
+        };
+        let write = Vec::from_iter((0..6).map(|_| record()));
+        store.save(&write).unwrap();
+        store.tidy(true);
+        model.extend(write);
+        model.retain(|_, value| !value.is_empty());
+        longest = longest.max(fs::metadata(&file).unwrap().len());
+        if step % 7 == 0 {
+            store = open(&file).unwrap();
+        }
+        for record in (0..RUNS).map(Record::Outcome) {
+            assert_eq!(store.get(record).unwrap().as_ref(), model.get(&record));
+        }
+    }
+    assert!(longest < 2 << 20, "{longest}");
 }
 
 #[test]
@@ -152,25 +162,7 @@ fn a_store_of_another_station_or_fleet_is_refused() {
     site.stop(0);
     site.folder(0).roll_back(&site.folder(1).store()).unwrap();
     assert!(site.refusal(0).contains("belongs to station 1"));
-    images(&site.path("other.redb"));
+    image(&site.path("other.redb"));
     site.folder(0).roll_back(&site.path("other.redb")).unwrap();
     assert!(site.refusal(0).contains("belongs to another fleet"));
-}
-
-#[test]
-fn new_keys_erase_only_the_expired_generation_and_twice_as_fast_as_they_come() {
-    let dir = TempDir::new().unwrap();
-    let mut store = open(&dir.path().join("store.redb")).unwrap();
-    let mut put = |generation, count| {
-        let keys = (0..count).map(|hash| (Record::Key(generation, hash), value(hash)));
-        store.put(&keys.collect()).unwrap();
-        [0, 1, 2].map(|it| {
-            let records = (0..100).map(|hash| store.get(Record::Key(it, hash)).unwrap());
-            records.flatten().count()
-        })
-    };
-    put(0, 100);
-    assert_eq!(put(1, 100), [100, 100, 0]);
-    assert_eq!(put(2, 10), [80, 100, 10]);
-    assert_eq!(put(2, 50), [0, 100, 50]);
 }

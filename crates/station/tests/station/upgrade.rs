@@ -10,13 +10,13 @@ use quiet_mesh_core::{
 };
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::{Setup, Sim};
-use quiet_mesh_station::{FileVolume, RedbStore};
+use quiet_mesh_station::{DiskStore, FileVolume};
 use serde_json::{Value, json};
 
 use crate::fixture::copy_folder;
 
 /// The fleet at the end of run 3, with empty stores for the `wiped`.
-fn upgraded(dir: &Path, wiped: &[StationId]) -> Sim<RedbStore> {
+fn upgraded(dir: &Path, wiped: &[StationId]) -> Sim<DiskStore> {
     let stores = ("format-4-fleet", "617c810815e9d2c8");
     load(dir, stores, &["census", "sites", "orders"], (0, 4), wiped)
 }
@@ -29,7 +29,7 @@ fn load(
     algorithms: &[&str],
     (season, next_run): (u32, u64),
     wiped: &[StationId],
-) -> Sim<RedbStore> {
+) -> Sim<DiskStore> {
     let names = Vec::from_iter(algorithms.iter().map(|&it| it.to_owned()));
     let algorithm = Catalog::default().resolve(&names).unwrap();
     let mut class = Class::new(6, 1, 5, 5);
@@ -56,7 +56,7 @@ fn load(
         if wiped.contains(&id) {
             std::fs::remove_file(&file).unwrap();
         }
-        RedbStore::open(FileVolume(file), fleet_id).unwrap()
+        DiskStore::open(FileVolume(file), fleet_id).unwrap()
     };
     let mut sim = Sim::with_stores(&setup, store).unwrap();
     (0..6).for_each(|id| sim.crash(id));
@@ -65,7 +65,7 @@ fn load(
 }
 
 /// Starts every rover, and returns the `sum` of the third run from then.
-fn sum_after_start(sim: &mut Sim<RedbStore>) -> Value {
+fn sum_after_start(sim: &mut Sim<DiskStore>) -> Value {
     (0..6).for_each(|id| sim.restart(id).unwrap());
     let run = (0..3).map(|_| sim.play_run(&mut ())).last().unwrap();
     let decision = sim.outcome(0, run).unwrap().unwrap().decision.unwrap();
@@ -76,7 +76,7 @@ fn sum_after_start(sim: &mut Sim<RedbStore>) -> Value {
 /// Under 0.1.3, rover 0 restarted while it was the coordinator, and was out of reach in the last
 /// run. Run 5 counted rover 5's 100 and 7 while rover 1 was out of reach. Rover 5's store is a
 /// backup from just before that run.
-fn with_gaps(dir: &Path, wiped: &[StationId]) -> Sim<RedbStore> {
+fn with_gaps(dir: &Path, wiped: &[StationId]) -> Sim<DiskStore> {
     load(
         dir,
         ("format-4-gaps", "da609e7d21db989b"),

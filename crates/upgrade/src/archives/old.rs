@@ -1,17 +1,10 @@
 //! The records of formats 1 to 3, and the kinds that format 5 has dropped.
 
-use std::ops::Range;
-
 use quiet_mesh_core::{Change, Field, Run, StationId, Time};
 use serde::Deserialize;
 
-pub const LEDGER: u8 = 0;
 pub const ARCHIVE: u8 = 1;
 pub const KEY: u8 = 2;
-pub const OUTCOME: u8 = 3;
-pub const LEARNED: u8 = 4;
-pub const INPUT_LISTS: u8 = 5;
-pub const PAGE: u8 = 6;
 pub const SEASON: u8 = 16;
 
 /// The places in the ring of keys.
@@ -58,25 +51,6 @@ pub struct Key {
     pub first_run: Run,
 }
 
-/// Format 1 has no lists.
-#[derive(Deserialize)]
-pub struct InputLists {
-    _filed_in: Option<Run>,
-    pub finished: Option<InputList>,
-    pub open: InputList,
-    _spans_restart: bool,
-    pub complete_from: Run,
-}
-
-/// The first runs around a restart, and the ids of the disk's inputs that have them.
-#[derive(Deserialize)]
-pub struct InputList {
-    pub first: Run,
-    pub last: Run,
-    pub pages: Range<u64>,
-    pub rest: Vec<u64>,
-}
-
 impl From<Head<LedgerWithoutTerms>> for Head<Ledger> {
     fn from(old: Head<LedgerWithoutTerms>) -> Self {
         let ((run, values), batches) = old.ledger;
@@ -105,9 +79,4 @@ impl From<ArchiveWithoutTerms> for Archive {
             _least_terms: Vec::new(),
         }
     }
-}
-
-/// Names an input in a list.
-pub fn input_id(key_hash: &[u8], first_run: Run) -> u64 {
-    u64::from_le_bytes(key_hash.as_chunks().0[0]) ^ first_run
 }

@@ -6,14 +6,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use quiet_mesh_core::{
-    Change, Decision, Field, MemoryStore, OrderFate, Outcome, Record, Run, StationId, Time,
-};
-use redb::ReadableTable;
+use quiet_mesh_core::{Change, Decision, Field, OrderFate, Run, StationId, Time};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::{Key, Upgrade, old};
+use super::{Upgrade, old};
+use crate::outcome::Outcome;
+use crate::records::{BOOK, Key, LEARNED, LEDGER, OUTBOX, OUTCOME};
 
 /// A term, a run and the values, less any zeros at their end.
 type Stamp = (Run, Option<Run>, Vec<u32>);
@@ -60,10 +59,10 @@ struct OpenOrder {
     text: String,
 }
 
-impl Upgrade<'_, '_> {
+impl Upgrade<'_> {
     pub(super) fn format_4(&mut self, head: Head) -> Result<()> {
         let archive = match head.has_archive {
-            true => postcard::from_bytes(&self.require((old::ARCHIVE, 0))?.1)?,
+            true => self.0.require((old::ARCHIVE, 0))?.part()?,
             false => Archive::default(),
         };
         self.outbox()?;
@@ -73,9 +72,9 @@ impl Upgrade<'_, '_> {
     pub(super) fn format_3(&mut self, head: old::Head<old::Ledger>) -> Result<()> {
         let mut archive = Archive::default();
         if head.has_archive {
-            let old: old::Archive = match self.require((old::ARCHIVE, 0))? {
-                (3, bytes) => postcard::from_bytes(&bytes)?,
-                (_, bytes) => postcard::from_bytes::<old::ArchiveWithoutTerms>(&bytes)?.into(),
+            let old: old::Archive = match self.0.require((old::ARCHIVE, 0))? {
+                mut value if value.format == 3 => value.part()?,
+                mut value => value.part::<old::ArchiveWithoutTerms>()?.into(),
             };
             let rows = old.stamps.iter().zip(old.values.chunks(old.width));
             let rows = rows.map(|(&(term, run), it)| ((term, run, it.to_vec()), term, false, 0));
@@ -95,13 +94,13 @@ impl Upgrade<'_, '_> {
     }
 
     fn book(&mut self, head: Head, Archive { fields, rows }: Archive) -> Result<()> {
-        let season: Season = self.take_value((old::SEASON, 0))?.unwrap_or_default();
+        let season: Season = self.value((old::SEASON, 0))?.unwrap_or_default();
         let committed = season.run.max(self.last_commit()?);
         let (anchor, _, batches) = head.ledger;
         let runs = (committed, committed.max(anchor.1));
         let whose = (head.station, head.fields, head.saved_at);
         let ledger = (anchor, None::<Run>, batches);
-        self.put(Record::Ledger, &(whose, ledger, runs, head.has_archive))?;
+        self.put(LEDGER, &(whose, ledger, runs, head.has_archive));
         if !head.has_archive {
             return Ok(());
         }
@@ -139,11 +138,12 @@ impl Upgrade<'_, '_> {
             dispatches,
         );
         let is_motion = 0u32;
-        self.put(Record::Book, &(fields, is_motion, book))
+        self.put(BOOK, &(fields, is_motion, book));
+        Ok(())
     }
 
     fn outbox(&mut self) -> Result<()> {
-        let Some(Outbox { open, settled, .. }) = self.take_value(Record::Outbox.key())? else {
+        let Some(Outbox { open, settled, .. }) = self.value(OUTBOX)? else {
             return Ok(());
         };
         let open = open.into_iter();
@@ -152,16 +152,13 @@ impl Upgrade<'_, '_> {
             let content = u64::from_le_bytes(content) ^ u64::from_le_bytes(id);
             (id, content.to_le_bytes(), fate)
         });
-        self.put(
-            Record::Outbox,
-            &(Vec::from_iter(open), Vec::from_iter(ended)),
-        )
+        self.put(OUTBOX, &(Vec::from_iter(open), Vec::from_iter(ended)));
+        Ok(())
     }
 
-    fn last_commit(&mut self) -> Result<Option<Run>> {
-        for run in self.indices(old::OUTCOME)?.into_iter().rev() {
-            let outcome: Outcome = serde_json::from_slice(&self.require((old::OUTCOME, run))?.1)?;
-            self.put(Record::Outcome(run), &outcome)?;
+    fn last_commit(&self) -> Result<Option<Run>> {
+        for run in self.indices(OUTCOME).into_iter().rev() {
+            let outcome: Outcome = self.0.require((OUTCOME, run))?.json()?;
             if outcome.decision.is_some() {
                 return Ok(Some(run));
             }
@@ -171,7 +168,7 @@ impl Upgrade<'_, '_> {
 
     /// The last run up to `latest` that is known to have had rover `id` as a member.
     fn last_run_with(&self, id: StationId, latest: Option<Run>) -> Result<Option<Run>> {
-        let mut runs = [self.indices(old::OUTCOME)?, self.indices(old::LEARNED)?].concat();
+        let mut runs = [self.indices(OUTCOME), self.indices(LEARNED)].concat();
         runs.sort_unstable();
         for run in runs.into_iter().rev().filter(|&run| Some(run) <= latest) {
             if (self.decision(run)?).is_some_and(|it| !it.excluded.contains(&id)) {
@@ -217,17 +214,12 @@ impl Upgrade<'_, '_> {
 
     /// That of `run`, if the rover has committed or learned it.
     fn decision(&self, run: Run) -> Result<Option<Decision>> {
-        let mut records = MemoryStore::default();
-        for record in [Record::Outcome(run), Record::Learned(run)] {
-            let bytes = self.table.get(record.key())?;
-            (records.0).extend(bytes.map(|it| (record, it.value().to_vec())));
-        }
-        let committed = Outcome::load(run, &records)?.and_then(|it| it.decision);
-        Ok(committed.or(Decision::learned(run, &records)?))
+        let outcome = self.0.get((OUTCOME, run))?.map(|it| it.json::<Outcome>());
+        let learned = self.0.get((LEARNED, run))?.map(|it| it.json());
+        Ok((outcome.transpose()?.and_then(|it| it.decision)).or(learned.transpose()?))
     }
 
-    fn take_value<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>> {
-        let value = self.take(key)?.map(|it| postcard::from_bytes(&it.1));
-        Ok(value.transpose()?)
+    fn value<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>> {
+        self.0.get(key)?.map(|mut it| it.part()).transpose()
     }
 }

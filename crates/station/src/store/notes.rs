@@ -1,0 +1,63 @@
+//! What a station saves of its runs, beside the core's records.
+
+use std::ops::RangeInclusive;
+
+use jiff::Timestamp;
+use quiet_mesh_client::AbortReport;
+use quiet_mesh_core::{Outcome, Record, Run, StoreError};
+use serde::{Deserialize, Serialize};
+
+use super::frame::Frame;
+use super::{DiskStore, Fault};
+
+/// The kind that holds each [`RunNote`].
+pub(super) const NOTES: u8 = 252;
+
+/// What the station knows of a run besides its outcome.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RunNote {
+    #[serde(rename = "at")]
+    pub started_at: Option<Timestamp>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub abort: Option<AbortReport>,
+}
+
+/// What a station saves with a write of the core's.
+#[derive(Default)]
+pub(crate) struct Notes {
+    /// One for each of its outcomes.
+    pub runs: Vec<(Run, RunNote)>,
+    /// Any abort from this run on was saved on a wrong clock.
+    pub taken_back_from: Option<Run>,
+}
+
+impl DiskStore {
+    /// The start of the frame that saves `notes`.
+    pub(super) fn frame_of(&self, notes: &Notes) -> Result<Frame, StoreError> {
+        let (mut frame, mut from) = (Frame::default(), notes.taken_back_from);
+        while let Some(run) = from.and_then(|it| self.first(Record::Outcome(it).key())) {
+            if Outcome::load(run, self)?.is_some_and(|it| it.decision.is_none()) {
+                frame.push(Record::Outcome(run).key(), &[]);
+                frame.push((NOTES, run), &[]);
+            }
+            from = run.checked_add(1);
+        }
+        for (run, note) in &notes.runs {
+            let json = serde_json::to_vec(note).expect("plain data");
+            frame.push((NOTES, *run), &json);
+        }
+        Ok(frame)
+    }
+
+    /// The last of `runs` that has a note, and that note.
+    pub(crate) fn last_note(
+        &self,
+        runs: RangeInclusive<Run>,
+    ) -> Result<Option<(Run, RunNote)>, StoreError> {
+        let run = self.view().store.indices(NOTES, runs).next_back();
+        let json = run.map(|run| self.read((NOTES, run))).transpose()?;
+        let note = json.flatten().map(|it| serde_json::from_slice(&it));
+        let note = (note.transpose()).map_err(|error| Fault::Damaged(error.to_string()))?;
+        Ok(run.zip(note))
+    }
+}

@@ -1,0 +1,127 @@
+//! A file's name on the disk, and what the station knows to lie there.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::frame::Frame;
+use super::tape::{Draft, Tip};
+use super::{Bytes, Fault, Volume};
+
+/// A file is written afresh once its dead records take twice the room of the live ones, and this
+/// much more. So that adds at most half to what the station writes.
+const SLACK: u64 = 1 << 20;
+
+pub(super) struct Seat {
+    volume: Box<dyn Volume>,
+    /// That of the file, or none if there is no file. It is not known after a failed change of name.
+    inode: Option<Option<u64>>,
+    /// None if the file must be written afresh before it takes a frame.
+    pub tip: Option<Tip>,
+    /// Whether the file and its name are known to be synced.
+    is_settled: bool,
+    /// A full disk must not have every write wait for a long file that cannot be finished.
+    rests_until: Instant,
+}
+
+impl Seat {
+    /// Also gives the file, as its disk holds it.
+    pub fn open(volume: impl Volume) -> Result<(Self, Option<Arc<dyn Bytes>>), Fault> {
+        let file = volume.open()?;
+        if let Some(file) = &file {
+            // A killed process may have left its last write unsynced. After a failed sync, here or
+            // in an earlier process, the cache holds pages that the disk will never get.
+            if let Err(error) = file.sync() {
+                log::warn!("a sync has failed, so only what the disk holds is read: {error}");
+            }
+            file.forget_cache()?;
+        }
+        let seat = Seat {
+            inode: Some(file.as_ref().map(|it| it.inode()).transpose()?),
+            volume: Box::new(volume),
+            tip: None,
+            is_settled: false,
+            rests_until: Instant::now(),
+        };
+        Ok((seat, file))
+    }
+
+    /// Opens the file by its name, so that nothing is saved where the next start would not find it.
+    pub fn find(&self) -> Result<Option<Arc<dyn Bytes>>, Fault> {
+        let file = self.volume.open()?;
+        let inode = file.as_ref().map(|it| it.inode()).transpose()?;
+        let is_whole = match (self.tip, &file) {
+            (Some(tip), Some(file)) => tip.is_in(&**file)?,
+            _ => true,
+        };
+        match is_whole && self.inode.is_none_or(|known| known == inode) {
+            true => Ok(file),
+            false => Err(Fault::Replaced),
+        }
+    }
+
+    /// Syncs the file that was found at the start. A backup may just have been given its name.
+    pub fn settle(&mut self) -> Result<Arc<dyn Bytes>, Fault> {
+        let file = self.find()?.ok_or(Fault::Replaced)?;
+        if !self.is_settled {
+            file.sync()?;
+            self.volume.sync_name()?;
+            self.is_settled = true;
+        }
+        Ok(file)
+    }
+
+    /// Adds `frame`, and syncs it. After a failure the next frame takes its place.
+    pub fn append(&mut self, frame: &Frame) -> Result<(Arc<dyn Bytes>, Tip), Fault> {
+        let file = self.settle()?;
+        let tip = self
+            .tip
+            .expect("the file is current")
+            .write(&*file, frame)?;
+        file.sync()?;
+        self.tip = Some(tip);
+        Ok((file, tip))
+    }
+
+    /// Puts another file in its place, whole or not at all. It is read back by `check` first.
+    pub fn rewrite<T>(
+        &mut self,
+        fill: impl FnOnce(&mut Draft) -> Result<(), Fault>,
+        check: impl FnOnce(Arc<dyn Bytes>) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        let began = Instant::now();
+        let write = || {
+            let mut draft = Draft::new(self.volume.draft()?);
+            fill(&mut draft)?;
+            let (file, tip) = draft.finish()?;
+            let checked = check(file.clone())?;
+            forget_folios(&*file);
+            Ok::<_, Fault>((file.inode()?, tip, checked))
+        };
+        let (inode, tip, checked) = write().inspect_err(|_| {
+            self.volume.discard();
+            self.rests_until = Instant::now() + 10 * began.elapsed();
+        })?;
+        (self.inode, self.tip, self.is_settled) = (None, None, false);
+        self.volume.install()?;
+        self.volume.sync_name()?;
+        (self.inode, self.tip, self.is_settled) = (Some(Some(inode)), Some(tip), true);
+        Ok(checked)
+    }
+
+    pub fn is_resting(&self) -> bool {
+        Instant::now() < self.rests_until
+    }
+
+    /// Whether the file is due to be written afresh, if its `live` records were `times` as large.
+    pub fn is_bloated(&self, live: u64, times: u64) -> bool {
+        !self.is_resting()
+            && self
+                .tip
+                .is_some_and(|it| it.end > times * (3 * live + SLACK))
+    }
+}
+
+/// A long read or write leaves large folios in the cache, and a small write then dirties all of one.
+pub(super) fn forget_folios(file: &dyn Bytes) {
+    let _ = file.forget_cache();
+}
