@@ -15,6 +15,7 @@
 
 mod client;
 mod delivery;
+mod dropped;
 mod error;
 mod orders;
 mod report;
@@ -24,6 +25,7 @@ mod transport;
 
 pub use client::Client;
 pub use delivery::Delivery;
+pub use dropped::{Dismissal, DroppedInput, DroppedPage};
 pub use error::{Error, Problem};
 pub use jiff::Timestamp;
 pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};

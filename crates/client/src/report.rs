@@ -178,10 +178,8 @@ impl RunReport {
             recovery: None,
             recovering: false,
             clone_heard: false,
-            closed_through: None,
-            void_corrections: Vec::new(),
-            void_inputs: Vec::new(),
-            doubtful_runs: Vec::new(),
+            dropped: 0,
+            void: 0,
         })
     }
 }

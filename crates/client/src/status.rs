@@ -48,12 +48,15 @@ pub struct Status {
     pub clock: Option<StationClock>,
     /// The latest run whose deadline the station has seen pass.
     pub last_run: Option<Run>,
-    /// Whether runs exclude the station until it has caught up.
+    /// Whether the station has yet to commit a run that shows it to own its row.
     pub recovering: bool,
     /// Whether the last write failed, or the store can take no more.
     pub disk_failing: bool,
     /// The input with every acknowledged change. While recovering it may be behind.
     pub input: Vec<FieldValue>,
+    /// How many [dropped inputs](crate::Client::dropped) wait for someone to settle them.
+    #[serde(default)]
+    pub dropped: u64,
     /// The run under way.
     pub progress: RunProgress,
     /// What the operator should act on.

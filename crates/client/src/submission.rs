@@ -21,10 +21,13 @@ pub struct Submission {
     /// If it was sent before with this key and no answer came: the run that was then the next.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unanswered: Option<Run>,
+    /// The status's `epoch` at that time. Without it, it is taken to be 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u32>,
     /// If an input with this key is lost: that one's first run.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replaces: Option<Run>,
-    /// That one's receipt, which orders two lost readings with one first run.
+    /// The receipt of an earlier sending, which says when that was.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt>,
 }
@@ -87,6 +90,7 @@ impl From<&Input> for Submission {
         Submission {
             key: input.key.clone(),
             unanswered: input.unanswered,
+            epoch: input.epoch,
             replaces: input.replaces,
             receipt: input.receipt.clone(),
             ..change
@@ -94,7 +98,34 @@ impl From<&Input> for Submission {
     }
 }
 
+impl TryFrom<&Submission> for Input {
+    /// What is wrong with it.
+    type Error = String;
+
+    fn try_from(submission: &Submission) -> Result<Self, String> {
+        let change = match (submission.add, submission.set) {
+            (Some(amount), None | Some(None)) => Change::by(amount)
+                .ok_or_else(|| format!("`add`: {amount} is more than a tally holds"))?,
+            (None, Some(value)) => value.map_or(Change::Clear, Change::Set),
+            _ => return Err("the body needs either `add` or `set`".into()),
+        };
+        let is_sent_again = submission.unanswered.or(submission.replaces).is_some();
+        if submission.key.is_none() && (is_sent_again || matches!(change, Change::Subtract(_))) {
+            return Err("a negative `add`, `unanswered` and `replaces` need a `key`".into());
+        }
+        Ok(Input {
+            field: (submission.field.clone()).unwrap_or_else(|| Input::add(0).field),
+            change,
+            key: submission.key.clone(),
+            unanswered: submission.unanswered,
+            epoch: submission.epoch,
+            replaces: submission.replaces,
+            receipt: submission.receipt.clone(),
+        })
+    }
+}
+
 /// Tells a null from a field that is left out.
-fn present<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Option<u32>>, D::Error> {
+pub(crate) fn present<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Option<u32>>, D::Error> {
     Option::deserialize(from).map(Some)
 }

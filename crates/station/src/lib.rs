@@ -12,7 +12,7 @@ mod fleet;
 mod folder;
 mod store;
 
-pub use api::{first_run_of_fleet, read_history};
+pub use api::{StoppedLog, first_run_of_fleet, read_history};
 pub use daemon::{Daemon, Stopper};
 pub use fleet::{
     Hazards, Installed, OperatorFolder, Roster, RosterChanges, Secret, Spreading, announce,

@@ -1,7 +1,7 @@
 //! A rover's own input, as formats 5 to 9 kept it: its last entry, and the later changes of each run.
 
 use anyhow::Result;
-use quiet_mesh_core::{Change, Run};
+use quiet_mesh_core::{Change, Field, FieldKind, Run};
 use serde::Deserialize;
 
 use crate::records::Value;
@@ -43,7 +43,7 @@ pub(crate) struct Holdings {
     pub from: Run,
     pub spans: Vec<Span>,
     /// The last run to count the rover in each season that has closed.
-    closed: Vec<Run>,
+    pub closed: Vec<Run>,
 }
 
 /// The inputs of one session that have a serial below `taken`, and a first run in `first..end`.
@@ -67,6 +67,8 @@ pub(crate) struct Ledger {
     pub readings: Vec<(Run, bool)>,
     /// The run after the last recovery.
     pub unbroken_from: Run,
+    /// Up to format 6 a rover entered a run before it saved that entry.
+    pub may_lack_entry: bool,
     pub holdings: Holdings,
     pub void: Vec<(Run, Number)>,
 }
@@ -101,15 +103,21 @@ impl Ledger {
         type Dents = Vec<(Run, Run, Vec<Option<(i64, i64)>>)>;
         type Open = Vec<(Run, Option<Number>)>;
         type Origins = Vec<Option<([u8; 16], Option<Number>)>>;
-        let (anchor, batches, season, counted, _): (_, _, _, _, Dents) = value.part()?;
+        let (anchor, batches, season, mut counted, _): (_, _, _, Stamped, Dents) = value.part()?;
         let (readings, unbroken_from, holdings) = value.part()?;
         if value.format == 7 {
             let _first_entries: Vec<Stamped> = value.part()?;
         }
-        let (_may_lack_entry, _, void, _, _keys_run): (bool, Open, _, Origins, Run) =
+        let (may_lack_entry, _, void, _, _keys_run): (bool, Open, _, Origins, Run) =
             value.since(7)?;
         let _replaced_through: Option<Run> = value.since(9)?;
+        let may_lack_entry = may_lack_entry || value.format == 6;
+        // An upgrade from format 5 made that up.
+        if may_lack_entry && counted.values.is_empty() {
+            counted.run = None;
+        }
         Ok(Ledger {
+            may_lack_entry,
             anchor,
             batches,
             season,
@@ -125,6 +133,7 @@ impl Ledger {
     pub fn unnumbered(anchor: Stamped, batches: Vec<Batch>, season: Season) -> Self {
         let mut ledger = Ledger {
             unbroken_from: anchor.term,
+            may_lack_entry: true,
             anchor,
             batches,
             season,
@@ -140,14 +149,16 @@ impl Ledger {
         totals.resize(fields, 0);
         for batch in self.batches.iter().filter(|it| Some(it.first_run) <= run) {
             for (total, change) in totals.iter_mut().zip(&batch.changes) {
-                *total = match *change {
-                    Some(Change::Set(value)) => value.into(),
-                    Some(Change::Clear) => 0,
-                    change => *total + change.and_then(Change::amount).unwrap_or(0),
-                };
+                // Only format 5 let a correction outlast its tally, and then stopped at zero.
+                *total = change.map_or(*total, |it| changed(*total, it).max(0));
             }
         }
         totals
+    }
+
+    /// The latest term that a row can have which its owner wrote.
+    pub fn term(&self) -> Run {
+        self.anchor.term.max(self.unbroken_from)
     }
 
     /// None of its inputs has a later first run.
@@ -156,8 +167,10 @@ impl Ledger {
         ends.fold(self.anchor.run, Option::max)
     }
 
-    /// Moves the value of each field to its place among others.
-    pub fn rearrange(&mut self, places: &[Option<usize>]) {
+    /// Moves the value of each field to its place among others. A memo is no input, so it is dropped.
+    pub fn rearrange(&mut self, from: &[Field], to: &[Field]) {
+        let place = |field: &Field| from.iter().position(|it| it == field && it.kind != FieldKind::Memo);
+        let places = &Vec::from_iter(to.iter().map(place));
         fn moved<T: Copy + Default>(old: &mut Vec<T>, places: &[Option<usize>]) {
             let item = |place: &Option<usize>| old.get((*place)?).copied();
             *old = places
@@ -169,5 +182,12 @@ impl Ledger {
         moved(&mut self.counted.values, places);
         moved(&mut self.readings, places);
         (self.batches.iter_mut()).for_each(|it| moved(&mut it.changes, places));
+    }
+}
+
+pub(crate) fn changed(total: i64, change: Change) -> i64 {
+    match change {
+        Change::Set(value) => value.into(),
+        change => change.amount().map_or(0, |it| total + it),
     }
 }

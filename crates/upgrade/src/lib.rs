@@ -1,25 +1,90 @@
-#![allow(dead_code)]
+//! Converts what a station of formats 1 to 9 has saved into the records of today's format.
+//!
+//! It reads the files whole and writes nothing, so a conversion that is cut short is only done again.
+//! Formats 1 to 4 first become format 5. The ledger then becomes the head of a log and its pending
+//! inputs, and each earlier input gets the fate that the store's outcomes prove, or `unknown`.
+
+#![warn(missing_docs)]
+
 mod archives;
 mod database;
+mod fates;
+mod head;
+mod inputs;
+mod keys;
 mod ledger;
+mod opening;
 mod outcome;
 mod records;
+mod shelf;
+
+use anyhow::{Result, ensure};
+use quiet_mesh_core::{Fleet, Record, StationId, StoreError, layout};
+
 pub use database::is_older_store;
+use fates::Evidence;
+use head::Head;
+use keys::Takings;
+use records::{LEARNED, LEDGER, NOTES, OUTCOME, Records};
+use shelf::{Book, encoded};
+
+/// The bytes of a station's files, as far as it has them.
+#[derive(Default)]
 pub struct Files {
+    /// `state/store.redb`.
     pub store: Option<Vec<u8>>,
+    /// `identity/own-entry`.
     pub own_entry: Option<Vec<u8>>,
+    /// `identity/taken-keys.old` and `identity/taken-keys`.
     pub taken_keys: Vec<Vec<u8>>,
 }
-pub fn convert(
-    files: Files,
-    _: &str,
-    _: &quiet_mesh_core::Fleet,
-    _: u16,
-) -> anyhow::Result<Vec<((u8, u64), Vec<u8>)>> {
-    let Some(store) = files.store else {
-        return Ok(Vec::new());
-    };
-    let (_, mut records) = database::read(store)?;
+
+/// Records by their keys on the disk.
+pub type Converted = Vec<((u8, u64), Vec<u8>)>;
+
+/// The records of `station`, and its notes of its runs. An error is a [`StoreError`], or says how the
+/// store is damaged.
+pub fn convert(files: Files, fleet_id: &str, fleet: &Fleet, station: StationId) -> Result<Converted> {
+    let mut records = Records::default();
+    if let Some(file) = files.store {
+        let owner;
+        (owner, records) = database::read(file)?;
+        ensure!(owner == fleet_id.as_bytes(), StoreError::Foreign("another fleet".into()));
+    }
     archives::upgrade(&mut records)?;
-    Ok(records.0.into_iter().collect())
+    let book = Book::read(&records)?;
+    let season = book.as_ref().map(|it| it.season).unwrap_or_default();
+    let mut write = shelf::convert(&records, book.as_ref())?;
+    let mut head = match records.get(LEDGER)? {
+        Some(value) => Head::read(value, season)?,
+        None => Head::of_no_store(fleet, station),
+    };
+    head.lineage.newest_book = (head.lineage.newest_book).max(book.as_ref().and_then(|it| it.run));
+    let mut stored = head.lineage.version();
+    if let Some(file) = files.own_entry {
+        // It was synced only about once a second, so a power cut may have torn it.
+        let _ = head.catch_up(&file, season, fleet.season());
+    }
+    if head.lineage.saved_at.is_some() || head.vouched.is_some() {
+        let takings = Takings::read(&records, &files.taken_keys)?;
+        let evidence = Evidence::read(&records, (&head, season), &takings)?;
+        let (mut log, ledger) = opening::log(&evidence, book.as_ref(), fleet);
+        write.extend(inputs::records(&evidence, &ledger, &mut log));
+        let lineage = head.lineage.converted(head.station);
+        // The core tells an old store by a version that is not its log's.
+        if head.vouched.is_some() && stored == lineage.version() {
+            stored.writes = stored.writes.wrapping_sub(1);
+        }
+        let store_head = layout::Head {
+            has_book: head.has_book,
+            committed: head.committed,
+            version: stored,
+        };
+        write.extend([encoded(Record::Head, &store_head), encoded(Record::Log, &(lineage, log))]);
+    }
+    let converted = write.into_iter().map(|(record, bytes)| (record.key(), bytes));
+    let mut converted = Vec::from_iter(converted);
+    let is_kept = |kind| [OUTCOME, LEARNED, NOTES].contains(&kind);
+    converted.extend(records.0.into_iter().filter(|it| is_kept(it.0.0)));
+    Ok(converted)
 }

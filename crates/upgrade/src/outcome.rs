@@ -11,7 +11,11 @@ pub(crate) struct Outcome {
     #[serde(skip)]
     pub format: u8,
     pub decision: Option<Decision>,
+    #[serde(skip)]
+    pub is_commit: bool,
     pub counted: Option<Vec<u32>>,
+    /// The names of the fields in that.
+    pub fields: Vec<String>,
     pub recovering: bool,
     pub clone_heard: bool,
     pub recovery: Option<Recovery>,
@@ -32,6 +36,8 @@ pub(crate) struct Recovery {
     pub since_run: Option<Run>,
     /// The latest run whose entry survived.
     pub restored_through: Option<Run>,
+    /// The latest one on its disk.
+    pub disk_through: Option<Run>,
     pub disk_was_old: bool,
     /// If the book's row was the later: its term.
     pub unbroken_from: Option<Run>,

@@ -1,5 +1,6 @@
 //! The commands that talk to a running station.
 
+mod dropped;
 mod export;
 mod fence;
 mod names;
@@ -35,6 +36,8 @@ const STALE: &str = "the station cannot confirm the time, so later runs may have
 pub enum Command {
     /// Change a running station's input
     Submit(submit::Submit),
+    /// List, send again or dismiss the inputs that a running station has dropped
+    Dropped(dropped::Dropped),
     /// Have a run carry a message to the fleet or to one rover
     Order(order::SendOrder),
     /// List the orders that have reached a running station
@@ -49,6 +52,7 @@ impl Command {
     pub fn run(self, catalog: &Catalog) -> Result<ExitCode> {
         match self {
             Command::Submit(command) => command.run(),
+            Command::Dropped(command) => command.run(catalog),
             Command::Order(command) => command.run(),
             Command::Inbox(command) => command.run(),
             Command::Result(command) => command.run(catalog),

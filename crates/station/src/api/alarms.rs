@@ -19,13 +19,14 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         (condemned.as_deref().or(state.faults.of(Duty::Save)))
             .map(|error| format!("the station cannot save, so it takes no input: {error}")),
         slow_disk(&state),
+        dropped_inputs(&state),
         lone_relay(&state),
         awaited_rovers(&state),
         (state.fence.as_ref().is_some_and(|it| it.needs_mending))
             .then(|| "relays are down: `quiet-mesh status` says which to mend first".to_owned()),
         (state.has_lost_store && state.node.status().recovering).then(|| {
-            "state/store.redb was missing when the station started: it will recover from the mesh \
-             what runs have counted"
+            "state/store.redb was missing when the station started: it will recover from its log \
+             and the mesh"
                 .to_owned()
         }),
         (state.faults.of(Duty::EraseKeys)).map(|it| format!("old keys could not be erased: {it}")),
@@ -51,6 +52,16 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
             format!("{file} is missing, so the station cannot start again: {BY_HAND}")
         });
     alarms.into_iter().flatten().chain(lost_files).collect()
+}
+
+fn dropped_inputs(state: &State) -> Option<String> {
+    let count = state.node.status().dropped;
+    (count > 0).then(|| {
+        format!(
+            "the station has dropped {count} of the inputs that it acknowledged: `quiet-mesh \
+             dropped` lists them, and sends them again or dismisses them"
+        )
+    })
 }
 
 fn lone_relay(state: &State) -> Option<String> {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quiet_mesh_client::{MAX_WAIT_S, NewOrder, Submission};
-use quiet_mesh_core::{Change, Input, OrderId, Receipt, Run};
+use quiet_mesh_client::{MAX_WAIT_S, Dismissal, NewOrder, Submission};
+use quiet_mesh_core::{Input, OrderId, Receipt, Run};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 
@@ -14,9 +14,11 @@ use super::http::Request;
 pub(super) const MAX_KEY_BYTES: usize = 256;
 
 /// Every method and path.
-pub(super) const ROUTES: [(&str, &str); 14] = [
+pub(super) const ROUTES: [(&str, &str); 16] = [
     ("POST", "/v1/inputs"),
     ("GET", "/v1/fate"),
+    ("GET", "/v1/dropped"),
+    ("POST", "/v1/dropped"),
     ("POST", "/v1/orders"),
     ("GET", "/v1/orders/{id}"),
     ("DELETE", "/v1/orders/{id}"),
@@ -35,6 +37,8 @@ pub(super) const ROUTES: [(&str, &str); 14] = [
 pub(super) enum Call {
     Submit(Input),
     Fate(FateQuery),
+    Dropped(PageQuery),
+    Dismiss(Dismissal),
     Order(NewOrder),
     OrderFate(OrderId, Duration),
     Withdraw(OrderId),
@@ -122,6 +126,8 @@ impl Call {
             "/v1/orders/{id}" => Ok(Call::OrderFate(order_id(last)?, wait()?)),
             "/v1/inputs" => plain(Call::Submit(input(request)?)),
             "/v1/fate" => query(request).map(Call::Fate),
+            "/v1/dropped" if request.method == "GET" => query(request).map(Call::Dropped),
+            "/v1/dropped" => plain(Call::Dismiss(body(request, r#"{"dismiss": ["RECEIPT"]}"#)?)),
             "/v1/runs" => query(request).map(Call::Page),
             "/v1/status" => plain(Call::Status),
             "/v1/roster" => plain(Call::Roster),
@@ -155,28 +161,9 @@ fn cursor(request: &Request) -> Result<Option<Cursor>, Failure> {
 }
 
 fn input(request: &Request) -> Result<Input, Failure> {
-    let submission: Submission = body(request, r#"{"add": 5}"#)?;
-    let change = match (submission.add, submission.set) {
-        (Some(amount), None | Some(None)) => Change::by(amount)
-            .ok_or_else(|| bad_request(format!("`add`: {amount} is more than a tally holds")))?,
-        (None, Some(value)) => value.map_or(Change::Clear, Change::Set),
-        _ => return Err(bad_request("the body needs either `add` or `set`")),
-    };
-    let key = key(request, submission.key)?;
-    let field = submission.field.unwrap_or_else(|| Input::add(0).field);
-    let is_sent_again = submission.unanswered.or(submission.replaces).is_some();
-    if key.is_none() && (is_sent_again || matches!(change, Change::Subtract(_))) {
-        let message = "a negative `add`, `unanswered` and `replaces` need a `key`";
-        return Err(bad_request(message));
-    }
-    Ok(Input {
-        field,
-        change,
-        key,
-        unanswered: submission.unanswered,
-        replaces: submission.replaces,
-        receipt: submission.receipt,
-    })
+    let mut submission: Submission = body(request, r#"{"add": 5}"#)?;
+    submission.key = key(request, submission.key)?;
+    Input::try_from(&submission).map_err(bad_request)
 }
 
 fn order(request: &Request) -> Result<NewOrder, Failure> {

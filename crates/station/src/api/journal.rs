@@ -2,7 +2,7 @@
 
 use log::{error, info, warn};
 use quiet_mesh_client::{RadioState, Status};
-use quiet_mesh_core::{Event, Outcome, Recovery, Run, Time};
+use quiet_mesh_core::{Event, Outcome, Run, Time};
 
 /// One abort, or two, may be bad luck.
 const ALARMING_ABORTS: u64 = 3;
@@ -23,10 +23,6 @@ pub(super) struct Journal {
     clone_heard: Option<Run>,
     /// The first run that showed a lost disk.
     loss: Option<Run>,
-    /// The run in which the station came back from a replacement without some of its inputs.
-    returned: Option<Run>,
-    /// The latest run that made a correction void.
-    voided: Option<Run>,
     overflowed: Option<Run>,
     algorithm_failed: Option<Run>,
     logged: Option<Status>,
@@ -35,23 +31,9 @@ pub(super) struct Journal {
 impl Journal {
     pub fn count(&mut self, event: &Event) {
         if let Event::Outcome(outcome) = event
-            && outcome
-                .recovery
-                .as_deref()
-                .is_some_and(Recovery::shows_lost_disk)
+            && (outcome.recovery.as_ref()).is_some_and(|it| it.disk_was_old && !it.was_replaced)
         {
             self.note_loss(outcome.run);
-        }
-        if let Event::Outcome(outcome) = event
-            && let Some(recovery) = &outcome.recovery
-            && recovery.absence.is_some_and(|it| it.has_inputs)
-        {
-            self.returned = Some(outcome.run);
-        }
-        if let Event::Outcome(outcome) = event
-            && !(outcome.void_corrections.is_empty() && outcome.doubtful_runs.is_empty())
-        {
-            self.voided = Some(outcome.run);
         }
         match *event {
             Event::Answer {
@@ -74,7 +56,7 @@ impl Journal {
             Event::CloneHeard(run) => self.clone_heard = Some(run),
             Event::RecoveryOverflow(run) => self.overflowed = Some(run),
             Event::AlgorithmFailed(run) => self.algorithm_failed = Some(run),
-            Event::KeysAdvanced | Event::OrdersSaved => {}
+            Event::KeysAdvanced | Event::OrdersSaved | Event::DroppedSettled(_) => {}
         }
     }
 
@@ -83,6 +65,11 @@ impl Journal {
         let next_run = time.next_run();
         warn!("the clock was wrong, so the station has gone back to before run {next_run}");
         self.aborts = None;
+    }
+
+    /// How many dropped inputs the last status listed.
+    pub fn dropped(&self) -> u64 {
+        self.logged.as_ref().map_or(0, |it| it.dropped)
     }
 
     pub fn note_loss(&mut self, run: Run) {
@@ -100,13 +87,7 @@ impl Journal {
             .algorithm_failed
             .map(|run| format!("the algorithm failed on the inputs of run {run}, which aborted"));
         let loss = self.loss.map(|run| {
-            format!("the disk was wiped or rolled back before run {run}, or this is new hardware under an id that had run: any input that no run had counted is lost until its client sends it again")
-        });
-        let returned = self.returned.map(|run| {
-            format!("other hardware was counted under this id before run {run}: any input that no run had counted by then is lost until its client sends it again")
-        });
-        let void = self.voided.map(|run| {
-            format!("a correction was dropped in run {run}: the tally that it corrects was closed before a run counted it")
+            format!("the disk was wiped or rolled back before run {run}, or another machine has had this id: any input that its log lacks, and that no run had counted, is lost until its client sends it again")
         });
         let aborts = self.aborts.filter(|&(count, _)| count >= ALARMING_ABORTS);
         let aborts = aborts.map(|(_, first)| {
@@ -118,7 +99,7 @@ impl Journal {
             "a request made the station panic, and got no answer: the log says where".to_owned()
         });
         [
-            aborts, clone, loss, returned, void, overflow, failure, panic,
+            aborts, clone, loss, overflow, failure, panic,
         ]
         .into_iter()
         .flatten()

@@ -15,7 +15,7 @@ pub(super) fn render(status: &Status, journal: &Journal, state: &State) -> Strin
     let gauges = [
         ("radio_attached", "Whether the radio is on the air", attached.into()),
         ("in_step", "Whether the station follows the clock", status.clock.is_some().into()),
-        ("recovering", "Whether runs exclude the station until it has caught up", status.recovering.into()),
+        ("recovering", "Whether no run has granted the claim of this start yet", status.recovering.into()),
         ("disk_failing", "Whether the last write failed", status.disk_failing.into()),
         ("alarms", "How many alarms the status shows", status.alarms.len() as i64),
         ("relays_down", "The relays that the last word of the fence left out", state.fence.as_ref().map_or(0, |it| it.unheard.len() as i64)),

@@ -21,6 +21,6 @@ mod status;
 mod stopped;
 
 pub(crate) use server::Server;
-pub use stopped::{first_run_of_fleet, read_history};
+pub use stopped::{StoppedLog, first_run_of_fleet, read_history};
 
 const OPENAPI: &str = include_str!("../../openapi.json");

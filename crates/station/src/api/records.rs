@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_client::{RunPage, RunReport, RunStatus};
+use quiet_mesh_client::{DroppedInput, DroppedPage, RunPage, RunReport, RunStatus, Submission};
 use quiet_mesh_core::{
     Decision, Fate, Input, Inquiry, Outcome, Receipt, Run, Screened, Store, StoreError, Tracked,
 };
@@ -15,6 +15,9 @@ use crate::store::RunNote;
 /// A page ends with the report that takes it past this. It then fits a socket's buffer, so a slow
 /// reader costs the station no memory.
 const PAGE_BYTES: usize = 64 << 10;
+
+/// So many fit that too, with the longest keys.
+const DROPPED_PER_PAGE: usize = 128;
 
 pub(super) struct Records<'a> {
     shared: &'a Shared,
@@ -114,13 +117,28 @@ impl<'a> Records<'a> {
     }
 
     pub fn track(&self, receipt: Receipt, key: Option<&str>) -> Result<Tracked, StoreError> {
-        let is_leaving = self.shared.lock().shut_out.is_some();
-        match is_leaving {
-            true => self
-                .inquiry()
-                .track_before_handover(receipt, key, self.store),
-            false => self.inquiry().track(receipt, key, self.store),
-        }
+        self.inquiry().track(receipt, key, self.store)
+    }
+
+    pub fn dropped(&self, from: u64) -> Result<DroppedPage, StoreError> {
+        let mut dropped = self.inquiry().dropped(from, DROPPED_PER_PAGE + 1, self.store)?;
+        let next = dropped.drain(DROPPED_PER_PAGE.min(dropped.len())..).next();
+        let inputs = dropped.into_iter().map(|it| {
+            let Submission { add, set, .. } = (&Input::new(&it.field, it.change)).into();
+            DroppedInput {
+                key: it.key,
+                field: it.field,
+                add,
+                set,
+                run: it.run,
+                void: it.is_void,
+                receipt: it.receipt,
+            }
+        });
+        Ok(DroppedPage {
+            inputs: inputs.collect(),
+            next: next.map(|it| it.place),
+        })
     }
 
     /// The fate of an input that is named without its receipt.
@@ -129,21 +147,13 @@ impl<'a> Records<'a> {
         let issued = key.and_then(|key| key.parse::<Receipt>().ok());
         match issued.filter(|it| it.number.is_some() && it.first_run == first_run) {
             Some(receipt) => Ok(self.track(receipt, key)?.fate),
-            None => {
-                // Older formats issued such keys, and no disk kept them.
-                let inquiry = self.inquiry();
-                let key = match key.filter(|key| key.starts_with("issued-")) {
-                    Some(key) if !inquiry.knows(key, self.store)? => None,
-                    _ => key,
-                };
-                inquiry.fate(first_run, key, self.store)
-            }
+            None => self.inquiry().fate(first_run, key, self.store),
         }
     }
 
-    /// Whether `run` made a correction void.
-    pub fn has_voided(&self, run: Run) -> Result<bool, StoreError> {
-        Ok(Outcome::load(run, self.store)?.is_some_and(|it| !it.void_corrections.is_empty()))
+    /// Whether `run` dropped any input, which the station then lists.
+    pub fn has_dropped(&self, run: Run) -> Result<bool, StoreError> {
+        Ok(Outcome::load(run, self.store)?.is_some_and(|it| it.dropped > 0))
     }
 
     fn inquiry(&self) -> Inquiry {

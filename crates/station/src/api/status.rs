@@ -51,6 +51,7 @@ pub(super) fn of(state: &State) -> Status {
             max: field.max(),
         }))
         .collect(),
+        dropped: node.dropped,
         progress: RunProgress {
             entries: node.entries,
             voted: node.voted,

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::sync::{Arc, RwLock};
 use std::thread;
 
-use quiet_mesh_core::{Record, StoreError};
+use quiet_mesh_core::{Record, StoreError, log_version};
 use quiet_mesh_upgrade::{Files, convert, is_older_store};
 
 use super::frame::{Key, PAGE, synced_by};
@@ -41,14 +41,12 @@ impl DiskStore {
         folder: &Folder,
         identity: &Identity,
     ) -> Result<Self, StoreError> {
-        let is_looked_at = |kind| kind == OWNER.0 || kind == Record::OwnEntry.key().0;
-        let of_log = |fault| Fault::Disk(format!("identity/own-entry cannot be read: {fault}"));
         let (store, log) = thread::scope(|scope| {
-            let log = scope.spawn(|| find(FileVolume(folder.log()), is_looked_at));
+            let log = scope.spawn(|| find_log(FileVolume(folder.log())));
             (find_store(volume), log.join().expect(NO_PANIC))
         });
-        let ((seat, found), (mut log_seat, log)) = (store?, log.map_err(of_log)?);
-        let mut store = Self::of(seat, found, identity.fleet_id(), |file| {
+        let ((seat, found), (log_seat, log)) = (store?, log?);
+        let store = Self::of(seat, found, identity.fleet_id(), |file| {
             let is_older = |file| start_of(file).map(|it| is_older_store(&it));
             if file.map(is_older).transpose()? == Some(false) {
                 return Err(no_store().into());
@@ -67,25 +65,34 @@ impl DiskStore {
                 (error.downcast()).unwrap_or_else(|it| Fault::Damaged(format!("{it:#}")).into())
             })
         })?;
-        let view = store.view.get_mut().expect(NO_PANIC);
-        let writer = store.writer.get_mut().expect(NO_PANIC);
-        if let Found::Frames(log) = log
-            && log.get(OWNER)? == view.store.get(OWNER)?
+        store.writer().outdated = folder.taken_keys().into();
+        store.take_log((log_seat, log))
+    }
+
+    /// Keeps a second copy of the log on `volume`, and goes by the later of the two.
+    pub fn with_log(self, volume: impl Volume) -> Result<Self, StoreError> {
+        self.take_log(find_log(volume)?)
+    }
+
+    fn take_log(mut self, (mut seat, found): (Seat, Found)) -> Result<Self, StoreError> {
+        let view = self.view.get_mut().expect(NO_PANIC);
+        let writer = self.writer.get_mut().expect(NO_PANIC);
+        if let Found::Frames(log) = found
+            && log.get(OWNER).map_err(of_log)? == view.store.get(OWNER)?
         {
-            let [own, copy] = [&*log, &view.store].map(|it| it.get(Record::OwnEntry.key()));
+            let [own, copy] = [&*log, &view.store].map(|it| it.get(Record::Log.key()));
             let (own, copy) = (own.map_err(of_log)?, copy?);
             let version = |head: &Option<Vec<u8>>| head.as_deref().and_then(log_version);
             if own == copy {
-                log_seat.tip = Some(log.tip);
+                seat.tip = Some(log.tip);
             } else if version(&own) >= version(&copy) {
                 view.log = Some(Tape::read(log.file.clone(), is_logged).map_err(of_log)?);
-                (writer.store.tip, log_seat.tip) = (None, Some(log.tip));
+                (writer.store.tip, seat.tip) = (None, Some(log.tip));
             }
             forget_folios(&*log.file);
         }
-        writer.log = Some(log_seat);
-        writer.outdated = folder.taken_keys().into();
-        Ok(store)
+        writer.log = Some(seat);
+        Ok(self)
     }
 
     /// If no store of this format was `found`, it has the records that `otherwise` makes of any file.
@@ -120,24 +127,36 @@ impl DiskStore {
     }
 }
 
-fn find(volume: impl Volume, wanted: fn(u8) -> bool) -> Result<(Seat, Found), Fault> {
+/// Also tells how far its head says that it was synced.
+fn find(volume: impl Volume, wanted: fn(u8) -> bool) -> Result<(Seat, Found, Option<u64>), Fault> {
     let (seat, file) = Seat::open(volume)?;
-    let found = match file.map(|it| Tape::read(it, wanted)).transpose()? {
-        Some(tape) if tape.get(OWNER)?.is_some() => Found::Frames(tape.into()),
-        Some(tape) => Found::Other(tape.file),
-        None => Found::Nothing,
+    let Some(file) = file else {
+        return Ok((seat, Found::Nothing, None));
     };
-    Ok((seat, found))
+    // In this order, since a station may be adding to it.
+    let synced = synced_by(&start_of(&*file)?);
+    let tape = Tape::read(file, wanted)?;
+    forget_folios(&*tape.file);
+    let found = match tape.get(OWNER)? {
+        Some(_) => Found::Frames(tape.into()),
+        None => Found::Other(tape.file),
+    };
+    Ok((seat, found, synced))
 }
 
 fn find_store(volume: impl Volume) -> Result<(Seat, Found), Fault> {
-    let (seat, found) = find(volume, |_| true)?;
-    if let Found::Frames(tape) = &found {
-        if synced_by(&start_of(&*tape.file)?) > Some(tape.tip.end) {
-            return Err(Fault::Damaged(format!("at byte {}", tape.tip.end)));
+    match find(volume, |_| true)? {
+        (_, Found::Frames(tape), synced) if synced > Some(tape.tip.end) => {
+            Err(Fault::Damaged(format!("at byte {}", tape.tip.end)))
         }
-        forget_folios(&*tape.file);
+        (seat, found, _) => Ok((seat, found)),
     }
+}
+
+/// A damaged log counts as far as it is sound, as an old one would. The store has the rest.
+fn find_log(volume: impl Volume) -> Result<(Seat, Found), Fault> {
+    let is_compared = |kind| kind == OWNER.0 || kind == Record::Log.key().0;
+    let (seat, found, _) = find(volume, is_compared).map_err(of_log)?;
     Ok((seat, found))
 }
 
@@ -149,8 +168,11 @@ fn in_memory(records: Vec<(Key, Vec<u8>)>, fleet_id: &str) -> Result<Tape, Fault
     Tape::read(draft.finish()?.0, |_| true)
 }
 
-fn log_version(_: &[u8]) -> Option<u8> {
-    None
+fn of_log(fault: Fault) -> Fault {
+    let (Fault::Disk(why) | Fault::Damaged(why)) = fault else {
+        return fault;
+    };
+    Fault::Disk(format!("identity/own-entry cannot be read: {why}"))
 }
 
 fn no_store() -> Fault {

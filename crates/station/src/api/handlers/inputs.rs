@@ -1,6 +1,7 @@
 //! Inputs, and what has become of them.
 
-use quiet_mesh_core::{Fate, Input, Refusal, Run, Tracked};
+use quiet_mesh_client::Dismissal;
+use quiet_mesh_core::{Fate, Input, Refusal, Tracked};
 
 use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
@@ -8,7 +9,7 @@ use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
 
 impl Handlers {
-    pub(super) async fn submit(&self, mut input: Input) -> Answer {
+    pub(super) async fn submit(&self, input: Input) -> Answer {
         let (ticket, has_key) = (self.new_ticket()?, input.key.is_some());
         self.check_store()?;
         // Otherwise each repeat would replace the one before it, and all would count.
@@ -21,10 +22,6 @@ impl Handlers {
                 )),
                 false => Refusal::NoTimeLock.into(),
             });
-        }
-        // A station that knows of its wrong clock has the keys that it took then, too.
-        if self.shared.lock().node.returns().is_empty() {
-            input.unanswered = input.unanswered.map(|run| self.unless_ahead(run));
         }
         let input = self.read(|records| records.screen(input))?;
         self.shared.update(|state| {
@@ -42,14 +39,11 @@ impl Handlers {
         })
     }
 
-    /// `run` was the next before an attempt that got no answer. If it is ahead, the clock was wrong
-    /// then, and the attempt may have come before any run.
-    fn unless_ahead(&self, run: Run) -> Run {
-        let now = self.shared.lock().node.status().time;
-        match now.is_some_and(|it| run > it.next_run()) {
-            true => 0,
-            false => run,
-        }
+    pub(super) async fn dismiss(&self, Dismissal { dismiss }: Dismissal) -> Answer {
+        let (ticket, numbers) = (self.new_ticket()?, dismiss.iter().filter_map(|it| it.number));
+        self.check_store()?;
+        (self.shared).update(|state| state.node.settle_dropped(ticket, numbers.collect()));
+        self.saved(ticket).await
     }
 
     /// A station that is shut out says why, and may never have the time again.
@@ -71,13 +65,7 @@ impl Handlers {
         };
         match (query.receipt, query.first_run) {
             (Some(receipt), None) => {
-                let look = || {
-                    let mut receipt = receipt.clone();
-                    if receipt.number.is_none() {
-                        receipt.first_run = self.unless_ahead(receipt.first_run);
-                    }
-                    self.read(|records| records.track(receipt, key))
-                };
+                let look = || self.read(|records| records.track(receipt.clone(), key));
                 let has_news = |it: &Tracked| has_news(&it.fate) || it.receipt != receipt;
                 let tracked = self.watch(query.wait, look, has_news).await?;
                 if tracked.receipt.number.is_some() {
@@ -100,7 +88,7 @@ impl Handlers {
     /// A rollback that took only uncounted inputs shows in nothing but a client's question.
     fn note_fate(&self, fate: &Fate) {
         if let Fate::Lost { run } = *fate
-            && self.read(|records| records.has_voided(run)) == Ok(false)
+            && self.read(|records| records.has_dropped(run)) == Ok(false)
         {
             self.journal.borrow_mut().note_loss(run);
             self.publish();

@@ -84,6 +84,8 @@ impl Handlers {
             }
             Call::Run(which, wait) => self.run(which, wait).await,
             Call::Fate(query) => self.fate(query).await,
+            Call::Dropped(query) => Ok(Response::json(&self.read(|it| it.dropped(query.from))?)),
+            Call::Dismiss(dismissal) => self.dismiss(dismissal).await,
             Call::Order(order) => self.order(order).await,
             Call::OrderFate(id, wait) => {
                 let report = self.order_unless(id, OrderStatus::is_open, wait).await?;
@@ -246,6 +248,11 @@ impl Handlers {
                 let answer =
                     answer.map(|ack| Response::json(&ack).with_header(FATE_KEY, issued(&ack)));
                 self.reply(ticket, answer.map_err(|it| self.refused(it)));
+                return self.journal.borrow().dropped() != self.shared.lock().node.status().dropped;
+            }
+            Notice::Event(Event::DroppedSettled(ticket)) => {
+                self.reply(ticket, Ok(Response::json(&self.status())));
+                return true;
             }
             Notice::Reloaded(ticket, found) => {
                 let answer = found.map(|()| Response::json(&self.status()));
@@ -259,7 +266,6 @@ impl Handlers {
             }
             Notice::Event(_) | Notice::Deadline | Notice::Changed => return true,
         }
-        false
     }
 
     pub fn report_sockets(&self, faults: Vec<String>) {

@@ -1,0 +1,175 @@
+//! The book, the orders, and the results that are not proven yet. Only their layout has changed.
+
+use anyhow::{Result, ensure};
+use quiet_mesh_core::{Field, OrderFate, OrderId, Record, Run, StationId, Write};
+use quiet_mesh_core::layout::{Handover, Name};
+use serde::ser::SerializeTuple;
+use serde::{Serialize, Serializer};
+
+use crate::ledger::{Season, Stamped};
+use crate::records::{ADOPTED, BOOK, HANDOVERS, HELD, OUTBOX, Records, UNPROVEN, Value};
+
+/// A row began with its term, and the counts of its run and of its claim's.
+const RUN_COLUMNS: usize = 3;
+
+/// An epoch, and one of its runs.
+type Page = (u32, Run);
+
+/// An order's id, when it was given, its last run, its addressee and its text.
+type Letter = (OrderId, u64, Option<Run>, Option<StationId>, String);
+
+/// A book, or the motion that leads to one.
+pub(crate) struct Book<'a> {
+    pub fields: Vec<Field>,
+    is_motion: u32,
+    pub run: Option<Run>,
+    pub epoch: u32,
+    proven_epoch: u32,
+    pub season: Season,
+    rows: Vec<Vec<u32>>,
+    rest: Value<'a>,
+}
+
+/// Bytes that postcard has written already.
+struct Raw<'a>(&'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let mut tuple = to.serialize_tuple(self.0.len())?;
+        self.0.iter().try_for_each(|it| tuple.serialize_element(it))?;
+        tuple.end()
+    }
+}
+
+impl<'a> Book<'a> {
+    pub fn read(records: &'a Records) -> Result<Option<Self>> {
+        let Some(mut rest) = records.get(BOOK)? else {
+            return Ok(None);
+        };
+        let (fields, is_motion, run, epoch, proven_epoch, season) = rest.part()?;
+        let (width, numbers): (usize, Vec<u32>) = rest.part()?;
+        ensure!(width >= RUN_COLUMNS, "its book has no rows");
+        Ok(Some(Book {
+            fields,
+            is_motion,
+            run,
+            epoch,
+            proven_epoch,
+            season,
+            rows: numbers.chunks_exact(width).map(Vec::from).collect(),
+            rest,
+        }))
+    }
+
+    /// The row of station `id`, and any birthmark in it.
+    pub fn row(&self, id: StationId) -> Option<(Stamped, Option<u16>)> {
+        let numbers = self.rows.get(usize::from(id))?;
+        let birthmark = birthmark(numbers);
+        let row = Stamped {
+            term: birthmark.map_or(numbers[0].into(), |_| 0),
+            run: Run::from(numbers[1]).checked_sub(1),
+            values: numbers[RUN_COLUMNS..].into(),
+        };
+        Some((row, birthmark))
+    }
+
+    /// A row now has a salt, which a birthmark becomes, and the epoch that wrote it.
+    fn record(&self) -> (Record, Vec<u8>) {
+        let widened = self.rows.iter().flat_map(|row| {
+            let (term, salt) = birthmark(row).map_or((row[0], 0), |it| (0, it.into()));
+            let name = [term, row[1], row[2], salt, if row[1] > 0 { self.epoch } else { 0 }];
+            name.into_iter().chain(row[RUN_COLUMNS..].iter().copied())
+        });
+        let Season { number, from } = self.season;
+        let head = (self.run, self.epoch, self.proven_epoch, number, from);
+        let rows = (RUN_COLUMNS + 2 + self.fields.len(), Vec::from_iter(widened));
+        let book = (&self.fields, self.is_motion, head, rows, Raw(self.rest.bytes));
+        encoded(Record::Book, &book)
+    }
+}
+
+/// It took the place of term 0 with every bit flipped, which made it later than the row's run.
+fn birthmark(row: &[u32]) -> Option<u16> {
+    u16::try_from(!row[0]).ok().filter(|_| row[0] > row[1])
+}
+
+pub(crate) fn encoded(record: Record, value: &impl Serialize) -> (Record, Vec<u8>) {
+    (record, record.encode(value))
+}
+
+pub(crate) fn convert(records: &Records, book: Option<&Book>) -> Result<Write> {
+    let mut write = Write::from_iter(book.map(Book::record));
+    let as_it_is = |record, value: Value| encoded(record, &Raw(value.bytes));
+    if let Some(mut value) = records.get(ADOPTED)? {
+        write.push(match value.format {
+            ..7 => {
+                let epoch = book.map_or(0, |it| it.epoch);
+                let pages = value.part::<Vec<Run>>()?.into_iter().map(|run| (epoch, run));
+                encoded(Record::Adopted, &Vec::<Page>::from_iter(pages))
+            }
+            _ => as_it_is(Record::Adopted, value),
+        });
+    }
+    write.push(encoded(Record::Handovers, &handovers(records)?));
+    if let Some(value) = records.get(OUTBOX)? {
+        write.push(match value.format {
+            ..6 => outbox_of_format_5(value)?,
+            _ => as_it_is(Record::Outbox, value),
+        });
+    }
+    match records.get(UNPROVEN)? {
+        Some(value) if value.format < 8 => write.extend(unproven_in_one_record(value)?),
+        Some(value) => {
+            write.push(as_it_is(Record::Unproven, value));
+            for found in records.of_kind(HELD) {
+                write.push(found.map(|(place, value)| as_it_is(Record::Held(place), value))?);
+            }
+        }
+        None => {}
+    }
+    Ok(write)
+}
+
+/// Format 9 also noted each return of earlier hardware, which now only ends the handover before it.
+fn handovers(records: &Records) -> Result<Vec<Handover>> {
+    let notes = records.get(HANDOVERS)?.map(|mut it| it.part()).transpose()?;
+    let notes: Vec<(StationId, u32, Run, Stamped)> = notes.unwrap_or_default();
+    let handovers = notes.iter().enumerate().filter_map(|(at, &(id, epoch, _, ref left))| {
+        let mut others = notes.iter().enumerate().filter(|it| it.1.0 == id);
+        if others.clone().any(|it| it.0 < at && it.1.1 >= epoch) {
+            return None;
+        }
+        let left = Name {
+            epoch: epoch.checked_sub(1)?,
+            term: left.term,
+            run: left.run,
+            ..Name::default()
+        };
+        let until = others.find(|it| it.0 > at).map(|it| it.1.3.run.unwrap_or(0));
+        Some(Handover { id, epoch, left, until })
+    });
+    Ok(handovers.collect())
+}
+
+/// It did not say since when an order had waited on its disk, nor when one that had ended was given.
+fn outbox_of_format_5(mut value: Value) -> Result<(Record, Vec<u8>)> {
+    let open: Vec<(Letter, Option<Run>)> = value.part()?;
+    let ended: Vec<(OrderId, [u8; 8], OrderFate)> = value.part()?;
+    let open = (open.into_iter()).map(|(letter, carried)| (letter.clone(), letter.1 as u32, carried));
+    let ended = ended.into_iter().map(|it| (it, None::<()>));
+    let veil = (0 as Run, Vec::<()>::new());
+    let outbox = (Vec::from_iter(open), Vec::from_iter(ended), veil);
+    Ok(encoded(Record::Outbox, &outbox))
+}
+
+fn unproven_in_one_record(mut value: Value) -> Result<Write> {
+    let (mut write, mut links) = (Write::new(), Vec::new());
+    for place in 0..value.part::<u64>()? {
+        let (page, rests_on): (Page, Option<Page>) = (value.part()?, value.since(7)?);
+        let json: Vec<u8> = value.part()?;
+        links.push((page, rests_on, !json.is_empty()));
+        write.push(encoded(Record::Held(place), &json));
+    }
+    write.push(encoded(Record::Unproven, &links));
+    Ok(write)
+}

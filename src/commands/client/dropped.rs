@@ -1,0 +1,146 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use quiet_mesh_client::{Client, DroppedInput, Error, Fate};
+use quiet_mesh_core::Catalog;
+use quiet_mesh_station::{Folder, StoppedLog};
+use serde::Serialize;
+
+use super::{Limit, OFFER_S, connect, parse_key, remark, tell, verdict};
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "The exit code is 1 if any of them is still listed.")]
+#[command(group = clap::ArgGroup::new("witness").args(["other", "unchecked"]).requires("resend"))]
+pub struct Dropped {
+    /// The station's folder
+    folder: PathBuf,
+    /// Have the station take again each one that no run has counted
+    #[arg(long, requires = "witness")]
+    resend: bool,
+    /// The folder of each other machine that has had its id, which shows what clients sent there
+    #[arg(long, value_name = "FOLDER", num_args = 1..)]
+    other: Vec<PathBuf>,
+    /// State that no run has counted them, on any machine. One that has will count twice
+    #[arg(long)]
+    unchecked: bool,
+    /// Only stop listing them
+    #[arg(long, conflicts_with = "resend")]
+    dismiss: bool,
+    /// Only the input with this key. It can be given more than once
+    #[arg(long, allow_hyphen_values = true, value_parser = parse_key::<Dropped>)]
+    key: Vec<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// What the command does with one input.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum Step {
+    Listed,
+    /// It stays listed, since a run may have counted it.
+    Doubted,
+    /// It stays listed, since the station will not take it.
+    Refused,
+    Resent,
+    CountedElsewhere,
+    Dismissed,
+}
+
+#[derive(Serialize)]
+struct Row {
+    #[serde(flatten)]
+    input: DroppedInput,
+    now: Step,
+}
+
+impl Dropped {
+    pub(super) fn run(self, catalog: &Catalog) -> Result<ExitCode> {
+        let (client, status) = connect(&self.folder)?;
+        let open = |path: &PathBuf| {
+            let log = StoppedLog::open(&Folder::new(path), catalog)?;
+            ensure!(
+                log.is_of(&status.fleet, status.station)
+                    && path.canonicalize()? != self.folder.canonicalize()?,
+                "{} is not the folder of another machine with this station's id",
+                path.display()
+            );
+            Ok(log)
+        };
+        let others: Vec<_> = self.other.iter().map(open).collect::<Result<_>>()?;
+        let mut inputs = client.dropped()?;
+        for key in &self.key {
+            let is_listed = inputs.iter().any(|it| it.key.as_ref() == Some(key));
+            ensure!(is_listed, "no input with the key {key:?} is listed");
+        }
+        inputs.retain(|it| self.key.is_empty() || it.key.iter().any(|key| self.key.contains(key)));
+        let (mut rows, limit) = (Vec::new(), || Limit::after(Some(OFFER_S)));
+        for input in inputs {
+            let mut now = self.step(&input, &client, &others)?;
+            if now == Step::Resent {
+                match limit().persist(|| client.resend(&input)) {
+                    Err(Error::Refused(problem)) if !problem.retry => {
+                        remark(problem.message);
+                        now = Step::Refused;
+                    }
+                    sent => sent?,
+                }
+            }
+            rows.push(Row { input, now });
+        }
+        let given_up = rows.iter().filter(|it| matches!(it.now, Step::CountedElsewhere | Step::Dismissed));
+        let receipts = Vec::from_iter(given_up.map(|it| it.input.receipt.clone()));
+        limit().persist(|| client.dismiss(&receipts))?;
+        match self.json {
+            true => tell(serde_json::to_string(&rows)?),
+            false if rows.is_empty() => tell("the station lists no dropped input"),
+            false => rows.iter().for_each(|row| tell(describe(row))),
+        }
+        let stays = |it: &Row| matches!(it.now, Step::Listed | Step::Doubted | Step::Refused);
+        Ok(verdict(!rows.iter().any(stays)))
+    }
+
+    fn step(&self, input: &DroppedInput, client: &Client, others: &[StoppedLog]) -> Result<Step> {
+        let key = match &input.key {
+            _ if self.dismiss => return Ok(Step::Dismissed),
+            _ if !self.resend => return Ok(Step::Listed),
+            _ if self.unchecked => return Ok(Step::Resent),
+            Some(key) => key,
+            None => return Ok(Step::Doubted),
+        };
+        let own = client.track(&input.receipt, Some(key), 0, Duration::ZERO)?;
+        let mut is_safe = matches!(own.fate, Fate::Lost { .. });
+        for other in others {
+            match other.fate(input.receipt.since(), key)? {
+                Some(Fate::Counted { .. }) => return Ok(Step::CountedElsewhere),
+                None | Some(Fate::Lost { .. }) => {}
+                Some(Fate::Waiting { .. } | Fate::Unknown { .. }) => is_safe = false,
+            }
+        }
+        Ok(if is_safe { Step::Resent } else { Step::Doubted })
+    }
+
+}
+
+fn describe(Row { input, now }: &Row) -> String {
+        let key = (input.key.as_ref()).map_or("no key".to_owned(), |it| format!("key {it:?}"));
+        let change = match (input.add, input.set.flatten()) {
+            (Some(amount), _) => format!("{amount:+}"),
+            (None, Some(value)) => format!("= {value}"),
+            (None, None) => "cleared".to_owned(),
+        };
+        let now = match now {
+            Step::Listed if input.void => ": void",
+            Step::Listed => "",
+            Step::Doubted => ": not sent, since a run may have counted it. Compare your own total with the tally",
+            Step::Refused => ": refused, so it can only be dismissed",
+            Step::Resent => ": sent again",
+            Step::CountedElsewhere => ": dismissed, since the other machine had it counted",
+            Step::Dismissed => ": dismissed",
+        };
+        let DroppedInput { field, run, .. } = input;
+        format!("{key}: {field} {change}, dropped in run {run}{now}")
+    }
