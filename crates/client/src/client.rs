@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Run, Time, Tracked};
+use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Run, Stamp, Time, Tracked};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -82,7 +82,8 @@ impl Client {
             delivery.tracked(self.track(receipt, Some(delivery.key()), known, wait)?);
             return Ok(());
         }
-        let next_run = (delivery.submission().unanswered).map_or_else(|| self.coming_run(), Ok)?;
+        let now = self.now(delivery.submission().unanswered.is_some())?;
+        delivery.sending(now);
         match self.submit(delivery.submission()) {
             Ok(ack) => delivery.acknowledged(ack),
             Err(Error::Refused(problem))
@@ -93,7 +94,7 @@ impl Client {
             }
             Err(error) => {
                 if error.may_have_acted() {
-                    delivery.unanswered(next_run);
+                    delivery.unanswered(now.run);
                 }
                 return Err(error);
             }
@@ -101,14 +102,19 @@ impl Client {
         Ok(())
     }
 
-    /// The first run that has not started.
-    fn coming_run(&self) -> Result<Run, Error> {
-        let clock = self.status()?.clock.ok_or_else(|| Problem {
+    /// The station's epoch, and the first run that has not started. One with no clock takes no input,
+    /// but can still answer for one that `was_sent`.
+    fn now(&self, was_sent: bool) -> Result<Stamp, Error> {
+        let status = self.status()?;
+        let by_records = was_sent.then(|| status.last_run.map_or(0, |run| run + 1));
+        let run = status.clock.map(|it| Time::from(it).next_run());
+        let run = run.or(by_records).ok_or_else(|| Problem {
             error: "no-time-lock".to_owned(),
             message: Refusal::NoTimeLock.to_string(),
             retry: true,
         })?;
-        Ok(Time::from(clock).next_run())
+        let epoch = status.epoch;
+        Ok(Stamp { epoch, run })
     }
 
     /// Changes the station's input, and returns once the change is synced to its disk.

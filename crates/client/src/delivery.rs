@@ -1,6 +1,6 @@
 //! What a client does to have one input counted exactly once. [`Client`](crate::Client) does the IO.
 
-use quiet_mesh_core::{Ack, Fate, Receipt, Run, Tracked};
+use quiet_mesh_core::{Ack, Fate, Receipt, Run, Stamp, Tracked};
 
 use crate::Submission;
 
@@ -20,6 +20,8 @@ pub struct Delivery {
     is_held: bool,
     is_repeat: bool,
     fate: Option<Fate>,
+    /// When it was last sent.
+    last_sent: Option<Stamp>,
 }
 
 impl Delivery {
@@ -36,6 +38,7 @@ impl Delivery {
             is_held: false,
             is_repeat: false,
             fate: None,
+            last_sent: None,
         }
     }
 
@@ -44,8 +47,11 @@ impl Delivery {
     /// The input is first sent as one that was unanswered. So the station says whether its disk has
     /// this very input, and takes it only if no run can have counted it.
     pub fn resume(mut submission: Submission, receipt: Receipt) -> Self {
-        // Only its fate may have an acknowledged input taken again, and every run is from run 0 on.
+        // A station that does not go by the receipt must take it to have been sent before any run.
         submission.unanswered = Some(receipt.number.map_or(receipt.first_run, |_| 0));
+        submission.receipt = receipt.number.map(|_| receipt.clone());
+        submission.epoch =
+            Some(receipt.since().epoch).filter(|&it| it > 0 && receipt.number.is_none());
         Delivery {
             earlier: Some(receipt),
             may_be_replaced: true,
@@ -76,7 +82,15 @@ impl Delivery {
             .into_iter()
             .flatten();
         let receipt = known.min_by_key(|it| it.number.is_none()).cloned();
-        receipt.or(self.submission.unanswered.map(Receipt::unanswered))
+        receipt.or_else(|| self.stand_in())
+    }
+
+    /// What stands for the receipt of an input that got no answer.
+    fn stand_in(&self) -> Option<Receipt> {
+        let (epoch, run) = (self.submission.epoch, self.submission.unanswered?);
+        Some(epoch.map_or(Receipt::unanswered(run), |epoch| {
+            Receipt::sent(Stamp { epoch, run })
+        }))
     }
 
     /// The acknowledgement, if the station has given one since the input was last lost, or has had
@@ -107,15 +121,25 @@ impl Delivery {
         (self.is_held, self.is_repeat, self.fate) = (true, ack.repeat, None);
     }
 
+    /// The submission is about to be sent. `now` has the status's `epoch`, and the next run to start.
+    pub fn sending(&mut self, now: Stamp) {
+        self.last_sent = Some(now);
+    }
+
     /// The submission got no answer, or `not-saved`. Before it was sent, `next_run` had not started.
     pub fn unanswered(&mut self, next_run: Run) {
-        self.submission.unanswered.get_or_insert(next_run);
+        if self.submission.unanswered.is_none() {
+            self.submission.unanswered = Some(next_run);
+            self.submission.epoch = self.last_sent.map(|it| it.epoch).filter(|&it| it > 0);
+        }
     }
 
     /// The station has said `unsettled`, or can take no input and may still tell a fate.
     pub fn unsettled(&mut self) {
-        let unanswered = self.submission.unanswered.map(Receipt::unanswered);
-        self.receipt = self.earlier.take().or(unanswered);
+        self.receipt = self.earlier.take().or_else(|| self.stand_in());
+        if let Some((receipt, now)) = self.receipt.as_mut().zip(self.last_sent) {
+            receipt.sent_again(now);
+        }
     }
 
     /// Whether it was resumed with an acknowledged input, whose fate is yet to be asked for.
@@ -134,6 +158,7 @@ impl Delivery {
             // No input is known to be lost before its first run has ended.
             let may_be_replaced = std::mem::take(&mut self.may_be_replaced);
             self.submission.unanswered = lost.filter(|_| may_be_replaced).map(|run| run + 1);
+            self.submission.epoch = None;
             self.lost = lost.and(Some(receipt)).or(self.lost.take());
             (self.receipt, self.is_held) = (None, false);
         } else {

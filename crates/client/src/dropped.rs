@@ -4,15 +4,17 @@ use quiet_mesh_core::{Receipt, Run};
 use serde::{Deserialize, Serialize};
 
 use crate::submission::present;
-use crate::{Client, Error, Status, Submission};
+use crate::{Client, Error, Status};
 
-/// So many receipts fit a request.
-const PER_REQUEST: usize = 32;
+/// So many ids fit a request.
+const PER_REQUEST: usize = 256;
 
 /// An input that is listed until someone [sends it again](Client::resend) or [dismisses](Client::dismiss) it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DroppedInput {
-    /// Its key, unless it had none, or a release before 0.8.0 took it.
+    /// Its place in the station's log.
+    pub id: u64,
+    /// Its key, if it had one and the station knows the text.
     pub key: Option<String>,
     /// Its field.
     pub field: String,
@@ -40,12 +42,14 @@ pub struct DroppedPage {
     pub next: Option<u64>,
 }
 
-/// The dropped inputs that a station is to stop listing.
+/// What is to become of dropped inputs, by their ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Dismissal {
-    /// Their receipts. Any that is not listed is left alone.
-    pub dismiss: Vec<Receipt>,
+#[serde(rename_all = "kebab-case")]
+pub enum Settlement {
+    /// The station takes this one again.
+    Resend(u64),
+    /// It only stops listing these.
+    Dismiss(Vec<u64>),
 }
 
 impl Client {
@@ -53,39 +57,28 @@ impl Client {
     pub fn dropped(&self) -> Result<Vec<DroppedInput>, Error> {
         let (mut inputs, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {
-            let page: DroppedPage = self.send(&format!("GET /v1/dropped?from={from}"))?.finish()?;
+            let page: DroppedPage = self
+                .send(&format!("GET /v1/dropped?from={from}"))?
+                .finish()?;
             inputs.extend(page.inputs);
             next = page.next;
         }
         Ok(inputs)
     }
 
-    /// Has the station take a dropped input again, and stop listing it. That is safe to repeat, but
-    /// an input that other hardware has had counted then counts twice.
-    pub fn resend(&self, input: &DroppedInput) -> Result<(), Error> {
-        let receipt = &input.receipt;
-        let number = receipt.number.map(|it| (it.session, it.serial));
-        let (session, serial) = number.unwrap_or_default();
-        self.submit(&Submission {
-            field: Some(input.field.clone()),
-            add: input.add,
-            set: input.set,
-            key: (input.key.clone()).or(Some(format!("dropped-{session:016x}-{serial}"))),
-            replaces: Some(receipt.first_run.min(input.run)),
-            receipt: Some(receipt.clone()),
-            ..Submission::default()
-        })?;
-        match input.key {
-            Some(_) => Ok(()),
-            None => self.dismiss(std::slice::from_ref(receipt)),
-        }
+    /// Has the station take the dropped input with this `id` again, unless it is no longer listed. One
+    /// that other hardware has had counted then counts twice.
+    pub fn resend(&self, id: u64) -> Result<(), Error> {
+        self.settle(Settlement::Resend(id))
     }
 
-    /// Has the station stop listing the inputs with these `receipts`.
-    pub fn dismiss(&self, receipts: &[Receipt]) -> Result<(), Error> {
-        for dismiss in receipts.chunks(PER_REQUEST).map(Vec::from) {
-            let _: Status = self.post("/v1/dropped", &Dismissal { dismiss })?.finish()?;
-        }
-        Ok(())
+    /// Has the station stop listing the inputs with these `ids`.
+    pub fn dismiss(&self, ids: &[u64]) -> Result<(), Error> {
+        (ids.chunks(PER_REQUEST)).try_for_each(|it| self.settle(Settlement::Dismiss(it.into())))
+    }
+
+    fn settle(&self, settlement: Settlement) -> Result<(), Error> {
+        let settled = self.post::<Status>("/v1/dropped", &settlement)?;
+        settled.finish().map(drop)
     }
 }

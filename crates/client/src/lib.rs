@@ -25,7 +25,7 @@ mod transport;
 
 pub use client::Client;
 pub use delivery::Delivery;
-pub use dropped::{Dismissal, DroppedInput, DroppedPage};
+pub use dropped::{DroppedInput, DroppedPage, Settlement};
 pub use error::{Error, Problem};
 pub use jiff::Timestamp;
 pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};

@@ -111,8 +111,10 @@ impl<'a> Evidence<'a> {
             }
             held = held.filter(|_| !outcome.doubtful_runs.contains(&first_run));
             if outcome.void_corrections.contains(&first_run) && held == Some(true) {
-                held = (subject.is_among(&outcome.void_inputs).or(subject.is_correction))
-                    .map(|is_void| !is_void);
+                held = (subject
+                    .is_among(&outcome.void_inputs)
+                    .or(subject.is_correction))
+                .map(|is_void| !is_void);
                 if held == Some(false) && !has_copy {
                     return Verdict::Lost(run);
                 }
@@ -149,7 +151,8 @@ impl<'a> Evidence<'a> {
             if Some(first_run) <= vouched.last_run() {
                 held = (vouched.holdings.holds(first_run, subject.number)).or(held.filter(|_| {
                     // The store's own last entry is one that the own entry goes on from.
-                    Some(first_run) <= self.head.ledger.anchor.run && vouched.unbroken_from <= first_run
+                    Some(first_run) <= self.head.ledger.anchor.run
+                        && vouched.unbroken_from <= first_run
                 }));
                 held = held.map(|it| it && subject.is_among(&vouched.void) != Some(true));
             } else if held.is_none() {
@@ -199,7 +202,9 @@ impl<'a> Evidence<'a> {
         match recovery.unbroken_from {
             None => before,
             // Replaced hardware may have gone on taking inputs in another's term.
-            Some(term) if term <= first_run && !is_stored => (lineage.hardware == 0).then_some(true),
+            Some(term) if term <= first_run && !is_stored => {
+                (lineage.hardware == 0).then_some(true)
+            }
             Some(_) => before.filter(|_| !recovery.disk_was_old),
         }
     }
@@ -215,7 +220,10 @@ impl<'a> Evidence<'a> {
         let first_run = subject.first_run;
         let is_commit = |it: &(&Run, &Known)| it.1.outcome.as_ref().is_some_and(|it| it.is_commit);
         // It had entered any season that began by then, before it took the input.
-        let settled = self.runs.range(..first_run.saturating_sub(1)).rfind(is_commit);
+        let settled = self
+            .runs
+            .range(..first_run.saturating_sub(1))
+            .rfind(is_commit);
         let unsettled = settled.map_or(0, |it| it.0 + 1);
         let Some(start) = self.season_start(unsettled, last) else {
             return verdict;
@@ -246,7 +254,9 @@ impl<'a> Evidence<'a> {
             return Some(latest);
         }
         let may_be_first = |run: &Run| self.runs.get(run).is_none_or(|it| !it.has_tallies);
-        (first..=last).rfind(may_be_first).filter(|_| self.season.number > 1)
+        (first..=last)
+            .rfind(may_be_first)
+            .filter(|_| self.season.number > 1)
     }
 
     /// Whether the correction's own session had added enough for it, in the season from run `start` on.

@@ -1,7 +1,7 @@
 //! The record that each write of formats 5 to 9 had, and the own entry that outlived a store.
 
 use anyhow::Result;
-use quiet_mesh_core::{Field, Fleet, LogVersion, layout, OrderId, Run, StationId, Time};
+use quiet_mesh_core::{Field, LogVersion, OrderId, Run, StationId, Time, layout};
 use serde::Deserialize;
 
 use crate::ledger::{Ledger, Season, Stamped};
@@ -63,7 +63,12 @@ impl Lineage {
 
     /// The first run that could count an input of `session` which was `told` another.
     pub fn first_run(&self, session: u64, told: Run) -> Run {
-        let of = |runs: &[(u64, Run)]| runs.iter().filter(|it| it.0 == session).map(|it| it.1).min();
+        let of = |runs: &[(u64, Run)]| {
+            runs.iter()
+                .filter(|it| it.0 == session)
+                .map(|it| it.1)
+                .min()
+        };
         (of(&self.pulled_back).map_or(told, |it| it.min(told))).max(of(&self.put_off).unwrap_or(0))
     }
 
@@ -90,12 +95,6 @@ impl Lineage {
 }
 
 impl Head {
-    pub fn of_no_store(fleet: &Fleet, station: StationId) -> Self {
-        let mut head = Head::default();
-        (head.station, head.lineage.hardware) = (station, fleet.joined(station));
-        head
-    }
-
     /// The rover's book is of `season`.
     pub fn read(mut value: Value, season: Season) -> Result<Self> {
         let mut head = Head::default();
@@ -156,7 +155,8 @@ impl Head {
             ledger.counted = ledger.anchor.clone();
             (fields, ledger)
         } else {
-            let (mut own, (station, fields)): (_, (StationId, _)) = (Lineage::default(), value.part()?);
+            let (mut own, (station, fields)): (_, (StationId, _)) =
+                (Lineage::default(), value.part()?);
             (own.saved_at, own.writes, own.went_back) = value.part()?;
             (own.newest_book, own.home) = value.part()?;
             let (ledger, open_run) = (Ledger::read(&mut value)?, value.part::<Option<Run>>()?);
@@ -173,7 +173,12 @@ impl Head {
             (self.lineage, self.open_run) = (own, open_run);
             (fields, ledger)
         };
-        let added = Vec::from_iter(fields.iter().filter(|it| !self.fields.contains(it)).cloned());
+        let added = Vec::from_iter(
+            fields
+                .iter()
+                .filter(|it| !self.fields.contains(it))
+                .cloned(),
+        );
         self.fields.extend(added);
         ledger.rearrange(&fields, &self.fields);
         self.vouched = Some(ledger);

@@ -55,7 +55,12 @@ pub(crate) fn records(evidence: &Evidence, ledger: &Ledger, log: &mut Log) -> Wr
     outlines.sort_by_key(|it| it.1.last);
     (outlines.iter()).for_each(|(id, outline)| builder.old_session(*id, outline));
     builder.pending_session(ledger);
-    let Builder { log, mut write, keys, .. } = builder;
+    let Builder {
+        log,
+        mut write,
+        keys,
+        ..
+    } = builder;
     log.dropped_places = log.len..log.len;
     log.last_rows.sort_unstable();
     log.last_rows.dedup();
@@ -68,11 +73,18 @@ fn outlines(evidence: &Evidence, ledger: &Ledger) -> BTreeMap<u64, Outline> {
     let mut note = |id, taken: u64, first: Option<Run>, last: Run| {
         let outline = outlines.entry(id).or_default();
         (outline.taken, outline.last) = (outline.taken.max(taken), outline.last.max(last));
-        outline.first = outline.first.max(first.filter(|&it| it <= last).unwrap_or(0));
+        outline.first = outline
+            .first
+            .max(first.filter(|&it| it <= last).unwrap_or(0));
         outline.ends.insert(taken);
     };
     for (&id, it) in &evidence.takings.sessions {
-        note(id, it.taken, it.sole_runs.start.checked_sub(1), it.sole_runs.end);
+        note(
+            id,
+            it.taken,
+            it.sole_runs.start.checked_sub(1),
+            it.sole_runs.end,
+        );
     }
     for it in &evidence.head.lineage.sessions {
         note(it.id, it.serial + 1, None, it.first_run);
@@ -80,9 +92,18 @@ fn outlines(evidence: &Evidence, ledger: &Ledger) -> BTreeMap<u64, Outline> {
     for it in &ledger.holdings.spans {
         note(it.session, it.taken, None, it.end - 1);
     }
-    for it in evidence.takings.keyed.chunk_by(|a, b| a.number.session == b.number.session) {
+    for it in evidence
+        .takings
+        .keyed
+        .chunk_by(|a, b| a.number.session == b.number.session)
+    {
         let last = it[it.len() - 1];
-        note(last.number.session, last.number.serial + 1, None, last.first_run);
+        note(
+            last.number.session,
+            last.number.serial + 1,
+            None,
+            last.first_run,
+        );
     }
     // With no store, the own entry alone says when a session began.
     for (id, outline) in outlines.iter_mut().filter(|it| it.1.first == 0) {
@@ -107,7 +128,9 @@ impl Builder<'_> {
         }
         self.keyless(id, outline, next, (outline.taken, outline.last));
         let stored = self.evidence.takings.sessions.get(&id);
-        let sole_runs = stored.filter(|_| !self.has_dropped).map_or(0..0, |it| it.sole_runs.clone());
+        let sole_runs = stored
+            .filter(|_| !self.has_dropped)
+            .map_or(0..0, |it| it.sole_runs.clone());
         self.end_session(id, first, sole_runs);
     }
 
@@ -132,14 +155,28 @@ impl Builder<'_> {
             let end = (outline.ends.range(serial + 1..to.0).next()).map_or(to.0, |&it| it);
             let number = Number { session, serial };
             // A verdict changes only next to a run that the store has a record of.
-            let known = self.evidence.runs.range(first..=last).flat_map(|(&run, _)| [run, last.min(run + 1)]);
-            let verdicts = BTreeSet::from_iter(known.chain([first, last])).into_iter().map(|first_run| {
-                let is_correction = (first_run >= self.evidence.takings.keys_from).then_some(false);
-                self.evidence.verdict(Subject { number, first_run, is_correction })
-            });
+            let known = self
+                .evidence
+                .runs
+                .range(first..=last)
+                .flat_map(|(&run, _)| [run, last.min(run + 1)]);
+            let verdicts = BTreeSet::from_iter(known.chain([first, last]))
+                .into_iter()
+                .map(|first_run| {
+                    let is_correction =
+                        (first_run >= self.evidence.takings.keys_from).then_some(false);
+                    self.evidence.verdict(Subject {
+                        number,
+                        first_run,
+                        is_correction,
+                    })
+                });
             let verdicts = Vec::from_iter(verdicts);
             let verdict = match verdicts[verdicts.len() - 1] {
-                _ if verdicts.iter().all(|it| matches!(it, Verdict::Counted(_) | Verdict::Pending)) => {
+                _ if verdicts
+                    .iter()
+                    .all(|it| matches!(it, Verdict::Counted(_) | Verdict::Pending)) =>
+                {
                     verdicts.iter().for_each(|&it| self.name_run(it));
                     None
                 }
@@ -161,13 +198,21 @@ impl Builder<'_> {
 
     fn keyed(&mut self, keyed: Keyed) {
         let Number { session, serial } = keyed.number;
-        let first_run = self.evidence.head.lineage.first_run(session, keyed.first_run);
+        let first_run = self
+            .evidence
+            .head
+            .lineage
+            .first_run(session, keyed.first_run);
         let verdict = self.evidence.verdict(Subject {
             number: keyed.number,
             first_run,
             is_correction: Some(matches!(keyed.change, Change::Subtract(_))),
         });
-        let mut input = self.logged(InputNumber { session, serial }, self.parts(keyed), first_run);
+        let mut input = self.logged(
+            InputNumber { session, serial },
+            self.parts(keyed),
+            first_run,
+        );
         input.told = keyed.first_run;
         match verdict {
             Verdict::Pending if Some(first_run) > self.log.row.run => {
@@ -185,7 +230,12 @@ impl Builder<'_> {
     /// Has the log name the run that counted an input, where no outcome does.
     fn name_run(&mut self, verdict: Verdict) {
         if let Verdict::Counted(run) = verdict
-            && (self.evidence.runs.get(&run).and_then(|it| it.outcome.as_ref())).is_none_or(|it| it.counted.is_none())
+            && (self
+                .evidence
+                .runs
+                .get(&run)
+                .and_then(|it| it.outcome.as_ref()))
+            .is_none_or(|it| it.counted.is_none())
             && self.log.last_rows.last() != Some(&run)
         {
             self.log.last_rows.push(run);
@@ -212,7 +262,10 @@ impl Builder<'_> {
         };
         self.has_dropped = true;
         // No run had started that could count a missing one, so a repeat of its key takes its place.
-        self.push(input, (verdict != Verdict::Missing).then_some(u8::from(!is_void)));
+        self.push(
+            input,
+            (verdict != Verdict::Missing).then_some(u8::from(!is_void)),
+        );
     }
 
     /// A repeat of its key finds it, unless it has no `rank` or another with that key has a higher.
@@ -232,7 +285,11 @@ impl Builder<'_> {
         pending.sort_by_key(|it| it.0);
         // The log looks for its pending inputs from its end back, as far as a place with no record.
         self.log.len += 1;
-        let id = u64::from_le_bytes(hash(&format!("{:?}", (self.log.session.id, self.log.len))).as_chunks().0[0]);
+        let id = u64::from_le_bytes(
+            hash(&format!("{:?}", (self.log.session.id, self.log.len)))
+                .as_chunks()
+                .0[0],
+        );
         let first = self.log.len;
         let mut totals = Vec::from_iter(self.log.base.iter().map(|&it| i64::from(it)));
         let batches = ledger.batches.iter().map(|it| it.first_run);
@@ -242,13 +299,24 @@ impl Builder<'_> {
         for (at, &due) in dues.iter().enumerate() {
             // A batch may stand for the runs up to the next.
             let is_entry = Some(due) == ledger.anchor.run;
-            let end = if is_entry { due + 1 } else { dues.get(at + 1).map_or(Run::MAX, |&it| it) };
+            let end = if is_entry {
+                due + 1
+            } else {
+                dues.get(at + 1).map_or(Run::MAX, |&it| it)
+            };
             let keyed = pending.drain(..pending.partition_point(|it| it.0 < end));
-            let mut changes = Vec::from_iter(keyed.map(|(run, it)| (run, run.min(due), self.parts(it))));
+            let mut changes =
+                Vec::from_iter(keyed.map(|(run, it)| (run, run.min(due), self.parts(it))));
             since = if is_entry { since } else { due };
-            for (field, total) in ledger.totals_through(Some(due), self.names.len()).into_iter().enumerate() {
+            for (field, total) in ledger
+                .totals_through(Some(due), self.names.len())
+                .into_iter()
+                .enumerate()
+            {
                 let of_field = changes.iter().filter(|it| it.2.1 == field);
-                let keyed_total = of_field.fold(totals[field], |total, it| crate::ledger::changed(total, it.2.2));
+                let keyed_total = of_field.fold(totals[field], |total, it| {
+                    crate::ledger::changed(total, it.2.2)
+                });
                 let rest = match self.log.fields[field].kind {
                     FieldKind::Tally => Change::by(total - keyed_total),
                     _ => total.try_into().ok().map(Change::Set),
@@ -264,7 +332,10 @@ impl Builder<'_> {
                 totals[field] = total;
             }
             for (first_run, due, parts) in changes {
-                let number = InputNumber { session: id, serial: self.log.len - first };
+                let number = InputNumber {
+                    session: id,
+                    serial: self.log.len - first,
+                };
                 let input = self.logged(number, parts, first_run);
                 self.push(Logged { due, ..input }, Some(3));
             }
@@ -274,17 +345,32 @@ impl Builder<'_> {
 
     fn parts(&self, keyed: Keyed) -> (Key, usize, Change) {
         let field = self.names.iter().position(|&it| it == keyed.field);
-        (Key::Hash(keyed.key), field.unwrap_or(usize::MAX), keyed.change)
+        (
+            Key::Hash(keyed.key),
+            field.unwrap_or(usize::MAX),
+            keyed.change,
+        )
     }
 
-    fn logged(&self, number: InputNumber, (key, field, change): (Key, usize, Change), run: Run) -> Logged {
+    fn logged(
+        &self,
+        number: InputNumber,
+        (key, field, change): (Key, usize, Change),
+        run: Run,
+    ) -> Logged {
         Logged {
             number,
             key,
             field: (self.log.fields.get(field)).map_or(String::new(), |it| it.name.clone()),
             change,
-            since: Stamp { epoch: self.log.joined, run },
-            given: Given { run, number: Some(number) },
+            since: Stamp {
+                epoch: self.log.joined,
+                run,
+            },
+            given: Given {
+                run,
+                number: Some(number),
+            },
             told: run,
             due: run,
             state: State::Held,

@@ -78,9 +78,17 @@ impl Takings {
 
     /// Formats 1 to 3 numbered no input, so all of theirs were given the first number of session 0.
     fn number_twins(&mut self) {
-        let twins = self.keyed.partition_point(|it| (it.number.session, it.number.serial) == (0, 0));
-        if let Some(session) = self.sessions.get_mut(&0).filter(|it| it.taken == 1 && twins > 1) {
-            (1..).zip(&mut self.keyed[..twins]).for_each(|(serial, it)| it.number.serial = serial);
+        let twins = self
+            .keyed
+            .partition_point(|it| (it.number.session, it.number.serial) == (0, 0));
+        if let Some(session) = self
+            .sessions
+            .get_mut(&0)
+            .filter(|it| it.taken == 1 && twins > 1)
+        {
+            (1..)
+                .zip(&mut self.keyed[..twins])
+                .for_each(|(serial, it)| it.number.serial = serial);
             session.taken += twins as u64;
         }
     }

@@ -169,7 +169,10 @@ impl Ledger {
 
     /// Moves the value of each field to its place among others. A memo is no input, so it is dropped.
     pub fn rearrange(&mut self, from: &[Field], to: &[Field]) {
-        let place = |field: &Field| from.iter().position(|it| it == field && it.kind != FieldKind::Memo);
+        let place = |field: &Field| {
+            from.iter()
+                .position(|it| it == field && it.kind != FieldKind::Memo)
+        };
         let places = &Vec::from_iter(to.iter().map(place));
         fn moved<T: Copy + Default>(old: &mut Vec<T>, places: &[Option<usize>]) {
             let item = |place: &Option<usize>| old.get((*place)?).copied();

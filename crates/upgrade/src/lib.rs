@@ -44,12 +44,20 @@ pub type Converted = Vec<((u8, u64), Vec<u8>)>;
 
 /// The records of `station`, and its notes of its runs. An error is a [`StoreError`], or says how the
 /// store is damaged.
-pub fn convert(files: Files, fleet_id: &str, fleet: &Fleet, station: StationId) -> Result<Converted> {
+pub fn convert(
+    files: Files,
+    fleet_id: &str,
+    fleet: &Fleet,
+    station: StationId,
+) -> Result<Converted> {
     let mut records = Records::default();
     if let Some(file) = files.store {
         let owner;
         (owner, records) = database::read(file)?;
-        ensure!(owner == fleet_id.as_bytes(), StoreError::Foreign("another fleet".into()));
+        ensure!(
+            owner == fleet_id.as_bytes(),
+            StoreError::Foreign("another fleet".into())
+        );
     }
     archives::upgrade(&mut records)?;
     let book = Book::read(&records)?;
@@ -57,7 +65,10 @@ pub fn convert(files: Files, fleet_id: &str, fleet: &Fleet, station: StationId) 
     let mut write = shelf::convert(&records, book.as_ref())?;
     let mut head = match records.get(LEDGER)? {
         Some(value) => Head::read(value, season)?,
-        None => Head::of_no_store(fleet, station),
+        None => Head {
+            station,
+            ..Head::default()
+        },
     };
     head.lineage.newest_book = (head.lineage.newest_book).max(book.as_ref().and_then(|it| it.run));
     let mut stored = head.lineage.version();
@@ -80,9 +91,14 @@ pub fn convert(files: Files, fleet_id: &str, fleet: &Fleet, station: StationId) 
             committed: head.committed,
             version: stored,
         };
-        write.extend([encoded(Record::Head, &store_head), encoded(Record::Log, &(lineage, log))]);
+        write.extend([
+            encoded(Record::Head, &store_head),
+            encoded(Record::Log, &(lineage, log)),
+        ]);
     }
-    let converted = write.into_iter().map(|(record, bytes)| (record.key(), bytes));
+    let converted = write
+        .into_iter()
+        .map(|(record, bytes)| (record.key(), bytes));
     let mut converted = Vec::from_iter(converted);
     let is_kept = |kind| [OUTCOME, LEARNED, NOTES].contains(&kind);
     converted.extend(records.0.into_iter().filter(|it| is_kept(it.0.0)));

@@ -12,7 +12,10 @@ use crate::shelf::Book;
 pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (Log, Ledger) {
     let (head, ledger) = (evidence.head, latest_ledger(evidence.head));
     let values = |run| values(&ledger.totals_through(run, head.fields.len()));
-    let (epoch, row) = (book.map_or(fleet.epoch(), |it| it.epoch), last_row(evidence, &ledger, book));
+    let (epoch, row) = (
+        book.map_or(fleet.epoch(), |it| it.epoch),
+        last_row(evidence, &ledger, book),
+    );
     let mut log = Log {
         fields: head.fields.clone(),
         joined: head.lineage.hardware,
@@ -26,7 +29,9 @@ pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (L
         season: ledger.season.number,
         season_from: ledger.season.from,
         totals: values(Some(Run::MAX)),
-        last_due: (ledger.batches.last().map(|it| it.first_run)).or(ledger.anchor.run).unwrap_or(0),
+        last_due: (ledger.batches.last().map(|it| it.first_run))
+            .or(ledger.anchor.run)
+            .unwrap_or(0),
         member: row.run.map(|run| Stamp { epoch, run }),
         last_rows: ledger.holdings.closed.clone(),
         ..Log::default()
@@ -35,14 +40,23 @@ pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (L
         true => log.totals,
         false => values(log.last_due.checked_sub(1)),
     };
-    let unsaved = head.open_run.filter(|_| ledger.may_lack_entry || head.vouched.is_some());
+    let unsaved = head
+        .open_run
+        .filter(|_| ledger.may_lack_entry || head.vouched.is_some());
     let first = row.run.map_or(0, |run| run + 1);
-    if let Some(last) = ledger.anchor.run.max(unsaved).filter(|&it| it >= first && !head.is_displaced) {
+    if let Some(last) = ledger
+        .anchor
+        .run
+        .max(unsaved)
+        .filter(|&it| it >= first && !head.is_displaced)
+    {
         // A copy of a new folder has its term too. With no birthmark only the values tell the two apart,
         // and only those of the last entry are known.
-        let is_unmarked = row.run.is_none() && ledger.term() == 0 && head.lineage.birthmark.is_none();
+        let is_unmarked =
+            row.run.is_none() && ledger.term() == 0 && head.lineage.birthmark.is_none();
         log.stints.push(Stint {
-            writer: (head.lineage.birthmark).map_or(Writer::Term(ledger.term()), |it| Writer::Claim(it << 1)),
+            writer: (head.lineage.birthmark)
+                .map_or(Writer::Term(ledger.term()), |it| Writer::Claim(it << 1)),
             epoch,
             first: if is_unmarked { last } else { first },
             last,
@@ -50,7 +64,9 @@ pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (L
         log.entry = values(Some(last));
     }
     let is_sound = !head.is_recovering && head.vouched.is_none() && !ledger.may_lack_entry;
-    log.followed = head.committed.filter(|_| is_sound && head.lineage.birthmark.is_none());
+    log.followed = head
+        .committed
+        .filter(|_| is_sound && head.lineage.birthmark.is_none());
     for (reading, &(run, _)) in log.readings.iter_mut().zip(&ledger.readings) {
         *reading = (run > 0).then_some(Given { run, number: None });
     }
@@ -59,7 +75,11 @@ pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (L
 }
 
 fn values(totals: &[i64]) -> [u32; MAX_FIELDS] {
-    std::array::from_fn(|at| totals.get(at).map_or(0, |&it| it.try_into().unwrap_or(u32::MAX)))
+    std::array::from_fn(|at| {
+        totals
+            .get(at)
+            .map_or(0, |&it| it.try_into().unwrap_or(u32::MAX))
+    })
 }
 
 /// The store's ledger, or else an own entry that outlived a later store, with the store's later inputs.
@@ -70,7 +90,12 @@ fn latest_ledger(head: &Head) -> Ledger {
         return stored;
     };
     let last = ledger.last_run();
-    (ledger.batches).extend(stored.batches.into_iter().filter(|it| Some(it.first_run) > last));
+    (ledger.batches).extend(
+        stored
+            .batches
+            .into_iter()
+            .filter(|it| Some(it.first_run) > last),
+    );
     ledger
 }
 
@@ -79,7 +104,12 @@ fn last_row(evidence: &Evidence, ledger: &Ledger, book: Option<&Book>) -> Stampe
     let (head, fields) = (evidence.head, &evidence.head.fields);
     let in_book = book.and_then(|book| {
         let (row, _) = book.row(head.station)?;
-        let value = |field| book.fields.iter().position(|it| it == field).map_or(0, |at| row.values[at]);
+        let value = |field| {
+            book.fields
+                .iter()
+                .position(|it| it == field)
+                .map_or(0, |at| row.values[at])
+        };
         let values = fields.iter().map(value).collect();
         (row.run <= head.committed).then_some(Stamped { values, ..row })
     });
@@ -95,12 +125,19 @@ fn last_row(evidence: &Evidence, ledger: &Ledger, book: Option<&Book>) -> Stampe
     });
     // Formats 6 to 9 noted it. A rover that has yet to recover cannot tell whose any later row is.
     let is_own = |it: &Stamped| {
-        ledger.counted.run.is_none() && !head.is_displaced && it.run <= ledger.anchor.run && it.term <= ledger.term()
+        ledger.counted.run.is_none()
+            && !head.is_displaced
+            && it.run <= ledger.anchor.run
+            && it.term <= ledger.term()
     };
     let rows = in_outcome.into_iter().chain(in_book).filter(is_own);
-    let mut row = rows.max_by_key(|it| it.run).unwrap_or(ledger.counted.clone());
+    let mut row = rows
+        .max_by_key(|it| it.run)
+        .unwrap_or(ledger.counted.clone());
     for (value, field) in row.values.iter_mut().zip(fields) {
-        if field.kind == FieldKind::Memo || field.kind == FieldKind::Tally && row.run < ledger.season.from {
+        if field.kind == FieldKind::Memo
+            || field.kind == FieldKind::Tally && row.run < ledger.season.from
+        {
             *value = 0;
         }
     }
@@ -110,7 +147,8 @@ fn last_row(evidence: &Evidence, ledger: &Ledger, book: Option<&Book>) -> Stampe
 /// Has the horizon cover each input whose key may be gone, and notes each row that took a ledger's place.
 fn note_losses(evidence: &Evidence, epoch: u32, log: &mut Log) {
     let vouched = evidence.head.vouched.as_ref();
-    let mut last = (evidence.takings.keys_from.checked_sub(1)).max(vouched.and_then(Ledger::last_run));
+    let mut last =
+        (evidence.takings.keys_from.checked_sub(1)).max(vouched.and_then(Ledger::last_run));
     for outcome in evidence.runs.values().filter_map(|it| it.outcome.as_ref()) {
         log.last_rows.extend(outcome.closed_through);
         let Some(recovery) = &outcome.recovery else {
@@ -118,7 +156,10 @@ fn note_losses(evidence: &Evidence, epoch: u32, log: &mut Log) {
         };
         let restored = recovery.restored_through.filter(|_| recovery.disk_was_old);
         last = last.max(restored).max(recovery.replaced_through);
-        if let Some(term) = recovery.unbroken_from.filter(|_| restored.is_some() && recovery.vouched.is_none()) {
+        if let Some(term) = recovery
+            .unbroken_from
+            .filter(|_| restored.is_some() && recovery.vouched.is_none())
+        {
             log.last_rows.extend(restored);
             log.gaps.push(Gap {
                 row: Name {
@@ -128,7 +169,11 @@ fn note_losses(evidence: &Evidence, epoch: u32, log: &mut Log) {
                     ..Name::default()
                 },
                 after: recovery.disk_through,
-                named_from: if recovery.may_be_a_copys { Run::MAX } else { recovery.seasons_from },
+                named_from: if recovery.may_be_a_copys {
+                    Run::MAX
+                } else {
+                    recovery.seasons_from
+                },
                 is_handover: false,
             });
         }

@@ -1,8 +1,8 @@
 //! The book, the orders, and the results that are not proven yet. Only their layout has changed.
 
 use anyhow::{Result, ensure};
-use quiet_mesh_core::{Field, OrderFate, OrderId, Record, Run, StationId, Write};
 use quiet_mesh_core::layout::{Handover, Name};
+use quiet_mesh_core::{Field, OrderFate, OrderId, Record, Run, StationId, Write};
 use serde::ser::SerializeTuple;
 use serde::{Serialize, Serializer};
 
@@ -36,7 +36,9 @@ struct Raw<'a>(&'a [u8]);
 impl Serialize for Raw<'_> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut tuple = to.serialize_tuple(self.0.len())?;
-        self.0.iter().try_for_each(|it| tuple.serialize_element(it))?;
+        self.0
+            .iter()
+            .try_for_each(|it| tuple.serialize_element(it))?;
         tuple.end()
     }
 }
@@ -77,13 +79,25 @@ impl<'a> Book<'a> {
     fn record(&self) -> (Record, Vec<u8>) {
         let widened = self.rows.iter().flat_map(|row| {
             let (term, salt) = birthmark(row).map_or((row[0], 0), |it| (0, it.into()));
-            let name = [term, row[1], row[2], salt, if row[1] > 0 { self.epoch } else { 0 }];
+            let name = [
+                term,
+                row[1],
+                row[2],
+                salt,
+                if row[1] > 0 { self.epoch } else { 0 },
+            ];
             name.into_iter().chain(row[RUN_COLUMNS..].iter().copied())
         });
         let Season { number, from } = self.season;
         let head = (self.run, self.epoch, self.proven_epoch, number, from);
         let rows = (RUN_COLUMNS + 2 + self.fields.len(), Vec::from_iter(widened));
-        let book = (&self.fields, self.is_motion, head, rows, Raw(self.rest.bytes));
+        let book = (
+            &self.fields,
+            self.is_motion,
+            head,
+            rows,
+            Raw(self.rest.bytes),
+        );
         encoded(Record::Book, &book)
     }
 }
@@ -104,7 +118,10 @@ pub(crate) fn convert(records: &Records, book: Option<&Book>) -> Result<Write> {
         write.push(match value.format {
             ..7 => {
                 let epoch = book.map_or(0, |it| it.epoch);
-                let pages = value.part::<Vec<Run>>()?.into_iter().map(|run| (epoch, run));
+                let pages = value
+                    .part::<Vec<Run>>()?
+                    .into_iter()
+                    .map(|run| (epoch, run));
                 encoded(Record::Adopted, &Vec::<Page>::from_iter(pages))
             }
             _ => as_it_is(Record::Adopted, value),
@@ -132,22 +149,35 @@ pub(crate) fn convert(records: &Records, book: Option<&Book>) -> Result<Write> {
 
 /// Format 9 also noted each return of earlier hardware, which now only ends the handover before it.
 fn handovers(records: &Records) -> Result<Vec<Handover>> {
-    let notes = records.get(HANDOVERS)?.map(|mut it| it.part()).transpose()?;
+    let notes = records
+        .get(HANDOVERS)?
+        .map(|mut it| it.part())
+        .transpose()?;
     let notes: Vec<(StationId, u32, Run, Stamped)> = notes.unwrap_or_default();
-    let handovers = notes.iter().enumerate().filter_map(|(at, &(id, epoch, _, ref left))| {
-        let mut others = notes.iter().enumerate().filter(|it| it.1.0 == id);
-        if others.clone().any(|it| it.0 < at && it.1.1 >= epoch) {
-            return None;
-        }
-        let left = Name {
-            epoch: epoch.checked_sub(1)?,
-            term: left.term,
-            run: left.run,
-            ..Name::default()
-        };
-        let until = others.find(|it| it.0 > at).map(|it| it.1.3.run.unwrap_or(0));
-        Some(Handover { id, epoch, left, until })
-    });
+    let handovers = notes
+        .iter()
+        .enumerate()
+        .filter_map(|(at, &(id, epoch, _, ref left))| {
+            let mut others = notes.iter().enumerate().filter(|it| it.1.0 == id);
+            if others.clone().any(|it| it.0 < at && it.1.1 >= epoch) {
+                return None;
+            }
+            let left = Name {
+                epoch: epoch.checked_sub(1)?,
+                term: left.term,
+                run: left.run,
+                ..Name::default()
+            };
+            let until = others
+                .find(|it| it.0 > at)
+                .map(|it| it.1.3.run.unwrap_or(0));
+            Some(Handover {
+                id,
+                epoch,
+                left,
+                until,
+            })
+        });
     Ok(handovers.collect())
 }
 
@@ -155,7 +185,8 @@ fn handovers(records: &Records) -> Result<Vec<Handover>> {
 fn outbox_of_format_5(mut value: Value) -> Result<(Record, Vec<u8>)> {
     let open: Vec<(Letter, Option<Run>)> = value.part()?;
     let ended: Vec<(OrderId, [u8; 8], OrderFate)> = value.part()?;
-    let open = (open.into_iter()).map(|(letter, carried)| (letter.clone(), letter.1 as u32, carried));
+    let open =
+        (open.into_iter()).map(|(letter, carried)| (letter.clone(), letter.1 as u32, carried));
     let ended = ended.into_iter().map(|it| (it, None::<()>));
     let veil = (0 as Run, Vec::<()>::new());
     let outbox = (Vec::from_iter(open), Vec::from_iter(ended), veil);

@@ -81,7 +81,7 @@ impl Dropped {
         for input in inputs {
             let mut now = self.step(&input, &client, &others)?;
             if now == Step::Resent {
-                match limit().persist(|| client.resend(&input)) {
+                match limit().persist(|| client.resend(input.id)) {
                     Err(Error::Refused(problem)) if !problem.retry => {
                         remark(problem.message);
                         now = Step::Refused;
@@ -91,9 +91,11 @@ impl Dropped {
             }
             rows.push(Row { input, now });
         }
-        let given_up = rows.iter().filter(|it| matches!(it.now, Step::CountedElsewhere | Step::Dismissed));
-        let receipts = Vec::from_iter(given_up.map(|it| it.input.receipt.clone()));
-        limit().persist(|| client.dismiss(&receipts))?;
+        let given_up = rows
+            .iter()
+            .filter(|it| matches!(it.now, Step::CountedElsewhere | Step::Dismissed));
+        let ids = Vec::from_iter(given_up.map(|it| it.input.id));
+        limit().persist(|| client.dismiss(&ids))?;
         match self.json {
             true => tell(serde_json::to_string(&rows)?),
             false if rows.is_empty() => tell("the station lists no dropped input"),
@@ -104,17 +106,17 @@ impl Dropped {
     }
 
     fn step(&self, input: &DroppedInput, client: &Client, others: &[StoppedLog]) -> Result<Step> {
-        let key = match &input.key {
-            _ if self.dismiss => return Ok(Step::Dismissed),
-            _ if !self.resend => return Ok(Step::Listed),
-            _ if self.unchecked => return Ok(Step::Resent),
-            Some(key) => key,
-            None => return Ok(Step::Doubted),
-        };
-        let own = client.track(&input.receipt, Some(key), 0, Duration::ZERO)?;
+        if self.dismiss {
+            return Ok(Step::Dismissed);
+        } else if !self.resend {
+            return Ok(Step::Listed);
+        } else if self.unchecked {
+            return Ok(Step::Resent);
+        }
+        let own = client.track(&input.receipt, None, 0, Duration::ZERO)?;
         let mut is_safe = matches!(own.fate, Fate::Lost { .. });
         for other in others {
-            match other.fate(input.receipt.since(), key)? {
+            match other.fate_of_key(&input.receipt)? {
                 Some(Fate::Counted { .. }) => return Ok(Step::CountedElsewhere),
                 None | Some(Fate::Lost { .. }) => {}
                 Some(Fate::Waiting { .. } | Fate::Unknown { .. }) => is_safe = false,
@@ -122,25 +124,26 @@ impl Dropped {
         }
         Ok(if is_safe { Step::Resent } else { Step::Doubted })
     }
-
 }
 
 fn describe(Row { input, now }: &Row) -> String {
-        let key = (input.key.as_ref()).map_or("no key".to_owned(), |it| format!("key {it:?}"));
-        let change = match (input.add, input.set.flatten()) {
-            (Some(amount), _) => format!("{amount:+}"),
-            (None, Some(value)) => format!("= {value}"),
-            (None, None) => "cleared".to_owned(),
-        };
-        let now = match now {
-            Step::Listed if input.void => ": void",
-            Step::Listed => "",
-            Step::Doubted => ": not sent, since a run may have counted it. Compare your own total with the tally",
-            Step::Refused => ": refused, so it can only be dismissed",
-            Step::Resent => ": sent again",
-            Step::CountedElsewhere => ": dismissed, since the other machine had it counted",
-            Step::Dismissed => ": dismissed",
-        };
-        let DroppedInput { field, run, .. } = input;
-        format!("{key}: {field} {change}, dropped in run {run}{now}")
-    }
+    let key = (input.key.as_ref()).map_or("no key".to_owned(), |it| format!("key {it:?}"));
+    let change = match (input.add, input.set.flatten()) {
+        (Some(amount), _) => format!("{amount:+}"),
+        (None, Some(value)) => format!("= {value}"),
+        (None, None) => "cleared".to_owned(),
+    };
+    let now = match now {
+        Step::Listed if input.void => ": void",
+        Step::Listed => "",
+        Step::Doubted => {
+            ": not sent, since a run may have counted it. Compare your own total with the tally"
+        }
+        Step::Refused => ": refused, so it can only be dismissed",
+        Step::Resent => ": sent again",
+        Step::CountedElsewhere => ": dismissed, since the other machine had it counted",
+        Step::Dismissed => ": dismissed",
+    };
+    let DroppedInput { field, run, .. } = input;
+    format!("{key}: {field} {change}, dropped in run {run}{now}")
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quiet_mesh_client::{MAX_WAIT_S, Dismissal, NewOrder, Submission};
+use quiet_mesh_client::{MAX_WAIT_S, NewOrder, Settlement, Submission};
 use quiet_mesh_core::{Input, OrderId, Receipt, Run};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
@@ -38,7 +38,7 @@ pub(super) enum Call {
     Submit(Input),
     Fate(FateQuery),
     Dropped(PageQuery),
-    Dismiss(Dismissal),
+    Settle(Settlement),
     Order(NewOrder),
     OrderFate(OrderId, Duration),
     Withdraw(OrderId),
@@ -127,7 +127,7 @@ impl Call {
             "/v1/inputs" => plain(Call::Submit(input(request)?)),
             "/v1/fate" => query(request).map(Call::Fate),
             "/v1/dropped" if request.method == "GET" => query(request).map(Call::Dropped),
-            "/v1/dropped" => plain(Call::Dismiss(body(request, r#"{"dismiss": ["RECEIPT"]}"#)?)),
+            "/v1/dropped" => plain(Call::Settle(body(request, r#"{"dismiss": [7]}"#)?)),
             "/v1/runs" => query(request).map(Call::Page),
             "/v1/status" => plain(Call::Status),
             "/v1/roster" => plain(Call::Roster),

@@ -98,11 +98,9 @@ impl Journal {
         let panic = self.has_panicked.then(|| {
             "a request made the station panic, and got no answer: the log says where".to_owned()
         });
-        [
-            aborts, clone, loss, overflow, failure, panic,
-        ]
-        .into_iter()
-        .flatten()
+        [aborts, clone, loss, overflow, failure, panic]
+            .into_iter()
+            .flatten()
     }
 
     pub fn log_event(event: &Event) {

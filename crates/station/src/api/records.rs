@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use quiet_mesh_client::{DroppedInput, DroppedPage, RunPage, RunReport, RunStatus, Submission};
 use quiet_mesh_core::{
-    Decision, Fate, Input, Inquiry, Outcome, Receipt, Run, Screened, Store, StoreError, Tracked,
+    Decision, Dropped, Fate, Input, Inquiry, Outcome, Receipt, Run, Screened, Store, StoreError,
+    Tracked,
 };
 
 use crate::DiskStore;
@@ -120,12 +121,28 @@ impl<'a> Records<'a> {
         self.inquiry().track(receipt, key, self.store)
     }
 
+    /// The dropped inputs that are listed under these `ids`.
+    pub fn listed(&self, ids: &[u64]) -> Result<Vec<Dropped>, StoreError> {
+        let (inquiry, mut listed) = (self.inquiry(), Vec::new());
+        for &id in ids {
+            listed.extend(
+                inquiry
+                    .dropped(id, 1, self.store)?
+                    .pop_if(|it| it.place == id),
+            );
+        }
+        Ok(listed)
+    }
+
     pub fn dropped(&self, from: u64) -> Result<DroppedPage, StoreError> {
-        let mut dropped = self.inquiry().dropped(from, DROPPED_PER_PAGE + 1, self.store)?;
+        let mut dropped = self
+            .inquiry()
+            .dropped(from, DROPPED_PER_PAGE + 1, self.store)?;
         let next = dropped.drain(DROPPED_PER_PAGE.min(dropped.len())..).next();
         let inputs = dropped.into_iter().map(|it| {
             let Submission { add, set, .. } = (&Input::new(&it.field, it.change)).into();
             DroppedInput {
+                id: it.place,
                 key: it.key,
                 field: it.field,
                 add,

@@ -2,12 +2,14 @@
 
 use anyhow::Result;
 use quiet_mesh_client::{RunHistory, RunReport, RunStatus};
-use quiet_mesh_core::{Catalog, Run, Store, taken_back_from};
+use quiet_mesh_core::{
+    Boot, Catalog, Fate, Inquiry, Node, Receipt, Run, StationId, Store, Time, taken_back_from,
+};
 
 use super::records::saved_report;
 use super::status::roster;
 use crate::daemon::LastRun;
-use crate::fleet::epochs;
+use crate::fleet::{Identity, epochs};
 use crate::{DiskStore, FileVolume, Folder};
 
 /// The first run of the fleet of `folder`. Only its first epoch says which that is.
@@ -42,4 +44,47 @@ pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<Run
         last_run: noted.max(ended.map(|it| it.run)),
         runs,
     })
+}
+
+/// The log in the folder of a station that need not be running. It is only read.
+pub struct StoppedLog {
+    identity: Identity,
+    store: DiskStore,
+    inquiry: Inquiry,
+}
+
+impl StoppedLog {
+    /// Opens that of `folder`.
+    pub fn open(folder: &Folder, catalog: &Catalog) -> Result<Self> {
+        folder.check()?;
+        let identity = epochs::current(folder, catalog)?;
+        let (fleet, keys) = (identity.fleet.clone(), identity.open_keys()?.1);
+        let open = || {
+            let store = DiskStore::open_in(FileVolume(folder.store()), folder, &identity)?;
+            let node = Node::boot(
+                fleet,
+                identity.id(),
+                keys,
+                Boot::Restart { salt: 0 },
+                &store,
+            )?;
+            Ok((node.inquiry(node.saved_at().and_then(Time::run)), store))
+        };
+        let (inquiry, store) = open().map_err(|error| folder.unusable_store(error))?;
+        Ok(StoppedLog {
+            identity,
+            store,
+            inquiry,
+        })
+    }
+
+    /// Whether it is that of this `station` of this `fleet`.
+    pub fn is_of(&self, fleet: &str, station: StationId) -> bool {
+        (self.identity.fleet_id(), self.identity.id()) == (fleet, station)
+    }
+
+    /// What has become here of the key of another log's input. None if this machine has never had it.
+    pub fn fate_of_key(&self, receipt: &Receipt) -> Result<Option<Fate>> {
+        Ok(self.inquiry.fate_of_key(receipt, &self.store)?)
+    }
 }

@@ -6,15 +6,15 @@ use std::mem::replace;
 use std::time::{Duration, Instant};
 
 use quiet_mesh_client::AbortReport;
-use quiet_mesh_core::{Record, Run, Stall, Write};
+use quiet_mesh_core::{Run, Stall};
 
 use super::{Shared, State};
-use crate::store::{Notes, RunNote};
+use crate::store::{Fault, Notes, RunNote};
 
 /// What the store is asked to do. Its end is reported to whoever began it, and to nobody else.
 pub(super) enum Save {
-    /// The node's write, and what goes with it.
-    Write(Write, Notes),
+    /// The node's write, and the notes for the outcomes that may be in it.
+    Write(Box<quiet_mesh_core::Save>, BTreeMap<Run, RunNote>),
     /// Another try at a store that has failed, for which the node has nothing to write.
     Probe,
 }
@@ -96,16 +96,11 @@ impl State {
         }
     }
 
-    pub(super) fn with_notes(&self, write: Write) -> Save {
-        let notes = write.iter().filter_map(|(record, _)| match *record {
-            Record::Outcome(run) => Some((run, self.saves.notes.get(&run)?.clone())),
-            _ => None,
-        });
-        let notes = Notes {
-            runs: notes.collect(),
-            taken_back_from: self.node.taken_back_from(),
-        };
-        Save::Write(write, notes)
+    pub(super) fn poll_save(&mut self) -> Option<Save> {
+        Some(Save::Write(
+            self.node.poll_save()?.into(),
+            self.saves.notes.clone(),
+        ))
     }
 
     fn note(&self, run: Run, has_algorithm_failed: bool) -> RunNote {
@@ -129,18 +124,34 @@ impl State {
 /// The body of the thread.
 pub(super) fn serve(shared: &Shared) {
     while let Some(save) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take()) {
-        let error = match &save {
-            Save::Write(write, notes) => shared.store.save_noted(write, notes).err(),
-            Save::Probe => shared.store.prepare().err().map(Into::into),
+        let Save::Write(save, mut notes) = save else {
+            let error = shared.store.prepare().err();
+            shared.update(|state| state.saved(error.map(|it| it.to_string())));
+            continue;
         };
-        shared.update(|state| {
-            if let Save::Write(..) = save {
-                state.node.written(error.is_none());
+        let prepared = save.prepare(&shared.store);
+        let runs = prepared.outcomes().iter().map(|it| it.run);
+        let notes = Notes {
+            runs: runs.filter_map(|run| notes.remove_entry(&run)).collect(),
+            taken_back_from: prepared.taken_back_from(),
+        };
+        let error = match prepared.write() {
+            Ok(write) => shared
+                .store
+                .save_noted(write, &notes)
+                .err()
+                .map(|it| it.to_string()),
+            Err(error) => {
+                Fault::behind(error).inspect(|fault| shared.store.report(fault));
+                Some(error.to_string())
             }
-            state.saved(error.map(|it| it.to_string()));
+        };
+        let (is_saved, ends_run) = (error.is_none(), !prepared.outcomes().is_empty());
+        shared.update(|state| {
+            state.node.saved(prepared, is_saved);
+            state.saved(error);
         });
-        if let Save::Write(write, _) = &save {
-            let ends_run = write.iter().any(|it| matches!(it.0, Record::Outcome(_)));
+        if is_saved {
             shared.store.tidy(ends_run);
         }
     }

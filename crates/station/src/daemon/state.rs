@@ -449,7 +449,7 @@ impl State {
         if !self.saves.is_under_way() {
             let probes =
                 take(&mut self.chores.retries_save) && self.faults.of(Duty::Save).is_some();
-            let write = self.node.poll_write().map(|it| self.with_notes(it));
+            let write = self.poll_save();
             self.saves.begin(write.or(probes.then_some(Save::Probe)));
         }
         let is_over =

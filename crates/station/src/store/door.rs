@@ -5,7 +5,8 @@ use std::io::ErrorKind;
 use std::sync::{Arc, RwLock};
 use std::thread;
 
-use quiet_mesh_core::{Record, StoreError, log_version};
+use quiet_mesh_core::layout::{Lineage, Log};
+use quiet_mesh_core::{Record, StoreError};
 use quiet_mesh_upgrade::{Files, convert, is_older_store};
 
 use super::frame::{Key, PAGE, synced_by};
@@ -77,15 +78,27 @@ impl DiskStore {
     fn take_log(mut self, (mut seat, found): (Seat, Found)) -> Result<Self, StoreError> {
         let view = self.view.get_mut().expect(NO_PANIC);
         let writer = self.writer.get_mut().expect(NO_PANIC);
-        if let Found::Frames(log) = found
-            && log.get(OWNER).map_err(of_log)? == view.store.get(OWNER)?
-        {
+        if let Found::Frames(log) = found {
+            if log.get(OWNER).map_err(of_log)? != view.store.get(OWNER)? {
+                return Err(StoreError::Foreign(
+                    "another fleet than identity/own-entry".into(),
+                ));
+            }
             let [own, copy] = [&*log, &view.store].map(|it| it.get(Record::Log.key()));
             let (own, copy) = (own.map_err(of_log)?, copy?);
-            let version = |head: &Option<Vec<u8>>| head.as_deref().and_then(log_version);
+            let lineage =
+                |head: &Vec<u8>| Record::Log.decode::<(Lineage, Log)>(head).map(|it| it.0);
+            let [of_own, of_copy] = [&own, &copy].map(|it| it.as_ref().map(lineage).transpose());
+            // The core refuses another station's store by the log in it.
+            let is_later = match (of_own?, of_copy?) {
+                (Some(own), Some(copy)) => {
+                    own.station == copy.station && own.version() >= copy.version()
+                }
+                (own, _) => own.is_some(),
+            };
             if own == copy {
                 seat.tip = Some(log.tip);
-            } else if version(&own) >= version(&copy) {
+            } else if is_later {
                 view.log = Some(Tape::read(log.file.clone(), is_logged).map_err(of_log)?);
                 (writer.store.tip, seat.tip) = (None, Some(log.tip));
             }

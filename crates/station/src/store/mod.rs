@@ -58,7 +58,7 @@ struct Writer {
 }
 
 fn is_logged(kind: u8) -> bool {
-        let is_log = |record: Record| record.is_log() || matches!(record, Record::Key(_));
+    let is_log = |record: Record| record.is_log() || matches!(record, Record::Key(_));
     kind == OWNER.0 || Record::from_key((kind, 0)).is_some_and(is_log)
 }
 

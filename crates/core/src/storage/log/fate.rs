@@ -159,10 +159,25 @@ impl Inquiry {
         Ok(self.keeper.log.find_key(key, store)?.is_some())
     }
 
-    /// Whether the log has any input with the key that `receipt` is of.
-    pub fn knows_key_of(&self, receipt: &Receipt, store: &dyn Store) -> Result<bool, StoreError> {
-        let find = |hash| self.keeper.log.find(hash, store);
-        Ok(receipt.key.map_or(Ok(None), find)?.is_some())
+    /// What has become here of the key of another log's input, which has `receipt`. None if this log is
+    /// sure never to have had that key.
+    pub fn fate_of_key(
+        &self,
+        receipt: &Receipt,
+        store: &dyn Store,
+    ) -> Result<Option<Fate>, StoreError> {
+        let log = &self.keeper.log;
+        match receipt.key.map(|hash| log.find(hash, store)).transpose()? {
+            Some(Some((_, input))) => self
+                .of(&mut self.receipt_as_told(&input), Some(input.state), store)
+                .map(Some),
+            Some(None) if log.followed.is_some() && !log.is_within_horizon(receipt.since()) => {
+                Ok(None)
+            }
+            _ => Ok(Some(Fate::Unknown {
+                run: receipt.first_run,
+            })),
+        }
     }
 
     /// The first `most` of the dropped inputs that are not settled, from place `from` on.
@@ -264,7 +279,16 @@ impl Inquiry {
         let log = &self.keeper.log;
         let place = (receipt.number).map_or(Ok(None), |it| log.place_of_number(it, store))?;
         let known = match (place, receipt.key) {
-            (Some(place), _) => log.get(place, store)?,
+            (Some(place), _) => match log.get(place, store)? {
+                // Its key leads to its latest state.
+                Some(it)
+                    if it.state == State::Held
+                        && let Some(hash) = it.key.hash() =>
+                {
+                    log.find(hash, store)?.map(|it| it.1).or(Some(it))
+                }
+                other => other,
+            },
             // One that was first sent after this acknowledgement has taken a lost one's place.
             (None, Some(hash)) => (log.find(hash, store)?.map(|it| it.1))
                 .filter(|it| receipt.number.is_none() || it.since.run <= receipt.first_run),

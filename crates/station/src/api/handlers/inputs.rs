@@ -1,7 +1,7 @@
 //! Inputs, and what has become of them.
 
-use quiet_mesh_client::Dismissal;
-use quiet_mesh_core::{Fate, Input, Refusal, Tracked};
+use quiet_mesh_client::Settlement;
+use quiet_mesh_core::{Fate, Input, Refusal, Screened, Tracked};
 
 use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
@@ -24,6 +24,14 @@ impl Handlers {
             });
         }
         let input = self.read(|records| records.screen(input))?;
+        let response = self.offer(ticket, input).await?;
+        Ok(match has_key {
+            true => response.with_header(FATE_KEY, None),
+            false => response,
+        })
+    }
+
+    async fn offer(&self, ticket: u64, input: Screened) -> Answer {
         self.shared.update(|state| {
             let first_run = state.shut_out.as_ref().map(|it| it.first_run);
             let season = state.identity.fleet.season();
@@ -32,18 +40,26 @@ impl Handlers {
             let input = input.await_proof(|field| state.is_field_unproven(field));
             (state.node).submit_screened(ticket, input.shut_out_from(first_run));
         });
-        let response = self.saved(ticket).await?;
-        Ok(match has_key {
-            true => response.with_header(FATE_KEY, None),
-            false => response,
-        })
+        self.saved(ticket).await
     }
 
-    pub(super) async fn dismiss(&self, Dismissal { dismiss }: Dismissal) -> Answer {
-        let (ticket, numbers) = (self.new_ticket()?, dismiss.iter().filter_map(|it| it.number));
+    pub(super) async fn settle(&self, settlement: Settlement) -> Answer {
+        let ticket = self.new_ticket()?;
         self.check_store()?;
-        (self.shared).update(|state| state.node.settle_dropped(ticket, numbers.collect()));
-        self.saved(ticket).await
+        match settlement {
+            Settlement::Resend(id) => {
+                if let Some(dropped) = self.read(|records| records.listed(&[id]))?.pop() {
+                    self.offer(ticket, dropped.again()).await?;
+                }
+                Ok(Response::json(&self.status()))
+            }
+            Settlement::Dismiss(ids) => {
+                let listed = self.read(|records| records.listed(&ids))?;
+                let numbers = listed.iter().filter_map(|it| it.receipt.number).collect();
+                (self.shared).update(|state| state.node.settle_dropped(ticket, numbers));
+                self.saved(ticket).await
+            }
+        }
     }
 
     /// A station that is shut out says why, and may never have the time again.

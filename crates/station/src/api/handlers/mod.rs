@@ -85,7 +85,7 @@ impl Handlers {
             Call::Run(which, wait) => self.run(which, wait).await,
             Call::Fate(query) => self.fate(query).await,
             Call::Dropped(query) => Ok(Response::json(&self.read(|it| it.dropped(query.from))?)),
-            Call::Dismiss(dismissal) => self.dismiss(dismissal).await,
+            Call::Settle(settlement) => self.settle(settlement).await,
             Call::Order(order) => self.order(order).await,
             Call::OrderFate(id, wait) => {
                 let report = self.order_unless(id, OrderStatus::is_open, wait).await?;
@@ -248,23 +248,23 @@ impl Handlers {
                 let answer =
                     answer.map(|ack| Response::json(&ack).with_header(FATE_KEY, issued(&ack)));
                 self.reply(ticket, answer.map_err(|it| self.refused(it)));
-                return self.journal.borrow().dropped() != self.shared.lock().node.status().dropped;
+                self.journal.borrow().dropped() != self.shared.lock().node.status().dropped
             }
             Notice::Event(Event::DroppedSettled(ticket)) => {
                 self.reply(ticket, Ok(Response::json(&self.status())));
-                return true;
+                true
             }
             Notice::Reloaded(ticket, found) => {
                 let answer = found.map(|()| Response::json(&self.status()));
                 let refuse = |reason| Cause::BadEpoch.because(reason);
                 self.reply(ticket, answer.map_err(refuse));
-                return true;
+                true
             }
             Notice::WentBack(time) => {
                 self.journal.borrow_mut().go_back(time);
-                return true;
+                true
             }
-            Notice::Event(_) | Notice::Deadline | Notice::Changed => return true,
+            Notice::Event(_) | Notice::Deadline | Notice::Changed => true,
         }
     }
 
