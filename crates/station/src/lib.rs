@@ -1,7 +1,7 @@
 //! The Quiet Mesh station daemon, its store and its provisioning.
 //!
 //! [`provision`] makes a [`Folder`] for each station of a [`Roster`]. A [`Daemon`] runs in one such
-//! folder: it drives the core's `Node` from a radio, keeps its state in a [`RedbStore`], and
+//! folder: it drives the core's `Node` from a radio, keeps its state in a [`DiskStore`], and
 //! answers clients on a Unix socket.
 
 #![warn(missing_docs)]
@@ -14,7 +14,7 @@ mod folder;
 mod medium;
 mod store;
 
-pub use api::read_history;
+pub use api::{StoppedLog, read_history};
 pub use daemon::{Daemon, Stopper};
 pub use first_run::first_run_of_fleet;
 pub use fleet::{
@@ -25,5 +25,4 @@ pub use fleet::{
 };
 pub use folder::{Folder, sync_tree};
 pub use medium::SCRATCH_VARIABLE;
-pub use redb;
-pub use store::{FileVolume, RedbStore, Volume};
+pub use store::{Bytes, DiskStore, FileVolume, Volume};

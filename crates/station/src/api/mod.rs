@@ -23,6 +23,6 @@ mod stopped;
 mod turns;
 
 pub(crate) use server::Server;
-pub use stopped::read_history;
+pub use stopped::{StoppedLog, read_history};
 
 const OPENAPI: &str = include_str!("../../openapi.json");

@@ -1,6 +1,7 @@
 //! Inputs, and what has become of them.
 
-use quiet_mesh_core::{Fate, Input, Refusal, Run, Tracked};
+use quiet_mesh_client::Settlement;
+use quiet_mesh_core::{Fate, Input, Refusal, Screened, Tracked};
 
 use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
@@ -8,7 +9,7 @@ use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
 
 impl Handlers {
-    pub(super) async fn submit(&self, mut input: Input) -> Answer {
+    pub(super) async fn submit(&self, input: Input) -> Answer {
         let (ticket, has_key) = (self.new_ticket()?, input.key.is_some());
         self.check_store()?;
         // Otherwise each repeat would replace the one before it, and all would count.
@@ -22,11 +23,15 @@ impl Handlers {
                 false => Refusal::NoTimeLock.into(),
             });
         }
-        // A station that knows of its wrong clock has the keys that it took then, too.
-        if self.shared.lock().node.returns().is_empty() {
-            input.unanswered = input.unanswered.map(|run| self.unless_ahead(run));
-        }
         let input = self.read(|records| records.screen(input))?;
+        let response = self.offer(ticket, input).await?;
+        Ok(match has_key {
+            true => response.with_header(FATE_KEY, None),
+            false => response,
+        })
+    }
+
+    async fn offer(&self, ticket: u64, input: Screened) -> Answer {
         self.shared.update(|state| {
             let first_run = state.shut_out.as_ref().map(|it| it.first_run);
             let season = state.identity.fleet.season();
@@ -35,20 +40,25 @@ impl Handlers {
             let input = input.await_proof(|field| state.is_field_unproven(field));
             (state.node).submit_screened(ticket, input.shut_out_from(first_run));
         });
-        let response = self.saved(ticket).await?;
-        Ok(match has_key {
-            true => response.with_header(FATE_KEY, None),
-            false => response,
-        })
+        self.saved(ticket).await
     }
 
-    /// `run` was the next before an attempt that got no answer. If it is ahead, the clock was wrong
-    /// then, and the attempt may have come before any run.
-    fn unless_ahead(&self, run: Run) -> Run {
-        let now = self.shared.lock().node.status().time;
-        match now.is_some_and(|it| run > it.next_run()) {
-            true => 0,
-            false => run,
+    pub(super) async fn settle(&self, settlement: Settlement) -> Answer {
+        let ticket = self.new_ticket()?;
+        self.check_store()?;
+        match settlement {
+            Settlement::Resend(id) => {
+                if let Some(dropped) = self.read(|records| records.listed(&[id]))?.pop() {
+                    self.offer(ticket, dropped.again()).await?;
+                }
+                Ok(Response::json(&self.status()))
+            }
+            Settlement::Dismiss(ids) => {
+                let listed = self.read(|records| records.listed(&ids))?;
+                let numbers = listed.iter().filter_map(|it| it.receipt.number).collect();
+                (self.shared).update(|state| state.node.settle_dropped(ticket, numbers));
+                self.saved(ticket).await
+            }
         }
     }
 
@@ -71,13 +81,7 @@ impl Handlers {
         };
         match (query.receipt, query.first_run) {
             (Some(receipt), None) => {
-                let look = || {
-                    let mut receipt = receipt.clone();
-                    if receipt.number.is_none() {
-                        receipt.first_run = self.unless_ahead(receipt.first_run);
-                    }
-                    self.read(|records| records.track(receipt, key))
-                };
+                let look = || self.read(|records| records.track(receipt.clone(), key));
                 let has_news = |it: &Tracked| has_news(&it.fate) || it.receipt != receipt;
                 let tracked = self.watch(query.wait, look, has_news).await?;
                 if tracked.receipt.number.is_some() {
@@ -100,7 +104,7 @@ impl Handlers {
     /// A rollback that took only uncounted inputs shows in nothing but a client's question.
     fn note_fate(&self, fate: &Fate) {
         if let Fate::Lost { run } = *fate
-            && self.read(|records| records.has_voided(run)) == Ok(false)
+            && self.read(|records| records.has_dropped(run)) == Ok(false)
         {
             self.journal.borrow_mut().note_loss(run);
             self.publish();

@@ -1,0 +1,213 @@
+//! Opens a store: verifies it, has an older one converted, and takes one of the log's two copies whole.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::sync::{Arc, RwLock};
+use std::thread;
+
+use quiet_mesh_core::layout::{Lineage, Log};
+use quiet_mesh_core::{Record, StoreError};
+use quiet_mesh_upgrade::{Files, convert, is_older_store};
+
+use super::frame::{Key, PAGE, synced_by};
+use super::seat::{Seat, forget_folios};
+use super::tape::{Draft, Tape};
+use super::{
+    Bytes, DiskStore, Fault, FileVolume, NO_PANIC, OWNER, View, Volume, Writer, is_logged,
+};
+use crate::Folder;
+use crate::fleet::Identity;
+
+/// What lies under a file's name.
+enum Found {
+    Nothing,
+    Frames(Box<Tape>),
+    /// It has no whole write of this format.
+    Other(Arc<dyn Bytes>),
+}
+
+impl DiskStore {
+    /// Opens a store of fleet `fleet_id` that has no log beside it.
+    pub fn open(volume: impl Volume, fleet_id: &str) -> Result<Self, StoreError> {
+        let (seat, found) = find_store(volume)?;
+        Self::of(seat, found, fleet_id, |file| match file {
+            Some(_) => Err(no_store().into()),
+            None => Ok(Vec::new()),
+        })
+    }
+
+    /// Opens the store of the station in `folder`, of any format, with the log beside its `identity`.
+    pub(crate) fn open_in(
+        volume: impl Volume,
+        folder: &Folder,
+        identity: &Identity,
+    ) -> Result<Self, StoreError> {
+        let (store, log) = thread::scope(|scope| {
+            let log = scope.spawn(|| find_log(FileVolume(folder.log())));
+            (find_store(volume), log.join().expect(NO_PANIC))
+        });
+        let ((seat, found), (log_seat, log)) = (store?, log?);
+        let store = Self::of(seat, found, identity.fleet_id(), |file| {
+            let is_older = |file| start_of(file).map(|it| is_older_store(&it));
+            if file.map(is_older).transpose()? == Some(false) {
+                return Err(no_store().into());
+            }
+            let own_entry = match &log {
+                Found::Other(file) => Some(whole(&**file).map_err(of_log)?),
+                _ => None,
+            };
+            let files = Files {
+                store: file.map(whole).transpose()?,
+                own_entry,
+                taken_keys: read_taken_keys(folder)?,
+            };
+            let converted = convert(files, identity.fleet_id(), &identity.fleet, identity.id());
+            converted.map_err(|error| {
+                (error.downcast()).unwrap_or_else(|it| Fault::Damaged(format!("{it:#}")).into())
+            })
+        })?;
+        store.writer().outdated = folder.taken_keys().into();
+        store.take_log((log_seat, log))
+    }
+
+    /// Keeps a second copy of the log on `volume`, and goes by the later of the two.
+    pub fn with_log(self, volume: impl Volume) -> Result<Self, StoreError> {
+        self.take_log(find_log(volume)?)
+    }
+
+    fn take_log(mut self, (mut seat, found): (Seat, Found)) -> Result<Self, StoreError> {
+        let view = self.view.get_mut().expect(NO_PANIC);
+        let writer = self.writer.get_mut().expect(NO_PANIC);
+        if let Found::Frames(log) = found {
+            if log.get(OWNER).map_err(of_log)? != view.store.get(OWNER)? {
+                return Err(StoreError::Foreign(
+                    "another fleet than identity/own-entry".into(),
+                ));
+            }
+            let [own, copy] = [&*log, &view.store].map(|it| it.get(Record::Log.key()));
+            let (own, copy) = (own.map_err(of_log)?, copy?);
+            let lineage =
+                |head: &Vec<u8>| Record::Log.decode::<(Lineage, Log)>(head).map(|it| it.0);
+            let [of_own, of_copy] = [&own, &copy].map(|it| it.as_ref().map(lineage).transpose());
+            // The core refuses another station's store by the log in it.
+            let is_later = match (of_own?, of_copy?) {
+                (Some(own), Some(copy)) => {
+                    own.station == copy.station && own.version() >= copy.version()
+                }
+                (own, _) => own.is_some(),
+            };
+            if own == copy {
+                seat.tip = Some(log.tip);
+            } else if is_later {
+                view.log = Some(Tape::read(log.file.clone(), is_logged).map_err(of_log)?);
+                (writer.store.tip, seat.tip) = (None, Some(log.tip));
+            }
+            forget_folios(&*log.file);
+        }
+        writer.log = Some(seat);
+        Ok(self)
+    }
+
+    /// If no store of this format was `found`, it has the records that `otherwise` makes of any file.
+    fn of(
+        mut seat: Seat,
+        found: Found,
+        fleet_id: &str,
+        otherwise: impl FnOnce(Option<&dyn Bytes>) -> Result<Vec<(Key, Vec<u8>)>, StoreError>,
+    ) -> Result<Self, StoreError> {
+        let store = match found {
+            Found::Frames(tape) => {
+                seat.tip = Some(tape.tip);
+                *tape
+            }
+            Found::Other(file) => in_memory(otherwise(Some(&*file))?, fleet_id)?,
+            Found::Nothing => in_memory(otherwise(None)?, fleet_id)?,
+        };
+        if store.get(OWNER)?.as_deref() != Some(fleet_id.as_bytes()) {
+            return Err(StoreError::Foreign("another fleet".into()));
+        }
+        let writer = Writer {
+            store: seat,
+            log: None,
+            outdated: Vec::new(),
+        };
+        Ok(DiskStore {
+            view: View { store, log: None }.into(),
+            writer: writer.into(),
+            condemned: Default::default(),
+            log_error: Default::default(),
+        })
+    }
+}
+
+/// Also tells how far its head says that it was synced.
+fn find(volume: impl Volume, wanted: fn(u8) -> bool) -> Result<(Seat, Found, Option<u64>), Fault> {
+    let (seat, file) = Seat::open(volume)?;
+    let Some(file) = file else {
+        return Ok((seat, Found::Nothing, None));
+    };
+    // In this order, since a station may be adding to it.
+    let synced = synced_by(&start_of(&*file)?);
+    let tape = Tape::read(file, wanted)?;
+    forget_folios(&*tape.file);
+    let found = match tape.get(OWNER)? {
+        Some(_) => Found::Frames(tape.into()),
+        None => Found::Other(tape.file),
+    };
+    Ok((seat, found, synced))
+}
+
+fn find_store(volume: impl Volume) -> Result<(Seat, Found), Fault> {
+    match find(volume, |_| true)? {
+        (_, Found::Frames(tape), synced) if synced > Some(tape.tip.end) => {
+            Err(Fault::Damaged(format!("at byte {}", tape.tip.end)))
+        }
+        (seat, found, _) => Ok((seat, found)),
+    }
+}
+
+/// A damaged log counts as far as it is sound, as an old one would. The store has the rest.
+fn find_log(volume: impl Volume) -> Result<(Seat, Found), Fault> {
+    let is_compared = |kind| kind == OWNER.0 || kind == Record::Log.key().0;
+    let (seat, found, _) = find(volume, is_compared).map_err(of_log)?;
+    Ok((seat, found))
+}
+
+/// A store with these records, which is on no disk yet.
+fn in_memory(records: Vec<(Key, Vec<u8>)>, fleet_id: &str) -> Result<Tape, Fault> {
+    let mut draft = Draft::new(Arc::new(RwLock::new(Vec::new())));
+    let mut records = records.into_iter().chain([(OWNER, fleet_id.into())]);
+    records.try_for_each(|(key, value)| draft.push(key, &value))?;
+    Tape::read(draft.finish()?.0, |_| true)
+}
+
+fn of_log(fault: Fault) -> Fault {
+    let (Fault::Disk(why) | Fault::Damaged(why)) = fault else {
+        return fault;
+    };
+    Fault::Disk(format!("identity/own-entry cannot be read: {why}"))
+}
+
+fn no_store() -> Fault {
+    Fault::Damaged("it has no whole write".into())
+}
+
+fn start_of(file: &dyn Bytes) -> Result<Vec<u8>, Fault> {
+    let mut bytes = vec![0; file.len()?.min(2 * PAGE) as usize];
+    file.read(0, &mut bytes)?;
+    Ok(bytes)
+}
+
+fn whole(file: &dyn Bytes) -> Result<Vec<u8>, Fault> {
+    let mut bytes = vec![0; file.len()? as usize];
+    file.read(0, &mut bytes)?;
+    Ok(bytes)
+}
+
+fn read_taken_keys(folder: &Folder) -> Result<Vec<Vec<u8>>, Fault> {
+    let read = |path| match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        read => read.map_err(|error| Fault::Disk(format!("{path:?} cannot be read: {error}"))),
+    };
+    folder.taken_keys().into_iter().map(read).collect()
+}
