@@ -132,7 +132,7 @@ impl Account {
         log.adopt(fleet.fields());
         let (head, is_first) = (
             head.unwrap_or_default(),
-            !has_run && lineage.saved_at.is_none(),
+            !has_run && lineage.saved_at.is_none() && log.joined == 0,
         );
         let mut keeper = Keeper::new(fleet.clone(), id, log, salt, is_first);
         keeper.was_put_back = head.version != lineage.version();
@@ -211,7 +211,7 @@ impl Account {
         };
         let committed = self.saver.head.committed.filter(|_| self.caveat.is_none());
         let mut entry = Entry {
-            claim: keeper.claim(run, committed),
+            claim: keeper.claim(run, &self.book, committed),
             committed,
             book: self.book.edition(fleet),
             caveat: self.caveat,

@@ -35,12 +35,11 @@ pub(crate) struct Basis {
     pub earlier: Option<EarlierClaims>,
 }
 
-/// Those of another start, in the `runs` that end `age` runs before this one.
+/// Those of another start since that commit. The last was `age` runs before this one, which is not 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct EarlierClaims {
     pub salt: Salt,
     pub age: u8,
-    pub runs: u8,
 }
 
 /// As many of `runs` as a claim can name.
@@ -52,7 +51,7 @@ impl Claim {
     /// Whether the same start wrote `row`, as this claim in `run` says.
     pub fn has_written(&self, run: Run, row: Name) -> bool {
         let runs = self.basis.map_or(0, |it| it.claimed);
-        is_among(row, self.salt, run, runs)
+        row.salt.is_of(self.salt) && row.run >= Some(run.saturating_sub(runs.into()))
     }
 
     /// Whether its log has `row`, given the last run that it has `committed`. Only then may its values
@@ -63,10 +62,8 @@ impl Claim {
         };
         let (commits, written) = (count(committed), count(row.run));
         let is_owners = row.salt.is_none() && row.term <= commits;
-        let is_earlier = |it: EarlierClaims| {
-            let end = (run + 1).saturating_sub(it.age.into());
-            is_among(row, it.salt, end, it.runs)
-        };
+        let is_earlier =
+            |it: EarlierClaims| row.salt.is_of(it.salt) && written + Run::from(it.age) <= run + 1;
         written <= commits + Run::from(basis.owned) * Run::from(is_owners)
             || self.has_written(run, row)
             || basis.earlier.is_some_and(is_earlier)
@@ -77,22 +74,23 @@ impl Claim {
         let has = [self.basis.is_some(), self.is_newcomer, self.is_first()];
         let flags = (0..).zip(has).map(|(bit, it)| u64::from(it) << bit).sum();
         let runs = self.basis.into_iter().flat_map(|it| {
-            let earlier = it.earlier.map_or(0, |it| it.runs);
-            [it.owned, it.claimed, earlier].map(|runs| (runs.into(), RUNS_BITS))
+            let age = it.earlier.map_or(0, |it| it.age);
+            [it.owned, it.claimed, age].map(|runs| (runs.into(), RUNS_BITS))
         });
-        let earlier = (self.basis.and_then(|it| it.earlier).into_iter())
-            .flat_map(|it| [(it.age.into(), RUNS_BITS), (it.salt.into(), Salt::BITS)]);
-        [(flags, FLAG_BITS)].into_iter().chain(runs).chain(earlier)
+        [(flags, FLAG_BITS)].into_iter().chain(runs)
+    }
+
+    fn earlier_salt(&self) -> Option<Salt> {
+        Some(self.basis?.earlier?.salt)
     }
 
     fn of_numbers(salt: Salt, mut take: impl FnMut(u32) -> u64) -> Self {
         let flags = take(FLAG_BITS);
         let basis = (flags & 1 != 0).then(|| {
-            let [owned, claimed, runs] = [(); 3].map(|()| take(RUNS_BITS) as u8);
-            let earlier = (runs > 0).then(|| EarlierClaims {
-                age: take(RUNS_BITS) as u8,
+            let [owned, claimed, age] = [(); 3].map(|()| take(RUNS_BITS) as u8);
+            let earlier = (age > 0).then(|| EarlierClaims {
                 salt: take(Salt::BITS) as Salt,
-                runs,
+                age,
             });
             Basis {
                 is_first: flags & 4 != 0,
@@ -114,24 +112,29 @@ impl Claim {
 
     pub fn bits(&self) -> u32 {
         let lens = self.numbers().map(|(it, bits)| number_len(it, bits));
-        Salt::BITS + lens.sum::<u32>()
+        lens.sum::<u32>() + Salt::BITS * (1 + u32::from(self.earlier_salt().is_some()))
     }
 
     pub fn write(&self, bits: &mut BitWriter<'_>) {
         bits.put(self.salt.into(), Salt::BITS);
         (self.numbers()).for_each(|(it, width)| bits.put_number(it, width));
+        (self.earlier_salt()).inspect(|&it| bits.put(it.into(), Salt::BITS));
     }
 
     pub fn read(bits: &mut BitReader<'_>) -> Self {
         let salt = bits.take(Salt::BITS) as Salt;
-        Claim::of_numbers(salt, |width| bits.take_number(width))
+        Claim::of_numbers(salt, |width| match width {
+            Salt::BITS => bits.take(width),
+            _ => bits.take_number(width),
+        })
     }
 
     /// The claim at fixed widths, for a table of numbers. It is not 0.
     pub fn to_word(self) -> u64 {
         let start = (1 | u64::from(self.salt) << 1, 1 + Salt::BITS);
         let add = |(word, at), (number, bits)| (word | number << at, at + bits);
-        self.numbers().fold(start, add).0
+        let earlier = self.earlier_salt().map(|it| (it.into(), Salt::BITS));
+        self.numbers().chain(earlier).fold(start, add).0
     }
 
     pub fn from_word(word: u64) -> Option<Self> {
@@ -143,10 +146,4 @@ impl Claim {
         };
         (word != 0).then(|| Claim::of_numbers((word >> 1) as Salt, take))
     }
-}
-
-/// Whether a claim with `salt` wrote `row` in one of the `runs` before `end`.
-fn is_among(row: Name, salt: Salt, end: Run, runs: u8) -> bool {
-    let range = end.saturating_sub(runs.into())..end;
-    row.salt.is_of(salt) && row.run.is_some_and(|it| range.contains(&it))
 }

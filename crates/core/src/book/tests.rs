@@ -214,8 +214,7 @@ fn any_entry_reads_back_within_its_bound() {
         let runs = |index| number(index, 6) as u8;
         let earlier = (runs(20) > 0).then(|| EarlierClaims {
             salt: number(21, 16) as u16,
-            age: runs(22),
-            runs: runs(20),
+            age: runs(20),
         });
         let basis = (seed % 3 > 0).then(|| Basis {
             is_first: seed % 7 == 0,

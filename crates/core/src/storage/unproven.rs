@@ -46,11 +46,12 @@ impl Unproven {
     }
 
     /// A motion that the station saved for its vote, if it stopped before that run's end. Only the
-    /// fleet of the motion's epoch can tell its result.
+    /// fleet of the motion's epoch can tell its result, and only with the runs that it adopted.
     pub fn interrupted(fleet: &Fleet, store: &dyn Store) -> Result<Option<Motion>, StoreError> {
-        Ok(match load::<(Vec<Field>, Kept)>(store, Record::Book)? {
-            Some((_, Kept::Motion(mut motion))) if motion.epoch() == fleet.epoch() => {
-                motion.book.adopted_runs = load(store, Record::Adopted)?.unwrap_or_default();
+        let kept = load::<(Vec<Field>, Kept)>(store, Record::Book)?;
+        Ok(match kept.zip(load(store, Record::Adopted)?) {
+            Some(((_, Kept::Motion(mut motion)), runs)) if motion.epoch() == fleet.epoch() => {
+                motion.book.adopted_runs = runs;
                 Some(motion)
             }
             _ => None,

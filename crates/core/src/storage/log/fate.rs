@@ -130,6 +130,10 @@ impl Keeper {
         receipt.set_since(input.since);
         if input.state == State::Held {
             self.mark_as_held(&mut receipt);
+            // The row's writer held it too, and may stay the last to have written.
+            if Some(input.due) <= self.log.row.run {
+                receipt.marks.insert(self.log.row.term, true);
+            }
         }
         receipt
     }
@@ -169,7 +173,11 @@ impl Inquiry {
         let log = &self.keeper.log;
         match receipt.key.map(|hash| log.find(hash, store)).transpose()? {
             Some(Some((_, input))) => self
-                .of(&mut self.receipt_as_told(&input), Some(input.state), store)
+                .of(
+                    &mut self.receipt_as_told(&input),
+                    Some((input.state, input.due)),
+                    store,
+                )
                 .map(Some),
             Some(None) if log.followed.is_some() && !log.is_within_horizon(receipt.since()) => {
                 Ok(None)
@@ -249,7 +257,7 @@ impl Inquiry {
         known
             .iter()
             .for_each(|it| receipt = self.receipt_as_told(it));
-        self.of(&mut receipt, known.map(|it| it.state), store)
+        self.of(&mut receipt, known.map(|it| (it.state, it.due)), store)
     }
 
     /// The fate of the input that has `receipt` and `key`.
@@ -259,23 +267,18 @@ impl Inquiry {
         key: Option<&str>,
         store: &dyn Store,
     ) -> Result<Tracked, StoreError> {
-        let asked = receipt.clone();
         receipt.key = receipt.key.or(key.map(hash_key));
         let state = self.look_up(&mut receipt, store)?;
         let fate = self.of(&mut receipt, state, store)?;
-        // A process that has slept does not know what its term has taken since.
-        if self.is_stale {
-            receipt = asked;
-        }
         Ok(Tracked { fate, receipt })
     }
 
-    /// The state of the input with `receipt`, if the log has it. The receipt is brought up to date.
+    /// The state of the input with `receipt` and the run that it is due in, if the log has it. The receipt is brought up to date.
     fn look_up(
         &self,
         receipt: &mut Receipt,
         store: &dyn Store,
-    ) -> Result<Option<State>, StoreError> {
+    ) -> Result<Option<(State, Run)>, StoreError> {
         let log = &self.keeper.log;
         let place = (receipt.number).map_or(Ok(None), |it| log.place_of_number(it, store))?;
         let known = match (place, receipt.key) {
@@ -289,18 +292,23 @@ impl Inquiry {
                 }
                 other => other,
             },
-            // One that was first sent after this acknowledgement has taken a lost one's place.
+            // One that was first sent after this one's last sending has taken its place.
             (None, Some(hash)) => (log.find(hash, store)?.map(|it| it.1))
-                .filter(|it| receipt.number.is_none() || it.since.run <= receipt.first_run),
+                .filter(|it| receipt.number.is_none() || it.since.run <= receipt.last().run),
             (None, None) => None,
         };
-        if let Some(input) = known {
-            *receipt = self.keeper.receipt(&input, receipt.clone());
-            return Ok(Some(input.state));
+        match known {
+            Some(it) if place.is_some() || it.told >= receipt.since().run => {
+                *receipt = self.keeper.receipt(&it, receipt.clone());
+                return Ok(Some((it.state, it.due)));
+            }
+            // An earlier attempt leaves the receipt as it is, and speaks for it only while it is held.
+            Some(it) if it.state == State::Held => return Ok(Some((it.state, it.due))),
+            _ => {}
         }
         // Only a held input's record expires.
         if place.is_some() && !self.is_in_gap(receipt.first_run) {
-            return Ok(Some(State::Held));
+            return Ok(Some((State::Held, receipt.first_run)));
         }
         // A run that is still ahead came from a wrong clock, and could have been any.
         if let Some(next_run) = self.next_run.filter(|&it| receipt.last().run > it) {
@@ -327,13 +335,13 @@ impl Inquiry {
     fn of(
         &self,
         receipt: &mut Receipt,
-        state: Option<State>,
+        state: Option<(State, Run)>,
         store: &dyn Store,
     ) -> Result<Fate, StoreError> {
         let (log, first_run) = (&self.keeper.log, receipt.first_run);
         match state {
-            Some(State::Held) => return self.of_held(first_run, store),
-            Some(State::Dropped { run, is_void, .. }) if is_void && run < self.open_run => {
+            Some((State::Held, due)) => return self.of_held(due, store),
+            Some((State::Dropped { run, is_void, .. }, _)) if is_void && run < self.open_run => {
                 self.mark_as_lacking(receipt);
                 return Ok(Fate::Lost { run });
             }
@@ -374,7 +382,10 @@ impl Inquiry {
     }
 
     fn mark_as_lacking(&self, receipt: &mut Receipt) {
-        if let Standing::Owner(term) = self.keeper.standing {
+        // A process that has slept does not know what its term has taken since.
+        if let Standing::Owner(term) = self.keeper.standing
+            && !self.is_stale
+        {
             receipt.marks.insert(term, false);
         }
     }

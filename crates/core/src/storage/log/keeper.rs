@@ -9,7 +9,7 @@ use super::follow::Sight;
 use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
 use crate::book::claim::{Basis, Claim, EarlierClaims, Salt, named};
-use crate::book::count;
+use crate::book::{Book, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
 use crate::{Fleet, InputNumber, Outcome, Recovery, Run, StationId, StoreError, Time};
@@ -33,7 +33,8 @@ pub(crate) struct Keeper {
 pub(crate) enum Standing {
     /// It owns the row in this term, as far as its last commit shows.
     Owner(Run),
-    /// It has claimed the row from the run after `since`. A folder's first start, before any run, `is_first`.
+    /// It has claimed the row from the run after `since`. The first start of the fleet's first hardware,
+    /// before any run, `is_first`.
     Claimant {
         salt: Salt,
         since: Option<Run>,
@@ -141,8 +142,8 @@ impl Keeper {
         is_logged.then_some(self.log.entry)
     }
 
-    /// Its claim in `run`, for an entry that names the run that it has `committed`.
-    pub fn claim(&self, run: Run, committed: Option<Run>) -> Option<Claim> {
+    /// Its claim in `run`, for an entry that names `book` and the run that it has `committed`.
+    pub fn claim(&self, run: Run, book: &Book, committed: Option<Run>) -> Option<Claim> {
         let Standing::Claimant { salt, is_first, .. } = self.standing else {
             return None;
         };
@@ -151,14 +152,23 @@ impl Keeper {
             .iter()
             .rfind(|it| matches!(it.writer, Writer::Term(_)));
         let own = stints.iter().find(|it| it.writer == Writer::Claim(salt));
-        let earlier = stints.iter().rev().find_map(|it| match it.writer {
-            Writer::Claim(other) if other != salt => Some(EarlierClaims {
-                salt: other,
-                age: Some(named(run - it.last)).filter(|&age| Run::from(age) == run - it.last)?,
-                runs: named(it.last + 1 - it.first),
-            }),
-            _ => None,
-        });
+        // There is room for one earlier start: the last that may have been counted, for all the book says.
+        // A log that has no commit to begin from names none, or it would match any claim with that salt.
+        let row = book.row(self.id).name;
+        let may_count = |it: &&Stint| Some(it.last) > book.run() || it.wrote(row);
+        let mut earlier = stints
+            .iter()
+            .filter(may_count)
+            .filter_map(|it| match it.writer {
+                Writer::Claim(other) if other != salt => Some((other, run - it.last)),
+                _ => None,
+            });
+        let earlier = (earlier.next_back())
+            .filter(|it| Run::from(named(it.1)) == it.1 && (committed.is_some() || self.log.is_new))
+            .map(|(salt, age)| EarlierClaims {
+                salt,
+                age: named(age),
+            });
         let basis = Basis {
             is_first,
             owned: named(owned.map_or(0, |it| (it.last + 1).saturating_sub(commits))),
@@ -186,12 +196,20 @@ impl Keeper {
     ) -> Result<(), StoreError> {
         match step {
             Step::Wake { time, is_first } => {
-                self.sole_from = if is_first { 0 } else { time.next_run() + 1 };
-                self.log.is_new |= is_first;
-                // Marks that a first start has given stay true.
-                if !is_first {
-                    self.claim_after(time.run(), false);
+                match &mut self.standing {
+                    _ if is_first => self.log.is_new = true,
+                    // The salt is fresh at the first reading, and receipts may have it already.
+                    Standing::Claimant {
+                        since,
+                        is_first: false,
+                        ..
+                    } if self.sole_from == Run::MAX => {
+                        *since = time.run();
+                        self.end_session(time.next_run());
+                    }
+                    _ => self.claim_after(time.run(), false),
                 }
+                self.sole_from = if is_first { 0 } else { time.next_run() + 1 };
             }
             Step::Adopt(fleet, salt) => {
                 self.log.adopt(fleet.fields());

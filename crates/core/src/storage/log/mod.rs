@@ -163,6 +163,15 @@ pub struct Gap {
 }
 
 impl Stint {
+    pub(crate) fn wrote(&self, row: Name) -> bool {
+        self.has_run(row.run)
+            && match self.writer {
+                // Any other owner in these runs would have a later term.
+                Writer::Term(term) => row.salt.is_none() && row.term <= term,
+                Writer::Claim(salt) => row.salt.is_of(salt),
+            }
+    }
+
     pub(crate) fn has_run(&self, run: Option<Run>) -> bool {
         (Some(self.first)..=Some(self.last)).contains(&run)
     }
@@ -172,12 +181,7 @@ impl Log {
     /// Whether its totals go on from the row with this name. An earlier row than its own comes back only
     /// if every store is put back, and the log then stays as it is.
     pub(crate) fn has(&self, row: Name) -> bool {
-        let wrote = |it: &Stint| match it.writer {
-            // Any other owner in these runs would have a later term.
-            Writer::Term(term) => row.salt.is_none() && row.term <= term,
-            Writer::Claim(salt) => row.salt.is_of(salt),
-        };
-        row.run <= self.row.run || (self.stints.iter()).any(|it| it.has_run(row.run) && wrote(it))
+        row.run <= self.row.run || self.stints.iter().any(|it| it.wrote(row))
     }
 
     pub(crate) fn is_within_horizon(&self, since: Stamp) -> bool {

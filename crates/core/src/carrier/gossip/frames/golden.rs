@@ -62,9 +62,18 @@ fn table(lag: u32) -> Table {
     let members = members.map(|id| (id, [lag, u32::from(id % 23), 0]));
     let mut table = Table::of_census(STATIONS, RUN, members.chain([(1, [3, u32::MAX, 100])]));
     for (id, lags, salt) in [(2, [70, 0], 0), (3, [0, 2], 0x1234), (799, [5, 4], 0xFFFF)] {
-        let earlier = Some(EarlierClaims { salt, age: 2, runs: 1 }).filter(|_| id == 799);
-        let basis = Some(Basis { owned: 1, earlier, ..Basis::default() }).filter(|_| id > 2);
-        let claim = Claim { salt, is_newcomer: id == 2, basis };
+        let earlier = Some(EarlierClaims { salt, age: 2 }).filter(|_| id == 799);
+        let basis = Some(Basis {
+            owned: 1,
+            earlier,
+            ..Basis::default()
+        })
+        .filter(|_| id > 2);
+        let claim = Claim {
+            salt,
+            is_newcomer: id == 2,
+            basis,
+        };
         let claim = Entry::of_lags(RUN, lags, Some(claim), Values::default());
         table.put(id, claim.unwrap());
     }
