@@ -78,7 +78,7 @@ pub use schedule::draws::Draws;
 pub use schedule::plan::Plan;
 pub use schedule::radio_use::{FleetUse, RadioUse};
 pub use schedule::{FleetPlanner, Planner, aloha_share};
-pub use storage::lineage::{LogVersion, log_version};
+pub use storage::lineage::LogVersion;
 pub use storage::log::Stamp;
 pub use storage::log::fate::{Dropped, Fate, Inquiry, Tracked};
 pub use storage::log::input::{Ack, Change, Input, Refusal};

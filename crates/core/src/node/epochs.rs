@@ -87,6 +87,7 @@ impl Node {
             worked: _,
             unproven: _,
             ended_before_boot: _,
+            may_have_lost_commit: _,
             after_write: _,
             unpublished: _,
             events: _,
@@ -145,6 +146,7 @@ impl Node {
             // No clock moves these.
             id: _,
             unproven: _,
+            may_have_lost_commit: _,
             after_write: _,
             events: _,
         } = self;

@@ -65,6 +65,9 @@ pub struct Node {
     unproven: Unproven,
     /// The run of the last write before this start, if that had saved its outcome.
     ended_before_boot: Option<Run>,
+    /// Whether an earlier start, whose store is lost, may have committed the run that is under way at this
+    /// one. An upgrade may have made that run longer.
+    may_have_lost_commit: bool,
     /// What follows from the write that [`poll_write`](Self::poll_write) has given out.
     after_write: Option<Box<After>>,
     /// Saved, and waiting for their deadline.
@@ -80,6 +83,7 @@ impl Hash for Node {
         (&self.account, self.playing, &self.unpublished).hash(state);
         (self.motion_saved == self.playing).hash(state);
         (self.playing.is_some_and(|run| self.is_vote_overdue(run))).hash(state);
+        self.may_have_lost_commit.hash(state);
         (self.ended_before_boot.filter(|_| self.now.is_none())).hash(state);
         if let Some(carrier) = self.active() {
             carrier.fingerprint(state);
@@ -113,6 +117,7 @@ impl Node {
             worked: None,
             unproven: Unproven::load(store)?,
             ended_before_boot: None,
+            may_have_lost_commit: has_run,
             after_write: None,
             unpublished: VecDeque::new(),
             events: VecDeque::new(),

@@ -24,6 +24,10 @@ impl Node {
         }
         // An earlier start may have entered this run, voted in it, or saved its outcome.
         let under_way_at_boot = before.is_none();
+        let log = &self.account.saver.keeper.log;
+        let is_blank = log.followed.is_none() && log.stints.is_empty();
+        self.may_have_lost_commit &=
+            under_way_at_boot && slot > 0 && (is_blank || log.followed == Some(run));
         // The slot alone cannot tell, since an upgrade may change the length of a run.
         let may_have_outcome = self.ended_before_boot == Some(run)
             || under_way_at_boot && slot >= self.fleet.timing().guard_slot;
@@ -104,7 +108,7 @@ impl Node {
             }
             None => (motion.iter()).for_each(|it| self.hold_unproven(it, decision.as_ref())),
         }
-        if !self.fleet.is_rover(self.id) {
+        if !self.fleet.is_rover(self.id) || self.may_have_lost_commit && decided.is_none() {
             return;
         }
         let has_failed = decided.as_ref().is_some_and(|it| it.decision.is_none());

@@ -9,6 +9,7 @@ use crate::book::count;
 use crate::book::orders::Moment;
 use crate::storage::log::Log;
 use crate::storage::outbox::MAX_WAITING;
+use crate::storage::store::load;
 use crate::{MemoryStore, OrderId, Record, Run, StationId, Time};
 
 /// The value of [`Record::Head`].
@@ -71,6 +72,12 @@ impl Lineage {
         }
     }
 
+    /// A start takes the copy of its `log` that ranks higher: the later one, unless that has no input and
+    /// has seen no book.
+    pub fn rank(&self, log: &Log) -> (bool, LogVersion) {
+        (log.len > 0 || self.newest_book.is_some(), self.version())
+    }
+
     /// Takes the run of the keys at a start, unless the last write was on a clock beyond them.
     pub(crate) fn note_keys(&mut self, run: Run) {
         if self.saved_at.and_then(Time::run) <= Some(run) {
@@ -105,12 +112,6 @@ impl Lineage {
     }
 }
 
-/// The version in the bytes of a [`Record::Log`]. None if they are damaged.
-pub fn log_version(bytes: &[u8]) -> Option<LogVersion> {
-    let (lineage, _): (Lineage, Log) = Record::Log.decode(bytes).ok()?;
-    Some(lineage.version())
-}
-
 impl MemoryStore {
     /// The copy of its log that a station keeps beside its identity.
     pub fn log(&self) -> MemoryStore {
@@ -119,10 +120,13 @@ impl MemoryStore {
         copy
     }
 
-    /// Takes the log in `other` whole if that is the later, as a start does.
+    /// Takes the log in `other` whole if that [ranks](Lineage::rank) higher, as a start does.
     pub fn take_log(&mut self, other: &MemoryStore) {
-        let version = |it: &MemoryStore| log_version(it.0.get(&Record::Log)?);
-        if version(other) > version(self) {
+        let rank = |it: &MemoryStore| {
+            let (lineage, log): (Lineage, Log) = load(it, Record::Log).ok()??;
+            Some(lineage.rank(&log))
+        };
+        if rank(other) > rank(self) {
             self.0.retain(|&record, _| !is_of_log(record));
             self.0.extend(other.log().0);
         }

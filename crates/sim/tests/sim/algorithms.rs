@@ -82,8 +82,8 @@ fn a_coordinator_that_was_deposed_while_it_was_away_has_no_claim() {
 }
 
 #[test]
-fn a_rover_that_sleeps_through_two_runs_recovers_wherever_it_wakes() {
-    for (runs, slot, recovers) in [(1, None, false), (2, None, true), (2, Some(1), true)] {
+fn a_rover_that_sleeps_through_a_run_claims_wherever_it_wakes() {
+    for (runs, slot, recovers) in [(0, Some(1), false), (1, None, true), (1, Some(1), true)] {
         let mut sim = fleet_of("census");
         play(&mut sim);
         sim.pause(3);
@@ -179,6 +179,7 @@ fn a_restarted_fleet_recovers_though_its_algorithm_panics_without_members() {
     let mut sim = fleet_of("census ratio");
     sim.submit(1, 0, &Input::add(3));
     play(&mut sim);
+    (0..STATIONS).for_each(|id| sim[id].store = sim[id].store.log());
     restart_all(&mut sim);
     let run = sim.play_run(&mut ());
     assert!(sim[0].events.contains(&Event::AlgorithmFailed(run)));

@@ -87,7 +87,7 @@ fn a_run_that_one_rover_committed_stands_though_that_rover_goes_away() {
 }
 
 #[test]
-fn after_the_whole_fleet_restarts_all_commit_the_first_run_and_count_in_the_second() {
+fn after_the_whole_fleet_restarts_the_first_run_counts_every_sound_disk() {
     on_every_schedule(|sim| {
         // Some have missed the last run, and some have lost their disks.
         (0..ROVERS).step_by(5).for_each(|id| sim.crash(id));
@@ -97,7 +97,7 @@ fn after_the_whole_fleet_restarts_all_commit_the_first_run_and_count_in_the_seco
         (sim[2].store, sim[3].store) = (MemoryStore::default(), MemoryStore::default());
         (0..ROVERS).for_each(|id| sim.restart(id).unwrap());
         let claims = play(sim);
-        assert_eq!([&claims["count"], &claims["season_sum"]], [0, 4001]);
+        assert_eq!([&claims["count"], &claims["season_sum"]], [38, 4001]);
         let census = play(sim);
         assert_eq!([&census["count"], &census["sum"]], [40, 4001]);
         assert_eq!(census["sites"].as_object().unwrap().len(), 40);

@@ -403,7 +403,8 @@ fn runs_to_recover(scenario: &Scenario, tally_bits: u32) -> Run {
         sim.submit(id, 0, &Input::new("priority", priority));
         u64::from(tally)
     }));
-    sim.play_run(&mut ());
+    // After the second, no row has a salt.
+    (0..2).for_each(|_| _ = sim.play_run(&mut ()));
     for &id in &rovers {
         sim.crash(id);
         if id % 7 == 0 {

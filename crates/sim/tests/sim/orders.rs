@@ -27,8 +27,7 @@ fn after_many_orders_a_rover_that_missed_a_run_commits_the_next() {
     play_without(&mut sim, 0..1);
     play(&mut sim);
     commit_alone(&mut sim, 20);
-    assert_eq!(play(&mut sim)["count"], 1);
-    assert_eq!(play(&mut sim)["count"], 40);
+    (0..2).for_each(|_| assert_eq!(play(&mut sim)["count"], 40));
 }
 
 #[test]

@@ -86,13 +86,12 @@ impl DiskStore {
             }
             let [own, copy] = [&*log, &view.store].map(|it| it.get(Record::Log.key()));
             let (own, copy) = (own.map_err(of_log)?, copy?);
-            let lineage =
-                |head: &Vec<u8>| Record::Log.decode::<(Lineage, Log)>(head).map(|it| it.0);
+            let lineage = |head: &Vec<u8>| Record::Log.decode::<(Lineage, Log)>(head);
             let [of_own, of_copy] = [&own, &copy].map(|it| it.as_ref().map(lineage).transpose());
             // The core refuses another station's store by the log in it.
             let is_later = match (of_own?, of_copy?) {
                 (Some(own), Some(copy)) => {
-                    own.station == copy.station && own.version() >= copy.version()
+                    own.0.station == copy.0.station && own.0.rank(&own.1) >= copy.0.rank(&copy.1)
                 }
                 (own, _) => own.is_some(),
             };

@@ -245,19 +245,22 @@ impl Inquiry {
         store: &dyn Store,
     ) -> Result<Fate, StoreError> {
         let (log, mut receipt) = (&self.keeper.log, Receipt::unanswered(first_run));
-        let Some(key) = key else {
-            if log.has_all(first_run, store)? && !self.is_in_gap(first_run) {
-                return self.of_held(first_run, store);
+        receipt.key = key.map(hash_key);
+        let known = key.map_or(Ok(None), |key| log.find_key(key, store))?;
+        let known = known.map(|it| it.1).filter(|it| it.since.run <= first_run);
+        match (known, log.has_all(first_run, store)?) {
+            (Some(it), _) => self.of(
+                &mut self.receipt_as_told(&it),
+                Some((it.state, it.due)),
+                store,
+            ),
+            (None, true) if key.is_none() && !self.is_in_gap(first_run) => {
+                self.of_held(first_run, store)
             }
-            return self.when_member(receipt.last(), |run| Fate::Unknown { run }, store);
-        };
-        receipt.key = Some(hash_key(key));
-        let known = log.find_key(key, store)?.map(|it| it.1);
-        let known = known.filter(|it| it.since.run <= first_run);
-        known
-            .iter()
-            .for_each(|it| receipt = self.receipt_as_told(it));
-        self.of(&mut receipt, known.map(|it| (it.state, it.due)), store)
+            // No input was acknowledged under that key, and `lost` would have it sent.
+            (None, true) => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
+            (None, false) => self.of(&mut receipt, None, store),
+        }
     }
 
     /// The fate of the input that has `receipt` and `key`.
@@ -281,22 +284,12 @@ impl Inquiry {
     ) -> Result<Option<(State, Run)>, StoreError> {
         let log = &self.keeper.log;
         let place = (receipt.number).map_or(Ok(None), |it| log.place_of_number(it, store))?;
-        let known = match (place, receipt.key) {
-            (Some(place), _) => match log.get(place, store)? {
-                // Its key leads to its latest state.
-                Some(it)
-                    if it.state == State::Held
-                        && let Some(hash) = it.key.hash() =>
-                {
-                    log.find(hash, store)?.map(|it| it.1).or(Some(it))
-                }
-                other => other,
-            },
-            // One that was first sent after this one's last sending has taken its place.
-            (None, Some(hash)) => (log.find(hash, store)?.map(|it| it.1))
-                .filter(|it| receipt.number.is_none() || it.since.run <= receipt.last().run),
-            (None, None) => None,
-        };
+        let numbered = place.map_or(Ok(None), |it| log.get(it, store))?;
+        let hash = (receipt.key).or(numbered.as_ref().and_then(|it| it.key.hash()));
+        // One that was first sent after this one's last sending has taken its place.
+        let is_meant = |it: &Logged| receipt.number.is_none() || it.since.run <= receipt.last().run;
+        let keyed = hash.map_or(Ok(None), |it| log.find(it, store))?;
+        let known = keyed.map(|it| it.1).filter(is_meant).or(numbered);
         match known {
             Some(it) if place.is_some() || it.told >= receipt.since().run => {
                 *receipt = self.keeper.receipt(&it, receipt.clone());
