@@ -2,8 +2,9 @@
 
 use alloc::vec::Vec;
 
+use super::luck::luck;
 use super::weak::{ORIGIN, Witnesses, surely_covered};
-use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, range_ratio};
+use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, decibels, range_ratio};
 use crate::basics::vector::Vector;
 
 /// A station's answer to a roll call.
@@ -53,7 +54,7 @@ impl Opening {
 /// Why a cell stays shut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shut {
-    /// Too few of the stations that may call have answered.
+    /// Too few stations can call: `k` failures could leave rovers alone in a hole.
     TooFewCallers,
     /// The covers do not close round the hole.
     Unclosed,
@@ -111,6 +112,7 @@ impl Fence {
         let (design, ladder) = (self.design, self.design.ladder());
         let roll = self.roll(listener, open);
         let (mut standby, mut covers) = (Vec::new(), Vec::with_capacity(roll.len()));
+        let mut losses_db = Vec::with_capacity(roll.len());
         let may_call = self.standby(listener, open);
         for (nth, &station) in roll.iter().enumerate() {
             let Some(Answer { sent_at, cover }) = answer(station) else {
@@ -118,6 +120,7 @@ impl Fence {
             };
             let (bit, at) = (1 << nth, self.offset(station, listener));
             covers.push((bit, at, ladder.ratio(cover.over(sent_at))));
+            losses_db.push(decibels(ladder.range_m(sent_at) / at.length()));
             if may_call.contains(&station) {
                 standby.push(Standby {
                     bit,
@@ -127,6 +130,7 @@ impl Fence {
                 });
             }
         }
+        let luck = luck(&design, &mut losses_db);
         let deaf_db = design
             .deaf_db
             .max(f64::from(design.muffle) * design.step_db);
@@ -139,7 +143,10 @@ impl Fence {
             (furthest_m + call_m * overshoot).max(2.0 * design.range_m * ladder.ratio(1));
         let threat = |(hearing, k): (f64, u8)| {
             let sure = |&(bit, at, share): &(u32, Vector, f64)| {
-                Some((bit, surely_covered(at, design.error_m(), hearing * share)?))
+                Some((
+                    bit,
+                    surely_covered(at, design.error_m(), luck * hearing * share)?,
+                ))
             };
             let discs = Vec::from_iter(covers.iter().filter_map(sure));
             let speakers = standby.iter().map(|it| it.at);
@@ -189,8 +196,14 @@ impl Cell {
             let weak = threat.witnesses.weak(up, threat.k).ok_or(Shut::Unclosed)?;
             // Squares of distances, to the hole's furthest point and to the nearest beyond.
             let mut spans = [(0.0, f64::INFINITY); 1 + MAX_CALLERS];
-            for point in weak.chain([ORIGIN]) {
+            for (span, caller) in spans[1..].iter_mut().zip(callers.clone()) {
+                span.0 = caller.at.dot(caller.at);
+            }
+            for point in weak {
                 let is_hole = point.is_within(design.range_m, ORIGIN);
+                if is_hole && threat.k > design.callers {
+                    return Err(Shut::TooFewCallers);
+                }
                 let speakers = [ORIGIN].into_iter().chain(callers.clone().map(|it| it.at));
                 for ((far, near), speaker) in spans.iter_mut().zip(speakers) {
                     let squared = (point - speaker).dot(point - speaker);

@@ -36,7 +36,8 @@ pub struct Design {
     pub travel_m: f64,
     /// The stations that may fail after the roll call.
     pub k: u8,
-    /// The stations that call beside a listener.
+    /// The stations that call beside a listener. With fewer than `k`, a cell opens only if a post
+    /// that hears as a rover does can find no hole.
     pub callers: u8,
     /// The steps by which an open listener attenuates what it hears. Covers go that much further.
     pub muffle: u8,
@@ -175,7 +176,7 @@ impl Fence {
             ("survey_m", it.survey_m, 0.0, range / 10.0),
             ("travel_m", it.travel_m, 0.0, range / 2.0),
             ("k", it.k.into(), 0.0, most_callers),
-            ("callers", it.callers.into(), it.k.into(), most_callers),
+            ("callers", it.callers.into(), it.deaf_k.into(), most_callers),
             ("muffle", it.muffle.into(), 0.0, 10.0 / it.step_db),
             ("deaf_db", it.deaf_db, 0.0, 10.0),
             ("deaf_k", it.deaf_k.into(), 0.0, it.k.into()),

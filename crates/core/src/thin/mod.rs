@@ -10,6 +10,7 @@
 mod cell;
 mod fence;
 mod ladder;
+mod luck;
 mod roll;
 mod weak;
 

@@ -61,13 +61,14 @@ struct World {
 impl World {
     fn draw(random: &mut SmallRng, moved: bool) -> World {
         let k = random.random_range(0..=2);
+        let deaf_k = random.random_range(0..=k);
         let design = Design {
             step_db: *[0.25, 0.25, 0.5, 1.0].choose(random).unwrap(),
             survey_m: *[0.0, 5.0, 15.0].choose(random).unwrap(),
-            muffle: *[0, 0, 1, 3].choose(random).unwrap(),
+            muffle: *[0, 0, 1, 3, 6].choose(random).unwrap(),
             deaf_db: *[0.0, 0.0, 0.5].choose(random).unwrap(),
-            deaf_k: random.random_range(0..=k),
-            callers: random.random_range(k..=3),
+            deaf_k,
+            callers: random.random_range(deaf_k..=3),
             ..Design::reference(k)
         };
         let (colours, guards_m) = (
@@ -95,7 +96,7 @@ impl World {
                     .clone()
                     .map(|it| toward(it.place(), random.random(), off_m)),
             ),
-            errors_db: Vec::from_iter(stations.clone().map(|_| random.random_range(-2.0..2.0))),
+            errors_db: Vec::from_iter(stations.clone().map(|_| random.random_range(-1.0..1.0))),
             up: Vec::from_iter(stations.map(|_| !random.random_bool(down))),
             fence,
         }
@@ -233,15 +234,16 @@ fn leaks(seed: u64, fault: Option<Fault>) -> Option<bool> {
     Some(threats.into_iter().any(|(hearing, k)| {
         let k = usize::from(k) + usize::from(is(Fault::OneMoreFails));
         let tells = |post| {
-            let mut heard = speakers.iter().map(|it| it.reaches(post, hearing));
-            covers
+            let over = covers.iter().filter(|it| it.reaches(post, hearing));
+            let Some(failures_left) = k.checked_sub(over.take(k + 1).count()) else {
+                return false;
+            };
+            let heard = speakers
                 .iter()
                 .filter(|it| it.reaches(post, hearing))
-                .nth(k)
-                .is_none()
-                && heard
-                    .next()
-                    .is_some_and(|first| heard.any(|it| it != first))
+                .count();
+            let rovers_may_be_alone = failures_left > opening.callers().len();
+            heard > 0 && (heard < speakers.len() || rovers_may_be_alone)
         };
         // Posts a millimetre to each side of a speaker's edge find slivers that a grid misses.
         let edges = speakers

@@ -55,7 +55,7 @@ pub fn report(design: Design, rows: Rows) {
         (1.0, -0.5),
     ];
     let flat = flat.map(|(hearing, drift_db)| (0.0, Pairs, hearing, drift_db));
-    let rough = [0.15, 0.5].map(|by| [Pairs, Smooth, Places].map(|it| (by, it, 1.0, 0.0)));
+    let rough = [0.15, 0.3, 0.5].map(|by| [Pairs, Smooth, Places].map(|it| (by, it, 1.0, 0.0)));
     for (shadowing, shadows, hearing, drift_db) in
         flat.into_iter().chain(rough.into_iter().flatten())
     {
