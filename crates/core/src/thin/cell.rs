@@ -90,6 +90,8 @@ pub struct Cell {
     threats: Vec<Threat>,
     /// Nothing is known of the ground beyond.
     extent_m: f64,
+    /// How far the open listener hears a rover.
+    heard_m: f64,
     /// An answer goes at most so many times as far as the listener.
     overshoot: f64,
 }
@@ -97,7 +99,7 @@ pub struct Cell {
 impl Design {
     /// An answer is at most so many steps over the highest that is clear of the listener.
     pub(super) fn answer_slack(&self) -> i32 {
-        (libm::round(1.0 / self.step_db) as i32).max(2)
+        (libm::round(1.0 / self.step_db) as i32).max(3)
     }
 }
 
@@ -131,10 +133,7 @@ impl Fence {
             }
         }
         let luck = luck(&design, &mut losses_db);
-        let deaf_db = design
-            .deaf_db
-            .max(f64::from(design.muffle) * design.step_db);
-        let deaf = range_ratio(-deaf_db);
+        let deaf = range_ratio(-design.deaf_db);
         let overshoot = ladder.ratio(design.answer_slack());
         // Far enough for the long call, and for any caller that reaches a hole of half a range.
         let furthest_m = standby.iter().map(|it| it.at.length()).fold(0.0, f64::max);
@@ -165,6 +164,7 @@ impl Fence {
             roll,
             standby,
             extent_m,
+            heard_m: design.range_m / ladder.ratio(design.muffle.into()),
             overshoot,
         }
     }
@@ -189,7 +189,7 @@ impl Cell {
         }
         let callers = callers.iter().flatten();
 
-        let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, design.range_m);
+        let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, self.heard_m);
         // How far each caller must be heard, and how far it must not.
         let mut calls_m = [(0.0, f64::INFINITY); MAX_CALLERS];
         for threat in &self.threats {

@@ -41,14 +41,33 @@ pub struct Design {
     pub callers: u8,
     /// The steps by which an open listener attenuates what it hears. Covers go that much further.
     pub muffle: u8,
-    /// Hiding holds for posts that are this much deafer than a rover, or as deaf as an open listener.
+    /// The steps by which covers stay under that, so that drift does not jam the listener.
+    pub backoff: u8,
+    /// Hiding holds for posts that are this much deafer than a rover.
     pub deaf_db: f64,
     /// The stations that may fail after the roll call, against such posts.
     pub deaf_k: u8,
 }
 
+/// Listeners muffle, so that covers go 17% past them and an ordinary post finds no hole. Hiding is
+/// exact with any two stations gone, and with none gone for posts that hear 10% less far.
+/// `journal/thin-fence-muffled-listeners.md` has what each field costs in stations.
+impl Default for Design {
+    fn default() -> Design {
+        Design {
+            callers: 0,
+            muffle: 11,
+            backoff: 2,
+            deaf_db: 1.5,
+            deaf_k: 0,
+            ..Design::reference(2)
+        }
+    }
+}
+
 impl Design {
-    /// The reference radio, where `k` stations may fail after the roll call.
+    /// The reference radio with listeners that hear as far as rovers do, where `k` stations may
+    /// fail after the roll call. It takes more stations than the default, and hides less.
     pub fn reference(k: u8) -> Design {
         Design {
             range_m: 250.0,
@@ -59,6 +78,7 @@ impl Design {
             k,
             callers: k,
             muffle: 0,
+            backoff: 0,
             deaf_db: 0.0,
             deaf_k: k,
         }
@@ -74,7 +94,11 @@ impl Design {
     pub fn cover(&self, mut clear: impl Iterator<Item = Option<Step>>) -> Option<Step> {
         let top = self.ladder().top();
         let least = clear.try_fold(top, |least, it| Some(least.min(it?)))?;
-        Some(top.min(Step(least.0.saturating_add(self.muffle))))
+        let cover = least
+            .0
+            .saturating_add(self.muffle)
+            .checked_sub(self.backoff)?;
+        Some(top.min(Step(cover)))
     }
 
     /// How far out one station's place may be, as seen from another.
@@ -176,8 +200,9 @@ impl Fence {
             ("survey_m", it.survey_m, 0.0, range / 10.0),
             ("travel_m", it.travel_m, 0.0, range / 2.0),
             ("k", it.k.into(), 0.0, most_callers),
-            ("callers", it.callers.into(), it.deaf_k.into(), most_callers),
+            ("callers", it.callers.into(), 0.0, most_callers),
             ("muffle", it.muffle.into(), 0.0, 10.0 / it.step_db),
+            ("backoff", it.backoff.into(), 0.0, 10.0 / it.step_db),
             ("deaf_db", it.deaf_db, 0.0, 10.0),
             ("deaf_k", it.deaf_k.into(), 0.0, it.k.into()),
             ("colours", self.colours().into(), 0.0, 64.0),

@@ -9,6 +9,7 @@
 
 mod cell;
 mod fence;
+mod gauge;
 mod ladder;
 mod luck;
 mod roll;
@@ -16,5 +17,6 @@ mod weak;
 
 pub use cell::{Answer, Caller, Cell, Opening, Shut};
 pub use fence::{Design, Fence, FenceError, Index, MAX_CALLERS, Station};
+pub use gauge::Gauges;
 pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};
 pub use roll::ROLL;

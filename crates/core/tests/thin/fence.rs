@@ -95,7 +95,7 @@ fn a_fence_that_cannot_work_is_refused() {
         refusal(|it| it.stations.retain(|it| it.colour.is_none())),
         Some(FenceError::NoListener)
     );
-    let said = refusal(|it| it.design.callers = 1).unwrap().to_string();
-    assert_eq!(said, "the fence's `callers` is 1, but must be from 2 to 3");
+    let said = refusal(|it| it.design.deaf_k = 3).unwrap().to_string();
+    assert_eq!(said, "the fence's `deaf_k` is 3, but must be from 0 to 2");
     assert!(refusal(|it| it.design.step_db = f64::NAN).is_some());
 }

@@ -65,10 +65,11 @@ impl World {
         let design = Design {
             step_db: *[0.25, 0.25, 0.5, 1.0].choose(random).unwrap(),
             survey_m: *[0.0, 5.0, 15.0].choose(random).unwrap(),
-            muffle: *[0, 0, 1, 3, 6].choose(random).unwrap(),
-            deaf_db: *[0.0, 0.0, 0.5].choose(random).unwrap(),
+            muffle: *[0, 0, 1, 3, 6, 10].choose(random).unwrap(),
+            backoff: *[0, 0, 2].choose(random).unwrap(),
+            deaf_db: *[0.0, 0.0, 0.5, 0.75].choose(random).unwrap(),
             deaf_k,
-            callers: random.random_range(deaf_k..=3),
+            callers: random.random_range(0..=3),
             ..Design::reference(k)
         };
         let (colours, guards_m) = (
@@ -224,7 +225,7 @@ fn leaks(seed: u64, fault: Option<Fault>) -> Option<bool> {
         "a cover jams the listener"
     );
 
-    let deafest = muffled.min(ratio(-design.deaf_db)) * ratio(when(Fault::PostsAreDeafer, -1.0));
+    let deafest = ratio(-design.deaf_db) * ratio(when(Fault::PostsAreDeafer, -1.0));
     let between = random.random_range(deafest..=1.0);
     let threats = [
         (deafest, design.deaf_k),

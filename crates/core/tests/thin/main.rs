@@ -1,6 +1,7 @@
 //! The thin fence's rule.
 
 mod fence;
+mod gauge;
 mod hiding;
 
 use quiet_mesh_core::Place;

@@ -17,11 +17,8 @@ pub fn report(design: Design, rows: Rows) {
     println!(
         "Times that one of 50 posts is bared in 300 runs: worst moment, on air, secret moment"
     );
-    let muffled = range_ratio(-design.step_db * f64::from(design.muffle));
-    for hearing in [1.0, muffled]
-        .into_iter()
-        .take(1 + usize::from(design.muffle > 0))
-    {
+
+    for hearing in [0.0, -0.75, -1.5].map(range_ratio) {
         let cells = (40..64)
             .into_par_iter()
             .map(|it| best_post(design, rows, it, hearing));

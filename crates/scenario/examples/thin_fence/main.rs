@@ -1,10 +1,11 @@
 //! Measures the thin fence's rule on a straight floor of 30 km by 100 m, with 5% of stations down.
 //!
-//!     cargo run --release -p quiet-mesh-scenario --example thin_fence -- search k=2 colours=12
+//!     cargo run --release -p quiet-mesh-scenario --example thin_fence -- search colours=10
 //!
 //! `search` finds the rows with the fewest stations that serve 99% of the floor. `rough` says what
 //! given rows serve and tell under shadowing and odd receivers, and `failing` what they tell over
-//! 300 runs in which stations lose power. Each `key=value` sets a field of `Design` or of `Rows`.
+//! 300 runs in which stations lose power. Each `key=value` sets a field of `Design` or of `Rows`,
+//! and `reference=2` starts from `Design::reference(2)` in place of the default.
 
 mod failing;
 mod rough;
@@ -12,16 +13,18 @@ mod rows;
 
 use anyhow::{Context, Result, bail};
 use quiet_mesh_core::thin::Design;
-use toml::{Table, Value};
+use toml::Table;
 
 use crate::rows::Rows;
 
 fn main() -> Result<()> {
     let mut words = std::env::args().skip(1);
     let verb = words.next().context("say search, rough or failing")?;
-    let given: Table = Vec::from_iter(words).join("\n").parse()?;
-    let k = given.get("k").and_then(Value::as_integer).unwrap_or(2);
-    let mut keys = Table::try_from(Design::reference(k.try_into()?))?;
+    let mut given: Table = Vec::from_iter(words).join("\n").parse()?;
+    let mut keys = Table::try_from(match given.remove("reference") {
+        Some(k) => Design::reference(k.try_into()?),
+        None => Design::default(),
+    })?;
     keys.extend(Table::try_from(Rows::default())?);
     for (key, value) in given {
         keys.insert(key, value).context("there is no such key")?;

@@ -4,7 +4,7 @@
 //! rover speaks if it truly hears an invitation. Posts learn something if one on bare ground hears
 //! a rover and not its listener, or if two hear different speakers of one cell.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use quiet_mesh_core::Place;
 use quiet_mesh_core::thin::{Answer, Design, Index, range_ratio};
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use crate::rows::{DOWN, Rows, near, on_floor};
 
-const WORLDS: u64 = 16;
+const WORLDS: u64 = 32;
 const ROVERS: usize = 800;
 
 /// A radio's number and place, and how far it sends.
@@ -29,7 +29,7 @@ struct Open {
     first_rover: usize,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 struct Case {
     shadowing: f64,
     shadows: Shadows,
@@ -51,8 +51,11 @@ pub fn report(design: Design, rows: Rows) {
         (1.5, 0.0),
         (0.95, 0.0),
         (0.9, 0.0),
+        (0.85, 0.0),
         (0.8, 0.0),
+        (0.7, 0.0),
         (1.0, -0.5),
+        (1.0, 0.5),
     ];
     let flat = flat.map(|(hearing, drift_db)| (0.0, Pairs, hearing, drift_db));
     let rough = [0.15, 0.3, 0.5].map(|by| [Pairs, Smooth, Places].map(|it| (by, it, 1.0, 0.0)));
@@ -70,7 +73,10 @@ pub fn report(design: Design, rows: Rows) {
             .map(|it| world(design, rows, case, 400 + it))
             .collect();
         let mean = |at: usize| 100.0 * worlds.iter().map(|it| it[at]).sum::<f64>() / WORLDS as f64;
-        println!("{:6.1?} {case:?}", [0, 1, 2, 3, 4].map(mean));
+        let figures = [0, 1, 2, 3, 4].map(mean);
+        println!(
+            "{figures:5.1?} shadowing {shadowing} {shadows:?}, hearing {hearing}, drift {drift_db} dB"
+        );
     }
 }
 
@@ -93,7 +99,7 @@ fn world(design: Design, rows: Rows, case: Case, seed: u64) -> [f64; 5] {
     let at = |it: Index| stations[usize::from(it)];
     let sender = |it: Index, step| (at(it), ladder.range_m(step) * range_ratio(case.drift_db));
 
-    let (mut cells, mut tried) = (Vec::new(), 0);
+    let (mut cells, mut tried, mut served) = (Vec::new(), 0, HashSet::new());
     for open in (0..fence.colours()).map(|it| fence.listeners(it)) {
         let cover = |station: Index| {
             let clear = open
@@ -121,6 +127,10 @@ fn world(design: Design, rows: Rows, case: Case, seed: u64) -> [f64; 5] {
             let mut covers = Vec::from_iter(covers);
             covers.sort_by_key(|it| (1e3 * it.0.1.distance(at(listener).1) / it.1) as u64);
             covers.truncate(60);
+            let heard = range_ratio(-design.step_db * f64::from(design.muffle));
+            let is_jammed = covers
+                .iter()
+                .any(|it| path_m(it.0, at(listener)) <= heard * it.1);
             let mut speakers = vec![sender(listener, opening.call)];
             speakers.extend(
                 opening
@@ -133,7 +143,10 @@ fn world(design: Design, rows: Rows, case: Case, seed: u64) -> [f64; 5] {
             let invited = rovers
                 .iter()
                 .filter(|&&it| path_m(at(listener), it) <= invited_m);
-            speakers.extend(invited.map(|&it| (it, design.range_m)));
+            speakers.extend(invited.clone().map(|&it| (it, design.range_m)));
+            let is_heard =
+                |rover| !is_jammed && path_m(at(listener), rover) <= heard * design.range_m;
+            served.extend(invited.filter(|&&it| is_heard(it)).map(|it| it.0));
             cells.push(Open {
                 covers,
                 speakers,
@@ -186,10 +199,9 @@ fn world(design: Design, rows: Rows, case: Case, seed: u64) -> [f64; 5] {
                 .flat_map(|it| it.choose_multiple(random, 2)),
         )
     });
-    let speakers = cells.iter().flat_map(|it| &it.speakers[it.first_rover..]);
+
     [
-        std::collections::HashSet::<usize>::from_iter(speakers.map(|it| it.0.0)).len() as f64
-            / ROVERS as f64,
+        served.len() as f64 / ROVERS as f64,
         1.0 - cells.len() as f64 / f64::from(tried),
         at_random as f64 / 1e3,
         in_pairs.count() as f64 / 1e3,

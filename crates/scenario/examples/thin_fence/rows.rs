@@ -24,9 +24,9 @@ impl Default for Rows {
     fn default() -> Rows {
         Rows {
             colours: 12,
-            listeners_m: 215.0,
-            guards_m: 490.0,
-            off_m: 660.0,
+            listeners_m: 207.0,
+            guards_m: 1300.0,
+            off_m: 400.0,
         }
     }
 }
@@ -50,7 +50,7 @@ impl Rows {
     /// Listeners come first, from the west. Each station stands up to 10 m from its planned place.
     pub fn lay(&self, design: Design, seed: u64) -> Fence {
         let row = |from_m: f64, to_m: f64, apart_m: f64| {
-            let gaps = ((to_m - from_m) / apart_m).round();
+            let gaps = ((to_m - from_m) / apart_m).round().max(1.0);
             (0..=gaps as u16).map(move |nth| from_m + (to_m - from_m) * f64::from(nth) / gaps)
         };
         let colours = (0..self.colours).cycle().map(Some);
@@ -131,7 +131,7 @@ pub fn search(design: Design, mut best: Rows) {
         };
         let rows = Rows {
             listeners_m: vary(best.listeners_m, 0.06),
-            guards_m: vary(best.guards_m, 0.2).min(5000.0),
+            guards_m: vary(best.guards_m, 0.2).min(1e5),
             off_m: vary(best.off_m, 0.15),
             ..best
         };
@@ -141,8 +141,8 @@ pub fn search(design: Design, mut best: Rows) {
     }
     // A search flatters its winner, so tighten that on new seeds, and report from others again.
     while best.served(design, 100..120) < 0.99 && stations(best) < 900 {
-        best.listeners_m *= 0.995;
-        best.guards_m *= 0.995;
+        best.listeners_m *= 0.998;
+        best.guards_m *= 0.98;
     }
     println!(
         "{} stations serve {:.2}%: colours={} listeners_m={:.1} guards_m={:.1} off_m={:.1}",

@@ -1,0 +1,190 @@
+//! How a station finds and keeps the step at which it just reaches each listener.
+//!
+//! In a roll call it sends a probe, and its answer. The listener then says which it heard. A frame
+//! that was heard proves that its step reaches, but one that was not may only have been lost. So a
+//! cover drops at once and rises slowly, and an answer rises at once.
+//!
+//! A wrong cover can jam a listener or shut a cell. It cannot bare ground that a listener counts on,
+//! since the [`Answer`] proves itself. Only fixed stations' frames are ever measured.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Design, Fence, Index, Step};
+
+/// A step is clear once so many probes in a row were not heard. If one frame in ten is lost, that
+/// is wrong once in 10,000 times, and the next probe that is heard undoes it.
+const MISSES: u8 = 4;
+
+/// Listeners' hearing may drift apart by this much before a station takes itself to have moved.
+const STILL_DB: f64 = 0.5;
+
+/// The path to one listener. Steps go from -1, under the lowest, to one over the highest.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Gauge {
+    /// The highest step that is taken not to reach. It is always under `reaching`.
+    clear: i16,
+    /// The lowest that is taken to reach.
+    reaching: i16,
+    /// How far `clear` falls if it is heard, and `reaching` rises if it is not. Each doubles.
+    fall: i16,
+    rise: i16,
+    /// The probes in a row that were not heard.
+    misses: u8,
+    /// Whether `clear` has been missed often enough, since it last fell.
+    is_tested: bool,
+    /// Whether the gauge has closed on one step, and has not lost it by far since.
+    is_settled: bool,
+    /// `clear` when it first did.
+    laid: Option<i16>,
+}
+
+impl Gauge {
+    fn probe(&self) -> i16 {
+        match self.is_tested {
+            true => self.clear + (self.reaching - self.clear) / 2,
+            false => self.clear,
+        }
+        .max(0)
+    }
+
+    fn heard(&mut self, step: i16) {
+        if step <= self.probe() {
+            self.misses = 0;
+        }
+        if step <= self.reaching {
+            (self.reaching, self.rise) = (step, 1);
+        }
+        if step <= self.clear {
+            self.clear = (step - self.fall).max(-1);
+            (self.fall, self.is_tested) = ((2 * self.fall).min(256), self.clear < 0);
+        }
+    }
+
+    fn missed(&mut self, step: i16, top: i16) {
+        if step >= self.reaching {
+            self.reaching = (step + self.rise).min(top + 1);
+            self.rise = (2 * self.rise).min(256);
+        } else if step == self.probe() {
+            self.misses += 1;
+            if self.misses == MISSES {
+                (self.clear, self.fall, self.misses, self.is_tested) = (step, 1, 0, true);
+            }
+        }
+    }
+}
+
+/// What one station has measured. It keeps this across restarts, until it is surveyed again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gauges {
+    design: Design,
+    /// For each other listener, in order.
+    gauges: Vec<(Index, Gauge)>,
+}
+
+impl Gauges {
+    /// A station that has just been laid. It starts from what the survey leads it to expect.
+    pub fn new(fence: &Fence, station: Index) -> Gauges {
+        let ladder = fence.design.ladder();
+        let stations = (0..).zip(&fence.stations);
+        let listeners = stations.filter(|(index, it)| it.colour.is_some() && *index != station);
+        let gauge = |listener| {
+            let clear = ladder.short_of(fence.offset(station, listener).length());
+            let clear = clear.map_or(-1, |it| it.0.into());
+            Gauge {
+                clear,
+                reaching: clear + 1,
+                fall: 1,
+                rise: 1,
+                misses: 0,
+                is_tested: clear < 0,
+                is_settled: false,
+                laid: None,
+            }
+        };
+        Gauges {
+            design: fence.design,
+            gauges: listeners.map(|(it, _)| (it, gauge(it))).collect(),
+        }
+    }
+
+    /// The step of the next probe to `listener`.
+    pub fn probe(&self, listener: Index) -> Option<Step> {
+        self.step(self.gauge(listener)?.probe())
+    }
+
+    /// The step of its first answer, which a station that has nothing to promise still sends, empty.
+    pub fn answer_step(&self, listener: Index) -> Option<Step> {
+        self.step(self.gauge(listener)?.reaching)
+    }
+
+    /// Takes the word of `listener` on a probe or an answer at `step`. If no word comes, nothing
+    /// is learned: the listener may be down.
+    pub fn learn(&mut self, listener: Index, step: Step, heard: bool) {
+        let Ok(found) = self.gauges.binary_search_by_key(&listener, |it| it.0) else {
+            return;
+        };
+        let (gauge, top) = (&mut self.gauges[found].1, self.design.ladder().top());
+        let probe = gauge.probe();
+        match heard {
+            true => gauge.heard(step.0.into()),
+            false => gauge.missed(step.min(top).0.into(), top.0.into()),
+        }
+        if gauge.probe() != probe {
+            gauge.misses = 0;
+        }
+        debug_assert!(gauge.clear < gauge.reaching);
+        if gauge.is_tested && gauge.reaching == gauge.clear + 1 {
+            gauge.is_settled = true;
+            gauge.laid.get_or_insert(gauge.clear);
+        }
+        gauge.is_settled &= i32::from(gauge.fall) <= self.design.answer_slack();
+    }
+
+    /// Its cover while the listeners `open` are open. It must keep to the one that it promised.
+    pub fn cover(&self, open: &[Index]) -> Option<Step> {
+        let clear = open.iter().map(|&it| self.step(self.gauge(it)?.clear));
+        self.design.cover(clear)
+    }
+
+    /// Its answers to `listener`, if it has a cover, knows the path, and has not moved. The second
+    /// is a step louder, against drift and loss, and is not [learned](Self::learn) from.
+    pub fn answers(&self, listener: Index, open: &[Index]) -> Option<[Answer; 2]> {
+        let gauge = self.gauge(listener)?;
+        let is_close = i32::from(gauge.reaching - gauge.clear) < self.design.answer_slack();
+        let (first, cover) = (self.step(gauge.reaching)?, self.cover(open)?);
+        let steps = [first, self.step(gauge.reaching + 1).unwrap_or(first)];
+        let answers = steps.map(|sent_at| Answer { sent_at, cover });
+        (gauge.is_settled && is_close && !self.has_moved()).then_some(answers)
+    }
+
+    /// Whether its paths have changed in unlike ways since it was laid. Drift changes all alike, and
+    /// a listener that moves changes one. A listener that has moved must keep its cell shut.
+    pub fn has_moved(&self) -> bool {
+        let changes = self.gauges.iter().filter_map(|(_, it)| {
+            let is_in_reach = |clear: i16| self.step(clear + 1).is_some();
+            let laid = it
+                .laid
+                .filter(|&laid| is_in_reach(laid) && is_in_reach(it.clear))?;
+            Some(it.clear - laid)
+        });
+        let mut changes = Vec::from_iter(changes);
+        changes.sort_unstable();
+        let quarter = changes.len() / 4;
+        let [least, .., most] = changes[quarter..changes.len() - quarter] else {
+            return false;
+        };
+        // Rounding to steps accounts for one.
+        f64::from(most - least - 1) * self.design.step_db > STILL_DB
+    }
+
+    fn gauge(&self, listener: Index) -> Option<&Gauge> {
+        let found = self.gauges.binary_search_by_key(&listener, |it| it.0);
+        found.ok().map(|it| &self.gauges[it].1)
+    }
+
+    fn step(&self, step: i16) -> Option<Step> {
+        self.design.ladder().shifted(Step(0), step.into())
+    }
+}
