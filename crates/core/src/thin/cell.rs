@@ -2,8 +2,9 @@
 
 use alloc::vec::Vec;
 
+use super::luck::luck;
 use super::weak::{ORIGIN, Witnesses, surely_covered};
-use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, range_ratio};
+use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, decibels, range_ratio};
 use crate::basics::vector::Vector;
 
 /// A station's answer to a roll call.
@@ -53,7 +54,7 @@ impl Opening {
 /// Why a cell stays shut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shut {
-    /// Too few of the stations that may call have answered.
+    /// Too few stations can call: `k` failures could leave rovers alone in a hole.
     TooFewCallers,
     /// The covers do not close round the hole.
     Unclosed,
@@ -89,6 +90,8 @@ pub struct Cell {
     threats: Vec<Threat>,
     /// Nothing is known of the ground beyond.
     extent_m: f64,
+    /// How far the open listener hears a rover.
+    heard_m: f64,
     /// An answer goes at most so many times as far as the listener.
     overshoot: f64,
 }
@@ -96,7 +99,7 @@ pub struct Cell {
 impl Design {
     /// An answer is at most so many steps over the highest that is clear of the listener.
     pub(super) fn answer_slack(&self) -> i32 {
-        (libm::round(1.0 / self.step_db) as i32).max(2)
+        (libm::round(1.0 / self.step_db) as i32).max(3)
     }
 }
 
@@ -111,6 +114,7 @@ impl Fence {
         let (design, ladder) = (self.design, self.design.ladder());
         let roll = self.roll(listener, open);
         let (mut standby, mut covers) = (Vec::new(), Vec::with_capacity(roll.len()));
+        let mut losses_db = Vec::with_capacity(roll.len());
         let may_call = self.standby(listener, open);
         for (nth, &station) in roll.iter().enumerate() {
             let Some(Answer { sent_at, cover }) = answer(station) else {
@@ -118,6 +122,7 @@ impl Fence {
             };
             let (bit, at) = (1 << nth, self.offset(station, listener));
             covers.push((bit, at, ladder.ratio(cover.over(sent_at))));
+            losses_db.push(decibels(ladder.range_m(sent_at) / at.length()));
             if may_call.contains(&station) {
                 standby.push(Standby {
                     bit,
@@ -127,10 +132,8 @@ impl Fence {
                 });
             }
         }
-        let deaf_db = design
-            .deaf_db
-            .max(f64::from(design.muffle) * design.step_db);
-        let deaf = range_ratio(-deaf_db);
+        let luck = luck(&design, &mut losses_db);
+        let deaf = range_ratio(-design.deaf_db);
         let overshoot = ladder.ratio(design.answer_slack());
         // Far enough for the long call, and for any caller that reaches a hole of half a range.
         let furthest_m = standby.iter().map(|it| it.at.length()).fold(0.0, f64::max);
@@ -139,7 +142,10 @@ impl Fence {
             (furthest_m + call_m * overshoot).max(2.0 * design.range_m * ladder.ratio(1));
         let threat = |(hearing, k): (f64, u8)| {
             let sure = |&(bit, at, share): &(u32, Vector, f64)| {
-                Some((bit, surely_covered(at, design.error_m(), hearing * share)?))
+                Some((
+                    bit,
+                    surely_covered(at, design.error_m(), luck * hearing * share)?,
+                ))
             };
             let discs = Vec::from_iter(covers.iter().filter_map(sure));
             let speakers = standby.iter().map(|it| it.at);
@@ -158,6 +164,7 @@ impl Fence {
             roll,
             standby,
             extent_m,
+            heard_m: design.range_m / ladder.ratio(design.muffle.into()),
             overshoot,
         }
     }
@@ -182,15 +189,21 @@ impl Cell {
         }
         let callers = callers.iter().flatten();
 
-        let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, design.range_m);
+        let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, self.heard_m);
         // How far each caller must be heard, and how far it must not.
         let mut calls_m = [(0.0, f64::INFINITY); MAX_CALLERS];
         for threat in &self.threats {
             let weak = threat.witnesses.weak(up, threat.k).ok_or(Shut::Unclosed)?;
             // Squares of distances, to the hole's furthest point and to the nearest beyond.
             let mut spans = [(0.0, f64::INFINITY); 1 + MAX_CALLERS];
-            for point in weak.chain([ORIGIN]) {
+            for (span, caller) in spans[1..].iter_mut().zip(callers.clone()) {
+                span.0 = caller.at.dot(caller.at);
+            }
+            for point in weak {
                 let is_hole = point.is_within(design.range_m, ORIGIN);
+                if is_hole && threat.k > design.callers {
+                    return Err(Shut::TooFewCallers);
+                }
                 let speakers = [ORIGIN].into_iter().chain(callers.clone().map(|it| it.at));
                 for ((far, near), speaker) in spans.iter_mut().zip(speakers) {
                     let squared = (point - speaker).dot(point - speaker);

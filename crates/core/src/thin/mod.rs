@@ -9,11 +9,14 @@
 
 mod cell;
 mod fence;
+mod gauge;
 mod ladder;
+mod luck;
 mod roll;
 mod weak;
 
 pub use cell::{Answer, Caller, Cell, Opening, Shut};
 pub use fence::{Design, Fence, FenceError, Index, MAX_CALLERS, Station};
+pub use gauge::Gauges;
 pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};
 pub use roll::ROLL;
