@@ -40,29 +40,9 @@ pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (L
         true => log.totals,
         false => values(log.last_due.checked_sub(1)),
     };
-    let unsaved = head
-        .open_run
-        .filter(|_| ledger.may_lack_entry || head.vouched.is_some());
-    let first = row.run.map_or(0, |run| run + 1);
-    if let Some(last) = ledger
-        .anchor
-        .run
-        .max(unsaved)
-        .filter(|&it| it >= first && !head.is_displaced)
-    {
-        // A copy of a new folder has its term too. With no birthmark only the values tell the two apart,
-        // and only those of the last entry are known.
-        let is_unmarked =
-            row.run.is_none() && ledger.term() == 0 && head.lineage.birthmark.is_none();
-        log.stints.push(Stint {
-            writer: (head.lineage.birthmark)
-                .map_or(Writer::Term(ledger.term()), |it| Writer::Claim(it << 1)),
-            epoch,
-            first: if is_unmarked { last } else { first },
-            last,
-        });
-        log.entry = values(Some(last));
-    }
+    log.stints = stints(head, &ledger, row.run, epoch);
+    log.entered = log.stints.last().map(|it| it.last);
+    log.entry = values(log.entered);
     let is_sound = !head.is_recovering && head.vouched.is_none() && !ledger.may_lack_entry;
     log.followed = head
         .committed
@@ -72,6 +52,41 @@ pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (L
     }
     note_losses(evidence, fleet.epoch(), &mut log);
     (log, ledger)
+}
+
+/// The entries that the rover has made, or may have, since it was `counted`.
+fn stints(head: &Head, ledger: &Ledger, counted: Option<Run>, epoch: u32) -> Vec<Stint> {
+    let birthmark = head.lineage.birthmark;
+    let writer = birthmark.map_or(Writer::Term(ledger.term()), |it| Writer::Claim(it << 1));
+    let stint = |epoch, after: Option<Run>, last: Option<Run>| {
+        let (first, last) = (
+            after.map_or(0, |run| run + 1),
+            last.filter(|_| last > after)?,
+        );
+        Some(Stint {
+            writer,
+            epoch,
+            first,
+            last,
+        })
+    };
+    let saved = stint(epoch, counted, ledger.anchor.run);
+    // It is of no epoch, or the rover's own next claim would pass for a clone's.
+    let open_run = head.open_run.filter(|_| ledger.may_lack_entry);
+    let unsaved = stint(u32::MAX, counted.max(ledger.anchor.run), open_run);
+    let mut stints = Vec::from_iter(
+        saved
+            .into_iter()
+            .chain(unsaved)
+            .filter(|_| !head.is_displaced),
+    );
+    // A copy of a new folder has its term too. With no birthmark only the values tell the two apart,
+    // and those of one entry are all that the log keeps.
+    if counted.is_none() && ledger.term() == 0 && birthmark.is_none() {
+        stints.truncate(1);
+        stints.iter_mut().for_each(|it| it.first = it.last);
+    }
+    stints
 }
 
 fn values(totals: &[i64]) -> [u32; MAX_FIELDS] {

@@ -118,9 +118,8 @@ fn a_rover_that_starts_during_an_epochs_first_run_stays_out_of_it() {
     site.play_to(2, site.timing().block_slots);
     site.start_stations([3]);
     await_epoch(&mut site, 1);
-    site.play_through(4);
-    // It claims its row in run 3.
-    assert_eq!([3, 4].map(|run| site.census(0, run)), [(4, 23), (5, 31)]);
+    site.play_through(3);
+    assert_eq!([2, 3].map(|run| site.census(0, run)), [(4, 23), (5, 31)]);
 }
 
 #[test]
@@ -180,7 +179,7 @@ fn a_power_cut_at_any_step_of_a_changeover_costs_no_tally_and_leaves_no_old_key(
         let left = fs::read_dir(identity(&site, id, "")).unwrap();
         let mut left: Vec<_> = left.map(|it| it.unwrap().file_name()).collect();
         left.sort();
-        assert_eq!(left, ["epoch-1", "own-entry", "taken-keys"]);
+        assert_eq!(left, ["epoch-1", "own-entry"]);
     }
 }
 

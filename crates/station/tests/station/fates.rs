@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -35,15 +36,15 @@ fn issued_keys_tell_the_inputs_that_a_rollback_kept_from_the_one_it_lost() {
     let doomed = add_unkeyed(&site, 2);
     site.restart_from_backup();
     let after = add_unkeyed(&site, 4);
-    site.play_through(2);
+    site.play_through(1);
 
-    assert_eq!(site.census(1, 2), (4, 5));
+    assert_eq!(site.census(1, 1), (4, 5));
     let fate = |key| site.fate(1, key);
-    assert_eq!(fate(Some(&before)), Fate::Counted { run: 2 });
-    assert_eq!(fate(Some(&doomed)), Fate::Lost { run: 2 });
-    assert_eq!(fate(Some(&after)), Fate::Counted { run: 2 });
+    assert_eq!(fate(Some(&before)), Fate::Counted { run: 1 });
+    assert_eq!(fate(Some(&doomed)), Fate::Lost { run: 1 });
+    assert_eq!(fate(Some(&after)), Fate::Counted { run: 1 });
     // Any one answer would be false for one of the three.
-    assert_eq!(fate(None), Fate::Unknown { run: 2 });
+    assert_eq!(fate(None), Fate::Unknown { run: 1 });
 }
 
 #[test]
@@ -58,7 +59,7 @@ fn an_input_from_well_before_a_restart_needs_no_key() {
     site.start_stations([0]);
     site.control().set_cuts(&[]).unwrap();
     site.play_through(5);
-    assert_eq!(site.fate(2, None), Fate::Counted { run: 5 });
+    assert_eq!(site.fate(2, None), Fate::Counted { run: 4 });
 }
 
 #[test]
@@ -67,6 +68,8 @@ fn a_client_is_told_of_an_exclusion_that_its_station_learned() {
     site.add(0, 5, "a");
     site.stop(0);
     site.play_through(0);
+    // With no store it sits one more run out.
+    fs::remove_file(site.folder(0).store()).unwrap();
     site.start_stations([0]);
     site.play_through(1);
     let fate = site.client(0).wait_for_fate(0, Some("a"), 1, LONG).unwrap();
@@ -117,7 +120,7 @@ fn a_receipt_from_many_runs_before_a_wipe_is_still_counted() {
     let mut delivery = Delivery::resume(Submission::add(5), ack.receipt);
     site.play_through(7);
     attend(&site, &mut delivery);
-    assert_eq!(delivery.fate(), Some(&Fate::Counted { run: 7 }));
+    assert_eq!(delivery.fate(), Some(&Fate::Counted { run: 5 }));
 }
 
 #[test]
@@ -135,7 +138,7 @@ fn a_resumed_delivery_is_acknowledged_only_by_a_disk_that_has_that_very_input() 
     site.restart_wiped(0);
     let mut lost = resume(5);
     attend(&site, &mut lost);
-    assert_eq!(lost.ack(), None);
+    assert_ne!(lost.ack().unwrap().receipt.number, receipt.number);
     for run in 1..=3 {
         site.play_through(run);
         (0..2).for_each(|_| attend(&site, &mut lost));
@@ -143,10 +146,7 @@ fn a_resumed_delivery_is_acknowledged_only_by_a_disk_that_has_that_very_input() 
     assert_eq!(site.census(1, 3), (4, 5));
 
     // The first receipt is still that of a lost input, and no file has the key of its replacement.
-    site.stop(0);
-    fs::remove_file(site.path("fleet/station-0/identity/taken-keys")).unwrap();
-    fs::remove_file(site.folder(0).store()).unwrap();
-    site.start_stations([0]);
+    site.restart_wiped(0);
     let mut again = resume(5);
     for run in 4..=7 {
         site.play_through(run);
@@ -182,7 +182,7 @@ fn an_unanswered_input_is_sent_again_only_if_no_run_can_have_counted_it() {
         attend(&site, &mut dropped);
     }
     assert_eq!(counted.fate(), Some(&Fate::Unknown { run: 2 }));
-    assert_eq!(dropped.fate(), Some(&Fate::Counted { run: 3 }));
+    assert_eq!(dropped.fate(), Some(&Fate::Counted { run: 2 }));
     assert_eq!(site.census(1, 3), (4, 5));
 }
 
@@ -254,28 +254,25 @@ fn lose_store(site: &mut Site) {
 }
 
 #[test]
-fn a_key_that_a_lost_store_took_counts_once() {
+fn a_lost_or_restored_store_costs_no_input_and_no_key() {
     let mut site = Site::start(&rovers(4));
     let counted = site.offer(0, 5, Some("counted")).unwrap();
     site.play_through(0);
-    site.add(0, 10, "lost, and sent again at once");
-    site.add(0, 20, "lost, and sent again later");
+    site.back_up();
+    site.add(0, 10, "uncounted");
     lose_store(&mut site);
     let repeats = |site: &Site, amount, key| site.offer(0, amount, Some(key)).unwrap().repeat;
-    assert!(!repeats(&site, 10, "lost, and sent again at once"));
+    assert!(repeats(&site, 10, "uncounted"));
     site.play_through(2);
-    assert!(!repeats(&site, 20, "lost, and sent again later"));
-    site.play_through(3);
+    site.add(0, 20, "after the backup");
+    replace_store(&mut site, "backup");
+    site.play_through(4);
+    assert_eq!(site.census(1, 4), (4, 35));
 
-    lose_store(&mut site);
-    site.play_through(5);
     let again = site.offer(0, 5, Some("counted")).unwrap();
     assert_eq!(again.receipt.number, counted.receipt.number);
-    assert!(repeats(&site, 10, "lost, and sent again at once"));
-    assert!(repeats(&site, 20, "lost, and sent again later"));
+    assert!(repeats(&site, 10, "uncounted") && repeats(&site, 20, "after the backup"));
     assert_eq!(problem(site.offer(0, 6, Some("counted"))), "key-reused");
-    site.play_through(6);
-    assert_eq!(site.census(1, 6), (4, 35));
 }
 
 #[test]
@@ -288,16 +285,6 @@ fn an_unanswered_input_that_a_lost_store_took_is_found_by_its_key() {
     let mut delivery = Delivery::resume(Submission::add(5).key("k"), Receipt::unanswered(0));
     attend(&site, &mut delivery);
     assert_eq!(delivery.fate(), Some(&Fate::Counted { run: 2 }));
-}
-
-#[test]
-fn a_key_may_begin_as_those_that_older_formats_issued() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
-    site.add(0, 5, "issued-17");
-    site.start_stations([0]);
-    site.play_through(2);
-    assert_eq!(site.fate(1, Some("issued-17")), Fate::Counted { run: 2 });
 }
 
 #[test]
@@ -319,48 +306,77 @@ fn a_store_from_the_end_of_a_recovery_that_is_put_back_at_once_keeps_its_next_in
     site.start_stations([0]);
     site.add(0, 7, "while it recovers");
     site.play_through(1);
-    assert_eq!(site.census(0, 1), (3, 0));
+    assert_eq!(site.census(0, 1), (4, 7));
     site.back_up();
     site.add(0, 20, "lost");
     site.restart_from_backup();
     site.add(0, 500, "after");
     site.play_through(3);
     assert_eq!(site.census(1, 3), (4, 507));
-    assert_eq!(site.fate(2, Some("after")), Fate::Counted { run: 3 });
+    assert_eq!(site.fate(2, Some("after")), Fate::Counted { run: 2 });
 }
 
 #[test]
-fn a_key_whose_copy_a_crash_prevented_outlives_its_store() {
-    let mut site = Site::start(&rovers(4));
-    site.add(0, 5, "copied");
-    let log = site.folder(0).path().join("identity/taken-keys");
-    let before = fs::read(&log).unwrap();
-    site.add(0, 10, "not copied");
-    site.stop(0);
-    fs::write(&log, before).unwrap();
-    site.start_stations([0]);
-    site.play_through(1);
-    lose_store(&mut site);
-    site.play_through(3);
-    assert!(site.offer(0, 10, Some("not copied")).unwrap().repeat);
-    site.play_through(4);
-    assert_eq!(site.census(1, 4), (4, 15));
+fn a_log_that_is_behind_damaged_or_gone_is_mended_from_the_store() {
+    let faults: [fn(&Path, Vec<u8>); 4] = [
+        |log, before| fs::write(log, before).unwrap(),
+        |log, _| fs::remove_file(log).unwrap(),
+        |log, _| fs::write(log, "not a log").unwrap(),
+        |log, before| {
+            let mut bytes = fs::read(log).unwrap();
+            bytes[before.len() - 4096 + 30] ^= 1;
+            fs::write(log, bytes).unwrap();
+        },
+    ];
+    for fault in faults {
+        let mut site = Site::start(&rovers(4));
+        site.add(0, 5, "copied");
+        let before = fs::read(log_of(&site)).unwrap();
+        site.add(0, 10, "not copied");
+        site.stop(0);
+        fault(&log_of(&site), before);
+        site.start_stations([0]);
+        lose_store(&mut site);
+        assert!(site.offer(0, 10, Some("not copied")).unwrap().repeat);
+        site.play_through(1);
+        assert_eq!(site.census(1, 1), (4, 15));
+    }
 }
 
 #[test]
-fn a_lost_reading_whose_key_is_repeated_does_not_go_over_a_newer() {
+fn the_log_has_a_last_write_that_is_damaged_in_a_store_whose_head_a_power_cut_took() {
     let mut site = Site::start(&rovers(4));
-    let set = |site: &Site, value: u32| {
-        let body = format!(r#"{{"field": "priority", "set": {value}, "key": "{value}"}}"#);
-        site.http(0, "POST /v1/inputs", &body).1
-    };
     site.play_through(0);
-    assert_says(set(&site, 10), "receipt");
-    lose_store(&mut site);
-    assert_says(set(&site, 90), "receipt");
-    assert_says(set(&site, 10), "busy");
+    site.add(0, 1000, "the last");
+    site.stop(0);
+    let mut bytes = fs::read(site.folder(0).store()).unwrap();
+    let key = bytes.windows(8).position(|it| it == b"the last").unwrap();
+    bytes[key] ^= 1;
+    fs::write(site.folder(0).store(), &bytes).unwrap();
+    assert_says(site.refusal(0), "is damaged");
+    bytes[..4096].fill(0);
+    fs::write(site.folder(0).store(), &bytes).unwrap();
+    site.start_stations([0]);
     site.play_through(2);
-    assert_says(set(&site, 10), "superseded");
+    assert_eq!(site.census(1, 2), (4, 1000));
+    await_alarm(&site.client(0), "wiped or rolled back");
+}
+
+#[test]
+fn a_lost_reading_that_is_sent_again_does_not_go_over_a_newer() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    let mut older = Delivery::new(Submission::set("priority", 10));
+    attend(&site, &mut older);
+    site.restart_wiped(0);
+    site.client(0)
+        .submit(&Submission::set("priority", 90))
+        .unwrap();
+    site.play_through(2);
+    assert_eq!(
+        problem(site.client(0).deliver(&mut older, LONG)),
+        "superseded"
+    );
 }
 
 #[test]
@@ -376,125 +392,58 @@ fn known_issue_a_key_that_every_file_has_lost_counts_once() {
     assert_eq!(site.census(1, 3), (4, 5), "counted twice");
 }
 
-/// Two stores take one key for run 1, and a backup has the first taking. Returns the second's receipt.
-fn take_a_key_on_two_stores(site: &mut Site) -> Receipt {
-    site.play_through(0);
-    site.add(0, 5, "k");
-    site.back_up();
-    lose_store(site);
-    let again = site.offer(0, 5, Some("k")).unwrap();
-    assert!(!again.repeat);
-    again.receipt
+fn log_of(site: &Site) -> PathBuf {
+    site.folder(0).path().join("identity/own-entry")
 }
 
-/// Replaces station 0's store with any `backup`, beside its own entry.
-fn replace_store(site: &mut Site, backup: Option<&str>, keeps_log: bool) {
+/// Replaces station 0's store with the file `name`, beside its log.
+fn replace_store(site: &mut Site, name: &str) {
     site.stop(0);
-    let folder = site.folder(0);
-    fs::remove_file(folder.store()).unwrap();
-    if let Some(name) = backup {
-        fs::copy(site.path(name), folder.store()).unwrap();
-    }
-    if !keeps_log {
-        fs::remove_file(folder.path().join("identity/taken-keys")).unwrap();
-    }
+    fs::copy(site.path(name), site.folder(0).store()).unwrap();
     site.start_stations([0]);
 }
 
-fn assert_counts_once(site: &mut Site, mut delivery: Delivery, keeps_log: bool) {
-    for run in 2..=6 {
-        attend(site, &mut delivery);
-        site.play_through(run);
+#[test]
+fn a_key_that_two_logs_took_counts_once_whichever_comes_back() {
+    for (is_counted_first, has_receipt) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let mut site = Site::start(&rovers(4));
+        site.play_through(0);
+        site.add(0, 5, "k");
+        site.back_up();
+        site.restart_wiped(0);
+        let second = site.offer(0, 5, Some("k")).unwrap();
+        assert!(!second.repeat);
+        site.play_through(2 * u64::from(is_counted_first));
+        site.restart_from_backup();
+        let submission = Submission::add(5).key("k");
+        let mut delivery = match has_receipt {
+            true => Delivery::resume(submission, second.receipt),
+            false => Delivery::new(submission),
+        };
+        for run in 3..=6 {
+            attend(&site, &mut delivery);
+            site.play_through(run);
+        }
+        assert_eq!(site.census(1, 6), (4, 5), "counted twice");
+        assert!(delivery.is_over(), "{delivery:?}");
     }
-    assert_eq!(site.census(1, 6), (4, 5), "counted twice");
-    match keeps_log {
-        true => assert!(matches!(delivery.fate(), Some(Fate::Counted { .. }))),
-        false => assert!(matches!(delivery.fate(), Some(Fate::Unknown { .. }))),
-    }
-}
-
-fn repeat_a_key_at_the_store_that_took_it_first(keeps_log: bool) {
-    let mut site = Site::start(&rovers(4));
-    take_a_key_on_two_stores(&mut site);
-    site.play_through(1);
-    replace_store(&mut site, Some("backup"), keeps_log);
-    assert_counts_once(
-        &mut site,
-        Delivery::new(Submission::add(5).key("k")),
-        keeps_log,
-    );
-}
-
-fn track_a_key_whose_first_taking_came_back(keeps_log: bool) {
-    let mut site = Site::start(&rovers(4));
-    let receipt = take_a_key_on_two_stores(&mut site);
-    site.restart_from_backup();
-    site.add(0, 0, "so that it has an own entry");
-    site.play_through(1);
-    replace_store(&mut site, None, keeps_log);
-    assert_counts_once(
-        &mut site,
-        Delivery::resume(Submission::add(5).key("k"), receipt),
-        keeps_log,
-    );
 }
 
 #[test]
-fn a_key_that_two_stores_took_counts_once_whichever_comes_back() {
-    repeat_a_key_at_the_store_that_took_it_first(true);
-    track_a_key_whose_first_taking_came_back(true);
-}
-
-#[test]
-fn an_input_is_not_called_lost_if_an_own_entry_with_no_log_may_have_its_twin() {
-    repeat_a_key_at_the_store_that_took_it_first(false);
-    track_a_key_whose_first_taking_came_back(false);
-}
-
-#[test]
-fn a_key_alone_is_not_called_lost_if_its_twin_came_back_with_no_log() {
+fn a_log_that_cannot_be_written_raises_an_alarm_and_is_brought_up_to_date_once_it_can() {
     let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    fs::remove_file(log_of(&site)).unwrap();
+    fs::create_dir_all(log_of(&site).join("in the way")).unwrap();
     site.add(0, 5, "k");
-    site.back_up();
+    await_alarm(&site.client(0), "own-entry is not up to date");
+    fs::remove_dir_all(log_of(&site)).unwrap();
+    wait_until(|| {
+        site.offer(0, 0, None).unwrap();
+        site.status(0).alarms.is_empty()
+    });
     lose_store(&mut site);
-    site.play_through(1);
-    let second = site.offer(0, 5, Some("k")).unwrap();
-    site.restart_from_backup();
-    site.play_through(2);
-    replace_store(&mut site, None, false);
-    site.play_through(6);
-    assert_eq!(site.census(1, 6), (4, 5));
-    let fate = site.fate(second.first_run, Some("k"));
-    assert!(matches!(fate, Fate::Unknown { .. }), "{fate:?}");
-}
-
-#[test]
-fn a_log_that_is_lost_gets_back_the_keys_of_an_earlier_store_too() {
-    let mut site = Site::start(&rovers(4));
-    site.add(0, 5, "k");
-    site.play_through(0);
-    lose_store(&mut site);
-    site.play_through(2);
-    site.stop(0);
-    fs::remove_file(site.folder(0).path().join("identity/taken-keys")).unwrap();
-    site.start_stations([0]);
-    site.play_through(4);
-    lose_store(&mut site);
-    site.play_through(6);
-    assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
-}
-
-#[test]
-fn a_key_that_the_log_could_not_take_is_added_once_it_can() {
-    let mut site = Site::start(&rovers(4));
-    let log = site.folder(0).path().join("identity/taken-keys");
-    fs::create_dir(&log).unwrap();
-    site.add(0, 5, "k");
-    fs::remove_dir(&log).unwrap();
-    site.play_through(0);
-    lose_store(&mut site);
-    site.play_through(2);
     assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
 }
 
@@ -507,7 +456,8 @@ fn a_rover_whose_store_is_lost_starts_on_a_full_disk_and_takes_no_key_twice() {
     fs::remove_file(site.folder(0).store()).unwrap();
     faults.is_full.store(true, Ordering::SeqCst);
     site.start_on(0, volume(&site, &faults));
-    assert_eq!(problem(site.offer(0, 5, Some("k"))), "store-unreadable");
+    assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
+    assert_eq!(problem(site.offer(0, 5, Some("new"))), "not-saved");
     faults.is_full.store(false, Ordering::SeqCst);
     site.play_through(2);
     assert!(site.offer(0, 5, Some("k")).unwrap().repeat);

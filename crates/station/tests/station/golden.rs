@@ -29,7 +29,7 @@ fn the_own_entry_of_each_format_outlives_every_store() {
         site.start_air_after(4);
         site.start_stations(0..4);
         site.play_through(7);
-        // Only the latest format has the input that run 4 may have counted.
+        // Formats 4 and 5 lack the input that run 4 may have counted.
         let tally = if format < 6 { 5 } else { 12 };
         assert_eq!(site.census(1, 7), (4, tally), "format {format}");
     }
@@ -73,7 +73,10 @@ fn run_a_folder(format: u8) {
     assert_eq!(site.census(1, 5), (4, 32));
     for station in 0..4 {
         let alarms = site.status(station).alarms;
-        assert!(!alarms.iter().any(|it| it.contains("clone")), "{alarms:?}");
+        assert!(
+            !alarms.iter().any(|it| it.contains("clone")),
+            "{format}: {alarms:?}"
+        );
     }
 
     site.start_stations([0]);

@@ -99,6 +99,7 @@ fn every_kind_of_answer_fits_the_description() {
     site.stop(1);
     site.play_through(0);
     site.start_stations([1]);
+    site.restart_wiped(2);
     site.play_through(2);
     assert_eq!(api.ask(&site, 0, &ask_after, "", 200)["status"], "carried");
     let withdraw = format!("DELETE /v1/orders/{}", sent["id"].as_str().unwrap());
@@ -107,11 +108,19 @@ fn every_kind_of_answer_fits_the_description() {
     assert!(page["runs"][0]["learned"].is_object() && page["runs"][1]["recovery"].is_object());
     api.ask(&site, 0, "GET /v1/runs/latest", "", 200);
     api.ask(&site, 0, "GET /v1/fate?first_run=0", "", 200);
-    let unanswered = r#"{"add":5,"key":"k","unanswered":0}"#;
+    let unanswered = r#"{"add":5,"key":"k","unanswered":0,"epoch":0}"#;
     assert_eq!(
-        api.ask(&site, 1, submit, unanswered, 409)["error"],
+        api.ask(&site, 2, submit, unanswered, 409)["error"],
         "unsettled"
     );
+    api.ask(&site, 0, "GET /v1/dropped?from=0", "", 200);
+    for (body, code) in [
+        (r#"{"resend":0}"#, 200),
+        (r#"{"dismiss":[0]}"#, 200),
+        ("{}", 400),
+    ] {
+        api.ask(&site, 0, "POST /v1/dropped", body, code);
+    }
     api.ask(&site, 4, "GET /v1/status", "", 200);
     api.ask(&site, 0, "GET /v1/fence", "", 404);
     let map = FenceMap::new(Fence::straight(2000.0, 250.0, 0), 1).unwrap();

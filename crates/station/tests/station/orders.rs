@@ -26,6 +26,7 @@ fn an_order_outlives_a_restart_reaches_a_rover_that_was_down_and_is_sent_again_a
     let id = site.client(0).order(&order).unwrap().id;
     site.stop(0);
     site.stop(1);
+    site.play_through(0);
     site.start_stations([0]);
     site.play_through(1);
     let status = |site: &Site, id| status_at(site, 0, id);

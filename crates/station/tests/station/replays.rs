@@ -167,16 +167,15 @@ fn a_station_that_tries_its_next_epoch_and_comes_back_seals_no_slot_twice() {
 }
 
 #[test]
-fn a_fleet_that_is_killed_in_a_run_is_counted_again_two_runs_later() {
+fn a_fleet_that_is_killed_in_a_run_is_counted_in_the_next() {
     let mut site = Site::start(&rovers(4));
     site.add(0, 5, "a");
     site.play_to(1, site.timing().block_slots);
     site.stations.clear();
     site.start_stations(0..4);
-    site.play_through(3);
+    site.play_through(2);
     for id in 0..4 {
-        assert_eq!(site.report(id, 2).excluded, Some(vec![0, 1, 2, 3]));
-        assert_eq!(site.census(id, 3), (4, 5));
+        assert_eq!(site.census(id, 2), (4, 5));
     }
 }
 

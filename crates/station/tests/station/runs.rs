@@ -72,7 +72,8 @@ fn a_restart_keeps_outcomes_and_keys_even_with_no_clock() {
 fn a_waiting_client_is_told_of_exclusion_and_then_of_the_count() {
     let mut site = Site::start(&rovers(4));
     site.play_through(0);
-    site.start_stations([0]);
+    // A rover with no disk takes a run to get its row back.
+    site.restart_wiped(0);
     assert_eq!(site.add(0, 5, "a"), 1);
     let client = site.client(0);
     let told = std::thread::spawn(move || client.wait_for_fate(1, Some("a"), 0, LONG).unwrap());

@@ -3,33 +3,29 @@
 //! In `format-4-fleet`, rover N has a tally of 10^N. Rover 5 holds site 4 and stopped after run 1, rover 2 wants that site,
 //! and rover 4 stopped after run 2. Since run 3, rover 0 has taken an input of 2 and a second order.
 
-use std::path::Path;
-
 use quiet_mesh_core::{
-    Catalog, Class, Fate, Fleet, Order, OrderFate, OrderId, OrderRefusal, Place, Role, StationId,
+    Catalog, Class, Fate, Fleet, MemoryStore, Order, OrderFate, OrderId, OrderRefusal, Place,
+    Record, Role, StationId,
 };
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::{Setup, Sim};
-use quiet_mesh_station::{DiskStore, FileVolume};
+use quiet_mesh_upgrade::{Files, convert};
 use serde_json::{Value, json};
 
-use crate::fixture::copy_folder;
-
 /// The fleet at the end of run 3, with empty stores for the `wiped`.
-fn upgraded(dir: &Path, wiped: &[StationId]) -> Sim<DiskStore> {
+fn upgraded(wiped: &[StationId]) -> Sim {
     let stores = ("format-4-fleet", "617c810815e9d2c8");
-    load(dir, stores, &["census", "sites", "orders"], (0, 4), wiped)
+    load(stores, &["census", "sites", "orders"], (0, 4), wiped)
 }
 
 /// A fleet that is down before `next_run`, with the stores of one folder and fleet id. Each `season`
 /// has had one epoch.
 fn load(
-    dir: &Path,
     (folder, fleet_id): (&str, &str),
     algorithms: &[&str],
     (season, next_run): (u32, u64),
     wiped: &[StationId],
-) -> Sim<DiskStore> {
+) -> Sim {
     let names = Vec::from_iter(algorithms.iter().map(|&it| it.to_owned()));
     let algorithm = Catalog::default().resolve(&names).unwrap();
     let mut class = Class::new(6, 1, 5, 5);
@@ -45,18 +41,20 @@ fn load(
         site: None,
         seed: 1,
     };
-    copy_folder(
-        &Path::new(env!("CARGO_MANIFEST_DIR"))
-            .join("tests")
-            .join(folder),
-        dir,
-    );
     let store = |id| {
-        let file = dir.join(format!("store-{id}.redb"));
-        if wiped.contains(&id) {
-            std::fs::remove_file(&file).unwrap();
-        }
-        DiskStore::open(FileVolume(file), fleet_id).unwrap()
+        let file = format!(
+            "{}/tests/{folder}/store-{id}.redb",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        let files = Files {
+            store: Some(std::fs::read(file).unwrap()).filter(|_| !wiped.contains(&id)),
+            ..Files::default()
+        };
+        let records = convert(files, fleet_id, &setup.fleet, id)
+            .unwrap()
+            .into_iter();
+        let records = records.filter_map(|(key, bytes)| Some((Record::from_key(key)?, bytes)));
+        MemoryStore(records.collect())
     };
     let mut sim = Sim::with_stores(&setup, store).unwrap();
     (0..6).for_each(|id| sim.crash(id));
@@ -65,7 +63,7 @@ fn load(
 }
 
 /// Starts every rover, and returns the `sum` of the third run from then.
-fn sum_after_start(sim: &mut Sim<DiskStore>) -> Value {
+fn sum_after_start(sim: &mut Sim) -> Value {
     (0..6).for_each(|id| sim.restart(id).unwrap());
     let run = (0..3).map(|_| sim.play_run(&mut ())).last().unwrap();
     let decision = sim.outcome(0, run).unwrap().unwrap().decision.unwrap();
@@ -76,9 +74,8 @@ fn sum_after_start(sim: &mut Sim<DiskStore>) -> Value {
 /// Under 0.1.3, rover 0 restarted while it was the coordinator, and was out of reach in the last
 /// run. Run 5 counted rover 5's 100 and 7 while rover 1 was out of reach. Rover 5's store is a
 /// backup from just before that run.
-fn with_gaps(dir: &Path, wiped: &[StationId]) -> Sim<DiskStore> {
+fn with_gaps(wiped: &[StationId]) -> Sim {
     load(
-        dir,
         ("format-4-gaps", "da609e7d21db989b"),
         &["census"],
         (0, 9),
@@ -88,22 +85,16 @@ fn with_gaps(dir: &Path, wiped: &[StationId]) -> Sim<DiskStore> {
 
 #[test]
 fn a_row_that_the_upgrade_raises_is_not_given_its_last_input_again() {
-    let dir = tempfile::tempdir().unwrap();
-    assert_eq!(
-        sum_after_start(&mut with_gaps(dir.path(), &[0, 2, 3, 4])),
-        107
-    );
+    assert_eq!(sum_after_start(&mut with_gaps(&[0, 2, 3, 4])), 107);
 }
 
 /// Under 0.1.3, rovers 0 and 2 were counted with 100 and 1,000. Rovers 0 and 1 entered 7 and 30 more in
 /// run 2, which aborted, and were no members again. Rover 2 entered 400 more in run 6, which aborted too.
 #[test]
 fn an_entry_of_an_aborted_run_counts_only_once_its_rover_is_back() {
-    let dir = tempfile::tempdir().unwrap();
     let stores = ("format-4-aborts", "bf07458bcd06edad");
     for (away, season_sum) in [([0, 1], 1_500), ([0, 2], 1_130)] {
-        let dir = dir.path().join(season_sum.to_string());
-        let mut sim = load(&dir, stores, &["census"], (0, 7), &[5]);
+        let mut sim = load(stores, &["census"], (0, 7), &[5]);
         let present = (0..6).filter(|id| !away.contains(id));
         present.for_each(|id| sim.restart(id).unwrap());
         let run = (0..4).map(|_| sim.play_run(&mut ())).last().unwrap();
@@ -119,9 +110,8 @@ fn an_entry_of_an_aborted_run_counts_only_once_its_rover_is_back() {
 #[test]
 #[should_panic(expected = "no run has counted it")]
 fn known_issue_an_entry_of_an_aborted_run_just_before_an_upgrade_is_not_in_season_sum() {
-    let dir = tempfile::tempdir().unwrap();
     let stores = ("format-4-last-run-aborts", "9aea62cf4a1e0933");
-    let mut sim = load(dir.path(), stores, &["census"], (0, 3), &[]);
+    let mut sim = load(stores, &["census"], (0, 3), &[]);
     (0..6).for_each(|id| sim.restart(id).unwrap());
     let run = sim.play_run(&mut ());
     let decision = sim.outcome(3, run).unwrap().unwrap().decision.unwrap();
@@ -131,8 +121,7 @@ fn known_issue_an_entry_of_an_aborted_run_just_before_an_upgrade_is_not_in_seaso
 
 #[test]
 fn a_former_coordinator_sees_no_clone_and_no_old_disk_after_the_upgrade() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut sim = with_gaps(dir.path(), &[]);
+    let mut sim = with_gaps(&[]);
     assert_eq!(sum_after_start(&mut sim), 107);
     for run in 9..12 {
         let outcome = sim.outcome(0, run).unwrap().unwrap();
@@ -144,9 +133,8 @@ fn a_former_coordinator_sees_no_clone_and_no_old_disk_after_the_upgrade() {
 /// has taken 2 more. Rover 5 has been out of reach since before it entered -40 and 30 in run 2.
 #[test]
 fn stores_of_format_5_keep_their_seasons_apart() {
-    let dir = tempfile::tempdir().unwrap();
     let stores = ("format-5-season", "aa96ac7570857080");
-    let mut sim = load(dir.path(), stores, &["census"], (1, 6), &[]);
+    let mut sim = load(stores, &["census"], (1, 6), &[]);
     let sum = sum_after_start(&mut sim);
     let fate = |id, run, key| sim[id].node.fate(run, Some(key), &sim[id].store).unwrap();
     assert_eq!(fate(1, 5, "waiting"), Fate::Counted { run: 7 });
@@ -158,11 +146,10 @@ fn stores_of_format_5_keep_their_seasons_apart() {
 #[test]
 fn a_fleet_upgraded_in_mid_season_keeps_its_tallies_state_orders_and_results() {
     for (wiped, away) in [(&[][..], &[5][..]), (&[1], &[5]), (&[], &[1, 5])] {
-        let dir = tempfile::tempdir().unwrap();
-        let mut sim = upgraded(dir.path(), wiped);
+        let mut sim = upgraded(wiped);
         let present = (0..6).filter(|id| !away.contains(id));
         present.for_each(|id| sim.restart(id).unwrap());
-        let result = |sim: &Sim<_>, run| sim.outcome(3, run).unwrap()?.decision.map(|it| it.result);
+        let result = |sim: &Sim, run| sim.outcome(3, run).unwrap()?.decision.map(|it| it.result);
         assert_eq!(result(&sim, 0).unwrap()["orders"][0]["text"], "carried");
 
         sim.play_run(&mut ());

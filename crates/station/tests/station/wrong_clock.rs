@@ -108,7 +108,7 @@ fn a_first_reading_that_is_far_ahead_erases_no_key_and_loses_no_input() {
     site.play_through(3);
     assert_eq!([1, 3].map(|run| site.census(3, run)), [(4, 5), (4, 112)]);
     let fate = site.client(3).fate(901, Some("b")).unwrap();
-    assert_eq!(fate, Fate::Counted { run: 3 });
+    assert_eq!(fate, Fate::Counted { run: 2 });
     // A stream that was told of run 900 goes back too.
     assert_eq!(Stream::of(&site, 3, "901-1").through(3), [2, 3]);
     wait_until(|| holds_keys_of(&site.folder(3), 1) == [false; 2]);
