@@ -11,6 +11,7 @@ mod healing;
 mod junction;
 mod learned;
 mod loads;
+mod log;
 mod medium;
 mod orders;
 mod repeats;

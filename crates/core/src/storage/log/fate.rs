@@ -9,6 +9,7 @@ use super::Stamp;
 use super::keeper::{Keeper, Standing};
 use super::records::{Key, Logged, State, hash_key};
 use crate::book::handovers::Handover;
+use crate::book::rows::Name;
 use crate::{Change, Decision, Input, Outcome, Receipt, Run, Screened, Store, StoreError};
 
 /// What has become of an acknowledged input.
@@ -259,7 +260,10 @@ impl Inquiry {
             }
             // No input was acknowledged under that key, and `lost` would have it sent.
             (None, true) => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
-            (None, false) => self.of(&mut receipt, None, store),
+            (None, false) => {
+                receipt.is_firsthand = true;
+                self.of(&mut receipt, None, store)
+            }
         }
     }
 
@@ -340,7 +344,8 @@ impl Inquiry {
             }
             _ => {}
         }
-        if let Some(gap) = log.gaps.iter().find(|it| receipt.is_in(it.row)) {
+        let is_in = |row| receipt.is_in(row) || state.is_none() && self.was_taken_by(row, receipt);
+        if let Some(gap) = log.gaps.iter().find(|it| is_in(it.row)) {
             return match gap.row.run.filter(|_| gap.named_from <= first_run) {
                 Some(run) => {
                     self.keeper.mark_as_held(receipt);
@@ -354,6 +359,22 @@ impl Inquiry {
         }
         self.mark_as_lacking(receipt);
         self.when_member(receipt.last(), |run| Fate::Lost { run }, store)
+    }
+
+    /// Whether the writer of `row` acknowledged an input whose receipt has no term: a claimant does not
+    /// know its own yet. The writer ran from before its term until the row's run, so only other hardware or
+    /// a copy that ran beside it can have answered then. The promises leave out what one copy says of another's input.
+    fn was_taken_by(&self, row: Name, receipt: &Receipt) -> bool {
+        let Keeper { fleet, id, log, .. } = &self.keeper;
+        let is_only_hardware = fleet.joined(*id) == 0 && log.handovers.is_empty();
+        let first_runs = match receipt.number {
+            Some(_) => Some(row.term)..=Some(row.term).min(row.run),
+            None => Some(row.term)..=row.run,
+        };
+        receipt.is_firsthand
+            && receipt.marks.is_empty()
+            && (is_only_hardware || receipt.epoch == Some(row.epoch))
+            && first_runs.contains(&Some(receipt.first_run))
     }
 
     /// Whether the row is sure to lack an input that the log does not hold.

@@ -285,3 +285,67 @@ impl Logged {
         matches!(self.state, State::Dropped { is_settled, .. } if !is_settled)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryStore, Write};
+
+    const KEPT: u64 = 50;
+    const DAY: Run = 10;
+
+    /// Logs so many keys in each of 100 runs, which are counted up to `counted`. Returns the age of the
+    /// youngest that is gone, and how many records are left.
+    fn forget(per_run: u64, counted: Run) -> (Option<Run>, usize) {
+        let (mut log, mut store) = (Log::default(), MemoryStore::default());
+        for run in 0..100 {
+            let mut edit = Edit::of(&store);
+            for place in log.len..log.len + per_run {
+                let input = Logged {
+                    number: InputNumber {
+                        session: 0,
+                        serial: place,
+                    },
+                    key: Key::Text(format!("{place}")),
+                    field: String::new(),
+                    change: Change::Add(1),
+                    since: Stamp { epoch: 0, run },
+                    given: Given { run, number: None },
+                    told: run,
+                    due: run,
+                    state: State::Held,
+                };
+                edit.set(Record::Input(place), &input);
+                edit.set(Record::Key(hash_key(&format!("{place}"))), &place);
+            }
+            (log.len, log.row.run) = (log.len + per_run, Some(run.min(counted)));
+            let saved = log.clone();
+            (log.expire((run.saturating_sub(DAY), KEPT), 2 * per_run, &mut edit)).unwrap();
+            let write = Write::from_iter(edit.changes);
+            store.put(&write).unwrap();
+            // The write may be told as failed.
+            let is_known = |place| {
+                saved
+                    .find_key(&format!("{place}"), &store)
+                    .unwrap()
+                    .is_some()
+            };
+            let is_refused = |place| {
+                saved.is_within_horizon(Stamp {
+                    epoch: 0,
+                    run: place / per_run,
+                })
+            };
+            assert!((0..log.len).all(|place| is_known(place) || is_refused(place)));
+        }
+        let youngest = log.erased_to.checked_sub(1).map(|it| 99 - it / per_run);
+        (youngest, store.0.len())
+    }
+
+    #[test]
+    fn a_key_goes_only_once_it_is_counted_and_a_day_and_many_others_have_followed() {
+        assert_eq!(forget(1, 99), (Some(KEPT + 1), 2 * (KEPT as usize + 1)));
+        assert_eq!(forget(20, 99), (Some(DAY + 2), 2 * 20 * (DAY as usize + 2)));
+        assert_eq!(forget(20, 30).0, Some(69));
+    }
+}
