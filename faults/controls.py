@@ -95,8 +95,17 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     healed = [*wiped, wipe | {"type": "healed"}]
     excuse = Record(record.summary, [*quiet.history, commit], healed)
     yield "an empty disk called sound, which tells an old commit", "told", excuse
-    restart = {"type": "healed", "kind": "crash", "at": {"run": run - 1, "slot": 1}}
-    yield "a restart with no recovery", "recovers", with_event(wipe | restart)
+    just_before = {"at": {"run": run - 1, "slot": 1}}
+    emptied = [wipe | just_before | {"type": it} for it in ("fault", "healed")]
+    unrecovered = Record(record.summary, record.history, [*record.events, *emptied])
+    yield "a wipe with no recovery", "recovers", unrecovered
+    owed = max(run_of(it) for it in record.events if station in joined_in(it))
+    everyone = {"kind": "crash", "stations": list(rovers), "at": {"run": owed - 1, "slot": 1}}
+    sat_out = changed(
+        lambda it: it | {"excluded": list(rovers)} if "excluded" in it and it["run"] == owed else it
+    )
+    sat_out.events.extend(about | everyone | {"type": it} for it in ("fault", "healed"))
+    yield "rovers that sit out a run after a restart on a sound disk", "progress", sat_out
     clone = {"type": "log", "name": "station.log", "clones": [run]}
     yield "a clone reported with no copy", "clone", with_event(clone)
     season = {"season_sum": result["season_sum"] + 1}
@@ -190,6 +199,10 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
         lambda it: aborted(it) if it["type"] == "outcome" and it["station"] % 10 == 0 else it
     )
     yield "one rover in ten always aborts", "progress", failing
+
+
+def joined_in(event: Line) -> list[int]:
+    return list(event["stations"]) if event["type"] == "joined" else []
 
 
 def with_relays_down(named: list[int], line: Line) -> Line:

@@ -28,6 +28,8 @@ NOTICE_RUNS, NOTICE_RUNS_ON_CELLS = 3, 7
 MOMENT = 0.01
 # How often a station is seen to be alive, and a clock to be going.
 WATCH_S = 0.5
+# The two copies of a rover's log.
+STORE, OWN_LOG = "state/store.redb", "identity/own-entry"
 
 
 async def play(args: Namespace) -> None:
@@ -164,8 +166,8 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
     if kind != "pause":
         # On a full disk there is no copy, and the fault is a plain crash.
         with suppress(OSError):
-            await asyncio.to_thread(swap_disk, station, kind, client.random.random() < 0.5)
-    if kind == "rollback" and not (station.folder / "identity/own-entry").exists():
+            await asyncio.to_thread(swap_disk, client, kind, client.random.random() < 0.5)
+    if kind == "rollback" and not (station.folder / OWN_LOG).exists():
         client.note("unnoticed")
     client.note("healed", kind=kind)
     if kind == "pause":
@@ -176,16 +178,25 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
     client.is_back.set()
 
 
-def swap_disk(station: Station, kind: str, renews_backup: bool) -> None:
-    store, backup = station.folder / "state/store.redb", station.folder / "backup.redb"
+def swap_disk(client: Client, kind: str, renews_backup: bool) -> None:
+    station = client.station
+    store, backup = station.folder / STORE, station.folder / "backup.redb"
     if kind in DISK_LOSSES and is_fragile(station.id):
-        (station.folder / "identity/own-entry").unlink(missing_ok=True)
+        destroy_own_log(station.folder, has_inputs=bool(client.on_this_disk) and client.is_upgraded)
     if kind == "rollback":
         copy_synced(backup, store)
     elif store.exists() and (renews_backup or not backup.exists()):
         copy_synced(store, backup)
     if kind == "wipe":
         shutil.rmtree(store.parent)
+
+
+def destroy_own_log(folder: Path, has_inputs: bool) -> None:
+    """A log that had moved to another file would outlive every fault, and none would test its loss."""
+    if has_inputs:
+        for name in (STORE, OWN_LOG):
+            assert (folder / name).exists(), f"{folder} acknowledged an input, and has no {name}"
+    (folder / OWN_LOG).unlink(missing_ok=True)
 
 
 def copy_synced(source: Path, target: Path) -> None:

@@ -36,8 +36,8 @@ def judge_fate_details(
 def judge_recoveries(
     station: int, rover: Rover, decisions: dict[int, Decision], verdict: Verdict
 ) -> None:
-    for run in sorted(it + 1 for it in rover.started_during if it + 1 in decisions):
-        verdict.figures["restarts sat out"] += 1
+    for run in sorted(it + 1 for it in rover.started_empty_in if it + 1 in decisions):
+        verdict.figures["runs sat out after a wipe"] += 1
         is_out = station in decisions[run].excluded
         verdict.require(is_out, "recovers", station, run, "counted before it had recovered")
     for run, was_old in rover.disk_was_old.items():

@@ -74,10 +74,12 @@ class Rover:
     commit_told_at: dict[int, float] = field(default_factory=dict)
     commit_last_told: dict[int, int] = field(default_factory=dict)
     disk_was_old: dict[int, bool] = field(default_factory=dict)
-    started_during: set[int] = field(default_factory=set)
+    # The runs during which it started with no files.
+    started_empty_in: set[int] = field(default_factory=set)
     troubled_in: set[int] = field(default_factory=set)
     unreached_in: set[int] = field(default_factory=set)
     restarted_in: set[int] = field(default_factory=set)
+    new_disks_in: set[int] = field(default_factory=set)
     open_faults: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
     first_bad_disk: float = math.inf
 
@@ -151,8 +153,11 @@ def note_fault(rover: Rover, event: Line) -> None:
     if kind in ("crash", "wipe", "rollback") or (kind == "pause" and run - since >= 2):
         rover.restarted_in.add(run)
     is_in_one_run = event["at"]["slot"] > 0 and event.get("earliest_run", run) == run
-    if kind in ("crash", "wipe", "rollback") and is_healed and is_in_one_run:
-        rover.started_during.add(run)
+    if kind in ("wipe", "rollback"):
+        rover.new_disks_in.add(run)
+    # A power cut can end the driver before it has removed the files.
+    if kind == "wipe" and is_healed and is_in_one_run and not rover.open_faults["crash"]:
+        rover.started_empty_in.add(run)
     rover.troubled_in.update(range(since, run + 1))
     if kind == "disk":
         rover.first_bad_disk = min(rover.first_bad_disk, run)

@@ -282,11 +282,15 @@ def judge_progress(
                 continue
             figures["commits owed"] += 1
             figures["commits made"] += status == "committed"
-            restart = max((it for it in rover.restarted_in if it <= run), default=None)
-            if restart is None or last_commit.get(station, restart) > restart:
+            # A restart on a sound disk excuses nothing.
+            new_disk = max((it for it in rover.new_disks_in if it <= run), default=None)
+            if new_disk is None or last_commit.get(station, new_disk) > new_disk:
                 figures["memberships owed"] += 1
                 is_member = run in decisions and station not in decisions[run].excluded
                 figures["memberships made"] += is_member
+                if run - 1 in rover.restarted_in:
+                    figures["memberships owed just after a restart"] += 1
+                    figures["memberships made just after a restart"] += is_member
             if status == "committed":
                 last_commit[station] = run
     for event in (it for it in record.events if it["type"] == "joined-by-long-links"):

@@ -18,7 +18,7 @@ Those inputs are **marks**. One rover of each fleet gets them, while the others 
 
 ## What it found in 0.7.0
 
-`search --machines --stations 4 --runs 16`, seeds 0 to 9,999, at 0.28 CPU-seconds a seed. 1,953 seeds failed. A row is matched by its symptom and by where the key was sent, so a count may include neighbouring causes. Only seeds 1877, 551, 870 and 6156 were traced by hand.
+`search --machines --stations 4 --runs 16`, seeds 0 to 9,999, at 0.28 CPU-seconds a seed. 1,953 seeds failed. A row is matched by its symptom and by where the key was sent, so a count may include neighbouring causes. Only seeds 1877, 551, 870 and 6156 were traced step by step.
 
 | Known wrong answer | Symptom | Seeds | First |
 |---|---|---|---|

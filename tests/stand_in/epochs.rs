@@ -154,8 +154,7 @@ fn the_runs_go_on_when_a_rover_comes_back_that_missed_an_epoch_of_another_class(
 }
 
 #[test]
-#[should_panic(expected = "blamed for a run in which it was down")]
-fn known_issue_a_refused_rover_owes_no_outcome_of_the_runs_that_it_was_down_for() {
+fn a_refused_rover_owes_no_outcome_of_the_runs_that_it_was_down_for() {
     let mut kept = Kept::start();
     printed(&kept.bench, "fault out crash 3");
     kept.bench.change(r#"["census"]"#, r#"["census", "mean"]"#);

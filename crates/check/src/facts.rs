@@ -84,9 +84,11 @@ pub(crate) struct StationFacts {
     pub unrecorded: BTreeSet<Run>,
     pub disk_losses: Vec<DiskLoss>,
     /// The runs in or after which the station was killed, started again, or woke from a pause
-    /// of whole runs. Each starts a recovery.
+    /// of whole runs.
     pub restarts: BTreeSet<i64>,
-    /// Those of them in which that was before the deadline.
+    /// Those of them in which it lost a disk, or came back with another.
+    pub new_disks: BTreeSet<i64>,
+    /// Those in which the restart was before the deadline.
     pub interrupted: BTreeSet<i64>,
     /// The runs in or after which any fault of the station began or ended.
     pub troubles: BTreeSet<i64>,
@@ -161,6 +163,7 @@ impl StationFacts {
         self.outages.push(since..=until);
         if loses_disk || slept_long || kind == RecordedFault::Crash {
             self.restarts.insert(at.run);
+            self.new_disks.extend(loses_disk.then_some(at.run));
             self.interrupted.extend(is_mid_run.then_some(at.run));
         }
         let (struck, is_wipe, back_at) = (at, kind == RecordedFault::Wipe, u64::MAX);

@@ -141,7 +141,7 @@ pub struct Progress {
     pub is_outside_class: bool,
     /// Commits by the stations that stayed up and joined to a quorum.
     pub commits: Share,
-    /// Memberships of those of them that were not recovering.
+    /// Memberships of those of them that were not recovering from a lost disk.
     pub members: Share,
     /// The relays that were down for a whole committed run, and that its result names.
     pub relays_named: Share,

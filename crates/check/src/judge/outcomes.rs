@@ -125,6 +125,10 @@ impl Judge {
                 let detail = "committed, kept its disk, and later called the run pending";
                 self.breach(Rule::Kept, run, station, detail);
             }
+        } else if !own.was_sound(run as i64..=run as i64)
+            && own.outcomes.range(run..).next().is_none()
+        {
+            // It has found no clock since that fault, and answers for the runs that it was up for.
         } else if at.run == run as i64 {
             let is_news = !own.outcomes.contains_key(&run) && own.overdue.insert(run);
             self.report.late_outcomes += u64::from(is_news);

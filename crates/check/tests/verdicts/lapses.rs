@@ -65,26 +65,29 @@ fn a_run_that_was_not_played_is_a_breach_however_large_its_number() {
 }
 
 #[test]
-fn pauses_that_overlap_are_one_sleep() {
-    let mut story = Story::new().run(&[], 0);
-    for (run, is_struck) in [(1, true), (2, true), (3, false), (3, false)] {
-        story.clock = ClockReading::at(run, 0);
-        story = if is_struck {
-            story.strike(Pause, 2)
-        } else {
-            story.heal(Pause, 2)
-        };
-    }
-    let report = story.run(&[2], 0).report();
-    assert!(report.passed, "{report}");
-    assert!(
-        !Story::new()
-            .run(&[], 0)
-            .fault(Pause, 2)
-            .run(&[2], 0)
-            .report()
-            .passed
-    );
+fn a_rover_that_has_slept_is_owed_its_next_whole_run() {
+    let mut story = Story::new().run(&[], 0).strike(Pause, 2);
+    story.clock = ClockReading::at(3, 0);
+    assert!(!story.heal(Pause, 2).run(&[2], 0).report().passed);
+}
+
+#[test]
+fn a_rover_that_finds_no_clock_answers_only_for_the_runs_that_it_was_up_for() {
+    let without_2 = |mut story: Story| {
+        let run = story.next_run();
+        story.clock = ClockReading::at(run, DEADLINE);
+        let told = |id| commit(id, run, &[2], census(0, 2, 0));
+        story.outcome(told(0)).outcome(told(1))
+    };
+    let back = || {
+        let down = without_2(without_2(Story::new().strike(Crash, 2)));
+        (0..3).fold(down.heal(Crash, 2), |story, _| without_2(story))
+    };
+    let pending = |run| RecordedEvent::Pending { station: 2, run };
+    back().event(pending(0)).breaks(&[]);
+    back().event(pending(2)).breaks(&[Ends]);
+    let has_a_clock = back().outcome(abort(2, 4));
+    has_a_clock.event(pending(0)).breaks(&[Ends]);
 }
 
 #[test]

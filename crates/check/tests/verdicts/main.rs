@@ -361,7 +361,10 @@ fn a_coordinator_that_was_deposed_does_not_sit() {
 fn progress_is_owed_to_the_joined() {
     assert!(!Story::new().play(abort).report().passed);
     assert!(!Story::new().run(&[1], 0).report().passed);
-    let recovering = || Story::new().fault(Crash, 1).run(&[1], 0);
+    let restarted = || Story::new().run(&[], 0).fault(Crash, 1);
+    assert!(restarted().run(&[], 0).report().passed);
+    assert!(!restarted().run(&[1], 0).run(&[], 0).report().passed);
+    let recovering = || Story::new().fault(Wipe, 1).run(&[1], 0);
     assert!(recovering().run(&[], 0).report().passed);
     assert!(!recovering().run(&[1], 0).report().passed);
 }
