@@ -85,7 +85,6 @@ impl Search {
             (it.spares, " --spares"),
             (it.orders, " --orders"),
             (it.own_entries, " --own-entries"),
-            (it.without_keys, " --without-keys"),
             (it.machines, " --machines"),
             (it.unassuming, " --unassuming"),
             (it.lasting, " --lasting"),

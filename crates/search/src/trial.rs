@@ -38,12 +38,9 @@ pub struct Trial {
     /// Also keep a state, and send orders, corrections and clears
     #[arg(long)]
     pub orders: bool,
-    /// Let a rover's `identity/own-entry` and `taken-keys` outlive most of its wipes and rollbacks
+    /// Let the log beside a rover's identity outlive most of its wipes and rollbacks
     #[arg(long)]
     pub own_entries: bool,
-    /// With `--own-entries`, lose `taken-keys` with each store
-    #[arg(long, requires = "own_entries")]
-    pub without_keys: bool,
     /// Give one rover's id to other machines and back, with new seasons, a clock that runs ahead,
     /// and clients that send again anywhere
     #[arg(long)]
@@ -80,7 +77,7 @@ impl Trial {
             world.keep_trace();
         }
         if self.own_entries {
-            world.keep_own_entries(0.8, !self.without_keys);
+            world.keep_logs(0.8);
         }
         let seeds = [rng.random(), rng.random()];
         let is_reckless = Nemesis::new(&mut world, &setup.mesh, seeds).rage(&self);

@@ -20,6 +20,7 @@ pub(super) enum Turn {
     Fall(FaultKind),
     Backup,
     Spare,
+    Copy,
     RestartAway,
     ClockAhead,
     Season,
@@ -33,7 +34,7 @@ pub(super) enum Turn {
     Bare,
 }
 
-pub(super) const TURNS: [Turn; 18] = {
+pub(super) const TURNS: [Turn; 19] = {
     use {FaultKind::*, Turn::*};
     [
         Fall(Crash),
@@ -43,6 +44,7 @@ pub(super) const TURNS: [Turn; 18] = {
         Fall(Cut),
         Backup,
         Spare,
+        Copy,
         RestartAway,
         ClockAhead,
         Season,
@@ -86,6 +88,7 @@ impl<D: Drive> Nemesis<'_, D> {
             Some(&Turn::Fall(kind)) => self.fell(kind, id, end),
             Some(Turn::Backup) => self.world.act(Action::Backup(id)),
             Some(Turn::Spare) if machines < MAX_MACHINES => self.world.act(Action::Spare),
+            Some(Turn::Copy) if machines < MAX_MACHINES => self.world.act(Action::Copy),
             Some(Turn::RestartAway) if machines > 1 => {
                 let number = self.rng.random_range(1..machines);
                 self.world.act(Action::RestartAway(number));
@@ -103,17 +106,17 @@ impl<D: Drive> Nemesis<'_, D> {
     fn turn_epoch(&mut self, id: StationId) {
         let machines = self.world.machines();
         let away = self.rng.random_range(1..machines.max(2));
-        let heir = match self.turns.choose(&mut self.rng) {
+        let action = match self.turns.choose(&mut self.rng) {
             Some(Turn::Season) => return self.world.act(Action::NewSeason),
-            Some(Turn::Replace) if machines < MAX_MACHINES => Heir::New,
-            Some(Turn::MoveFiles) if machines < MAX_MACHINES => Heir::WithFiles,
-            Some(Turn::Return | Turn::Spare) if machines > 1 => Heir::Named(away),
-            Some(Turn::TakeBack) if machines > 1 => Heir::TakenBack(away),
+            Some(Turn::Replace) if machines < MAX_MACHINES => Action::Replace(Heir::New),
+            Some(Turn::MoveFiles) if machines < MAX_MACHINES => Action::Replace(Heir::WithFiles),
+            Some(Turn::Return | Turn::Spare) if machines > 1 => Action::Replace(Heir::Named(away)),
+            Some(Turn::TakeBack) if machines > 1 => Action::Replace(Heir::TakenBack(away)),
+            Some(Turn::Copy) if machines > 1 => Action::Trade(away),
             _ => return,
         };
         if self.may_lose_disk(id) {
-            self.world
-                .act_all([Action::Replace(heir), Action::Start(id)]);
+            self.world.act_all([action, Action::Start(id)]);
         }
     }
 

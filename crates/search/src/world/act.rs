@@ -1,7 +1,7 @@
 //! Carries out each [`Action`].
 
 use quiet_mesh_check::{RecordedEvent, RecordedFault};
-use quiet_mesh_core::{Change, Input, Order, OrderId, Record, StationId, StoreError, Time};
+use quiet_mesh_core::{Change, Input, Order, OrderId, StationId, Time};
 use quiet_mesh_sim::air::Medium;
 use quiet_mesh_sim::{Disk, Power};
 use rand::Rng;
@@ -15,10 +15,10 @@ use crate::Drive;
 const FLOOD_KEYS: usize = 4097;
 
 impl<D: Drive> World<D> {
-    /// From now on, a rover's own entry and its log of keys outlive this `share` of its wipes and
-    /// rollbacks.
-    pub fn keep_own_entries(&mut self, share: f64, with_keys: bool) {
-        (self.own_entries_kept, self.keeps_keys) = (Some(share), with_keys);
+    /// From now on, the copy of a rover's log beside its identity outlives this `share` of its wipes
+    /// and rollbacks.
+    pub fn keep_logs(&mut self, share: f64) {
+        self.logs_kept = share;
     }
 
     /// Does `action` now, between two blocks.
@@ -91,15 +91,11 @@ impl<D: Drive> World<D> {
                 let backup = (host.store.image(self.rng.random()), host.keys.clone());
                 self.dossiers[usize::from(station)].backups.push(backup);
             }
-            Action::Wipe(station) => {
-                self.ail(station, RecordedFault::Wipe, "wipes");
-                self.power_off(station, D::Image::default(), true);
-            }
+            Action::Wipe(station) => self.lose_store(station, RecordedFault::Wipe, D::Image::default()),
             Action::Rollback(station, age) => {
                 let all = &self.dossiers[usize::from(station)].backups;
                 if let Some((image, keys)) = all.iter().rev().nth(age).or(all.first()).cloned() {
-                    self.ail(station, RecordedFault::Rollback, "rollbacks");
-                    self.power_off(station, image, true);
+                    self.lose_store(station, RecordedFault::Rollback, image);
                     self.sim[station].keys = keys;
                 }
             }
@@ -138,6 +134,8 @@ impl<D: Drive> World<D> {
             Action::NewSeason => self.change_epoch(&self.retired(), true, None),
             Action::Replace(heir) => self.change_epoch(&self.retired(), false, Some(heir)),
             Action::Spare => self.start_spare(self.marked.expect("an id is marked")),
+            Action::Copy => self.start_copy(self.marked.expect("an id is marked")),
+            Action::Trade(number) => self.trade(self.marked.expect("an id is marked"), number),
             Action::RestartAway(number) => self.restart_away(number),
             Action::ClockAhead(runs, actions) => {
                 self.mislead(self.marked.expect("an id is marked"), runs, actions);
@@ -220,6 +218,26 @@ impl<D: Drive> World<D> {
         (self.witness).count("spares killed", self.spares.contains(&station));
     }
 
+    /// Kills `station`, and gives it a store that holds `image`. Its log may outlive that.
+    fn lose_store(&mut self, station: StationId, kind: RecordedFault, image: D::Image) {
+        let name = ["rollbacks", "wipes"][usize::from(kind == RecordedFault::Wipe)];
+        self.ail(station, kind, name);
+        let log = self.sim[station].store.log().ok();
+        let log = log.filter(|_| self.logs_kept > 0.0 && self.rng.random_bool(self.logs_kept));
+        self.power_off(station, image, log.is_none());
+        let dossier = &mut self.dossiers[usize::from(station)];
+        dossier.lost_disk_in = Some(self.witness.clock().run);
+        let Some(log) = log else {
+            dossier.machine.disk = dossier.machine.disk.wrapping_add(1);
+            self.witness.count("logs lost", true);
+            return self.witness.event(RecordedEvent::Unnoticed { station });
+        };
+        self.witness.count("logs that outlived a store", true);
+        if let Err(error) = self.sim[station].store.take_log(&log) {
+            (self.witness).flaw(station, format!("could not take its log: {error}"));
+        }
+    }
+
     fn power_off(&mut self, station: StationId, image: D::Image, is_lost: bool) {
         self.sim.crash(station);
         let clients = (self.clients.iter_mut()).filter(|it| it.offer.station == station);
@@ -227,33 +245,7 @@ impl<D: Drive> World<D> {
         if self.marked == Some(station) {
             self.hang_up_errands(0);
         }
-        if is_lost {
-            let dossier = &mut self.dossiers[usize::from(station)];
-            dossier.lost_disk_in = Some(self.witness.clock().run);
-            dossier.machine.disk = dossier.machine.disk.wrapping_add(1);
-        }
-        let is_kept = is_lost && (self.own_entries_kept).is_some_and(|it| self.rng.random_bool(it));
-        if is_lost && !is_kept {
-            self.witness.event(RecordedEvent::Unnoticed { station });
-        }
-        let own_entry = self.sim[station].store.get(Record::OwnEntry).ok().flatten();
-        let own_entry = own_entry
-            .filter(|_| is_kept)
-            .map(|it| vec![(Record::OwnEntry, it)]);
-        (self.witness).count("own entries that outlived a store", own_entry.is_some());
-        let (old, dossier) = (
-            &self.sim[station].store,
-            &mut self.dossiers[usize::from(station)],
-        );
-        let open = || {
-            let mut store = D::open(image)?;
-            own_entry.iter().try_for_each(|write| store.put(write))?;
-            if is_kept && self.keeps_keys {
-                dossier.key_log.hand_over(old, &mut store)?;
-            }
-            Ok::<_, StoreError>(store)
-        };
-        match open() {
+        match D::open(image) {
             Ok(store) => self.sim[station].store = store,
             Err(error) => (self.witness).flaw(station, format!("lost its store: {error}")),
         }

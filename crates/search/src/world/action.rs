@@ -64,6 +64,10 @@ pub enum Action {
     Replace(Heir),
     /// New hardware with the marked id starts on an epoch that the fleet has put off.
     Spare,
+    /// A copy of the marked rover's folder starts out of reach.
+    Copy,
+    /// Between runs, the machine of this number takes the marked rover's place, if it has the epoch.
+    Trade(usize),
     /// Restarts the machine of this number, which is out of reach.
     RestartAway(usize),
     /// Does these while the marked rover's clock is so many runs ahead.

@@ -80,6 +80,7 @@ impl<D: Drive> World<D> {
                     }
                 }
                 Event::OrdersSaved => {}
+                Event::CloneHeard(_) if self.has_copies && self.marked == Some(station) => {}
                 alarm => self.witness.flaw(station, format!("raised {alarm:?}")),
             }
         }

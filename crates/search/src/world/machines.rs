@@ -1,6 +1,6 @@
 //! The machines that have one rover's id. One is in service, and the others are out of reach.
 
-use std::mem::{replace, swap, take};
+use std::mem::swap;
 use std::sync::Arc;
 
 use quiet_mesh_check::{RecordedEvent, RecordedFault};
@@ -8,7 +8,7 @@ use quiet_mesh_core::{Fleet, Keys, Run, StationId, Time};
 use quiet_mesh_sim::{Disk, Host, Power};
 use rand::Rng;
 
-use super::{Action, KeyLog, World};
+use super::{Action, World};
 use crate::Drive;
 
 /// Which machine an epoch gives the id to.
@@ -41,7 +41,6 @@ pub(super) struct Away<D: Drive> {
     pub host: Host<D>,
     fleet: Arc<Fleet>,
     backups: Vec<(D::Image, Keys)>,
-    key_log: KeyLog,
 }
 
 impl<D: Drive> World<D> {
@@ -69,6 +68,7 @@ impl<D: Drive> World<D> {
         match (number, self.machine(number).0.serves_from) {
             (0, _) => "the machine in service",
             (_, None) => "a spare",
+            _ if self.away[number - 1].fleet.epoch() == self.sim.fleet().epoch() => "a copy",
             _ => "a replaced machine",
         }
     }
@@ -88,18 +88,29 @@ impl<D: Drive> World<D> {
         let mut host = self.new_host(&fleet, id);
         host.advance(self.sim.time());
         self.witness.count("spares that were put off", true);
-        let (disk, serves_from) = (self.rng.random(), None);
-        self.away.push(Away {
-            machine: Machine {
-                joined,
-                disk,
-                serves_from,
-            },
-            host,
-            fleet,
-            backups: Vec::new(),
-            key_log: KeyLog::default(),
-        });
+        let spare = self.keep_away(host, fleet, joined);
+        self.away.push(spare);
+    }
+
+    /// A second process starts out of reach, from a copy of the folder in service.
+    pub(super) fn start_copy(&mut self, id: StationId) {
+        if self.rovers.contains(&id) && !self.dossiers[usize::from(id)].has_bad_disk {
+            let copy = self.on_copied_files(id);
+            self.witness.count("copies", true);
+            self.has_copies = true;
+            self.away.push(copy);
+            self.restart_away(self.away.len());
+        }
+    }
+
+    /// Between runs, the machine in service changes places with another of its epoch.
+    pub(super) fn trade(&mut self, id: StationId, number: usize) {
+        let is_current = self.away[number - 1].fleet.epoch() == self.sim.fleet().epoch();
+        if self.sim.is_between_runs() && is_current && self.rovers.contains(&id) {
+            self.let_go(id);
+            let other = self.away.remove(number - 1);
+            self.put_in_service(id, other, RecordedFault::Rollback, "copies that took over");
+        }
     }
 
     pub(super) fn restart_away(&mut self, number: usize) {
@@ -113,31 +124,11 @@ impl<D: Drive> World<D> {
 
     /// Takes the machine in service out of reach, as it is, and puts `heir` in its place for `epoch`.
     pub(super) fn hand_over(&mut self, id: StationId, heir: Heir, epoch: u32) {
-        self.act(Action::Disk(id, Disk::default()));
-        self.sim[id].call(|_, _| ());
-        self.take_events();
-        (0..self.machines()).for_each(|number| self.hang_up_errands(number));
-        let (fleet, run) = (self.sim.fleet().clone(), self.sim.time().next_run());
+        self.let_go(id);
         let mut other = match heir {
             Heir::Named(number) | Heir::TakenBack(number) => self.away.remove(number - 1),
-            Heir::New | Heir::WithFiles => {
-                let mut host = self.new_host(&fleet, id);
-                host.crash();
-                if heir == Heir::WithFiles {
-                    let image = self.sim[id].store.image(self.rng.random());
-                    host.store = D::open(image).expect("a sound store opens");
-                }
-                Away {
-                    machine: Machine {
-                        disk: self.rng.random(),
-                        ..Machine::default()
-                    },
-                    host,
-                    fleet: fleet.clone(),
-                    backups: Vec::new(),
-                    key_log: KeyLog::default(),
-                }
-            }
+            // The epoch starts new hardware afresh.
+            Heir::New | Heir::WithFiles => self.on_copied_files(id),
         };
         let last = self.dossiers[usize::from(id)].machine;
         let (name, keeps_number) = match (heir, other.machine.serves_from) {
@@ -146,26 +137,58 @@ impl<D: Drive> World<D> {
             (Heir::TakenBack(_), _) => ("replacements taken back", true),
             (Heir::Named(_), _) => ("machines that were let in again", false),
         };
-        let kind = [RecordedFault::Rollback, RecordedFault::Wipe][usize::from(heir == Heir::New)];
-        self.ail(id, kind, name);
-        self.witness.event(RecordedEvent::Unnoticed { station: id });
         if !keeps_number {
             other.machine.joined = epoch;
         }
-        other.machine.serves_from = Some(run);
+        let kind = [RecordedFault::Rollback, RecordedFault::Wipe][usize::from(heir == Heir::New)];
+        self.put_in_service(id, other, kind, name);
+    }
+
+    /// Ends what the machine in service has under way.
+    fn let_go(&mut self, id: StationId) {
+        self.act(Action::Disk(id, Disk::default()));
+        self.sim[id].call(|_, _| ());
+        self.take_events();
+        (0..self.machines()).for_each(|number| self.hang_up_errands(number));
+    }
+
+    /// To `check`, another machine is another disk.
+    fn put_in_service(&mut self, id: StationId, mut other: Away<D>, kind: RecordedFault, name: &'static str) {
+        self.ail(id, kind, name);
+        self.witness.event(RecordedEvent::Unnoticed { station: id });
+        other.machine.serves_from = Some(self.sim.time().next_run());
         if other.host.running().is_none() {
             other.host.crash();
         }
         let dossier = &mut self.dossiers[usize::from(id)];
         dossier.lost_disk_in = Some(self.witness.clock().run);
         swap(&mut self.sim[id], &mut other.host);
-        self.away.push(Away {
-            machine: replace(&mut dossier.machine, other.machine),
-            host: other.host,
+        swap(&mut dossier.machine, &mut other.machine);
+        swap(&mut dossier.backups, &mut other.backups);
+        other.fleet = self.sim.fleet().clone();
+        self.away.push(other);
+    }
+
+    /// A machine that is down, with a copy of the files in service.
+    fn on_copied_files(&mut self, id: StationId) -> Away<D> {
+        let fleet = self.sim.fleet().clone();
+        let mut host = self.new_host(&fleet, id);
+        host.crash();
+        host.store = D::open(self.sim[id].store.image(self.rng.random())).expect("it is sound");
+        let last = self.dossiers[usize::from(id)].machine;
+        let mut copy = self.keep_away(host, fleet, last.joined);
+        copy.machine.serves_from = last.serves_from;
+        copy
+    }
+
+    fn keep_away(&mut self, host: Host<D>, fleet: Arc<Fleet>, joined: u32) -> Away<D> {
+        let (disk, serves_from) = (self.rng.random(), None);
+        Away {
+            machine: Machine { joined, disk, serves_from },
+            host,
             fleet,
-            backups: replace(&mut dossier.backups, take(&mut other.backups)),
-            key_log: replace(&mut dossier.key_log, take(&mut other.key_log)),
-        });
+            backups: Vec::new(),
+        }
     }
 
     /// A machine in its first start.

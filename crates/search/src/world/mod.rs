@@ -8,7 +8,6 @@ mod duties;
 mod epochs;
 mod errands;
 mod ether;
-mod key_log;
 mod lasting;
 mod machines;
 mod senders;
@@ -29,7 +28,6 @@ pub use self::action::Action;
 pub use self::clients::Manner;
 use self::errands::Errand;
 pub use self::errands::Visit;
-use self::key_log::KeyLog;
 pub use self::machines::Heir;
 use self::machines::{Away, Machine};
 pub use self::witness::Coverage;
@@ -70,7 +68,6 @@ impl TrialReport {
 #[derive(Default)]
 struct Dossier<Image> {
     backups: Vec<(Image, Keys)>,
-    key_log: KeyLog,
     machine: Machine,
     /// The faults that its next start heals.
     ailments: Vec<RecordedFault>,
@@ -121,10 +118,10 @@ pub struct World<D: Drive = MemoryStore> {
     ether: Ether,
     witness: Witness,
     rng: SmallRng,
-    /// The share of lost stores that leave the own entry and the keys behind, unless none do.
-    own_entries_kept: Option<f64>,
-    /// Whether the log of keys outlives a store with them.
-    keeps_keys: bool,
+    /// The share of lost stores that leave the log behind.
+    logs_kept: f64,
+    /// Whether a report of a clone may be true.
+    has_copies: bool,
 }
 
 impl<D: Drive> World<D> {
@@ -139,8 +136,8 @@ impl<D: Drive> World<D> {
             sim: Sim::with_stores(setup, empty).expect("a station boots on an empty store"),
             first_mesh: setup.mesh.clone(),
             longest_link: setup.site.as_ref().map_or(1.0, |it| it.longest_link),
-            own_entries_kept: None,
-            keeps_keys: true,
+            logs_kept: 0.0,
+            has_copies: false,
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
             relays: relays.collect(),
