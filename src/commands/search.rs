@@ -5,7 +5,7 @@ use anyhow::Context;
 use clap::value_parser;
 use indicatif::ProgressBar;
 use quiet_mesh_core::MemoryStore;
-use quiet_mesh_search::{Drive, Redb, Sweep, Trial};
+use quiet_mesh_search::{Drive, Sweep, TornStore, Trial};
 
 #[derive(Debug, clap::Args)]
 pub struct Search {
@@ -40,7 +40,7 @@ impl Search {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let passed = match self.store {
             StoreKind::Memory => self.play::<MemoryStore>()?,
-            StoreKind::Redb => self.play::<Redb>()?,
+            StoreKind::Redb => self.play::<TornStore>()?,
         };
         Ok(ExitCode::from(u8::from(!passed)))
     }

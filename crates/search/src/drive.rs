@@ -1,6 +1,6 @@
 //! What the search needs of a station's store.
 
-use quiet_mesh_core::{MemoryStore, Record, Store, StoreError};
+use quiet_mesh_core::{MemoryStore, Store, StoreError};
 
 /// A store that can be backed up, put back, and lose power.
 pub trait Drive: Store + Send + Sized {
@@ -19,8 +19,8 @@ pub trait Drive: Store + Send + Sized {
     /// Whether the disk holds part of a write that it has not synced.
     fn is_torn(&self) -> bool;
 
-    /// Each [`Record::Key`] that it holds.
-    fn own_keys(&self) -> Result<Vec<Record>, StoreError>;
+    /// The store in `image`, beside the `identity` folder in `other`.
+    fn beside(image: Self::Image, other: Self::Image) -> Self::Image;
 }
 
 impl Drive for MemoryStore {
@@ -41,8 +41,8 @@ impl Drive for MemoryStore {
         false
     }
 
-    fn own_keys(&self) -> Result<Vec<Record>, StoreError> {
-        let all = self.0.keys().copied();
-        Ok(all.filter(|it| matches!(it, Record::Key(..))).collect())
+    fn beside(mut image: Self, other: Self) -> Self {
+        image.take_log(&other);
+        image
     }
 }

@@ -20,6 +20,6 @@ pub use lineage::{keeps_state, with_orders_and_state};
 pub use marks::MarkKind;
 pub use meshes::{clique, fenced, next_epoch, refit, with_spares};
 pub use sweep::{Calm, Failure, Sweep};
-pub use torn_disk::Redb;
+pub use torn_disk::TornStore;
 pub use trial::Trial;
 pub use world::{Action, Coverage, Heir, Manner, TrialReport, Visit, World};

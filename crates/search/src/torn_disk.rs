@@ -1,11 +1,10 @@
-//! The daemon's redb store, on a disk that tears writes and forgets what was not synced.
+//! The daemon's store, on a disk that tears writes and forgets what was not synced.
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use quiet_mesh_core::{Record, Store, StoreError, Write};
-use quiet_mesh_station::redb::{BackendError, StorageBackend};
-use quiet_mesh_station::{RedbStore, Volume};
+use quiet_mesh_station::{Bytes, DiskStore, Volume};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -14,33 +13,39 @@ use crate::Drive;
 /// The most that a disk writes whole.
 const SECTOR: usize = 512;
 
-/// The daemon's store on a simulated disk.
-pub struct Redb {
-    store: RedbStore,
-    disk: TornDisk,
+/// The daemon's store and its copy of the log, on a simulated disk.
+pub struct TornStore {
+    store: DiskStore,
+    disks: [TornDisk; 2],
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 struct TornDisk(Arc<Mutex<Surface>>);
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 struct Surface {
-    /// What reads see. None until the store is made.
-    bytes: Option<Vec<u8>>,
-    /// What survives any power cut.
-    synced: Vec<u8>,
-    /// What may survive one, in order.
-    unsynced: Vec<Change>,
+    /// Each file that was ever made. The last is the draft.
+    files: Vec<File>,
+    /// The one that has the store's name, and the one that is sure to after a power cut.
+    named: Option<usize>,
+    named_for_good: Option<usize>,
     flaw: Option<Flaw>,
 }
 
-#[derive(Clone, Debug)]
-enum Change {
-    Resize(usize),
-    Sector(usize, Vec<u8>),
+#[derive(Default)]
+struct File {
+    /// What reads see.
+    bytes: Vec<u8>,
+    /// What survives any power cut.
+    synced: Vec<u8>,
+    /// What may survive one, in order.
+    unsynced: Vec<Sector>,
 }
 
-#[derive(Debug)]
+struct Handle(TornDisk, usize);
+
+struct Sector(usize, Vec<u8>);
+
 struct Flaw {
     rng: SmallRng,
     /// The operations that succeed before one fails.
@@ -49,22 +54,17 @@ struct Flaw {
     is_fitful: bool,
 }
 
-impl Change {
+impl Sector {
     fn apply(&self, bytes: &mut Vec<u8>) {
-        match self {
-            Change::Resize(len) => bytes.resize(*len, 0),
-            Change::Sector(at, data) => {
-                let end = at + data.len();
-                bytes.resize(bytes.len().max(end), 0);
-                bytes[*at..end].copy_from_slice(data);
-            }
-        }
+        let end = self.0 + self.1.len();
+        bytes.resize(bytes.len().max(end), 0);
+        bytes[self.0..end].copy_from_slice(&self.1);
     }
 }
 
 impl Flaw {
-    /// A commit is about a dozen operations.
-    const LONGEST_FUSE: u32 = 30;
+    /// A save is three operations.
+    const LONGEST_FUSE: u32 = 8;
 
     fn new(seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
@@ -77,8 +77,8 @@ impl Flaw {
 }
 
 impl Surface {
-    /// Does an operation. One that fails makes any part of its changes.
-    fn operate(&mut self, mut changes: Vec<Change>) -> io::Result<()> {
+    /// Begins an operation. One that fails keeps any part of its `changes`.
+    fn operate(&mut self, changes: &mut Vec<Sector>) -> io::Result<()> {
         let mut result = Ok(());
         match &mut self.flaw {
             Some(Flaw { fuse: 0, rng, .. }) => {
@@ -91,113 +91,133 @@ impl Surface {
             Some(flaw) => flaw.fuse -= 1,
             None => {}
         }
-        for change in changes {
-            change.apply(self.bytes.get_or_insert_default());
-            self.unsynced.push(change);
-        }
         result
     }
 }
 
 impl TornDisk {
-    fn surface(&self) -> MutexGuard<'_, Surface> {
-        self.0.lock().expect("no thread has panicked")
+    fn holding(image: Option<Vec<u8>>) -> Self {
+        let file = |bytes: Vec<u8>| File {
+            synced: bytes.clone(),
+            bytes,
+            unsynced: Vec::new(),
+        };
+        let named = image.is_some().then_some(0);
+        TornDisk(Arc::new(Mutex::new(Surface {
+            files: Vec::from_iter(image.map(file)),
+            named,
+            named_for_good: named,
+            flaw: None,
+        })))
     }
-}
 
-impl StorageBackend for TornDisk {
-    fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.surface().bytes.as_ref().map_or(0, Vec::len) as u64)
-    }
-
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+    fn image(&self, rng: &mut SmallRng) -> Option<Vec<u8>> {
         let surface = self.surface();
-        let mut rest = surface
-            .bytes
-            .as_ref()
-            .and_then(|it| it.get(offset as usize..));
-        Ok(io::Read::read_exact(rest.get_or_insert_default(), out)?)
-    }
-
-    fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        Ok(self.surface().operate(vec![Change::Resize(len as usize)])?)
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
-        let mut surface = self.surface();
-        surface.operate(Vec::new())?;
-        for change in std::mem::take(&mut surface.unsynced) {
-            change.apply(&mut surface.synced);
-        }
-        Ok(())
-    }
-
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        let places = (offset as usize..).step_by(SECTOR);
-        let sectors = places.zip(data.chunks(SECTOR));
-        let changes = sectors.map(|(at, data)| Change::Sector(at, data.to_vec()));
-        Ok(self.surface().operate(changes.collect())?)
-    }
-}
-
-impl Volume for TornDisk {
-    fn open(&self) -> io::Result<Option<Arc<dyn StorageBackend>>> {
-        let exists = self.surface().bytes.is_some();
-        Ok(exists.then(|| Arc::new(self.clone()) as _))
-    }
-
-    fn create(&self, image: &[u8]) -> io::Result<()> {
-        let mut surface = self.surface();
-        surface.operate(Vec::new())?;
-        (surface.bytes, surface.synced) = (Some(image.to_vec()), image.to_vec());
-        Ok(())
-    }
-}
-
-impl Store for Redb {
-    fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
-        self.store.get(record)
-    }
-
-    fn put(&mut self, write: &Write) -> Result<(), StoreError> {
-        self.store.put(write)
-    }
-}
-
-impl Drive for Redb {
-    type Image = Option<Vec<u8>>;
-
-    fn image(&self, seed: u64) -> Self::Image {
-        let surface = self.disk.surface();
-        surface.bytes.as_ref()?;
-        let mut rng = SmallRng::seed_from_u64(seed);
+        let file = &surface.files[[surface.named, surface.named_for_good][rng.random_range(0..2)]?];
         let share = [0.0, 0.5, 0.95, 1.0][rng.random_range(0..4)];
-        let mut image = surface.synced.clone();
-        for change in surface.unsynced.iter().filter(|_| rng.random_bool(share)) {
+        let mut image = file.synced.clone();
+        for change in file.unsynced.iter().filter(|_| rng.random_bool(share)) {
             change.apply(&mut image);
         }
         Some(image)
     }
 
+    fn surface(&self) -> MutexGuard<'_, Surface> {
+        self.0.lock().expect("no thread has panicked")
+    }
+}
+
+impl Bytes for Handle {
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.0.surface().files[self.1].bytes.len() as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        let bytes = &self.0.surface().files[self.1].bytes;
+        io::Read::read_exact(&mut bytes.get(offset as usize..).unwrap_or_default(), out)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let sectors = (offset as usize..).step_by(SECTOR).zip(data.chunks(SECTOR));
+        let mut sectors = Vec::from_iter(sectors.map(|(at, data)| Sector(at, data.to_vec())));
+        let mut surface = self.0.surface();
+        let (result, file) = (surface.operate(&mut sectors), &mut surface.files[self.1]);
+        sectors.iter().for_each(|it| it.apply(&mut file.bytes));
+        file.unsynced.extend(sectors);
+        result
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut surface = self.0.surface();
+        surface.operate(&mut Vec::new())?;
+        let file = &mut surface.files[self.1];
+        (file.unsynced.drain(..)).for_each(|it| it.apply(&mut file.synced));
+        Ok(())
+    }
+}
+
+impl Volume for TornDisk {
+    fn open(&self) -> io::Result<Option<Arc<dyn Bytes>>> {
+        Ok((self.surface().named).map(|file| Arc::new(Handle(self.clone(), file)) as _))
+    }
+
+    fn draft(&self) -> io::Result<Arc<dyn Bytes>> {
+        let files = &mut self.surface().files;
+        files.push(File::default());
+        Ok(Arc::new(Handle(self.clone(), files.len() - 1)))
+    }
+
+    fn install(&self) -> io::Result<()> {
+        let mut surface = self.surface();
+        surface.operate(&mut Vec::new())?;
+        surface.named = Some(surface.files.len() - 1);
+        Ok(())
+    }
+
+    fn sync_name(&self) -> io::Result<()> {
+        let mut surface = self.surface();
+        surface.operate(&mut Vec::new())?;
+        surface.named_for_good = surface.named;
+        Ok(())
+    }
+}
+
+impl Store for TornStore {
+    fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
+        self.store.get(record)
+    }
+
+    fn put(&mut self, write: &Write) -> Result<(), StoreError> {
+        self.store.put(write).inspect(|()| self.store.tidy(true))
+    }
+}
+
+impl Drive for TornStore {
+    type Image = [Option<Vec<u8>>; 2];
+
+    fn image(&self, seed: u64) -> Self::Image {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        self.disks.each_ref().map(|it| it.image(&mut rng))
+    }
+
     fn open(image: Self::Image) -> Result<Self, StoreError> {
-        let disk = TornDisk(Arc::new(Mutex::new(Surface {
-            synced: image.clone().unwrap_or_default(),
-            bytes: image,
-            ..Surface::default()
-        })));
-        let store = RedbStore::open(disk.clone(), "search")?;
-        Ok(Redb { store, disk })
+        let disks = image.map(TornDisk::holding);
+        let store = DiskStore::open(disks[0].clone(), "search")?.with_log(disks[1].clone())?;
+        Ok(TornStore { store, disks })
     }
 
     fn break_down(&mut self, seed: Option<u64>) {
-        self.disk.surface().flaw = seed.map(Flaw::new);
+        for (disk, salt) in self.disks.iter().zip(0..) {
+            disk.surface().flaw = seed.map(|seed| Flaw::new(seed ^ salt));
+        }
     }
 
     fn is_torn(&self) -> bool {
-        !self.disk.surface().unsynced.is_empty()
+        let mut surfaces = self.disks.iter().map(TornDisk::surface);
+        surfaces.any(|it| it.named.is_some_and(|file| !it.files[file].unsynced.is_empty()))
     }
 
-    fn own_keys(&self) -> Result<Vec<Record>, StoreError> {
-        self.store.keys()
+    fn beside([store, _]: Self::Image, [_, log]: Self::Image) -> Self::Image {
+        [store, log]
     }
 }

@@ -1,7 +1,7 @@
 //! A quick share of the search.
 
 use quiet_mesh_core::MemoryStore;
-use quiet_mesh_search::{Redb, Sweep, Trial};
+use quiet_mesh_search::{Sweep, TornStore, Trial};
 
 const SMALL: Trial = Trial {
     seed: 0,
@@ -12,7 +12,6 @@ const SMALL: Trial = Trial {
     spares: false,
     orders: false,
     own_entries: false,
-    without_keys: false,
     machines: false,
     unassuming: false,
     lasting: false,
@@ -68,14 +67,7 @@ fn they_keep_orders_and_a_state() {
 fn they_keep_them_when_own_entries_outlive_stores() {
     let mut trial = SMALL;
     (trial.own_entries, trial.orders) = (true, true);
-    passes(trial, 100, &["own entries that outlived a store"]);
-}
-
-#[test]
-fn they_keep_them_when_own_entries_outlive_their_logs_of_keys_too() {
-    let mut trial = SMALL;
-    (trial.own_entries, trial.orders, trial.without_keys) = (true, true, true);
-    passes(trial, 100, &["own entries that outlived a store"]);
+    passes(trial, 100, &["logs that outlived a store"]);
 }
 
 /// Each counts a key twice if the own entry outlives a store and the log of keys does not.
@@ -154,7 +146,7 @@ fn a_new_rover_on_an_old_store_tells_its_lost_inputs() {
 #[test]
 fn the_daemons_store_keeps_them_through_torn_writes() {
     let stations = Some(4);
-    let sweep = Sweep::of::<Redb>(Trial { stations, ..SMALL }, 0..30, || ());
+    let sweep = Sweep::of::<TornStore>(Trial { stations, ..SMALL }, 0..30, || ());
     assert_eq!(sweep.failed, 0, "{sweep}");
     assert!(sweep.coverage.contains_key("power cuts in a torn write"));
 }

@@ -219,22 +219,20 @@ impl<D: Drive> World<D> {
     }
 
     /// Kills `station`, and gives it a store that holds `image`. Its log may outlive that.
-    fn lose_store(&mut self, station: StationId, kind: RecordedFault, image: D::Image) {
+    fn lose_store(&mut self, station: StationId, kind: RecordedFault, mut image: D::Image) {
         let name = ["rollbacks", "wipes"][usize::from(kind == RecordedFault::Wipe)];
         self.ail(station, kind, name);
-        let log = self.sim[station].store.log().ok();
-        let log = log.filter(|_| self.logs_kept > 0.0 && self.rng.random_bool(self.logs_kept));
-        self.power_off(station, image, log.is_none());
+        let keeps_log = self.logs_kept > 0.0 && self.rng.random_bool(self.logs_kept);
+        if keeps_log {
+            image = D::beside(image, self.sim[station].store.image(self.rng.random()));
+        }
+        self.power_off(station, image, !keeps_log);
+        self.witness.count("logs that outlived a store", keeps_log);
         let dossier = &mut self.dossiers[usize::from(station)];
         dossier.lost_disk_in = Some(self.witness.clock().run);
-        let Some(log) = log else {
+        if !keeps_log {
             dossier.machine.disk = dossier.machine.disk.wrapping_add(1);
-            self.witness.count("logs lost", true);
-            return self.witness.event(RecordedEvent::Unnoticed { station });
-        };
-        self.witness.count("logs that outlived a store", true);
-        if let Err(error) = self.sim[station].store.take_log(&log) {
-            (self.witness).flaw(station, format!("could not take its log: {error}"));
+            self.witness.event(RecordedEvent::Unnoticed { station });
         }
     }
 

@@ -57,12 +57,9 @@ impl Client {
         let next_run = host.node.status().time.map(|now| now.next_run());
         let input = match &self.delivery {
             None => self.offer.input.clone(),
-            Some((delivery, _)) if next_run.is_some() => Input {
-                key: Some(delivery.key().to_owned()),
-                unanswered: delivery.submission().unanswered,
-                replaces: delivery.submission().replaces,
-                ..self.offer.input.clone()
-            },
+            Some((delivery, _)) if next_run.is_some() => {
+                delivery.submission().try_into().expect("it is whole")
+            }
             Some(_) => return,
         };
         self.sent_before = host.submit(ticket, &input).then_some(next_run.unwrap_or(0));

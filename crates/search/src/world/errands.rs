@@ -3,7 +3,9 @@
 use quiet_mesh_client::{Delivery, Submission};
 use quiet_mesh_core::{Ack, Event, Fate, Input, Receipt, Refusal, Run};
 
-use super::World;
+use quiet_mesh_sim::Host;
+
+use super::{Machine, World};
 use crate::Drive;
 use crate::marks::{MarkJudge, MarkKind, Moment, Story};
 
@@ -110,13 +112,7 @@ impl<D: Drive> World<D> {
         } else if errand.delivery.receipt().is_some() {
             return self.ask_after(mark, machine);
         } else {
-            let submission = errand.delivery.submission();
-            input = Input {
-                unanswered: submission.unanswered,
-                replaces: submission.replaces,
-                receipt: submission.receipt.clone(),
-                ..input
-            };
+            input = errand.delivery.submission().try_into().expect("it is whole");
             match next_run == self.sim.time().next_run() {
                 true => self.role(machine),
                 false => "a wrong clock",
@@ -189,8 +185,16 @@ impl<D: Drive> World<D> {
 
     /// The machine in service has committed `run` as a member.
     pub(super) fn owe_marks(&mut self, run: Run) {
-        let disk = self.machine(0).0.disk;
-        for (errand, story) in self.errands.iter().zip(&mut self.stories) {
+        let (Machine { disk, .. }, Host { node, store, .. }) = self.machine(0);
+        let Ok(listed) = node.inquiry(None).dropped(0, usize::MAX, store) else {
+            return;
+        };
+        for (errand, story) in self.errands.iter_mut().zip(&mut self.stories) {
+            let Input { key, change, .. } = story.input();
+            if listed.iter().any(|it| (&it.key, it.change) == (&key, change)) {
+                self.witness.count("marks listed as dropped", true);
+                errand.takers.iter_mut().filter(|it| it.0 == disk).for_each(|it| it.1 = Run::MAX);
+            }
             if errand.takers.iter().any(|it| it.0 == disk && it.1 <= run) {
                 story.owed_in.push(run);
             }
