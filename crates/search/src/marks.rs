@@ -64,7 +64,9 @@ pub(crate) struct Story {
     pub digit: u32,
     /// When it was sent, and how, in words.
     pub sendings: Vec<(Moment, &'static str)>,
-    pub first_ack: Option<Moment>,
+    /// When a machine first took it, and whether its client has heard of any that did.
+    pub first_taken: Option<Moment>,
+    pub is_acknowledged: bool,
     /// Each last word on it, and who said that.
     pub told: Vec<(Moment, Fate, &'static str)>,
     /// The runs that had as a member a sound disk that had acknowledged it, and did not list it.
@@ -131,13 +133,12 @@ impl MarkJudge<'_> {
             wrongs.extend(wrong.map(|it| story.wrong(it)));
         }
         for (run, row) in &rows {
-            let is_carried = |it: &&Story| self.season(it.sendings[0].0.next_run - 1) < row.season;
-            let carried = (self
-                .stories
-                .iter()
-                .filter(|it| it.sendings[0].0.next_run > 0))
-            .filter(is_carried)
-            .map(|it| it.amount() * row.times.get(&it.digit).unwrap_or(&0));
+            let is_carried = |it: &&Story| {
+                let under_way = it.first_taken.and_then(|it| it.next_run.checked_sub(1));
+                under_way.is_some_and(|run| self.season(run) < row.season)
+            };
+            let carried = (self.stories.iter().filter(is_carried))
+                .map(|it| it.amount() * row.times.get(&it.digit).unwrap_or(&0));
             if carried.sum::<i64>() < 0 {
                 wrongs.push(format!(
                     "a correction took from a later season in run {run}"

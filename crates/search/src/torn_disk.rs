@@ -214,7 +214,10 @@ impl Drive for TornStore {
 
     fn is_torn(&self) -> bool {
         let mut surfaces = self.disks.iter().map(TornDisk::surface);
-        surfaces.any(|it| it.named.is_some_and(|file| !it.files[file].unsynced.is_empty()))
+        surfaces.any(|it| {
+            it.named
+                .is_some_and(|file| !it.files[file].unsynced.is_empty())
+        })
     }
 
     fn beside([store, _]: Self::Image, [_, log]: Self::Image) -> Self::Image {

@@ -91,7 +91,9 @@ impl<D: Drive> World<D> {
                 let backup = (host.store.image(self.rng.random()), host.keys.clone());
                 self.dossiers[usize::from(station)].backups.push(backup);
             }
-            Action::Wipe(station) => self.lose_store(station, RecordedFault::Wipe, D::Image::default()),
+            Action::Wipe(station) => {
+                self.lose_store(station, RecordedFault::Wipe, D::Image::default())
+            }
             Action::Rollback(station, age) => {
                 let all = &self.dossiers[usize::from(station)].backups;
                 if let Some((image, keys)) = all.iter().rev().nth(age).or(all.first()).cloned() {
@@ -156,7 +158,8 @@ impl<D: Drive> World<D> {
         self.act_all([Action::Cut(Vec::new()), Action::Links(None)]);
         self.act_all([Action::Deafen(Vec::new()), Action::Mute(Vec::new())]);
         self.act(Action::Jam(0.0));
-        if !self.retired().is_empty() {
+        // No machine can settle what a spare has taken until the fleet has reached the spare's epoch.
+        if !self.retired().is_empty() || self.last_epoch > self.sim.fleet().epoch() {
             self.act(Action::NewEpoch(Vec::new()));
         }
         for station in [self.rovers(), self.relays(), self.spares()].concat() {

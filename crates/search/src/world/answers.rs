@@ -65,8 +65,8 @@ impl<D: Drive> World<D> {
                         self.witness.count("recoveries", true);
                         (self.witness).count("recoveries from the mesh", recovery.disk_was_old);
                     }
-                    if self.marked == Some(station) && outcome.counted.is_some() {
-                        self.owe_marks(outcome.run);
+                    if self.marked == Some(station) {
+                        self.owe_marks(outcome.counted.is_some().then_some(outcome.run));
                     }
                     self.tell(station, outcome.run, RunAnswer::Outcome(outcome));
                     self.wake_clients(station);

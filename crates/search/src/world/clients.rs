@@ -165,7 +165,9 @@ impl Client {
         };
         witness.count(what, true);
         match fate {
-            Fate::Unknown { .. } if waits && is_acknowledged || !self.has_lost_disk => {
+            Fate::Unknown { .. }
+                if waits && self.first_run >= Some(witness.season_from) || !self.has_lost_disk =>
+            {
                 witness.flaw(station, "could not tell a delivery's fate");
             }
             Fate::Lost { .. } => {

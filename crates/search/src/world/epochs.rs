@@ -90,6 +90,7 @@ impl<D: Drive> World<D> {
         if is_season {
             self.witness.count("new seasons", true);
             self.seasons.push(first_run);
+            self.witness.season_from = first_run;
             self.witness.event(RecordedEvent::Epoch(RecordedEpoch {
                 run: first_run,
                 rovers: self

@@ -68,12 +68,13 @@ impl<D: Drive> World<D> {
         }
         let joined = self.machine(to).0.joined;
         let earlier = (self.stories.iter().zip(&self.errands))
-            .filter(|(it, errand)| it.first_ack.is_some() && errand.joined <= joined);
+            .filter(|(it, errand)| it.is_acknowledged && errand.joined <= joined);
         let story = Story {
             kind,
             digit,
             sendings: Vec::new(),
-            first_ack: None,
+            first_taken: None,
+            is_acknowledged: false,
             told: Vec::new(),
             owed_in: Vec::new(),
             follows: earlier.map(|it| it.0.digit).collect(),
@@ -112,7 +113,11 @@ impl<D: Drive> World<D> {
         } else if errand.delivery.receipt().is_some() {
             return self.ask_after(mark, machine);
         } else {
-            input = errand.delivery.submission().try_into().expect("it is whole");
+            input = errand
+                .delivery
+                .submission()
+                .try_into()
+                .expect("it is whole");
             match next_run == self.sim.time().next_run() {
                 true => self.role(machine),
                 false => "a wrong clock",
@@ -155,13 +160,15 @@ impl<D: Drive> World<D> {
             "machine {machine}, mark {digit}: {visit:?} {answer:?}"
         ));
         if answer.as_ref().is_ok_and(|it| !it.repeat) {
+            story.first_taken.get_or_insert(now);
+            errand.takers.retain(|it| it.0 != disk);
             errand.takers.push((disk, now.next_run));
         }
         match (visit, answer) {
             (Visit::Unanswered, _) | (_, Err(Refusal::NotSaved)) => errand.give_up_waiting(),
             (Visit::Bare, _) => {}
             (_, Ok(ack)) => {
-                story.first_ack.get_or_insert(now);
+                story.is_acknowledged = true;
                 errand.delivery.acknowledged(ack);
             }
             (_, Err(Refusal::Unsettled)) => errand.delivery.unsettled(),
@@ -183,21 +190,27 @@ impl<D: Drive> World<D> {
         (self.errands.iter_mut().filter(is_there)).for_each(Errand::give_up_waiting);
     }
 
-    /// The machine in service has committed `run` as a member.
-    pub(super) fn owe_marks(&mut self, run: Run) {
+    /// The machine in service has told an outcome, perhaps of a run that it was a `member_of`.
+    pub(super) fn owe_marks(&mut self, member_of: Option<Run>) {
         let (Machine { disk, .. }, Host { node, store, .. }) = self.machine(0);
         let Ok(listed) = node.inquiry(None).dropped(0, usize::MAX, store) else {
             return;
         };
         for (errand, story) in self.errands.iter_mut().zip(&mut self.stories) {
             let Input { key, change, .. } = story.input();
-            if listed.iter().any(|it| (&it.key, it.change) == (&key, change)) {
+            if listed
+                .iter()
+                .any(|it| (&it.key, it.change) == (&key, change))
+            {
                 self.witness.count("marks listed as dropped", true);
-                errand.takers.iter_mut().filter(|it| it.0 == disk).for_each(|it| it.1 = Run::MAX);
+                errand
+                    .takers
+                    .iter_mut()
+                    .filter(|it| it.0 == disk)
+                    .for_each(|it| it.1 = Run::MAX);
             }
-            if errand.takers.iter().any(|it| it.0 == disk && it.1 <= run) {
-                story.owed_in.push(run);
-            }
+            let is_owed = |&run: &Run| errand.takers.iter().any(|it| it.0 == disk && it.1 <= run);
+            story.owed_in.extend(member_of.filter(is_owed));
         }
     }
 
@@ -234,7 +247,7 @@ impl<D: Drive> World<D> {
         let digit = self.stories[mark].digit;
         (self.witness).note(format_args!("machine {machine}, mark {digit}: {tracked:?}"));
         let (errand, story) = (&mut self.errands[mark], &mut self.stories[mark]);
-        let is_only_taker = has_it && story.sendings.len() == 1;
+        let is_only_taker = has_it && story.sendings.len() == 1 && !self.has_copies;
         if !errand.delivery.is_over() {
             errand.delivery.tracked(tracked);
             errand.keep_receipt();

@@ -153,7 +153,13 @@ impl<D: Drive> World<D> {
     }
 
     /// To `check`, another machine is another disk.
-    fn put_in_service(&mut self, id: StationId, mut other: Away<D>, kind: RecordedFault, name: &'static str) {
+    fn put_in_service(
+        &mut self,
+        id: StationId,
+        mut other: Away<D>,
+        kind: RecordedFault,
+        name: &'static str,
+    ) {
         self.ail(id, kind, name);
         self.witness.event(RecordedEvent::Unnoticed { station: id });
         other.machine.serves_from = Some(self.sim.time().next_run());
@@ -184,7 +190,11 @@ impl<D: Drive> World<D> {
     fn keep_away(&mut self, host: Host<D>, fleet: Arc<Fleet>, joined: u32) -> Away<D> {
         let (disk, serves_from) = (self.rng.random(), None);
         Away {
-            machine: Machine { joined, disk, serves_from },
+            machine: Machine {
+                joined,
+                disk,
+                serves_from,
+            },
             host,
             fleet,
             backups: Vec::new(),

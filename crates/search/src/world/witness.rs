@@ -5,7 +5,7 @@ use std::fmt::{Debug, Display};
 use std::ops::Deref;
 
 use quiet_mesh_check::{ClockReading, Judge, Summary};
-use quiet_mesh_core::{Fleet, Role, StationId};
+use quiet_mesh_core::{Fleet, Role, Run, StationId};
 use quiet_mesh_sim::player::History;
 
 /// How often the search reached each thing that it is meant to reach.
@@ -19,6 +19,8 @@ pub(super) struct Witness {
     /// What is wrong that a client's record cannot show.
     pub faults: Vec<String>,
     pub coverage: Coverage,
+    /// The first run of the latest season. A log that is lost can name no run of an earlier one.
+    pub season_from: Run,
 }
 
 impl Deref for Witness {
