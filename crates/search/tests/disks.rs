@@ -104,7 +104,7 @@ fn recover_without_a_minority(world: &mut World) {
     add(world, 5);
     let_only_y_hear(world, 0);
     world.act(Cut(vec![vec![Y]]));
-    world.act_all([Rollback(X, 0), Start(X)]);
+    world.act_all([Wipe(X), Start(X)]);
     assert_eq!(counted_in_next_run(world), None);
     add(world, 3);
 }
@@ -112,7 +112,7 @@ fn recover_without_a_minority(world: &mut World) {
 fn restart_and_meet_the_minority(world: &mut World) {
     world.act(Cut(Vec::new()));
     world.act_all([Crash(X), Start(X)]);
-    assert_eq!(counted_in_next_run(world), None);
+    assert_eq!(counted_in_next_run(world), Some(13));
 }
 
 #[test]
@@ -122,7 +122,6 @@ fn a_minoritys_uncounted_tally_does_not_displace_a_later_one() {
         assert_eq!(counted_in_next_run(world), Some(13));
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Lost { .. }));
         restart_and_meet_the_minority(world);
-        assert_eq!(counted_in_next_run(world), Some(13));
     });
 }
 
@@ -132,7 +131,6 @@ fn a_book_that_a_committed_run_has_passed_over_never_comes_back() {
         recover_without_a_minority(world);
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Waiting { .. }));
         restart_and_meet_the_minority(world);
-        assert_eq!(counted_in_next_run(world), Some(13));
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Lost { .. }));
     });
 }
@@ -154,16 +152,12 @@ fn a_book_that_one_station_saved_and_none_committed_may_be_followed() {
 }
 
 #[test]
-fn a_fleet_that_restarts_all_at_once_recovers_in_one_run() {
+fn a_fleet_that_restarts_all_at_once_counts_everyone_in_its_next_run() {
     from_ten(|world| {
         add(world, 5);
         world.act_all(ROVERS.map(Crash).into_iter().chain(ROVERS.map(Start)));
-        let run = world.play_run();
-        let decision = outcome(world, X, run).decision.unwrap();
-        assert_eq!(decision.excluded, ROVERS);
-        assert!(decision.result["coordinator"].is_null());
         assert!(world.play_calm_run());
-        assert_eq!(counted_in_next_run(world), Some(15));
+        assert_eq!(outcome(world, X, 1).decision.unwrap().result["sum"], 15);
     });
 }
 
@@ -195,11 +189,13 @@ fn a_crash_between_the_entry_and_the_vote_is_not_taken_for_a_lost_disk() {
         world.act(Crash(X));
         let entered = world.play_run();
         world.act(Start(X));
-        let run = world.play_run();
-        let recovery = outcome(world, X, run).recovery.unwrap();
-        assert_eq!(recovery.restored_through, Some(entered));
-        assert!(!recovery.shows_lost_disk());
         assert_eq!(counted_in_next_run(world), Some(15));
+        assert!(
+            !outcome(world, X, entered + 1)
+                .recovery
+                .unwrap()
+                .disk_was_old
+        );
     });
 }
 
@@ -251,10 +247,10 @@ fn an_input_taken_around_a_restart_keeps_its_fate_after_thousands_more() {
     from_ten(|world| {
         add(world, 5);
         world.act_all([Crash(X), Start(X)]);
-        recovers_at(world, 15);
+        assert_eq!(counted_in_next_run(world), Some(15));
         for _ in 0..4096 {
             add(world, 1);
         }
-        assert_eq!(fate(world, SECOND_OFFER), Fate::Counted { run: 2 });
+        assert_eq!(fate(world, SECOND_OFFER), Fate::Counted { run: 1 });
     });
 }

@@ -153,7 +153,7 @@ fn restart_in_every_run(is_down_as_runs_start: bool) -> Vec<(u64, usize)> {
         sim.step(&mut ());
         acknowledged += u64::from(add_one(&mut sim).is_some());
         sim.play_run(&mut ());
-        sizes.push((acknowledged, sim[0].store.0[&Record::Ledger].len()));
+        sizes.push((acknowledged, sim[0].store.0[&Record::Log].len()));
     }
     sim.medium().set_cuts(&[]);
     sim.play_run(&mut ());

@@ -159,8 +159,7 @@ fn they_hold_through_changes_of_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "left a sound disk unlisted")]
-fn known_issue_marks_count_once_whichever_machine_has_the_id() {
+fn marks_count_once_whichever_machine_has_the_id() {
     let (machines, stations) = (true, Some(4));
     passes(
         Trial {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{Census, Fleet, MAX_RUN_JUMP, MemoryStore, Record, Time};
+use quiet_mesh_core::{Census, Fleet, MAX_RUN_JUMP, MemoryStore, Time};
 use quiet_mesh_search::clique;
 use quiet_mesh_sim::{Host, Setup};
 
@@ -83,6 +83,6 @@ fn a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer() {
     assert!(station.advance(at(0, old.slots_per_run)));
     station.call(|node, _| node.save_orders());
     assert_eq!(told(&station), None, "nor at a second start");
-    (station.store.0).retain(|&record, _| record == Record::OwnEntry);
+    station.store = station.store.log();
     assert_eq!(told(&station), None, "nor once that store is lost too");
 }

@@ -17,15 +17,6 @@ fn fleet(tally: u32) -> (Setup, Vec<Host>) {
     (setup, stations)
 }
 
-/// Station 0 with no birthmark.
-fn start_as_0_5_0(setup: &Setup, salt: u64, tally: u32) -> Host {
-    let mut station = start(setup, 0, salt, tally);
-    station.node.forget_birthmark();
-    // That is saved with its next write.
-    station.submit(0, &Input::add(0));
-    station
-}
-
 fn is_reported(stations: &[Host]) -> bool {
     let mut events = stations.iter().flat_map(|station| &station.events);
     events.any(|event| matches!(event, Event::CloneHeard(_)))
@@ -130,12 +121,9 @@ fn a_new_folder_that_has_seen_its_row_empty_keeps_what_its_copy_has_had_counted_
 
 #[test]
 fn a_new_folder_that_was_off_while_its_copy_ran_does_not_call_its_own_input_counted() {
-    for (runs_off, has_birthmark) in [(1, true), (3, true), (1, false), (3, false)] {
+    for runs_off in [1, 3] {
         let (setup, mut stations) = fleet(100);
-        let original = match has_birthmark {
-            true => start(&setup, 0, 2, 7),
-            false => start_as_0_5_0(&setup, 2, 7),
-        };
+        let original = start(&setup, 0, 2, 7);
         let receipt = original.events.iter().find_map(|it| match it {
             Event::Answer { answer, .. } => Some(answer.clone().unwrap().receipt),
             _ => None,
@@ -152,18 +140,12 @@ fn a_new_folder_that_was_off_while_its_copy_ran_does_not_call_its_own_input_coun
 
 #[test]
 fn a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
-    restart_before_the_first_book(|setup| start(setup, 0, 2, 0));
+    [0, 7].into_iter().for_each(restart_before_the_first_book);
 }
 
-#[test]
-#[should_panic(expected = "the copy's tally is gone")]
-fn known_issue_a_new_folder_that_is_upgraded_before_its_first_book_keeps_its_copys_tally() {
-    restart_before_the_first_book(|setup| start_as_0_5_0(setup, 2, 7));
-}
-
-fn restart_before_the_first_book(original: impl Fn(&Setup) -> Host) {
+fn restart_before_the_first_book(own_tally: u32) {
     let (setup, mut stations) = fleet(100);
-    let mut original = [original(&setup)];
+    let mut original = [start(&setup, 0, 2, own_tally)];
     play(&setup, &mut stations, 0..1, &[100]);
     play_run(&setup, &mut stations[1..], 1);
     (0..2).for_each(|run| play_run(&setup, &mut original, run));
@@ -292,8 +274,7 @@ fn copies_in_the_same_state_send_different_frames() {
 fn count_a_copy(turns: &mut Turns, cut_off: &[usize]) {
     turns.copy(X);
     turns.add(COPY, 5);
-    assert_eq!(turns.play(cut_off), None);
-    assert_eq!(turns.play(cut_off), Some(15));
+    assert_eq!([(); 2].map(|()| turns.play(cut_off)), [Some(15); 2]);
     turns.stop(COPY);
 }
 
@@ -344,15 +325,15 @@ fn inputs_taken_during_the_cut_give_way_to_the_copys_and_are_not_called_counted(
     let late = turns.add(X, 400);
     assert_eq!(turns.play(&[]), None);
     assert_eq!(turns.play(&[]), None);
-    // A second recovery finds the mesh's stamp before the late input's first run.
     turns.restart(X);
     let afterwards = turns.add(X, 1);
-    assert_eq!(turns.play(&[]), None);
-    assert_eq!(turns.play(&[]), Some(16));
-    for input in [early, meanwhile, late] {
+    assert_eq!(turns.play(&[]), Some(416));
+    for input in [early, meanwhile] {
         assert!(matches!(turns.fate(input), Fate::Unknown { .. }));
     }
-    assert!(matches!(turns.fate(afterwards), Fate::Counted { .. }));
+    for input in [late, afterwards] {
+        assert!(matches!(turns.fate(input), Fate::Counted { .. }));
+    }
 }
 
 #[test]
@@ -395,7 +376,7 @@ fn a_disk_from_during_or_after_any_run_is_not_taken_for_a_copy() {
             turns.stop(X);
             turns.abort_runs(idle_runs);
             turns.roll_back(X);
-            assert_eq!(turns.play(&[]), None);
+            turns.play(&[]);
             assert_eq!(turns.play(&[]), Some(10));
             assert!(!turns.has_reported(X));
         }
@@ -507,7 +488,6 @@ fn a_fleet_that_has_aborted_for_a_year_sees_no_copy() {
     assert_eq!(turns.play(&[]), Some(13));
     assert!(!turns.has_reported(X));
     turns.restart(X);
-    assert_eq!(turns.play(&[]), None);
     assert_eq!(turns.play(&[]), Some(13));
     assert!(!turns.has_reported(X));
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt, Record};
+use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Fleet, Kept, Lost, Old, X, again, by};
+use crate::{Fleet, Kept, Lost, X, again, by};
 
 fn seeds(usual: u64) -> Range<u64> {
     0..std::env::var("HISTORIES").map_or(usual, |it| it.parse().unwrap())
@@ -103,7 +103,7 @@ fn the_seasons_add_up_to_the_inputs_of_both_machines_when_a_replacement_is_taken
         let others = work(&mut fleet, true);
         tally(&fleet, &others, false);
         fleet.replace(false);
-        fleet.put_back(X, &original, Old);
+        fleet.put_back(X, &original, Lost);
         let after = work(&mut fleet, true);
         tally(&fleet, &before, true);
         tally(&fleet, &after, false);
@@ -115,10 +115,6 @@ fn the_seasons_add_up_to_the_inputs_of_both_machines_when_a_replacement_is_taken
 /// Each input is one digit of the sum, in base 4.
 #[test]
 fn no_input_counts_twice_or_against_its_fate_whichever_machine_and_store_has_the_id() {
-    let without_own_entry = |mut store: MemoryStore| {
-        store.0.remove(&Record::OwnEntry);
-        store
-    };
     for seed in seeds(40) {
         let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
         let (mut inputs, mut counted, mut lost) = (Vec::<Receipt>::new(), 0, 0);
@@ -142,7 +138,7 @@ fn no_input_counts_twice_or_against_its_fate_whichever_machine_and_store_has_the
                     fleet.0.crash(X);
                     earlier.push((fleet.1, fleet.0[X].store.clone()));
                     let store = match rng.random_ratio(1, 4) {
-                        true => without_own_entry(fleet.0[X].store.clone()),
+                        true => fleet.0[X].store.clone(),
                         false => MemoryStore::default(),
                     };
                     fleet.replace(true);
@@ -150,16 +146,16 @@ fn no_input_counts_twice_or_against_its_fate_whichever_machine_and_store_has_the
                 }
                 9 if seed % 2 == 0 && !earlier.is_empty() => {
                     let store = earlier[rng.random_range(0..earlier.len())].1.clone();
-                    fleet.put_back(X, &without_own_entry(store), Kept);
+                    fleet.put_back(X, &store, Kept);
                 }
                 10 | 11 if !earlier.is_empty() => {
                     fleet.play(1);
                     fleet.0.crash(X);
-                    let later = without_own_entry(fleet.0[X].store.clone());
+                    let later = fleet.0[X].store.clone();
                     let (joined, store) = earlier.pop().unwrap();
                     fleet.1 = joined;
                     fleet.new_epoch(0);
-                    fleet.lose_store(X, &store, Old);
+                    fleet.lose_store(X, &store, Lost);
                     if seed % 4 == 0 && rng.random() {
                         fleet.lose_store(X, &later, Kept);
                     }
@@ -224,7 +220,7 @@ fn a_machine_on_its_own_disk_tells_each_of_its_inputs_counted_or_lost() {
                     let store;
                     (fleet.1, store, own) = earlier.pop().unwrap();
                     fleet.new_epoch(0);
-                    fleet.put_back(X, &store, Old);
+                    fleet.put_back(X, &store, Lost);
                 }
                 _ => {
                     let run = fleet.0.play_run(&mut ());

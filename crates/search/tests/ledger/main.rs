@@ -7,8 +7,8 @@ mod replacements;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use quiet_mesh_core::{
-    Ack, Change, Event, Fate, Input, MemoryStore, Order, OrderFate, OrderId, Receipt, Record,
-    Recovery, Refusal, Run, Slot, StationId, Taking, Time,
+    Ack, Change, Event, Fate, Input, MemoryStore, Order, OrderFate, OrderId, Receipt, Recovery,
+    Refusal, Run, Slot, StationId, Time,
 };
 use quiet_mesh_search::{clique, next_epoch, refit};
 use quiet_mesh_sim::{Disk, Host, Sim, WriteFault};
@@ -21,15 +21,14 @@ const X: StationId = 2;
 /// It never fails alone.
 const WITNESS: StationId = 0;
 
-/// What is left of the files beside the identity when a store is lost.
+/// What becomes of the log beside the identity when a store is lost or put back.
 #[derive(Clone, Copy, PartialEq)]
 enum OwnEntry {
     Kept,
-    /// It is put back with the store.
-    Old,
+    /// It goes too, or is put back with the store.
     Lost,
 }
-use OwnEntry::{Kept, Lost, Old};
+use OwnEntry::{Kept, Lost};
 
 /// With the epoch in which X's hardware joined, if it is not the first.
 struct Fleet(Sim, Option<u32>);
@@ -91,6 +90,14 @@ impl Fleet {
         matches!(self.fate(receipt), Fate::Lost { .. })
     }
 
+    /// What X lists as dropped.
+    fn dropped(&self) -> Vec<Change> {
+        let Host { node, store, .. } = &self.0[X];
+        let listed = node.inquiry(None).dropped(0, usize::MAX, store).unwrap();
+        assert_eq!(listed.len() as u64, node.status().dropped);
+        listed.into_iter().map(|it| it.change).collect()
+    }
+
     fn cut_off(&mut self, is_cut: bool) {
         let cuts = Vec::from_iter(is_cut.then(|| vec![X]));
         self.0.medium().set_cuts(&cuts);
@@ -141,26 +148,8 @@ impl Fleet {
     fn lose_store(&mut self, id: StationId, backup: &MemoryStore, own_entry: OwnEntry) {
         self.0.crash(id);
         let old = std::mem::replace(&mut self.0[id].store, backup.clone());
-        if own_entry == Lost {
-            self.0[id].store.0.remove(&Record::OwnEntry);
-        }
-        for record in old.0.into_iter().filter(|_| own_entry == Kept) {
-            let store = &mut self.0[id].store.0;
-            match record.0 {
-                Record::OwnEntry => store.extend([record]),
-                // As a station does with its log of keys.
-                Record::Key(..) | Record::LostKey(_)
-                    if !store.iter().any(|it| is_same_key(it, &record)) =>
-                {
-                    let (taking, mut write) =
-                        (Taking::read(&record).unwrap(), MemoryStore::default());
-                    taking
-                        .file_as_lost(&mut write, |it| Ok(store.get(&it).cloned()))
-                        .unwrap();
-                    store.extend(write.0);
-                }
-                _ => {}
-            }
+        if own_entry == Kept {
+            self.0[id].store.take_log(&old);
         }
     }
 
@@ -215,11 +204,6 @@ fn order(text: &str) -> Order {
         last_run: None,
         given: None,
     }
-}
-
-fn is_same_key((record, bytes): (&Record, &Vec<u8>), other: &(Record, Vec<u8>)) -> bool {
-    let id = |key| Taking::read(key).map(|it| it.id());
-    matches!(record, Record::Key(..)) && id(&(*record, bytes.clone())) == id(other)
 }
 
 fn by(amount: i64) -> Input {
@@ -359,8 +343,7 @@ fn a_lost_store_leaves_a_void_correction_lost_and_every_other_input_counted() {
 }
 
 #[test]
-#[should_panic(expected = "a sound disk says `lost`")]
-fn known_issue_a_correction_whose_season_closes_while_its_rover_is_away_is_counted() {
+fn a_correction_whose_season_closes_while_its_rover_is_away_is_lost_and_listed() {
     let mut fleet = Fleet::new();
     fleet.cut_off(true);
     let correction = fleet.add(-40);
@@ -368,7 +351,30 @@ fn known_issue_a_correction_whose_season_closes_while_its_rover_is_away_is_count
     fleet.new_season();
     fleet.cut_off(false);
     fleet.play(3);
-    assert!(!fleet.is_lost(&correction), "a sound disk says `lost`");
+    assert!(fleet.is_lost(&correction));
+    assert_eq!(fleet.dropped(), [Change::Subtract(40)]);
+}
+
+#[test]
+fn a_rover_that_restarts_on_a_sound_disk_is_a_member_of_its_next_whole_run() {
+    for (tally, restarts) in [0, 1 << 22, 1 << 31]
+        .into_iter()
+        .flat_map(|it| [(it, 1), (it, 2)])
+    {
+        let mut fleet = Fleet::new();
+        fleet.add(tally);
+        fleet.play(1);
+        // Each of these runs counts an entry of a start that is gone by the deadline.
+        for _ in 0..restarts {
+            fleet.0.step(&mut ());
+            fleet.restart(X);
+            fleet.cut_off(true);
+            fleet.play(1);
+            fleet.cut_off(false);
+        }
+        fleet.add(5);
+        assert_eq!(fleet.play(1), tally as u64 + 105, "{restarts} restarts");
+    }
 }
 
 #[test]
@@ -410,7 +416,7 @@ fn stores_from_early_in_a_season_bring_none_of_it_into_the_next() {
 
 #[test]
 fn inputs_that_cancel_do_not_make_an_old_disk_look_sound() {
-    for (own_entry, runs_between) in [(Kept, 0), (Kept, 1), (Lost, 0), (Old, 0), (Old, 1)] {
+    for (own_entry, runs_between) in [(Kept, 0), (Kept, 1), (Lost, 0), (Lost, 1)] {
         let mut fleet = Fleet::new();
         let backup = fleet.0[X].store.clone();
         fleet.add(40);
@@ -430,7 +436,7 @@ fn an_equal_input_does_not_stand_in_for_a_lost_one() {
         let mut fleet = Fleet::new();
         let lost = fleet.add(1);
         let card = fleet.0[X].store.clone();
-        fleet.wipe(own_entry);
+        fleet.wipe(Lost);
         fleet.play(2);
         fleet.add(1);
         fleet.play(1);
@@ -448,16 +454,15 @@ fn a_client_that_was_away_for_several_lost_stores_hears_what_became_of_its_input
     let counted = fleet.add(3);
     fleet.play(1);
     let lost = fleet.add(5);
-    for _ in 0..3 {
-        fleet.wipe(Kept);
+    for own_entry in [Lost, Kept, Kept] {
+        fleet.wipe(own_entry);
         assert_eq!(fleet.play(2), 103);
     }
     assert!(fleet.is_counted(&counted) && fleet.is_lost(&lost));
 }
 
 #[test]
-#[should_panic(expected = "unknown")]
-fn known_issue_a_lost_store_leaves_the_fate_of_an_input_from_many_starts_ago() {
+fn a_lost_store_leaves_the_fate_of_an_input_from_many_starts_ago() {
     let mut fleet = Fleet::new();
     let oldest = fleet.add(1);
     fleet.play(1);
@@ -478,9 +483,11 @@ fn an_unanswered_input_is_not_called_lost_once_its_key_may_have_come_again() {
     fleet.restart(X);
     fleet.play(2);
     let inquiry = fleet.0[X].node.inquiry(None);
-    let told = inquiry.track(unanswered, None, &fleet.0[X].store).unwrap();
+    let told = inquiry
+        .track(unanswered, Some("k"), &fleet.0[X].store)
+        .unwrap();
     assert!(matches!(told.fate, Fate::Lost { .. }));
-    fleet.add(5);
+    fleet.offer(by(5).key("k")).unwrap();
     fleet.play(1);
     fleet.wipe(Lost);
     fleet.play(2);
@@ -523,7 +530,7 @@ fn a_lost_reading_is_taken_again_unless_a_later_one_has_been() {
         fleet.offer(priority(5)).unwrap();
         let backup = fleet.0[X].store.clone();
         let lost = fleet.offer(priority(10)).unwrap().receipt;
-        fleet.put_back(X, &backup, Kept);
+        fleet.put_back(X, &backup, Lost);
         if has_later {
             fleet.offer(priority(90)).unwrap();
         }
@@ -536,16 +543,11 @@ fn a_lost_reading_is_taken_again_unless_a_later_one_has_been() {
 
 #[test]
 fn of_two_lost_readings_of_one_run_the_later_stays_whichever_is_sent_again_first() {
-    for (own_entry, order) in [
-        (Kept, [0, 1]),
-        (Kept, [1, 0]),
-        (Lost, [0, 1]),
-        (Lost, [1, 0]),
-    ] {
+    for order in [[0, 1], [1, 0]] {
         let mut fleet = Fleet::new();
         let readings = [priority(4).key("older"), priority(9).key("newer")];
         let receipts = readings.clone().map(|it| fleet.offer(it).unwrap().receipt);
-        fleet.wipe(own_entry);
+        fleet.wipe(Lost);
         fleet.play(2);
         order
             .into_iter()
@@ -599,24 +601,23 @@ fn an_input_from_a_wrong_time_is_still_counted_once_its_store_is_lost() {
 }
 
 #[test]
-fn an_input_whose_store_is_lost_on_a_wrong_clock_is_lost() {
+fn an_input_whose_store_is_lost_on_a_wrong_clock_is_counted() {
     let mut fleet = Fleet::new();
     let sample = fleet.mislead(|it| {
         let sample = it.add(7);
-        (it.0[X].store.0).retain(|&record, _| record == Record::OwnEntry);
+        it.0[X].store = it.0[X].store.log();
         sample
     });
-    assert_eq!(fleet.play(2), 100);
-    assert!(fleet.is_lost(&sample), "unknown");
+    assert_eq!(fleet.play(2), 107);
+    assert!(fleet.is_counted(&sample));
 }
 
 #[test]
 fn an_own_entry_from_a_wrong_time_does_not_call_an_input_lost_that_a_later_store_had_counted() {
     let mut fleet = Fleet::new();
-    let (sample, mut backup) = fleet.mislead(|it| (it.add(7), it.0[X].store.clone()));
+    let (sample, backup) = fleet.mislead(|it| (it.add(7), it.0[X].store.log()));
     assert_eq!(fleet.play(2), 107);
-    backup.0.retain(|&record, _| record == Record::OwnEntry);
-    fleet.put_back(X, &backup, Old);
+    fleet.put_back(X, &backup, Lost);
     for _ in 0..2 {
         assert_eq!(fleet.play(2), 107);
         assert!(!fleet.is_lost(&sample));
@@ -644,7 +645,7 @@ fn a_rover_with_no_files_keeps_an_input_from_a_wrong_time_and_counts_it_once() {
     fleet.wipe(Lost);
     let backup = fleet.mislead(|it| (it.add(7), it.0[X].store.clone()).1);
     assert_eq!(fleet.play(2), 107);
-    fleet.put_back(X, &backup, Old);
+    fleet.put_back(X, &backup, Lost);
     assert_eq!(fleet.play(2), 107);
 }
 
@@ -652,7 +653,7 @@ fn a_rover_with_no_files_keeps_an_input_from_a_wrong_time_and_counts_it_once() {
 fn a_lost_correction_waits_for_the_lost_input_that_it_corrects() {
     let mut fleet = Fleet::new();
     let (mistake, correction) = (fleet.add(4000), fleet.add(-3960));
-    fleet.wipe(Kept);
+    fleet.wipe(Lost);
     fleet.play(2);
     let resent = again(by(-3960), &correction);
     assert!(fleet.offer(resent.clone()).unwrap_err().is_temporary());
@@ -667,7 +668,7 @@ fn a_lost_correction_waits_for_its_input_however_long_the_rover_was_off() {
     let (_, correction) = (fleet.add(4000), fleet.add(-3960));
     fleet.0.crash(X);
     fleet.play(150);
-    fleet.wipe(Kept);
+    fleet.wipe(Lost);
     fleet.play(2);
     assert_eq!(
         fleet.offer(again(by(-3960), &correction)),
@@ -683,7 +684,7 @@ fn a_key_that_a_lost_store_took_is_refused_with_another_amount() {
         fleet.wipe(Kept);
         (0..runs_between).for_each(|_| _ = fleet.play(1));
         assert_eq!(fleet.offer(by(9).key("k")), Err(Refusal::KeyReused));
-        assert!(!fleet.offer(by(5).key("k")).unwrap().repeat);
+        assert!(fleet.offer(by(5).key("k")).unwrap().repeat);
         assert_eq!(fleet.play(2), 105);
     }
 }
@@ -725,8 +726,8 @@ fn a_lost_reading_goes_over_an_earlier_one_of_its_run_whichever_start_took_that(
         fleet.restart(X);
         let later = fleet.offer(priority(9)).unwrap().receipt;
         match is_earlier_lost {
-            true => fleet.wipe(Kept),
-            false => fleet.put_back(X, &backup, Kept),
+            true => fleet.wipe(Lost),
+            false => fleet.put_back(X, &backup, Lost),
         }
         fleet.play(2);
         if is_earlier_lost {
@@ -777,7 +778,7 @@ fn hardware_that_is_back_after_another_had_its_id_has_each_input_counted_once_or
             fleet.new_season();
         }
         let sum = before * u64::from(!has_season);
-        fleet.put_back(X, &original, Old);
+        fleet.put_back(X, &original, Lost);
         assert!(!fleet.recover().disk_was_old);
         fleet.restart(X);
         assert_eq!(fleet.play(2), sum);
@@ -788,7 +789,7 @@ fn hardware_that_is_back_after_another_had_its_id_has_each_input_counted_once_or
         }
         assert!(fleet.is_lost(&waiting));
         assert!(!fleet.is_lost(&other));
-        fleet.put_back(X, &original, Old);
+        fleet.put_back(X, &original, Lost);
         assert_eq!(fleet.play(2), sum);
     }
 }
@@ -797,8 +798,8 @@ fn hardware_that_is_back_after_another_had_its_id_has_each_input_counted_once_or
 fn a_resumed_input_that_is_lost_is_sent_again_after_a_second_lost_store() {
     let (mut fleet, input) = (Fleet::new(), by(5).key("k"));
     let receipt = fleet.offer(input.clone()).unwrap().receipt;
-    for amount in [1, 2] {
-        fleet.wipe(Kept);
+    for (amount, own_entry) in [(1, Lost), (2, Kept)] {
+        fleet.wipe(own_entry);
         fleet.play(2);
         fleet.offer(by(amount).key(amount.to_string())).unwrap();
         fleet.play(1);
@@ -813,7 +814,7 @@ fn a_resumed_input_that_is_lost_is_sent_again_after_a_second_lost_store() {
 fn a_recovery_that_no_client_saw_hides_no_fate_that_the_row_tells() {
     let mut fleet = Fleet::new();
     let mut lost = fleet.add(5);
-    fleet.wipe(Kept);
+    fleet.wipe(Lost);
     let mut counted = fleet.add(7);
     fleet.recover();
     for receipt in [&mut lost, &mut counted] {
@@ -848,7 +849,7 @@ fn sum_after_both_machines_had_one_store(misses_its_first_entry: bool) -> u64 {
     start_in(&mut fleet, 2);
     assert_eq!(fleet.play(4), 600);
     fleet.replace(false);
-    fleet.lose_store(X, &original, Old);
+    fleet.lose_store(X, &original, Lost);
     start_in(&mut fleet, 1);
     fleet.play(3)
 }
@@ -894,32 +895,6 @@ fn an_unanswered_input_that_a_lost_store_never_took_is_lost() {
         .track(unanswered, Some("k"), store)
         .unwrap();
     assert!(matches!(tracked.fate, Fate::Lost { .. }), "unknown");
-}
-
-#[test]
-fn an_unanswered_input_is_not_called_lost_if_the_log_of_keys_lacks_one() {
-    for (missing, is_lost) in [(0, true), (1, false)] {
-        let mut fleet = Fleet::new();
-        fleet.offer(by(1).key("answered")).unwrap();
-        let unanswered = Receipt::unanswered(fleet.next_run());
-        let logged = fleet.0[X].store.clone();
-        fleet.offer(by(5).key("unanswered")).unwrap();
-        fleet.play(1);
-        let is_missing = |it: &Record| matches!(it, Record::Key(..)) && !logged.0.contains_key(it);
-        (fleet.0[X].store.0).retain(|it, _| missing == 0 || !is_missing(it));
-        fleet.wipe(Kept);
-        assert_eq!(fleet.play(2), 106);
-        let Host { node, store, .. } = &fleet.0[X];
-        let fate = |key| {
-            (node
-                .inquiry(None)
-                .track(unanswered.clone(), Some(key), store))
-            .unwrap()
-            .fate
-        };
-        assert!(!matches!(fate("unanswered"), Fate::Lost { .. }));
-        assert_eq!(matches!(fate("never sent"), Fate::Lost { .. }), is_lost);
-    }
 }
 
 #[test]

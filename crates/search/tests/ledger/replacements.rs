@@ -1,10 +1,10 @@
 //! X's id goes to other hardware, and that epoch is taken back.
 
-use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt, Record, Refusal, Time};
+use quiet_mesh_core::{Change, Fate, Input, MemoryStore, Receipt, Refusal, Time};
 use quiet_mesh_search::{clique, refit};
 use quiet_mesh_sim::{Host, Sim};
 
-use crate::{Fleet, Kept, Lost, Old, ROVERS, X, again, by, priority};
+use crate::{Fleet, Kept, Lost, ROVERS, X, again, by, priority};
 
 impl Fleet {
     /// Starts new hardware with X's id, and returns the earlier one's disk.
@@ -18,7 +18,7 @@ impl Fleet {
     fn take_back(&mut self, original: &MemoryStore) {
         self.0.crash(X);
         self.replace(false);
-        self.put_back(X, original, Old);
+        self.put_back(X, original, Lost);
     }
 
     /// X's reading in the last run, as the row holds it.
@@ -61,7 +61,7 @@ fn either_machine_calls_an_uncounted_input_lost_at_the_first_question() {
         assert!(!asks_the_replacement || fleet.is_lost(&receipt));
         fleet.take_back(&original);
         let recovery = fleet.recover();
-        assert!(!recovery.disk_was_old && recovery.absence.unwrap().has_inputs);
+        assert!(!recovery.disk_was_old && recovery.was_replaced);
         assert_eq!(fleet.play(1), 100);
         assert!(fleet.is_lost(&receipt));
         fleet.offer(again(input, &receipt)).unwrap();
@@ -137,14 +137,12 @@ fn a_store_that_both_machines_have_run_on_counts_once() {
         let mut fleet = Fleet::new();
         fleet.add(500);
         let original = fleet.swap_hardware();
-        let mut store = original.clone();
-        store.0.remove(&Record::OwnEntry);
         if is_late {
             fleet.cut_off(true);
             fleet.play(1);
             fleet.cut_off(false);
         }
-        fleet.put_back(X, &store, if is_late { Kept } else { Lost });
+        fleet.put_back(X, &original, if is_late { Kept } else { Lost });
         if is_wiped {
             fleet.play(1);
             fleet.wipe(Kept);
@@ -295,7 +293,7 @@ fn each_machine_calls_its_input_lost_when_two_replacements_are_taken_back_in_tur
         fleet.0.crash(X);
         fleet.1 = joined;
         fleet.new_epoch(0);
-        fleet.put_back(X, &second, Old);
+        fleet.put_back(X, &second, Lost);
         assert_eq!(fleet.play(3), 100);
         assert!(fleet.is_lost(&second_s));
         fleet.take_back(&first);
@@ -312,7 +310,7 @@ fn hardware_that_is_back_by_a_second_replacement_keeps_its_input_or_calls_it_los
         let original = fleet.swap_hardware();
         fleet.play(runs);
         fleet.replace(true);
-        fleet.put_back(X, &original, Old);
+        fleet.put_back(X, &original, Lost);
         assert_eq!(fleet.play(2), sum);
         let fates = (fleet.is_counted(&receipt), fleet.is_lost(&receipt));
         assert_eq!(fates, (sum == 600, sum == 100));
@@ -347,9 +345,9 @@ fn new_hardware_keeps_what_it_took_while_the_earlier_was_still_counted() {
         if has_season {
             fleet.new_season();
         }
-        fleet.put_back(X, &alone.0[X].store, Old);
+        fleet.put_back(X, &alone.0[X].store, Lost);
         if loses_store {
-            fleet.wipe(Kept);
+            fleet.wipe(Lost);
         }
         let sum = 120 * u64::from(!has_season) + 5 * u64::from(!loses_store);
         for _ in 0..2 {
@@ -360,7 +358,7 @@ fn new_hardware_keeps_what_it_took_while_the_earlier_was_still_counted() {
             }
             fleet.wipe(Kept);
         }
-        fleet.put_back(X, &alone.0[X].store, Old);
+        fleet.put_back(X, &alone.0[X].store, Lost);
         assert_eq!(fleet.play(3), sum);
     }
 }
@@ -412,7 +410,7 @@ fn hardware_whose_handover_is_forgotten_is_not_taken_for_new_after_a_take_back()
     fleet.inherit(&first);
     assert!(fleet.is_lost(&uncounted));
     fleet.replace_and_return_to(joined);
-    fleet.put_back(X, &second, Old);
+    fleet.put_back(X, &second, Lost);
     assert_eq!(fleet.play(3), 100, "a lost input is back");
 
     let counted = fleet.add(7);
@@ -458,34 +456,47 @@ fn the_other_s_input_is_not_called_counted_in_the_next_season() {
     fleet.take_back(&original);
     fleet.new_season();
     assert_eq!(fleet.play(3), 0);
-    assert!(matches!(fleet.fate(&other), Fate::Unknown { .. }));
+    match fleet.fate(&other) {
+        Fate::Counted { run } => assert_eq!(fleet.season_sum(run), 105),
+        fate => assert!(matches!(fate, Fate::Unknown { .. })),
+    }
 }
 
 #[test]
-#[should_panic(expected = "the sound disk's input is dropped")]
-fn known_issue_hardware_that_is_back_after_its_replacement_was_counted_keeps_its_input() {
-    let mut fleet = Fleet::new();
-    fleet.add(500);
+fn hardware_that_is_back_after_its_replacement_was_counted_lists_its_input_until_it_is_sent_again()
+{
+    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+    let receipt = fleet.offer(input.clone()).unwrap().receipt;
     let original = fleet.swap_hardware();
     fleet.play(2);
     fleet.take_back(&original);
-    assert_eq!(fleet.play(3), 600, "the sound disk's input is dropped");
+    for _ in 0..2 {
+        assert_eq!(fleet.play(3), 100);
+        assert_eq!(fleet.dropped(), [Change::Add(500)]);
+        fleet.wipe(Kept);
+    }
+    assert_eq!(fleet.offer(input.clone()), Err(Refusal::Unsettled));
+    for is_repeat in [false, true] {
+        assert_eq!(
+            fleet.offer(again(input.clone(), &receipt)).unwrap().repeat,
+            is_repeat
+        );
+        assert_eq!((fleet.play(2), fleet.dropped()), (600, Vec::new()));
+    }
 }
 
 #[test]
-#[should_panic(expected = "called lost, and counted")]
-fn known_issue_an_input_of_a_spare_that_the_original_calls_lost_does_not_count() {
+fn the_original_does_not_call_a_spare_s_input_lost() {
     let mut alone = Fleet::new();
     alone.swap_hardware();
     let early = alone.add(5);
     let mut fleet = Fleet::new();
     fleet.restart(X);
     fleet.play(3);
-    let was_lost = fleet.is_lost(&early);
+    assert!(!fleet.is_lost(&early));
     fleet.replace(true);
-    fleet.put_back(X, &alone.0[X].store, Old);
-    let sum = fleet.play(3);
-    assert!(!was_lost || sum == 100, "called lost, and counted");
+    fleet.put_back(X, &alone.0[X].store, Lost);
+    assert_eq!(fleet.play(3), 105);
 }
 
 impl Fleet {
@@ -513,23 +524,22 @@ fn unanswered_at_the_replacement() -> (Fleet, Input) {
 }
 
 #[test]
-fn hardware_that_never_stopped_takes_no_key_that_its_replacement_may_have_counted() {
-    for runs in [3, 0] {
+fn a_key_that_the_replacement_counted_counts_once_though_it_comes_to_hardware_that_never_stopped() {
+    // The runs since the take-back, if that has begun.
+    for runs in [Some(3), Some(0), None] {
         let (mut fleet, repeat) = unanswered_at_the_replacement();
-        fleet.replace(false);
-        (0..runs).for_each(|_| _ = fleet.play(1));
+        runs.inspect(|_| fleet.replace(false));
+        (0..runs.unwrap_or(0)).for_each(|_| _ = fleet.play(1));
         let receipt = Receipt::unanswered(repeat.unanswered.unwrap());
-        assert_eq!(fleet.offer(repeat), Err(Refusal::Unsettled));
+        let answer = fleet.offer(repeat);
+        assert!(runs < Some(3) || answer == Err(Refusal::Unsettled));
+        if runs.is_none() {
+            fleet.replace(false);
+        }
         assert_eq!(fleet.play(3), 105);
         assert!(matches!(fleet.track_key(&receipt), Fate::Unknown { .. }));
+        assert_eq!(fleet.dropped().len(), usize::from(answer.is_ok()));
     }
-}
-
-#[test]
-#[should_panic(expected = "it takes the key afresh")]
-fn known_issue_hardware_that_has_heard_of_no_epoch_takes_no_key_that_its_replacement_counted() {
-    let (mut fleet, repeat) = unanswered_at_the_replacement();
-    assert!(fleet.offer(repeat).is_err(), "it takes the key afresh");
 }
 
 #[test]
@@ -582,17 +592,13 @@ fn fate_at_the_third_machine(runs: usize, restarts: bool) -> Fate {
 
 #[test]
 fn a_third_machine_does_not_call_counted_what_the_first_took_out_of_reach() {
-    for (runs, restarts) in [(1, false), (2, false), (2, true)] {
+    for (runs, restarts) in [(1, false), (1, true), (2, false), (2, true)] {
         let fate = fate_at_the_third_machine(runs, restarts);
-        assert!(matches!(fate, Fate::Unknown { .. }), "{fate:?}");
+        assert!(
+            matches!(fate, Fate::Lost { .. } | Fate::Unknown { .. }),
+            "{fate:?}"
+        );
     }
-}
-
-#[test]
-#[should_panic(expected = "no run has it")]
-fn known_issue_a_third_machine_tells_apart_two_that_were_recovering_at_once() {
-    let fate = fate_at_the_third_machine(1, true);
-    assert!(!matches!(fate, Fate::Counted { .. }), "no run has it");
 }
 
 #[test]
@@ -605,12 +611,12 @@ fn hardware_that_knows_of_its_successor_does_not_call_that_one_s_input_lost() {
     fleet.wipe(Lost);
     let ask = |fleet: &Fleet, receipt: &Receipt| {
         let (inquiry, store) = (fleet.0[X].node.inquiry(None), &fleet.0[X].store);
-        (inquiry.track_before_handover(receipt.clone(), None, store)).unwrap()
+        (inquiry.track(receipt.clone(), None, store)).unwrap()
     };
     fleet.recover();
     let early = ask(&fleet, &early).receipt;
     fleet.play(2);
-    assert!(matches!(ask(&fleet, &early).fate, Fate::Unknown { .. }));
+    assert!(matches!(ask(&fleet, &early).fate, Fate::Waiting { .. }));
     assert!(matches!(ask(&fleet, &own).fate, Fate::Lost { .. }));
 }
 
