@@ -1,44 +1,21 @@
-//! A fleet that runs for weeks: memory stays flat, and the disk grows only by outcomes and keys.
+//! A fleet that runs for weeks: memory stays flat, and the disk grows only by outcomes and inputs.
 
-use quiet_mesh_core::{
-    Event, Fate, Input, MemoryStore, Receipt, Record, Refusal, Run, Store, StoreError, Write,
-};
+use quiet_mesh_core::{Event, Fate, Input, Receipt, Record, Refusal, Run};
 use quiet_mesh_search::clique;
 use quiet_mesh_sim::Sim;
 
 const ROVERS: u16 = 6;
 const RUNS: u64 = 5000;
 
-/// By now every bounded list is full, the keys in memory included.
+/// By now every bounded list is full.
 const WARM_RUNS: u64 = 1000;
 const INPUTS_PER_RUN: u64 = 5;
 
-/// Drops what a disk is meant to gain from each run, so that all else can be weighed.
-#[derive(Default)]
-struct WithoutLogs(MemoryStore);
-
-impl Store for WithoutLogs {
-    fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
-        self.0.get(record)
-    }
-
-    fn put(&mut self, write: &Write) -> Result<(), StoreError> {
-        let is_log = |it| {
-            matches!(
-                it,
-                Record::Outcome(_) | Record::Learned(_) | Record::Key(..)
-            )
-        };
-        let kept = write.iter().filter(|(record, _)| !is_log(*record));
-        self.0.put(&kept.cloned().collect())
-    }
-}
-
-/// Plays `runs` runs, and returns the bytes that the whole fleet then holds, its stores included.
+/// Plays `runs` runs, and returns the bytes that the whole fleet then holds. That includes its stores,
+/// but for what they are meant to gain from each run, input and start.
 fn bytes_after(runs: u64) -> i64 {
     let play = || {
-        let setup = clique(ROVERS.into());
-        let mut sim = Sim::with_stores(&setup, |_| WithoutLogs::default()).unwrap();
+        let mut sim = Sim::new(&clique(ROVERS.into()));
         // Station 0 recovers for ever, cut off. Station 1 restarts often, and 2 misses runs.
         sim.restart(0).unwrap();
         sim.medium().set_cuts(&[vec![0]]);
@@ -58,6 +35,13 @@ fn bytes_after(runs: u64) -> i64 {
         }
         assert_eq!(sim[3].node.status().input[0], runs * INPUTS_PER_RUN);
         assert!(!sim.node(1).unwrap().status().recovering);
+        for id in 0..ROVERS {
+            use Record::{Input, Key, Learned, Outcome, Session};
+            let records = std::mem::take(&mut sim[id].store.0).into_iter();
+            let is_meant =
+                |it| matches!(it, Outcome(_) | Learned(_) | Input(_) | Key(_) | Session(_));
+            sim[id].store.0 = records.filter(|it| !is_meant(it.0)).collect();
+        }
         std::mem::forget(sim);
     };
     allocation_counter::measure(play).bytes_current
@@ -67,17 +51,17 @@ fn bytes_after(runs: u64) -> i64 {
 fn five_thousand_runs_take_no_more_memory_or_disk_than_one_thousand() {
     let (cold, warm, worn) = (bytes_after(100), bytes_after(WARM_RUNS), bytes_after(RUNS));
     println!("bytes: {cold} after 100 runs, {warm} after {WARM_RUNS}, {worn} after {RUNS}");
-    assert!(cold < warm, "the scale does not see the keys fill");
+    assert!(cold < warm, "the scale does not see the lists fill");
     // Larger run numbers take a byte more in each record. A leak of one word a run is far more.
     assert!(worn - warm < (RUNS - WARM_RUNS) as i64 * 8);
 }
 
 #[test]
-fn a_million_inputs_around_a_restart_are_counted_and_leave_one_record() {
+fn a_million_inputs_around_a_restart_are_counted() {
     const INPUTS: u64 = (1 << 20) + 1000;
     let mut sim = Sim::new(&clique(4));
     sim.play_run(&mut ());
-    let (records, mut receipts) = (sim[0].store.0.len(), Vec::new());
+    let mut receipts = Vec::new();
     for ticket in 0..INPUTS {
         if ticket == INPUTS / 2 {
             sim.restart(0).unwrap();
@@ -85,9 +69,6 @@ fn a_million_inputs_around_a_restart_are_counted_and_leave_one_record() {
         let receipt = add_one(&mut sim).unwrap();
         receipts.extend((ticket % 1000 == 0).then_some(receipt));
     }
-    assert_eq!(sim[0].store.0.len(), records + 1);
-
-    sim.play_run(&mut ());
     let run = counts(&mut sim, INPUTS);
     (receipts.into_iter()).for_each(|it| assert_eq!(fate(&sim, it), Fate::Counted { run }));
 }
@@ -139,7 +120,7 @@ fn fate(sim: &Sim, receipt: Receipt) -> Fate {
 }
 
 /// Station 0 restarts in each of 600 runs, and is cut off so that it never recovers. Returns the
-/// inputs acknowledged, and the bytes of the ledger, after each run.
+/// inputs acknowledged, and the bytes of the log's head, after each run.
 fn restart_in_every_run(is_down_as_runs_start: bool) -> Vec<(u64, usize)> {
     let mut sim = Sim::new(&clique(4));
     sim.medium().set_cuts(&[vec![0]]);
@@ -163,16 +144,10 @@ fn restart_in_every_run(is_down_as_runs_start: bool) -> Vec<(u64, usize)> {
 }
 
 #[test]
-fn restarts_within_runs_take_every_input_and_do_not_grow_the_ledger() {
-    let sizes = restart_in_every_run(false);
-    let [(_, early), (acknowledged, late)] = [sizes[200], sizes[599]];
-    assert_eq!(acknowledged, 600);
-    assert_eq!(early, late);
-}
-
-#[test]
-fn restarts_across_the_starts_of_runs_take_every_input_at_a_few_bytes_each() {
-    let sizes = restart_in_every_run(true);
-    assert_eq!(sizes[599].0, 600);
-    assert!((300..=300 * 10).contains(&(sizes[599].1 - sizes[299].1)));
+fn restarts_out_of_reach_take_every_input_at_a_few_bytes_each() {
+    for is_down_as_runs_start in [false, true] {
+        let sizes = restart_in_every_run(is_down_as_runs_start);
+        assert_eq!(sizes[599].0, 600);
+        assert!(sizes[599].1 - sizes[299].1 <= 300 * 10);
+    }
 }

@@ -2,7 +2,7 @@
 
 use quiet_mesh_check::RecordedEvent;
 use quiet_mesh_client::{Delivery, Submission};
-use quiet_mesh_core::{Ack, Fate, Input, Refusal, Run, Store};
+use quiet_mesh_core::{Ack, Fate, Input, NodeStatus, Refusal, Run, Stamp, Store};
 use quiet_mesh_sim::Host;
 use quiet_mesh_sim::player::Offer;
 
@@ -54,13 +54,15 @@ impl Client {
         if !self.is_due || self.sent_before.is_some() || host.running().is_none() {
             return;
         }
-        let next_run = host.node.status().time.map(|now| now.next_run());
-        let input = match &self.delivery {
-            None => self.offer.input.clone(),
-            Some((delivery, _)) if next_run.is_some() => {
+        let NodeStatus { time, epoch, .. } = host.node.status();
+        let next_run = time.map(|now| now.next_run());
+        let input = match (&mut self.delivery, next_run) {
+            (None, _) => self.offer.input.clone(),
+            (Some((delivery, _)), Some(run)) => {
+                delivery.sending(Stamp { epoch, run });
                 delivery.submission().try_into().expect("it is whole")
             }
-            Some(_) => return,
+            (Some(_), None) => return,
         };
         self.sent_before = host.submit(ticket, &input).then_some(next_run.unwrap_or(0));
     }

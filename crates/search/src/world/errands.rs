@@ -1,7 +1,7 @@
 //! The clients of marks, which go to any machine of the marked id. Each is the client library's logic.
 
 use quiet_mesh_client::{Delivery, Submission};
-use quiet_mesh_core::{Ack, Event, Fate, Input, Receipt, Refusal, Run};
+use quiet_mesh_core::{Ack, Event, Fate, Input, Receipt, Refusal, Run, Stamp};
 
 use quiet_mesh_sim::Host;
 
@@ -96,6 +96,7 @@ impl<D: Drive> World<D> {
         let Some(next_run) = self.next_run_at(machine) else {
             return;
         };
+        let epoch = self.machine(machine).1.node.status().epoch;
         let (errand, mut input) = (&mut self.errands[mark], self.stories[mark].input());
         errand.give_up_waiting();
         if let Visit::Resume(age) = visit
@@ -113,6 +114,10 @@ impl<D: Drive> World<D> {
         } else if errand.delivery.receipt().is_some() {
             return self.ask_after(mark, machine);
         } else {
+            errand.delivery.sending(Stamp {
+                epoch,
+                run: next_run,
+            });
             input = errand
                 .delivery
                 .submission()

@@ -340,8 +340,11 @@ fn inputs_taken_during_the_cut_give_way_to_the_copys_and_are_not_called_counted(
 fn a_station_that_restarts_before_it_returns_reports_its_copy_and_keeps_its_tally() {
     for cut_off in [&[X][..], &[X, Y]] {
         let mut turns = Turns::from_ten();
-        count_a_copy(&mut turns, cut_off);
+        turns.copy(X);
+        turns.add(COPY, 5);
         let dropped = turns.add(X, 100);
+        assert_eq!([(); 2].map(|()| turns.play(cut_off)), [Some(15); 2]);
+        turns.stop(COPY);
         turns.play(cut_off);
         turns.restart(X);
         recovers_at_fifteen(&mut turns);
@@ -455,7 +458,7 @@ fn of_copies_that_claim_in_one_run_only_one_gets_the_row() {
         turns.restart(X);
         turns.copy(X);
         turns.add(COPY, 5);
-        assert_eq!(turns.play(unheard), None);
+        assert_eq!(turns.play(unheard), unheard.first().map(|_| 15));
         // Where the two hear of each other, both are reported at once, and must claim again.
         assert_eq!(turns.has_reported(X), unheard.is_empty());
         turns.play(&[X]);

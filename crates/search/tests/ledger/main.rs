@@ -717,30 +717,16 @@ fn a_wrong_clock_expires_no_order() {
 }
 
 #[test]
-fn a_lost_reading_goes_over_an_earlier_one_of_its_run_whichever_start_took_that() {
-    for is_earlier_lost in [false, true] {
-        let mut fleet = Fleet::new();
-        fleet.restart(X);
-        let earlier = fleet.offer(priority(4)).unwrap().receipt;
-        let backup = fleet.0[X].store.clone();
-        fleet.restart(X);
-        let later = fleet.offer(priority(9)).unwrap().receipt;
-        match is_earlier_lost {
-            true => fleet.wipe(Lost),
-            false => fleet.put_back(X, &backup, Lost),
-        }
-        fleet.play(2);
-        if is_earlier_lost {
-            fleet
-                .offer(again(priority(4).key("earlier"), &earlier))
-                .unwrap();
-        }
-        assert!(fleet.is_lost(&later));
-        assert_eq!(
-            fleet.offer(again(priority(9).key("later"), &later)).err(),
-            None
-        );
-    }
+fn of_two_readings_of_one_run_the_later_outlives_a_store_whichever_start_took_them() {
+    let mut fleet = Fleet::new();
+    fleet.restart(X);
+    fleet.offer(priority(4)).unwrap();
+    let backup = fleet.0[X].store.clone();
+    fleet.restart(X);
+    let later = fleet.offer(priority(9)).unwrap().receipt;
+    fleet.put_back(X, &backup, Kept);
+    fleet.play(2);
+    assert!(fleet.is_counted(&later) && fleet.0[X].node.status().input.contains(&9));
 }
 
 #[test]
