@@ -1,8 +1,11 @@
 //! A station's folder as each format wrote it. A change that cannot read one needs a new format.
 
+use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
 
-use quiet_mesh_client::{Fate, RunStatus, Submission};
+use quiet_mesh_client::{Fate, Receipt, RunStatus, Submission};
 use quiet_mesh_core::FORMAT_VERSION;
 use quiet_mesh_station::Roster;
 
@@ -25,7 +28,7 @@ fn a_folder_of_each_format_still_runs() {
 fn the_own_entry_of_each_format_outlives_every_store() {
     for format in 4..=FORMAT_VERSION {
         let mut site = site_with(format);
-        std::fs::remove_file(site.folder(0).store()).unwrap();
+        fs::remove_file(site.folder(0).store()).unwrap();
         site.start_air_after(4);
         site.start_stations(0..4);
         site.play_through(7);
@@ -37,7 +40,7 @@ fn the_own_entry_of_each_format_outlives_every_store() {
 
 /// A new fleet, whose station 0 has the folder of `format`.
 fn site_with(format: u8) -> Site {
-    let card = std::fs::read(golden(format).join("identity/epoch-0/station.json")).unwrap();
+    let card = fs::read(golden(format).join("identity/epoch-0/station.json")).unwrap();
     let card: serde_json::Value = serde_json::from_slice(&card).unwrap();
     let mut roster = rovers(4);
     // The others must keep the period that the folder's fleet had.
@@ -45,7 +48,7 @@ fn site_with(format: u8) -> Site {
         .unwrap()
         .class;
     let site = Site::provision(&roster);
-    std::fs::remove_dir_all(site.folder(0).path()).unwrap();
+    fs::remove_dir_all(site.folder(0).path()).unwrap();
     copy_folder(&golden(format), site.folder(0).path());
     site
 }
@@ -112,4 +115,108 @@ fn write_the_latest_format() {
     site.add(0, 7, "b");
     site.stop(0);
     copy_folder(site.folder(0).path(), &golden(FORMAT_VERSION));
+}
+
+/// What a client of release 0.7.0 holds, and what that release went on to say of it.
+#[derive(serde::Deserialize)]
+struct Sent {
+    rover: u16,
+    add: i64,
+    key: Option<String>,
+    receipt: Receipt,
+    fate: String,
+}
+
+/// Seven rovers after run 13, in a season from run 7, which also gave rover 3 new hardware. Rover 2
+/// lost an input with its store, and rover 4 a correction with the season. Rover 5 has been out of
+/// reach since run 11 counted it, and does not know of that. Rover 1's store is gone.
+fn fleet_of_format_9() -> (Site, Vec<Sent>) {
+    let mut site = Site::provision(&rovers(7));
+    fs::remove_dir_all(site.path("fleet")).unwrap();
+    let archive = golden(9).with_file_name("format-9-fleet.tar.gz");
+    let mut tar = Command::new("tar");
+    tar.arg("-xzf").arg(archive).current_dir(site.path(""));
+    assert!(tar.status().unwrap().success());
+    site.roster = Roster::load(&site.path("fleet")).unwrap();
+    let sent = serde_json::from_slice(&fs::read(site.path("inputs.json")).unwrap());
+    (site, sent.unwrap())
+}
+
+#[test]
+fn receipts_of_format_9_get_the_answers_that_its_release_gave_even_with_the_new_stores_lost() {
+    let (mut site, sent) = fleet_of_format_9();
+    site.start_air_after(13);
+    site.start_stations(0..7);
+    let check = |site: &Site| {
+        for it in &sent {
+            let client = site.client(it.rover);
+            for key in [it.key.as_deref(), None] {
+                let fate = client
+                    .track(&it.receipt, key, 0, Duration::ZERO)
+                    .unwrap()
+                    .fate;
+                let is_of_other_hardware = it.rover == 3 && it.receipt.first_run < 7;
+                match fate {
+                    Fate::Counted { run } if it.fate == "counted" => {
+                        let is_of_old_season = it.receipt.first_run < 5;
+                        assert!(run >= it.receipt.first_run && (run < 7) == is_of_old_season);
+                    }
+                    Fate::Lost { .. } if it.fate == "lost" => {}
+                    Fate::Unknown { .. } if is_of_other_hardware && key.is_none() => {}
+                    _ => panic!("{} of rover {} is {fate:?}", it.add, it.rover),
+                }
+            }
+        }
+    };
+    site.play_through(15);
+    assert_eq!(site.census(0, 15), (7, 7338));
+    check(&site);
+    for id in [0, 2, 5] {
+        site.stop(id);
+        fs::remove_file(site.folder(id).store()).unwrap();
+        site.start_stations([id]);
+    }
+    site.play_through(17);
+    check(&site);
+
+    for it in sent.iter().filter(|it| it.key.is_some() && it.rover != 3) {
+        let submission = Submission {
+            add: Some(it.add),
+            key: it.key.clone(),
+            ..Submission::default()
+        };
+        match (site.client(it.rover).submit(&submission), &*it.fate) {
+            (answer, "lost") if it.add < 0 => assert_eq!(problem(answer), "superseded"),
+            (answer, fate) => assert_eq!(answer.unwrap().repeat, fate == "counted"),
+        }
+    }
+    site.play_through(18);
+    assert_eq!(site.census(0, 18), (7, 7338 + 11));
+    assert!((0..7).all(|id| site.status(id).dropped == 0));
+}
+
+#[test]
+fn a_conversion_that_is_cut_short_at_any_step_loses_nothing() {
+    let (mut site, _) = fleet_of_format_9();
+    let file = |site: &Site, id, name: &str| site.folder(id).path().join(name);
+    let names = [
+        "identity/taken-keys",
+        "identity/own-entry",
+        "state/store.redb",
+    ];
+    // The store takes its new file first, then the log, and then the keys go.
+    for (id, steps_left) in [(0, 1), (1, 2), (4, 3), (5, 2)] {
+        let before = names.map(|name| fs::read(file(&site, id, name)).ok());
+        site.start_stations([id]);
+        site.stop(id);
+        assert!(!file(&site, id, names[0]).exists());
+        for (name, bytes) in names.iter().zip(before).take(steps_left) {
+            fs::write(file(&site, id, name), bytes.unwrap()).unwrap();
+            fs::write(file(&site, id, name).with_extension("new"), "half a draft").unwrap();
+        }
+    }
+    site.start_air_after(13);
+    site.start_stations(0..7);
+    site.play_through(15);
+    assert_eq!(site.census(0, 15), (7, 7338));
 }
