@@ -6,11 +6,10 @@ use core::hash::{Hash, Hasher};
 use core::mem::{replace, take};
 
 use crate::storage::lineage::{Head, Lineage};
+use crate::storage::log::intake::Answers;
 use crate::storage::log::keeper::{Ended, Keeper, Step};
 use crate::storage::store::{Edit, encode};
-use crate::{
-    Ack, Decision, Outcome, Record, Refusal, Run, Screened, Store, StoreError, Time, Write,
-};
+use crate::{Decision, Outcome, Record, Refusal, Run, Screened, Store, StoreError, Time, Write};
 
 /// The most outcomes that wait for the disk. Of any earlier run the station has no record.
 pub(crate) const MAX_UNSAVED_OUTCOMES: usize = 256;
@@ -69,12 +68,12 @@ pub struct Prepared {
 pub(crate) struct After {
     keeper: Keeper,
     head: Head,
-    pub answers: Vec<(u64, Result<Ack, Refusal>)>,
+    pub answers: Answers,
     pub ended: Ended,
 }
 
 pub(crate) struct Saved {
-    pub answers: Vec<(u64, Result<Ack, Refusal>)>,
+    pub answers: Answers,
     pub ended: Ended,
     pub cargo: Cargo,
 }

@@ -16,6 +16,9 @@ use crate::{
 
 const DAY_NS: u64 = 86_400 * 1_000_000_000;
 
+/// Each with its request's ticket.
+pub(crate) type Answers = Vec<(u64, Result<Ack, Refusal>)>;
+
 /// An input whose key has been looked up in the store. [`Inquiry`](crate::Inquiry) makes it.
 #[derive(Clone, Debug)]
 pub struct Screened {
@@ -154,7 +157,7 @@ impl Keeper {
         requests: Vec<(u64, Screened)>,
         (next_run, sure_run): (Run, Option<Run>),
         edit: &mut Edit,
-    ) -> Result<Vec<(u64, Result<Ack, Refusal>)>, StoreError> {
+    ) -> Result<Answers, StoreError> {
         self.open_session(edit);
         self.log.session.sole_runs.end = next_run;
         let (len, mut answers, mut has_settled) = (self.log.len, Vec::new(), false);
