@@ -4,9 +4,11 @@
 //!
 //! `search` finds the rows with the fewest stations that serve 99% of the floor. `rough` says what
 //! given rows serve and tell under shadowing and odd receivers, and `failing` what they tell over
-//! 300 runs in which stations lose power. Each `key=value` sets a field of `Design` or of `Rows`,
+//! 300 runs in which stations lose power. `day` plays the measuring under drift.
+//! Each `key=value` sets a field of `Design` or of `Rows`,
 //! and `reference=2` starts from `Design::reference(2)` in place of the default.
 
+mod day;
 mod failing;
 mod rough;
 mod rows;
@@ -19,7 +21,7 @@ use crate::rows::Rows;
 
 fn main() -> Result<()> {
     let mut words = std::env::args().skip(1);
-    let verb = words.next().context("say search, rough or failing")?;
+    let verb = words.next().context("say search, rough, failing or day")?;
     let mut given: Table = Vec::from_iter(words).join("\n").parse()?;
     let mut keys = Table::try_from(match given.remove("reference") {
         Some(k) => Design::reference(k.try_into()?),
@@ -34,8 +36,9 @@ fn main() -> Result<()> {
     match verb.as_str() {
         "search" => rows::search(design, rows),
         "rough" => rough::report(design, rows),
+        "day" => day::report(design, rows),
         "failing" => failing::report(design, rows),
-        _ => bail!("say search, rough or failing"),
+        _ => bail!("say search, rough, failing or day"),
     }
     Ok(())
 }
