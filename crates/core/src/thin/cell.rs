@@ -7,6 +7,9 @@ use super::weak::{ORIGIN, Witnesses, surely_covered};
 use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, decibels, range_ratio};
 use crate::basics::vector::Vector;
 
+/// A caller's power may have risen by this much since it was measured.
+const DRIFT_DB: f64 = 0.5;
+
 /// A station's answer to a roll call.
 ///
 /// That it was heard proves that `sent_at` spans the path. The cover's size follows from that, so
@@ -79,6 +82,8 @@ struct Standby {
     station: Index,
     at: Vector,
     sent_at: Step,
+    /// Its answer went at most so many times as far as the listener.
+    overshoot: f64,
 }
 
 /// A listener's surroundings in one block.
@@ -92,15 +97,6 @@ pub struct Cell {
     extent_m: f64,
     /// How far the open listener hears a rover.
     heard_m: f64,
-    /// An answer goes at most so many times as far as the listener.
-    overshoot: f64,
-}
-
-impl Design {
-    /// An answer is at most so many steps over the highest that is clear of the listener.
-    pub(super) fn answer_slack(&self) -> i32 {
-        (libm::round(1.0 / self.step_db) as i32).max(3)
-    }
 }
 
 impl Fence {
@@ -124,17 +120,22 @@ impl Fence {
             covers.push((bit, at, ladder.ratio(cover.over(sent_at))));
             losses_db.push(decibels(ladder.range_m(sent_at) / at.length()));
             if may_call.contains(&station) {
+                // The step under its cover was clear when it was measured, and may have drifted since.
+                let over_clear =
+                    sent_at.over(cover) + i32::from(design.muffle) - i32::from(design.backoff);
+                let overshoot = ladder.ratio(over_clear.max(1)) * range_ratio(DRIFT_DB);
                 standby.push(Standby {
                     bit,
                     station,
                     at,
                     sent_at,
+                    overshoot,
                 });
             }
         }
         let luck = luck(&design, &mut losses_db);
         let deaf = range_ratio(-design.deaf_db);
-        let overshoot = ladder.ratio(design.answer_slack());
+        let overshoot = ladder.ratio(3) * range_ratio(DRIFT_DB);
         // Far enough for the long call, and for any caller that reaches a hole of half a range.
         let furthest_m = standby.iter().map(|it| it.at.length()).fold(0.0, f64::max);
         let call_m = (furthest_m + design.range_m / 2.0 + 4.0 * design.error_m()) / deaf;
@@ -165,7 +166,6 @@ impl Fence {
             standby,
             extent_m,
             heard_m: design.range_m / ladder.ratio(design.muffle.into()),
-            overshoot,
         }
     }
 }
@@ -248,7 +248,7 @@ impl Cell {
     fn caller(&self, caller: &Standby, (least_m, most_m): (f64, f64)) -> Option<Caller> {
         let (apart_m, error_m) = (caller.at.length(), self.design.error_m());
         let steps = self.ladder.steps_for(least_m / (apart_m - error_m));
-        let at_most_m = (apart_m + error_m) * self.overshoot * self.ladder.ratio(steps);
+        let at_most_m = (apart_m + error_m) * caller.overshoot * self.ladder.ratio(steps);
         let is_clear = at_most_m + error_m < most_m.min(self.extent_m - apart_m);
         let call = self.ladder.shifted(caller.sent_at, steps);
         call.filter(|_| is_clear).map(|call| Caller {

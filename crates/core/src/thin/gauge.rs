@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::{Answer, Design, Fence, Index, Step};
 
 /// A step is clear once so many probes in a row were not heard. If one frame in ten is lost, that
-/// is wrong once in 10,000 times, and the next probe that is heard undoes it.
-const MISSES: u8 = 4;
+/// is seldom wrong, and then mostly by less than the back-off. The next probe that is heard undoes it.
+const MISSES: u8 = 3;
 
 /// Listeners' hearing may drift apart by this much before a station takes itself to have moved.
 const STILL_DB: f64 = 0.5;
@@ -27,38 +27,28 @@ struct Gauge {
     clear: i16,
     /// The lowest that is taken to reach.
     reaching: i16,
+    /// The step that is being probed, and the probes at it that were not heard.
+    trial: i16,
+    misses: u8,
     /// How far `clear` falls if it is heard, and `reaching` rises if it is not. Each doubles.
     fall: i16,
     rise: i16,
-    /// The probes in a row that were not heard.
-    misses: u8,
-    /// Whether `clear` has been missed often enough, since it last fell.
-    is_tested: bool,
-    /// Whether the gauge has closed on one step, and has not lost it by far since.
-    is_settled: bool,
-    /// `clear` when it first did.
+    /// `clear` when the gauge first closed on one step.
     laid: Option<i16>,
 }
 
 impl Gauge {
-    fn probe(&self) -> i16 {
-        match self.is_tested {
-            true => self.clear + (self.reaching - self.clear) / 2,
-            false => self.clear,
-        }
-        .max(0)
-    }
-
     fn heard(&mut self, step: i16) {
-        if step <= self.probe() {
-            self.misses = 0;
-        }
         if step <= self.reaching {
             (self.reaching, self.rise) = (step, 1);
         }
         if step <= self.clear {
             self.clear = (step - self.fall).max(-1);
-            (self.fall, self.is_tested) = ((2 * self.fall).min(256), self.clear < 0);
+            self.fall = (2 * self.fall).min(256);
+            // Only a guess, which must be tested before the search goes on above it.
+            (self.trial, self.misses) = (self.clear.max(0), 0);
+        } else if step <= self.trial {
+            self.search();
         }
     }
 
@@ -66,12 +56,21 @@ impl Gauge {
         if step >= self.reaching {
             self.reaching = (step + self.rise).min(top + 1);
             self.rise = (2 * self.rise).min(256);
-        } else if step == self.probe() {
-            self.misses += 1;
-            if self.misses == MISSES {
-                (self.clear, self.fall, self.misses, self.is_tested) = (step, 1, 0, true);
-            }
         }
+        self.misses += u8::from(step == self.trial);
+        if self.misses == MISSES {
+            (self.clear, self.fall) = (step, 1);
+            if self.reaching == step + 1 {
+                self.laid.get_or_insert(step);
+            }
+            self.search();
+        }
+    }
+
+    /// Tries the step half way. Once the gauge has closed that is `clear`, which drift may undo.
+    fn search(&mut self) {
+        let half_way = self.clear + (self.reaching - self.clear) / 2;
+        (self.trial, self.misses) = (half_way.max(0), 0);
     }
 }
 
@@ -79,6 +78,7 @@ impl Gauge {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gauges {
     design: Design,
+    top: Step,
     /// For each other listener, in order.
     gauges: Vec<(Index, Gauge)>,
 }
@@ -98,20 +98,20 @@ impl Gauges {
                 fall: 1,
                 rise: 1,
                 misses: 0,
-                is_tested: clear < 0,
-                is_settled: false,
+                trial: clear.max(0),
                 laid: None,
             }
         };
         Gauges {
             design: fence.design,
+            top: ladder.top(),
             gauges: listeners.map(|(it, _)| (it, gauge(it))).collect(),
         }
     }
 
     /// The step of the next probe to `listener`.
     pub fn probe(&self, listener: Index) -> Option<Step> {
-        self.step(self.gauge(listener)?.probe())
+        self.step(self.gauge(listener)?.trial)
     }
 
     /// The step of its first answer, which a station that has nothing to promise still sends, empty.
@@ -125,21 +125,14 @@ impl Gauges {
         let Ok(found) = self.gauges.binary_search_by_key(&listener, |it| it.0) else {
             return;
         };
-        let (gauge, top) = (&mut self.gauges[found].1, self.design.ladder().top());
-        let probe = gauge.probe();
+        let (gauge, top) = (&mut self.gauges[found].1, self.top);
+
         match heard {
             true => gauge.heard(step.0.into()),
             false => gauge.missed(step.min(top).0.into(), top.0.into()),
         }
-        if gauge.probe() != probe {
-            gauge.misses = 0;
-        }
+
         debug_assert!(gauge.clear < gauge.reaching);
-        if gauge.is_tested && gauge.reaching == gauge.clear + 1 {
-            gauge.is_settled = true;
-            gauge.laid.get_or_insert(gauge.clear);
-        }
-        gauge.is_settled &= i32::from(gauge.fall) <= self.design.answer_slack();
     }
 
     /// Its cover while the listeners `open` are open. It must keep to the one that it promised.
@@ -148,35 +141,35 @@ impl Gauges {
         self.design.cover(clear)
     }
 
-    /// Its answers to `listener`, if it has a cover, knows the path, and has not moved. The second
+    /// Its answers to `listener`, if it has a cover and has not moved. The second
     /// is a step louder, against drift and loss, and is not [learned](Self::learn) from.
     pub fn answers(&self, listener: Index, open: &[Index]) -> Option<[Answer; 2]> {
         let gauge = self.gauge(listener)?;
-        let is_close = i32::from(gauge.reaching - gauge.clear) < self.design.answer_slack();
+        // A caller must not go too far, and only a step that is known to be clear bounds that.
+        let is_known = gauge.laid.is_some() && gauge.fall <= 4;
         let (first, cover) = (self.step(gauge.reaching)?, self.cover(open)?);
         let steps = [first, self.step(gauge.reaching + 1).unwrap_or(first)];
         let answers = steps.map(|sent_at| Answer { sent_at, cover });
-        (gauge.is_settled && is_close && !self.has_moved()).then_some(answers)
+        ((is_known || self.design.callers == 0) && !self.has_moved()).then_some(answers)
     }
 
     /// Whether its paths have changed in unlike ways since it was laid. Drift changes all alike, and
     /// a listener that moves changes one. A listener that has moved must keep its cell shut.
     pub fn has_moved(&self) -> bool {
         let changes = self.gauges.iter().filter_map(|(_, it)| {
-            let is_in_reach = |clear: i16| self.step(clear + 1).is_some();
             let laid = it
                 .laid
-                .filter(|&laid| is_in_reach(laid) && is_in_reach(it.clear))?;
-            Some(it.clear - laid)
+                .filter(|&laid| laid.max(it.clear) < self.top.0.into())?;
+            Some((it.clear - laid, it.reaching - 1 - laid))
         });
-        let mut changes = Vec::from_iter(changes);
-        changes.sort_unstable();
-        let quarter = changes.len() / 4;
-        let [least, .., most] = changes[quarter..changes.len() - quarter] else {
-            return false;
-        };
+        // Each has changed by at least the first of these, and at most the second.
+        let (mut least, mut most): (Vec<_>, Vec<_>) = changes.unzip();
+        least.sort_unstable_by_key(|it| -it);
+        most.sort_unstable();
+        let quarter = least.len() / 4;
+        let spread = least.get(quarter).map_or(0, |it| it - most[quarter]);
         // Rounding to steps accounts for one.
-        f64::from(most - least - 1) * self.design.step_db > STILL_DB
+        f64::from(spread - 1) * self.design.step_db > STILL_DB
     }
 
     fn gauge(&self, listener: Index) -> Option<&Gauge> {
@@ -185,6 +178,6 @@ impl Gauges {
     }
 
     fn step(&self, step: i16) -> Option<Step> {
-        self.design.ladder().shifted(Step(0), step.into())
+        Some(Step(step.try_into().ok()?)).filter(|&it| it <= self.top)
     }
 }

@@ -24,7 +24,8 @@ pub(super) fn luck(design: &Design, losses_db: &mut [f64]) -> f64 {
     for loss_db in &mut *losses_db {
         *loss_db = (*loss_db - usual_db).abs();
     }
-    let slack_db = f64::from(design.answer_slack()) * design.step_db / 2.0;
+    // An answer is rounded up to a step, and after a loss is a few steps louder still.
+    let slack_db = 2.0 * design.step_db;
     let survey_db = decibels(1.0 + design.error_m() / (2.0 * design.range_m));
     range_ratio(2.0 * (median(losses_db) - RADIOS_DB - slack_db - survey_db).max(0.0))
 }

@@ -99,3 +99,52 @@ fn a_fence_that_cannot_work_is_refused() {
     assert_eq!(said, "the fence's `deaf_k` is 3, but must be from 0 to 2");
     assert!(refusal(|it| it.design.step_db = f64::NAN).is_some());
 }
+
+#[test]
+fn the_default_leaves_no_hole_and_a_cell_with_a_hole_needs_callers() {
+    let open = |design| {
+        let fence = rows(design, 12, 1200.0, 0.0);
+        assert_eq!(fence.validate(), Ok(()));
+        fence
+            .cell_on_flat_ground(14, &fence.listeners(2))
+            .open(u32::MAX)
+    };
+    let opening = open(Design::default()).unwrap();
+    assert_eq!((opening.hole_m, opening.callers()), (0.0, &[][..]));
+    assert!(opening.invitation_m > 200.0);
+    let fence = rows(
+        Design {
+            callers: 1,
+            ..Design::reference(2)
+        },
+        12,
+        490.0,
+        0.0,
+    );
+    let cell = fence.cell_on_flat_ground(14, &fence.listeners(2));
+    assert_eq!(cell.open(u32::MAX), Err(Shut::TooFewCallers));
+}
+
+#[test]
+fn covers_count_for_more_only_where_most_answers_disagree_with_the_survey() {
+    let fence = rows(Design::reference(2), 12, 490.0, 0.0);
+    let open = fence.listeners(2);
+    let hole_m = |off: fn(u8) -> u8| {
+        let cell = fence.cell(14, &open, |station| {
+            let mut answer = fence.answer_on_flat_ground(station, 14, &open)?;
+            answer.sent_at.0 -= off(station as u8);
+            answer.cover.0 -= off(station as u8);
+            Some(answer)
+        });
+        cell.open(u32::MAX).unwrap().hole_m
+    };
+    let flat_m = hole_m(|_| 0);
+    assert!(flat_m > 10.0);
+    assert_eq!(hole_m(|it| 20 + it % 2 * 8), flat_m, "radios within 1 dB");
+    assert_eq!(
+        hole_m(|it| if it % 4 == 0 { 40 } else { 0 }),
+        flat_m,
+        "a few odd paths"
+    );
+    assert_eq!(hole_m(|it| it % 5 * 12), 0.0);
+}

@@ -173,3 +173,24 @@ fn a_station_that_was_moved_stops_answering_and_its_neighbours_go_on() {
         assert_eq!((counts[0], counts[4]), (0, 40));
     }
 }
+
+#[test]
+fn a_station_recovers_from_any_nonsense_that_it_was_told() {
+    for seed in 0..50 {
+        let mut station = Station::laid(GUARD, 2.0, seed);
+        for _ in 0..300 {
+            let any = Step(station.random.random());
+            let steps = [
+                Some(any),
+                station.gauges.probe(LISTENER),
+                station.gauges.answer_step(LISTENER),
+            ];
+            let step = steps[station.random.random_range(0..3)].unwrap_or(any);
+            station
+                .gauges
+                .learn(LISTENER, step, station.random.random());
+        }
+        station.roll_calls(100);
+        station.settle();
+    }
+}

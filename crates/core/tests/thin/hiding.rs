@@ -6,7 +6,7 @@
 use std::f64::consts::TAU;
 
 use quiet_mesh_core::Place;
-use quiet_mesh_core::thin::{Answer, Design, Fence, Index, Opening, Station, Step};
+use quiet_mesh_core::thin::{Answer, Design, Fence, Index, Opening, Shut, Station, Step};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -72,9 +72,13 @@ impl World {
             callers: random.random_range(0..=3),
             ..Design::reference(k)
         };
+        let (design, sparsest_m) = match random.random_bool(0.3) {
+            true => (Design::default(), 1600.0),
+            false => (design, 800.0),
+        };
         let (colours, guards_m) = (
             random.random_range(4..=14),
-            random.random_range(200.0..800.0),
+            random.random_range(200.0..sparsest_m),
         );
         let mut fence = super::rows(design, colours, guards_m, random.random_range(0.0..500.0));
         if random.random_bool(0.4) {
@@ -287,4 +291,42 @@ fn each_way_to_break_the_rule_leaks() {
         println!("{fault:?} leaks at seed {found:?}");
         assert!(found.is_some(), "{fault:?} does not leak");
     }
+}
+
+#[test]
+fn a_sliver_that_sampling_misses_shuts_the_cell() {
+    let design = Design {
+        survey_m: 0.0,
+        callers: 0,
+        ..Design::reference(0)
+    };
+    // Two covers overlap the listener by 1 dB from east and west, and part to its north and south.
+    let between = |apart_m: f64| {
+        let places = [0.0, apart_m, -apart_m].map(|it| toward(Place::default(), 0.0, it));
+        let stations = (0..)
+            .zip(places)
+            .map(|(id, at)| Station::new(id, at, (id == 0).then_some(0)));
+        let fence = Fence {
+            design,
+            stations: stations.collect(),
+        };
+        let answer = Answer {
+            sent_at: Step(170),
+            cover: Step(174),
+        };
+        let is_bare = |turns: f64| {
+            let post = toward(places[0], turns, design.range_m);
+            !places[1..]
+                .iter()
+                .any(|&it| Sound(it, apart_m * ratio(1.0)).reaches(post, 1.0))
+        };
+        let sampled = (0..360).any(|degree| is_bare((f64::from(degree) + 0.5) / 360.0));
+        (
+            sampled,
+            is_bare(0.25),
+            fence.cell(0, &[0], |_| Some(answer)).open(u32::MAX).err(),
+        )
+    };
+    assert_eq!(between(645.0), (false, true, Some(Shut::Unclosed)));
+    assert_eq!(between(1000.0), (false, false, None));
 }

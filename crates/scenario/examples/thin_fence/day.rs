@@ -16,14 +16,21 @@ const SETTLING: u32 = 48;
 
 pub fn report(design: Design, rows: Rows) {
     println!("In %: served, cells shut, cells jammed, stations that took themselves to have moved");
-    for shadowing in [0.0, 0.15, 0.5] {
-        for (drift_db, every) in [(0.0, 1), (1.0, 1), (1.0, 3), (1.0, 12), (1.0, u32::MAX)] {
-            let days = (600..608)
+    for shadowing in [0.0, 0.5] {
+        for (drift_db, every) in [
+            (0.0, 1),
+            (1.0, 1),
+            (3.0, 1),
+            (1.0, 3),
+            (1.0, 12),
+            (1.0, u32::MAX),
+        ] {
+            let days = (600..604)
                 .into_par_iter()
                 .map(|seed| day(design, rows, shadowing, drift_db, every, seed));
             let days: Vec<_> = days.collect();
             let mean =
-                [0, 1, 2, 3].map(|at| 100.0 * days.iter().map(|it| it[at]).sum::<f64>() / 8.0);
+                [0, 1, 2, 3].map(|at| 100.0 * days.iter().map(|it| it[at]).sum::<f64>() / 4.0);
             println!(
                 "{mean:5.1?} shadowing {shadowing}, drift {drift_db} dB, measured every {every} runs"
             );

@@ -4,7 +4,7 @@
 //!
 //! `search` finds the rows with the fewest stations that serve 99% of the floor. `rough` says what
 //! given rows serve and tell under shadowing and odd receivers, and `failing` what they tell over
-//! 300 runs in which stations lose power. `day` plays the measuring under drift.
+//! 300 runs in which stations lose power. `day` plays the measuring under drift, and `speed` times the rule.
 //! Each `key=value` sets a field of `Design` or of `Rows`,
 //! and `reference=2` starts from `Design::reference(2)` in place of the default.
 
@@ -21,7 +21,9 @@ use crate::rows::Rows;
 
 fn main() -> Result<()> {
     let mut words = std::env::args().skip(1);
-    let verb = words.next().context("say search, rough, failing or day")?;
+    let verb = words
+        .next()
+        .context("say search, rough, failing, day or speed")?;
     let mut given: Table = Vec::from_iter(words).join("\n").parse()?;
     let mut keys = Table::try_from(match given.remove("reference") {
         Some(k) => Design::reference(k.try_into()?),
@@ -37,8 +39,9 @@ fn main() -> Result<()> {
         "search" => rows::search(design, rows),
         "rough" => rough::report(design, rows),
         "day" => day::report(design, rows),
+        "speed" => rows::speed(design, rows),
         "failing" => failing::report(design, rows),
-        _ => bail!("say search, rough, failing or day"),
+        _ => bail!("say search, rough, failing, day or speed"),
     }
     Ok(())
 }

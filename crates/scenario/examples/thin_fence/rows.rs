@@ -1,5 +1,8 @@
 //! Rows of stations along the floor, and the search for the thinnest.
 
+use std::hint::black_box;
+use std::time::Instant;
+
 use quiet_mesh_core::Place;
 use quiet_mesh_core::thin::{Design, Fence, Index, Station};
 use rand::rngs::SmallRng;
@@ -152,5 +155,25 @@ pub fn search(design: Design, mut best: Rows) {
         best.listeners_m,
         best.guards_m,
         best.off_m
+    );
+}
+
+pub fn speed(design: Design, rows: Rows) {
+    let fence = rows.lay(design, 0);
+    let open = fence.listeners(0);
+    let least_us = |work: &dyn Fn(u32)| {
+        let time = |_| {
+            let start = Instant::now();
+            (0..100).for_each(work);
+            start.elapsed().as_secs_f64() * 1e4
+        };
+        (0..200).map(time).fold(f64::INFINITY, f64::min)
+    };
+    let build = || fence.cell_on_flat_ground(open[3], &open);
+    let (cell, build_us) = (build(), least_us(&|_| drop(black_box(build()))));
+    let open_us = least_us(&|nth| _ = black_box(cell.open(!(1 << (nth % 32)))));
+    println!(
+        "A roll of {}: {build_us:.1} µs to build, {open_us:.2} to decide",
+        cell.roll().len()
     );
 }
