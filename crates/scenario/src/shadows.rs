@@ -70,6 +70,7 @@ fn corners(place: Place, seed: u64) -> [(u64, f64); 4] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Mesh;
 
     /// The mean product of the shadows from one place to two others, over many terrains.
     fn covariance(of_ends: f64, others: [(f64, f64); 2]) -> f64 {
@@ -102,5 +103,23 @@ mod tests {
                 "{of_ends}, {moved_m} m: {found}"
             );
         }
+    }
+
+    #[test]
+    fn posts_side_by_side_share_their_shadows_unless_each_pair_has_its_own() {
+        let apart = |settings: &str| {
+            let east = |x_m| Place { x_m, y_m: 0.0 };
+            let mesh = Mesh {
+                posts: vec![east(100.0), east(100.1)],
+                impairments: toml::from_str(&format!("shadowing = 0.15\n{settings}")).unwrap(),
+                ..Mesh::of(&[0.0, 50.0, 200.0].map(east), 500.0)
+            };
+            let paths = mesh.post_paths();
+            let ratios =
+                (0..3).map(|it| f64::from(paths[0][it].needs) / f64::from(paths[1][it].needs));
+            ratios.map(|it| it.ln().abs()).fold(0.0, f64::max)
+        };
+        assert!(apart("") > 0.05);
+        assert!(apart("shadows = 'smooth'") < 0.01 && apart("shadows = 'places'") < 0.01);
     }
 }
