@@ -396,9 +396,11 @@ impl Inquiry {
     }
 
     fn mark_as_lacking(&self, receipt: &mut Receipt) {
-        // A process that has slept does not know what its term has taken since.
+        // A process that has slept does not know what its term has taken since. An input with no answer
+        // may be sent again by a client that leaves its receipt as it is.
         if let Standing::Owner(term) = self.keeper.standing
             && !self.is_stale
+            && receipt.number.is_some()
         {
             receipt.marks.insert(term, false);
         }
