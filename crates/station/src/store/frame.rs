@@ -1,18 +1,19 @@
 //! The bytes of a store's file, and of the log's.
 //!
-//! A file is a head of one page, and then one frame for each write. A frame begins on a page of its
-//! own, so a torn one harms no other. Its checksum covers that of the frame before it, so nothing
+//! A file is a head of one page, one frame for each write, and zeros. A frame begins on a sector
+//! of its own, so a torn one harms no other. Its checksum covers that of the frame before it, so nothing
 //! that a failed write has left can follow a later one.
 //!
 //! | Part | Bytes |
 //! |---|---|
 //! | Head | The magic, how far the file was known to be synced, and a CRC-32 |
-//! | Frame | Its checksum, the length of its records, the records, and zeros up to a page's end |
+//! | Frame | Its checksum, the length of its records, the records, and zeros up to a sector's end |
 //! | Record | A CRC-32 of the rest, the kind, the index, the value's length, and the value |
 
 use super::Fault;
 
 pub(super) const PAGE: u64 = 4096;
+const SECTOR: u64 = 512;
 
 const MAGIC: &[u8] = b"quiet-mesh frames\n";
 
@@ -78,18 +79,18 @@ impl Frame {
         last: Sum,
         mut read: impl FnMut(&mut [u8]) -> std::io::Result<()>,
     ) -> Result<Option<Sum>, Fault> {
-        if room < PAGE {
+        if room < SECTOR {
             return Ok(None);
         }
-        self.0.resize(PAGE as usize, 0);
+        self.0.resize(SECTOR as usize, 0);
         read(&mut self.0)?;
         let len = self.0[..FRAME_HEAD].last_chunk().expect("a head");
         let len = FRAME_HEAD as u64 + u64::from(u32::from_le_bytes(*len));
-        if len.next_multiple_of(PAGE) > room {
+        if len.next_multiple_of(SECTOR) > room {
             return Ok(None);
         }
-        self.0.resize(len.next_multiple_of(PAGE) as usize, 0);
-        read(&mut self.0[PAGE as usize..])?;
+        self.0.resize(len.next_multiple_of(SECTOR) as usize, 0);
+        read(&mut self.0[SECTOR as usize..])?;
         self.0.truncate(len as usize);
         Ok(Some(self.sum(last)).filter(|sum| self.0.starts_with(sum)))
     }
@@ -129,10 +130,10 @@ impl Frame {
 
     /// Its length on the disk.
     pub fn room(&self) -> u64 {
-        (self.0.len() as u64).next_multiple_of(PAGE)
+        (self.0.len() as u64).next_multiple_of(SECTOR)
     }
 
-    /// Its pages as they follow the frame with the checksum `last`, and its own checksum.
+    /// Its sectors as they follow the frame with the checksum `last`, and its own checksum.
     pub fn sealed(&self, last: Sum) -> (Vec<u8>, Sum) {
         let mut sealed = self.clone();
         let len = u32::try_from(self.0.len() - FRAME_HEAD).expect("a write is under 4 GiB");

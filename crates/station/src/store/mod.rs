@@ -111,7 +111,7 @@ impl DiskStore {
         Ok(())
     }
 
-    /// Frees the room of dead records, if it is time. No vote waits for it `between_runs`.
+    /// Frees the room of dead records if it is time, and makes room for more. No vote waits for it `between_runs`.
     pub fn tidy(&self, between_runs: bool) {
         let (mut writer, times) = (self.writer(), [PATIENCE_IN_A_RUN, 1][between_runs as usize]);
         let live = |wanted| self.view().store.live(wanted);
@@ -123,6 +123,8 @@ impl DiskStore {
             // The long file goes on serving.
             let _ = self.rewrite_log(&mut writer);
         }
+        let Writer { store, log, .. } = &mut *writer;
+        log.iter_mut().chain([store]).for_each(Seat::make_room);
     }
 
     /// Takes no more writes, unless `fault` may pass.

@@ -11,12 +11,18 @@ use super::{Bytes, Fault, Volume};
 /// much more. So that adds at most half to what the station writes.
 const SLACK: u64 = 1 << 20;
 
+/// The zeros that a file should have after its frames. A write over them changes no metadata, so its
+/// sync needs no commit of the file system's journal, and if it fails it does not abort that.
+const ROOM: u64 = 32 << 10;
+
 pub(super) struct Seat {
     volume: Box<dyn Volume>,
     /// That of the file, or none if there is no file. It is not known after a failed change of name.
     inode: Option<Option<u64>>,
     /// None if the file must be written afresh before it takes a frame.
     pub tip: Option<Tip>,
+    /// The file is at least so long.
+    len: u64,
     /// Whether the file and its name are known to be synced.
     is_settled: bool,
     /// A full disk must not have every write wait for a long file that cannot be finished.
@@ -39,6 +45,7 @@ impl Seat {
             inode: Some(file.as_ref().map(|it| it.inode()).transpose()?),
             volume: Box::new(volume),
             tip: None,
+            len: 0,
             is_settled: false,
             rests_until: Instant::now(),
         };
@@ -93,19 +100,47 @@ impl Seat {
             let mut draft = Draft::new(self.volume.draft()?);
             fill(&mut draft)?;
             let (file, tip) = draft.finish()?;
+            add_room(&*file, tip.end, tip)?;
             let checked = check(file.clone())?;
             forget_folios(&*file);
             Ok::<_, Fault>((file.inode()?, tip, checked))
         };
         let (inode, tip, checked) = write().inspect_err(|_| {
             self.volume.discard();
-            self.rests_until = Instant::now() + 10 * began.elapsed();
+            self.rest_after(began);
         })?;
-        (self.inode, self.tip, self.is_settled) = (None, None, false);
+        (self.inode, self.tip, self.len, self.is_settled) = (None, None, 0, false);
         self.volume.install()?;
         self.volume.sync_name()?;
         (self.inode, self.tip, self.is_settled) = (Some(Some(inode)), Some(tip), true);
         Ok(checked)
+    }
+
+    /// Has zeros ready for the next frames. Without them a frame only makes the file longer.
+    pub fn make_room(&mut self) {
+        let Some(tip) = self
+            .tip
+            .filter(|it| it.end + ROOM > self.len && !self.is_resting())
+        else {
+            return;
+        };
+        let extend = || {
+            let file = self.find()?.ok_or(Fault::Replaced)?;
+            if tip.end + ROOM > file.len()? {
+                add_room(&*file, file.len()?, tip)?;
+                forget_folios(&*file);
+            }
+            Ok::<_, Fault>(file.len()?)
+        };
+        let began = Instant::now();
+        match extend() {
+            Ok(len) => self.len = len,
+            Err(_) => self.rest_after(began),
+        }
+    }
+
+    fn rest_after(&mut self, began: Instant) {
+        self.rests_until = Instant::now() + 10 * began.elapsed();
     }
 
     pub fn is_resting(&self) -> bool {
@@ -119,6 +154,13 @@ impl Seat {
                 .tip
                 .is_some_and(|it| it.end > times * (3 * live + SLACK))
     }
+}
+
+/// Adds zeros to a `file` that is `len` long, and syncs it.
+fn add_room(file: &dyn Bytes, len: u64, tip: Tip) -> std::io::Result<()> {
+    let room = (tip.end / 4).clamp(2 * ROOM, SLACK);
+    file.write(len, &vec![0; room as usize])?;
+    file.sync()
 }
 
 /// A long read or write leaves large folios in the cache, and a small write then dirties all of one.

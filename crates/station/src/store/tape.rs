@@ -61,8 +61,8 @@ impl Tip {
 
     /// Writes `frame` here, and returns the tip after it.
     pub fn write(self, file: &dyn Bytes, frame: &Frame) -> io::Result<Tip> {
-        let (pages, sum) = frame.sealed(self.last.1);
-        file.write(self.end, &pages)?;
+        let (sectors, sum) = frame.sealed(self.last.1);
+        file.write(self.end, &sectors)?;
         Ok(self.after(frame, sum))
     }
 
@@ -194,11 +194,9 @@ impl Draft {
         Ok(())
     }
 
-    /// Syncs it.
     pub fn finish(self) -> io::Result<(Arc<dyn Bytes>, Tip)> {
         let tip = self.tip.write(&*self.file, &self.frame)?;
         self.file.write(0, &frame::head(tip.end))?;
-        self.file.sync()?;
         Ok((self.file, tip))
     }
 }

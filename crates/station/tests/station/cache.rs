@@ -66,7 +66,7 @@ impl Bytes for Card {
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let (mut it, at) = (self.layers(), offset as usize);
-        let len = it.cached.len().max(at + data.len());
+        let len = (it.cached.len().max(at + data.len())).next_multiple_of(PAGE);
         it.cached.resize(len, 0);
         it.held.resize(len, 0);
         it.cached[at..][..data.len()].copy_from_slice(data);

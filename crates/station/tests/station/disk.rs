@@ -211,12 +211,13 @@ fn inputs_that_wait_for_the_disk_hold_up_no_status_and_the_disk_is_named() {
 
 /// Each save syncs the log once too.
 #[test]
-fn a_run_syncs_the_store_three_times_and_once_more_if_it_is_written_afresh() {
+fn a_run_syncs_the_store_three_times_and_now_and_then_to_make_room() {
     let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
     let before = faults.syncs.load(Ordering::SeqCst);
     (0..100).for_each(|run| site.play_through(run));
     site.stop(0);
-    assert_eq!(faults.syncs.load(Ordering::SeqCst) - before, 301);
+    let syncs = faults.syncs.load(Ordering::SeqCst) - before;
+    assert!((301..=305).contains(&syncs), "{syncs}");
 }
 
 #[test]

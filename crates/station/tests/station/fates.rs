@@ -243,7 +243,7 @@ fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe() {
     site.restart_wiped(0);
     site.play_through(4);
     let tracked = site.client(0).track(&ack.receipt, None, 0, LONG).unwrap();
-    assert_eq!(tracked.fate, Fate::Counted { run: 4 });
+    assert_eq!(tracked.fate, Fate::Counted { run: 2 });
 }
 
 /// Loses station 0's store, and nothing beside its identity.
@@ -322,9 +322,10 @@ fn a_log_that_is_behind_damaged_or_gone_is_mended_from_the_store() {
         |log, before| fs::write(log, before).unwrap(),
         |log, _| fs::remove_file(log).unwrap(),
         |log, _| fs::write(log, "not a log").unwrap(),
-        |log, before| {
+        |log, _| {
             let mut bytes = fs::read(log).unwrap();
-            bytes[before.len() - 4096 + 30] ^= 1;
+            let key = bytes.windows(6).position(|it| it == b"copied").unwrap();
+            bytes[key] ^= 1;
             fs::write(log, bytes).unwrap();
         },
     ];

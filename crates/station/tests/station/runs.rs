@@ -111,7 +111,7 @@ fn a_lost_disk_loses_nothing_counted_and_says_what_it_did_lose() {
         let fate = |first_run, key| site.fate(first_run, Some(key));
         assert_eq!(fate(2, "doomed"), Fate::Lost { run: 3 });
         assert_eq!(fate(2, "after"), Fate::Counted { run: 3 });
-        assert_eq!(fate(1, "counted"), Fate::Counted { run: 3 });
+        assert_eq!(fate(1, "counted"), Fate::Counted { run: 1 });
     }
 }
 
