@@ -266,7 +266,7 @@ impl Motion {
 }
 
 /// The term of a claim that counts in `run`. A start keeps the one that it has, and a first start has
-/// term 0, which it can put on receipts before any run. A new term fences every earlier owner.
+/// term 0, which takes in the inputs from before any run. A new term fences every earlier owner.
 fn term_of(claim: Claim, run: Run, row: Row) -> Run {
     let is_own = claim.has_written(run, row.name) || claim.is_first() && row.name.run.is_none();
     match is_own && row.claimed.is_none() {

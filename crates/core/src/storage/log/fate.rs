@@ -5,9 +5,9 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::Stamp;
-use super::keeper::{Keeper, Standing};
+use super::keeper::Keeper;
 use super::records::{Key, Logged, State, hash_key};
+use super::{Stamp, Writer};
 use crate::book::handovers::Handover;
 use crate::book::rows::Name;
 use crate::{Change, Decision, Input, Outcome, Receipt, Run, Screened, Store, StoreError};
@@ -130,21 +130,13 @@ impl Keeper {
         receipt.key = input.key.hash();
         receipt.set_since(input.since);
         if input.state == State::Held {
-            self.mark_as_held(&mut receipt);
+            receipt.mark(self.standing.writer(), true);
             // The row's writer held it too, and may stay the last to have written.
             if Some(input.due) <= self.log.row.run {
-                receipt.marks.insert(self.log.row.term, true);
+                receipt.mark(Writer::Term(self.log.row.term), true);
             }
         }
         receipt
-    }
-
-    fn mark_as_held(&self, receipt: &mut Receipt) {
-        match (self.standing.term(), self.standing) {
-            (Some(term), _) => drop(receipt.marks.insert(term, true)),
-            (None, Standing::Claimant { salt, .. }) => drop(receipt.claims.insert(salt)),
-            (None, Standing::Owner(_)) => {}
-        }
     }
 }
 
@@ -295,7 +287,7 @@ impl Inquiry {
         let keyed = hash.map_or(Ok(None), |it| log.find(it, store))?;
         let known = keyed.map(|it| it.1).filter(is_meant).or(numbered);
         match known {
-            Some(it) if place.is_some() || it.told >= receipt.since().run => {
+            Some(it) if place.is_some() || it.told.min(it.due) >= receipt.since().run => {
                 *receipt = self.keeper.receipt(&it, receipt.clone());
                 return Ok(Some((it.state, it.due)));
             }
@@ -348,7 +340,7 @@ impl Inquiry {
         if let Some(gap) = log.gaps.iter().find(|it| is_in(it.row)) {
             return match gap.row.run.filter(|_| gap.named_from <= first_run) {
                 Some(run) => {
-                    self.keeper.mark_as_held(receipt);
+                    receipt.mark(self.keeper.standing.writer(), true);
                     Ok(Fate::Counted { run })
                 }
                 None => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
@@ -391,18 +383,15 @@ impl Inquiry {
         };
         let is_named = receipt.number.is_some() || receipt.key.is_some();
         is_named && !log.is_within_horizon(since)
-            || at_horizon.is_some_and(|it| receipt.marks.get(&it.term) == Some(&false))
+            || at_horizon.is_some_and(|it| receipt.is_not_in(it))
             || log.handovers.iter().any(was_left)
     }
 
     fn mark_as_lacking(&self, receipt: &mut Receipt) {
         // A process that has slept does not know what its term has taken since. An input with no answer
         // may be sent again by a client that leaves its receipt as it is.
-        if let Standing::Owner(term) = self.keeper.standing
-            && !self.is_stale
-            && receipt.number.is_some()
-        {
-            receipt.marks.insert(term, false);
+        if !self.is_stale && receipt.number.is_some() {
+            receipt.mark(self.keeper.standing.writer(), false);
         }
     }
 

@@ -140,11 +140,7 @@ impl Log {
         let gap = Gap {
             row,
             after: left.map_or(self.row.run, |it| it.run),
-            // Each copy of a new folder has term 0, so that term's mark says nothing here.
-            named_from: match self.is_new && row.term == 0 {
-                true => Run::MAX,
-                false => sight.named_from(),
-            },
+            named_from: sight.named_from(),
             is_handover: left.is_some(),
         };
         let stamp = Stamp::of(row).expect("every log has the unwritten row");

@@ -96,7 +96,7 @@ impl Standing {
         }
     }
 
-    /// The term that it owns, or will if it is ever counted.
+    /// The term that it owns, or will if it is ever counted. With none, the rover is recovering.
     pub fn term(self) -> Option<Run> {
         match self {
             Standing::Owner(term) => Some(term),

@@ -1,14 +1,15 @@
 //! What a client keeps of an input, so that a station with another disk can tell its fate.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::string::{String, ToString};
 use core::fmt;
 use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use super::Writer;
 use crate::book::claim::Salt;
-use crate::book::rows::Name;
+use crate::book::rows::{Name, RowSalt};
 use crate::{Run, Stamp};
 
 /// Names one input for good. No other has it, whatever becomes of the disk.
@@ -39,8 +40,8 @@ pub struct Receipt {
     pub(crate) last_run: Option<Run>,
     /// The hash of its key.
     pub(crate) key: Option<u64>,
-    /// The starts that held the input while they claimed.
-    pub(crate) claims: BTreeSet<Salt>,
+    /// By salt, whether a claimant held the input.
+    pub(crate) claims: BTreeMap<Salt, bool>,
     /// By term, whether the row's owner held the input.
     pub(crate) marks: BTreeMap<Run, bool>,
 }
@@ -81,6 +82,7 @@ impl Receipt {
         self.set_since(since);
         self.is_firsthand = false;
         self.marks.retain(|_, &mut holds| holds);
+        self.claims.retain(|_, &mut holds| holds);
     }
 
     pub(crate) fn set_since(&mut self, since: Stamp) {
@@ -99,8 +101,21 @@ impl Receipt {
     /// Whether it shows that the entry with this `name` held the input.
     pub(crate) fn is_in(&self, name: Name) -> bool {
         let is_held = self.marks.get(&name.term) == Some(&true)
-            || self.claims.iter().any(|&salt| name.salt.is_of(salt));
+            || (self.claims.iter()).any(|(&salt, &holds)| holds && name.salt.is_of(salt));
         is_held && name.run >= Some(self.first_run)
+    }
+
+    /// Whether it shows that the entry with this `name` lacked the input.
+    pub(crate) fn is_not_in(&self, name: Name) -> bool {
+        self.marks.get(&name.term) == Some(&false)
+            || (self.claims.iter()).any(|(&salt, &holds)| !holds && name.salt == RowSalt::of(salt))
+    }
+
+    pub(crate) fn mark(&mut self, writer: Writer, holds: bool) {
+        match writer {
+            Writer::Term(term) => self.marks.insert(term, holds),
+            Writer::Claim(salt) => self.claims.insert(salt, holds),
+        };
     }
 
     fn read_part(&mut self, part: &str) -> Option<()> {
@@ -108,7 +123,10 @@ impl Receipt {
             ("e", epoch) => self.epoch = epoch.parse().ok(),
             ("l", run) => self.last_run = run.parse().ok(),
             ("k", key) => self.key = u64::from_str_radix(key, 16).ok(),
-            ("c", salt) => self.claims.extend(Salt::from_str_radix(salt, 16)),
+            (kind @ ("c" | "d"), salt) => {
+                self.claims
+                    .insert(Salt::from_str_radix(salt, 16).ok()?, kind == "c");
+            }
             ("s", since) => {
                 let (epoch, run) = since.split_once('_')?;
                 let (epoch, run) = (epoch.parse().ok()?, run.parse().ok()?);
@@ -134,9 +152,9 @@ impl fmt::Display for Receipt {
         (self.since.iter()).try_for_each(|it| write!(f, ".s{}_{}", it.epoch, it.run))?;
         (self.last_run.iter()).try_for_each(|it| write!(f, ".l{it}"))?;
         self.key.iter().try_for_each(|it| write!(f, ".k{it:x}"))?;
-        self.claims
-            .iter()
-            .try_for_each(|it| write!(f, ".c{it:x}"))?;
+        for (salt, &holds) in &self.claims {
+            write!(f, ".{}{salt:x}", if holds { 'c' } else { 'd' })?;
+        }
         let mut marks = self.marks.iter();
         marks.try_for_each(|(term, &holds)| write!(f, ".{term}{}", if holds { 'y' } else { 'n' }))
     }
@@ -189,7 +207,7 @@ mod tests {
             "7.9n",
             "7-00000000000000ab-3",
             "7-00000000000000ab-3-r.9y.12n",
-            "7-00000000000000ab-3.e2.s1_5.l9.kbeef.c1f.ca00.9y",
+            "7-00000000000000ab-3.e2.s1_5.l9.kbeef.c1f.da00.9y",
         ] {
             assert_eq!(text.parse::<Receipt>().unwrap().to_string(), text);
         }
