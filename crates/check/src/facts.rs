@@ -86,7 +86,9 @@ pub(crate) struct StationFacts {
     /// The runs in or after which the station was killed, started again, or woke from a pause
     /// of whole runs.
     pub restarts: BTreeSet<i64>,
-    /// Those of them in which it lost a disk, or came back with another.
+    /// Those of them in which it came back.
+    pub starts: BTreeSet<i64>,
+    /// Those in which it lost a disk, or came back with another.
     pub new_disks: BTreeSet<i64>,
     /// Those in which the restart was before the deadline.
     pub interrupted: BTreeSet<i64>,
@@ -163,6 +165,7 @@ impl StationFacts {
         self.outages.push(since..=until);
         if loses_disk || slept_long || kind == RecordedFault::Crash {
             self.restarts.insert(at.run);
+            self.starts.extend(healed.map(|_| at.run));
             self.new_disks.extend(loses_disk.then_some(at.run));
             self.interrupted.extend(is_mid_run.then_some(at.run));
         }

@@ -67,6 +67,8 @@ pub(crate) struct Story {
     /// When a machine first took it, and whether its client has heard of any that did.
     pub first_taken: Option<Moment>,
     pub is_acknowledged: bool,
+    /// Whether its client has since gone on from less than it had been told.
+    pub is_stale: bool,
     /// Each last word on it, and who said that.
     pub told: Vec<(Moment, Fate, &'static str)>,
     /// The runs that had as a member a sound disk that had acknowledged it, and did not list it.
@@ -236,8 +238,10 @@ impl MarkJudge<'_> {
         let (&first, _) = rows.iter().find(|it| it.1.gauge == Some(story.digit))?;
         let mut shown = Vec::from_iter(rows.range(first..).map(|(&run, it)| (run, it.gauge)));
         shown.dedup_by_key(|it| it.1);
+        let is_stale = |digit| (self.stories.iter()).any(|it| it.digit == digit && it.is_stale);
         for &(run, gauge) in &shown[1..] {
             match gauge {
+                Some(digit) if is_stale(digit) && digit != story.digit => {}
                 Some(digit) if digit == story.digit => {
                     return Some(format!("counts twice in run {run}"));
                 }

@@ -364,6 +364,15 @@ fn progress_is_owed_to_the_joined() {
     let restarted = || Story::new().run(&[], 0).fault(Crash, 1);
     assert!(restarted().run(&[], 0).report().passed);
     assert!(!restarted().run(&[1], 0).run(&[], 0).report().passed);
+    let away = |id, run| match id {
+        1 => abort(id, run),
+        _ => commit(id, run, &[1], census(0, 2, 0)),
+    };
+    for (unseen, owed) in [(1, 3), (2, 2)] {
+        let crash = |story: Story, run| story.play(away).joined(run, &[]).fault(Crash, 1);
+        let report = (1..=unseen).fold(restarted(), crash).run(&[], 0).report();
+        assert_eq!(report.progress.members.owed, 3 + owed);
+    }
     let recovering = || Story::new().fault(Wipe, 1).run(&[1], 0);
     assert!(recovering().run(&[], 0).report().passed);
     assert!(!recovering().run(&[1], 0).report().passed);

@@ -29,8 +29,6 @@ pub(super) struct Errand {
     delivery: Delivery,
     /// Each receipt that it has kept.
     kept: Vec<Receipt>,
-    /// Whether it has gone on from a receipt that had been outdated.
-    is_stale: bool,
     /// Whether a machine has refused it for good.
     is_refused: bool,
     request: Option<Request>,
@@ -75,6 +73,7 @@ impl<D: Drive> World<D> {
             sendings: Vec::new(),
             first_taken: None,
             is_acknowledged: false,
+            is_stale: false,
             told: Vec::new(),
             owed_in: Vec::new(),
             follows: earlier.map(|it| it.0.digit).collect(),
@@ -82,7 +81,6 @@ impl<D: Drive> World<D> {
         self.errands.push(Errand {
             delivery: Delivery::new(Submission::from(&story.input())),
             kept: Vec::new(),
-            is_stale: false,
             is_refused: false,
             request: None,
             takers: Vec::new(),
@@ -102,12 +100,12 @@ impl<D: Drive> World<D> {
         if let Visit::Resume(age) = visit
             && let Some(receipt) = errand.kept.iter().rev().nth(age)
         {
-            errand.is_stale |= age > 0;
+            self.stories[mark].is_stale |= age > 0;
             errand.delivery = Delivery::resume(Submission::from(&input), receipt.clone());
             self.witness.count("marks resumed", true);
         }
         let how = if visit == Visit::Bare {
-            errand.is_stale = true;
+            self.stories[mark].is_stale = true;
             "bare"
         } else if errand.is_refused {
             return;
@@ -250,9 +248,10 @@ impl<D: Drive> World<D> {
         };
         let (fate, has_it) = (tracked.fate.clone(), self.has_taken(machine, mark));
         let digit = self.stories[mark].digit;
+        let has_copy = self.has_copies || self.machine(machine).0.was_copied;
         (self.witness).note(format_args!("machine {machine}, mark {digit}: {tracked:?}"));
         let (errand, story) = (&mut self.errands[mark], &mut self.stories[mark]);
-        let is_only_taker = has_it && story.sendings.len() == 1 && !self.has_copies;
+        let is_only_taker = has_it && story.sendings.len() == 1 && !has_copy;
         if !errand.delivery.is_over() {
             errand.delivery.tracked(tracked);
             errand.keep_receipt();
@@ -260,7 +259,7 @@ impl<D: Drive> World<D> {
         let what = match fate {
             Fate::Waiting { .. } => return,
             Fate::Counted { .. } => "marks called counted",
-            Fate::Lost { .. } if errand.is_stale => return,
+            Fate::Lost { .. } if story.is_stale => return,
             Fate::Lost { .. } => "marks called lost",
             Fate::Unknown { .. } => "marks called unknown",
         };

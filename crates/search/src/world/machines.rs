@@ -31,6 +31,8 @@ pub(super) struct Machine {
     pub joined: u32,
     /// Names its disk, until that is wiped or put back.
     pub disk: u64,
+    /// Whether other hardware has been given its files.
+    pub was_copied: bool,
     /// The first run of its latest time in service.
     pub serves_from: Option<Run>,
 }
@@ -130,7 +132,8 @@ impl<D: Drive> World<D> {
             // The epoch starts new hardware afresh.
             Heir::New | Heir::WithFiles => self.on_copied_files(id),
         };
-        let last = self.dossiers[usize::from(id)].machine;
+        let last = &mut self.dossiers[usize::from(id)].machine;
+        last.was_copied |= heir == Heir::WithFiles;
         let (name, keeps_number) = match (heir, other.machine.serves_from) {
             (Heir::New | Heir::WithFiles, _) => ("replacements", false),
             (_, None) => ("spares that joined", other.machine.joined > last.joined),
@@ -188,12 +191,11 @@ impl<D: Drive> World<D> {
     }
 
     fn keep_away(&mut self, host: Host<D>, fleet: Arc<Fleet>, joined: u32) -> Away<D> {
-        let (disk, serves_from) = (self.rng.random(), None);
         Away {
             machine: Machine {
                 joined,
-                disk,
-                serves_from,
+                disk: self.rng.random(),
+                ..Machine::default()
             },
             host,
             fleet,
