@@ -18,6 +18,13 @@ const SMALL: Trial = Trial {
     trace: false,
 };
 
+const MACHINES: Trial = Trial {
+    machines: true,
+    stations: Some(4),
+    runs: 16,
+    ..SMALL
+};
+
 #[track_caller]
 fn passes(trial: Trial, seeds: u64, reached: &[&str]) {
     let sweep = Sweep::of::<MemoryStore>(trial, 0..seeds, || ());
@@ -145,8 +152,9 @@ fn a_new_rover_on_an_old_store_tells_its_lost_inputs() {
 
 #[test]
 fn the_daemons_store_keeps_them_through_torn_writes() {
-    let stations = Some(4);
-    let sweep = Sweep::of::<TornStore>(Trial { stations, ..SMALL }, 0..30, || ());
+    let mut trial = SMALL;
+    (trial.stations, trial.own_entries) = (Some(4), true);
+    let sweep = Sweep::of::<TornStore>(trial, 0..30, || ());
     assert_eq!(sweep.failed, 0, "{sweep}");
     assert!(sweep.coverage.contains_key("power cuts in a torn write"));
 }
@@ -160,15 +168,35 @@ fn they_hold_through_changes_of_epoch() {
 
 #[test]
 fn marks_count_once_whichever_machine_has_the_id() {
-    let (machines, stations) = (true, Some(4));
-    passes(
-        Trial {
-            machines,
-            stations,
-            ..SMALL
-        },
-        60,
-        &[],
+    let reached = [
+        "replacements",
+        "replacements taken back",
+        "machines that were let in again",
+        "spares that joined",
+        "copies that took over",
+        "new seasons",
+        "clocks that ran ahead",
+        "marks sent out of reach",
+        "marks resumed",
+        "marks called lost",
+        "marks listed as dropped",
+    ];
+    passes(MACHINES, 200, &reached);
+    let mut all = MACHINES;
+    (all.cells, all.orders, all.epochs, all.own_entries) = (true, true, true, true);
+    passes(all, 40, &reached[..1]);
+}
+
+/// The control: a bare key counts twice at a log that never had it.
+#[test]
+fn the_judge_of_marks_fails_a_client_that_breaks_the_rules() {
+    let mut trial = MACHINES;
+    trial.unassuming = true;
+    let sweep = Sweep::of::<MemoryStore>(trial, 0..40, || ());
+    let mut failures = sweep.failures.values();
+    assert!(
+        failures.any(|it| it.what.contains("counts twice")),
+        "{sweep}"
     );
 }
 

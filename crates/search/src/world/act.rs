@@ -110,6 +110,7 @@ impl<D: Drive> World<D> {
             }
             Action::Tear(station) => {
                 self.sim[station].store.break_down(Some(self.rng.random()));
+                self.dossiers[usize::from(station)].was_torn = true;
                 self.mark_disk(station, true);
             }
             Action::Cut(groups) => {
@@ -225,7 +226,9 @@ impl<D: Drive> World<D> {
     fn lose_store(&mut self, station: StationId, kind: RecordedFault, mut image: D::Image) {
         let name = ["rollbacks", "wipes"][usize::from(kind == RecordedFault::Wipe)];
         self.ail(station, kind, name);
-        let keeps_log = self.logs_kept > 0.0 && self.rng.random_bool(self.logs_kept);
+        // A station goes on when it cannot write the second copy of its log.
+        let is_whole = !self.dossiers[usize::from(station)].was_torn;
+        let keeps_log = self.logs_kept > 0.0 && self.rng.random_bool(self.logs_kept) && is_whole;
         if keeps_log {
             image = D::beside(image, self.sim[station].store.image(self.rng.random()));
         }

@@ -5,7 +5,7 @@ use quiet_mesh_core::{Ack, Event, Fate, Input, Receipt, Refusal, Run, Stamp};
 
 use quiet_mesh_sim::Host;
 
-use super::{Machine, World};
+use super::World;
 use crate::Drive;
 use crate::marks::{MarkJudge, MarkKind, Moment, Story};
 
@@ -195,26 +195,33 @@ impl<D: Drive> World<D> {
 
     /// The machine in service has told an outcome, perhaps of a run that it was a `member_of`.
     pub(super) fn owe_marks(&mut self, member_of: Option<Run>) {
-        let (Machine { disk, .. }, Host { node, store, .. }) = self.machine(0);
-        let Ok(listed) = node.inquiry(None).dropped(0, usize::MAX, store) else {
-            return;
-        };
-        for (errand, story) in self.errands.iter_mut().zip(&mut self.stories) {
-            let Input { key, change, .. } = story.input();
-            if listed
-                .iter()
-                .any(|it| (&it.key, it.change) == (&key, change))
-            {
-                self.witness.count("marks listed as dropped", true);
-                errand
-                    .takers
-                    .iter_mut()
-                    .filter(|it| it.0 == disk)
-                    .for_each(|it| it.1 = Run::MAX);
+        let disk = self.machine(0).0.disk;
+        for mark in 0..self.marks() {
+            let is_listed = self.lists(0, mark);
+            let mut takers = self.errands[mark].takers.iter_mut();
+            match (takers.find(|it| it.0 == disk), is_listed) {
+                (Some((_, from)), Some(true)) => {
+                    (self.witness).count("marks listed as dropped", *from < Run::MAX);
+                    *from = Run::MAX;
+                }
+                (Some((_, from)), Some(false)) => {
+                    (self.stories[mark].owed_in).extend(member_of.filter(|run| run >= from));
+                }
+                _ => {}
             }
-            let is_owed = |&run: &Run| errand.takers.iter().any(|it| it.0 == disk && it.1 <= run);
-            story.owed_in.extend(member_of.filter(is_owed));
         }
+    }
+
+    /// Whether `machine` lists `mark` as dropped, with its key and amount. A bad disk may not say.
+    fn lists(&self, machine: usize, mark: usize) -> Option<bool> {
+        let Host { node, store, .. } = self.machine(machine).1;
+        let Input { key, change, .. } = self.stories[mark].input();
+        let listed = node.inquiry(None).dropped(0, usize::MAX, store).ok()?;
+        Some(
+            listed
+                .iter()
+                .any(|it| (&it.key, it.change) == (&key, change)),
+        )
     }
 
     /// Has each client go to the machine in service. Returns whether every addition had its last word.
@@ -248,26 +255,32 @@ impl<D: Drive> World<D> {
         };
         let (fate, has_it) = (tracked.fate.clone(), self.has_taken(machine, mark));
         let digit = self.stories[mark].digit;
-        let has_copy = self.has_copies || self.machine(machine).0.was_copied;
+        let is_listed = self.lists(machine, mark);
         (self.witness).note(format_args!("machine {machine}, mark {digit}: {tracked:?}"));
         let (errand, story) = (&mut self.errands[mark], &mut self.stories[mark]);
-        let is_only_taker = has_it && story.sendings.len() == 1 && !has_copy;
+        let was_sent_once = story.sendings.len() == 1;
         if !errand.delivery.is_over() {
             errand.delivery.tracked(tracked);
             errand.keep_receipt();
         }
         let what = match fate {
             Fate::Waiting { .. } => return,
+            // The promises leave out what one copy says of another's input.
+            Fate::Counted { .. } if self.has_copies && was_sent_once && !has_it => return,
             Fate::Counted { .. } => "marks called counted",
             Fate::Lost { .. } if story.is_stale => return,
             Fate::Lost { .. } => "marks called lost",
             Fate::Unknown { .. } => "marks called unknown",
         };
-        if matches!(fate, Fate::Unknown { .. }) && is_only_taker {
+        if matches!(fate, Fate::Unknown { .. })
+            && was_sent_once
+            && has_it
+            && is_listed == Some(false)
+        {
             let station = self.marked.expect("it has marks");
             (self.witness).flaw(
                 station,
-                "could not tell the fate of a mark on its sound disk",
+                format!("could not tell the fate of mark {digit} on its sound disk"),
             );
         }
         self.witness.count(what, true);

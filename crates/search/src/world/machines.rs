@@ -31,8 +31,6 @@ pub(super) struct Machine {
     pub joined: u32,
     /// Names its disk, until that is wiped or put back.
     pub disk: u64,
-    /// Whether other hardware has been given its files.
-    pub was_copied: bool,
     /// The first run of its latest time in service.
     pub serves_from: Option<Run>,
 }
@@ -132,8 +130,7 @@ impl<D: Drive> World<D> {
             // The epoch starts new hardware afresh.
             Heir::New | Heir::WithFiles => self.on_copied_files(id),
         };
-        let last = &mut self.dossiers[usize::from(id)].machine;
-        last.was_copied |= heir == Heir::WithFiles;
+        let last = self.dossiers[usize::from(id)].machine;
         let (name, keeps_number) = match (heir, other.machine.serves_from) {
             (Heir::New | Heir::WithFiles, _) => ("replacements", false),
             (_, None) => ("spares that joined", other.machine.joined > last.joined),

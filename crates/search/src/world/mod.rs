@@ -72,6 +72,7 @@ struct Dossier<Image> {
     /// The faults that its next start heals.
     ailments: Vec<RecordedFault>,
     has_bad_disk: bool,
+    was_torn: bool,
     /// The latest run in which it was not up with a sound disk throughout.
     troubled_in: Option<Run>,
     /// The run of its latest wipe or rollback.
