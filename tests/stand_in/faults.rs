@@ -39,9 +39,9 @@ fn an_input_waits_for_its_station() {
         assert_eq!(summary["inputs_unacknowledged"], 1);
         assert_eq!(
             per_run(&summary, "excluded"),
-            json!([[], [3, 4, 5], [3, 5], [5]])
+            json!([[], [3, 4, 5], [5], [5]])
         );
-        assert_eq!(sums(&summary), json!([0, 0, 70, 75]));
+        assert_eq!(sums(&summary), json!([0, 0, 75, 75]));
     }
 }
 
@@ -75,7 +75,7 @@ fn overlapping_faults_end_with_the_last_of_them() {
     assert_eq!(per_run(&real, "silent"), json!([2, 1, 0, 0]));
     assert_eq!(
         per_run(&real, "excluded"),
-        json!([[5, 6], [3, 4, 5], [3, 4], [4]])
+        json!([[5, 6], [3, 4, 5], [4], []])
     );
     assert_eq!(per_run(&real, "excluded"), per_run(&simulated, "excluded"));
     for kind in ["fault", "healed", "joined"] {

@@ -123,7 +123,9 @@ impl Client {
 
     /// Asks by key. A disk that fails may fail to read, which is no answer.
     pub fn ask(&mut self, host: &Host<impl Store>, witness: &mut Witness) -> Option<()> {
-        let Offer { id, station, input } = &self.offer;
+        let Offer {
+            id, station, input, ..
+        } = &self.offer;
         let key = input.key.as_deref();
         let fate = host
             .running()?

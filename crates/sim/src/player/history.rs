@@ -21,6 +21,8 @@ pub struct Offer {
     pub id: u64,
     pub station: StationId,
     pub input: Input,
+    /// No earlier run can count it.
+    pub since: Run,
 }
 
 pub(super) fn key(offer: u64) -> String {
@@ -96,20 +98,31 @@ impl History {
         };
         state.event(None, event);
         let input = Input::new(field, change).key(key(id));
-        Offer { id, station, input }
+        let since = state.now.and_then(Time::run).unwrap_or(0);
+        Offer {
+            id,
+            station,
+            input,
+            since,
+        }
     }
 
     /// Records the answer to an offer. Returns whether it was the last.
     pub fn replied(&self, offer: &Offer, reply: &InputReply) -> bool {
         match reply {
             InputReply::Taken(ack) => self.acknowledged(offer, ack.first_run),
+            // An earlier sending may count.
+            InputReply::Refused(_) if offer.input.unanswered.is_some() => {}
             InputReply::Refused(_) => self.event(RecordedEvent::Refused { offer: offer.id }),
             InputReply::Later => return false,
         }
         true
     }
 
-    pub fn acknowledged(&self, Offer { id, station, input }: &Offer, first_run: Run) {
+    pub fn acknowledged(&self, offer: &Offer, first_run: Run) {
+        let Offer {
+            id, station, input, ..
+        } = offer;
         let (mut state, offer) = (self.lock(), *id);
         let receipts = state.receipts.entry(*station).or_default();
         receipts.push((offer, first_run));

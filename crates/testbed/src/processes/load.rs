@@ -149,9 +149,12 @@ impl Clients {
         }
     }
 
-    fn settle(&mut self, rover: usize, offer: Offer, answer: Result<Ack, Error>) {
-        if answer.is_ok() {
-            self.last_ack = Instant::now();
+    fn settle(&mut self, rover: usize, mut offer: Offer, answer: Result<Ack, Error>) {
+        match &answer {
+            Ok(_) => self.last_ack = Instant::now(),
+            // A key alone would count twice if the station came back with no log.
+            Err(error) if error.may_have_acted() => offer.input.unanswered = Some(offer.since),
+            Err(_) => {}
         }
         match self.history.replied(&offer, &super::reply(answer)) {
             true => self.unanswered[rover] -= 1,
