@@ -188,12 +188,11 @@ impl<D: Drive> World<D> {
     }
 
     fn keep_away(&mut self, host: Host<D>, fleet: Arc<Fleet>, joined: u32) -> Away<D> {
-        let (disk, serves_from) = (self.rng.random(), None);
         Away {
             machine: Machine {
                 joined,
-                disk,
-                serves_from,
+                disk: self.rng.random(),
+                ..Machine::default()
             },
             host,
             fleet,
