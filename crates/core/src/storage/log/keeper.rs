@@ -339,7 +339,9 @@ impl Keeper {
         let mut stints = self.log.stints.iter().filter(|it| it.epoch == epoch);
         stints.any(|it| {
             let is_outclaimed = match it.writer {
-                Writer::Term(_) => it.has_run(row.term().checked_sub(1)),
+                Writer::Term(_) => {
+                    it.has_run(row.claimed) || it.has_run(row.name.term.checked_sub(1))
+                }
                 Writer::Claim(salt) => {
                     it.last == sight.run && sight.claim.is_some_and(|it| it != salt)
                 }
