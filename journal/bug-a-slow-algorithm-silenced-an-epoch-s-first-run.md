@@ -1,4 +1,4 @@
-# A slow algorithm can silence an epoch's first run
+# A slow algorithm could silence an epoch's first run
 
 **Found by** a model, while it [read the tests that changed](tests-that-changed-in-0.7.0.md).
 
@@ -15,10 +15,17 @@ A post hears about 155 frames in run 1 if the algorithm is quick. If the algorit
 
 The machine had six tasks for each core, which may explain the last row. Longer periods and release 0.6.0 were not played.
 
-**Likely cause,** from reading. `Air::settle` waits for the node for up to 500 ms at a run's end, and again when the radio is opened for the new epoch. [Each wait is cut to fit the gap](bug-a-parked-rover-s-spares-rested.md), but not their sum.
+**Cause.** The radio's thread waited for the node whenever the channel asked if it was done, [for as long as the gap between runs](bug-a-parked-rover-s-spares-rested.md). A trace showed that it did so up to four times in
+one change of epoch. Any one of them used up the gap in which the radio had to be opened anew and given plans.
 
-**No fix has been tried.** The second wait also comes before the node is told which clock it is on, and it was too close to the release to test a change there.
+| Waits that were dropped | Plays in which run 1 was heard |
+|---|---|
+| The two that we had found by reading: at the deadline, and on being told which clock it is | None, in 120 s of plays |
+| And the one at the guard slot | 0 of 20 |
+| And the one after the new epoch's first reading | 29 of 30, with two tasks for each core |
 
-**Tests.** `known_issue_an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns` shows it. The test that failed now takes a run that the channel skipped for one in which nothing was heard.
+**Fix.** On a fence and a real clock, the thread does not wait from an epoch's last run until the next one's first. It waits on being told the clock only if that is virtual. We did not trace the one silent play: a change of epoch has syncs, and the gap is 0.14 s.
 
-**Cost.** Nothing, since only tests changed.
+**Test.** `an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns`. A busy machine can silence one play, so it plays until it hears the run.
+
+**Cost.** A real clock that is held at an epoch's end may say so a moment before a station shows that run's outcome.

@@ -15,4 +15,13 @@ From the readings alone, that looks like a clock that has stepped on.
 
 **Cost.** After a slow greeting, one step of the clock by no more than that delay is believed. If the clock is then set right, the station is silent for as long as the step was.
 
-**What stays open.** If the line becomes slow only after the greeting, or a driver does not call `delay`, the readings alone cannot be told from a step of the clock. `known_issue_a_timely_reading_is_believed_after_late_ones_since_the_start` shows it.
+## A line that becomes slow later
+
+If the line became slow only after the greeting, or a driver did not call `delay`, the fault stayed. Readings alone cannot be told from a step, so no rule on them could mend it.
+
+**Fix.** The station times the line itself, with `Radio::ask_time` at the first reading of each run. While an answer is owed, no reading lowers the ceiling. The first answer also raises it, for the readings before.
+To raise it at every answer would let small steps add up. A slow greeting no longer loosens the check for good, since the next answer takes its place.
+
+**Cost.** One question and answer a run, on a real clock. A radio that owes an answer for ever keeps the bound of its first reading.
+
+**Tests.** `a_timely_reading_is_believed_after_a_line_became_slow_behind_the_greeting`, and `late_readings_since_the_start_are_told_from_a_step_by_timing_the_line`, whose control is a quick line.

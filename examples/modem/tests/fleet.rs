@@ -309,10 +309,12 @@ fn the_latest_run_is_stale_unless_the_modem_answers() {
 fn a_modem_that_missed_the_timing_is_told_again_without_asking() {
     with_one_station(|modem, _, now| {
         // The line is never silent, so it is not opened anew.
-        wait_until(|| {
+        let told = eventually(|| {
             modem.send(FromModem::Clock(Some(now)));
-            modem.port.bytes_to_read().unwrap() > 0
+            let told = (modem.port.bytes_to_read().unwrap() > 0).then(|| modem.receive_any());
+            // The station also times the line.
+            told.filter(|it| !matches!(it, ToModem::WantClock))
         });
-        assert!(matches!(modem.receive_any(), ToModem::Timing(..)));
+        assert!(matches!(told, ToModem::Timing(..)));
     });
 }

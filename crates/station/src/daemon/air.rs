@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::mem::{replace, take};
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
@@ -81,8 +81,9 @@ impl<'a> Air<'a> {
             // Taken first, so that no answer which is already here passes for theirs.
             let questions = take(&mut *self.shared.questions());
             radio.serve(self);
-            self.ask_time(&mut *radio, questions);
-            if run(self) != before {
+            let is_new_run = run(self) != before;
+            self.ask_time(&mut *radio, questions, is_new_run);
+            if is_new_run {
                 erase_stack();
             }
             self.catch_up_new_epoch();
@@ -148,12 +149,15 @@ impl<'a> Air<'a> {
         (between.min_by_key(|it| it.fleet.epoch().abs_diff(from))).unwrap_or(goal)
     }
 
-    fn ask_time(&mut self, radio: &mut dyn Radio, questions: Vec<Question>) {
-        if !questions.is_empty() {
+    /// Asks for the clients, and once in each run to time the line of a real clock.
+    fn ask_time(&mut self, radio: &mut dyn Radio, questions: Vec<Question>, is_new_run: bool) {
+        let is_real = self.reading.is_some() && !self.errands.clock_waits;
+        if !questions.is_empty() || is_new_run && is_real {
             self.questions.retain(|it| !it.is_closed());
             self.questions.extend(questions);
-            if !radio.ask_time() {
-                self.told_time(self.reading.map_or(Time::BeforeFirstRun, |(now, _)| now));
+            match radio.ask_time() {
+                true => _ = self.shared.gate().asked_at.get_or_insert_with(Instant::now),
+                false => self.told_time(self.reading.map_or(Time::BeforeFirstRun, |(now, _)| now)),
             }
         }
     }
@@ -288,7 +292,10 @@ impl Host for Air<'_> {
     }
 
     fn clock(&mut self, waits: bool) {
-        self.settle();
+        // From now on errands are done at once, and none may overtake those that are queued.
+        if waits {
+            self.errands.flush(Duration::MAX);
+        }
         self.errands.clock_waits = waits;
         self.errands.tell(move |state| state.clock_waits = waits);
     }
@@ -301,7 +308,15 @@ impl Host for Air<'_> {
         // On a fence the wait for an algorithm must end before the next run, whose roll call needs this thread.
         let timing = self.tuned.fleet.timing();
         let rest = (timing.timetable).map(|_| timing.period_ns - timing.ns_at(timing.guard_slot));
-        (self.errands).flush(rest.map_or(Duration::MAX, Duration::from_nanos));
+        // Between two epochs it needs all that time, to open the radio anew and give it plans.
+        let run = self.reading.and_then(|it| it.0.run());
+        let is_changing_over = |gate: &Gate| {
+            run.is_some_and(|it| it < gate.identity().first_run())
+                || gate.next_epoch().is_some_and(|it| it.has_begun(run))
+        };
+        if rest.is_none() || !is_changing_over(&self.shared.gate()) {
+            (self.errands).flush(rest.map_or(Duration::MAX, Duration::from_nanos));
+        }
     }
 
     fn lose_time(&mut self) {
@@ -311,6 +326,7 @@ impl Host for Air<'_> {
     }
 
     fn told_time(&mut self, now: Time) {
+        self.shared.gate().take_answer();
         for question in self.questions.drain(..) {
             // The client may have hung up.
             let _ = question.send(self.tuned.last_run_at(now));

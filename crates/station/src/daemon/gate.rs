@@ -2,7 +2,7 @@
 //! which the rover is silent, as it may be at any moment.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quiet_mesh_core::{Block, Cues, PhaseKind, Plan, Run, Slot, Time};
 use quiet_mesh_radio::{Fix, Planning};
@@ -61,6 +61,8 @@ pub(super) struct Gate {
     pub clock: Timekeeper,
     /// How long the radio's clock last took to answer.
     pub delay: Duration,
+    /// Since when it owes an answer.
+    pub asked_at: Option<Instant>,
     bad_reading: Option<BadReading>,
     bad_fix: Option<Silence>,
 }
@@ -77,6 +79,7 @@ impl Gate {
             former: Vec::new(),
             shut_out_from: None,
             delay: Duration::ZERO,
+            asked_at: None,
             bad_reading: None,
             bad_fix: None,
         }
@@ -115,7 +118,7 @@ impl Gate {
 
     /// Takes a reading, unless it is not believed.
     pub fn advance(&mut self, now: Time, clock_waits: bool) -> Result<(), BadReading> {
-        let pace = Pace::now(clock_waits).delayed(self.delay);
+        let pace = Pace::now(clock_waits).delayed(self.delay, self.asked_at.is_some());
         let read = self.clock.read(now, self.draws.run(), pace);
         self.bad_reading = read.err();
         if self.is_in_epoch() {
@@ -124,7 +127,16 @@ impl Gate {
         read
     }
 
+    /// The radio has told the time that it was asked for.
+    pub fn take_answer(&mut self) {
+        if let Some(asked_at) = self.asked_at.take() {
+            self.delay = asked_at.elapsed();
+            self.clock.note_delay(self.delay);
+        }
+    }
+
     pub fn lose_time(&mut self) {
+        self.asked_at = None;
         self.clock.lose_time();
         (self.bad_reading, self.bad_fix) = (None, None);
     }

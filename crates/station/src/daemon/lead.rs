@@ -3,7 +3,7 @@
 //! A reading may be late, since it waited while the station was paused or names a block that began
 //! long ago. It is never early. So only two readings that kept pace with each other tell the lead.
 //! Even those may have waited equally long, so the ceiling stays above what earlier ones have shown,
-//! and allows for the time that the line took to answer.
+//! and allows for the time that the line took to answer. While it owes an answer, the ceiling stays.
 
 /// Readings that are closer than this may both have waited in one buffer.
 const LEAST_SPAN: i128 = 200_000_000;
@@ -24,6 +24,8 @@ pub(super) struct Lead {
     /// What a recent reading gave, and the uptime then.
     candidate: Option<(i128, i128)>,
     agreed: Option<i128>,
+    /// Whether the line has answered since the first reading.
+    is_timed: bool,
 }
 
 impl Lead {
@@ -35,6 +37,7 @@ impl Lead {
             uptime,
             candidate: None,
             agreed: None,
+            is_timed: false,
         }
     }
 
@@ -58,8 +61,16 @@ impl Lead {
         self.agreed.map(|lead| uptime + lead)
     }
 
-    /// Takes a `reading` that is believed, over a line with that `delay`.
-    pub fn note(&mut self, reading: i128, delay: i128, uptime: i128) {
+    /// The first readings may have been as late as the line's first answer. Later ones raise nothing, or
+    /// small steps would add up.
+    pub fn allow_for(&mut self, delay: i128) {
+        if let (false, Some(floor)) = (std::mem::replace(&mut self.is_timed, true), self.floor) {
+            self.ceiling = self.ceiling.max(floor + delay);
+        }
+    }
+
+    /// Takes a `reading` that is believed, over a line with that `delay` if it is known.
+    pub fn note(&mut self, reading: i128, delay: Option<i128>, uptime: i128) {
         let (lead, drift) = (reading - uptime, (uptime - self.uptime) / DRIFT);
         let floor = self.floor.map_or(lead, |it| lead.max(it - drift));
         (self.ceiling, self.floor, self.uptime) = (self.ceiling + drift, Some(floor), uptime);
@@ -67,7 +78,9 @@ impl Lead {
         let (jitter, span) = ((lead - earlier).abs(), uptime - then);
         if span >= LEAST_SPAN && jitter < MOST_JITTER.min(span / 2) {
             let agreed = lead.max(earlier);
-            self.ceiling = self.ceiling.min(floor.max(agreed + delay));
+            if let Some(delay) = delay {
+                self.ceiling = self.ceiling.min(floor.max(agreed + delay));
+            }
             self.agreed = Some(agreed);
         }
         if span >= LEAST_SPAN || jitter >= MOST_JITTER {

@@ -20,8 +20,8 @@ const SURE_STEP: Run = 1;
 /// A clock is proven once it has counted on through this many starts of a run.
 pub(super) const RUNS_OF_PROOF: Run = 2;
 
-/// A real clock may be ahead of the computer's by a quarter of a period, or by this.
-const LEAST_TOLERANCE_NS: u64 = 2_000_000_000;
+/// A real clock may get this far ahead of the computer's.
+const TOLERANCE_NS: i128 = 2_000_000_000;
 
 /// Why a reading is not believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,6 +47,8 @@ pub(super) struct Pace {
     is_virtual: bool,
     /// The line may have held every reading up for this long.
     delay: Duration,
+    /// It owes an answer, so it may have become slower since.
+    owes_answer: bool,
 }
 
 impl Pace {
@@ -61,8 +63,12 @@ impl Pace {
         }
     }
 
-    pub fn delayed(self, delay: Duration) -> Self {
-        Pace { delay, ..self }
+    pub fn delayed(self, delay: Duration, owes_answer: bool) -> Self {
+        Pace {
+            delay,
+            owes_answer,
+            ..self
+        }
     }
 
     fn ns(self) -> i128 {
@@ -287,10 +293,8 @@ impl Timekeeper {
                 let passed_ns = pace.uptime.saturating_sub(before).as_nanos() as u64;
                 step <= passed_ns / period_ns + unseen + 1
             }),
-            false => self.lead.map(|lead| {
-                let tolerance = i128::from(LEAST_TOLERANCE_NS.max(period_ns / 4));
-                self.calendar.ns_at(run, slot) <= lead.bound(pace.ns()) + tolerance
-            }),
+            false => (self.lead)
+                .map(|lead| self.calendar.ns_at(run, slot) <= lead.bound(pace.ns()) + TOLERANCE_NS),
         };
         if is_in_pace.unwrap_or(step <= FOLLOWED_STEP) {
             self.prove(run, is_in_pace.is_some());
@@ -318,11 +322,21 @@ impl Timekeeper {
         }
     }
 
+    /// The line has taken this long to answer.
+    pub fn note_delay(&mut self, delay: Duration) {
+        let delay_ns = self.allowance_ns(delay);
+        self.lead.iter_mut().for_each(|it| it.allow_for(delay_ns));
+    }
+
+    /// To believe a longer step could cost more runs than to doubt it.
+    fn allowance_ns(&self, delay: Duration) -> i128 {
+        let most_ns = RUNS_OF_PROOF * self.calendar.timing.period_ns;
+        delay.as_nanos().min(most_ns.into()) as i128
+    }
+
     fn note_pace(&mut self, now: Time, keys_run: Run, pace: Pace) {
         let (calendar, uptime) = (&self.calendar, pace.ns());
-        // To believe a step of more than this could cost more runs than to doubt it.
-        let most_ns = RUNS_OF_PROOF * calendar.timing.period_ns;
-        let delay_ns = pace.delay.as_nanos().min(most_ns.into()) as i128;
+        let delay_ns = self.allowance_ns(pace.delay);
         self.heard_at = pace.is_virtual.then_some(pace.uptime);
         match now {
             _ if pace.is_virtual => self.lead = None,
@@ -331,6 +345,7 @@ impl Timekeeper {
                 let next = calendar.timing.block_at(slot).map(|it| it.end_slot());
                 let bound = next.map_or(calendar.ns_at(run + 1, 0), |it| calendar.ns_at(run, it));
                 let lead = self.lead.get_or_insert(Lead::new(bound + delay_ns, uptime));
+                let delay_ns = (!pace.owes_answer).then_some(delay_ns);
                 lead.note(calendar.ns_at(run, slot), delay_ns, uptime);
             }
             _ => {
@@ -397,9 +412,11 @@ mod tests {
             assert!(!Real::after_run_0().read(1, slot, -590));
             assert!(Real::after_run_0().read(1, slot, -1));
         }
+        // As when a cold receiver has the leap seconds wrong.
+        assert!(!Real::after_run_0().read(1, 0, -3));
         let mut clock = Real::after_run_0();
         let believed =
-            [1, 2].map(|run| [0, deadline].map(|it| clock.read(run, it, -100 * run as i64)));
+            [1, 2].map(|run| [0, deadline].map(|it| clock.read(run, it, -2 * run as i64)));
         assert_eq!(believed, [[true; 2], [false; 2]]);
     }
 
@@ -434,7 +451,8 @@ mod tests {
             let mut clock = Real(keeper_at(Timing::of(&class), Time::BeforeFirstRun));
             let deadline = clock.0.calendar.timing.slots_per_run;
             for (run, slot) in [(0, 0), (0, deadline), (1, 0), (1, deadline)] {
-                let pace = (clock.pace(run, slot, late_s)).delayed(Duration::from_secs(delay_s));
+                let pace =
+                    (clock.pace(run, slot, late_s)).delayed(Duration::from_secs(delay_s), false);
                 assert!(clock.0.read(Time::At { run, slot }, 0, pace).is_ok());
             }
             clock.read(2 + late_s as Run / 8, 0, 0)
@@ -449,20 +467,26 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a right clock is doubted")]
-    fn known_issue_a_timely_reading_is_believed_after_late_ones_since_the_start() {
-        let is_believed_after = |late_s| {
+    fn late_readings_since_the_start_are_told_from_a_step_by_timing_the_line() {
+        let is_believed_after = |late_s, answer_s: Option<u64>| {
             let mut class = Class::new(3, 1, 2, 3);
             class.period_s = 8;
             let mut clock = Real(keeper_at(Timing::of(&class), Time::BeforeFirstRun));
             let deadline = clock.0.calendar.timing.slots_per_run;
-            for (run, slot) in [(0, 0), (0, deadline), (1, 0), (1, deadline)] {
-                assert!(clock.read(run, slot, late_s));
+            let delay = Duration::from_secs(answer_s.unwrap_or(0));
+            assert!(clock.read(0, 0, late_s));
+            answer_s.inspect(|_| clock.0.note_delay(delay));
+            for (run, slot) in [(0, deadline), (1, 0), (1, deadline)] {
+                let pace = clock
+                    .pace(run, slot, late_s)
+                    .delayed(delay, answer_s.is_none());
+                assert!(clock.0.read(Time::At { run, slot }, 0, pace).is_ok());
             }
             clock.read(2, 0, 0)
         };
-        assert!(is_believed_after(1));
-        assert!(is_believed_after(3), "a right clock is doubted");
+        assert!(is_believed_after(1, Some(0)));
+        assert!(is_believed_after(3, Some(3)), "a right clock is doubted");
+        assert!(!is_believed_after(3, Some(0)), "a step is believed");
     }
 
     #[test]

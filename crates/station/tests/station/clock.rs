@@ -13,7 +13,7 @@ use quiet_mesh_station::Folder;
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
-use crate::script::{Script, answers, encoded};
+use crate::script::{Script, answers, encoded, messages};
 
 #[test]
 fn a_clock_that_steps_back_means_silence_even_after_a_wipe() {
@@ -124,7 +124,7 @@ fn the_latest_run_is_flagged_unless_the_radio_confirms_the_time() {
     let mut latest = |answer: &[ToStation]| {
         std::thread::scope(|scope| {
             let report = scope.spawn(|| client.latest_run().unwrap());
-            assert_eq!(answers(&mut radio, 1), Some(vec![true]));
+            assert_eq!(messages(&mut radio, 1, true), Some(vec![true]));
             radio.write_all(&encoded(answer)).unwrap();
             let report = report.join().unwrap();
             (report.run, report.stale)
@@ -168,4 +168,29 @@ fn a_timely_reading_is_believed_after_a_line_was_slow_since_the_start() {
     sleep(Duration::from_secs(1));
     assert!(plays(2), "a right clock is doubted");
     assert!(!plays(9), "a leap is believed");
+}
+
+#[test]
+fn a_timely_reading_is_believed_after_a_line_became_slow_behind_the_greeting() {
+    let mut roster = rovers(3);
+    roster.class.period_s = 4;
+    let (_site, script) = Script::start(&roster);
+    let mut radio = script.attach(&[ToStation::Welcome(Clock::Real)]);
+    let start = |run| Time::At { run, slot: 0 };
+    let mut plays = |after_s, answer: Option<Run>, run| {
+        sleep(Duration::from_secs(after_s));
+        let (block, place) = (0, Default::default());
+        let mut said = Vec::from_iter(answer.map(|it| ToStation::Now(start(it))));
+        said.extend([
+            ToStation::Time(start(run)),
+            ToStation::AskPlan { run, block, place },
+        ]);
+        radio.write_all(&encoded(&said)).unwrap();
+        answers(&mut radio, 1).unwrap()[0]
+    };
+    // All that the radio says is at least 3 s late, until the start of run 2.
+    assert!(plays(1, None, 0));
+    assert!(plays(4, Some(0), 1));
+    assert!(plays(1, Some(1), 2), "a right clock is doubted");
+    assert!(!plays(0, Some(2), 99), "a leap is believed");
 }

@@ -65,6 +65,15 @@ pub fn encoded(messages: &[ToStation]) -> Vec<u8> {
 /// Whether each of the next `count` answers is other than silence or filler. `None` if the station
 /// hangs up.
 pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
+    messages(stream, count, false)
+}
+
+/// The same, but with `counts_questions` a question for the time is one of them.
+pub fn messages(
+    stream: &mut UnixStream,
+    count: usize,
+    counts_questions: bool,
+) -> Option<Vec<bool>> {
     let (mut answers, mut input, mut chunk) = (Vec::new(), Vec::new(), [0; 4096]);
     while answers.len() < count {
         let Some((message, used)) = wire::decode(&input, usize::MAX).unwrap() else {
@@ -75,9 +84,8 @@ pub fn answers(stream: &mut UnixStream, count: usize) -> Option<Vec<bool>> {
         match message {
             FromStation::Plan(plan) => answers.push(plan.is_some()),
             FromStation::Frame(frame) => answers.push(frame.is_some()),
-            FromStation::Standing(..) | FromStation::Done | FromStation::AskTime => {
-                answers.push(true)
-            }
+            FromStation::Standing(..) | FromStation::Done => answers.push(true),
+            FromStation::AskTime => answers.extend(counts_questions.then_some(true)),
             FromStation::Hello(..) | FromStation::Shard(..) | FromStation::Overheard(_) => {}
         }
         input.drain(..used);
