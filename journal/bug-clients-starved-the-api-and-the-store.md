@@ -18,6 +18,13 @@ Each piece of news woke all who waited, and each looked in the store again befor
 clients held everyone up for 0.5 s a run.
 
 A client whose last look took over 250 µs now takes turns with its like, and other work goes between them (`Turns`). Turns for all would put a wait for a run behind those 100 fates.
-The looks cost as much as before, but a request waits for one or two of them.
+The looks cost as much as before, but a request waits for only a few of them.
+
+| 100 clients wait for a fate by `first_run`, after 1,000 runs cut off | The slowest `status` in each of 5 runs, on a busy machine |
+|---|---|
+| Release 0.7.0 | 484 to 834 ms |
+| With turns | 16 to 29 ms |
+
+Our first try waited by receipt, and showed no stall even on 0.7.0: those waits end at once, with a new receipt.
 
 **Test.** `a_request_does_not_wait_for_the_slow_looks_of_all_who_wait` counts looks, not time.

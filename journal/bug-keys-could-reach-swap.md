@@ -11,6 +11,6 @@
 
 `provision` and `rekey` hold keys too, so they lock their memory and forbid core dumps as well.
 
-**Left.** A process that may not lock, on a computer with swap, can only say so: a station raises an alarm. The test machine has no swap, so that alarm was not seen. Hibernation writes locked pages too.
+**Left.** A process that may not lock, on a computer with swap, can only say so: a station raises an alarm. That was seen once, with a mock of `/proc/swaps`, and has no test. Hibernation writes locked pages too.
 
 **Test.** `a_station_locks_its_memory_if_it_may`.
